@@ -51,6 +51,8 @@ enum Command {
     Capacity(capacity::Options),
     /// Time a cold application's first page, later pages and write
     Sessions(sessions::Options),
+    /// Time applications' first pages through a compressed week, with disks that hold a share of the data
+    Week(week::Options),
     /// Run storms that are skewed, meet slow or killed nodes, or overload the cluster
     Strain(strain::Options),
     /// Run storms in which a node, a link or a disk fails at the peak
@@ -112,6 +114,10 @@ impl Cli {
             Command::Storm(options) => storm::run(options, &bench().await?).await,
             Command::Capacity(options) => capacity::run(options, &bench().await?).await,
             Command::Sessions(options) => sessions::run(options, &bench().await?).await,
+            Command::Week(options) => {
+                week::run(options, &Bench::open(&options.target(&self.target), &self.plan, report).await?)
+                    .await
+            }
             Command::Strain(options) => strain::run(options, &bench().await?).await,
             Command::Faults(options) => {
                 faults::run(options, &Bench::open(&options.target(&self.target), &self.plan, report).await?)

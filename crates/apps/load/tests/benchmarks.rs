@@ -100,6 +100,27 @@ async fn sessions_time_each_case_and_catch_wrong_rows_and_lost_updates() {
 }
 
 #[tokio::test]
+async fn sessions_time_later_visitors_and_pages_through_one_connection() {
+    let sessions = "sessions --databases 2 --apps accounts --sizes-mb 3 --days 0 --rate 50 --pause 0 --writers 0 \
+        --cases new --rounds 2 --visitors 3 --visitors-until 0.1 --one-connection 2";
+    let figures = load(&*Mock::start(Flaw::None).await, sessions).await.unwrap();
+    for line in ["new, first page: n 4 ", "later visitor: n 12 ", "page through one connection: n 8 "] {
+        assert!(figures.contains(line), "{line} is not in {figures}");
+    }
+}
+
+#[tokio::test]
+async fn a_week_reports_by_wake_and_by_database_and_catches_wrong_rows() {
+    let week = "week --databases 6 --sizes-mb 3 --days 3 --day 0.1 --wakes-a-day 3";
+    let figures = load(&*Mock::start(Flaw::None).await, week).await.unwrap();
+    for line in ["by day, 3: n ", "within 300 ms: by wake ", "by database ", "each wake: requests"] {
+        assert!(figures.contains(line), "{line} is not in {figures}");
+    }
+    let complaints = load(&*Mock::start(Flaw::WrongText).await, week).await.unwrap_err();
+    assert!(complaints.contains("wrong answer"), "{complaints}");
+}
+
+#[tokio::test]
 async fn writers_allow_for_refusals_and_unknown_outcomes() {
     let mock = Mock::start(Flaw::Flaky).await;
     for more in ["--rate 50 --hot 1", "--clients 8 --work order"] {

@@ -18,11 +18,17 @@ use crate::{
 /// A night adds this many users' worth of rows to each table that has more rows than there are users.
 const NIGHTLY_USERS: u64 = 2;
 
+#[derive(Default)]
 pub struct Calendar {
     /// Days of two to four sessions, between the import's day and the returning user's.
     pub earlier_days: usize,
     /// The share of nights that have a scan.
     pub scan_share: f64,
+    /// Further days with a new user, after the first.
+    pub repeats: usize,
+    /// How many of each a day with a case has: see [`Day`].
+    pub companions: usize,
+    pub later_visitors: usize,
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -33,12 +39,15 @@ pub enum Case {
     Returning,
     /// A user who had none
     New,
+    /// The same after plain suspends, and a restart of every compute and page server. It runs by itself
+    Resident,
 }
 
 pub struct History {
     pub days: Vec<Day>,
 }
 
+#[derive(Default)]
 pub struct Day {
     /// Other users' writes in the night before.
     pub writes: Vec<Write>,
@@ -46,6 +55,10 @@ pub struct Day {
     pub scans: bool,
     /// A day with a case has one.
     pub sessions: Vec<Session>,
+    /// The first pages of new users who come while the first session has written nothing yet.
+    pub companions: Vec<Vec<Step>>,
+    /// Those of new users who come after the last session.
+    pub later_visitors: Vec<Vec<Step>>,
 }
 
 pub struct Session {
@@ -68,7 +81,8 @@ pub struct Write {
 impl Calendar {
     pub fn cases(&self) -> impl Iterator<Item = Option<Case>> + use<> {
         let earlier = std::iter::repeat_n(None, self.earlier_days);
-        [Some(Case::Import)].into_iter().chain(earlier).chain([Some(Case::Returning), Some(Case::New)])
+        let new = std::iter::repeat_n(Some(Case::New), 1 + self.repeats);
+        [Some(Case::Import)].into_iter().chain(earlier).chain([Some(Case::Returning)]).chain(new)
     }
 
     pub fn play(&self, template: &Template, seed: u64) -> Result<History> {
@@ -79,14 +93,26 @@ impl Calendar {
             let writes = if is_first { Vec::new() } else { player.night()? };
             let scans = !is_first && player.rng.f64() < self.scan_share;
             let count = if case.is_some() { 1 } else { player.rng.usize(2..=4) };
+            let companions = player.glances(case.map_or(0, |_| self.companions))?;
             let sessions = (0..count).map(|_| player.session(case)).collect::<Result<_>>()?;
-            days.push(Day { writes, scans, sessions });
+            let later_visitors = player.glances(case.map_or(0, |_| self.later_visitors))?;
+            days.push(Day { writes, scans, sessions, companions, later_visitors });
         }
         Ok(History { days })
     }
 }
 
 impl Template {
+    /// Days of so many sessions each, with nothing between them.
+    pub fn play_days(&self, counts: impl Iterator<Item = usize>, seed: u64) -> Result<History> {
+        let mut player = Player::new(self, seed);
+        let day = |count| {
+            let sessions = (0..count).map(|_| player.session(None)).collect::<Result<_>>()?;
+            Ok(Day { sessions, ..Day::default() })
+        };
+        Ok(History { days: counts.map(day).collect::<Result<_>>()? })
+    }
+
     /// The nightly job. It reads the oldest rows of a large table, about so many MiB of them.
     pub fn scan(&self, mb: u64) -> Result<Step> {
         let (mut player, (name, column)) = (Player::new(self, 0), self.application.scanned);
@@ -151,14 +177,31 @@ impl<'a> Player<'a> {
         fit.next().expect("some user has had no session: give fewer days, or a larger size")
     }
 
-    fn session(&mut self, case: Option<Case>) -> Result<Session> {
-        let Template { application: app, schema, .. } = self.template;
-        let visitor = self.visitor(case);
+    /// Chooses the next visitor, and gives the token that they bring.
+    fn arrive(&mut self, case: Option<Case>) -> Value {
+        let (schema, visitor) = (&self.template.schema, self.visitor(case));
         self.visitors.push(visitor);
         // One time in five, on a second device.
         let device = u64::from(self.rng.u8(..5) == 0);
-        let token = schema.field(TOKENS, 0, visitor + device * schema.tables[USERS].rows).into();
+        schema.field(TOKENS, 0, visitor + device * schema.tables[USERS].rows).into()
+    }
 
+    /// The first pages of so many new users.
+    fn glances(&mut self, count: usize) -> Result<Vec<Vec<Step>>> {
+        let app = self.template.application;
+        let glance = |_| {
+            let token = self.arrive(Some(Case::New));
+            let mut orm = self.connect()?;
+            let user = (app.sign_in)(&mut orm, &token)?;
+            (app.home)(&mut orm, &user).map(|_| orm.steps)
+        };
+        let pages = (0..count).map(glance).collect();
+        self.touched.extend(self.model.take_touched());
+        pages
+    }
+
+    fn session(&mut self, case: Option<Case>) -> Result<Session> {
+        let (app, token) = (self.template.application, self.arrive(case));
         let mut orm = self.connect()?;
         let (preamble, ()) = record(&mut orm, app.preamble)?;
         let (first, (user, home)) = record(&mut orm, |orm| {

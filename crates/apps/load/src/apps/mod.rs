@@ -4,6 +4,7 @@
 //! played on a `model`, where later statements take their values from earlier answers. The cluster is then sent the
 //! same statements, and must give the same answers.
 
+mod accounts;
 mod forum;
 mod helpdesk;
 pub mod history;
@@ -40,6 +41,8 @@ pub enum App {
     Market,
     /// In Rails's manner, with sparse integer keys and long texts
     Forum,
+    /// With random keys throughout, and no busy end to any table
+    Accounts,
     /// Kept aside for final figures: tune nothing to it
     Helpdesk,
 }
@@ -93,6 +96,7 @@ impl Template {
             App::Tracker => &tracker::APPLICATION,
             App::Market => &market::APPLICATION,
             App::Forum => &forum::APPLICATION,
+            App::Accounts => &accounts::APPLICATION,
             App::Helpdesk => &helpdesk::APPLICATION,
         };
         let users = ((size_mb << 20) / application.bytes_a_user).max(USERS_MIN);
@@ -172,7 +176,9 @@ mod tests {
     fn first_pages_have_eight_to_fifteen_statements_that_find_rows() {
         for &app in App::value_variants() {
             let template = Template::new(app, 12, 4, None).unwrap();
-            let history = Calendar { earlier_days: 2, scan_share: 0.5 }.play(&template, 7).unwrap();
+            let history = Calendar { earlier_days: 2, scan_share: 0.5, ..Calendar::default() }
+                .play(&template, 7)
+                .unwrap();
             for session in history.days.iter().flat_map(|day| &day.sessions) {
                 let page = &session.pages[0];
                 assert!((8..=15).contains(&page.len()), "{app:?} has {}", page.len());

@@ -3,6 +3,7 @@
 mod cores;
 pub mod delay;
 pub mod postgres;
+mod restart;
 pub mod rig;
 mod store;
 pub mod usage;
@@ -85,6 +86,11 @@ impl Target {
             }
         }
         Self { is_rigged: self.tidewell.is_some(), ..self }
+    }
+
+    /// Gives a cluster of our own these flags too.
+    pub fn with_flags(&self, flags: &str) -> Self {
+        Self { up: format!("{flags} {}", self.up), ..self.clone() }
     }
 
     pub fn relays(&self) -> Relays {

@@ -21,6 +21,7 @@ pub mod strain;
 mod tenant;
 pub mod upload_lag;
 pub mod versus;
+pub mod week;
 pub mod writers;
 
 use std::{

@@ -2,7 +2,7 @@
 //!
 //! A run makes new copies of its templates, since a cluster may learn from what it is asked, and takes them all through
 //! the same days. On a day with a case, each has one measured session. Other days, and the nights, go as fast as they
-//! can, with the store's latency lifted.
+//! can, with the store's latency lifted. Each ends with an eviction, except in the resident case.
 
 use std::{
     path::{Path, PathBuf},
@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use rayon::prelude::*;
 use serde_json::json;
@@ -24,7 +24,7 @@ use super::{
 use crate::{
     apps::{
         App, Template,
-        history::{Calendar, Case},
+        history::{Calendar, Case, Day},
         model::Image,
     },
     data::ledger::Work,
@@ -34,6 +34,8 @@ use crate::{
 
 /// How many databases are awake at once on a day that isn't measured.
 const DAY_WIDTH: usize = 32;
+/// Page servers have finished copying when the store sends under a MB in this time.
+const QUIET_TIME: Duration = Duration::from_secs(4);
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -59,6 +61,18 @@ pub struct Options {
     /// Earlier days, of two to four sessions each, after the import's
     #[arg(long, default_value_t = 3)]
     days: usize,
+    /// How many days the new user's case, or the resident one, is measured on
+    #[arg(long, default_value_t = 1, value_parser = positive())]
+    rounds: u64,
+    /// New users who each ask for a first page later in the same wake
+    #[arg(long, default_value_t = 0)]
+    visitors: usize,
+    /// They come from a sixth of this many seconds into the wake until all of it
+    #[arg(long, default_value = "60", value_parser = seconds)]
+    visitors_until: Duration,
+    /// New users whose first pages arrive ten a second from the wake on, and share the session's one connection
+    #[arg(long, default_value_t = 0, value_name = "USERS")]
+    one_connection: usize,
     /// The share of nights on which a database is scanned
     #[arg(long, default_value_t = 0.2)]
     scan_share: f64,
@@ -81,6 +95,11 @@ pub struct Options {
 
 pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
     let admin = &bench.cluster.admin;
+    let is_resident = options.cases.contains(&Case::Resident);
+    ensure!(
+        !is_resident || options.cases.len() == 1,
+        "the resident case runs by itself: give no other --cases"
+    );
     let shapes = options.sizes_mb.iter().flat_map(|size| options.apps.iter().map(|app| (*app, *size)));
     let templates = templates(bench, shapes, options.compressibility, options.files.as_deref()).await?;
     if options.set_up_only {
@@ -88,9 +107,15 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
     }
 
     bench.say("playing each database's history on its model");
-    let calendar = Calendar { earlier_days: options.days, scan_share: options.scan_share };
+    let calendar = Calendar {
+        earlier_days: options.days,
+        scan_share: options.scan_share,
+        repeats: options.rounds as usize - 1,
+        companions: options.one_connection,
+        later_visitors: options.visitors,
+    };
     let (seed, prefix) = (bench.plan.seed.unwrap_or_else(|| fastrand::u64(..)), fresh_name("app"));
-    let spare = options.databases.min(DAY_WIDTH as u64);
+    let spare = if is_resident { 0 } else { options.databases.min(DAY_WIDTH as u64) };
     let mut tenants: Vec<_> = tokio::task::block_in_place(|| {
         let scans = templates.par_iter().map(|template| template.scan(options.scan_mb));
         let scans: Vec<_> = scans.collect::<Result<_>>()?;
@@ -107,11 +132,7 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
     })?;
 
     let fast = bench.fast_store().await?;
-    for_each(&tenants, SET_UP_WIDTH, async |tenant| {
-        admin.copy(&tenant.database.name, &format!("template-{}", tenant.template.name)).await?;
-        admin.suspend(&tenant.database.name, true).await
-    })
-    .await?;
+    for_each(&tenants, SET_UP_WIDTH, async |tenant| tenant.create(admin).await).await?;
     let writers = Crowd::create(bench, options.writers, 1000, Work::Update).await?;
     // Otherwise the first case alone would pay for the nodes' first connections and the growth of their heaps.
     bench.say("warming up, on other databases");
@@ -124,24 +145,29 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
     .await?;
     drop(fast);
 
+    let as_run = |case| if is_resident && case == Case::New { Case::Resident } else { case };
     let cases: Vec<_> =
-        calendar.cases().map(|case| case.filter(|case| options.cases.contains(case))).collect();
+        calendar.cases().map(|case| case.map(as_run).filter(|case| options.cases.contains(case))).collect();
     let last = cases.iter().rposition(Option::is_some).context("give at least one of --cases")?;
     for (day, case) in cases[..=last].iter().enumerate() {
         bench.say(format!("day {day}"));
         let fast = bench.fast_store().await?;
         for_each(&tenants, DAY_WIDTH, async |tenant| {
             tenant.night(day).await?;
-            admin.suspend(&tenant.database.name, true).await?;
+            admin.suspend(&tenant.database.name, !is_resident).await?;
             if case.is_none() {
                 for session in &tenant.history.days[day].sessions {
                     tenant.session(session, Instant::now(), Duration::ZERO, &Default::default()).await?;
                 }
-                admin.suspend(&tenant.database.name, true).await?;
+                admin.suspend(&tenant.database.name, !is_resident).await?;
             }
             Ok(())
         })
         .await?;
+        if *case == Some(Case::Resident) {
+            until_the_store_is_quiet(bench).await?;
+            bench.cluster.restart_caches().await?;
+        }
         drop(fast);
         if let Some(case) = case {
             measure(options, bench, &tenants, &writers, day, *case).await?;
@@ -151,12 +177,24 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
     bench.say("checking the last writes from cold");
     let _fast = bench.fast_store().await?;
     for_each(&tenants, DAY_WIDTH, async |tenant| {
+        admin.suspend(&tenant.database.name, true).await?;
         tenant.audit(last).await?;
         admin.delete(&tenant.database.name).await
     })
     .await?;
     bench.report_peak_memory()?;
     writers.audit(bench).await
+}
+
+/// Stands for the rest of a night.
+async fn until_the_store_is_quiet(bench: &Bench) -> Result<()> {
+    loop {
+        let before = bench.cluster.store.stats().await?;
+        tokio::time::sleep(QUIET_TIME).await;
+        if bench.cluster.store.stats().await?.since(before).bytes_out < 1e6 {
+            return Ok(());
+        }
+    }
 }
 
 /// Makes each template's model, and imports those that the cluster lacks.
@@ -195,7 +233,7 @@ pub(super) async fn templates(
     Ok(templates)
 }
 
-/// One session for each database, in a surge. Its costs run to the end of the eviction, so that they include
+/// One session for each database, in a surge. Its costs run to the end of the suspend, so that they include
 /// whatever a cluster uploads in order to remember it.
 async fn measure(
     options: &Options,
@@ -206,6 +244,7 @@ async fn measure(
     case: Case,
 ) -> Result<()> {
     let (report, store, admin) = (&bench.report, &bench.cluster.store, &bench.cluster.admin);
+    let evicts = case != Case::Resident;
     let case = case.to_possible_value().expect("every case has a name").get_name().to_owned();
     let nodes = admin.get("nodes").await?;
     let servers = nodes["nodes"].as_array().into_iter().flatten().filter(|node| node["role"] == "page");
@@ -221,6 +260,8 @@ async fn measure(
 
     bench.say(format!("{case}: {} sessions in {:.0} s", tenants.len(), length.as_secs_f64()));
     let rng = &mut bench.plan.seed.map_or_else(fastrand::Rng::new, fastrand::Rng::with_seed);
+    let if_any =
+        |count, name| if count > 0 { report.waits(&format!("{case}, {name}")) } else { Waits::default() };
     let with_timing = |tenant: &Arc<Tenant>| {
         let Template { application, size_mb, .. } = &*tenant.template;
         let mut first_page =
@@ -231,6 +272,8 @@ async fn measure(
             first_page: first_page.iter().map(|name| report.waits(name)).collect(),
             later_page: report.waits(&format!("{case}, later page")),
             write: report.waits(&format!("{case}, write")),
+            companion: if_any(options.one_connection, "page through one connection"),
+            later_visitor: if_any(options.visitors, "later visitor"),
         };
         (tenant.clone(), timing)
     };
@@ -240,13 +283,17 @@ async fn measure(
 
     let link = store.with_faults(json!({"get_bytes_per_s": options.link_mb * servers * 1_000_000})).await?;
     let (cpu, before, start) = (bench.cpu_s()?, store.stats().await?, Instant::now());
+    let until = options.visitors_until;
     let sessions = open_loop(report, schedule, move |(tenant, timing), due| async move {
-        tenant.session(&tenant.history.days[day].sessions[0], due, pause, &timing).await
+        let Day { sessions, companions, .. } = &tenant.history.days[day];
+        tenant.session_among(&sessions[0], companions, due, pause, &timing).await?;
+        tenant.later_visitors(day, due + until / 6..due + until, &timing.later_visitor).await
     });
     tokio::try_join!(sessions, writers.steady(bench, 1.0, length, report.waits("writers")))?;
     drop(link);
     let fast = bench.fast_store().await?;
-    for_each(tenants, SET_UP_WIDTH, async |tenant| admin.suspend(&tenant.database.name, true).await).await?;
+    for_each(tenants, SET_UP_WIDTH, async |tenant| admin.suspend(&tenant.database.name, evicts).await)
+        .await?;
     drop(fast);
 
     let (each, group) = (1.0 / tenants.len() as f64, format!("{case}, each"));

@@ -24,7 +24,7 @@ impl Visitors {
     pub async fn plan(bench: &Bench, count: u64, size_mb: u64) -> Result<Self> {
         let apps = [App::Tracker, App::Market, App::Forum].into_iter().take(count as usize);
         let templates = sessions::templates(bench, apps.map(|app| (app, size_mb)), 4, None).await?;
-        let (calendar, prefix) = (Calendar { earlier_days: 0, scan_share: 0.0 }, fresh_name("app"));
+        let (calendar, prefix) = (Calendar::default(), fresh_name("app"));
         let tenant = |number: u64| {
             let template: &Arc<Template> = &templates[number as usize % templates.len()];
             Ok(Arc::new(Tenant {
@@ -53,7 +53,7 @@ impl Visitors {
         let schedule = moments.into_iter().map(move |moment| storm / 3 + moment).zip(self.0.clone());
         open_loop(&bench.report, schedule, move |tenant, due| {
             let timing = Timing { first_page: vec![first_page.clone()], ..Timing::default() };
-            async move { tenant.session(&tenant.history.days[0].sessions[0], due, PAUSE, &timing).await }
+            async move { tenant.session(&tenant.history.days[0].sessions[0], due, PAUSE, &timing).await.map(drop) }
         })
         .await
     }
