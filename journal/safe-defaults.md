@@ -40,7 +40,13 @@ after its upgrade, and never uploaded a transaction of that size: each multipart
 | **Hide, but end each erasure with a listing of its markers** | Chosen. Only erasures wait for the permission. They also find what a dead node or an earlier release has hidden. On a bucket without versions it costs each pass of an erasure one request |
 
 MinIO leaves no marker for a key that never existed. So a page server that restarted while an erasure waited saw neither objects nor markers, and ended the erasure with every version still there.
-An erasure now always asks for the listing, which costs each pass a second request. If MinIO refuses that listing too, a new process still can't tell that the bucket has versions.
+An erasure now always asks for the listing. If MinIO refused that listing too, a new process still couldn't tell that the bucket has versions.
+
+| option | verdict |
+| --- | --- |
+| Fail every erasure whose listing is refused | It stops the erasures of a bucket without versions, whose key has rightly never had the permission |
+| Keep "has versions" in the catalog or the bucket | A process can die between hiding an object and saying so, and earlier releases said nothing |
+| **After a refusal, store an empty object and delete it** | Chosen. MinIO answers that with a marker while versioning is enabled or suspended, and with none if it has never been on. A pass costs one request with the permission, and three without |
 
 On MinIO, a database that is erased with versioning enabled, and then with it suspended, leaves no version. Amazon S3 itself was not tried.
 

@@ -164,6 +164,28 @@ async fn in_a_versioned_bucket_each_version_is_deleted_and_none_is_hidden_first(
     assert!(asked[3].contains("key-marker=d%2Fz&prefix=d%2F&versions="), "{}", asked[3]);
 }
 
+fn stored_nothing() -> Answer {
+    (200, "etag: \"d41d8cd98f00b204e9800998ecf8427e\"\r\n\r\n".into())
+}
+
+/// As on MinIO, only an object that exists leaves a marker.
+#[tokio::test]
+async fn a_new_client_that_may_not_list_versions_ends_no_erasure_in_a_versioned_bucket() {
+    let mut stored = None;
+    let answer = move |head: &str, body| match &head[..3] {
+        "GET" => error(403, "AccessDenied"),
+        "PUT" => {
+            stored = head.split(' ').nth(1).map(|path| path.replace("/b/", "<Key>") + "</Key>");
+            stored_nothing()
+        }
+        _ => match stored.take_if(|key| String::from_utf8(body).unwrap().contains(&*key)) {
+            Some(_) => (200, MARKED.into()),
+            None => (200, "<DeleteResult></DeleteResult>".into()),
+        },
+    };
+    assert_eq!(store_by(answer).await.0.erase_hidden("d/", |_| true).await, Err(Error::Unavailable));
+}
+
 /// As on MinIO, where deleting a key that never existed leaves no marker.
 #[tokio::test]
 async fn a_new_client_erases_what_an_earlier_one_has_hidden() {
@@ -175,10 +197,10 @@ async fn a_new_client_erases_what_an_earlier_one_has_hidden() {
         let count = erased.clone();
         let answer = move |head: &str, body| {
             *count.lock() += String::from_utf8(body).unwrap().matches("<VersionId>").count();
-            if head.starts_with("GET") {
-                listed.clone()
-            } else {
-                (200, "<DeleteResult></DeleteResult>".into())
+            match &head[..3] {
+                "GET" => listed.clone(),
+                "PUT" => stored_nothing(),
+                _ => (200, "<DeleteResult></DeleteResult>".into()),
             }
         };
         let client = store_by(answer).await.0;

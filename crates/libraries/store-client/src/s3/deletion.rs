@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use super::xml::{self, Document, Entry, Version};
 use super::{Request, S3, lacks};
-use crate::backend::{Attempt, Fault, Payload};
+use crate::backend::{Attempt, Backend, Fault, Payload};
 use crate::client::DELETE_KEYS_MAX;
 
 /// Versioning can be turned on at any time.
@@ -83,11 +83,12 @@ impl S3 {
 
     /// The keys under a prefix that have a marker. It always asks, since MinIO gives an absent key no marker.
     pub(super) async fn marked(&self, prefix: &str, patience: Duration) -> Attempt<Vec<String>> {
-        self.try_versioning(&format!("{prefix}absent"), patience).await?;
         let (mut keys, mut after) = (Vec::new(), Some(Version::default()));
         while let Some(start) = after {
             let page = match self.page_of_versions(prefix, prefix, &start, patience).await {
-                Err(Fault::Refused(_) | Fault::Missing) if !self.is_versioned() => break,
+                Err(Fault::Refused(_) | Fault::Missing) if !self.keeps_versions(prefix, patience).await? => {
+                    break;
+                }
                 page => page.map_err(kept)?,
             };
             self.versioning.has_been_seen.fetch_or(!page.markers.is_empty(), Relaxed);
@@ -96,6 +97,16 @@ impl S3 {
         }
         keys.dedup();
         Ok(keys)
+    }
+
+    /// Finds it out for certain, with no permission on versions: it stores an empty object, and deletes that.
+    async fn keeps_versions(&self, prefix: &str, patience: Duration) -> Attempt<bool> {
+        if !self.is_versioned() {
+            let key = format!("{prefix}trial");
+            self.put(&key, &Payload::new(Vec::new()), patience).await?;
+            self.delete_objects(&[latest(&key)], patience).await?;
+        }
+        Ok(self.is_versioned())
     }
 
     fn is_versioned(&self) -> bool {

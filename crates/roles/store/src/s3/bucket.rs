@@ -47,7 +47,13 @@ impl Call<'_> {
         let request = self.request;
         let full = |key: Option<&str>| format!("{bucket}/{}", key.unwrap_or_default());
         let prefix = full(request.parameter("prefix"));
-        let mut after = full(request.parameter("continuation-token").or(request.parameter("start-after")));
+        // As in a bucket that has never been versioned, each object is its only version.
+        let (result, entry, version, next) = match request.parameter("versions").is_some() {
+            true => ("ListVersionsResult", "Version", "<VersionId>null</VersionId>", "NextKeyMarker"),
+            false => ("ListBucketResult", "Contents", "", "NextContinuationToken"),
+        };
+        let starts = ["continuation-token", "start-after", "key-marker"];
+        let mut after = full(starts.into_iter().find_map(|name| request.parameter(name)));
         let delimiter = request.parameter("delimiter").filter(|delimiter| !delimiter.is_empty());
         let limit = request.parameter("max-keys").and_then(|limit| limit.parse().ok());
         let limit =
@@ -74,7 +80,8 @@ impl Call<'_> {
                 } else {
                     let (name, size, fields) =
                         (shown(key), object.size, describe(object).unwrap_or_default());
-                    contents += &format!("<Contents><Key>{name}</Key><Size>{size}</Size>{fields}</Contents>");
+                    contents +=
+                        &format!("<{entry}><Key>{name}</Key>{version}<Size>{size}</Size>{fields}</{entry}>");
                     after = key.into();
                 }
                 !resume
@@ -82,9 +89,9 @@ impl Call<'_> {
         }
         let mut xml = format!("<KeyCount>{count}</KeyCount><IsTruncated>{truncated}</IsTruncated>");
         if truncated {
-            write!(xml, "<NextContinuationToken>{}</NextContinuationToken>", shown(&after))?;
+            write!(xml, "<{next}>{}</{next}>", shown(&after))?;
         }
         wait_until(self.due).await;
-        self.send_xml(200, &format!("<ListBucketResult>{xml}{contents}{folders}</ListBucketResult>")).await
+        self.send_xml(200, &format!("<{result}>{xml}{contents}{folders}</{result}>")).await
     }
 }
