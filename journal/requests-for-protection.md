@@ -62,7 +62,8 @@ And a tokenizer that drops digits left too few different words in the passing ro
 With `secure-delete`, a passing row left no segment, so earlier deletions stayed, and the largest row took 6 s in an index of 64-byte pages. The option is now off while a row passes.
 
 FTS4 kept nothing in those histories. But its lone segment keeps the deletion of a row that was only in its `content` table. A passing row can't be deleted there, since FTS4 reads the words to delete from
-that table, which may be a view or have triggers. That stays open.
+that table, which may be a view or have triggers. So the export lists the segment a second time in the index's directory, and `optimize` merges it with itself, which drops the deletions and reads no content.
+That needs defensive mode off, in the export's own connection only. Such a merge renumbers the blocks, so a second export would differ from the first. It is therefore tried first, and kept only if the leaves change.
 
 ## Text that isn't UTF-8
 

@@ -44,6 +44,8 @@ pub struct Config {
     /// How long a page fault lasts before the scout looks for the faults that will follow it. `None` is never.
     pub scout_after: Option<Duration>,
     pub prefetch_meter: Option<Arc<dyn PrefetchMeter>>,
+    /// Lets SQL write the tables behind virtual ones. It is only for a host that runs no client's statements.
+    pub writes_shadow_tables: bool,
 }
 
 impl Config {
@@ -73,6 +75,7 @@ impl Config {
             database_bytes_max: 256 * GIB,
             scout_after: Some(Duration::from_millis(2)),
             prefetch_meter: None,
+            writes_shadow_tables: false,
         }
     }
 }

@@ -218,16 +218,35 @@ async fn an_index_gains_no_row_if_its_content_option_is_abbreviated() {
     }
 }
 
-/// An open bug. SQLite merges no lone segment, and FTS4 deletes no row that its content table lacks.
+/// SQLite merges no lone segment, and FTS4 deletes no row that its content table lacks.
 #[tokio::test]
-#[should_panic(expected = "the export has the word")]
 async fn an_fts4_index_of_one_segment_forgets_the_deletion_of_a_row_that_it_never_had() {
-    let script = "CREATE TABLE t (body); INSERT INTO t VALUES ('one');
-        CREATE VIRTUAL TABLE f USING fts4 (body, content=t); BEGIN; INSERT INTO f (docid, body) VALUES (1, 'one');
-        INSERT INTO t (rowid, body) VALUES (3, 'secret'); DELETE FROM f WHERE docid = 3; COMMIT;
-        DELETE FROM t WHERE rowid > 1";
-    let exported = round_trip(&build("", script), u64::MAX).await.unwrap();
-    assert!(!exported.windows(6).any(|bytes| bytes == b"secret"), "the export has the word");
+    for (options, rows) in [("content=t", 1), ("content=v, prefix=6", 3000), ("content=t, order=desc", 3000)]
+    {
+        let script = format!(
+            "CREATE TABLE t (body, l); CREATE VIEW v AS SELECT rowid, * FROM t;
+            WITH RECURSIVE n (i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n LIMIT {rows})
+            INSERT INTO t SELECT 'one ' || i, iif(i = {rows}, 3, 0) FROM n;
+            CREATE VIRTUAL TABLE f USING fts4 (body, languageid=l, {options});
+            CREATE VIRTUAL TABLE words USING fts4aux (f);
+            INSERT INTO t (rowid, body, l) VALUES (0, 'secret', 0), (5000, 'secret', 3); BEGIN;
+            DELETE FROM f WHERE docid = 0; {} DELETE FROM f WHERE docid = 5000; COMMIT;
+            DELETE FROM t WHERE body = 'secret'",
+            String::from_iter((1..=rows).map(|i| {
+                format!(
+                    "INSERT INTO f (docid, body, l) VALUES ({i}, 'one {i}', {});",
+                    3 * i32::from(i == rows)
+                )
+            }))
+        );
+        let file = build("", &script);
+        let exported = round_trip(&file, u64::MAX).await.unwrap();
+        assert!(!exported.windows(6).any(|bytes| bytes == b"secret"), "the export has the word: {options}");
+        let shown =
+            |file| Vec::from_iter(contents(file).into_iter().filter(|(name, _)| !name.starts_with("f_seg")));
+        assert_eq!(shown(&exported), shown(&file), "{options}");
+        assert!(round_trip(&exported, u64::MAX).await.unwrap() == exported, "{options}");
+    }
 }
 
 #[tokio::test]

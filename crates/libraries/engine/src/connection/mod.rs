@@ -84,6 +84,9 @@ impl Connection {
         let virtuals = "SELECT 1 FROM sqlite_schema WHERE sql LIKE '%virtual%' LIMIT 1";
         if role == Role::Stream && !connection.run_own(virtuals, &[]).is_ok_and(|rows| rows.is_empty()) {
             connection.forget_source();
+            if connection.budget.config.writes_shadow_tables {
+                connection.handle().set_flag(sys::SQLITE_DBCONFIG_DEFENSIVE, false);
+            }
         }
         connection.end_statement();
         Ok(connection)

@@ -5,7 +5,11 @@
 //! FTS5 drops them only in a merge into its highest level. `optimize` does nothing to a lone segment, and merges segments
 //! of one level just into the next. So a row is added and deleted again, which leaves small segments in the lowest level.
 //! A segment of one page would join them there, so it is first swollen by a larger row.
+//!
+//! FTS3 and FTS4 merge no lone segment either, and may be unable to delete a row. So such a segment is listed twice, and
+//! merged with itself.
 
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -59,7 +63,8 @@ pub async fn remove_remnants(spool: Arc<Spool>, schema: &[SchemaRow], temp_dir: 
                     let empty = format!("DELETE FROM {SAMPLES} WHERE 1");
                     spooled::run(&database, &[&empty], Access::ReadWrite, drop).await
                 }
-                _ if is_text_index(row) => merge(&database, row).await,
+                _ if has_module(row, &["fts5"]) => merge_fts5(&database, row).await,
+                _ if is_text_index(row) => merge_fts4(&database, row).await,
                 _ => continue,
             };
             outcome.or_else(
@@ -76,18 +81,51 @@ pub async fn remove_remnants(spool: Arc<Spool>, schema: &[SchemaRow], temp_dir: 
     })
 }
 
-async fn merge(database: &Database, index: &SchemaRow) -> Result<(), hrana::Error> {
+fn optimize(index: &SchemaRow) -> String {
+    format!("INSERT INTO {0} ({0}) VALUES ('optimize')", quoted(&index.name))
+}
+
+async fn merge_fts4(database: &Database, index: &SchemaRow) -> Result<(), hrana::Error> {
+    let [directory, blocks] = ["segdir", "segments"].map(|part| quoted(&format!("{}_{part}", index.name)));
+    let optimize = optimize(index);
+    let double = format!(
+        "INSERT INTO {directory} SELECT level, idx + 1, start_block, leaves_end_block, end_block, root FROM {directory}"
+    );
+    // A small segment's root is its only leaf.
+    let leaves = format!(
+        "SELECT ifnull(block, root) FROM {directory} LEFT JOIN {blocks} ON blockid BETWEEN start_block AND leaves_end_block
+        ORDER BY level, idx, blockid"
+    );
+    let hash_of = async |statements: &[&str]| {
+        let mut hasher = DefaultHasher::new();
+        let take = |row: Vec<Value>| {
+            if let [Value::Blob(leaf)] = &row[..] {
+                leaf.hash(&mut hasher);
+            }
+        };
+        spooled::run(database, statements, Access::ReadWrite, take).await.map(|()| hasher.finish())
+    };
+    // A merge moves every block, so it is kept only if it drops something.
+    if hash_of(&[&optimize, &leaves]).await?
+        != hash_of(&["BEGIN", &double, &optimize, &leaves, "ROLLBACK"]).await?
+    {
+        hash_of(&["BEGIN", &double, &optimize, "COMMIT"]).await?;
+    }
+    Ok(())
+}
+
+async fn merge_fts5(database: &Database, index: &SchemaRow) -> Result<(), hrana::Error> {
     let write = async |statements: &[&str]| spooled::run(database, statements, Access::ReadWrite, drop).await;
     let read = async |sql: String| {
         let mut values = Vec::new();
         spooled::run(database, &[&sql], Access::ReadOnly, |row| values.extend(row)).await.map(|()| values)
     };
     let table = quoted(&index.name);
-    let optimize = format!("INSERT INTO {table} ({table}) VALUES ('optimize')");
+    let optimize = optimize(index);
     write(&[&optimize]).await?;
     let option = |name| content_option(&index.sql, name);
     // Such an index notes a deletion by its rowid alone.
-    if !has_module(index, &["fts5"]) || option("contentless_delete").is_some_and(|it| it == "1") {
+    if option("contentless_delete").is_some_and(|it| it == "1") {
         return Ok(());
     }
     let has_text = option("content").is_none();
