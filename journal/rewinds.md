@@ -63,8 +63,9 @@ It dropped the later commits, or put one history on the other, and reported noth
 | the rebuild finds the fork by terms | chosen: terms never fall along a log, so a later term's commit at or below an earlier one's shows the rewind |
 
 Log nodes listed only their last records, which put the fork too late and still mixed. They now list the first of each term too. A record counts only if it is committed or on two nodes, since a forgetful catalog gives terms out again.
-A head whose last record has expired shows no term, so it gives no such evidence. With `history_ms` at 0, a scene then got ten lost rows back on top of the later history, and another got `SQLITE_CORRUPT`. This is open.
-Times can't stand in for the term: a head's time never goes back, but a record's own can, so a good record may be older than the head before it. The fix is for a head to store its last term, which is a new format.
+A head whose last record has expired showed no term, so it gave no such evidence. With `history_ms` at 0, a scene then got ten lost rows back on top of the later history, and another got `SQLITE_CORRUPT`.
+Times can't stand in for the term: a head's time never goes back, but a record's own can, so a good record may be older than the head before it. So a head now stores its last term, in version 3.
+That also covers a head that ends in a restore or a large transaction, which never had a record to show.
 
 A rebuild also used to cut a stopped database's log at its hole. It reported that, but nobody had accepted it, and the disk's return no longer helped.
 

@@ -140,7 +140,7 @@ proptest! {
         let epoch = Epoch { start: Point::default(), snapshot: Some(extent), log: vec![(Point::default(), extent)] };
         let mut ledger = Ledger::inherited(&epoch, &Manifest::empty(size()), None);
         ledger.close(epoch.clone(), [].into_iter(), Point::default());
-        let root = Root { author: DatabaseId(1), id: OBJECT, page_size: size(), epoch, ledger_length: 0, signposts: None, images: 0, images_surveyed: 0 };
+        let root = Root { author: DatabaseId(1), id: OBJECT, page_size: size(), epoch, ledger_length: 0, signposts: None, images: 0, images_surveyed: 0, term: None };
         prop_assert_eq!(&Root::decode(&root.encode()).unwrap().epoch, &root.epoch);
         prop_assert!(Ledger::decode(&ledger.encode()).unwrap().epochs().eq([&root.epoch]));
         _ = Root::decode(&damaged_inside(&root, &damage));

@@ -162,9 +162,13 @@ impl Candidate {
         self.ledger.epochs().chain([&self.head.root.epoch])
     }
 
-    /// The term of its last record, if it has that record. It is 0 if the database has committed none.
+    /// The term of its last record, which is 0 if the database has committed none. A head that doesn't store the term
+    /// shows it only while it has that record.
     pub async fn last_term(&self) -> Result<Option<Term>> {
         let (shelf, position) = (&self.head.shelf, self.end().position);
+        if let Some(term) = self.head.root.term_of(shelf.database) {
+            return Ok(Some(term));
+        }
         if position == Position(0) {
             return Ok(Some(Term(0)));
         }

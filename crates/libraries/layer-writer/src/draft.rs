@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewell_core::{
-    Format, Generation, HeadRef, HotSet, ObjectRef, Position, Signposts, Timestamp, checksum,
+    Format, Generation, HeadRef, HotSet, ObjectRef, Position, Signposts, Term, Timestamp, checksum,
 };
 use tidewell_layer_format::{Epoch, Extent, Ledger, Manifest, ObjectId, Point, Result, Retention, Root};
 use tidewell_layer_reader::{CacheKey, Head, Key, Reader, Shelf, Snapshot, StoredChunk};
@@ -36,6 +36,7 @@ pub(crate) struct Draft {
     signposts: Option<Signposts>,
     images_surveyed: u64,
     pub hot_set: Option<HotSet>,
+    pub term: Option<Term>,
     /// Volumes, a hot set, and chunks too large for the head, each an object of its own, not yet uploaded.
     apart: Vec<(ObjectId, Bytes)>,
     inline_chunks: Vec<(Extent, Bytes)>,
@@ -55,6 +56,7 @@ impl Draft {
             signposts: None,
             images_surveyed: 0,
             hot_set: None,
+            term: Some(Term(0)),
             apart: Vec::new(),
             inline_chunks: Vec::new(),
             shelf,
@@ -71,7 +73,12 @@ impl Draft {
         let blank = Self::first(head.shelf.clone(), generation, epoch.start, head.reference.floor);
         let Root { signposts, images_surveyed, .. } = *head.root;
         let hot_set = head.reference.hot_set.as_deref().cloned();
-        Ok(Self { epoch, snapshot: reader.snapshot, ledger, signposts, images_surveyed, hot_set, ..blank })
+        let (snapshot, term) = (reader.snapshot, head.root.term_of(head.shelf.database));
+        Ok(Self { epoch, snapshot, ledger, signposts, images_surveyed, hot_set, term, ..blank })
+    }
+
+    pub fn end(&self) -> Position {
+        self.epoch.end().position
     }
 
     pub fn key(&self) -> String {
@@ -216,6 +223,7 @@ impl Draft {
             signposts: self.signposts,
             images: self.snapshot.outline.images,
             images_surveyed: self.images_surveyed,
+            term: self.term,
         });
         let (mut body, encoded) = (std::mem::take(&mut self.body), root.encode());
         body.extend_from_slice(&encoded);

@@ -83,8 +83,8 @@ struct State {
     /// Each restore that was applied here, until its pin is asked for.
     restores: Vec<(Position, PinId)>,
     strays: Vec<Strays>,
-    /// The term of each large transaction that may yet be unpacked.
-    large_terms: BTreeMap<Position, Term>,
+    /// The first position that was applied here in each term.
+    terms: BTreeMap<Position, Term>,
     /// How many checkpoints in a row have met damage.
     thwarted: u32,
 }
@@ -112,6 +112,17 @@ impl State {
         self.unuploaded_memory_bytes += memory_bytes;
         let at = self.unuploaded.partition_point(|it| it.point.position < point.position);
         self.unuploaded.insert(at, Unuploaded { point, encoded, memory_bytes: memory_bytes as u32 });
+    }
+
+    /// The term of a commit that was applied here.
+    fn term_at(&self, position: Position) -> Option<Term> {
+        self.terms.range(..=position).next_back().map(|(_, term)| *term)
+    }
+
+    fn note_term(&mut self, position: Position, term: Term) {
+        if self.term_at(position) != Some(term) {
+            self.terms.insert(position, term);
+        }
     }
 
     fn uploadable(&self) -> Position {
@@ -211,6 +222,7 @@ impl Timeline {
         let span = match record.body {
             Body::Pages(changes) => {
                 let mut state = self.state.lock();
+                state.note_term(position, record.term);
                 state.open.push(point, changes);
                 state.await_upload(point, encoded, shared);
                 if state.open.memory_bytes() >= SPAN_BYTES_MAX {
@@ -220,7 +232,6 @@ impl Timeline {
             }
             Body::Stored { manifest, .. } => {
                 let manifest = Box::pin(large::load(store, *database, &manifest)).await?;
-                self.state.lock().large_terms.insert(position, record.term);
                 Span::Large(point, Arc::new(manifest))
             }
             Body::Restore { target, pin } => {
@@ -232,6 +243,7 @@ impl Timeline {
             }
         };
         let mut state = self.state.lock();
+        state.note_term(position, record.term);
         state.close_records();
         state.closed.push_back(span);
         state.open = Arc::new(Records::new(point));
@@ -299,7 +311,6 @@ impl Timeline {
         let unuploaded_bytes = state.unuploaded_bytes;
         let start = head.root.epoch.start.position;
         state.closed.retain(|span| span.end().position > start);
-        state.large_terms.retain(|&position, _| position > start);
         if start > state.start().position {
             state.ready = None;
         }

@@ -115,9 +115,8 @@ fn it_passes_over_a_head_of_the_lost_commits() {
     });
 }
 
-/// The head of the later history has no record left, and so shows no term.
+/// The head of the later history has no record left, so only its root has the term.
 #[test]
-#[should_panic(expected = "it mixes two histories")]
 fn after_a_rewind_it_puts_no_lost_commit_on_a_head_whose_history_has_expired() {
     play_with(&[AWAKE], async |scene| {
         let (lab, api) = (&scene.lab, api(&scene.lab, 0));

@@ -61,7 +61,7 @@ impl State {
             match span {
                 Span::Records(records) => before = records.end(),
                 Span::Large(point, manifest) => {
-                    let term = *self.large_terms.get(&point.position)?;
+                    let term = self.term_at(point.position)?;
                     return Some(Large { before, point: *point, term, manifest: manifest.clone() });
                 }
                 Span::Restore(..) => break,

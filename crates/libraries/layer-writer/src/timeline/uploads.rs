@@ -101,7 +101,7 @@ impl Timeline {
         };
         if !run.is_empty() {
             self.add_restores(&mut draft, base, &run, &upload).await?;
-            return finish(draft, upload).await;
+            return self.finish(draft, upload).await;
         }
 
         let (open, unuploaded_bytes) = {
@@ -163,15 +163,16 @@ impl Timeline {
             chunks.by_ref().for_each(|(end, chunk)| draft.push_inline(end, chunk.into()));
         }
         chunks.for_each(|(end, chunk)| draft.push_chunk(end, chunk));
-        finish(draft, upload).await
+        self.finish(draft, upload).await
     }
-}
 
-async fn finish(mut draft: Draft, upload: Upload<'_>) -> Result<Head> {
-    if upload.lesson.is_some() || upload.depth == Depth::Settle && draft.hot_set.is_some() {
-        draft.learn(upload.lesson).await?;
+    async fn finish(&self, mut draft: Draft, upload: Upload<'_>) -> Result<Head> {
+        draft.term = self.state.lock().term_at(draft.end()).or(draft.term);
+        if upload.lesson.is_some() || upload.depth == Depth::Settle && draft.hot_set.is_some() {
+            draft.learn(upload.lesson).await?;
+        }
+        draft.finish(upload.retention).await
     }
-    draft.finish(upload.retention).await
 }
 
 /// Whether some page of these records is made from several groups, which would cost a wake more than its own.
