@@ -1,5 +1,6 @@
 //! The threads, memory and spill space that one database's streams hold between them.
 
+mod crowd;
 mod size;
 mod team;
 
@@ -11,10 +12,12 @@ use nix::sys::statvfs::statvfs;
 use tidewell_hrana::{Error, code};
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 
+use self::crowd::Crowd;
 pub(crate) use self::size::Size;
 pub use self::team::process_memory_bytes;
 pub(crate) use self::team::{Team, Teams};
 use crate::Config;
+use crate::ffi::fiber;
 
 /// A database that holds less than this gets memory even when the process or its team is at its limit.
 const LIGHT_BYTES: i64 = 16 << 20;
@@ -30,9 +33,10 @@ const SCOUTS_IN_LINE_MAX: usize = 256;
 pub(crate) struct Budget {
     pub config: Arc<Config>,
     pub team: Team,
-    /// The last refusal of memory was for what other databases hold.
+    /// The last refusal of memory was for what other databases hold, or a crowd of this one's requests.
     is_crowded: AtomicBool,
     seats: Arc<Semaphore>,
+    crowd: Crowd,
     /// No more CPU time is to be had.
     pub is_stopped: AtomicBool,
     /// That will be because a user has suspended the database.
@@ -60,6 +64,7 @@ impl Budget {
     pub fn within(team: Team, config: Arc<Config>) -> Self {
         let seats = Arc::new(Semaphore::new(config.threads_max.get()));
         Self {
+            crowd: Crowd::new(config.threads_max.get()),
             config,
             team,
             is_crowded: false.into(),
@@ -102,14 +107,20 @@ impl Budget {
         let fits = fits_alone
             && (is_light || teams + self.team.memory.held_by_all() as u64 + more_bytes as u64 <= all_max);
         if !fits {
-            self.is_crowded.store(fits_alone && (2 * wanted + LIGHT_BYTES) as u64 <= all_max, Relaxed);
+            let is_crowded = if fits_alone {
+                (2 * wanted + LIGHT_BYTES) as u64 <= all_max
+            } else {
+                self.is_crowded_out(fiber::allocated() + more_bytes)
+            };
+            self.is_crowded.store(is_crowded, Relaxed);
         }
         fits
     }
 
     /// The error for memory that has just been refused, if that wasn't this database's own doing.
     pub fn crowding(&self) -> Option<Error> {
-        let why = "the compute's memory for SQL, or the team's share of it, is in use by other databases";
+        let why =
+            "the compute's memory for SQL, or the team's or the database's share of it, is in use by others";
         self.is_crowded.swap(false, Relaxed).then(|| Error::refusal(code::OVERLOADED, why, 1000))
     }
 

@@ -6,7 +6,8 @@
 //!
 //! Each turn takes one of its database's seats. However many statements a database has, only that many are running
 //! or queued for a thread, so a flood of long ones waits behind itself and not in front of its neighbours.
-//! A heavy turn also takes one of its team's seats, since it has a thread to itself.
+//! A heavy turn also takes one of its team's seats, since it has a thread to itself. In a crowd that is short of memory,
+//! a fiber also needs a [pass](Budget::pass), unless it has asked for the write lock.
 //!
 //! A fiber is *urgent* while it holds a lock that another writer waits for. It then needs no seat, and its slice grows
 //! with the time that it spends queued. Otherwise every wait for a thread would also be a wait of each writer in line.
@@ -71,6 +72,13 @@ enum Weight {
     Heavy,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Rank {
+    Reader,
+    Writer,
+    UrgentWriter,
+}
+
 /// What SQL takes for the present time.
 #[derive(Clone, Copy, Default)]
 pub enum Time {
@@ -100,6 +108,7 @@ struct Turn<'a> {
     weight: Cell<Weight>,
     time: Cell<Time>,
     is_urgent: Cell<bool>,
+    is_writer: Cell<bool>,
     urgent_slice: Duration,
     /// The turn ended only to let others run, so nothing will wake the fiber.
     gave_way: Cell<bool>,
@@ -122,6 +131,7 @@ impl<'a> Turn<'a> {
             weight: Cell::new(Weight::Light),
             time: Cell::default(),
             is_urgent: Cell::new(false),
+            is_writer: Cell::new(false),
             urgent_slice: SLICE,
             gave_way: Cell::new(false),
             short_steps: Cell::new(0),
@@ -188,6 +198,8 @@ struct Fiber<'a> {
     weight: Weight,
     time: Time,
     is_urgent: bool,
+    is_writer: bool,
+    pass: Option<SemaphorePermit<'a>>,
     urgent_slice: Duration,
     budget: &'a Arc<Budget>,
     cpu: &'a mut Duration,
@@ -198,11 +210,21 @@ struct Fiber<'a> {
 unsafe impl Send for Fiber<'_> {}
 
 impl<'a> Fiber<'a> {
-    fn seat(&self) -> impl Future<Output = (Option<Permit>, Option<SemaphorePermit<'a>>)> + use<'a> {
-        let (budget, is_heavy, is_urgent) = (self.budget, self.weight == Weight::Heavy, self.is_urgent);
-        async move {
+    async fn seat(&mut self) -> (Option<Permit>, Option<SemaphorePermit<'a>>) {
+        let (budget, is_heavy) = (self.budget, self.weight == Weight::Heavy);
+        let needs_pass = || !self.is_writer && budget.needs_passes();
+        loop {
+            if !needs_pass() {
+                self.pass = None;
+            } else if self.pass.is_none() {
+                self.pass = Some(Box::pin(budget.pass()).await);
+            }
             let teams = if is_heavy { Some(Box::pin(budget.team.heavy_seats.take(1)).await) } else { None };
-            (teams, if is_urgent { None } else { Some(budget.seat().await) })
+            let own = if self.is_urgent { None } else { Some(budget.seat().await) };
+            // Those ahead may have made memory short meanwhile.
+            if self.pass.is_some() || !needs_pass() {
+                return (teams, own);
+            }
         }
     }
 
@@ -233,6 +255,7 @@ impl<'a> Fiber<'a> {
         self.budget.cpu_ns.fetch_add(used.as_nanos() as u64, Relaxed);
         (self.yielder, self.weight, self.time, self.is_urgent) =
             (turn.yielder.get(), turn.weight.get(), turn.time.get(), turn.is_urgent.get());
+        self.is_writer |= turn.is_writer.get();
         if used > 2 * HEAVY_SLICE {
             self.weight = Weight::Heavy;
         }
@@ -286,17 +309,18 @@ pub async fn run<T: Send>(
     cpu: &mut Duration,
     work: impl FnOnce() -> T + Send,
 ) -> io::Result<T> {
-    run_as(false, budget, cpu, work).await
+    run_as(Rank::Reader, budget, cpu, work).await
 }
 
-/// As [`run`], for work that may be urgent from its start.
+/// As [`run`], for work that may hold the write lock from its start.
 pub async fn run_as<T: Send>(
-    is_urgent: bool,
+    rank: Rank,
     budget: &Arc<Budget>,
     cpu: &mut Duration,
     work: impl FnOnce() -> T + Send,
 ) -> io::Result<T> {
-    let _leave = budget.team.take_stack(is_urgent).ok_or(io::ErrorKind::QuotaExceeded)?;
+    let _leave = budget.team.take_stack(rank == Rank::UrgentWriter).ok_or(io::ErrorKind::QuotaExceeded)?;
+    let _counted = budget.count_request();
     let stack = take_stack()?;
     let mut result = None;
     let work: Box<dyn FnOnce() + Send + '_> = Box::new(|| result = Some(work()));
@@ -312,7 +336,9 @@ pub async fn run_as<T: Send>(
         yielder: ptr::null(),
         weight: Weight::Light,
         time: Time::Running,
-        is_urgent,
+        is_urgent: rank == Rank::UrgentWriter,
+        is_writer: rank != Rank::Reader,
+        pass: None,
         urgent_slice: SLICE,
         budget,
         cpu,
@@ -325,6 +351,7 @@ pub async fn run_as<T: Send>(
         match stop {
             Stop::Finished => break,
             Stop::Waits => {
+                fiber.pass = None;
                 futures::pending!();
                 seat = fiber.seat().await;
             }
@@ -443,6 +470,10 @@ pub fn set_urgent(is_urgent: bool) {
     with_turn(|turn| turn.is_urgent.set(is_urgent));
 }
 
+pub fn note_writer() {
+    with_turn(|turn| turn.is_writer.set(true));
+}
+
 /// The statement that is about to run has a function whose work is the product of two lengths.
 pub fn expect_patterns() {
     with_turn(|turn| turn.weight.set(turn.weight.get().max(Weight::MatchesPatterns)));
@@ -466,6 +497,11 @@ pub(super) fn become_heavy() -> Result<(), Cancelled> {
 /// The memory that this work has taken since it last asked, less what it has given back.
 pub fn take_allocated() -> i64 {
     with_turn(|turn| turn.allocated_bytes.take()).unwrap_or_default()
+}
+
+/// The same, without starting afresh.
+pub fn allocated() -> i64 {
+    with_turn(|turn| turn.allocated_bytes.get()).unwrap_or_default()
 }
 
 /// Counts memory taken, or given back if negative. False is a refusal, and nothing was counted.

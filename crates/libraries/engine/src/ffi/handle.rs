@@ -12,6 +12,8 @@ use crate::hooks::Hooks;
 
 /// Virtual machine instructions between two looks at the clock.
 const PROGRESS_INTERVAL: c_int = 200;
+/// What a connection in a crowd keeps of SQLite's page cache. The host's shared cache has the pages anyway.
+const CROWDED_PAGE_CACHE_BYTES_MAX: usize = 96 << 10;
 const SQL_BYTES_MAX: c_int = 64 << 20;
 /// A match takes the product of this and the text's length, and can't be interrupted.
 const LIKE_PATTERN_BYTES_MAX: c_int = 2_000;
@@ -43,7 +45,7 @@ impl Handle {
         let mut db = ptr::null_mut();
         let flags = sys::SQLITE_OPEN_READWRITE | sys::SQLITE_OPEN_NOMUTEX | sys::SQLITE_OPEN_EXRESCODE;
         // SAFETY: the names are C strings, and the hooks outlive the connection, which `drop` closes first.
-        let code = vfs::opening(&handle.hooks, |name, vfs| unsafe {
+        let code = vfs::opening(Arc::as_ptr(&handle), |name, vfs| unsafe {
             sys::sqlite3_open_v2(name, &mut db, flags, vfs)
         });
         // SAFETY: this is the only reference to the handle, and nothing borrows this field.
@@ -150,6 +152,14 @@ impl Handle {
     pub fn empty_page_cache(&self) {
         // SAFETY: the connection is open.
         unsafe { sys::sqlite3_db_release_memory(self.db) };
+    }
+
+    /// It may be called inside a statement, since SQLite frees only the pages that are neither in use nor changed.
+    pub(super) fn make_room_for_a_crowd(&self) {
+        let is_wanted = self.hooks.file.borrow().budget.wants_small_caches();
+        if is_wanted && self.page_cache_bytes() > CROWDED_PAGE_CACHE_BYTES_MAX {
+            self.empty_page_cache();
+        }
     }
 
     /// Turns the code from the latest call into its error, if it is one.

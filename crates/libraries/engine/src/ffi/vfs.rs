@@ -1,23 +1,22 @@
-//! The VFS. A connection's main file is its [`DatabaseFile`]. Every other file is a private [`ScratchFile`], so no
+//! The VFS. A connection's main file is its [`crate::files::DatabaseFile`]. Every other file is a private [`ScratchFile`], so no
 //! name that SQLite is given ever reaches the file system.
 //!
 //! SQLite calls each method with a file that `open` filled in, and with buffers of the lengths that it states.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::sync::Once;
 use std::time::{SystemTime, UNIX_EPOCH};
 use std::{mem, ptr, slice};
 
-use super::{bytes_of, fiber, slice_of, sys};
-use crate::files::{DatabaseFile, File, Outcome, ScratchFile};
-use crate::hooks::Hooks;
+use super::{Handle, bytes_of, fiber, slice_of, sys};
+use crate::files::{File, Outcome, ScratchFile};
 
 const VFS_NAME: &CStr = c"tidewell";
 const MAIN_NAME: &CStr = c"main";
 
 thread_local! {
-    static OPENING: Cell<*const Hooks> = const { Cell::new(ptr::null()) };
+    static OPENING: Cell<*const Handle> = const { Cell::new(ptr::null()) };
 }
 
 #[repr(C)]
@@ -27,16 +26,16 @@ struct OpenFile {
 }
 
 enum Kind {
-    Main(*const RefCell<DatabaseFile>),
+    Main(*const Handle),
     Scratch(ScratchFile),
 }
 
-/// Calls `open` with the file's and the VFS's names. The main file that it opens, without waiting, is `hooks.file`.
+/// Calls `open` with the file's and the VFS's names. The main file that it opens, without waiting, is that of the handle's hooks.
 #[inline(never)]
-pub(super) fn opening<T>(hooks: &Hooks, open: impl FnOnce(*const c_char, *const c_char) -> T) -> T {
+pub(super) fn opening<T>(handle: *const Handle, open: impl FnOnce(*const c_char, *const c_char) -> T) -> T {
     static REGISTER: Once = Once::new();
     REGISTER.call_once(register);
-    OPENING.set(hooks);
+    OPENING.set(handle);
     let opened = open(MAIN_NAME.as_ptr(), VFS_NAME.as_ptr());
     OPENING.set(ptr::null());
     opened
@@ -89,10 +88,10 @@ unsafe extern "C" fn open(
     flags: c_int,
     flags_out: *mut c_int,
 ) -> c_int {
-    // SAFETY: `file` has room for `szOsFile` bytes, and `OPENING` is null or points at hooks that outlive the file.
+    // SAFETY: `file` has room for `szOsFile` bytes, and `OPENING` is null or points at a handle that outlives the file.
     unsafe {
         let kind = if flags & sys::SQLITE_OPEN_MAIN_DB != 0 && !name.is_null() {
-            OPENING.take().as_ref().map(|hooks| Kind::Main(&hooks.file))
+            Some(OPENING.take()).filter(|handle| !handle.is_null()).map(Kind::Main)
         } else {
             fiber::budget().map(|budget| Kind::Scratch(ScratchFile::new(budget)))
         };
@@ -153,8 +152,8 @@ unsafe extern "C" fn current_time(_: *mut sys::sqlite3_vfs, julian_ms: *mut i64)
 unsafe fn with(file: *mut sys::sqlite3_file, call: impl FnOnce(&mut dyn File) -> Outcome) -> c_int {
     // SAFETY: the caller's promise. SQLite makes one call at a time on a file.
     let outcome = match unsafe { &mut (*file.cast::<OpenFile>()).kind } {
-        // SAFETY: the hooks outlive the connection.
-        Kind::Main(main) => call(&mut *unsafe { &**main }.borrow_mut()),
+        // SAFETY: the handle outlives its connection.
+        Kind::Main(main) => call(&mut *unsafe { &**main }.hooks.file.borrow_mut()),
         Kind::Scratch(scratch) => call(scratch),
     };
     outcome.err().unwrap_or(sys::SQLITE_OK)
@@ -175,6 +174,10 @@ unsafe extern "C" fn read(
     // SAFETY: see the module's promise. The buffer is initialized before it is borrowed, which also gives a short
     // read the zeros that SQLite requires.
     unsafe {
+        // Opening reads at the file's start, before the handle has its connection.
+        if let (Kind::Main(handle), 1..) = (&(*file.cast::<OpenFile>()).kind, offset) {
+            (**handle).make_room_for_a_crowd();
+        }
         into.cast::<u8>().write_bytes(0, length as usize);
         with(file, |file| file.read(offset as u64, slice::from_raw_parts_mut(into.cast(), length as usize)))
     }

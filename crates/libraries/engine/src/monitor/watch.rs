@@ -11,6 +11,7 @@ use tidewell_hrana::{Error, code};
 use tokio::sync::Notify;
 
 use super::Tally;
+use crate::ffi::fiber;
 
 #[derive(Default)]
 pub(crate) struct Watch {
@@ -58,6 +59,7 @@ impl Watch {
 
     /// Waits for the write lock, unless it is cancelled first.
     pub async fn lock<T>(&self, lock: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+        fiber::note_writer();
         let mut lock = std::pin::pin!(lock);
         let lock = match futures::poll!(&mut lock) {
             std::task::Poll::Ready(lock) => lock,

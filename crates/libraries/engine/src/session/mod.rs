@@ -44,7 +44,7 @@ use tokio::sync::mpsc;
 use transcript::Transcript;
 
 use crate::connection::Connection;
-use crate::ffi::fiber;
+use crate::ffi::fiber::{self, Rank};
 use crate::monitor::Tracker;
 use crate::prefetch::{Lookout, Work, scout, scout_in_line};
 use crate::rowids::Lease;
@@ -255,7 +255,12 @@ impl Session {
             Some(lock) => lock.as_ref().is_ok_and(|lock| lock.is_awaited()),
             None => self.stream.connection.as_ref().is_some_and(|it| it.file().keeps_writers_waiting()),
         };
-        let run = fiber::run_as(is_urgent, database.budget(), &mut self.cpu, || {
+        let rank = match is_urgent {
+            true => Rank::UrgentWriter,
+            false if locks_first || self.stream.holds_write_lock() => Rank::Writer,
+            false => Rank::Reader,
+        };
+        let run = fiber::run_as(rank, database.budget(), &mut self.cpu, || {
             Request::serve(&mut self.stream, work, access, early_lock, respond)
         });
         let served = tokio::select! {

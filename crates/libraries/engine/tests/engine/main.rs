@@ -5,6 +5,7 @@ mod batches;
 mod cold;
 mod concurrent;
 mod counters;
+mod crowds;
 mod data_version;
 mod differential;
 mod digits;

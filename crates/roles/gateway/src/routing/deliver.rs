@@ -189,11 +189,11 @@ impl Gateway {
         route: &Arc<Route>,
         resent: bool,
     ) -> Attempt<E::Answer> {
-        if to.replica && route.should_spread() {
+        if to.replica && route.computes.should_spread() {
             self.spread(to, route.clone());
         }
         self.node.network.executor().note_request(route.tenancy.database.0 as u64);
-        let seat = route.seat();
+        let seat = route.computes.seat();
         let compute = self.holder(to, errand).unwrap_or(seat.compute());
         let target = route.target(to);
         let mut attempt = self.attempt(compute, errand, errand.call(target, resent)).await;

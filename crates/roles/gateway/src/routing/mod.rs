@@ -7,6 +7,7 @@
 
 mod admission;
 mod backoff;
+mod computes;
 mod deliver;
 mod destination;
 mod peeks;

@@ -5,7 +5,7 @@
 //! requests for an idle database takes one place in the wake queue, and all go to the same compute.
 
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -27,6 +27,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Destination;
 use super::admission::{Turn, WakeQueue, pace};
+use super::computes::Computes;
 use super::destination::Tenure;
 use super::peeks::Peeks;
 use crate::Options;
@@ -37,9 +38,6 @@ use crate::metrics::Metrics;
 /// Twice the most databases that are expected to be awake, at about 250 bytes each.
 const PRIMARIES_CACHED_MAX: usize = 100_000;
 const REPLICAS_CACHED_MAX: usize = 20_000;
-/// A replica with this many requests in hand is busy, and the next one is tried.
-const BUSY_REQUESTS: u32 = 8;
-const SPREAD_INTERVAL: Duration = Duration::from_secs(1);
 const CATALOG_SILENT_AFTER: Duration = Duration::from_secs(1);
 /// Each search without the catalog costs its requests a wait for that silence.
 const FOUND_WITHOUT_CATALOG_LASTS: Duration = Duration::from_secs(30);
@@ -66,15 +64,10 @@ pub struct Routes {
 pub struct Route {
     pub tenancy: Tenancy,
     tenure: Tenure,
-    /// The primary, or each replica, with the number of requests that it has in hand.
-    computes: Vec<(NodeName, AtomicU32)>,
+    pub computes: Computes,
     /// Until then it is used even if its compute may be losing its databases.
     fresh_until: Instant,
-    spread: Mutex<Instant>,
 }
-
-/// One request's claim on one of a route's computes.
-pub struct Seat<'a>(&'a (NodeName, AtomicU32));
 
 pub struct Flight {
     routes: Arc<Routes>,
@@ -112,11 +105,11 @@ impl Routes {
         let route = self.cache(to.replica).get(to.name).filter(|route| route.admits(to))?;
         // A compute that takes no work may end at any moment, and one with a slow link is likely being drained.
         let view = self.node.view();
-        let is_unsettled = |(compute, _): &(NodeName, _)| {
+        let is_unsettled = |compute: &NodeName| {
             view.has_slow_link_to(compute)
                 || view.fleet.nodes.get(compute).is_some_and(|node| !node.takes_work())
         };
-        (!route.computes.iter().any(is_unsettled) || Instant::now() < route.fresh_until).then_some(route)
+        (!route.computes.names().any(is_unsettled) || Instant::now() < route.fresh_until).then_some(route)
     }
 
     pub fn remember(&self, to: Destination, route: Arc<Route>) {
@@ -313,15 +306,8 @@ impl Route {
         computes: impl Iterator<Item = &'a NodeName>,
         lasts: Duration,
     ) -> Arc<Self> {
-        let (computes, now) =
-            (computes.map(|node| (node.clone(), AtomicU32::new(0))).collect(), Instant::now());
-        Arc::new(Self {
-            tenancy: row.into(),
-            tenure,
-            computes,
-            fresh_until: now + lasts,
-            spread: Mutex::new(now),
-        })
+        let (computes, fresh_until) = (Computes::new(computes), Instant::now() + lasts);
+        Arc::new(Self { tenancy: row.into(), tenure, computes, fresh_until })
     }
 
     fn admits(&self, to: Destination) -> bool {
@@ -334,41 +320,8 @@ impl Route {
         Target { name, ..Target::awake(self.tenancy.database, to.replica) }
     }
 
-    /// The first compute that isn't busy, so that the later replicas go back to sleep when the load falls.
-    pub fn seat(&self) -> Seat<'_> {
-        let load = |compute: &&(NodeName, AtomicU32)| compute.1.load(Relaxed).max(BUSY_REQUESTS - 1);
-        let chosen = self.computes.iter().min_by_key(load).expect("a route has a compute");
-        chosen.1.fetch_add(1, Relaxed);
-        Seat(chosen)
-    }
-
-    /// True, at most once a second, while every one of its computes is busy.
-    pub fn should_spread(&self) -> bool {
-        if self.computes.iter().any(|(_, load)| load.load(Relaxed) < BUSY_REQUESTS) {
-            return false;
-        }
-        let mut last = self.spread.lock();
-        let due = last.elapsed() > SPREAD_INTERVAL;
-        if due {
-            *last = Instant::now();
-        }
-        due
-    }
-
     pub fn breadth(&self) -> usize {
-        self.computes.len()
-    }
-}
-
-impl Seat<'_> {
-    pub fn compute(&self) -> &NodeName {
-        &self.0.0
-    }
-}
-
-impl Drop for Seat<'_> {
-    fn drop(&mut self) {
-        self.0.1.fetch_sub(1, Relaxed);
+        self.computes.names().len()
     }
 }
 
