@@ -293,6 +293,17 @@ pub enum Command {
     },
     /// Frees some of what a rebuild holds. Superseded after a later rebuild, or if it allows deletion beside an orphan.
     AcceptRebuild(crate::rebuild::Acceptance),
+    /// Makes `to` the row's home, if that is still `from`.
+    MoveHome {
+        database: DatabaseId,
+        from: Option<NodeName>,
+        to: NodeName,
+    },
+    /// A page server is about to copy the database to its disk, so evictions must reach it.
+    NoteCopier {
+        database: DatabaseId,
+        node: NodeName,
+    },
 }
 
 /// What keeps a database stopped until its disks are back, or an operator accepts it.

@@ -13,6 +13,7 @@ pub mod catalog;
 pub mod compute;
 pub mod crashes;
 pub mod fleet;
+pub mod homes;
 pub mod links;
 pub mod log;
 pub mod names;

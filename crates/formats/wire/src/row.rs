@@ -52,6 +52,8 @@ stored::extras! {
     3 => forsaken: Option<SegmentId>,
     /// Digests of the latest tokens that turned foreign keys off on a stream which closed at once, the oldest first.
     8 => keys_off: Vec<u64>,
+    /// The page server that counts its wakes and may keep it on disk. A database has none before its first session.
+    10 => home: Option<NodeName>,
 }
 
 /// A position names one state within a history. Each rewind and each rebuild begins a greater one.

@@ -103,7 +103,7 @@ impl Entry {
 
     /// The nodes that may have it cached, or `None` if any may.
     pub fn cached_on(&self) -> Option<BTreeSet<&NodeName>> {
-        let nodes = self.visited.iter().chain(&self.last_compute).chain(&self.last_page_server);
+        let nodes = self.visited.iter().chain(&self.last_compute).chain(self.page_servers());
         (self.visited.len() <= VISITED_MAX).then(|| nodes.collect())
     }
 

@@ -9,6 +9,7 @@ pub mod backup;
 mod crashes;
 mod ends;
 mod entry;
+mod homes;
 mod identity;
 mod keys;
 pub mod leader;

@@ -316,6 +316,10 @@ impl<'a, T: TableMut> Machine<'a, T> {
                 tokens.drain(..tokens.len().saturating_sub(TOKENS_MAX));
                 Ok(())
             }),
+            Command::MoveHome { database, from, to } => {
+                self.edit(database, |_, entry| entry.move_home(from, to))
+            }
+            Command::NoteCopier { database, node } => self.edit(database, |_, entry| entry.note_copier(node)),
             Command::Pin(pin) => self.edit(pin.database, |machine, entry| machine.pin(entry, pin)),
             Command::Unpin { database, pin } => self.edit(database, |machine, entry| {
                 machine.unpin(entry, pin);

@@ -93,6 +93,8 @@ fn lane(op: &Op) -> Lane {
         | Command::Configure { .. }
         | Command::Meter { .. }
         | Command::NoteKeysOff { .. }
+        | Command::MoveHome { .. }
+        | Command::NoteCopier { .. }
         | Command::Audit(_)
         | Command::RecordCall { .. }
         | Command::Reinstate { .. }

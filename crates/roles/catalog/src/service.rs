@@ -17,6 +17,7 @@ use tidewell_wire::catalog::{
 };
 use tidewell_wire::crashes::ReadCrashes;
 use tidewell_wire::fleet::{FindProbe, Heartbeat, ListNodes, ReadNode, Role, Suspect};
+use tidewell_wire::homes::FindHome;
 use tidewell_wire::log::{PollRows, ReadEndings, ReadStamp, RecordEnds, RecordStamp};
 use tidewell_wire::names::{ListOwned, ReadOusted, ReadUnnamed, Resolve};
 use tidewell_wire::rebuild::{AwaitBackup, ReadBackup, ReadEra, ReadRebuild, first_token_epoch};
@@ -88,6 +89,7 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
             Ok(names.iter().map(|name| peek(name).map(|entry| entry.row)).collect())
         })
         .call(|leader, EvictEverywhere(database)| async move { leader.evict(database).await })
+        .call(|leader, FindHome(database)| async move { leader.find_home(database) })
         .call(|leader, heartbeat: Heartbeat| async move { Ok(leader.heartbeat(heartbeat)) })
         .call(|leader, report: Suspect| async move { Ok(leader.suspect(report).await) })
         .call(|leader, FindProbe(probe)| async move { identity::find_probe(&leader.member, probe).await })

@@ -5,11 +5,12 @@
 //! a node that has just joined or is slow. A node is *fit* unless it is well above the fleet's mean on either, or
 //! answers the leader far later than its peers. The choice is the first of these that exists:
 //!
-//! 1. the node that has the database cached, if it is fit;
-//! 2. the emptiest fit neighbour, in a window of the ring that doubles until it has one;
-//! 3. the node with the fewest drawbacks.
+//! 1. the database's home, if it is fit by looser limits, since a wake there is cheap and any other may be cold;
+//! 2. the node that had it last, if it is fit;
+//! 3. the emptiest fit neighbour, in a window of the ring that doubles until it has one;
+//! 4. the node with the fewest drawbacks.
 //!
-//! The second stops filling a node some way short of unfit, which leaves room for the databases that it has cached.
+//! The third stops filling a node some way short of unfit, which leaves room for the databases that it has cached.
 
 use std::collections::BTreeMap;
 
@@ -30,6 +31,9 @@ const ABOVE_MEAN_BESIDE_SLOW_MAX: f64 = 1.35;
 const ABOVE_NEIGHBOURS_MAX: f64 = 1.1;
 /// Differences this small say nothing.
 const SLACK: f64 = 2.0;
+/// A home may have this many times the load of another fit node, and this much more lag.
+const AT_HOME_FACTOR: f64 = 2.0;
+const SLOW_AT_HOME_MARGIN_S: f64 = 0.075;
 /// In thousandths of its tightest budget.
 pub const PRESSURE_HIGH: u16 = 900;
 /// With no more nodes than this, all are neighbours.
@@ -41,13 +45,13 @@ struct Limits {
     harmless_heat: f64,
     held_slack: f64,
     /// A compute's cache answers a whole query, so it is worth some lag. A page server that lags can't load in time.
-    slow_at_home_margin_s: f64,
+    slow_if_cached_margin_s: f64,
 }
 
 const COMPUTES: Limits =
-    Limits { window_min: 2, harmless_heat: 96.0, held_slack: 32.0, slow_at_home_margin_s: 0.1 };
+    Limits { window_min: 2, harmless_heat: 96.0, held_slack: 32.0, slow_if_cached_margin_s: 0.1 };
 const PAGE_SERVERS: Limits =
-    Limits { window_min: 4, harmless_heat: 12.0, held_slack: 8.0, slow_at_home_margin_s: SLOW_MARGIN_S };
+    Limits { window_min: 4, harmless_heat: 12.0, held_slack: 8.0, slow_if_cached_margin_s: SLOW_MARGIN_S };
 
 #[derive(Clone, Copy, Default)]
 pub struct Load {
@@ -62,8 +66,9 @@ type Loads = BTreeMap<NodeName, Load>;
 
 pub struct Wish<'a> {
     pub role: Role,
-    /// The node that may have it cached.
     pub home: Option<&'a NodeName>,
+    /// The node that had it last, and may have it cached.
+    pub last: Option<&'a NodeName>,
     /// Where the node that it will talk to stands.
     pub near: Option<Stretch>,
     pub avoid: &'a [NodeName],
@@ -74,19 +79,19 @@ pub struct Wish<'a> {
 
 impl Wish<'_> {
     pub fn any(role: Role) -> Self {
-        Self { role, home: None, near: None, avoid: &[], cut: &[], ill_linked: &[] }
+        Self { role, home: None, last: None, near: None, avoid: &[], cut: &[], ill_linked: &[] }
     }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Reason {
-    /// It went back to the node that last had it.
+    /// It went to its home, or without one to the node that last had it.
     Home,
     /// It had been on none, and went to a neighbour.
     Neighbour,
     /// The same, but no neighbour was fit.
     Further,
-    /// The node that last had it was passed over.
+    /// That node was passed over.
     Moved,
 }
 
@@ -184,39 +189,54 @@ impl Survey {
     }
 }
 
+fn limits(role: Role) -> Limits {
+    if role == Role::Page { PAGE_SERVERS } else { COMPUTES }
+}
+
+/// Where on the ring to look first, and at how many nodes.
+fn neighbourhood(fleet: &Liveness, wish: &Wish) -> (Stretch, usize) {
+    let ring = fleet.ring(wish.role);
+    let near = wish.near.filter(|_| ring.nodes().len() > FEW).unwrap_or(Stretch::WHOLE);
+    (near, ring.beside(near).len().max(limits(wish.role).window_min))
+}
+
+/// A node that the fleet's growth has left far from the one that it would talk to is given up, or peers would only multiply.
+pub fn is_within_reach(fleet: &Liveness, wish: &Wish, node: &NodeName) -> bool {
+    let (near, window) = neighbourhood(fleet, wish);
+    fleet.ring(wish.role).around(near, 3 * window).any(|other| other == node)
+}
+
 pub fn choose(fleet: &Liveness, loads: &Loads, survey: &Survey, wish: &Wish) -> Option<(NodeName, Reason)> {
-    let limits = if wish.role == Role::Page { PAGE_SERVERS } else { COMPUTES };
+    let limits = limits(wish.role);
     let held_max = survey.limit(survey.held) + limits.held_slack;
     // Recent placements have a limit of their own, or its peers' backlogs would let one node take everything.
     let [recent_max, heat_max] =
         [survey.recent, survey.heat].map(|total| (survey.limit(total) + SLACK).max(limits.harmless_heat));
-    let hot = |one: &Candidate| one.recent > recent_max || one.heat > heat_max;
-    let fit = |name: &NodeName, slow_margin_s| {
+    let fit = |name: &NodeName, slow_margin_s, factor: f64| {
         let one = Candidate::new(fleet, fleet.peer(name)?, loads);
         let sound = !one.drawbacks(wish).contains(&true) && !survey.is_slow(one.lag_s, slow_margin_s);
-        (sound && one.held <= held_max && !hot(&one)).then_some(one)
+        let loads = [(one.held, held_max), (one.recent, recent_max), (one.heat, heat_max)];
+        (sound && loads.iter().all(|(load, max)| *load <= factor * max)).then_some(one)
     };
 
     let ring = fleet.ring(wish.role);
-    let near = wish.near.filter(|_| ring.nodes().len() > FEW).unwrap_or(Stretch::WHOLE);
-    let window = ring.beside(near).len().max(limits.window_min);
-    // A page server that the fleet's growth has left far from the compute is given up, or peers would only multiply.
-    let within_reach =
-        |home: &NodeName| wish.role != Role::Page || ring.around(near, 3 * window).any(|node| node == home);
-    if let Some(home) =
-        wish.home.filter(|home| fit(home, limits.slow_at_home_margin_s).is_some() && within_reach(home))
-    {
-        return Some((home.clone(), Reason::Home));
-    }
+    let (near, window) = neighbourhood(fleet, wish);
     let chosen = |one: Candidate, reason| {
-        let by_home = wish.home.map(|home| if home == one.name() { Reason::Home } else { Reason::Moved });
+        let by_home =
+            wish.home.or(wish.last).map(|home| if home == one.name() { Reason::Home } else { Reason::Moved });
         (one.name().clone(), by_home.unwrap_or(reason))
     };
+    let home = wish.home.and_then(|home| fit(home, SLOW_AT_HOME_MARGIN_S, AT_HOME_FACTOR));
+    let last = || wish.last.filter(|last| wish.role != Role::Page || is_within_reach(fleet, wish, last));
+    if let Some(one) = home.or_else(|| fit(last()?, limits.slow_if_cached_margin_s, 1.0)) {
+        return Some(chosen(one, Reason::Home));
+    }
 
     let widths =
         std::iter::successors(Some(window), |width| (*width < ring.nodes().len()).then_some(2 * width));
     for width in widths {
-        let pool: Vec<_> = ring.around(near, width).filter_map(|name| fit(name, SLOW_MARGIN_S)).collect();
+        let pool: Vec<_> =
+            ring.around(near, width).filter_map(|name| fit(name, SLOW_MARGIN_S, 1.0)).collect();
         let mean = pool.iter().map(|one| one.recent).sum::<f64>() / pool.len() as f64;
         let cool = pool.into_iter().filter(|one| one.recent <= ABOVE_NEIGHBOURS_MAX * mean + SLACK);
         if let Some(one) = cool.min_by_key(Candidate::emptiness) {

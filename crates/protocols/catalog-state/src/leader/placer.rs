@@ -14,7 +14,7 @@ use tidewell_wire::ring::Stretch;
 use tidewell_wire::row::Process;
 
 use super::blame::can_spare;
-use super::choice::{Load, Reason, SLOW_MARGIN_S, Survey, Wish, choose};
+use super::choice::{Load, Reason, SLOW_MARGIN_S, Survey, Wish, choose, is_within_reach};
 use super::chores::unusable_page_servers;
 use super::{Liveness, Standing};
 use crate::{Entry, RowChange, duties};
@@ -161,7 +161,7 @@ impl Placer {
     ) -> Option<NodeName> {
         let row = &entry.row;
         let near = || {
-            stretch(fleet, Role::Page, entry.last_page_server.as_ref())
+            stretch(fleet, Role::Page, entry.page_servers().next())
                 .or_else(|| stretch(fleet, Role::Gateway, gateway))
         };
 
@@ -176,9 +176,13 @@ impl Placer {
         let [cut, ill_linked] = &badly_linked(fleet, gateway, Role::Compute);
         let wish = Wish { cut, ill_linked, ..Wish::any(Role::Compute) };
         if want == Want::Primary {
-            let home = entry.last_compute.as_ref();
             return primary.or_else(|| {
-                self.place(fleet, (row.id, Slot::Primary), Wish { home, near: near(), avoid: &taken, ..wish })
+                let wish = Wish { near: near(), avoid: &taken, ..wish };
+                // A home stays where it is, so the compute follows it.
+                let is_near =
+                    |last: &&NodeName| row.extras.home.is_none() || is_within_reach(fleet, &wish, last);
+                let last = entry.last_compute.as_ref().filter(is_near);
+                self.place(fleet, (row.id, Slot::Primary), Wish { last, ..wish })
             });
         }
         // With no primary, stay off the compute where it would wake.
@@ -216,8 +220,9 @@ impl Placer {
         let [mut cut, ill_linked] = badly_linked(fleet, computes.into_iter().flatten().next(), Role::Page);
         cut.extend(unusable_page_servers(row, fleet));
         cut.extend(late.cloned());
-        let home = entry.last_page_server.as_ref();
-        let wish = Wish { role: Role::Page, home, near, avoid: &[], cut: &cut, ill_linked: &ill_linked };
+        let (home, last) = (row.extras.home.as_ref(), entry.last_page_server.as_ref());
+        let wish =
+            Wish { role: Role::Page, home, last, near, avoid: &[], cut: &cut, ill_linked: &ill_linked };
         self.place(fleet, (row.id, Slot::Pages), wish)
     }
 

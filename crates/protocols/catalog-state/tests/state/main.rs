@@ -6,6 +6,7 @@ mod crashes;
 mod forgotten;
 mod formats;
 mod holds;
+mod homes;
 mod leader;
 mod lineages;
 mod links;

@@ -11,6 +11,7 @@ mod closings;
 mod evict;
 mod fleet;
 mod health;
+mod homes;
 mod late_reads;
 mod moves;
 mod notify;
@@ -287,6 +288,7 @@ impl Watcher for Leader {
                 desk.recent.note(change, tokio::time::Instant::now());
                 if let Some(after) = &change.after {
                     self.announce(desk, change.before.as_ref().map(|before| &before.row), &after.row);
+                    change.before.iter().for_each(|before| self.tell_home(desk, before, after));
                     self.review(desk, after);
                 }
             }

@@ -1,0 +1,36 @@
+//! Keeps a database's home informed, although the row gives it no duty, and finds one for a database that is to be warmed.
+
+use std::sync::Arc;
+
+use tidewell_catalog_state::{Entry, read};
+use tidewell_core::{DatabaseId, NodeName};
+use tidewell_wire::catalog::{Answer, CatalogError};
+use tidewell_wire::homes::Dismiss;
+
+use super::{Desk, Leader};
+
+impl Leader {
+    pub fn find_home(&self, id: DatabaseId) -> Answer<Option<NodeName>> {
+        let Desk { placer, fleet, .. } = &mut *self.desk.lock();
+        let Some(entry) = self.member.state.read(|table| read::entry(table, id)) else { return Ok(None) };
+        let known = entry.page_servers().find(|node| fleet.peer(node).is_some_and(|peer| peer.takes_work()));
+        let home = known.cloned().or_else(|| placer.page_server(fleet, &entry));
+        home.map(Some).ok_or_else(|| CatalogError::Unavailable("no page server is alive".into()))
+    }
+
+    pub(super) fn tell_home(self: &Arc<Self>, desk: &mut Desk, before: &Entry, after: &Entry) {
+        let (id, home) = (after.row.id, &before.row.extras.home);
+        if before.name().is_some() && after.name().is_none() {
+            let peers = after.page_servers().filter_map(|node| desk.fleet.peer(node));
+            for peer in peers.filter(|peer| peer.state.alive) {
+                self.member.node.network.link(&peer.state.info.address).notify(&Dismiss(id));
+            }
+        } else if let Some(node) = home {
+            let served_by = &before.row.page_server;
+            let was_away = served_by.is_some() && served_by != home && after.row.page_server.is_none();
+            if was_away || after.row.extras.home != *home {
+                self.tell(desk, node, [id]);
+            }
+        }
+    }
+}
