@@ -304,6 +304,17 @@ pub enum Command {
         database: DatabaseId,
         node: NodeName,
     },
+    /// Has a database's computes stopped, and then gives it the name if that is still free. Superseded if it has been
+    /// configured or renamed since the row's `version`.
+    Rename {
+        database: DatabaseId,
+        version: u64,
+        name: String,
+    },
+    /// Needs the team to have no database, even in its trash. Its name is never used again.
+    DeleteTeam {
+        name: String,
+    },
 }
 
 /// What keeps a database stopped until its disks are back, or an operator accepts it.
@@ -399,6 +410,9 @@ pub enum Refusal {
     /// The database is stopped for a lost commit.
     #[error("{0}")]
     Damaged(String),
+    /// Something else must be done first, which the text names.
+    #[error("{0}")]
+    Conflict(String),
 }
 
 /// Reads rows by id, tombstones too.

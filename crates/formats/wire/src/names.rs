@@ -1,4 +1,12 @@
 //! Which database has a name, and since when. A name can pass from one database to another, and back.
+//!
+//! A name belongs to a team, and every message that takes one takes any of these forms:
+//!
+//! | form | means |
+//! | --- | --- |
+//! | `NAME.TEAM` | that team's database of that name |
+//! | `NAME` | the database that took the name while no other had it so. Only the admin's token asks for this |
+//! | `LABEL@TEAM` | the team's database that is named `LABEL`, or else the one whose [host](host_label) that is |
 
 use std::time::Duration;
 
@@ -7,6 +15,52 @@ use tidewell_core::{DatabaseId, NodeName, Timestamp};
 
 use crate::catalog::Answer;
 use crate::row::Row;
+
+/// `NAME.TEAM`, or the name alone if there is no team.
+pub fn join(name: &str, team: Option<&str>) -> String {
+    team.map_or_else(|| name.to_owned(), |team| [name, ".", team].concat())
+}
+
+/// The name within its team, and the team if it is given.
+pub fn split(name: &str) -> (&str, Option<&str>) {
+    name.split_once(['.', '@']).map_or((name, None), |(name, team)| (name, Some(team)))
+}
+
+/// The first label of a database's host name.
+pub fn host_label(name: &str, team: &str) -> String {
+    [name, "-", team].concat()
+}
+
+/// The name that has this [`host_label`].
+pub fn name_in_label<'a>(label: &'a str, team: &str) -> Option<&'a str> {
+    label.strip_suffix(team)?.strip_suffix('-').filter(|name| !name.is_empty())
+}
+
+/// `LABEL@TEAM`.
+pub fn name_or_label(label: &str, team: &str) -> String {
+    [label, "@", team].concat()
+}
+
+impl Row {
+    /// The name by which its team knows it.
+    pub fn own_name(&self) -> &str {
+        split(&self.name).0
+    }
+
+    /// The name that means no other team's database, whatever those are called.
+    pub fn full_name(&self) -> String {
+        join(self.own_name(), self.team.as_deref())
+    }
+
+    /// The forms that are sure to mean this database, for as long as it has its name.
+    pub fn names(&self) -> Vec<String> {
+        let team = self.team.as_deref().filter(|team| name_in_label(self.own_name(), team).is_some());
+        let mut names = vec![self.name.clone(), self.full_name()];
+        names.dedup();
+        names.extend(team.map(|team| name_or_label(self.own_name(), team)));
+        names
+    }
+}
 
 /// When a database got its name.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

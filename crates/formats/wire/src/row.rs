@@ -1,6 +1,7 @@
 //! A database's row in the catalog. For an idle database this is all that exists outside the store.
 
 mod stored;
+mod usage;
 
 use serde::{Deserialize, Serialize};
 use tidewell_core::{
@@ -8,6 +9,7 @@ use tidewell_core::{
     SegmentId, Term, Timestamp,
 };
 
+pub use self::usage::Usage;
 use crate::rebuild::{LEAP, lineage};
 
 /// Its [stored form](stored) never changes. A new field goes into [`Extras`].
@@ -16,6 +18,7 @@ pub struct Row {
     pub id: DatabaseId,
     /// Rises with every change, so that a holder of two copies keeps the newer.
     pub version: u64,
+    /// Unique in the cluster: `NAME`, or [`NAME.TEAM`](crate::names) if another had that first.
     pub name: String,
     pub team: Option<String>,
     pub settings: Settings,
@@ -54,6 +57,8 @@ stored::extras! {
     8 => keys_off: Vec<u64>,
     /// The page server that counts its wakes and may keep it on disk. A database has none before its first session.
     10 => home: Option<NodeName>,
+    /// The name that it takes once its computes have stopped.
+    18 => next_name: Option<String>,
 }
 
 /// A position names one state within a history. Each rewind and each rebuild begins a greater one.
@@ -301,15 +306,6 @@ pub enum PinPurpose {
     /// A rebuild ended the database at `position`, in `term` or before, and may have missed later commits. Lasts until
     /// another commit is uploaded.
     Doubt { position: Position, term: Term },
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Usage {
-    pub active_us: u64,
-    pub cpu_us: u64,
-    pub wakes: u64,
-    pub commits: u64,
-    pub bytes_written: u64,
 }
 
 #[cfg(test)]

@@ -1,6 +1,7 @@
 //! One awake database.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -20,6 +21,8 @@ struct Shared {
     keys_off: KeysOff,
     monitor: Arc<Monitor>,
     rowids: Rowids,
+    rows_read: AtomicU64,
+    rows_written: AtomicU64,
     pool: Pool,
 }
 
@@ -39,6 +42,8 @@ impl Database {
             keys_off: KeysOff::default(),
             monitor: Arc::default(),
             rowids: Rowids::default(),
+            rows_read: 0.into(),
+            rows_written: 0.into(),
         }))
     }
 
@@ -76,6 +81,16 @@ impl Database {
     /// The CPU time of all its requests so far, with those that are still running.
     pub fn cpu_time(&self) -> Duration {
         Duration::from_nanos(self.budget().cpu_ns.load(Relaxed))
+    }
+
+    /// How many rows its statements have read, and how many they have written.
+    pub fn rows_used(&self) -> (u64, u64) {
+        (self.0.rows_read.load(Relaxed), self.0.rows_written.load(Relaxed))
+    }
+
+    pub(crate) fn count_rows(&self, read: u64, written: u64) {
+        self.0.rows_read.fetch_add(read, Relaxed);
+        self.0.rows_written.fetch_add(written, Relaxed);
     }
 
     pub(crate) fn storage(&self) -> &Arc<dyn Storage> {

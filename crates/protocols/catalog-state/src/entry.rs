@@ -98,7 +98,7 @@ impl Entry {
 
     /// Whether its primary and its replicas must leave.
     pub fn is_stopped(&self) -> bool {
-        self.is_trashed() || self.row.extras.lost.is_some()
+        self.is_trashed() || self.row.extras.lost.is_some() || self.row.extras.next_name.is_some()
     }
 
     /// The nodes that may have it cached, or `None` if any may.
@@ -166,8 +166,8 @@ impl Entry {
     }
 
     fn name_keys(&self) -> BTreeSet<Vec<u8>> {
-        let teams = [None, self.row.team.as_deref()];
-        teams.into_iter().filter_map(|team| Some(keys::name(team, self.name()?))).collect()
+        let in_team = || keys::name(self.row.team.as_deref(), self.row.own_name());
+        self.name().map(|name| [keys::name(None, name), in_team()].into()).unwrap_or_default()
     }
 }
 

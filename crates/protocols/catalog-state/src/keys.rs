@@ -9,7 +9,7 @@
 //! | `e` database | where blind take-overs have ended its segments |
 //! | `w` database | when an undelete last gave it a name |
 //! | `x` database | nothing: the id is spent |
-//! | `n` name | database |
+//! | `n` the row's name, which [may end in its team's](crate::names) | database |
 //! | `t` team, name | database |
 //! | `o` node, database, duty | nothing: the row names that node |
 //! | `d` time, database | nothing: the leader must look at the row then |
@@ -24,7 +24,7 @@
 //! | `G` team or all, 255 | where that log starts |
 //! | `G` team or none, kind | where that queue of the audit log starts, and its length |
 //! | `G` team or none, kind, time, number | nothing: the entry is in that queue |
-//! | `T` team | the team. The one without a name holds the cluster's totals |
+//! | `T` team | the team. The one without a name holds the cluster's totals. A deleted one has the last epoch |
 //! | `Q` | nothing: the totals count databases' sizes |
 //! | `u` team or all, hour | usage |
 //! | `N` node | [`crate::NodeRecord`] |

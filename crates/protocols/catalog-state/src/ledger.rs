@@ -20,6 +20,15 @@ const HOURS_KEPT: u32 = USAGE_DAYS as u32 * 24;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct StoredTeam(pub Team);
 
+/// The epoch of a deleted team. Its record stays, to keep its name and to count what its tombstones store.
+const DELETED: u32 = u32::MAX;
+
+impl StoredTeam {
+    pub(crate) fn exists(&self) -> bool {
+        !self.0.name.is_empty() && self.0.token_epoch != DELETED
+    }
+}
+
 impl Format for StoredTeam {
     const NAME: &'static str = "team";
     const MAGIC: [u8; 4] = *b"TWte";
@@ -45,6 +54,8 @@ pub(crate) fn combine(a: Usage, b: Usage, each: fn(u64, u64) -> u64) -> Usage {
         wakes: each(a.wakes, b.wakes),
         commits: each(a.commits, b.commits),
         bytes_written: each(a.bytes_written, b.bytes_written),
+        rows_read: each(a.rows_read, b.rows_read),
+        rows_written: each(a.rows_written, b.rows_written),
     }
 }
 
@@ -57,11 +68,31 @@ fn save_team(table: &mut impl TableMut, team: Team) {
 }
 
 pub(crate) fn create_team(table: &mut impl TableMut, name: String, id: u64, quota: Quota) -> Verdict {
-    match read::team(table, &name) {
-        Some(team) if team.id == id => {}
+    match load(table, &keys::team(&name)) {
+        Some(StoredTeam(team)) if team.token_epoch == DELETED => {
+            return Err(Refusal::Conflict(format!(
+                "`{name}` was a deleted team's name, and can't be used again"
+            )));
+        }
+        Some(team) if team.exists() && team.0.id == id => {}
         None if !name.is_empty() => save_team(table, new_team(&name, id, quota)),
         _ => return Err(Refusal::NameTaken),
     }
+    Ok(())
+}
+
+pub(crate) fn delete_team(table: &mut impl TableMut, name: &str) -> Verdict {
+    let StoredTeam(team) =
+        load(table, &keys::team(name)).filter(|_| !name.is_empty()).ok_or(Refusal::NotFound)?;
+    for (prefix, kind) in [
+        (keys::name(Some(name), ""), "databases"),
+        (keys::trash_named(Some(name), None), "deleted databases"),
+    ] {
+        if crate::table::has_any(table, &prefix) {
+            return Err(Refusal::Conflict(format!("the team still has {kind}: erase them first")));
+        }
+    }
+    save_team(table, Team { token_epoch: DELETED, ..team });
     Ok(())
 }
 
@@ -71,7 +102,7 @@ pub(crate) fn edit_team(
     edit: impl FnOnce(&mut Team) -> Verdict,
 ) -> Verdict {
     let StoredTeam(mut team) =
-        load(table, &keys::team(name)).filter(|_| !name.is_empty()).ok_or(Refusal::NotFound)?;
+        load(table, &keys::team(name)).filter(StoredTeam::exists).ok_or(Refusal::NotFound)?;
     edit(&mut team)?;
     save_team(table, team);
     Ok(())

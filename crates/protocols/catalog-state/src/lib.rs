@@ -15,6 +15,7 @@ mod keys;
 pub mod leader;
 mod ledger;
 mod loans;
+mod names;
 mod nodes;
 mod op;
 mod pins;

@@ -331,6 +331,10 @@ impl<'a, T: TableMut> Machine<'a, T> {
             }
             Command::Drain { node, seen, draining } => self.drain(&node, seen, draining),
             Command::Retire { node, disk } => self.edit_node(&node, |record| record.retire(disk)),
+            Command::Rename { database, version, name } => {
+                self.edit(database, |machine, entry| machine.rename(entry, version, name))
+            }
+            Command::DeleteTeam { name } => ledger::delete_team(self.table, &name),
             Command::CreateTeam { name, id, quota } => ledger::create_team(self.table, name, id, quota),
             Command::ConfigureTeam { name, quota_version, quota } => {
                 ledger::edit_team(self.table, &name, |team| {
@@ -354,6 +358,9 @@ impl<'a, T: TableMut> Machine<'a, T> {
         let verdict = change(self, &mut entry);
         if verdict.is_ok() {
             entry.tidy(self.now);
+            if !entry.is_awake() {
+                self.finish_renaming(&mut entry);
+            }
             quota::release(self.table, &before, &mut entry);
         }
         if verdict.is_err() || entry == before {

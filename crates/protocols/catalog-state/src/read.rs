@@ -5,6 +5,7 @@ use std::ops::ControlFlow;
 
 use tidewell_core::{DatabaseId, NodeName, Timestamp};
 use tidewell_wire::catalog::List;
+use tidewell_wire::names::{name_in_label, split};
 use tidewell_wire::row::{Pin, Row};
 use tidewell_wire::team::{ListTeams, Team, Totals};
 
@@ -50,12 +51,14 @@ pub fn row_unless_intended(table: &impl Table, id: DatabaseId) -> Option<Row> {
 }
 
 pub fn lookup(table: &impl Table, name: &str) -> Option<Entry> {
-    let id = keys::last_id(&table.get(&keys::name(None, name))?);
-    let entry = entry(table, id).filter(|entry| entry.row.name == name);
+    let (own, team) = split(name);
+    let find = |own| Some((own, keys::last_id(&table.get(&keys::name(team, own))?)));
+    let (own, id) = find(own).or_else(|| find(name_in_label(own, name.split_once('@')?.1)?))?;
+    let entry = entry(table, id).filter(|entry| entry.row.own_name() == own);
     Some(entry.expect("this catalog member's disk is damaged: a name leads to the wrong row"))
 }
 
-/// When a database got its name: as its creation began, unless it was undeleted since.
+/// When a database got its name: as its creation began, unless it was undeleted or renamed since.
 pub fn named_at(table: &impl Table, id: DatabaseId) -> Timestamp {
     let time = |bytes: Vec<u8>| Timestamp(u64::from_be_bytes(bytes.try_into().expect("it is a u64")));
     table.get(&keys::named(id)).map_or(id.time(), time)
@@ -124,7 +127,7 @@ pub fn nodes(table: &impl Table) -> Vec<NodeRecord> {
 }
 
 pub fn team(table: &impl Table, name: &str) -> Option<Team> {
-    load(table, &keys::team(name)).filter(|_| !name.is_empty()).map(|team| without_trash(table, team))
+    load(table, &keys::team(name)).filter(StoredTeam::exists).map(|team| without_trash(table, team))
 }
 
 /// A team is billed for what its deleted databases store, but that doesn't count against its quota.
@@ -136,7 +139,14 @@ fn without_trash(table: &impl Table, StoredTeam(mut team): StoredTeam) -> Team {
 pub fn teams(table: &impl Table, request: &ListTeams) -> Vec<Team> {
     let from = keys::after(keys::team(request.after.as_deref().unwrap_or_default()));
     let limit = PAGE_MAX.min(request.limit as usize);
-    let teams = collect_from(table, keys::TEAMS, &from, limit, |_, team| decode(team));
+    let mut teams = Vec::new();
+    table.scan(&from, |key, team| {
+        if !key.starts_with(keys::TEAMS) || teams.len() >= limit {
+            return ControlFlow::Break(());
+        }
+        teams.extend(Some(decode(team)).filter(StoredTeam::exists));
+        ControlFlow::Continue(())
+    });
     teams.into_iter().map(|team| without_trash(table, team)).collect()
 }
 

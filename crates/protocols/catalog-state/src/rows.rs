@@ -9,7 +9,7 @@ use tidewell_wire::row::{Owner, Process, Replica, Row, Segment, Settings, Usage}
 
 use crate::entry::Grave;
 use crate::op::{Machine, Verdict, require};
-use crate::{Entry, TableMut, keys, ledger, read};
+use crate::{Entry, TableMut, keys, ledger, names, read};
 
 /// How soon a head falls due again when its page server's clock is behind the leader's.
 const REVISIT_MS: u64 = 2000;
@@ -30,12 +30,12 @@ impl<T: TableMut> Machine<'_, T> {
         let mut row = Row { version, team, settings, page_size, page_count, head, ..Row::new(id, name) };
         row.position = row.uploaded();
         row.page_count = row.head.as_ref().map_or(row.page_count, |head| head.page_count);
-        let entry = Entry::new(row);
+        let mut entry = Entry::new(row);
 
-        let admitted = match self.table.get(&keys::name(None, &entry.row.name)) {
-            Some(_) => Err(Refusal::NameTaken),
-            None => ledger::admit_database(self.table, &entry),
-        };
+        let admitted = names::available(self.table, &entry.row, &entry.row.name).and_then(|name| {
+            entry.row.name = name;
+            ledger::admit_database(self.table, &entry)
+        });
         if admitted.is_err() {
             // The sender will now delete the row's objects, so a late copy of its command must fail too.
             self.table.put(&keys::spent(id), &[]);

@@ -87,3 +87,7 @@ pub(crate) fn keys_between(table: &impl Table, from: &[u8], until: &[u8], limit:
     });
     found
 }
+
+pub(crate) fn has_any(table: &impl Table, prefix: &[u8]) -> bool {
+    !collect_from(table, prefix, prefix, 1, |_, _| ()).is_empty()
+}

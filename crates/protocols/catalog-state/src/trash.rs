@@ -6,6 +6,7 @@
 
 use tidewell_core::{DatabaseId, Timestamp};
 use tidewell_wire::catalog::Refusal;
+use tidewell_wire::names::split;
 use tidewell_wire::trash::{ListTrash, Trashed};
 
 use crate::backup::hold;
@@ -13,7 +14,7 @@ use crate::entry::Grave;
 use crate::op::{Machine, Verdict, require};
 use crate::read::PAGE_MAX;
 use crate::table::collect_from;
-use crate::{Entry, Table, TableMut, keys, ledger, read};
+use crate::{Entry, Table, TableMut, keys, ledger, names, read};
 
 /// The most that one `TrashAndEvict` erases.
 const EVICTIONS_MAX: usize = 16;
@@ -112,15 +113,15 @@ impl<T: TableMut> Machine<'_, T> {
     ) -> Verdict {
         self.edit(id, |machine, entry| {
             let Some(Grave::Trashed { at, .. }) = entry.grave else {
-                return entry.require_live().and(require(entry.row.name == name));
+                return entry.require_live().and(require(entry.row.own_name() == split(&name).0));
             };
             entry.require_live()?;
             require(at == trashed_at)?;
-            if read::lookup(machine.table, &name).is_some_and(|other| other.row.id != id) {
-                return Err(Refusal::NameTaken);
+            let has_kept_name = entry.name().is_some() && entry.row.own_name() == split(&name).0;
+            if !has_kept_name {
+                entry.row.name = names::available(machine.table, &entry.row, &name)?;
             }
-            let has_kept_name = entry.name() == Some(&name);
-            (entry.grave, entry.row.name) = (None, name);
+            entry.grave = None;
             entry.row.version += 1;
             // So that a late copy of the deletion is refused.
             entry.configured = entry.row.version;
@@ -158,8 +159,9 @@ impl Entry {
         let Some(Grave::Trashed { at, .. }) = self.grave else { return Vec::new() };
         let (team, name) = (self.row.team.as_deref(), Some(self.row.name.as_str()));
         let by_age = team.map(|team| keys::trash_by_age(team, Some(at)));
-        let prefixes =
-            [keys::trash_named(None, name), keys::trash_named(team, name)].into_iter().chain(by_age);
+        let prefixes = [keys::trash_named(None, name), keys::trash_named(team, Some(self.row.own_name()))]
+            .into_iter()
+            .chain(by_age);
         prefixes.map(|prefix| keys::with_id(&prefix, self.row.id)).collect()
     }
 }

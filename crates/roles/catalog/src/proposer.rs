@@ -99,6 +99,8 @@ fn lane(op: &Op) -> Lane {
         | Command::RecordCall { .. }
         | Command::Reinstate { .. }
         | Command::AcceptRebuild(_)
+        | Command::Rename { .. }
+        | Command::DeleteTeam { .. }
         | Command::CreateTeam { .. } => Lane::Rest,
     }
 }

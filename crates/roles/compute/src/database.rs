@@ -94,8 +94,9 @@ impl Database {
 
     /// The claim's total so far.
     pub fn usage(&self) -> Usage {
-        let usage =
-            Usage { cpu_us: self.engine.cpu_time().as_micros() as u64, ..self.activity.lock().usage() };
+        let (cpu_us, (rows_read, rows_written)) =
+            (self.engine.cpu_time().as_micros() as u64, self.engine.rows_used());
+        let usage = Usage { cpu_us, rows_read, rows_written, ..self.activity.lock().usage() };
         self.primary().map_or(usage, |primary| primary.with_writes(usage))
     }
 

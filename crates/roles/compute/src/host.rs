@@ -291,13 +291,17 @@ impl Host {
         drop(start);
         self.note_wake(started.elapsed());
 
-        let name = FindAwake { name: database.claim().row().name.clone(), replica: key.replica };
-        self.names.lock().insert(name.clone(), key.database);
+        let names =
+            database.claim().row().names().into_iter().map(|name| FindAwake { name, replica: key.replica });
+        let names = Vec::from_iter(names);
+        self.names.lock().extend(names.iter().map(|name| (name.clone(), key.database)));
         let suspended = supervise(&database).await;
-        if let Entry::Occupied(named) = self.names.lock().entry(name)
-            && *named.get() == key.database
-        {
-            named.remove();
+        for name in names {
+            if let Entry::Occupied(named) = self.names.lock().entry(name)
+                && *named.get() == key.database
+            {
+                named.remove();
+            }
         }
         if suspended {
             metrics.suspends.inc();

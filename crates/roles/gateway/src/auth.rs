@@ -15,6 +15,7 @@ use tidewell_core::{DatabaseId, Format, Timestamp};
 use tidewell_hrana::code::{AUTH_JWT_EXPIRED, AUTH_JWT_INVALID, AUTH_JWT_MISSING};
 use tidewell_node::{Catalog, Credentials, TeamEpochs};
 use tidewell_wire::compute::Token;
+use tidewell_wire::names::join;
 use tidewell_wire::rebuild::is_suspension;
 use tidewell_wire::row::Row;
 use tidewell_wire::signed::Signer;
@@ -35,7 +36,7 @@ pub enum Grant {
         id: u64,
         epoch: u32,
     },
-    /// `owner` is the database's team. It grants nothing, and only says whose share of the gateway the token uses.
+    /// `owner` is the database's team. It grants nothing. Once the token is opened, `name` is the full name.
     Database {
         name: String,
         id: DatabaseId,
@@ -56,13 +57,19 @@ impl Format for Grant {
 #[derive(Clone, Debug)]
 pub struct Tenancy {
     pub database: DatabaseId,
+    pub name: String,
     pub team: Option<String>,
     token_epoch: u32,
 }
 
 impl From<&Row> for Tenancy {
     fn from(row: &Row) -> Self {
-        Self { database: row.id, team: row.team.clone(), token_epoch: row.token_epoch }
+        Self {
+            database: row.id,
+            name: row.name.clone(),
+            team: row.team.clone(),
+            token_epoch: row.token_epoch,
+        }
     }
 }
 
@@ -73,7 +80,7 @@ impl Grant {
 
     pub fn for_database(row: &Row, read_only: bool, expires: Option<Timestamp>) -> Self {
         Self::Database {
-            name: row.name.clone(),
+            name: row.own_name().into(),
             id: row.id,
             epoch: row.token_epoch,
             read_only,
@@ -191,7 +198,11 @@ impl Authority {
         }
         // No such token is ever signed, and a retired secret must not be a way to make one.
         let grant = token.strip_prefix(PREFIX).and_then(|text| self.signer.open(text));
-        grant.filter(|grant| *grant != Grant::Admin).ok_or_else(invalid)
+        let mut grant = grant.filter(|grant| *grant != Grant::Admin).ok_or_else(invalid)?;
+        if let Grant::Database { name, owner: Some(team), .. } = &mut grant {
+            *name = join(name, Some(team));
+        }
+        Ok(grant)
     }
 
     /// Whether the grant still stands, as far as that can be told without its database's row.
@@ -250,7 +261,12 @@ mod tests {
     #[test]
     fn a_grant_opens_only_its_own_databases() {
         let status = |grant: &Grant, id, team: Option<&str>, token_epoch| {
-            let tenancy = Tenancy { database: DatabaseId(id), team: team.map(Into::into), token_epoch };
+            let tenancy = Tenancy {
+                database: DatabaseId(id),
+                name: "a".into(),
+                team: team.map(Into::into),
+                token_epoch,
+            };
             grant.check("a", &tenancy).map_or_else(|failure| failure.status.as_u16(), |()| 200)
         };
         let team = Grant::Team { name: "red".into(), id: 1, epoch: 0 };

@@ -73,7 +73,9 @@ impl Failure {
 
     /// Also the answer for another team's database, whose existence isn't this caller's business.
     pub fn no_database(name: &str) -> Self {
-        Self::not_found(format_args!("there is no database named `{name}`"))
+        let (name, team) = tidewell_wire::names::split(name);
+        let place = team.map(|team| format!(" in the team `{team}`")).unwrap_or_default();
+        Self::not_found(format_args!("there is no database named `{name}`{place}"))
     }
 
     pub fn conflict(code: &'static str, message: impl Display) -> Self {

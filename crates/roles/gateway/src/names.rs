@@ -1,7 +1,10 @@
 //! The names of databases and teams.
 
 use tidewell_core::NAME_BYTES_MAX;
+use tidewell_wire::names::{join, name_in_label, name_or_label};
+use tidewell_wire::row::Row;
 
+use crate::auth::Grant;
 use crate::failure::{Failure, Result};
 
 /// A client given a URL without its final slash puts one of these where the name should be.
@@ -21,4 +24,45 @@ pub fn check_name(name: &str) -> Result<()> {
         return Err(Failure::bad_request(format_args!("`{name}` is reserved: it is part of the SQL URLs")));
     }
     Ok(())
+}
+
+/// The parts of `NAME` or `NAME.TEAM`, as a client wrote it.
+pub fn parse_name(text: &str) -> Result<(&str, Option<&str>)> {
+    match text.split_once('.') {
+        Some((name, team)) if check_name(name).and(check_name(team)).is_ok() => Ok((name, Some(team))),
+        _ => check_name(text).map(|()| (text, None)),
+    }
+}
+
+/// The full name for a database that is to be called `text`. It stays in its team.
+pub fn another_name(row: &Row, text: &str) -> Result<String> {
+    match parse_name(text)? {
+        (_, Some(team)) if Some(team) != row.team.as_deref() => Err(Failure::bad_request(format_args!(
+            "`{text}` names another team, and a database can't change its team"
+        ))),
+        (name, _) => Ok(join(name, row.team.as_deref())),
+    }
+}
+
+impl Grant {
+    /// What to ask the catalog for, when this token's holder names a database.
+    pub fn full_name(&self, text: &str) -> Result<String> {
+        match (parse_name(text)?, self.owner()) {
+            ((_, Some(team)), Some(own)) if team != own => Err(Failure::no_database(text)),
+            ((name, team), own) => Ok(join(name, own.or(team))),
+        }
+    }
+
+    /// The same for the first label of a host, which is `NAME-TEAM` or the name alone.
+    pub fn full_name_of_host(&self, label: &str) -> Result<String> {
+        match self.owner().and_then(|team| Some((name_in_label(label, team)?, team))) {
+            Some((name, team)) if check_name(name).is_ok() => Ok(name_or_label(label, team)),
+            _ => self.full_name(label),
+        }
+    }
+
+    /// The name by which this token's holder reaches a database.
+    pub fn name_of(&self, row: &Row) -> String {
+        if self.owner().is_some() { row.own_name() } else { &row.name }.to_owned()
+    }
 }

@@ -8,9 +8,6 @@ use super::time::moment_or_day;
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// One team's log [default: all that the token reaches]
-    #[arg(long, value_name = "NAME")]
-    team: Option<String>,
     /// The start, such as 2027-01-01T12:00:00Z, or 2027-01-01 for the start of that day in UTC
     #[arg(long, value_name = "TIME", value_parser = moment_or_day)]
     from: Option<String>,
@@ -21,8 +18,9 @@ pub struct Options {
     target: Target,
 }
 
-pub async fn run(Options { team, from, json, target }: Options) -> Result<()> {
-    let filter = [("team", team.as_deref()), ("from", from.as_deref())];
-    let calls = target.connect()?.list(["audit", "calls"], &filter, None, usize::MAX).await?;
+pub async fn run(Options { from, json, target }: Options) -> Result<()> {
+    let client = target.connect()?;
+    let filter = [("team", client.team.as_deref()), ("from", from.as_deref())];
+    let calls = client.list(["audit", "calls"], &filter, None, usize::MAX).await?;
     Report::list(calls, "calls", &["time", "by", "team", "status", "method", "path", "body"]).print(json)
 }

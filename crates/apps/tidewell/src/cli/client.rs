@@ -23,6 +23,9 @@ pub struct Target {
     /// Any cluster's gateway, with a token in TIDEWELL_TOKEN [default: TIDEWELL_URL]
     #[arg(long, global = true)]
     url: Option<String>,
+    /// For the admin: only this team's databases. Each name then means NAME.TEAM
+    #[arg(long, global = true, value_name = "NAME")]
+    team: Option<String>,
 }
 
 fn variable(name: &str) -> Option<String> {
@@ -75,7 +78,13 @@ impl Target {
             // The system's certificates are slow to load, and a bare container has none.
             http = http.tls_certs_only([]);
         }
-        Ok(Client { base, token: token.trim().into(), http: http.build()?, headers: HeaderMap::new() })
+        Ok(Client {
+            base,
+            token: token.trim().into(),
+            http: http.build()?,
+            headers: HeaderMap::new(),
+            team: self.team.clone(),
+        })
     }
 }
 
@@ -97,14 +106,29 @@ pub struct Client {
     http: reqwest::Client,
     /// Sent with every request.
     headers: HeaderMap,
+    pub team: Option<String>,
 }
 
 impl Client {
+    /// A database's name, with that of `--team` unless it has a team's already.
+    pub fn full_name(&self, name: &str) -> String {
+        tidewell_wire::names::join(name, self.team.as_deref().filter(|_| !name.contains('.')))
+    }
+
     /// Each segment is escaped, so a name can't reach another path.
     pub fn url(&self, segments: &[&str]) -> Result<Url> {
         if let Some(dots) = segments.iter().find(|segment| matches!(**segment, "." | "..")) {
             bail!("{dots} is not a valid name");
         }
+        let name_at = match segments {
+            ["db", ..] => Some(1),
+            ["api", "v1", "databases", ..] => Some(3),
+            _ => None,
+        };
+        let segments = segments
+            .iter()
+            .enumerate()
+            .map(|(at, &it)| if Some(at) == name_at { self.full_name(it) } else { it.into() });
         let mut url = self.base.clone();
         url.path_segments_mut().expect("an HTTP URL has a path").pop_if_empty().extend(segments);
         Ok(url)

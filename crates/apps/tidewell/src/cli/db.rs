@@ -59,6 +59,8 @@ pub enum Command {
         #[command(flatten)]
         settings: Settings,
     },
+    /// Give a database another name. Its open transactions are aborted, and its own tokens need making again
+    Rename { name: String, new_name: String },
     /// Make a database idle now
     Suspend {
         name: String,
@@ -184,6 +186,7 @@ impl Command {
         match self {
             Self::Configure { name, .. }
             | Self::Suspend { name, .. }
+            | Self::Rename { name, .. }
             | Self::Restore { name, .. }
             | Self::RevokeTokens { name }
             | Self::AcceptLoss { name: Some(name), .. }
@@ -208,17 +211,22 @@ pub async fn run(command: Command, client: &Client) -> Result<Report> {
     };
     let create = async |name: &str, mut body: Value| {
         body["name"] = name.into();
+        body["team"] = json!(client.team);
         located(client, name, "Created", client.post(&["databases"], body).await?)
     };
     Ok(match command {
         Command::Create { name, settings } => create(&name, json!(settings)).await?,
         Command::Branch { source, name, point, settings } => {
             let mut from = json!(point);
-            from["database"] = source.into();
+            from["database"] = client.full_name(&source).into();
             create(&name, with_source(&settings, from)).await?
         }
         Command::Copy { source, name, settings } => {
-            create(&name, with_source(&settings, json!({"database": source, "copy": true}))).await?
+            create(
+                &name,
+                with_source(&settings, json!({"database": client.full_name(&source), "copy": true})),
+            )
+            .await?
         }
         Command::Import { name, file, real_digits } => {
             located(client, &name, "Imported", files::import(client, &name, &file, real_digits).await?)?
@@ -231,7 +239,7 @@ pub async fn run(command: Command, client: &Client) -> Result<Report> {
             let list = client
                 .list(
                     ["databases"; 2],
-                    &[("prefix", Some(&prefix))],
+                    &[("prefix", Some(&prefix)), ("team", client.team.as_deref())],
                     after,
                     limit.map_or(usize::MAX, usize::from),
                 )
@@ -252,6 +260,10 @@ pub async fn run(command: Command, client: &Client) -> Result<Report> {
         Command::Suspend { name, evict } => {
             let answer = client.post(&["databases", &name, "suspend"], json!({"evict": evict})).await?;
             Report::new(answer, format!("{name} is idle"))
+        }
+        Command::Rename { name, new_name } => {
+            let answer = client.post(&["databases", &name, "rename"], json!({"name": new_name})).await?;
+            located(client, &new_name, &format!("Renamed {name} to"), answer)?
         }
         Command::Reinstate { name } => {
             let answer = client.post(&["databases", &name, "reinstate"], json!({})).await?;
@@ -307,7 +319,8 @@ pub async fn run(command: Command, client: &Client) -> Result<Report> {
             Report::new(answer, format!("Cancelled {id}"))
         }
         Command::Deleted => {
-            let list = client.list(["deleted"; 2], &[], None, usize::MAX).await?;
+            let list =
+                client.list(["deleted"; 2], &[("team", client.team.as_deref())], None, usize::MAX).await?;
             Report::list(list, "deleted", &["name", "id", "size_bytes", "deleted_at", "erased_at"])
         }
         Command::Undelete { name, new_name, id } => {
@@ -334,7 +347,8 @@ pub async fn run(command: Command, client: &Client) -> Result<Report> {
 /// The last to be deleted comes first.
 async fn deleted_ids(client: &Client, name: &str) -> Result<Vec<String>> {
     ensure!(!name.is_empty(), "a name can't be empty");
-    let list = client.list(["deleted"; 2], &[("name", Some(name))], None, usize::MAX).await?;
+    let list =
+        client.list(["deleted"; 2], &[("name", Some(&client.full_name(name)))], None, usize::MAX).await?;
     let facts = |it: &Value| Some((it["deleted_at"].as_str()?.parse().ok()?, it["id"].as_str()?.to_owned()));
     let mut found: Vec<(jiff::Timestamp, _)> =
         list["deleted"].as_array().into_iter().flatten().filter_map(facts).collect();
@@ -359,7 +373,8 @@ fn confirm_deletion(name: &str, is_final: bool, yes: bool) -> Result<()> {
 }
 
 fn located(client: &Client, name: &str, verb: &str, mut answer: Value) -> Result<Report> {
-    let url = client.url(&["db", name, ""])?;
+    // The admin's name for it ends in its team's, if another team had the name first.
+    let url = client.url(&["db", answer["name"].as_str().unwrap_or(name), ""])?;
     answer["url"] = url.as_str().into();
     Ok(Report::new(answer, format!("{verb} {name}, at {url}")))
 }

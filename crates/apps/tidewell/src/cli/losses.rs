@@ -24,7 +24,7 @@ pub async fn accept(client: &Client, name: &str) -> Result<Report> {
 
 /// A database that fails holds up no other.
 pub async fn accept_all(client: &Client) -> Result<Report> {
-    let list = client.list(["databases"; 2], &[], None, usize::MAX).await?;
+    let list = client.list(["databases"; 2], &[("team", client.team.as_deref())], None, usize::MAX).await?;
     let waiting = list["databases"].as_array().into_iter().flatten().filter(|it| !it["loss"].is_null());
     let calls = waiting
         .filter_map(|database| database["name"].as_str())

@@ -26,6 +26,8 @@ pub enum Command {
         #[command(flatten)]
         quota: Limits,
     },
+    /// Delete a team whose databases have all been erased. Its name can't be used again
+    Delete { name: String },
     /// Make another token for a team
     Token { name: String },
     /// Revoke every token made so far for a team, and for its databases
@@ -87,6 +89,10 @@ pub async fn run(command: Command, client: &Client) -> Result<Report> {
             let more = if keep_database_tokens { "" } else { " and of its databases" };
             Report::new(answer, format!("Revoked the tokens of {name}{more}"))
         }
+        Command::Delete { name } => Report::new(
+            client.json(client.api(Method::DELETE, &["teams", &name])?).await?,
+            format!("Deleted {name}"),
+        ),
         Command::Mine => Report::fields(client.get(&["account"]).await?),
     })
 }

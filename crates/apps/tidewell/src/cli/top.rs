@@ -22,9 +22,6 @@ pub struct Options {
 
 #[derive(clap::Args, serde::Serialize)]
 struct Scope {
-    /// Only this team's
-    #[arg(long, value_name = "NAME")]
-    team: Option<String>,
     /// Only those that this node works for
     #[arg(long, value_name = "NAME")]
     node: Option<String>,
@@ -35,7 +32,9 @@ struct Scope {
 
 pub async fn run(Options { teams, scope, json, target }: Options) -> Result<()> {
     let client = target.connect()?;
-    let busiest = client.json(client.api(Method::GET, &["busiest"])?.query(&scope)).await?;
+    let busiest = client
+        .json(client.api(Method::GET, &["busiest"])?.query(&scope).query(&[("team", &client.team)]))
+        .await?;
     let columns = ["name", "team", "cpu_ms", "statements", "commits", "bytes_written"];
     Report::list(busiest, if teams { "teams" } else { "databases" }, &columns).print(json)
 }

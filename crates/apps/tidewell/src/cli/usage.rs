@@ -24,11 +24,8 @@ pub struct Options {
 #[derive(clap::Args, serde::Serialize)]
 struct Scope {
     /// One database [default: all that the token reaches]
-    #[arg(long, value_name = "NAME", conflicts_with = "team")]
-    database: Option<String>,
-    /// One team
     #[arg(long, value_name = "NAME")]
-    team: Option<String>,
+    database: Option<String>,
     /// The start, such as 2027-01-01T12:00:00Z, or 2027-01-01 for the start of that day in UTC
     #[arg(long, value_name = "TIME", value_parser = moment_or_day)]
     from: Option<String>,
@@ -37,12 +34,23 @@ struct Scope {
     to: Option<String>,
 }
 
-pub async fn run(Options { scope, json, csv, target }: Options) -> Result<()> {
+pub async fn run(Options { mut scope, json, csv, target }: Options) -> Result<()> {
     let client = target.connect()?;
-    let request = client.api(Method::GET, &["usage"])?.query(&scope);
+    scope.database = scope.database.map(|name| client.full_name(&name));
+    let request = client.api(Method::GET, &["usage"])?.query(&scope).query(&[("team", &client.team)]);
     if csv {
         return line(client.send(request.query(&[("format", "csv")])).await?.text().await?.trim_end());
     }
-    let columns = ["hour", "active_ms", "cpu_ms", "wakes", "commits", "bytes_written", "stored_bytes"];
+    let columns = [
+        "hour",
+        "active_ms",
+        "cpu_ms",
+        "wakes",
+        "commits",
+        "bytes_written",
+        "stored_bytes",
+        "rows_read",
+        "rows_written",
+    ];
     Report::list(client.json(request).await?, "hours", &columns).print(json)
 }

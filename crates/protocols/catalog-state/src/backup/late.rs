@@ -5,13 +5,13 @@
 //! evicted from that, and no id is spent.
 
 use tidewell_core::{DatabaseId, Timestamp};
-use tidewell_wire::catalog::{Command, Refusal};
+use tidewell_wire::catalog::Command;
 use tidewell_wire::row::Row;
 
 use super::{adopt, recovered_name};
 use crate::entry::Grave;
 use crate::op::{Machine, Verdict, require};
-use crate::{TableMut, apply, ledger, read};
+use crate::{TableMut, apply, ledger, names, read};
 
 /// Whether a command holds something that neither the store nor the log nodes can tell a rebuild.
 pub fn is_replayed(command: &Command) -> bool {
@@ -27,6 +27,8 @@ pub fn is_replayed(command: &Command) -> bool {
                 | UndeleteAsNew { .. }
                 | Delete { .. }
                 | Erase { .. }
+                | Command::Rename { .. }
+                | Command::DeleteTeam { .. }
         )
 }
 
@@ -54,6 +56,12 @@ pub fn replay(table: &mut impl TableMut, at: Timestamp, command: Command) -> Ver
             let known = read::trashed(machine.table, database).map_or(trashed_at, |it| it.at);
             machine.undelete(database, known.min(trashed_at), name, ledger::readmit_database)
         }
+        Command::Rename { database, version, name } => machine.edit(database, |machine, entry| {
+            entry.row.version = entry.row.version.max(version);
+            // No compute goes on after a rebuild.
+            machine.finish_renaming(entry);
+            machine.rename(entry, version, name).map(|()| machine.finish_renaming(entry))
+        }),
         other => apply(table, at, other.into()).applied.verdict,
     }
 }
@@ -65,9 +73,8 @@ impl<T: TableMut> Machine<'_, T> {
             Some(_) => Ok(()),
             // Its objects would have given it a row, so it was refused or has been erased.
             None if row.head.is_some() || read::is_spent(self.table, row.id) => Ok(()),
-            None if read::lookup(self.table, &row.name).is_some() => Err(Refusal::NameTaken),
             None => {
-                let row = Row { version: 1, ..row };
+                let row = Row { version: 1, name: names::available(self.table, &row, &row.name)?, ..row };
                 ledger::admit_database(self.table, &crate::Entry::new(row.clone()))?;
                 adopt(self.table, self.now, row);
                 Ok(())

@@ -12,7 +12,7 @@ use crate::entry::Grave;
 use crate::ledger::StoredTeam;
 use crate::op::{Machine, Verdict, require};
 use crate::table::{collect, decode};
-use crate::{Entry, Table, TableMut, apply, keys, ledger, read};
+use crate::{Entry, Table, TableMut, apply, keys, ledger, names, read};
 
 /// How far a rebuild can vouch that a database has all its commits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -62,19 +62,38 @@ pub fn recovered_name(id: DatabaseId) -> String {
     format!("recovered-{id}")
 }
 
-/// Takes a name from its holder in a backup of `now`, since a database that the backup lacks was `created` under it. Gives
+fn name_or_recovered(table: &impl Table, row: &Row, wanted: &str) -> String {
+    names::available(table, row, wanted).unwrap_or_else(|_| recovered_name(row.id))
+}
+
+/// The name that a row had, as far as that is free. One that ended in its team's still does, so that the admin's URL for
+/// another team's database doesn't come to mean this one.
+pub(super) fn regained_name(table: &impl Table, row: &Row) -> String {
+    match names::available(table, row, &row.name) {
+        Ok(_) if row.team.is_some() || row.name == row.own_name() => row.name.clone(),
+        Ok(_) => recovered_name(row.id),
+        Err(_) => name_or_recovered(table, row, &row.full_name()),
+    }
+}
+
+/// Takes a name from its holder in a backup of `now`, since a database that the backup lacks was created under it. Gives
 /// the holder's row as it was, unless it is in the trash. Its deletion was never acknowledged, so it lives on.
-pub fn free_name(table: &mut impl TableMut, now: Timestamp, name: &str, created: Timestamp) -> Option<Row> {
+pub fn free_name(table: &mut impl TableMut, now: Timestamp, name: &str, new: &Row) -> Option<Row> {
+    let created = new.id.time();
     // A creation that an earlier rebuild missed may be the older. A time past the backup's is that of a random id.
     let is_later = |holder: &Entry| (created..=now).contains(&read::named_at(table, holder.row.id));
     let holder = read::lookup(table, name).filter(|holder| !is_later(holder))?;
-    take_name(table, now, holder)
+    take_name(table, now, holder, new)
 }
 
-fn take_name(table: &mut impl TableMut, now: Timestamp, holder: Entry) -> Option<Row> {
+/// A holder in another team than the `taker`'s keeps the name within its own.
+fn take_name(table: &mut impl TableMut, now: Timestamp, holder: Entry, taker: &Row) -> Option<Row> {
     let mut freed = holder.clone();
     match &mut freed.grave {
         Some(Grave::Trashed { has_name, .. }) => *has_name = false,
+        _ if holder.row.team.is_some() && holder.row.team != taker.team => {
+            freed.row.name = holder.row.full_name()
+        }
         _ => freed.row.name = recovered_name(holder.row.id),
     }
     let renamed = (!holder.is_trashed()).then(|| holder.row.clone());
@@ -87,8 +106,9 @@ pub fn rename(table: &mut impl TableMut, now: Timestamp, id: DatabaseId, name: &
     let entry = read::entry(table, id).filter(|entry| entry.require_live().is_ok());
     let holder = read::lookup(table, name).filter(|holder| holder.row.id != id);
     let Some((entry, holder)) = entry.zip(holder) else { return false };
-    take_name(table, now, holder);
-    let named = Entry { row: Row { name: name.into(), ..entry.row.clone() }, ..entry.clone() };
+    take_name(table, now, holder, &entry.row);
+    let name = name_or_recovered(table, &entry.row, name);
+    let named = Entry { row: Row { name, ..entry.row.clone() }, ..entry.clone() };
     Machine::new(table, now).save(Some(entry), Some(named));
     true
 }
@@ -109,9 +129,7 @@ pub fn adopt(table: &mut impl TableMut, now: Timestamp, mut row: Row) -> bool {
         None if row.deleted || read::is_spent(table, row.id) => return false,
         None => {
             row.team.take_if(|team| read::team(table, team).is_none());
-            if read::lookup(table, &row.name).is_some() {
-                row.name = recovered_name(row.id);
-            }
+            row.name = regained_name(table, &row);
             Entry::new(row)
         }
     };
@@ -134,10 +152,8 @@ impl<T: TableMut> Machine<'_, T> {
     pub(super) fn christen(&mut self, found: Entry, Row { name, team, settings, .. }: Row) -> Verdict {
         found.require_live()?;
         require(found.row.name == recovered_name(found.row.id) && found.grave.is_none())?;
-        if read::lookup(self.table, &name).is_some() {
-            return Err(Refusal::NameTaken);
-        }
-        let row = Row { name, team, settings, version: found.row.version + 1, ..found.row.clone() };
+        let mut row = Row { team, settings, version: found.row.version + 1, ..found.row.clone() };
+        row.name = names::available(self.table, &row, &name)?;
         let named = Entry { row, ..found.clone() };
         if named.row.team != found.row.team {
             ledger::admit_database(self.table, &named)?;

@@ -2,10 +2,10 @@
 
 use tidewell_core::{DatabaseId, Timestamp};
 
-use super::recovered_name;
+use super::restore::regained_name;
 use crate::entry::Grave;
 use crate::op::Machine;
-use crate::{TableMut, keys, read};
+use crate::{TableMut, keys};
 
 /// Has a database that is in the trash stay there for its whole window from `now`, and for `least_ms` at least.
 pub fn renew_window(table: &mut impl TableMut, now: Timestamp, id: DatabaseId, least_ms: u64) {
@@ -21,9 +21,7 @@ pub fn renew_window(table: &mut impl TableMut, now: Timestamp, id: DatabaseId, l
 /// Takes a database out of the trash, whatever its team's quota, under its own name if that is free.
 pub fn bring_back(table: &mut impl TableMut, now: Timestamp, id: DatabaseId) {
     let back = Machine::new(table, now).edit(id, |machine, entry| {
-        if read::lookup(machine.table, &entry.row.name).is_some_and(|other| other.row.id != id) {
-            entry.row.name = recovered_name(id);
-        }
+        entry.row.name = regained_name(machine.table, &entry.row);
         machine.table.put(&keys::named(id), &now.0.to_be_bytes());
         entry.grave = None;
         entry.row.version += 1;

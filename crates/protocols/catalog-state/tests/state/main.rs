@@ -10,6 +10,7 @@ mod homes;
 mod leader;
 mod lineages;
 mod links;
+mod names;
 mod pins;
 mod premises;
 mod repeats;

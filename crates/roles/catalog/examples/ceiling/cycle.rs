@@ -149,7 +149,15 @@ impl Fleet {
         assert_eq!(row.open_segment().map(|open| open.id), Some(id));
         let took = started.elapsed();
 
-        let usage = Usage { active_us: 5000, cpu_us: 900, wakes: 1, commits: 1, bytes_written: 200 };
+        let usage = Usage {
+            active_us: 5000,
+            cpu_us: 900,
+            wakes: 1,
+            commits: 1,
+            bytes_written: 200,
+            rows_read: 10,
+            rows_written: 1,
+        };
         let end = position.next();
         let row = self
             .command(switch(row.term, Change::Suspend { replaces: id, end, page_count: 1 << 20, usage }))

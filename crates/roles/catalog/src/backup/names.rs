@@ -13,11 +13,12 @@ use super::census::Census;
 /// deletions before that. Gives the rows that have lost theirs, as they were.
 pub fn make_way_for_creations(table: &mut MemoryTable, now: Timestamp, census: &mut Census) -> Vec<Row> {
     census.creations.sort_by_key(|row| row.id.time());
-    let mut last: BTreeMap<_, _> = census.creations.iter().map(|row| (row.name.clone(), row.id)).collect();
-    last.retain(|_, id| read::entry(table, *id).is_none() && !read::is_spent(table, *id));
-    let free = |(name, id): (&String, &DatabaseId)| free_name(table, now, name, id.time());
+    let mut last: BTreeMap<_, _> =
+        census.creations.iter().flat_map(|row| [(row.name.clone(), row), (row.full_name(), row)]).collect();
+    last.retain(|_, row| read::entry(table, row.id).is_none() && !read::is_spent(table, row.id));
+    let free = |(name, row): (&String, &&Row)| free_name(table, now, name, row);
     let renamed = last.iter().filter_map(free).collect();
-    let named: BTreeSet<_> = last.into_values().collect();
+    let named: BTreeSet<_> = last.into_values().map(|row| row.id).collect();
     census.rows.append(&mut census.creations);
     census.rows.sort_by_key(|row| !named.contains(&row.id));
     renamed
@@ -35,10 +36,12 @@ pub fn give_back_names<'a>(
     let mut woken = Vec::from_iter(woken);
     woken.sort_by_key(|row| written(row.id));
     let mut given = BTreeSet::new();
-    for Row { id, name, .. } in woken {
-        let Some(holder) = read::lookup(table, name).map(|holder| holder.row.id) else { continue };
+    for (id, name) in
+        woken.into_iter().flat_map(|row| [(&row.id, row.full_name()), (&row.id, row.name.clone())])
+    {
+        let Some(holder) = read::lookup(table, &name).map(|holder| holder.row.id) else { continue };
         let is_outdone = !backed_up.contains(&holder) && holder.time().max(written(holder)) < written(*id);
-        if (is_outdone || given.contains(name)) && rename(table, now, *id, name) {
+        if (is_outdone || given.contains(&name)) && rename(table, now, *id, &name) {
             given.insert(name);
         }
     }

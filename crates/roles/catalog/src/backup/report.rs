@@ -157,6 +157,8 @@ pub fn refusal(table: &MemoryTable, command: &Command, refusal: &Refusal) -> Opt
     let (what, of) = match command {
         Command::Create { row, .. } => ("creation", format!("database {}", row.name)),
         Command::CreateTeam { name, .. } => ("creation", format!("team {name}")),
+        Command::DeleteTeam { name } => ("deletion", format!("team {name}")),
+        Command::Rename { database: id, .. } => ("renaming", database(id)?),
         Command::ConfigureTeam { name, .. } => ("change to the quota", format!("team {name}")),
         Command::Configure { database: id, .. } => ("change to the settings", database(id)?),
         Command::Undelete { database: id, .. } | Command::UndeleteAsNew { database: id, .. } => {

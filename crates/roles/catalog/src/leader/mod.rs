@@ -222,6 +222,9 @@ impl Leader {
                 Err(CatalogError::SetAside)
             }
             Some(entry) if let Some(damage) = entry.row.damage() => Err(CatalogError::Damaged(damage)),
+            Some(entry) if entry.row.extras.next_name.is_some() && gateway.is_some() => {
+                Err(CatalogError::Unavailable("the database is being renamed".into()))
+            }
             Some(entry) => Ok(Ok(Some(self.place(&mut desk, entry, want, gateway)?))),
         }
     }

@@ -41,9 +41,9 @@ impl Recent {
         if after.name().is_some() && after.name() != before.as_ref().and_then(|before| before.name()) {
             self.note_naming(id, now);
         }
-        if let Some(lost) = before.as_ref().and_then(|it| it.name()).filter(|it| after.name() != Some(it)) {
+        if let Some(lost) = before.as_ref().filter(|it| it.name().is_some() && it.name() != after.name()) {
             self.unnamed.drain(..self.unnamed.partition_point(|(at, ..)| now - *at > 2 * READ_LEASE));
-            self.unnamed.push_back((now, lost.to_owned(), id));
+            self.unnamed.extend(lost.row.names().into_iter().map(|name| (now, name, id)));
         }
         let Some(before) = before.as_ref().map(|before| &before.row) else { return };
         if before.owner == after.row.owner && before.replicas == after.row.replicas {

@@ -228,7 +228,10 @@ pub async fn busiest(
     }
     let (answers, complete) =
         gateway.ask_each(gateway.computes(), &ReadLoad { team: grant.acting_for(team)?, node }).await;
-    let loads: Vec<_> = answers.into_iter().flatten().collect();
+    let mut loads: Vec<_> = answers.into_iter().flatten().collect();
+    if grant.team().is_some() {
+        loads.iter_mut().for_each(|load| load.name = tidewell_wire::names::split(&load.name).0.into());
+    }
     let (databases, teams) =
         (ranked(&loads, |it| Some(&it.name), length), ranked(&loads, |it| it.team.as_ref(), length));
     Ok(Json(Busiest { databases, teams, complete }))

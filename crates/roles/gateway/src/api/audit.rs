@@ -123,6 +123,7 @@ impl Gateway {
         json: &Value,
     ) -> Result<Option<AuditEntry>> {
         let text = |value: &Value| value.as_str().map(start_of);
+        let team_in = |name: Option<String>| tidewell_wire::names::split(&name?).1.map(String::from);
         let catalog = &self.node.catalog;
         match (route, route.split('/').next()) {
             (_, Some("teams")) => entry.team = named.or_else(|| text(&json["name"])),
@@ -131,10 +132,10 @@ impl Gateway {
             }
             // A new database's name may be taken, by a team that the call doesn't concern.
             ("databases/{name}/file", _) if entry.method == "PUT" => {
-                entry.team = in_query(uri, "team").map(|team| start_of(&team));
+                entry.team = in_query(uri, "team").map(|team| start_of(&team)).or_else(|| team_in(named));
             }
             ("databases", _) => {
-                entry.team = text(&json["team"]);
+                entry.team = text(&json["team"]).or_else(|| team_in(text(&json["name"])));
                 let Some(source) = text(&json["from"]["database"]) else { return Ok(None) };
                 let team = catalog.call(&Lookup(source)).await?.and_then(|row| row.team);
                 if entry.team.is_none() {

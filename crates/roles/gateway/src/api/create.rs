@@ -14,6 +14,7 @@ use tidewell_layer_reader::Head;
 use tidewell_layer_writer::copy_to;
 use tidewell_node::{Catalog, Delivered, Uploading};
 use tidewell_wire::catalog::{CatalogError, Command, Lookup, Refusal};
+use tidewell_wire::names;
 use tidewell_wire::page::Branch;
 use tidewell_wire::rebuild::ReadEra;
 use tidewell_wire::row::{Row, Settings};
@@ -28,13 +29,13 @@ use super::history::{Pinned, Point};
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
-use crate::names::check_name;
+use crate::names::parse_name;
 use crate::routing::Meant;
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewDatabase {
-    /// 1 to 63 lower-case letters, digits and hyphens, unique in the cluster.
+    /// 1 to 63 lower-case letters, digits and hyphens, unique in its team.
     name: String,
     idle_timeout_ms: Option<u64>,
     history_ms: Option<u64>,
@@ -88,6 +89,7 @@ pub async fn create(
 }
 
 fn name_taken(name: &str) -> Failure {
+    let (name, _) = names::split(name);
     Failure::conflict("NAME_TAKEN", format_args!("there is already a database named `{name}`"))
 }
 
@@ -132,12 +134,20 @@ impl Gateway {
         team: Option<String>,
         settings: SettingsChange,
     ) -> Result<Row> {
-        check_name(&name)?;
+        let (name, team) = match (parse_name(&name)?, team) {
+            ((_, Some(own)), Some(team)) if own != team => {
+                return Err(Failure::bad_request(format_args!(
+                    "`{name}` can't be a name in the team `{team}`"
+                )));
+            }
+            ((name, own), team) => (name, team.or(own.map(Into::into))),
+        };
         if let Some(team) = &team {
             self.team(grant, team).await?;
         }
-        let row = Row::new(DatabaseId::drawn_at(Timestamp::now()), name);
-        Ok(Row { team: grant.acting_for(team)?, settings: settings.applied_to(&row.settings)?, ..row })
+        let team = grant.acting_for(team)?;
+        let row = Row::new(DatabaseId::drawn_at(Timestamp::now()), names::join(name, team.as_deref()));
+        Ok(Row { team, settings: settings.applied_to(&row.settings)?, ..row })
     }
 
     /// Saves long work that could only end in a refusal.

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidewell_core::HeadRef;
 use tidewell_wire::catalog::{Command, List, Refusal};
 use tidewell_wire::crashes::ReadCrashes;
+use tidewell_wire::names::split;
 use tidewell_wire::row::{Row, Settings};
 use utoipa::{IntoParams, ToSchema};
 
@@ -129,6 +130,7 @@ impl DatabaseDetail {
     pub fn new(Present { row, activity, inspection, .. }: Present, grant: &Grant) -> Json<Self> {
         let members = row.segments.last().into_iter().flat_map(|segment| &segment.members);
         Json(Self {
+            name: grant.name_of(&row),
             id: row.id.to_string(),
             state: activity,
             set_aside_at: None,
@@ -147,7 +149,6 @@ impl DatabaseDetail {
             concurrent_transactions: row.settings.concurrent_transactions,
             delete_protection: row.settings.delete_protection,
             head: row.head.filter(|_| *grant == Grant::Admin),
-            name: row.name,
             team: row.team,
         })
     }
@@ -161,15 +162,18 @@ pub async fn list(
     Query(Listing { prefix, after, limit, team }): Query<Listing>,
 ) -> Result<Json<DatabaseList>> {
     let length = page_length(limit)?;
-    let list =
-        List { team: grant.acting_for(team)?, prefix: prefix.unwrap_or_default(), after, limit: length + 1 };
+    let team = grant.acting_for(team)?;
+    // A team's list is in the order of the names that the team knows.
+    let in_list = |name: String| if team.is_some() { split(&name).0.to_owned() } else { name };
+    let after = after.map(in_list);
+    let list = List { team: team.clone(), prefix: prefix.unwrap_or_default(), after, limit: length + 1 };
     let mut rows = gateway.node.catalog.call(&list).await?;
-    let next = cut_page(&mut rows, length, |row| &row.name);
+    let next = cut_page(&mut rows, length, |row| &row.name).map(in_list);
     let summary = async |row: Row| DatabaseSummary {
         state: Activity::of(&row),
         size_bytes: size_bytes(&row, gateway.page_count(&row).await),
         loss: gateway.kind_of_loss(&row),
-        name: row.name,
+        name: grant.name_of(&row),
         team: row.team,
     };
     Ok(Json(DatabaseList { databases: join_all(rows.into_iter().map(summary)).await, next }))

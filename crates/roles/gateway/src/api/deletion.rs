@@ -9,7 +9,7 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tidewell_core::{DatabaseId, NodeName, Timestamp};
 use tidewell_wire::catalog::{Command, RowsChanged};
-use tidewell_wire::names::{FindAwake, ReadOusted, ReadUnnamed, Unnamed};
+use tidewell_wire::names::{FindAwake, ReadOusted, ReadUnnamed, Unnamed, split};
 use tidewell_wire::row::Row;
 use tidewell_wire::trash::{ListTrash, ReadTrashed, Trashed};
 use tokio::time::Instant;
@@ -22,7 +22,7 @@ use super::state::computes_of;
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
-use crate::names::check_name;
+use crate::names::another_name;
 use crate::routing::{Backoff, Meant};
 
 #[derive(Deserialize, IntoParams)]
@@ -62,6 +62,7 @@ pub async fn delete(
         Ok(Ok(()))
     };
     if let Err(absent) = gateway.durably(deletion).await? {
+        let name = grant.full_name(&name)?;
         let Unnamed { rows, ousted } = gateway.node.catalog.call(&ReadUnnamed(name.clone())).await?;
         let searches = ousted.iter().flat_map(|(node, left)| {
             [false, true]
@@ -100,18 +101,18 @@ impl Gateway {
             // If this fails, the room is free once the objects have gone.
             self.propose(&Command::Discount { database: row.id }).await.ok();
         }
-        self.routes.forget_database(&row.name);
+        self.routes.forget_database(&row);
         self.announce(&row, applied.row.clone()).await;
         self.silence(row.id, applied.row).await
     }
 
     async fn trash(&self, row: Row) -> Result<()> {
-        let (id, name) = (row.id, row.name);
+        let (id, named) = (row.id, row.clone());
         let row = self.command(&Command::Trash { database: id, version: row.version }).await?;
         let unknown =
             |_| Failure::outcome_unknown("the database will be deleted once its compute has stopped");
         let row = self.until_stopped(row).await.map_err(unknown)?;
-        self.routes.forget_database(&name);
+        self.routes.forget_database(&named);
         self.silence(id, row).await
     }
 
@@ -184,21 +185,25 @@ pub async fn list_deleted(
     Query(DeletedListing { name, after, limit, team }): Query<DeletedListing>,
 ) -> Result<Json<DeletedList>> {
     let parse =
-        |after: String| after.split_once('.').and_then(|(name, id)| Some((name.into(), id.parse().ok()?)));
+        |after: String| after.rsplit_once('.').and_then(|(name, id)| Some((name.into(), id.parse().ok()?)));
     let after =
         after.map(|it| parse(it).ok_or_else(|| Failure::bad_request("after must be a page's `next`")));
     let length = page_length(limit)?;
+    let (name, named_team) = name.as_deref().map(split).unzip();
+    let (name, team) = (name.map(Into::into), named_team.flatten().map(Into::into).or(team));
     let list =
         ListTrash { team: grant.acting_for(team)?, name, after: after.transpose()?, limit: length + 1 };
     let mut found = gateway.node.catalog.call(&list).await?;
     let has_more = found.drain(found.len().min(length as usize)..).count() > 0;
-    let next = found.last().filter(|_| has_more).map(|last| format!("{}.{}", last.row.name, last.row.id));
+    let next = found.last().filter(|_| has_more).map(|last| {
+        format!("{}.{}", if list.team.is_some() { last.row.own_name() } else { &last.row.name }, last.row.id)
+    });
     let describe = |Trashed { row, at, until }| Deleted {
         id: row.id.to_string(),
         size_bytes: size_bytes(&row, row.page_count),
         deleted_at: rfc3339(at),
         erased_at: rfc3339(until),
-        name: row.name,
+        name: grant.name_of(&row),
         team: row.team,
     };
     Ok(Json(DeletedList { deleted: found.into_iter().map(describe).collect(), next }))
@@ -221,9 +226,8 @@ pub async fn undelete(
     Input(Undeletion { name }): Input<Undeletion>,
 ) -> Result<Json<DatabaseDetail>> {
     let Trashed { row, at, .. } = gateway.trashed(&grant, &id).await?;
-    let name = name.unwrap_or_else(|| row.name.clone());
-    check_name(&name)?;
-    if name != row.name {
+    let name = name.map_or_else(|| Ok(row.full_name()), |name| another_name(&row, &name))?;
+    if name != row.full_name() {
         // A compute serves a database under one name, for as long as it has it.
         gateway
             .silence(row.id, gateway.until_stopped(Some(row.clone())).await?)

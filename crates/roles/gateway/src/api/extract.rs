@@ -13,7 +13,7 @@ use crate::auth::{Grant, bearer};
 use crate::body::{Lingering, Payer};
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
-use crate::names::check_name;
+use crate::names::parse_name;
 use crate::routing::{DATABASE_ID, Destination, Meant};
 
 const BODY_BYTES_MAX: usize = 64 << 10;
@@ -69,7 +69,8 @@ impl<S: Sync + Send> FromRequestParts<S> for Name {
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self> {
         let Path(name) =
             Path::<String>::from_request_parts(parts, state).await.map_err(Failure::bad_request)?;
-        check_name(&name).map(|()| Self(name))
+        parse_name(&name)?;
+        Ok(Self(name))
     }
 }
 
@@ -96,7 +97,7 @@ impl FromRequestParts<Arc<Gateway>> for Database {
 
 impl Gateway {
     pub(super) async fn lookup(&self, grant: &Grant, name: &str, meant: Meant) -> Result<Row> {
-        check_name(name)?;
+        let name = &grant.full_name(name)?;
         self.routes.row(Destination { grant, name, meant, replica: false }).await
     }
 }

@@ -126,7 +126,7 @@ impl Gateway {
         let headers = [
             (header::CONTENT_TYPE, SQLITE_FILE.to_owned()),
             (header::CONTENT_LENGTH, export.size_bytes.to_string()),
-            (header::CONTENT_DISPOSITION, format!("attachment; filename=\"{}.db\"", row.name)),
+            (header::CONTENT_DISPOSITION, format!("attachment; filename=\"{}.db\"", row.own_name())),
             (crate::sql::POSITION, pinned.position.to_string()),
         ];
         self.authority.check(&grant).await?;

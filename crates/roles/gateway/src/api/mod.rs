@@ -12,6 +12,7 @@ mod history;
 mod losses;
 mod nodes;
 mod rebuild;
+mod rename;
 mod set_aside;
 mod slow;
 mod state;
@@ -62,6 +63,7 @@ pub fn router(gateway: Arc<Gateway>) -> anyhow::Result<Router> {
         .routes(routes!(audit::list_calls))
         .routes(routes!(files::import, files::export))
         .routes(routes!(suspend::suspend))
+        .routes(routes!(rename::rename))
         .routes(routes!(set_aside::reinstate))
         .routes(routes!(losses::accept))
         .routes(routes!(activity::statements))
@@ -75,7 +77,7 @@ pub fn router(gateway: Arc<Gateway>) -> anyhow::Result<Router> {
         .routes(routes!(usage::totals))
         .routes(routes!(usage::hours))
         .routes(routes!(teams::list_teams, teams::create_team))
-        .routes(routes!(teams::show_team))
+        .routes(routes!(teams::show_team, teams::delete_team))
         .routes(routes!(teams::set_quota))
         .routes(routes!(tokens::issue_for_team, tokens::revoke_for_team))
         .routes(routes!(teams::account))

@@ -57,7 +57,7 @@ pub async fn suspend(
             .retry(async || Ok(gateway.node.catalog.call(&evict).await?))
             .await?;
     }
-    gateway.routes.forget_database(&row.name);
+    gateway.routes.forget_database(&row);
     Ok(DatabaseDetail::new(gateway.glance(row).await?, &grant))
 }
 

@@ -246,6 +246,15 @@ pub async fn show_team(
     Ok(Json(gateway.team(&grant, &name).await?.into()))
 }
 
+/// Delete a team that has no databases
+///
+/// Its deleted databases must have been erased. Its name can't be used again.
+#[utoipa::path(delete, path = "/api/v1/teams/{name}", params(("name" = String, Path)), responses((status = 204)))]
+pub async fn delete_team(State(gateway): Shared, _: Admin, Name(name): Name) -> Result<StatusCode> {
+    gateway.durably(gateway.command(&Command::DeleteTeam { name })).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
 /// Change a team's quota
 #[utoipa::path(put, path = "/api/v1/teams/{name}/quota", params(("name" = String, Path), Merging),
     request_body = NewQuota, responses((status = 200, body = Account)))]

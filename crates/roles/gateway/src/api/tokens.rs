@@ -136,7 +136,7 @@ impl Gateway {
         let Some(after) = applied.row.filter(|after| after.token_epoch > row.token_epoch) else {
             return Err(applied.verdict.err().unwrap_or(Refusal::Superseded).into());
         };
-        self.routes.forget_database(&row.name);
+        self.routes.forget_database(&row);
         // A primary has no lease to outwait, since commits must not need the catalog.
         let news = |row: &Row| RowsChanged(vec![row.clone()]);
         let told = async { self.tell_readers(self.tell_primary(after, news).await?).await };

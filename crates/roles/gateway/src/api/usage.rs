@@ -30,6 +30,10 @@ pub struct Usage {
     bytes_written: u64,
     /// What its own objects take in the store. A branch doesn't count what it shares.
     stored_bytes: u64,
+    /// The sum of its statements' `rows_read`.
+    rows_read: u64,
+    /// The sum of their `rows_written`, even if they were rolled back.
+    rows_written: u64,
 }
 
 impl Usage {
@@ -41,6 +45,8 @@ impl Usage {
             commits: usage.commits,
             bytes_written: usage.bytes_written,
             stored_bytes,
+            rows_read: usage.rows_read,
+            rows_written: usage.rows_written,
         }
     }
 }
@@ -125,7 +131,7 @@ pub async fn hours(
 /// Every field is a time or a number, so none needs quoting.
 fn csv(hours: impl Iterator<Item = Hour>) -> String {
     let mut text = String::from("hour,active_ms,cpu_ms,wakes,commits,bytes_written,stored_bytes\r\n");
-    for Hour { hour, usage: Usage { active_ms, cpu_ms, wakes, commits, bytes_written, stored_bytes } } in
+    for Hour { hour, usage: Usage { active_ms, cpu_ms, wakes, commits, bytes_written, stored_bytes, .. } } in
         hours
     {
         write!(text, "{hour},{active_ms},{cpu_ms},{wakes},{commits},{bytes_written},{stored_bytes}\r\n")

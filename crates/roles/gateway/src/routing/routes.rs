@@ -120,9 +120,11 @@ impl Routes {
         self.cache(to.replica).remove_if(to.name, |cached| Arc::ptr_eq(cached, route));
     }
 
-    pub fn forget_database(&self, name: &str) {
-        self.primaries.remove(name);
-        self.replicas.remove(name);
+    pub fn forget_database(&self, row: &Row) {
+        for name in row.names() {
+            self.primaries.remove(&name);
+            self.replicas.remove(&name);
+        }
     }
 
     /// Asks the catalog, and waits in the queue if the database is idle.
@@ -316,7 +318,7 @@ impl Route {
 
     /// For a compute that is thought to hold the database.
     pub fn target(&self, to: Destination) -> Target {
-        let name = Some((to.name.to_owned(), self.tenure.at));
+        let name = Some((self.tenancy.name.clone(), self.tenure.at));
         Target { name, ..Target::awake(self.tenancy.database, to.replica) }
     }
 

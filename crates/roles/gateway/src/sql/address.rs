@@ -1,14 +1,17 @@
 //! What a request's path and headers say about its database and its endpoint.
 
+use std::sync::OnceLock;
+
 use axum::http::{Request, header};
 use tidewell_hrana::{Dialect, Manner};
 use tidewell_wire::compute;
+use tidewell_wire::names::{name_in_label, split};
 
 use super::caller::Caller;
 use super::mark;
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
-use crate::names::{check_name, is_protocol_version};
+use crate::names::{is_protocol_version, parse_name};
 use crate::routing::{DATABASE_ID, Destination, Meant};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,6 +46,10 @@ impl Endpoint {
 pub struct Address {
     /// The name in the path.
     pub name: Option<String>,
+    /// It came from the host.
+    is_host: bool,
+    /// What it means to a team's token. A socket stays with the team that it began with.
+    full_name: OnceLock<String>,
     pub replica: bool,
     pub endpoint: Endpoint,
     pub manner: Manner,
@@ -87,6 +94,8 @@ impl Address {
         };
         Self {
             name: name.map(str::to_owned),
+            is_host: false,
+            full_name: OnceLock::new(),
             replica,
             endpoint,
             manner,
@@ -110,6 +119,7 @@ impl Address {
         self.id = header(DATABASE_ID).map(Box::from);
         if self.name.is_none() {
             let text = |name| header(name).map(String::from_utf8_lossy);
+            self.is_host = header("x-namespace").is_none();
             self.name = text("x-namespace").map(Into::into).or_else(|| name_in_host(&text("host")?, domain));
         }
     }
@@ -125,13 +135,36 @@ impl Address {
         Ok(Destination { grant, name: self.database(grant)?, meant, replica: self.replica })
     }
 
+    /// The label of the host that named the database. A `base_url` carries that on in its path, as `LABEL@TEAM`.
+    fn label<'a>(&self, asked: &'a str, grant: &Grant) -> Option<&'a str> {
+        if self.is_host { Some(asked) } else { asked.strip_suffix(grant.owner()?)?.strip_suffix('@') }
+    }
+
     fn database<'a>(&'a self, grant: &'a Grant) -> Result<&'a str> {
         match (self.name.as_deref(), grant) {
             (None, Grant::Database { name, .. }) => Ok(name),
-            (Some(asked), Grant::Database { name, .. }) if asked != name => Err(Failure::forbidden(
-                format_args!("the token is for the database `{name}`, but the URL names {asked:?}"),
-            )),
-            (Some(name), _) => check_name(name).map(|()| name),
+            (Some(asked), Grant::Database { name: full, .. }) => {
+                let (name, team) = split(full);
+                let is_its_host = || {
+                    self.label(asked, grant).zip(team).is_some_and(|(label, team)| {
+                        label == name || name_in_label(label, team) == Some(name)
+                    })
+                };
+                if asked == name || asked == full || is_its_host() {
+                    return Ok(full);
+                }
+                Err(Failure::forbidden(format_args!(
+                    "the token is for the database `{name}`, but the URL names {asked:?}"
+                )))
+            }
+            (Some(name), Grant::Admin) => parse_name(name).map(|_| name),
+            (Some(_), _) if let Some(full) = self.full_name.get() => Ok(full),
+            (Some(asked), _) => {
+                let full = self
+                    .label(asked, grant)
+                    .map_or_else(|| grant.full_name(asked), |label| grant.full_name_of_host(label))?;
+                Ok(self.full_name.get_or_init(|| full))
+            }
             (None, _) => Err(Failure::bad_request(
                 "the request names no database: use a URL that ends in /db/NAME/, or a database's own token. \
                  A host names one only under the gateway's --domain",

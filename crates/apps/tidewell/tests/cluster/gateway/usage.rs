@@ -27,6 +27,7 @@ async fn usage_is_what_the_client_did_in_totals_hours_and_csv() {
 
     let totals = team.get("databases/shop/usage").await;
     let total = |field: &str| totals[field].as_u64().unwrap();
+    assert_eq!(total("rows_written"), 3);
     assert_eq!((total("wakes"), total("commits")), (3, 4));
     assert!((1..=busy.as_millis() as u64 + 100).contains(&total("active_ms")), "{totals} in {busy:?}");
     assert!(

@@ -45,7 +45,7 @@ async fn a_teams_log_has_the_admins_calls_on_its_databases_and_nothing_of_other_
     admin.export("%64ata").await.unwrap();
     admin.post("databases", json!({"name": "a", "from": {"database": "data"}})).await;
     admin.post("databases", json!({"name": "b", "team": "secret", "from": {"database": "data"}})).await;
-    admin.call("POST", "databases", json!({"name": "data", "team": "secret"})).await.unwrap_err();
+    admin.call("POST", "databases", json!({"name": "data", "team": "secret"})).await.unwrap();
     let import = admin.request("PUT", "/api/v1/databases/data/file?team=secret");
     Api::send(import.body(sqlite_file("CREATE TABLE t (x)"))).await.unwrap_err();
 

@@ -7,6 +7,7 @@ mod names;
 mod quotas;
 mod schemas;
 mod stopping;
+mod team_names;
 mod team_tokens;
 mod tokens;
 
@@ -22,6 +23,14 @@ async fn granted(api: &Api, path: &str, body: Value) -> Api {
 
 async fn team(cluster: &Cluster, name: &str) -> Api {
     granted(&cluster.api(), "teams", json!({"name": name})).await
+}
+
+/// The one value in the table `t` of the database at a host, or the status of the refusal.
+async fn at_host(api: &Api, label: &str) -> Result<String, u16> {
+    let request = api.request("POST", "/v1/execute").header("host", format!("{label}.localhost"));
+    let answer = Api::send(request.json(&json!({"stmt": {"sql": "SELECT * FROM t"}}))).await;
+    let answer: Value = answer.map_err(|failure| failure.status)?.json().await.unwrap();
+    Ok(answer["result"]["rows"][0][0]["value"].as_str().unwrap().into())
 }
 
 /// Deletes a database, and gives the path of the call that brings it back.

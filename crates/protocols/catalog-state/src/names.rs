@@ -1,0 +1,60 @@
+//! Giving a database a name.
+//!
+//! A command asks for `NAME.TEAM`, which must be free in the team. The row gets plain `NAME` if no other row has that, and
+//! keeps what it got. So the admin's URLs never pass to another database while theirs has its name.
+//! A command that asks for plain `NAME`, as all did up to 3674eee, needs that to be free in the cluster.
+
+use tidewell_wire::catalog::Refusal;
+use tidewell_wire::names::{host_label, join, name_in_label, split};
+use tidewell_wire::row::Row;
+
+use crate::op::{Machine, Verdict, require};
+use crate::{Entry, Table, TableMut, keys};
+
+/// The name that a row gets if it asks for this one.
+pub(crate) fn available(table: &impl Table, row: &Row, wanted: &str) -> Result<String, Refusal> {
+    let is_taken =
+        |team, name: &str| table.get(&keys::name(team, name)).is_some_and(|id| keys::last_id(&id) != row.id);
+    let ((name, asked_in), team) = (split(wanted), row.team.as_deref());
+    if is_taken(team, name) || asked_in.is_none() && is_taken(None, name) {
+        return Err(Refusal::NameTaken);
+    }
+    if let Some(team) = asked_in.and(team) {
+        let label = host_label(name, team);
+        if let Some(twin) =
+            name_in_label(name, team).into_iter().chain([&*label]).find(|it| is_taken(Some(team), it))
+        {
+            return Err(Refusal::Conflict(format!(
+                "`{name}` would share a host name with the database `{twin}`"
+            )));
+        }
+    }
+    Ok(join(name, team.filter(|_| is_taken(None, name))))
+}
+
+impl<T: TableMut> Machine<'_, T> {
+    pub(crate) fn rename(&mut self, entry: &mut Entry, version: u64, name: String) -> Verdict {
+        entry.require_live()?;
+        entry.require_untrashed()?;
+        if entry.row.extras.next_name.clone().unwrap_or_else(|| entry.row.full_name()) == name {
+            return Ok(());
+        }
+        require(version >= entry.configured && entry.row.extras.next_name.is_none())?;
+        available(self.table, &entry.row, &name)?;
+        entry.row.extras.next_name = Some(name);
+        entry.row.version += 1;
+        entry.configured = entry.row.version;
+        Ok(())
+    }
+
+    /// For a database that has no compute. One could otherwise answer for a later database of the old name.
+    pub(crate) fn finish_renaming(&mut self, entry: &mut Entry) {
+        if let Some(wanted) = entry.row.extras.next_name.take()
+            && entry.require_live().and(entry.require_untrashed()).is_ok()
+            && let Ok(name) = available(self.table, &entry.row, &wanted)
+        {
+            entry.row.name = name;
+            self.table.put(&keys::named(entry.row.id), &self.now.0.to_be_bytes());
+        }
+    }
+}
