@@ -27,14 +27,38 @@ That covers conversions, and `json_set`. `quote()`, `json_quote`, `json_array`, 
 - Writing those functions again means JSON's escapes, JSONB in both directions and window frames.
 - Patching SQLite means keeping a copy of its source.
 
-So each is wrapped, and SQLite's own is handed the real as text with the JSON subtype. Only connections with 15 digits have the wrappers.
+So at first each was wrapped, and SQLite's own was handed the real as text with the JSON subtype. The patch below has replaced that.
 
 ## Against libSQL
 
 20,000 random reals were stored by libSQL's local engine, imported, and converted on both sides. Text and JSON agreed for all 16,000 of 16-digit integers, amounts, times and sizes from 1e-10 to 1e20.
-Of 4,000 with any exponent, 3 differed in the last digit. `quote()` differed in its 18th digit for 258 of the first kind and 1,750 of the second: old SQLite's arithmetic isn't exact there, and depends on the machine, so it isn't copied.
+Of 4,000 with any exponent, 3 differed in the last digit. `quote()` differed in its 18th digit for 258 of the first kind and 1,750 of the second: old SQLite's arithmetic isn't exact there, and depends on the machine, so at first it wasn't copied.
 
 No rule can give libSQL's last digit, since libSQL has two. It computes in `long double` where the machine has a wider one, and in pairs of doubles elsewhere, and a file's header doesn't say which.
 libsql-ffi 0.9.30 (SQLite 3.45.1) was run both ways, by `SQLITE_TESTCTRL_USELONGDOUBLE`, on a million reals with exponents from -300 to 300, and 10,644 had two texts.
 9.8772884414512442e+212 is `9.87728844145124e+212` one way and `9.87728844145125e+212` the other, so the same look-up needs either.
-Copying one way would still mend the rest, such as the real in the test. But a column's conversion lies inside SQLite, with no hook, so that means a patched copy of its source, and was not built.
+
+## Copying the arithmetic
+
+A column's conversion lies inside SQLite, with no hook, so this took [a patch](patched-sqlite.md). It hands the scaling of a real to a function of ours, in conversions, `quote()`, JSON and `printf()`.
+
+I had blamed libSQL's rounding for the one real in 2,000 that differed. Against exact decimal arithmetic, of 50,000 reals in each row:
+
+| exponents | wrong in `long double` | wrong in pairs of doubles |
+| --- | --- | --- |
+| -300 to -100 | 2 | 488 |
+| -100 to -20 | 2 | 64 |
+| -20 to 20 | 3 | 1 |
+| 20 to 100 | 6 | 7 |
+| 100 to 300 | 3 | 1,118 |
+
+So libSQL on x86-64 is wrong once in 15,000, and most of the difference must be today's SQLite, which rounds to 18 digits and then again to 15.
+
+Both ways are built. x86-64's 80-bit products are computed in integers, since C's `long double` would give a database other text on a compute with another processor.
+The header's version chooses: SQLite dropped `long double` in 3.47 (from memory of its release notes; only 3.45.1's source was at hand). An earlier file is taken to come from x86-64, and `--real-digits` can say otherwise.
+For 100,000 reals of every size, the text, the JSON and all 19 digits of `%!.20e` are libsql-ffi's, both ways.
+
+Not copied:
+
+- 128-bit `long double` (ARM under Linux) and the arithmetic before 3.43, for want of anything here to check them against.
+- The old SQLite's inexact *reading* of a real. It would change the values in a dump as it loads. So `quote()` chooses between its short and long forms by an exact reading.

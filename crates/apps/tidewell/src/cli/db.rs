@@ -23,8 +23,8 @@ pub enum Command {
         name: String,
         /// A -wal file beside it is picked up. Give - for standard input
         file: PathBuf,
-        /// The digits with which it turns reals into text: 15 as libSQL and SQLite before 3.52, or 17 [default: as its
-        /// source did]
+        /// The digits with which it turns reals into text: 15 as libSQL on x86-64, 15-portable as SQLite 3.47 to 3.51,
+        /// or 17 [default: as its source did]
         #[arg(long, value_parser = files::parse_digits)]
         real_digits: Option<tidewell_engine::Digits>,
     },

@@ -19,8 +19,12 @@ use super::{Client, dump};
 const CHUNK_BYTES: usize = 1 << 20;
 
 pub fn parse_digits(text: &str) -> Result<Digits> {
-    let named = [Digits::Fifteen, Digits::Seventeen].into_iter().find(|it| text.parse() == Ok(*it as u8));
-    named.context("give 15 or 17")
+    match text {
+        "15" => Ok(Digits::Fifteen),
+        "15-portable" => Ok(Digits::FifteenPortable),
+        "17" => Ok(Digits::Seventeen),
+        _ => anyhow::bail!("give 15, 15-portable or 17"),
+    }
 }
 
 pub async fn import(client: &Client, name: &str, path: &Path, digits: Option<Digits>) -> Result<Value> {

@@ -3,7 +3,6 @@
 //! A block is `| size: u64 | size bytes |`. SQLite needs only 8-byte alignment.
 
 use std::alloc::{self, Layout};
-use std::cell::Cell;
 use std::ffi::{c_int, c_void};
 use std::ptr;
 
@@ -11,21 +10,6 @@ use super::fiber::{count_memory, may_allocate};
 use super::sys;
 
 const HEADER: usize = size_of::<u64>();
-
-thread_local! {
-    /// Where frees go while they are withheld.
-    static WITHHELD: Cell<*mut Vec<*mut c_void>> = const { Cell::new(ptr::null_mut()) };
-}
-
-/// Gives the blocks that SQLite frees during `work`, whole, for the caller to free. `work` must not wait or panic.
-#[inline(never)]
-pub(super) fn withholding_frees<T>(work: impl FnOnce() -> T) -> (T, Vec<*mut c_void>) {
-    let mut blocks = Vec::new();
-    WITHHELD.set(&raw mut blocks);
-    let result = work();
-    WITHHELD.set(ptr::null_mut());
-    (result, blocks)
-}
 
 pub(super) const METHODS: sys::sqlite3_mem_methods = sys::sqlite3_mem_methods {
     xMalloc: Some(allocate),
@@ -67,12 +51,8 @@ extern "C" fn allocate(bytes: c_int) -> *mut c_void {
 }
 
 unsafe extern "C" fn free(memory: *mut c_void) {
-    // SAFETY: SQLite passes only live memory from `hand_over`, whose header gives its layout. `WITHHELD` is set
-    // only while its list lives.
+    // SAFETY: SQLite passes only live memory from `hand_over`, whose header gives its layout.
     unsafe {
-        if let Some(withheld) = WITHHELD.get().as_mut() {
-            return withheld.push(memory);
-        }
         let bytes = size(memory);
         count_memory(-i64::from(bytes));
         alloc::dealloc(memory.cast::<u8>().sub(HEADER), layout(bytes));

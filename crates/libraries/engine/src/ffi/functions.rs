@@ -4,7 +4,6 @@ use std::ffi::{CStr, c_int};
 use std::ptr;
 
 use super::{Handle, SqliteError, sys};
-use crate::Digits;
 use crate::random::Random;
 use crate::sql::ROWID_FUNCTION;
 
@@ -46,16 +45,12 @@ pub(super) fn register(handle: &Handle) -> Result<(), SqliteError> {
             sys::SQLITE_OK => {}
             code => return Err(code),
         }
-        if handle.hooks.file.borrow().digits == Digits::Fifteen {
-            // SAFETY: the connection has only just been opened.
-            unsafe { super::digits::install(handle.db)? };
-        }
+        // SAFETY: the connection has only just been opened.
+        unsafe { super::digits::install(handle.db, handle.hooks.file.borrow().digits) };
         super::json_patch::register(&to)?;
         super::text::register(&to)?;
         register_additions(&to)?;
-        // Only now, since these read the schema, which may use the others.
-        // SAFETY: the connection has only just been opened.
-        handle.patterns.set(Some(unsafe { super::like::install(handle.db)? }));
+        // Only now, since this reads the schema, which may use the others.
         // SAFETY: the connection is open.
         unsafe { super::snippet::install(handle.db)? };
         // After `snippet`, which needs a function that this takes away, and before our own module.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use tidewell_hrana::Error;
 
-use super::{SqliteError, bytes_of, functions, json_patch, like, lossy, string_of, sys, vfs};
+use super::{SqliteError, bytes_of, functions, json_patch, lossy, string_of, sys, vfs};
 use crate::hooks::Hooks;
 
 /// Virtual machine instructions between two looks at the clock.
@@ -22,7 +22,6 @@ pub struct Handle {
     pub(super) db: *mut sys::sqlite3,
     /// The statement that is inside its step, or null.
     pub(super) stepping: Cell<*mut sys::sqlite3_stmt>,
-    pub(super) patterns: Cell<Option<like::Definitions>>,
     pub(super) plain: json_patch::Plain,
     pub hooks: Hooks,
 }
@@ -38,7 +37,6 @@ impl Handle {
         let handle = Arc::new(Self {
             db: ptr::null_mut(),
             stepping: Cell::new(ptr::null_mut()),
-            patterns: Cell::default(),
             plain: json_patch::Plain::default(),
             hooks,
         });
@@ -74,21 +72,13 @@ impl Handle {
             );
             sys::sqlite3_set_authorizer(db, Some(authorize), hooks);
         }
-        handle.check_layout();
+        handle.bound_matching();
         Ok(handle)
     }
 
     /// Due once, before any statement. Its own statements read the schema.
     pub fn add_functions(&self) -> Result<(), SqliteError> {
         functions::register(self)
-    }
-
-    /// Due after anything that may have prepared a PRAGMA.
-    pub(super) fn guard_patterns(&self) {
-        if let Some(patterns) = self.patterns.get() {
-            // SAFETY: the connection is open, and has one owner.
-            unsafe { patterns.guard() }
-        }
     }
 
     /// `flag` is one of the `SQLITE_DBCONFIG` options that are on or off.

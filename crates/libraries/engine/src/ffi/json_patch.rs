@@ -10,7 +10,7 @@ use rusqlite::Connection;
 use rusqlite::types::ValueRef;
 
 use super::functions::{Arguments, Context, Registry, handle_of, may_work};
-use super::{slice_of, sys};
+use super::{Handle, slice_of, sys};
 
 /// The most that the patch's members times the bytes of both arguments may be.
 const WORK_MAX: u64 = 1 << 35;
@@ -27,21 +27,19 @@ static FUNCTIONS: [(&CStr, c_int, &str); 2] = [
 pub(super) struct Plain(OnceCell<Connection>);
 
 impl Plain {
-    /// It takes the digits of `db`, and its encoding, in which a blob that isn't JSONB is read as text.
-    ///
-    /// # Safety
-    /// `db` is open.
-    unsafe fn open(&self, db: *mut sys::sqlite3) -> rusqlite::Result<&Connection> {
+    /// It takes the digits of `handle`, and its encoding, in which a blob that isn't JSONB is read as text.
+    fn open(&self, handle: &Handle) -> rusqlite::Result<&Connection> {
         if let Some(plain) = self.0.get() {
             return Ok(plain);
         }
-        // SAFETY: the caller's promise. The wrapper neither owns the connection nor outlives this call.
-        let (letter, has_fifteen_digits): (Vec<u8>, bool) = unsafe { Connection::from_handle(db) }?
-            .query_row("SELECT CAST('a' AS BLOB), (0.1 + 0.2) || '' = '0.3'", [], |row| row.try_into())?;
+        // SAFETY: the connection is open. The wrapper neither owns it nor outlives this call.
+        let letter: Vec<u8> = unsafe { Connection::from_handle(handle.db) }?.query_row(
+            "SELECT CAST('a' AS BLOB)",
+            [],
+            |row| row.get(0),
+        )?;
         let plain = Connection::open_in_memory()?;
-        if has_fifteen_digits {
-            super::use_fifteen_digits(&plain)?;
-        }
+        super::use_digits(&plain, handle.hooks.file.borrow().digits);
         if let [first, _] = letter[..] {
             plain.pragma_update(None, "encoding", if first == 0 { "UTF-16be" } else { "UTF-16le" })?;
         }
@@ -102,7 +100,8 @@ unsafe extern "C" fn call(context: Context, _: c_int, arguments: Arguments) {
     // It copies results and messages.
     unsafe {
         let patch = || {
-            let plain = handle_of(context).plain.open(sys::sqlite3_context_db_handle(context))?;
+            let handle = handle_of(context);
+            let plain = handle.plain.open(handle)?;
             let ((target, target_bytes), (patch, patch_bytes)) =
                 (borrow(*arguments)?, borrow(*arguments.add(1))?);
             let bytes = target_bytes + patch_bytes;

@@ -18,8 +18,6 @@ fn check(code: c_int) -> Outcome<()> {
     if code == sys::SQLITE_OK { Ok(()) } else { Err(code) }
 }
 
-/// Also bounds [`NEAR`](super::near), which needs the same way into FTS5.
-///
 /// # Safety
 /// `db` is open, and has no FTS5 table open.
 pub(super) unsafe fn install(db: *mut sys::sqlite3) -> Outcome<()> {
@@ -31,8 +29,7 @@ pub(super) unsafe fn install(db: *mut sys::sqlite3) -> Outcome<()> {
         sys::sqlite3_step(statement);
         check(sys::sqlite3_finalize(statement))?;
         let create = api.as_ref().and_then(|api| api.xCreateFunction).ok_or(sys::SQLITE_ERROR)?;
-        check(create(api, c"snippet".as_ptr(), ptr::null_mut(), Some(call), None))?;
-        super::near::install(db, api)
+        check(create(api, c"snippet".as_ptr(), ptr::null_mut(), Some(call), None))
     }
 }
 

@@ -88,12 +88,10 @@ impl Statement {
 
     /// Whether there is another row.
     pub fn step(&mut self) -> Result<bool, SqliteError> {
-        self.handle.guard_patterns();
         self.handle.stepping.set(self.raw.as_ptr());
         // SAFETY: the statement is live.
         let code = unsafe { sys::sqlite3_step(self.raw.as_ptr()) };
         self.handle.stepping.set(ptr::null_mut());
-        self.handle.guard_patterns();
         self.handle.check(code).map(|()| code == sys::SQLITE_ROW)
     }
 

@@ -11,6 +11,7 @@ mod kind;
 pub mod optimizers;
 mod policy;
 pub mod pragmas;
+pub mod reals;
 pub mod text;
 mod tokens;
 

@@ -1,5 +1,6 @@
 //! A database keeps the text of reals that it came with. The expected values are those of libSQL, on SQLite 3.45.1.
 
+use sha2::{Digest, Sha256};
 use tidewell_core::PageSize;
 use tidewell_engine::{Config, Digits, MemoryStorage, Spares};
 
@@ -34,13 +35,48 @@ async fn every_way_from_a_real_to_text_has_the_databases_digits() {
     assert_eq!(woken.stream().ok("SELECT a FROM t WHERE a = 0.1 + 0.2").await, "0.3");
 }
 
-/// An open bug. The older SQLite rounds inexactly, in a way that depends on its machine.
 #[tokio::test]
-#[should_panic(expected = "the last digit differs")]
 async fn a_real_near_a_tie_has_libsqls_text() {
-    let db = TestDb::on(file(Digits::Fifteen).await, |_| {});
-    let text = db.stream().ok("SELECT 4.270713553988435e-18 || ''").await;
-    assert_eq!(text, "4.27071355398843e-18", "the last digit differs");
+    for (digits, large) in
+        [(Digits::Fifteen, "9.87728844145124e+212"), (Digits::FifteenPortable, "9.87728844145125e+212")]
+    {
+        let mut stream = TestDb::on(file(digits).await, |_| {}).stream();
+        stream.ok(&format!("INSERT INTO t VALUES ('4.27071355398843e-18'), ('{large}')")).await;
+        let found = "SELECT count(*) FROM t WHERE a = 4.270713553988435e-18 OR a = 9.8772884414512442e+212";
+        assert_eq!(stream.ok(found).await, "2");
+        let texts = "SELECT json_quote(x), json_patch('{}', x) FROM (SELECT 9.8772884414512442e+212 AS x)";
+        assert_eq!(stream.ok(texts).await, format!("{large}|{large}"));
+    }
+}
+
+/// An open bug. libSQL's rounding depends on its machine, which a file doesn't name.
+#[test]
+#[should_panic(expected = "the last digit may differ")]
+fn a_file_from_libsql_on_arm_keeps_its_rounding() {
+    let header = [&[0; 96][..], &3_045_001_u32.to_be_bytes()].concat();
+    assert_eq!(Digits::of_file(&header), Digits::FifteenPortable, "the last digit may differ");
+}
+
+/// The hashes are of what libsql-ffi 0.9.30 gave on x86-64, with `SQLITE_TESTCTRL_USELONGDOUBLE` on and off.
+#[test]
+fn reals_of_every_size_have_libsqls_text() {
+    for (digits, expected) in
+        [(Digits::Fifteen, 0x10a697f0e42f1b03), (Digits::FifteenPortable, 0xc35edf37ad6de036)]
+    {
+        let connection = rusqlite::Connection::open_in_memory().unwrap();
+        tidewell_engine::use_digits(&connection, digits);
+        let mut query =
+            connection.prepare("SELECT (?1 || '') || json_array(?1) || printf('%!.20e', ?1)").unwrap();
+        let mut hash = Sha256::new();
+        for bits in (1..=50_000u64).map(|count| count.wrapping_mul(0x9e37_79b9_7f4a_7c15)) {
+            for real in
+                [f64::from_bits(bits), (bits >> 11) as f64 / 1e6].into_iter().filter(|it| it.is_finite())
+            {
+                hash.update(query.query_row([real], |row| row.get::<_, String>(0)).unwrap());
+            }
+        }
+        assert_eq!(hash.finalize()[..8], u64::to_be_bytes(expected), "{digits:?}");
+    }
 }
 
 #[tokio::test]

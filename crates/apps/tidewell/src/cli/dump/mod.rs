@@ -29,9 +29,7 @@ pub fn is_text(start: &[u8]) -> bool {
 }
 
 pub fn load(text: impl Read, database: &mut Connection, digits: Digits) -> Result<Filled> {
-    if digits == Digits::Fifteen {
-        tidewell_engine::use_fifteen_digits(database)?;
-    }
+    tidewell_engine::use_digits(database, digits);
     tidewell_engine::add_functions(database)?;
     // The import builds each vector index afresh, so its entries here needn't take any room.
     let pure = FunctionFlags::SQLITE_DETERMINISTIC | FunctionFlags::SQLITE_INNOCUOUS;

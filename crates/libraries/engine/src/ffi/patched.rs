@@ -1,0 +1,87 @@
+//! What the engine asks of [its patches](tidewell_sqlite) to SQLite, but for the digits of reals.
+
+use std::ffi::c_int;
+
+use tidewell_sqlite as patches;
+
+use super::functions::{Context, may_work};
+use super::{Handle, SqliteError, Statement, sys};
+use crate::state::Counters;
+
+/// The most that the bytes of a `LIKE` or `GLOB` pattern times the text's may be.
+const MATCH_WORK_MAX: u64 = 1 << 33;
+const NEAR_PHRASES_MAX: c_int = 32;
+
+unsafe extern "C" fn may_match(context: Context, work: u64) -> c_int {
+    let refusal =
+        c"the LIKE or GLOB pattern is too long for a text this long: their lengths' product may be 2^33";
+    // SAFETY: SQLite passes a live context.
+    unsafe { may_work(context, work, MATCH_WORK_MAX, refusal) }.into()
+}
+
+impl Handle {
+    /// Bounds the work of `LIKE`, `GLOB` and FTS5's `NEAR`, which SQLite can't interrupt.
+    pub(super) fn bound_matching(&self) {
+        // SAFETY: the connection is open, and has one owner.
+        unsafe {
+            patches::tidewell_guard_like(self.db, may_match);
+            patches::tidewell_limit_near(self.db, NEAR_PHRASES_MAX);
+        }
+    }
+
+    pub(crate) fn counters(&self) -> Counters {
+        // SAFETY: the connection is open.
+        unsafe {
+            Counters {
+                last_insert_rowid: sys::sqlite3_last_insert_rowid(self.db),
+                changes: sys::sqlite3_changes64(self.db),
+                total_changes: sys::sqlite3_total_changes64(self.db),
+            }
+        }
+    }
+
+    pub(crate) fn set_counters(&self, counters: Counters) {
+        // SAFETY: the connection is open, and has one owner.
+        unsafe {
+            sys::sqlite3_set_last_insert_rowid(self.db, counters.last_insert_rowid);
+            patches::tidewell_set_changes(self.db, counters.changes, counters.total_changes);
+        }
+    }
+
+    /// The value of `PRAGMA defer_foreign_keys`, which SQLite turns off at the end of any transaction, however small.
+    pub fn defers_keys(&self) -> bool {
+        // SAFETY: as in `set_counters`.
+        unsafe { patches::tidewell_defers_keys(self.db) != 0 }
+    }
+
+    /// Turns it on again. Unlike the PRAGMA, this can't fail, and expires no statement.
+    pub fn defer_keys(&self) {
+        // SAFETY: as in `set_counters`.
+        unsafe { patches::tidewell_defer_keys(self.db) }
+    }
+}
+
+impl Statement {
+    /// Whether it opens a *statement journal*: a savepoint of its own, to which it goes back if it fails half way.
+    ///
+    /// SQLite gives one to a write of several rows that calls any function, in case the call fails. Full-text indexes
+    /// write out what they hold at each savepoint, and that shows in the counters. So a statement to which the engine has
+    /// added a call must do as its user's text would.
+    pub fn has_journal(&self) -> bool {
+        // SAFETY: the statement is live.
+        !self.is_readonly() && unsafe { patches::tidewell_has_journal(self.raw.as_ptr()) != 0 }
+    }
+
+    /// Takes a write's first step, with a journal or without. It must have one if it can fail after its first change.
+    pub fn begin_with_journal(&mut self, has_journal: bool) -> Result<bool, SqliteError> {
+        if self.is_readonly() {
+            return self.step();
+        }
+        let raw = self.raw.as_ptr();
+        // SAFETY: the statement is live.
+        let choose = |choice| unsafe { patches::tidewell_choose_journal(raw, choice) };
+        choose(has_journal.into());
+        scopeguard::defer!(choose(-1));
+        self.step()
+    }
+}
