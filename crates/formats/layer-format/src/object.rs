@@ -33,7 +33,12 @@ impl ObjectId {
 
     /// The inverse of [`Self::key`].
     pub fn parse(database: DatabaseId, key: &str) -> Option<Self> {
-        let (generation, nonce) = key.strip_prefix(&prefix(database))?.split_once('-')?;
+        Self::named(key.strip_prefix(&prefix(database))?)
+    }
+
+    /// From the last part of its key.
+    pub fn named(name: &str) -> Option<Self> {
+        let (generation, nonce) = name.split_once('-')?;
         Some(Self {
             generation: Generation(generation.parse().ok()?),
             nonce: u64::from_str_radix(nonce, 16).ok()?,

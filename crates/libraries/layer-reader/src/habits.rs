@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use tidewell_core::PageNo;
@@ -14,13 +13,10 @@ use crate::usage::Usage;
 const PARENTS_MAX: usize = 1024;
 const CHILDREN_MAX: usize = 160_000;
 const GROUPS_MAX: usize = 64;
-/// A snapshot's first fetches are a wake's. Keeping those on disk would make a storm compete with the log's syncs.
-const FETCHES_BEFORE_DISK: u32 = 96;
 
 #[derive(Default)]
 pub struct Habits {
     recent: Mutex<Recent>,
-    fetches: AtomicU32,
     /// Absent until a statement has read from it.
     pub(crate) usage: Mutex<Option<Usage>>,
 }
@@ -44,16 +40,6 @@ struct Parent {
 }
 
 impl Habits {
-    /// A database that has a new snapshot is no more waking than it was.
-    pub fn go_on_from(&self, earlier: &Self) {
-        self.fetches.store(earlier.fetches.load(Relaxed).min(FETCHES_BEFORE_DISK), Relaxed);
-    }
-
-    /// Counts a fetch, and gives whether it comes after a wake's.
-    pub(crate) fn note_fetch(&self) -> bool {
-        self.fetches.fetch_add(1, Relaxed) >= FETCHES_BEFORE_DISK
-    }
-
     pub(crate) fn note_group(&self, group: GroupKey) {
         let groups = &mut self.recent.lock().groups;
         if groups.front() != Some(&group) {

@@ -165,7 +165,12 @@ impl Head {
         let other = || in_object(key)(OTHER_HEAD);
         let id = ObjectId::parse(database, key).ok_or_else(other)?;
         let begin = |transfer| fetch(transfer, database, id, reference.object.clone());
-        let root: Arc<Root> = store.load(Key { database, object: id, offset: 0 }, begin).await?;
+        let root: Arc<Root> =
+            store.load(Key { database, object: id, offset: 0 }, begin).await.inspect_err(|error| {
+                if error.is_damage() {
+                    store.forget(key);
+                }
+            })?;
         if root.epoch.end().position != reference.position {
             return Err(other());
         }

@@ -1,21 +1,20 @@
 //! Reads a large transaction in place, until a checkpoint has been made of it.
 
 use tidewell_core::{DatabaseId, Format, FormatError, ObjectRef, PageNo};
-use tidewell_layer_format::{Block, Entry, LargeManifest, Result, in_object, upload_pin};
+use tidewell_layer_format::{Block, Entry, LargeManifest, Result, upload_pin};
 
 use crate::pieces::transfer_piece;
 use crate::{CacheKey, Store};
 
 pub async fn load(store: &Store, database: DatabaseId, reference: &ObjectRef) -> Result<LargeManifest> {
-    let bytes = store.get_range(&reference.key, 0..reference.length).await?;
     // The reference's checksum can't tell: it is the same for all bytes that end in their own.
     let ours = |manifest: &LargeManifest| {
         manifest.database == database && upload_pin(database, &reference.key) == Some(manifest.pin)
     };
     let other = FormatError::Magic("manifest of this transaction");
-    LargeManifest::decode(&bytes)
-        .and_then(|found| Some(found).filter(ours).ok_or(other))
-        .map_err(in_object(&reference.key))
+    let decode = |bytes: bytes::Bytes| Some(LargeManifest::decode(&bytes)?).filter(ours).ok_or(other.clone());
+    let (key, range) = (&reference.key, 0..reference.length);
+    store.kept_or((key, range.clone()), store.fetch_range(key, range), decode).await
 }
 
 /// The page's new image, if the transaction changed it.
@@ -23,14 +22,7 @@ pub async fn image(manifest: &LargeManifest, store: &Store, page: PageNo) -> Res
     match manifest.blocks.get(manifest.blocks.partition_point(|&(_, last, _)| last < page)) {
         Some(&(first, _, extent)) if first <= page => {
             let begin = |transfer| {
-                transfer_piece(
-                    extent,
-                    transfer,
-                    manifest.database,
-                    manifest.key(&extent),
-                    false,
-                    Block::decode,
-                )
+                transfer_piece(extent, transfer, manifest.database, manifest.key(&extent), Block::decode)
             };
             Ok(store.load(extent.cache_key(manifest.database), begin).await?.get(page))
         }

@@ -5,7 +5,6 @@
 
 mod budget;
 mod cache;
-mod disk;
 mod habits;
 mod head;
 mod head_bytes;
@@ -17,6 +16,7 @@ mod recent;
 mod scheduler;
 mod signposts;
 mod store;
+mod tiered;
 mod transfers;
 pub mod usage;
 mod view;
@@ -24,13 +24,13 @@ mod warm;
 
 pub use budget::Share;
 pub use cache::{Cache, Cached, Key};
-pub use disk::DiskCache;
 pub use head::{Head, Shelf, StoredChunk};
 pub use pieces::{CacheKey, fetch_many};
 pub use reader::{Reader, Snapshot};
 pub use scheduler::Load;
 pub use store::{Store, StoreOptions, Written};
 use tidewell_layer_format::{Error, Result};
+pub use tidewell_tier::{Options as TierOptions, Tier};
 
 pub use view::{Span, View};
 pub use warm::{Forest, Plan, Recalled};

@@ -50,7 +50,9 @@ impl Reader {
             return Ok(false);
         };
         let Some(sealed) = head.get(extent.range()).await else { return Ok(false) };
-        self.fill(number, extent.unseal(sealed).map_err(in_object(&extent.key(self.database)))?)?;
+        // A damaged part is asked for again by itself.
+        let Ok(part) = extent.unseal(sealed) else { return Ok(false) };
+        self.fill(number, part)?;
         self.count(|usage| usage.read_some(Predictor::HeadParts, number as u32, extent.length.into()));
         Ok(true)
     }

@@ -1,4 +1,4 @@
-//! Reads sealed pieces of objects: one through the caches, or many past them.
+//! Reads sealed pieces of objects: one through the cache in memory, or many past it.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use tidewell_core::{DatabaseId, FormatError};
-use tidewell_layer_format::{Extent, Result, in_object};
+use tidewell_layer_format::{Extent, Result};
 
 use crate::transfers::Transfer;
 use crate::{Cached, Key, Store};
@@ -29,7 +29,7 @@ impl CacheKey for Extent {
     }
 }
 
-/// Reads it past the caches.
+/// Reads it past the cache in memory.
 pub async fn fetch_piece<T>(
     extent: Extent,
     store: &Store,
@@ -37,8 +37,8 @@ pub async fn fetch_piece<T>(
     decode: impl Decode<T>,
 ) -> Result<T> {
     let key = extent.key(database);
-    let sealed = store.get_range(&key, extent.range()).await?;
-    extent.unseal(sealed).and_then(decode).map_err(in_object(&key))
+    let fetch = store.fetch_range(&key, extent.range());
+    store.kept_or((&key, extent.range()), fetch, |sealed| decode(extent.unseal(sealed)?)).await
 }
 
 /// Reads it through the caches.
@@ -46,37 +46,27 @@ pub async fn load_piece<T: Cached>(
     extent: Extent,
     store: &Store,
     database: DatabaseId,
-    decode: impl Decode<T> + Send + 'static,
+    decode: impl Decode<T> + Send + Sync + 'static,
 ) -> Result<Arc<T>> {
-    let begin = |transfer| transfer_piece(extent, transfer, database, extent.key(database), false, decode);
+    let begin = |transfer| transfer_piece(extent, transfer, database, extent.key(database), decode);
     store.load(extent.cache_key(database), begin).await
 }
 
-/// Reads it from the disk's cache or a warm-up, or else from the object at `key`. The disk then keeps it if `keep` says so, or
-/// if memory has lately lost it.
+/// Reads it from the tier or a warm-up, or else from the object at `key`.
 pub async fn transfer_piece<T>(
     extent: Extent,
     transfer: Transfer,
     database: DatabaseId,
     key: String,
-    keep: bool,
     decode: impl Decode<T>,
 ) -> Result<T> {
-    let (disk, place) = (transfer.store.disk(), extent.cache_key(database));
-    if let Some(disk) = disk
-        && let Some(piece) = disk.get(database, extent).await
-    {
-        return decode(piece).map_err(in_object(&key));
-    }
-    let (sealed, keep) = match Box::pin(transfer.store.warmed(database, extent)).await {
-        Some(sealed) => (sealed, false),
-        None => (transfer.get_range(&key, extent.range()).await?, keep),
+    let fetch = async {
+        match Box::pin(transfer.store.warmed(database, extent)).await {
+            Some(sealed) => Ok(sealed),
+            None => transfer.fetch_range(&key, extent.range()).await,
+        }
     };
-    let decoded = extent.unseal(sealed.clone()).and_then(decode).map_err(in_object(&key))?;
-    if let Some(disk) = disk.filter(|disk| keep || disk.is_repeat(place)) {
-        disk.keep(place, sealed);
-    }
-    Ok(decoded)
+    transfer.store.kept_or((&key, extent.range()), fetch, |sealed| decode(extent.unseal(sealed)?)).await
 }
 
 /// Gathers pieces into ranges that are each worth one request.
@@ -110,12 +100,13 @@ pub async fn fetch_many<T>(
     let (key, decode) = (&key, &decode);
     let fetches = runs(extents).into_iter().map(|(run, members)| async move {
         let key = key(&members[0]);
-        let bytes = store.get_range(&key, run.clone()).await?;
-        let piece = |extent: Extent| {
+        let piece = |bytes: &Bytes, extent: Extent| {
             let start = (u64::from(extent.offset) - run.start) as usize;
             Ok((extent, decode(extent.unseal(bytes.slice(start..start + extent.length as usize))?)?))
         };
-        members.into_iter().map(piece).collect::<Result<Vec<_>, _>>().map_err(in_object(&key))
+        let pieces =
+            |bytes| members.iter().map(|&extent| piece(&bytes, extent)).collect::<Result<Vec<_>, _>>();
+        store.kept_or((&key, run.clone()), store.fetch_range(&key, run.clone()), pieces).await
     });
     Ok(try_join_all(fetches).await?.into_iter().flatten().collect())
 }

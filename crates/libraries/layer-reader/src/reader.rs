@@ -197,15 +197,7 @@ impl Reader {
     async fn block(&self, extent: Extent) -> Result<Arc<Block>> {
         let begin = |transfer| {
             self.note_miss(extent);
-            let is_awake = self.snapshot.habits.note_fetch();
-            transfer_piece(
-                extent,
-                transfer,
-                self.database,
-                extent.key(self.database),
-                is_awake,
-                Block::decode,
-            )
+            transfer_piece(extent, transfer, self.database, extent.key(self.database), Block::decode)
         };
         self.store.load(extent.cache_key(self.database), begin).await
     }

@@ -22,7 +22,7 @@ use crate::scheduler::{Request, Scheduler, Ticket};
 use crate::transfers::Transfers;
 use crate::usage::Totals;
 use crate::warm::WarmUps;
-use crate::{Cache, DiskCache, Load, Share};
+use crate::{Cache, Load, Share, Tier};
 
 /// Uploads, listings and deletions that nobody waits for.
 const BACKGROUND_CALLS: usize = 256;
@@ -69,6 +69,7 @@ impl Default for StoreOptions {
 pub struct Store {
     shared: Arc<Shared>,
     caches: Arc<Caches>,
+    tier: Option<Arc<Tier>>,
     tenant: TeamId,
     class: ReadClass,
     writes: Writes,
@@ -108,13 +109,12 @@ struct Shared {
 
 struct Caches {
     memory: Arc<Cache>,
-    disk: Option<Arc<DiskCache>>,
     transfers: Transfers,
 }
 
 impl Caches {
-    fn new(memory: Arc<Cache>, disk: Option<DiskCache>) -> Arc<Self> {
-        Arc::new(Self { memory, disk: disk.map(Arc::new), transfers: Transfers::default() })
+    fn new(memory: Arc<Cache>) -> Arc<Self> {
+        Arc::new(Self { memory, transfers: Transfers::default() })
     }
 }
 
@@ -139,7 +139,8 @@ impl Store {
         };
         Self {
             shared: Arc::new(shared),
-            caches: Caches::new(cache, None),
+            caches: Caches::new(cache),
+            tier: None,
             tenant: TeamId::NONE,
             class: ReadClass::Demand,
             writes: Writes::Sent,
@@ -167,10 +168,10 @@ impl Store {
         self.in_class(ReadClass::Background)
     }
 
-    /// The same store with an empty cache, which lasts only as long as the result and its clones.
+    /// The same store without its tier, and with an empty cache that lasts only as long as the result and its clones.
     #[must_use]
     pub fn with_own_cache(&self) -> Self {
-        Self { caches: Caches::new(Cache::new(self.shared.options.cache_bytes).into(), None), ..self.clone() }
+        Self { caches: Caches::new(Cache::new(self.shared.options.cache_bytes).into()), ..self.past_tier() }
     }
 
     /// The same store, for an attempt whose objects must be found again if it fails.
@@ -182,7 +183,7 @@ impl Store {
     /// The same store, for a rehearsal: its whole objects go nowhere, and it counts each read that it finishes.
     #[must_use]
     pub fn rehearsing(&self, reads: Arc<AtomicU64>) -> Self {
-        Self { writes: Writes::Dropped(reads), ..self.clone() }
+        Self { writes: Writes::Dropped(reads), ..self.past_tier() }
     }
 
     pub(crate) fn note_read(&self) {
@@ -202,8 +203,14 @@ impl Store {
     }
 
     #[must_use]
-    pub fn with_disk_cache(self, disk: DiskCache) -> Self {
-        Self { caches: Caches::new(self.caches.memory.clone(), Some(disk)), ..self }
+    pub fn with_tier(self, tier: Arc<Tier>) -> Self {
+        Self { tier: Some(tier), ..self }
+    }
+
+    /// The same store, for reads that must show what the store itself has.
+    #[must_use]
+    pub(crate) fn past_tier(&self) -> Self {
+        Self { tier: None, ..self.clone() }
     }
 
     /// A part of the budget for memory that the caller holds. The cache makes way for it.
@@ -229,12 +236,8 @@ impl Store {
         self.shared.scheduler.room_for_wakes(tenants)
     }
 
-    pub fn disk(&self) -> Option<&Arc<DiskCache>> {
-        self.caches.disk.as_ref()
-    }
-
-    pub fn disk_cached_bytes(&self) -> u64 {
-        self.disk().map_or(0, |disk| disk.bytes())
+    pub fn tier(&self) -> Option<&Tier> {
+        self.tier.as_deref()
     }
 
     pub fn volume_entries(&self) -> usize {
@@ -283,12 +286,8 @@ impl Store {
     pub fn evict(&self, database: DatabaseId) {
         self.transfers().disown(database);
         self.end_warm_up(database);
-        self.empty_caches(database);
-    }
-
-    pub(crate) fn empty_caches(&self, database: DatabaseId) {
         self.cache().evict(database);
-        self.disk().inspect(|disk| disk.evict(database));
+        self.tier().inspect(|tier| tier.purge(database));
     }
 
     pub fn cache(&self) -> &Cache {
@@ -322,8 +321,12 @@ impl Store {
         self.call(key, self.client().get(key, Urgency::Background)).await
     }
 
-    /// Reads exactly this range past the cache.
+    /// Reads exactly this range, from the tier or else from the store.
     pub async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Bytes> {
+        self.kept_or((key, range.clone()), self.fetch_range(key, range), Ok).await
+    }
+
+    pub(crate) async fn fetch_range(&self, key: &str, range: Range<u64>) -> Result<Bytes> {
         let mut ticket = self.join(self.class, database_of(key).unwrap_or(DatabaseId(0)), &range);
         ticket.called().await;
         self.read_with(ticket, self.class, key, range).await.inspect(|_| self.note_read())
@@ -349,9 +352,10 @@ impl Store {
         let mut succeeded = scopeguard::guard(false, |succeeded| {
             self.shared.recent.note(Read { request, joined, sent, ended: Instant::now(), succeeded });
         });
-        let answer = client.get_range(key, range, urgency).await.map_err(about(key))?;
+        let answer = client.get_range(key, range.clone(), urgency).await.map_err(about(key))?;
         *succeeded = true;
         ticket.finish(answer.body_time, client.lateness());
+        self.keep_fetched(key, range.start, &answer.bytes, joined, class);
         Ok(answer.bytes)
     }
 
@@ -373,7 +377,7 @@ impl Store {
             return Ok(());
         }
         self.note_write(key);
-        self.call(key, self.client().put(key, pieces)).await
+        self.upload((key, 0), pieces, |pieces| self.client().put(key, pieces)).await
     }
 
     pub async fn copy(&self, from: &str, to: &str) -> Result<()> {
@@ -388,6 +392,7 @@ impl Store {
     /// Deletes objects, whether or not they still exist.
     pub async fn delete(&self, keys: Vec<String>) -> Result<()> {
         let Some(first) = keys.first() else { return Ok(()) };
+        keys.iter().for_each(|key| self.forget(key));
         self.call(first, self.client().delete(&keys)).await
     }
 }

@@ -119,7 +119,7 @@ impl Store {
         let is_disowned = !unlist(&mut self.transfers().0.lock(), place.of::<T>(), &shared);
         if is_disowned && outcome.is_ok() {
             // Not an eviction: that would disown the transfers begun since, and each of those the next.
-            self.empty_caches(place.database);
+            self.cache().evict(place.database);
         }
         shared.outcome.send_replace(Some(outcome.map(|value| value as _)));
     }
@@ -127,6 +127,10 @@ impl Store {
 
 impl Transfer {
     pub async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Bytes> {
+        self.store.kept_or((key, range.clone()), self.fetch_range(key, range), Ok).await
+    }
+
+    pub async fn fetch_range(&self, key: &str, range: Range<u64>) -> Result<Bytes> {
         let Self { store, place, shared } = self;
         let class = || *shared.class.lock();
         let mut ticket = store.join(class(), place.0.database, &range);

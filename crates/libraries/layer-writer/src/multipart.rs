@@ -10,6 +10,8 @@ use tidewell_layer_format::{Error, Result};
 use tidewell_layer_reader::Store;
 use tidewell_store_client::Part;
 
+use crate::pack::PART_BYTES;
+
 const SUFFIX: &str = ".parts";
 
 pub(crate) fn marker(key: &str) -> String {
@@ -39,7 +41,8 @@ pub(crate) async fn put_part(
     n: usize,
     part: Vec<Bytes>,
 ) -> Result<Part> {
-    store.call(key, store.client().put_part(key, upload, n, part)).await
+    let offset = (n * PART_BYTES) as u64;
+    store.upload((key, offset), part, |part| store.client().put_part(key, upload, n, part)).await
 }
 
 pub(crate) async fn end_parts(store: &Store, key: &str, upload: &str, parts: Vec<Part>) -> Result<()> {

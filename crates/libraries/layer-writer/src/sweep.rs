@@ -60,6 +60,8 @@ impl Listing {
         let ledger = match OptionFuture::from(head.map(Head::whole_ledger)).await.transpose() {
             // Any object may be one that the damaged part lists.
             Err(error) if error.is_damage() => None,
+            // The head came from a cache. The store has lost it, and older objects may be all that is left.
+            _ if head.is_some_and(|head| !self.keys.contains(&head.reference.object.key)) => None,
             ledger => Some(ledger?),
         };
         let unknown = |id| {

@@ -297,7 +297,6 @@ impl Timeline {
             {
                 for key in old.superseded_by(&new).map(|extent| extent.cache_key(*database)) {
                     store.cache().remove::<Block>(key);
-                    store.disk().inspect(|disk| disk.remove(key));
                 }
             }
             store.cache().remove::<Snapshot>(old);

@@ -551,8 +551,13 @@ fn run_worlds(count: u64, damage: Damage) {
             ..StoreOptions::default()
         };
         let folder = tempfile::tempdir().unwrap();
-        let store = Store::new(Arc::new(InMemory::new()), options)
-            .with_disk_cache(DiskCache::new(folder.path(), 8 << 20).unwrap());
+        let tier = Tier::start(TierOptions {
+            folder: folder.path().into(),
+            limit_bytes: Some(8 << 20),
+            write_bytes_per_s: 1 << 30,
+            queue_bytes: 1 << 20,
+        });
+        let store = Store::new(Arc::new(InMemory::new()), options).with_tier(tier.unwrap().into());
         let restores_in_a_row = if seed % 24 < 16 { 1 } else { 3 };
         let mut world = World {
             rng: StdRng::seed_from_u64(seed),

@@ -73,6 +73,8 @@ pub enum Op {
     Fenced(Vec<(DatabaseId, Option<Segment>)>),
     /// Blind take-overs of an earlier release, which kept their ends on the computes' disks.
     BlindEnds(Vec<(DatabaseId, SegmentId, BlindEnd)>),
+    /// Notes the time of an eviction in the row.
+    Evicting(DatabaseId),
 }
 
 impl From<Command> for Op {
@@ -165,6 +167,10 @@ impl<'a, T: TableMut> Machine<'a, T> {
             Op::Evicted { database, version } => self.edit(database, |_, entry| {
                 require(entry.row.version == version && !entry.is_awake())?;
                 entry.visited.clear();
+                Ok(())
+            }),
+            Op::Evicting(database) => self.edit(database, |machine, entry| {
+                entry.row.extras.evicted_at = Some(machine.now);
                 Ok(())
             }),
             Op::Node { info, alive } => {

@@ -1,6 +1,6 @@
 //! The page role: follows the log, serves a page at a position, and turns records into layers in the store.
 //!
-//! It keeps nothing durable. While the catalog assigns it a database, it has a [`database::Database`] with two
+//! It keeps nothing that the store and the log lack. While the catalog assigns it a database, it has a [`database::Database`] with two
 //! tasks: one ingests records, and a keeper uploads, compacts and deletes as [`schedule`] says. Once the catalog
 //! releases the database, only cache entries remain.
 
@@ -16,6 +16,7 @@ mod loans;
 mod memory;
 mod metrics;
 mod pages;
+mod purges;
 mod reads;
 mod routes;
 mod schedule;
@@ -35,9 +36,13 @@ pub struct Options {
     /// Memory for heads, layers and warm-ups read from the store. With --ingest-mb, this is the server's budget
     #[arg(long, value_name = "MB", default_value_t = 1280, value_parser = clap::value_parser!(u64).range(16..))]
     pub cache_mb: u64,
-    /// Disk for the layers of busy databases
-    #[arg(long, value_name = "MB", default_value_t = 2048)]
-    pub disk_cache_mb: u64,
+    /// Disk for what is read from the store or uploaded, which is kept across restarts. By default, two thirds of the
+    /// disk's room beyond a reserve
+    #[arg(long, value_name = "MB")]
+    pub disk_cache_mb: Option<u64>,
+    /// The most that is written to that disk in a second
+    #[arg(long, value_name = "MB", default_value_t = 500, value_parser = clap::value_parser!(u64).range(1..))]
+    pub disk_write_mb_s: u64,
     /// Memory for records that no checkpoint holds yet. Large checkpoints borrow from both
     #[arg(long, value_name = "MB", default_value_t = 640, value_parser = clap::value_parser!(u64).range(4..))]
     pub ingest_mb: u64,
@@ -71,6 +76,8 @@ pub async fn run(args: NodeArgs, options: Options, shape: TreeShape, guide: Guid
     let node = Node::start(args, Role::Page).await?;
     let server = Server::new(node.clone(), options, shape, guide)?;
     footprint::watch(server.store.share(), server.options.budget_bytes())?;
+    // The first wakes would otherwise find the tier empty.
+    server.tier.scrub().await;
     node.serve(server.routes())?;
     let reporter = server.clone();
     node.report(move || reporter.vitals());
@@ -78,6 +85,7 @@ pub async fn run(args: NodeArgs, options: Options, shape: TreeShape, guide: Guid
         () = node.until_its_era_ends() => match tidewell_node::start_again()? {},
         never = server.absentees.watch(&node, server.options.last_look_ms()) => never,
         never = server.count_failing() => never,
+        never = purges::patrol(&server) => never,
         never = memory::reclaim(&server) => never,
         never = server.turns.watch(&server.store, &node.info.name, &server.metrics.upload_failures) => never,
     }

@@ -3,8 +3,8 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use tidewell_layer_reader::Store;
 use tidewell_layer_reader::usage::Predictor;
+use tidewell_layer_reader::{Store, Tier};
 use tidewell_node::metrics::{self, Counter, Family, Gauge, Histogram, RecentTimes};
 
 use crate::memory::Memory;
@@ -33,7 +33,8 @@ pub struct Metrics {
     reads_waiting: Gauge,
     cache_bytes: Gauge,
     warm_up_bytes: Gauge,
-    disk_cache_bytes: Gauge,
+    tier_sizes: [Gauge; 3],
+    tier: [Counter; 6],
     ingest_bytes: Gauge,
     unuploaded_bytes: Gauge,
     store: [Counter; 4],
@@ -83,7 +84,24 @@ impl Metrics {
             ),
             cache_bytes: registry.gauge("page_cache_bytes", "Bytes in the cache of heads and layers"),
             warm_up_bytes: registry.gauge("page_warm_up_bytes", "Bytes that were fetched ahead of sessions"),
-            disk_cache_bytes: registry.gauge("page_disk_cache_bytes", "Bytes of layers cached on disk"),
+            tier_sizes: [
+                ("page_disk_cache_bytes", "Bytes that the disk tier holds"),
+                ("page_disk_cache_capacity_bytes", "Bytes that it may hold just now"),
+                ("page_disk_cache_entries", "Ranges in its index"),
+            ]
+            .map(|(name, help)| registry.gauge(name, help)),
+            tier: [
+                ("page_disk_cache_hits", "Reads that the disk tier answered"),
+                ("page_disk_cache_misses", "Reads of ranges that it lacked"),
+                ("page_disk_cache_read_bytes", "Bytes read from it"),
+                ("page_disk_cache_written_bytes", "Bytes written to its disk"),
+                ("page_disk_cache_dropped_bytes", "Bytes that it had no room or time to keep"),
+                (
+                    "page_disk_cache_failures",
+                    "Its reads that met damage or a late disk, and its failed writes",
+                ),
+            ]
+            .map(|(name, help)| registry.counter(name, help)),
             ingest_bytes: registry
                 .gauge("page_ingest_bytes", "Memory held by records that no checkpoint holds yet"),
             unuploaded_bytes: registry
@@ -112,7 +130,7 @@ impl Metrics {
         self.reads_waiting.set(load.waiting as i64);
         self.cache_bytes.set(store.cached_bytes() as i64);
         self.warm_up_bytes.set(store.warm_up_bytes() as i64);
-        self.disk_cache_bytes.set(store.disk_cached_bytes() as i64);
+        store.tier().inspect(|tier| self.sample_tier(tier));
         self.ingest_bytes.set(memory.held_bytes() as i64);
         self.unuploaded_bytes.set(memory.unuploaded_bytes() as i64);
         let totals = store.counters();
@@ -124,6 +142,20 @@ impl Metrics {
             for (family, total) in self.prefetched.iter().zip([&bytes.asked, &bytes.used, &bytes.wasted]) {
                 family.get_or_create(&[("predictor", name)]).inner().store(total.load(Relaxed), Relaxed);
             }
+        }
+    }
+
+    fn sample_tier(&self, tier: &Tier) {
+        for (gauge, size) in
+            self.tier_sizes.iter().zip([tier.bytes(), tier.capacity(), tier.entries() as u64])
+        {
+            gauge.set(size as i64);
+        }
+        let it = tier.counters();
+        let totals =
+            [&it.hits, &it.misses, &it.read_bytes, &it.written_bytes, &it.dropped_bytes, &it.failures];
+        for (counter, total) in self.tier.iter().zip(totals) {
+            counter.inner().store(total.load(Relaxed), Relaxed);
         }
     }
 

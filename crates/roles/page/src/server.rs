@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use parking_lot::RwLock;
 use quick_cache::sync::Cache;
 use tidewell_core::{DatabaseId, Guide, Habit, Position, TeamId, Timestamp, TreeShape};
-use tidewell_layer_reader::{DiskCache, Head, Store, StoreOptions};
+use tidewell_layer_reader::{Head, Store, StoreOptions, Tier, TierOptions};
 use tidewell_log_client::LogClient;
 use tidewell_net::{Replies, Router};
 use tidewell_node::Node;
@@ -16,7 +16,7 @@ use tidewell_wire::activity::ReadStoreReads;
 use tidewell_wire::catalog::RowsChanged;
 use tidewell_wire::fleet::Vitals;
 use tidewell_wire::log::{ReadFollowed, Trim};
-use tidewell_wire::page::{Clues, Evict, PageError, Prepare, RoomForWakes, UploadSoon, WakeRoom};
+use tidewell_wire::page::{Clues, PageError, Prepare, RoomForWakes, UploadSoon, WakeRoom};
 use tidewell_wire::rebuild::{ListRows, ListVersions, Uploaded};
 use tidewell_wire::row::{History, Row};
 use tokio::sync::Semaphore;
@@ -44,6 +44,7 @@ pub struct Server {
     pub guide: Guide,
     pub log: LogClient,
     pub store: Store,
+    pub tier: Arc<Tier>,
     pub lessons: Lessons,
     pub memory: Memory,
     pub metrics: Metrics,
@@ -71,12 +72,20 @@ impl Server {
             warm_bytes: options.warm_mb << 20,
             ..StoreOptions::default()
         };
-        let disk = DiskCache::new(&node.args.data_dir.join("cache"), options.disk_cache_mb << 20)?;
+        // Where releases up to 0.2.0 kept blocks.
+        std::fs::remove_dir_all(node.args.data_dir.join("cache")).ok();
+        let tier = Arc::new(Tier::start(TierOptions {
+            folder: node.args.data_dir.join("tier"),
+            limit_bytes: options.disk_cache_mb.map(|mb| mb.saturating_mul(1 << 20)),
+            write_bytes_per_s: options.disk_write_mb_s.saturating_mul(1 << 20),
+            queue_bytes: options.budget_bytes() / 8,
+        })?);
         let client = node.store()?;
         node.watch_store(client.clone());
         Ok(Arc::new(Self {
             log: LogClient::new(node.clone()),
-            store: Store::new(client, limits).with_disk_cache(disk),
+            store: Store::new(client, limits).with_tier(tier.clone()),
+            tier,
             lessons: Lessons::default(),
             memory: Memory::new(ingest_bytes as usize),
             metrics: Metrics::new(&node.metrics),
@@ -106,7 +115,7 @@ impl Server {
             .call(self.handler(crate::history::branch))
             .call(self.handler(crate::history::rehearse_restore))
             .call(self.handler(lessons::end_wake))
-            .call(self.handler(Self::evict))
+            .call(self.handler(crate::purges::evict))
             .call(self.handler(Self::room))
             .call(self.handler(Self::followed))
             .call(self.handler(|server, ReadStoreReads { database, span }| async move {
@@ -341,13 +350,5 @@ impl Server {
         if let Some(fetches) = Head::follow(&store, database, head, &clues) {
             tokio::spawn(fetches);
         }
-    }
-
-    async fn evict(self: Arc<Self>, Evict(id): Evict) {
-        // The row that releases it may still be on its way.
-        if self.attached(id).is_some() {
-            self.reread(id).await.ok();
-        }
-        self.store.evict(id);
     }
 }

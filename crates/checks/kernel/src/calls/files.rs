@@ -114,7 +114,7 @@ calls! {
         change(fd, Some(if cut > 0 { length } else { 0 }), cut as usize, || ftruncate64(fd, length) as isize) as c_int
     }
 
-    fn fallocate(fd: Fd, _mode: c_int, _offset: off_t, _length: off_t) -> c_int where (kernel(|kernel| kernel.is_disk_full())) {
+    fn fallocate(fd: Fd, mode: c_int, _offset: off_t, _length: off_t) -> c_int where (mode & libc::FALLOC_FL_PUNCH_HOLE == 0 && kernel(|kernel| kernel.is_disk_full())) {
         status(Err(Errno::ENOSPC))
     }
 

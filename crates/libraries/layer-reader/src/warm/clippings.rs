@@ -218,6 +218,6 @@ impl Reader {
         let (cache, key) = (self.store.cache(), extent.cache_key(self.database));
         cache.has::<Block>(key)
             || cache.has::<Sheet>(key)
-            || self.store.disk().is_some_and(|disk| disk.has(key))
+            || self.store.has_kept(&extent.key(self.database), extent.range())
     }
 }

@@ -19,6 +19,8 @@ use crate::usage::Predictor;
 
 /// A session waits for the slowest of its runs. Longer ones are fewer, and each takes 10 ms more for a MB.
 const RUN_BYTES_MAX: u64 = 4 << 20;
+/// Fetching so much again is cheaper than another request.
+const KEPT_BYTES_MAX: u64 = 256 << 10;
 /// By then the statements have fetched for themselves what they needed.
 const QUEUE_TIME_MAX: Duration = Duration::from_millis(1500);
 
@@ -63,6 +65,16 @@ fn overlapping<'a>(
     let Range { start, end } = *range;
     let runs = runs.range_mut((object, start.saturating_sub(RUN_BYTES_MAX))..(object, end));
     runs.filter(move |(_, run)| run.end > start).map(|(&(_, start), run)| (start, run))
+}
+
+/// The parts of a range that the tier lacks, with any short stretches between them.
+fn unkept(store: &Store, key: &str, range: Range<u64>) -> Vec<Range<u64>> {
+    let mut parts = store.tier().map_or_else(|| vec![range.clone()], |tier| tier.missing(key, range.clone()));
+    parts.retain(|part| !part.is_empty());
+    parts.dedup_by(|next, last| {
+        (next.start - last.end <= KEPT_BYTES_MAX).then(|| last.end = next.end).is_some()
+    });
+    parts
 }
 
 impl Runs {
@@ -130,8 +142,9 @@ impl WarmUp {
                 reached = run.end;
             }
             gaps.push(reached..range.end);
-            for gap in gaps.into_iter().filter(|gap| !gap.is_empty()).rev() {
-                let (bytes, key) = (gap.end - gap.start, object.key(pack.owner.unwrap_or(self.database)));
+            let key = object.key(pack.owner.unwrap_or(self.database));
+            for gap in gaps.into_iter().flat_map(|gap| unkept(&store, &key, gap)).rev() {
+                let bytes = gap.end - gap.start;
                 let count = bytes.div_ceil(RUN_BYTES_MAX);
                 for number in (0..count).rev() {
                     let [start, end] = [number, number + 1].map(|number| gap.start + bytes * number / count);

@@ -106,14 +106,12 @@ impl Checkpoint {
             images: this.base.snapshot.outline.images + images as u64,
         };
         let wake_set = wake_set::gather(&outline, |page| this.image_to_carry(page)).await?;
-        let snapshot = Snapshot::from(Manifest::assemble(
+        Ok(Snapshot::from(Manifest::assemble(
             &outline,
             &table,
             wake_set,
             this.base.store.manifest_bytes_max(),
-        ));
-        snapshot.habits.go_on_from(&this.base.snapshot.habits);
-        Ok(snapshot)
+        )))
     }
 
     /// A page's image after the changes.

@@ -71,17 +71,13 @@ impl Job {
         self.incoming_bytes + self.merged.iter().map(|layer| u64::from(layer.extent.length)).sum::<u64>()
     }
 
-    /// A group that was cached stays whole in the caches, so that its next read waits for nothing.
-    async fn replace_in_caches(&self, base: &Reader, extent: Extent, sealed: Bytes) {
+    /// A group that was cached stays whole in the cache, so that its next read waits for nothing.
+    fn replace_in_cache(&self, base: &Reader, extent: Extent, sealed: Bytes) {
         let (cache, key) = (base.store.cache(), |layer: &Layer| layer.extent.cache_key(base.database));
         let bottom = self.kept.first().or(self.merged.first()).map(key);
-        let disk = base.store.disk().filter(|disk| bottom.is_some_and(|bottom| disk.has(bottom)));
         if bottom.is_none_or(|bottom| cache.has::<Block>(bottom)) {
             let block = Block::decode(Extent::inside(&sealed)).expect("it was just encoded");
             cache.insert(extent.cache_key(base.database), Arc::new(block));
-        }
-        if let Some(disk) = disk {
-            disk.keep_in_turn(extent.cache_key(base.database), sealed).await;
         }
     }
 
@@ -132,12 +128,7 @@ async fn build_batch(checkpoint: Arc<Checkpoint>, jobs: Vec<Job>) -> Result<Vec<
     let (mut blocks, mut missing) = (BTreeMap::new(), Vec::new());
     let merged: Vec<_> = jobs.iter().flat_map(|job| &job.merged).map(|layer| layer.extent).collect();
     for extent in &merged {
-        let mut block =
-            store.cache().get::<Block>(extent.cache_key(database)).map(|block| Block::clone(&block));
-        if let Some(disk) = store.disk().filter(|_| block.is_none()) {
-            block = disk.get(database, *extent).await.and_then(|piece| Block::decode(piece).ok());
-        }
-        match block {
+        match store.cache().get::<Block>(extent.cache_key(database)).map(|block| Block::clone(&block)) {
             Some(block) => drop(blocks.insert(*extent, block)),
             None => missing.push(*extent),
         }
@@ -252,7 +243,7 @@ pub(super) async fn rewrite(
             let packer = if small || job.kept.is_empty() { &mut images } else { &mut deltas };
             let (extent, block) = packer.append(block).await?;
             if !bulk {
-                job.replace_in_caches(&checkpoint.base, extent, block).await;
+                job.replace_in_cache(&checkpoint.base, extent, block);
             }
             let members = u16::try_from(job.members).expect("a full group takes no more pages");
             contents.groups.insert(job.group, [job.kept, vec![Layer { extent, members }]].concat());

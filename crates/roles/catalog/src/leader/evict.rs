@@ -17,7 +17,8 @@ const CALL_TIME: Duration = Duration::from_secs(4);
 
 impl Leader {
     pub async fn evict(&self, database: DatabaseId) -> Answer<()> {
-        self.member.barrier.pass().await?;
+        // For the page servers that this doesn't reach.
+        self.member.proposer.propose(Op::Evicting(database)).await?;
         let Some(entry) = self.member.state.read(|table| read::entry(table, database)) else { return Ok(()) };
         let nodes: Vec<NodeName> = match entry.cached_on() {
             Some(nodes) => nodes.into_iter().cloned().collect(),

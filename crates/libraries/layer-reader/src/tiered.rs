@@ -1,0 +1,84 @@
+//! Where the [`Tier`] meets the store: reads look there before they queue, and what is fetched or uploaded is kept.
+//!
+//! Bytes are kept as they come, unchecked. So whoever finds some damaged has the tier forget them, and the store is
+//! asked again.
+
+use std::ops::Range;
+use std::time::Instant;
+
+use bytes::Bytes;
+use tidewell_core::{FormatError, ReadClass};
+use tidewell_layer_format::{Error, Result, in_object};
+use tidewell_tier::{Passing, Purpose};
+
+use crate::Store;
+#[cfg(doc)]
+use crate::Tier;
+
+impl Store {
+    pub(crate) async fn kept(&self, key: &str, range: Range<u64>) -> Option<Bytes> {
+        self.tier()?.get(key, range).await
+    }
+
+    pub(crate) fn has_kept(&self, key: &str, range: Range<u64>) -> bool {
+        self.tier().is_some_and(|tier| tier.has(key, range))
+    }
+
+    /// Decodes a range from the tier, or else the one that `fetch` gives.
+    pub(crate) async fn kept_or<T>(
+        &self,
+        (key, range): (&str, Range<u64>),
+        fetch: impl Future<Output = Result<Bytes>>,
+        decode: impl Fn(Bytes) -> Result<T, FormatError>,
+    ) -> Result<T> {
+        let forget = |_: &FormatError| _ = self.tier().map(|tier| tier.forget_range(key, range.clone()));
+        if let Some(bytes) = self.kept(key, range.clone()).await
+            && let Ok(decoded) = decode(bytes).inspect_err(forget)
+        {
+            return Ok(decoded);
+        }
+        decode(fetch.await?).inspect_err(forget).map_err(in_object(key))
+    }
+
+    pub(crate) fn forget(&self, key: &str) {
+        self.tier().inspect(|tier| tier.forget(key));
+    }
+
+    pub(crate) fn keep_fetched(
+        &self,
+        key: &str,
+        offset: u64,
+        bytes: &Bytes,
+        asked: Instant,
+        class: ReadClass,
+    ) {
+        let purpose = if class == ReadClass::Background { Purpose::Upkeep } else { Purpose::Reads };
+        let pieces = std::slice::from_ref(bytes);
+        self.tier().map(|tier| tier.keep(&Passing { key, offset, pieces, asked, purpose }));
+    }
+
+    /// Has `send` upload these bytes of an object, and then keeps them.
+    pub async fn upload<T, F: Future<Output = tidewell_store_client::Result<T>>>(
+        &self,
+        (key, offset): (&str, u64),
+        pieces: Vec<Bytes>,
+        send: impl FnOnce(Vec<Bytes>) -> F,
+    ) -> Result<T> {
+        let asked = Instant::now();
+        let answer = self.call(key, send(pieces.clone())).await?;
+        let passing = Passing { key, offset, pieces: &pieces, asked, purpose: Purpose::Upkeep };
+        self.tier().map(|tier| tier.keep(&passing));
+        Ok(answer)
+    }
+
+    /// Fetches what the tier lacks of a range, and waits for its turn to be kept.
+    pub async fn copy_to_tier(&self, key: &str, range: Range<u64>) -> Result<()> {
+        let refused = || Error::Unavailable("the page server's disk can't take it".into());
+        let tier = self.tier().filter(|tier| tier.capacity() > 0).ok_or_else(refused)?;
+        let (gaps, asked) = (tier.missing(key, range), Instant::now());
+        let (Some(first), Some(last)) = (gaps.first(), gaps.last()) else { return Ok(()) };
+        let pieces = [self.past_tier().fetch_range(key, first.start..last.end).await?];
+        let passing = Passing { key, offset: first.start, pieces: &pieces, asked, purpose: Purpose::Reads };
+        tier.keep_in_turn(&passing).await.then_some(()).ok_or_else(refused)
+    }
+}

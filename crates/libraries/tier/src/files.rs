@@ -1,0 +1,132 @@
+//! The tier's two files: `ranges` holds sectors, and `index` a record for each slot.
+//!
+//! `ranges` is read and written past the kernel's cache. A sync of a log on the same file system would otherwise wait
+//! for all of its dirty pages.
+
+use std::cell::RefCell;
+use std::fs::{self, File};
+use std::io::{self, BufReader, Read};
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::Path;
+
+use nix::fcntl::{FallocateFlags, OFlag, fallocate};
+
+use crate::entry::{Entry, PAYLOAD_BYTES, RECORD_BYTES, SECTOR_BYTES};
+use crate::index::Slot;
+
+/// The most that one call moves, and so the most of the tier's writes that a log's write can find ahead of it.
+const SECTORS_AT_ONCE: usize = 256;
+
+thread_local! {
+    static BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; (SECTORS_AT_ONCE + 1) * SECTOR_BYTES]);
+}
+
+pub struct Files {
+    ranges: File,
+    index: File,
+}
+
+fn place(sector: u32) -> u64 {
+    u64::from(sector) * SECTOR_BYTES as u64
+}
+
+/// Visits the sectors a few at a time, with the first one's number and aligned memory for them.
+fn in_steps(sectors: Range<u32>, mut step: impl FnMut(u32, &mut [u8]) -> io::Result<()>) -> io::Result<()> {
+    BUFFER.with_borrow_mut(|buffer| {
+        let start = buffer.as_ptr().align_offset(SECTOR_BYTES);
+        sectors.clone().step_by(SECTORS_AT_ONCE).try_for_each(|first| {
+            let count = SECTORS_AT_ONCE.min((sectors.end - first) as usize);
+            step(first, &mut buffer[start..][..count * SECTOR_BYTES])
+        })
+    })
+}
+
+impl Files {
+    pub fn open(folder: &Path) -> io::Result<Self> {
+        fs::create_dir_all(folder)?;
+        let open = |name, flags: OFlag| {
+            let mut options = File::options();
+            options.read(true).write(true).create(true).mode(0o600).custom_flags(flags.bits());
+            options.open(folder.join(name))
+        };
+        Ok(Self { index: open("index", OFlag::empty())?, ranges: open("ranges", OFlag::O_DIRECT)? })
+    }
+
+    /// What each slot holds, and how many sectors there are.
+    pub fn load(&self, slots_max: usize) -> io::Result<(Vec<Option<Entry>>, u32)> {
+        let (mut records, mut record) = (BufReader::with_capacity(1 << 20, &self.index), [0; RECORD_BYTES]);
+        let mut slots = Vec::new();
+        while slots.len() < slots_max && records.read_exact(&mut record).is_ok() {
+            slots.push(Entry::from_record(&record));
+        }
+        // What can't be read now mustn't come back after a purge.
+        self.index.set_len((slots.len() * RECORD_BYTES) as u64)?;
+        let sectors = self.ranges.metadata()?.len().div_ceil(SECTOR_BYTES as u64);
+        Ok((slots, sectors.try_into().unwrap_or(u32::MAX)))
+    }
+
+    /// Appends a range of the entry's object.
+    pub fn read(&self, entry: &Entry, range: Range<u32>, bytes: &mut Vec<u8>) -> io::Result<()> {
+        let (start, end) = (range.start - entry.offset, range.end - entry.offset);
+        let sectors = entry.sector + start / PAYLOAD_BYTES..entry.sector + end.div_ceil(PAYLOAD_BYTES);
+        in_steps(sectors, |first, buffer| {
+            self.ranges.read_exact_at(buffer, place(first))?;
+            for (number, sector) in (first..).zip(buffer.chunks(SECTOR_BYTES)) {
+                let payload = entry.payload(number, sector).ok_or(io::ErrorKind::InvalidData)?;
+                let at = (number - entry.sector) * PAYLOAD_BYTES;
+                bytes.extend(
+                    &payload[start.saturating_sub(at) as usize..PAYLOAD_BYTES.min(end - at) as usize],
+                );
+            }
+            Ok(())
+        })
+    }
+
+    /// `pace` is told each write's length before it.
+    pub fn write(&self, entry: &Entry, bytes: &[u8], mut pace: impl FnMut(u64)) -> io::Result<()> {
+        let mut payloads = bytes.chunks(PAYLOAD_BYTES as usize);
+        in_steps(entry.sectors(), |first, buffer| {
+            for ((number, sector), payload) in
+                (first..).zip(buffer.chunks_mut(SECTOR_BYTES)).zip(&mut payloads)
+            {
+                entry.fill_sector(number, sector, payload);
+            }
+            pace(buffer.len() as u64);
+            self.ranges.write_all_at(buffer, place(first))
+        })
+    }
+
+    /// Gives sectors back to the file system, after which they read as zeros.
+    pub fn wipe(&self, sectors: Range<u32>) -> io::Result<()> {
+        let (start, end) = (place(sectors.start), place(sectors.end).min(self.ranges.metadata()?.len()));
+        if start < end {
+            let mode = FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_KEEP_SIZE;
+            fallocate(&self.ranges, mode, start as i64, (end - start) as i64)?;
+        }
+        Ok(())
+    }
+
+    pub fn sync_ranges(&self) -> io::Result<()> {
+        self.ranges.sync_data()
+    }
+
+    pub fn record(&self, slot: Slot, entry: Option<&Entry>) -> io::Result<()> {
+        let record = entry.map_or([0; RECORD_BYTES], Entry::record);
+        self.index.write_all_at(&record, u64::from(slot) * RECORD_BYTES as u64)
+    }
+
+    /// Durably, and without needing room on the disk.
+    pub fn clear(&self, slots: &[Slot]) -> io::Result<()> {
+        let count = self.index.metadata()?.len() / RECORD_BYTES as u64;
+        slots
+            .iter()
+            .filter(|&&slot| u64::from(slot) < count)
+            .try_for_each(|&slot| self.record(slot, None))?;
+        self.index.sync_data()
+    }
+
+    pub fn allocated_bytes(&self) -> io::Result<u64> {
+        Ok(self.ranges.metadata()?.blocks() * 512)
+    }
+}

@@ -1,0 +1,289 @@
+//! What the tier holds, where, and what goes next. It does no I/O.
+//!
+//! Entries lie in numbered slots, and those of one object never overlap. Room is made by a hand that goes round the
+//! slots: it takes a credit from each entry that it passes, and evicts one that has none. A read gives an entry new
+//! credit. The hand passes over the entries of protected objects.
+
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::ops::Range;
+
+use bytes::Bytes;
+use tidewell_core::{DatabaseId, Timestamp};
+
+use crate::entry::{Entry, Object, PAYLOAD_BYTES, SECTOR_BYTES};
+use crate::space::Space;
+
+/// An entry takes about 130 bytes of memory.
+pub const SLOTS_MAX: usize = 1 << 21;
+/// A smaller tier has a slot for so many sectors.
+const SECTORS_A_SLOT: u32 = 4;
+/// Room is made this much at a time, or a sixty-fourth of a small tier, so that gaps join and the index is synced seldom.
+const EVICTION_SECTORS_MAX: u32 = 1 << 14;
+/// A range is cut into entries no shorter than this, unless that would take too many evictions.
+const FRAGMENT_SECTORS_MIN: u32 = 512;
+const CREDIT_WHEN_KEPT: u8 = 1;
+const CREDIT_WHEN_READ: u8 = 2;
+
+pub type Slot = u32;
+
+#[derive(Default)]
+pub struct Index {
+    /// Each entry with its credit.
+    slots: Vec<Option<(Entry, u8)>>,
+    vacant: Vec<Slot>,
+    by_offset: BTreeMap<(Object, u32), Slot>,
+    hand: usize,
+    pub space: Space,
+    used_sectors: u32,
+    capacity_sectors: u32,
+    /// The slots whose records are still to be cleared.
+    pub stale: Vec<Slot>,
+    unwritten: HashMap<Slot, Bytes>,
+    /// Some may have been removed since.
+    queue: VecDeque<(Slot, Entry)>,
+    pub unwritten_bytes: u64,
+    pub protected: Protected,
+}
+
+/// The objects that residents use.
+#[derive(Default)]
+pub struct Protected {
+    by_resident: HashMap<DatabaseId, HashSet<Object>>,
+    users: HashMap<Object, u32>,
+}
+
+/// Where a part of a range is to be had.
+pub enum Source {
+    Queue(Bytes),
+    Disk(Slot, Entry, Range<u32>),
+}
+
+impl Protected {
+    pub fn set(&mut self, resident: DatabaseId, objects: HashSet<Object>) {
+        objects.iter().for_each(|&object| *self.users.entry(object).or_default() += 1);
+        for object in self.by_resident.remove(&resident).into_iter().flatten() {
+            let others = self.users.remove(&object).expect("it was counted") - 1;
+            self.users.extend((others > 0).then_some((object, others)));
+        }
+        self.by_resident.extend((!objects.is_empty()).then_some((resident, objects)));
+    }
+
+    pub fn has(&self, object: &Object) -> bool {
+        self.users.contains_key(object)
+    }
+}
+
+impl Index {
+    /// Of records that claim the same sectors or the same bytes, all but one are dropped.
+    pub fn load(records: Vec<Option<Entry>>, file_sectors: u32) -> Self {
+        let mut slots: Vec<_> = records.into_iter().map(|entry| entry.zip(Some(CREDIT_WHEN_KEPT))).collect();
+        let mut stale = Vec::new();
+        let mut sound: Vec<_> =
+            (0..).zip(&slots).filter_map(|(slot, it)| Some((slot, it.as_ref()?.0))).collect();
+        let mut drop_if = |is_void: bool, slot: Slot| {
+            if is_void {
+                slots[slot as usize] = None;
+                stale.push(slot);
+            }
+            is_void
+        };
+        sound.retain(|(slot, entry)| !drop_if(entry.sectors().end > file_sectors, *slot));
+        sound.sort_unstable_by_key(|(_, entry)| entry.sector);
+        sound.dedup_by(|(slot, entry), (_, last)| drop_if(entry.sector < last.sectors().end, *slot));
+        sound.sort_unstable_by_key(|(_, entry)| (entry.object, entry.offset));
+        sound.dedup_by(|(slot, it), (_, last)| {
+            drop_if(it.object == last.object && it.offset < last.end(), *slot)
+        });
+        let mut used: Vec<_> = sound.iter().map(|(_, entry)| entry.sectors()).collect();
+        used.sort_unstable_by_key(|sectors| sectors.start);
+        Self {
+            vacant: (0..slots.len() as Slot).rev().filter(|&slot| slots[slot as usize].is_none()).collect(),
+            by_offset: sound.into_iter().map(|(slot, entry)| ((entry.object, entry.offset), slot)).collect(),
+            used_sectors: used.iter().map(|sectors| sectors.end - sectors.start).sum(),
+            space: Space::around(used.into_iter(), file_sectors),
+            slots,
+            stale,
+            ..Self::default()
+        }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        u64::from(self.used_sectors) * SECTOR_BYTES as u64
+    }
+
+    pub fn capacity(&self) -> u64 {
+        u64::from(self.capacity_sectors) * SECTOR_BYTES as u64
+    }
+
+    pub fn entries(&self) -> usize {
+        self.by_offset.len()
+    }
+
+    /// Protected entries go too, if the others aren't enough.
+    pub fn resize(&mut self, bytes: u64) {
+        self.capacity_sectors = (bytes / SECTOR_BYTES as u64).min(u64::from(u32::MAX / 2)) as u32;
+        self.space.grow_to(self.capacity_sectors);
+        for spares_protected in [true, false] {
+            self.evict_until(spares_protected, |index| index.used_sectors <= index.capacity_sectors);
+        }
+    }
+
+    fn entry(&self, slot: Slot) -> &Entry {
+        &self.slots[slot as usize].as_ref().expect("a listed slot is full").0
+    }
+
+    pub fn holds(&self, slot: Slot, entry: &Entry) -> bool {
+        self.slots[slot as usize].is_some_and(|(held, _)| held == *entry)
+    }
+
+    /// The entries that have any of these bytes, in order.
+    fn overlapping(&self, object: Object, Range { start, end }: Range<u32>) -> impl Iterator<Item = Slot> {
+        let first = self.by_offset.range((object, 0)..(object, start)).next_back();
+        let slots = first.into_iter().chain(self.by_offset.range((object, start)..(object, end)));
+        slots.map(|(_, &slot)| slot).filter(move |&slot| self.entry(slot).end() > start)
+    }
+
+    pub fn missing(&self, object: Object, range: Range<u32>) -> Vec<Range<u32>> {
+        let (mut gaps, mut reached) = (Vec::new(), range.start);
+        for entry in self.overlapping(object, range.clone()).map(|slot| self.entry(slot)) {
+            gaps.extend((reached < entry.offset).then_some(reached..entry.offset));
+            reached = entry.end();
+        }
+        gaps.extend((reached < range.end).then_some(reached..range.end));
+        gaps
+    }
+
+    /// Counts as a read, if all of the range is here.
+    pub fn find(&mut self, object: Object, range: Range<u32>) -> Option<Vec<Source>> {
+        self.missing(object, range.clone()).is_empty().then_some(())?;
+        let slots: Vec<_> = self.overlapping(object, range.clone()).collect();
+        let source = |slot: Slot| {
+            let entry = *self.entry(slot);
+            self.slots[slot as usize] = Some((entry, CREDIT_WHEN_READ));
+            let (start, end) = (range.start.max(entry.offset), range.end.min(entry.end()));
+            let within = (start - entry.offset) as usize..(end - entry.offset) as usize;
+            match self.unwritten.get(&slot) {
+                Some(bytes) => Source::Queue(bytes.slice(within)),
+                None => Source::Disk(slot, entry, start..end),
+            }
+        };
+        Some(slots.into_iter().map(source).collect())
+    }
+
+    /// Queues what it lacks of these bytes. Gives whether there was room.
+    pub fn add(&mut self, object: Object, offset: u32, bytes: &Bytes, kept_at: Timestamp) -> bool {
+        for Range { mut start, end } in self.missing(object, offset..offset + bytes.len() as u32) {
+            while start < end {
+                let Some(sectors) = self.allocate((end - start).div_ceil(PAYLOAD_BYTES)) else {
+                    return false;
+                };
+                let length = (end - start).min((sectors.end - sectors.start).saturating_mul(PAYLOAD_BYTES));
+                let (sector, salt) = (sectors.start, rand::random());
+                let entry = Entry { object, offset: start, length, sector, salt, kept_at };
+                self.insert(entry, bytes.slice((start - offset) as usize..).slice(..length as usize));
+                start += length;
+            }
+        }
+        true
+    }
+
+    fn insert(&mut self, entry: Entry, bytes: Bytes) {
+        let slot = self.vacant.pop().unwrap_or_else(|| {
+            self.slots.push(None);
+            self.slots.len() as Slot - 1
+        });
+        self.slots[slot as usize] = Some((entry, CREDIT_WHEN_KEPT));
+        self.by_offset.insert((entry.object, entry.offset), slot);
+        self.used_sectors += entry.sectors().len() as u32;
+        self.unwritten_bytes += bytes.len() as u64;
+        self.unwritten.insert(slot, bytes);
+        self.queue.push_back((slot, entry));
+    }
+
+    /// Up to so many sectors.
+    fn allocate(&mut self, count: u32) -> Option<Range<u32>> {
+        let capacity = self.capacity_sectors;
+        let count = count.min(capacity / 4);
+        let slots_max = SLOTS_MAX.min((capacity / SECTORS_A_SLOT) as usize);
+        let has_room =
+            |index: &Self, count| index.used_sectors + count <= capacity && index.entries() < slots_max;
+        let has_gap = |index: &Self| index.space.longest() >= count.min(FRAGMENT_SECTORS_MIN);
+        // A sixteenth of the tier may lie in gaps that are too short.
+        let is_done =
+            |index: &Self, more| has_room(index, count + if has_gap(index) { more } else { capacity / 16 });
+        if !is_done(self, 0) {
+            self.evict_until(true, |index| is_done(index, EVICTION_SECTORS_MAX.min(capacity / 64)));
+        }
+        has_room(self, count).then(|| self.space.take(count))?
+    }
+
+    /// Stops early if nothing more may go.
+    fn evict_until(&mut self, spares_protected: bool, is_done: impl Fn(&Self) -> bool) {
+        let mut passed_over = 0;
+        while passed_over < self.slots.len() && !is_done(self) {
+            self.hand = (self.hand + 1) % self.slots.len();
+            passed_over += 1;
+            if let Some((entry, credit)) = &mut self.slots[self.hand]
+                && !(spares_protected && self.protected.has(&entry.object))
+            {
+                passed_over = 0;
+                match credit {
+                    0 => self.remove(self.hand as Slot),
+                    _ => *credit -= 1,
+                }
+            }
+        }
+    }
+
+    pub fn remove(&mut self, slot: Slot) {
+        let (entry, _) = self.slots[slot as usize].take().expect("the slot is full");
+        self.by_offset.remove(&(entry.object, entry.offset));
+        self.used_sectors -= entry.sectors().len() as u32;
+        self.space.give_back(entry.sectors());
+        self.vacant.push(slot);
+        self.stale.push(slot);
+        self.note_written(slot);
+    }
+
+    /// Removes the entries that have any of these bytes.
+    pub fn remove_range(&mut self, object: Object, range: Range<u32>) {
+        let slots: Vec<_> = self.overlapping(object, range).collect();
+        slots.into_iter().for_each(|slot| self.remove(slot));
+    }
+
+    pub fn of_database(&self, database: DatabaseId) -> impl Iterator<Item = (Slot, &Entry)> {
+        let all = (Object::new(database, 0), 0)..=(Object::new(database, u64::MAX), u32::MAX);
+        self.by_offset.range(all).map(|(_, &slot)| (slot, self.entry(slot)))
+    }
+
+    pub fn first_database_from(&self, database: DatabaseId) -> Option<DatabaseId> {
+        self.by_offset.range((Object::new(database, 0), 0)..).next().map(|((object, _), _)| object.database())
+    }
+
+    /// The oldest entries that are still to be written, up to about so many bytes.
+    pub fn take_queued(&mut self, mut bytes: u64) -> Vec<(Slot, Entry)> {
+        let mut batch = Vec::new();
+        while bytes > 0
+            && let Some((slot, entry)) = self.queue.pop_front()
+        {
+            if self.holds(slot, &entry) {
+                bytes = bytes.saturating_sub(entry.length.into());
+                batch.push((slot, entry));
+            }
+        }
+        batch
+    }
+
+    /// How many changes wait for the disk.
+    pub fn backlog(&self) -> usize {
+        self.queue.len() + self.stale.len()
+    }
+
+    pub fn unwritten(&self, slot: Slot, entry: &Entry) -> Option<Bytes> {
+        self.unwritten.get(&slot).filter(|_| self.holds(slot, entry)).cloned()
+    }
+
+    pub fn note_written(&mut self, slot: Slot) {
+        self.unwritten_bytes -= self.unwritten.remove(&slot).map_or(0, |bytes| bytes.len() as u64);
+    }
+}

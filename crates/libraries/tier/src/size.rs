@@ -1,0 +1,54 @@
+//! How much of its disk a tier may take. It is worked out again every second, so a tier shrinks as others fill the disk.
+
+use std::io;
+use std::path::Path;
+
+const GIB: u64 = 1 << 30;
+
+#[derive(Clone, Copy)]
+pub struct Disk {
+    bytes: u64,
+    free_bytes: u64,
+}
+
+impl Disk {
+    pub fn of(folder: &Path) -> io::Result<Self> {
+        let space = nix::sys::statvfs::statvfs(folder)?;
+        let (used, free) = (space.blocks().saturating_sub(space.blocks_free()), space.blocks_available());
+        Ok(Self { bytes: (used + free) * space.fragment_size(), free_bytes: free * space.fragment_size() })
+    }
+
+    /// However many tiers share the disk, they leave a reserve free. One without a limit also leaves a third of what it
+    /// could take, so that a later one gets its share.
+    pub fn capacity(self, own_bytes: u64, limit: Option<u64>) -> u64 {
+        let beyond = |reserve| (own_bytes + self.free_bytes).saturating_sub(reserve);
+        match limit {
+            Some(limit) => limit.min(beyond((self.bytes / 16).min(4 * GIB))),
+            None => beyond((self.bytes / 8).max(8 * GIB)) / 3 * 2,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each tier in turn fills its capacity, or shrinks to it. Gives their sizes and the least that was ever free.
+    fn settle(bytes: u64, others_bytes: u64, limits: &[Option<u64>]) -> (Vec<u64>, u64) {
+        let (mut sizes, mut least) = (vec![0; limits.len()], u64::MAX);
+        for turn in 0..100 * limits.len() {
+            let (own, free_bytes) = (turn % limits.len(), bytes - others_bytes - sizes.iter().sum::<u64>());
+            least = least.min(free_bytes);
+            sizes[own] = Disk { bytes, free_bytes }.capacity(sizes[own], limits[own]);
+        }
+        (sizes.into_iter().map(|size| size / GIB).collect(), least / GIB)
+    }
+
+    #[test]
+    fn tiers_that_share_a_disk_even_out_and_never_take_its_reserve() {
+        assert_eq!(settle(2000 * GIB, 0, &[None]), (vec![1166], 833));
+        assert_eq!(settle(2000 * GIB, 1000 * GIB, &[None; 20]), (vec![36; 20], 250));
+        assert_eq!(settle(20 * GIB, 13 * GIB, &[None; 2]), (vec![0; 2], 7));
+        assert_eq!(settle(100 * GIB, 0, &[Some(10 * GIB), Some(500 * GIB)]), (vec![10, 86], 4));
+    }
+}

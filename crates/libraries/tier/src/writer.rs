@@ -1,0 +1,121 @@
+//! The one thread that changes the tier's files.
+//!
+//! Each round clears the records of entries that have gone, writes queued entries, syncs them, and then writes their
+//! records. So no record on disk ever covers another entry's bytes, and wiping every sector that no record covers
+//! leaves nothing of a purged database. That is done after each purge and at each start.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use crate::entry::Entry;
+use crate::files::Files;
+use crate::index::{Index, SLOTS_MAX, Slot};
+use crate::size::Disk;
+use crate::{Allowance, READ_TIME_MAX, Shared, State};
+
+/// An idle tier looks at its disk's free space this often.
+const IDLE_PAUSE: Duration = Duration::from_secs(1);
+/// A round gathers ranges for up to this long, since it takes two syncs, which a log on the same disk may wait for.
+const GATHER_TIME: Duration = Duration::from_millis(200);
+const FAILURE_PAUSE: Duration = Duration::from_secs(5);
+
+pub fn run(shared: Arc<Shared>) {
+    let mut pace = Allowance::new(shared.options.write_bytes_per_s);
+    while !shared.state.lock().is_closed {
+        let outcome = open(&shared).and_then(|files| round(&shared, files, &mut pace));
+        let mut state = shared.state.lock();
+        state.is_working = outcome.is_ok();
+        shared.progress.send_modify(|_| {});
+        if let Err(error) = outcome {
+            tracing::warn!(folder = %shared.options.folder.display(), %error, "the disk tier has failed");
+            shared.counters.failures.fetch_add(1, Relaxed);
+            shared.has_work.wait_while_for(&mut state, |state| !state.is_closed, FAILURE_PAUSE);
+        } else {
+            state.purged.retain(|_, at| at.elapsed() < READ_TIME_MAX);
+            let scrubs_done = *shared.progress.borrow();
+            let can_wait =
+                |it: &mut State| !it.is_closed && it.scrubs_asked == scrubs_done && !shared.has_round(it);
+            shared.has_work.wait_while_for(
+                &mut state,
+                |it| can_wait(it) && it.index.unwritten_bytes == 0,
+                IDLE_PAUSE,
+            );
+            if state.index.unwritten_bytes > 0 {
+                shared.has_work.wait_while_for(&mut state, can_wait, GATHER_TIME);
+            }
+        }
+    }
+}
+
+fn open(shared: &Shared) -> io::Result<&Files> {
+    if let Some(files) = shared.files.get() {
+        return Ok(files);
+    }
+    let files = Files::open(&shared.options.folder)?;
+    let (records, sectors) = files.load(SLOTS_MAX)?;
+    let mut index = Index::load(records, sectors);
+    let state = &mut *shared.state.lock();
+    std::mem::swap(&mut index.protected, &mut state.index.protected);
+    (state.index, state.is_soiled) = (index, true);
+    for database in Vec::from_iter(state.purged.keys().copied()) {
+        state.purge(database, |_, _| true);
+    }
+    Ok(shared.files.get_or_init(|| files))
+}
+
+fn round(shared: &Shared, files: &Files, pace: &mut Allowance) -> io::Result<()> {
+    let allocated = files.allocated_bytes()?;
+    let capacity = Disk::of(&shared.options.folder)?.capacity(allocated, shared.options.limit_bytes);
+    let mut state = shared.state.lock();
+    state.index.resize(capacity);
+    // The file system's own tables count as allocated.
+    let wipes = std::mem::take(&mut state.is_soiled) || allocated > capacity + capacity / 128;
+    let soiled = if wipes { state.index.space.take_soiled() } else { Vec::new() };
+    let (stale, scrubs) = (std::mem::take(&mut state.index.stale), state.scrubs_asked);
+    let batch = state.index.take_queued(shared.round_bytes());
+    drop(state);
+
+    let mut change = || {
+        if !stale.is_empty() {
+            files.clear(&stale)?;
+        }
+        soiled.iter().try_for_each(|sectors| files.wipe(sectors.clone()))?;
+        batch.iter().try_for_each(|(slot, entry)| write(shared, files, pace, *slot, entry))?;
+        if !(soiled.is_empty() && batch.is_empty()) {
+            files.sync_ranges()?;
+        }
+        let mut held = batch.iter().filter(|(slot, entry)| shared.state.lock().index.holds(*slot, entry));
+        held.try_for_each(|(slot, entry)| files.record(*slot, Some(entry)))
+    };
+    let outcome = change();
+    let State { index, is_soiled, .. } = &mut *shared.state.lock();
+    if outcome.is_ok() {
+        shared.progress.send_replace(scrubs);
+    } else {
+        for (slot, entry) in batch {
+            if index.holds(slot, &entry) {
+                index.remove(slot);
+            }
+        }
+        index.stale.extend(stale);
+        index.space.soil_all();
+        *is_soiled = true;
+    }
+    outcome
+}
+
+fn write(shared: &Shared, files: &Files, pace: &mut Allowance, slot: Slot, entry: &Entry) -> io::Result<()> {
+    let Some(bytes) = shared.state.lock().index.unwritten(slot, entry) else { return Ok(()) };
+    files.write(entry, &bytes, |length| {
+        std::thread::sleep(pace.overdraft());
+        pace.spend(length);
+        shared.counters.written_bytes.fetch_add(length, Relaxed);
+    })?;
+    let index = &mut shared.state.lock().index;
+    if index.holds(slot, entry) {
+        index.note_written(slot);
+    }
+    Ok(())
+}

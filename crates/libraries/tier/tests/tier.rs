@@ -1,0 +1,225 @@
+//! The tier on real files.
+
+use std::fs;
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use rand::prelude::*;
+use tidewell_core::DatabaseId;
+use tidewell_tier::{Options, Passing, Purpose, Tier};
+
+const MB: u64 = 1 << 20;
+
+#[derive(Clone, Copy)]
+struct Object(u8, u8);
+
+impl Object {
+    fn key(self) -> String {
+        format!("db/{}/1-{:016x}", DatabaseId(self.0.into()), self.1)
+    }
+
+    /// Every eight bytes name their database, object and place.
+    fn bytes(self, range: Range<u64>) -> Bytes {
+        let word = |at: u64| [[b'd', b'b', self.0, self.1], (at as u32).to_be_bytes()];
+        let words: Vec<_> = (range.start / 8..range.end.div_ceil(8)).map(word).collect();
+        let bytes = Bytes::from(words.into_flattened().into_flattened());
+        bytes.slice(range.start as usize % 8..).slice(..(range.end - range.start) as usize)
+    }
+
+    async fn keep(self, tier: &Tier, range: Range<u64>) -> bool {
+        let (key, pieces, asked) = (&self.key(), &[self.bytes(range.clone())], Instant::now());
+        tier.keep_in_turn(&Passing { key, offset: range.start, pieces, asked, purpose: Purpose::Reads }).await
+    }
+
+    /// Whether the tier gives the range. It fails if the bytes are wrong.
+    async fn is_in(self, tier: &Tier, range: Range<u64>) -> bool {
+        // A busy machine's disk may be late.
+        while tier.has(&self.key(), range.clone()) {
+            match tier.get(&self.key(), range.clone()).await {
+                Some(bytes) => return bytes == self.bytes(range) || panic!("wrong bytes"),
+                None => tokio::time::sleep(Duration::from_millis(1)).await,
+            }
+        }
+        false
+    }
+}
+
+fn options(folder: &Path, mb: u64) -> Options {
+    Options {
+        folder: folder.into(),
+        limit_bytes: Some(mb * MB),
+        write_bytes_per_s: 1 << 30,
+        queue_bytes: 64 * MB,
+    }
+}
+
+async fn open(folder: &Path, mb: u64) -> Tier {
+    let tier = Tier::start(options(folder, mb)).unwrap();
+    flush(&tier).await;
+    tier
+}
+
+async fn flush(tier: &Tier) {
+    tokio::time::timeout(Duration::from_secs(120), async { while !tier.flush().await {} }).await.unwrap();
+}
+
+async fn close(tier: Tier) {
+    flush(&tier).await;
+}
+
+fn has_bytes_of(folder: &Path, database: u8) -> bool {
+    fs::read(folder.join("ranges"))
+        .unwrap()
+        .windows(5)
+        .any(|it| it[..3] == [b'd', b'b', database] && it[4] == 0)
+}
+
+#[tokio::test]
+async fn any_part_of_what_was_kept_is_there_after_a_restart() {
+    let (folder, object) = (tempfile::tempdir().unwrap(), Object(1, 1));
+    let mut tier = open(folder.path(), 64).await;
+    for range in [100..5000, 9000..3 * MB, 4000..10_000, 4 * MB..4 * MB + 1] {
+        assert!(object.keep(&tier, range).await);
+    }
+    for _ in ["queued", "on disk"] {
+        for range in [100..3 * MB, 4087..4189, 4999..9001, 2 * MB..2 * MB + 1, 4 * MB..4 * MB + 1] {
+            assert!(object.is_in(&tier, range).await);
+        }
+        assert_eq!(tier.missing(&object.key(), 0..4 * MB + 1), [0..100, 3 * MB..4 * MB]);
+        assert!(
+            tier.get(&object.key(), 99..200).await.is_none() && !Object(2, 1).is_in(&tier, 100..200).await
+        );
+        close(tier).await;
+        tier = open(folder.path(), 64).await;
+    }
+}
+
+#[tokio::test]
+async fn a_flood_evicts_neither_residents_nor_what_is_being_read_and_stays_within_the_size() {
+    let (folder, resident, busy) = (tempfile::tempdir().unwrap(), Object(1, 1), Object(2, 1));
+    let tier = open(folder.path(), 16).await;
+    resident.keep(&tier, 0..10 * MB).await;
+    tier.protect(DatabaseId(9), [resident.key()]);
+    let flood = async |database| {
+        let mut losses = 0;
+        for number in 0..200 {
+            assert!(Object(database, number).keep(&tier, 0..1 + u64::from(number) * 1500).await);
+            if !busy.is_in(&tier, 0..1000).await {
+                losses += u32::from(busy.keep(&tier, 0..1000).await);
+            }
+        }
+        flush(&tier).await;
+        losses
+    };
+    assert_eq!(flood(3).await, 1);
+    assert!(resident.is_in(&tier, 0..10 * MB).await && Object(3, 199).is_in(&tier, 0..1000).await);
+    assert!(fs::metadata(folder.path().join("ranges")).unwrap().len() <= 16 * MB);
+    tier.release(DatabaseId(9));
+    flood(4).await;
+    assert_eq!(tier.bytes_of(DatabaseId(1)), 0);
+}
+
+#[tokio::test]
+async fn a_tier_that_is_made_smaller_gives_its_space_back() {
+    let folder = tempfile::tempdir().unwrap();
+    let tier = open(folder.path(), 32).await;
+    for number in 0..24 {
+        Object(1, number).keep(&tier, 0..MB).await;
+    }
+    close(tier).await;
+    for mb in [8, 0] {
+        let tier = open(folder.path(), mb).await;
+        assert!(tier.bytes() >= mb * MB / 2);
+        assert!(fs::metadata(folder.path().join("ranges")).unwrap().blocks() * 512 <= mb * MB + 16_384);
+    }
+}
+
+#[tokio::test]
+async fn a_purge_leaves_no_byte_even_of_forgotten_objects_and_late_reads() {
+    let folder = tempfile::tempdir().unwrap();
+    let tier = open(folder.path(), 16).await;
+    for object in [Object(1, 1), Object(2, 1), Object(1, 2), Object(2, 2)] {
+        object.keep(&tier, 0..100_000).await;
+    }
+    flush(&tier).await;
+    tier.forget(&Object(1, 1).key());
+    assert!(has_bytes_of(folder.path(), 1));
+    let (late, asked) = (Object(1, 3), Instant::now());
+    tier.purge(DatabaseId(1));
+    let (key, pieces) = (&late.key(), &[late.bytes(0..100)]);
+    assert!(!tier.keep(&Passing { key, offset: 0, pieces, asked, purpose: Purpose::Reads }));
+    close(tier).await;
+    assert!(!has_bytes_of(folder.path(), 1));
+    let tier = open(folder.path(), 16).await;
+    assert_eq!(tier.databases_from(DatabaseId(0), 9), [DatabaseId(2)]);
+    assert!(Object(2, 2).is_in(&tier, 0..100_000).await);
+}
+
+#[tokio::test]
+async fn bytes_whose_index_is_lost_are_wiped_at_the_start() {
+    let folder = tempfile::tempdir().unwrap();
+    let tier = open(folder.path(), 16).await;
+    Object(1, 1).keep(&tier, 0..100_000).await;
+    close(tier).await;
+    fs::remove_file(folder.path().join("index")).unwrap();
+    open(folder.path(), 16).await;
+    assert!(!has_bytes_of(folder.path(), 1));
+}
+
+#[tokio::test]
+async fn damaged_cut_and_old_files_give_misses_and_never_wrong_bytes() {
+    let (folder, mut rng) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(1));
+    let paths = ["ranges", "index"].map(|name| folder.path().join(name));
+    let (mut copies, mut hits, mut failures) = ([vec![], vec![]], 0, 0);
+    for _ in 0..60 {
+        let tier = open(folder.path(), 2).await;
+        for _ in 0..100 {
+            let (object, start) =
+                (Object(rng.random_range(0..3), rng.random_range(0..3)), rng.random_range(0..300_000));
+            let range = start..start + rng.random_range(1..60_000);
+            match object.is_in(&tier, range.clone()).await {
+                true => hits += 1,
+                false => assert!(object.keep(&tier, range).await),
+            }
+        }
+        failures += tier.counters().failures.load(Relaxed);
+        close(tier).await;
+        let which = rng.random_range(0..2);
+        let (path, file) = (&paths[which], fs::File::options().write(true).open(&paths[which]).unwrap());
+        copies[which].push(fs::read(path).unwrap());
+        let at = rng.random_range(0..file.metadata().unwrap().len());
+        match rng.random_range(0..4) {
+            0 => file.set_len(at),
+            1 => (0..50).try_for_each(|_| file.write_all_at(&[rng.random()], rng.random_range(0..=at))),
+            _ => fs::write(path, copies[which].choose(&mut rng).unwrap()),
+        }
+        .unwrap();
+    }
+    assert!(hits > 500 && failures > 50, "{hits} hits and {failures} failures");
+}
+
+#[tokio::test]
+async fn uploads_get_only_their_allowance_and_reads_are_kept_all_the_same() {
+    let folder = tempfile::tempdir().unwrap();
+    let tier = Tier::start(Options { write_bytes_per_s: 16_000, ..options(folder.path(), 64) }).unwrap();
+    flush(&tier).await;
+    let keep = |number, purpose| {
+        let (key, pieces) = (&Object(1, number).key(), &[Object(1, number).bytes(0..MB)]);
+        tier.keep(&Passing { key, offset: 0, pieces, asked: Instant::now(), purpose })
+    };
+    assert_eq!(
+        [keep(1, Purpose::Upkeep), keep(2, Purpose::Upkeep), keep(3, Purpose::Reads)],
+        [true, false, true]
+    );
+}
+
+#[tokio::test]
+async fn a_folder_that_cannot_be_used_makes_an_empty_tier() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let tier = Tier::start(options(file.path(), 16)).unwrap();
+    assert!(!tier.scrub().await && !Object(1, 1).keep(&tier, 0..100).await && tier.capacity() == 0);
+}
