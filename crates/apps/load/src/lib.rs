@@ -73,6 +73,10 @@ enum Command {
     UploadLag(upload_lag::Options),
     /// Update a large database at random, then measure its stored bytes and its wake
     Churn(churn::Options),
+    /// Make, use and delete one team's branches at a steady rate, beside other teams
+    Branches(branches::Options),
+    /// Make very many small databases, list them, and wake a sample from cold
+    Count(count::Options),
     /// Time branches, copies, restores and the other management calls
     Calls(calls::Options),
     /// Combine the --json files of a run's shards
@@ -131,6 +135,8 @@ impl Cli {
             Command::Failover(options) => failover::run(options, &bench().await?).await,
             Command::UploadLag(options) => upload_lag::run(options, &bench().await?).await,
             Command::Churn(options) => churn::run(options, &bench().await?).await,
+            Command::Branches(options) => branches::run(options, &bench().await?).await,
+            Command::Count(options) => count::run(options, &bench().await?).await,
             Command::Calls(options) => calls::run(options, &bench().await?).await,
             Command::Merge { files, plot, of } => {
                 for path in files {

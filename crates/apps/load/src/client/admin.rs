@@ -116,10 +116,12 @@ pub struct StoreStats {
     pub get: f64,
     pub put: f64,
     copy: f64,
-    list: f64,
+    pub list: f64,
     delete: f64,
     pub bytes_in: f64,
     pub bytes_out: f64,
+    #[serde(default)]
+    pub objects: f64,
 }
 
 impl StoreStats {
@@ -136,6 +138,7 @@ impl StoreStats {
             delete: self.delete + sign * other.delete,
             bytes_in: self.bytes_in + sign * other.bytes_in,
             bytes_out: self.bytes_out + sign * other.bytes_out,
+            objects: self.objects + sign * other.objects,
         }
     }
 

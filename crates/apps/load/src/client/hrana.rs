@@ -43,6 +43,8 @@ pub struct Database {
     pub name: Arc<str>,
     path: Arc<str>,
     pool: Arc<Pool>,
+    /// In place of the admin's.
+    token: Option<Arc<str>>,
     patience: Duration,
     refusals: Option<Refusals>,
     opening: Opening,
@@ -61,10 +63,15 @@ impl Database {
             name: name.into(),
             path: format!("/db/{name}/v2/pipeline").into(),
             pool: pool.clone(),
+            token: None,
             patience: PATIENCE,
             refusals: None,
             opening: Opening { sql: "BEGIN IMMEDIATE", is_joined: false },
         }
+    }
+
+    pub fn with_token(self, token: Arc<str>) -> Self {
+        Self { token: Some(token), ..self }
     }
 
     pub fn with_patience(&self, patience: Duration) -> Self {
@@ -169,10 +176,11 @@ impl Database {
 
     /// Sends one pipeline, and gives its baton and results.
     async fn send(&self, body: &[u8]) -> Result<(Option<String>, Answer), Failure> {
-        let response = self.pool.post(&self.path, body).await.map_err(|broken| match broken {
-            Broken::NotSent(error) => Failure::Refused(error.to_string()),
-            Broken::NoAnswer(error) => Failure::Unknown(error.to_string()),
-        })?;
+        let response =
+            self.pool.post(&self.path, self.token.as_deref(), body).await.map_err(|broken| match broken {
+                Broken::NotSent(error) => Failure::Refused(error.to_string()),
+                Broken::NoAnswer(error) => Failure::Unknown(error.to_string()),
+            })?;
         let malformed = |error: serde_json::Error| {
             Failure::Fatal(anyhow!("malformed answer with status {}: {error}", response.status))
         };
@@ -187,7 +195,10 @@ impl Database {
                 // Its transaction is still open, and would hold a place on the server.
                 if let (Failure::Conflict(_), Some(baton)) = (&failure, &reply.baton) {
                     let rollback = |out: &mut Vec<u8>| write_execute(out, &Statement::new("ROLLBACK", []));
-                    _ = self.pool.post(&self.path, &pipeline(Some(baton), true, rollback)).await;
+                    _ = self
+                        .pool
+                        .post(&self.path, self.token.as_deref(), &pipeline(Some(baton), true, rollback))
+                        .await;
                 }
                 return Err(failure);
             }

@@ -107,15 +107,16 @@ impl Pool {
         }
     }
 
-    pub async fn post(&self, path: &str, body: &[u8]) -> Result<Response, Broken> {
+    pub async fn post(&self, path: &str, token: Option<&str>, body: &[u8]) -> Result<Response, Broken> {
+        let token = token.unwrap_or(&self.token);
         let _permit = self.permits.acquire().await;
         let mut connection = self.connection().await.map_err(Broken::NotSent)?;
-        let mut request = Vec::with_capacity(body.len() + self.token.len() + 256);
+        let mut request = Vec::with_capacity(body.len() + token.len() + 256);
         write!(
             request,
             "POST {path} HTTP/1.1\r\nhost: {}\r\nauthorization: Bearer {}\r\ncontent-length: {}\r\n\r\n",
             self.addresses[connection.gateway],
-            self.token,
+            token,
             body.len()
         )
         .map_err(Broken::NotSent)?;

@@ -216,6 +216,7 @@ impl Own {
 
 pub struct Cluster {
     pub admin: Admin,
+    pub gateways: Vec<String>,
     pub store: Store,
     pub pool: Arc<Pool>,
     port: u16,
@@ -270,8 +271,16 @@ impl Cluster {
         let first = urls.first().context("--token needs --url")?;
         let port = reqwest::Url::parse(first)?.port().unwrap_or(80);
         let store = Store::new(&stores, target.store_key.as_deref())?;
-        let mut cluster =
-            Self { admin: Admin::new(first, &token)?, store, pool, port, description, rig: None, own };
+        let mut cluster = Self {
+            admin: Admin::new(first, &token)?,
+            gateways: urls.clone(),
+            store,
+            pool,
+            port,
+            description,
+            rig: None,
+            own,
+        };
         if let Some(own) = cluster.own.as_ref().filter(|_| target.is_rigged) {
             let nodes = cluster.nodes()?;
             own.stop();

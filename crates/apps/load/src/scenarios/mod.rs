@@ -1,9 +1,11 @@
 //! One module for each command, and what they share.
 
+pub mod branches;
 mod bulk;
 pub mod calls;
 pub mod capacity;
 pub mod churn;
+pub mod count;
 mod crowd;
 pub mod failover;
 pub mod faults;
@@ -14,6 +16,7 @@ pub mod idle;
 pub mod interactive;
 mod meeting;
 mod overload;
+mod platform;
 mod population;
 pub mod sessions;
 pub mod storm;
