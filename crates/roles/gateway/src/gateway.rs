@@ -11,7 +11,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::Options;
-use crate::api::Transfers;
+use crate::api::{Pace, Transfers};
 use crate::auth::Authority;
 use crate::body::Bodies;
 use crate::metrics::Metrics;
@@ -26,6 +26,7 @@ pub struct Gateway {
     pub routes: Arc<Routes>,
     pub peers: Arc<Peers>,
     pub transfers: Transfers,
+    pub pace: Pace,
     pub metrics: Arc<Metrics>,
     /// Turns at tracing a slow request.
     pub traces: Arc<Semaphore>,
@@ -47,6 +48,7 @@ impl Gateway {
             routes: Routes::new(node.clone(), &options, metrics.clone()),
             peers: Peers::new(node.clone(), metrics.clone()),
             transfers: Transfers::new(&node)?,
+            pace: Pace::default(),
             leaving: CancellationToken::new(),
             stopping: CancellationToken::new(),
             tasks: TaskTracker::new(),

@@ -17,8 +17,8 @@ use tidewell_wire::audit::{AuditEntry, CallKind, ReadAudit};
 use tidewell_wire::catalog::{Command, Lookup};
 use utoipa::{IntoParams, ToSchema};
 
-use super::Shared;
 use super::extract::{Caller, Query, Time, json_in, page_length, read_body, rfc3339};
+use super::{Shared, pace};
 use crate::auth::{Grant, bearer};
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
@@ -67,13 +67,14 @@ pub async fn record(
     let (method, uri) = (request.method().clone(), request.uri().clone());
     let route = route.as_str().trim_start_matches("/api/v1/");
     let is_file = route == "databases/{name}/file";
-    if matches!(method, Method::GET | Method::HEAD) && !is_file {
-        return Ok(next.run(request).await);
-    }
     let grant = match gateway.authority.authenticate(bearer(request.headers())).await? {
         Grant::Database { .. } => return Ok(next.run(request).await),
         grant => grant,
     };
+    let cost = pace::cost(&method, route, in_query(&uri, "limit").and_then(|limit| limit.parse().ok()));
+    if matches!(method, Method::GET | Method::HEAD) && !is_file {
+        return gateway.pace.run(&grant, cost, next.run(request)).await;
+    }
     let mut body = bytes::Bytes::new();
     if !is_file {
         body = read_body(&gateway, std::mem::take(request.body_mut())).await?;
@@ -103,7 +104,8 @@ pub async fn record(
     for entry in [entry].into_iter().chain(for_source) {
         // A call on a node may be what brings the catalog back.
         if !route.starts_with("nodes") {
-            gateway.node.catalog.call(&Command::RecordCall { entry: Box::new(entry.clone()), kind }).await?;
+            let command = Command::RecordCall { entry: Box::new(entry.clone()), kind };
+            gateway.pace.run(&grant, cost, gateway.node.catalog.call(&command)).await??;
         }
         entries.push(entry);
     }

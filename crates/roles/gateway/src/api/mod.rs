@@ -11,6 +11,7 @@ mod files;
 mod history;
 mod losses;
 mod nodes;
+mod pace;
 mod rebuild;
 mod rename;
 mod set_aside;
@@ -40,6 +41,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 pub use self::files::Transfers;
+pub use self::pace::Pace;
 use crate::failure::{ErrorBody, Failure, Result};
 use crate::gateway::Gateway;
 
