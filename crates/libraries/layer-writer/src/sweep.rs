@@ -15,14 +15,16 @@ pub async fn delete_database(store: &Store, database: DatabaseId) -> Result<usiz
 }
 
 /// Deletes every object of a deleted database that its branches don't use. Gives how many there were.
+///
+/// Its requests carry no bytes, so they take none of the places that uploads wait for. The caller bounds them.
 pub async fn delete_all_but(store: &Store, database: DatabaseId, lent: &Lent) -> Result<usize> {
-    let Listing { store, mut keys, .. } = Listing::take(store, database).await?;
+    let mut keys = store.list(&prefix(database)).await?;
     let is_unused = |key: &String| {
         ObjectId::parse(database, key).is_none_or(|id| !lent.contains_key(&(id.generation, id.nonce)))
     };
     keys.retain(is_unused);
     let (count, prefix) = (keys.len(), prefix(database));
-    delete_listed(&store, keys).await?;
+    delete_listed(store, keys).await?;
     store.call(&prefix, store.client().erase_hidden(&prefix, is_unused)).await?;
     store.evict(database);
     Ok(count)

@@ -28,7 +28,7 @@ pub const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const RETRY_PAUSES_MAX: u32 = 6;
 /// A checkpoint may upload a great deal before it meets damage again, so its pause doubles, up to this.
 const DAMAGE_PAUSE_MAX: Duration = Duration::from_secs(120);
-/// A deleted database's objects are listed again after this long, in case an upload was under way.
+/// A deleted database's objects are listed after this long, and again after a failure.
 const PURGE_PAUSE: Duration = Duration::from_secs(2);
 
 /// What is the same for all of a server's databases.
@@ -394,26 +394,25 @@ async fn until_answered(station: &Station, command: &Command) -> Applied {
 /// Deletes the objects of a tombstone, once nothing pins it. The catalog
 /// assigns it once more, much later, in case an upload lands after this, and then drops its row.
 pub async fn purge(station: &Station) {
+    // An upload that was under way lands meanwhile, so one listing finds everything.
+    station.pause(PURGE_PAUSE, 1.0..=1.1).await;
     while !matches!(station.deletion_is_backed_up().await, Ok(true)) {
         station.pause(RETRY_PAUSE, 0.5..=1.5).await;
     }
-    let (row, mut rounds) = (station.row(), 0);
+    let row = station.row();
     loop {
         let turn = station.turn().await;
         let deleted = delete_database(station.terms().store, row.id).await;
         drop(turn);
         match deleted {
-            Ok(0) if rounds > 0 => {
+            Ok(count) => {
+                station.report(Event::Deleted(count));
                 let again_ms = station.terms().last_look_ms;
                 let purge = Command::Purge { database: row.id, generation: row.generation, again_ms };
                 match until_answered(station, &purge).await.row {
                     Some(row) => station.learn(Some(row)),
                     None => return station.learn(None),
                 }
-            }
-            Ok(count) => {
-                station.report(Event::Deleted(count));
-                rounds += 1;
             }
             Err(error) => {
                 station.server.metrics.erasure_failures.inc();

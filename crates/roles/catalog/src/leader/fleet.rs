@@ -22,7 +22,8 @@ use crate::raft::members;
 const TICK: Duration = Duration::from_millis(50);
 /// A leader that its quorum hasn't answered for this long may have been replaced, and judges nobody.
 const QUORUM_SILENCE_MAX: Duration = Duration::from_secs(1);
-const DUE_ROWS_PER_TICK: usize = 32;
+/// A deleted database falls due twice: as it leaves the trash, and for its last listing.
+const DUE_ROWS_PER_TICK: usize = 256;
 /// How many rows that aren't awake a page server may hold, on average, before due work waits.
 const ASLEEP_ROWS_PER_SERVER: u64 = 8192;
 const SCAN_ROWS: usize = 128;
