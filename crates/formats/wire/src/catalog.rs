@@ -174,8 +174,7 @@ pub enum Command {
         term: Term,
         page_count: u32,
     },
-    /// An `Intend` that also makes a branch's pins, and answers with the parent's row. The pins go only with the
-    /// tombstone, so a branch that is made from that row's head is either whole or refused.
+    /// A `BeginBranch` whose branch shares no pin. Older Raft logs hold it, and no node sends it.
     IntendBranch {
         database: DatabaseId,
         lasts_ms: u64,
@@ -314,6 +313,16 @@ pub enum Command {
     /// Needs the team to have no database, even in its trash. Its name is never used again.
     DeleteTeam {
         name: String,
+    },
+    /// An `Intend` that also gives a branch its pins, and answers with the parent's row. The pins go only with the
+    /// tombstone, so a branch that is made from that row's head is either whole or refused. `page_server` will have
+    /// both heads cached.
+    BeginBranch {
+        database: DatabaseId,
+        lasts_ms: u64,
+        parent: DatabaseId,
+        position: Position,
+        page_server: Option<NodeName>,
     },
 }
 
@@ -479,6 +488,13 @@ pub struct RowsChanged(pub Vec<Row>);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct EvictEverywhere(pub DatabaseId);
 
+/// Asks which page server should store a new branch's first head, and then serve its first wake.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PlaceBranch {
+    pub database: DatabaseId,
+    pub parent: DatabaseId,
+}
+
 /// Asks for each ancestor that a branch pins, and what it has listed of that one's objects, if it has.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadBorrowed(pub DatabaseId);
@@ -507,6 +523,7 @@ pub struct LeavePageServer {
 
 crate::calls! {
     0x0128: LeavePageServer => Answer<Option<Row>>;
+    0x0160: PlaceBranch => Answer<Option<NodeName>>;
     0x010e: ReadBorrowed => Answer<Borrowed>;
     0x010f: ReadRemains => Answer<Option<Remains>>;
     0x0100: Command => Answer<Applied>;

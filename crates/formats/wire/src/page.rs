@@ -173,10 +173,11 @@ pub struct FindTime {
     pub time: Timestamp,
 }
 
-/// Stores the first head of `child`, a branch at a pinned position. Any server can, as for [`FindTime`].
+/// Stores the first head of `child`, a branch at a pinned position. Both heads stay cached, so the catalog must know of this server.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Branch {
     pub database: DatabaseId,
+    pub team: Option<String>,
     pub head: HeadRef,
     pub position: Position,
     pub child: DatabaseId,

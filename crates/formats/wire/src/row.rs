@@ -289,6 +289,7 @@ impl Pin {
         match self.purpose {
             PinPurpose::Read { position, .. }
             | PinPurpose::Branch { position, .. }
+            | PinPurpose::Siblings { position }
             | PinPurpose::Restore { position, .. } => Some(position),
             PinPurpose::Upload { .. } | PinPurpose::Doubt { .. } => None,
         }
@@ -308,6 +309,8 @@ pub enum PinPurpose {
     /// A rebuild ended the database at `position`, in `term` or before, and may have missed later commits. Lasts until
     /// another commit is uploaded.
     Doubt { position: Position, term: Term },
+    /// Stands for every branch that holds this position and borrows the same objects.
+    Siblings { position: Position },
 }
 
 #[cfg(test)]

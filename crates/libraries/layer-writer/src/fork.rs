@@ -150,7 +150,7 @@ async fn copy_hot_set(head: &Head, target: DatabaseId) -> Option<HotSet> {
 /// Makes `child` a branch that uses this database's packs in place, and says which.
 ///
 /// `position` must be pinned for the child's life, and this head must have been read no earlier than the pin
-/// was made.
+/// was made. The branch's head stays in the cache.
 pub async fn branch(head: &Head, position: Position, child: DatabaseId) -> Result<(HeadRef, Loans)> {
     let parent = head.shelf.database;
     let aids = (head.root.signposts, head.reference.hot_set.as_deref().cloned());
@@ -173,7 +173,7 @@ async fn fork(
     let is_copied = |&(end, extent): &(Point, Extent)| end.position <= position && is_whole_object(extent);
     let (copied, log): (Vec<_>, _) = epoch.log.iter().copied().partition(is_copied);
     let (Shelf { store, database, .. }, read) = (&head.shelf, Epoch { log, ..epoch.clone() });
-    let _memory = store.reserve_work(3 * read.log_bytes()).await;
+    let _memory = store.reserve_work(3 * (read.log_bytes() + head.reference.object.length)).await;
     let copy = |(_, extent): (Point, Extent)| async move {
         store.copy(&extent.key(*database), &extent.key(child)).await
     };
@@ -182,8 +182,7 @@ async fn fork(
         tokio::try_join!(head.shelf.reader(epoch.snapshot), head.shelf.chunks(&read), copies)?;
     let mut chunks = chunks.into_iter();
 
-    // Nothing of the child stays cached here, where its eviction wouldn't look.
-    let shelf = Shelf { database: child, store: head.shelf.store.with_own_cache(), ..head.shelf };
+    let shelf = Shelf { database: child, ..head.shelf.clone() };
     let mut draft = Draft::first(shelf, GENERATION, epoch.start, position);
     let (snapshot, mut loans) = (reader.snapshot.reowned(&owner), Loans::new());
     crate::loans::add(&mut loans, &snapshot, signposts.map(|it| Signposts { owner: owner(it.owner), ..it }));

@@ -8,13 +8,15 @@
 //! | `s` database | the transactions that were lost as it last left a compute |
 //! | `e` database | where blind take-overs have ended its segments |
 //! | `w` database | when an undelete last gave it a name |
-//! | `x` database | nothing: the id is spent |
+//! | `x` database | nothing: the id is [spent](crate::spent) |
+//! | `X` | the spans of time whose ids are spent without such a key |
 //! | `n` the row's name, which [may end in its team's](crate::names) | database |
 //! | `t` team, name | database |
 //! | `o` node, database, duty | nothing: the row names that node |
 //! | `d` time, database | nothing: the leader must look at the row then |
 //! | `p` database, pin | the pin |
-//! | `a` branch, ancestor | nothing: the branch has a pin on that ancestor |
+//! | `a` branch, ancestor | the pin on that ancestor that the branch shares, or nothing if it has its own |
+//! | `b` ancestor, pin, branch | nothing: the branch shares that pin |
 //! | `l` ancestor, pin | the objects that the pin's branch uses. Without this key it may use any |
 //! | `D` team or all, name, database | nothing: it is in the trash |
 //! | `E` team, time, database | the same |
@@ -47,6 +49,8 @@ use crate::Duty;
 pub const ROWS: &[u8] = b"r";
 pub const DUTIES: &[u8] = b"o";
 pub const DUE: &[u8] = b"d";
+pub const SPENT: &[u8] = b"x";
+pub const SPENT_SPANS: &[u8] = b"X";
 pub const TEAMS: &[u8] = b"T";
 pub const COUNTS_SIZES: &[u8] = b"Q";
 pub const NODES: &[u8] = b"N";
@@ -109,7 +113,7 @@ pub fn suspended_team(name: &str) -> Vec<u8> {
 }
 
 pub fn spent(database: DatabaseId) -> Vec<u8> {
-    with_id(b"x", database)
+    with_id(SPENT, database)
 }
 
 pub fn name(team: Option<&str>, name: &str) -> Vec<u8> {
@@ -156,6 +160,14 @@ pub fn loan(owner: DatabaseId, pin: PinId) -> Vec<u8> {
 
 pub fn ancestors_of(branch: DatabaseId) -> Vec<u8> {
     with_id(b"a", branch)
+}
+
+pub fn ancestor(branch: DatabaseId, ancestor: DatabaseId) -> Vec<u8> {
+    with_id(&ancestors_of(branch), ancestor)
+}
+
+pub fn siblings(ancestor: DatabaseId, pin: PinId) -> Vec<u8> {
+    [&with_id(b"b", ancestor)[..], &pin.0.to_be_bytes()].concat()
 }
 
 fn of_team(kind: u8, team: &str) -> Vec<u8> {

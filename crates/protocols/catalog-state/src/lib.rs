@@ -23,6 +23,8 @@ mod quota;
 pub mod read;
 mod rewinds;
 mod rows;
+mod siblings;
+mod spent;
 mod stamps;
 mod table;
 mod trash;

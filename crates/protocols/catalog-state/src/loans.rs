@@ -12,7 +12,7 @@ use crate::entry::Grave;
 use crate::op::{Machine, Verdict, require};
 use crate::pins::ancestors;
 use crate::table::{collect_from, load};
-use crate::{Entry, Table, TableMut, keys, read};
+use crate::{Entry, Table, TableMut, keys, read, siblings};
 
 #[derive(Serialize, Deserialize)]
 struct StoredLoan(Lent);
@@ -27,8 +27,13 @@ pub(crate) fn loan(table: &impl Table, owner: DatabaseId, pin: PinId) -> Option<
     load(table, &keys::loan(owner, pin)).map(|StoredLoan(lent)| lent)
 }
 
+pub(crate) fn put(table: &mut impl TableMut, owner: DatabaseId, pin: PinId, lent: Lent) {
+    table.put(&keys::loan(owner, pin), &StoredLoan(lent).encode());
+}
+
 pub fn borrowed(table: &impl Table, branch: DatabaseId) -> Borrowed {
-    ancestors(table, branch).into_iter().map(|owner| (owner, loan(table, owner, PinId(branch.0)))).collect()
+    let lent_by = |owner| (owner, loan(table, owner, siblings::pin_id(table, branch, owner)));
+    ancestors(table, branch).into_iter().map(lent_by).collect()
 }
 
 pub fn remains(table: &impl Table, database: DatabaseId) -> Option<Remains> {
@@ -52,8 +57,12 @@ impl<T: TableMut> Machine<'_, T> {
             lent.retain(|object, _| known.as_ref().is_none_or(|known| known.contains_key(object)));
             if lent.is_empty() {
                 self.unpin_ancestor(branch, owner);
+            } else if siblings::shares(self.table, branch, owner) {
+                let position =
+                    siblings::held(self.table, branch, owner).expect("a shared pin holds a position");
+                self.share_pin(branch, owner, position, Some(lent));
             } else if known.as_ref() != Some(&lent) {
-                self.table.put(&keys::loan(owner, PinId(branch.0)), &StoredLoan(lent).encode());
+                put(self.table, owner, PinId(branch.0), lent);
                 self.edit(owner, |machine, entry| {
                     machine.have_trimmed(entry);
                     Ok(())

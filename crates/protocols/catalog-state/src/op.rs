@@ -243,9 +243,12 @@ impl<'a, T: TableMut> Machine<'a, T> {
                 audit::record(self.table, self.now, *entry, Some(kind));
                 Ok(())
             }
-            Command::Intend { database, lasts_ms } => self.intend(database, lasts_ms),
+            Command::Intend { database, lasts_ms } => self.intend(database, lasts_ms, None),
+            Command::BeginBranch { database, lasts_ms, parent, position, page_server } => {
+                self.begin_branch(database, lasts_ms, (parent, position), page_server)
+            }
             Command::IntendBranch { database, lasts_ms, parent, position } => {
-                self.intend(database, lasts_ms)?;
+                self.intend(database, lasts_ms, None)?;
                 self.pin_ancestors(database, parent, position)
             }
             Command::Purge { database, generation, again_ms } => self.purge(database, generation, again_ms),

@@ -1,7 +1,7 @@
 //! Pins, which hold a database's history or uploads against deletion.
 //!
-//! A branch pins its parent and every ancestor that the parent pins, under a pin id equal to the branch's own id,
-//! until it has said which of them it [borrows from](crate::loans).
+//! A branch pins its parent and every ancestor that the parent pins, until it has said which of them it
+//! [borrows from](crate::loans). [Siblings](crate::siblings) share their pins.
 //! The catalog drops the other kinds itself once they are spent, so that a holder that dies leaks nothing.
 
 use serde::{Deserialize, Serialize};
@@ -11,7 +11,7 @@ use tidewell_wire::row::{Pin, PinPurpose, Row};
 
 use crate::op::{Machine, Verdict, require};
 use crate::table::{collect, collect_from, load};
-use crate::{Entry, Table, TableMut, keys, read};
+use crate::{Entry, Table, TableMut, keys, read, siblings};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct StoredPin(pub Pin);
@@ -103,7 +103,7 @@ impl<T: TableMut> Machine<'_, T> {
         entry.pins_expire = None;
         for pin in read::pins(self.table, entry.row.id) {
             let spent = match pin.purpose {
-                PinPurpose::Branch { .. } => false,
+                PinPurpose::Branch { .. } | PinPurpose::Siblings { .. } => false,
                 PinPurpose::Read { expires, .. } => expires <= self.now,
                 PinPurpose::Restore { .. } => deleted || (closed && uploaded >= position),
                 PinPurpose::Doubt { position: at, .. } => deleted || uploaded > at,
@@ -119,22 +119,33 @@ impl<T: TableMut> Machine<'_, T> {
         }
     }
 
-    pub fn pin_ancestors(&mut self, child: DatabaseId, parent: DatabaseId, position: Position) -> Verdict {
+    /// What a new branch of this parent must pin.
+    pub fn lineage(
+        &self,
+        parent: DatabaseId,
+        position: Position,
+    ) -> Result<Vec<(DatabaseId, Position)>, Refusal> {
         let source = read::entry(self.table, parent).ok_or(Refusal::NotFound)?;
         source.require_live()?;
         self.require_in_history(&source.row, position)?;
-        let inherited = ancestors(self.table, parent).into_iter().filter_map(|ancestor| {
-            let StoredPin(pin) = load(self.table, &keys::pin(ancestor, PinId(parent.0)))?;
-            Some((ancestor, pin.held()?))
-        });
-        for (database, position) in inherited.chain([(parent, position)]).collect::<Vec<_>>() {
-            self.pin_ancestor(child, database, position);
+        let held = |ancestor| Some((ancestor, siblings::held(self.table, parent, ancestor)?));
+        Ok(ancestors(self.table, parent).into_iter().filter_map(held).chain([(parent, position)]).collect())
+    }
+
+    pub fn pin_ancestors(&mut self, child: DatabaseId, parent: DatabaseId, position: Position) -> Verdict {
+        let shares = siblings::shares(self.table, child, parent);
+        for (database, position) in self.lineage(parent, position)? {
+            match shares {
+                true => self.share_pin(child, database, position, None),
+                false => self.pin_ancestor(child, database, position),
+            }
         }
         Ok(())
     }
 
+    /// Gives a branch that shares no pin on this database one of its own.
     pub fn pin_ancestor(&mut self, child: DatabaseId, database: DatabaseId, position: Position) {
-        self.table.put(&keys::with_id(&keys::ancestors_of(child), database), &[]);
+        self.table.put(&keys::ancestor(child, database), &[]);
         let pin = Pin { id: PinId(child.0), database, purpose: PinPurpose::Branch { position, child } };
         let pinned = self.edit(database, |machine, entry| {
             machine.put_pin(entry, pin);
@@ -150,12 +161,9 @@ impl<T: TableMut> Machine<'_, T> {
     }
 
     pub fn unpin_ancestor(&mut self, child: DatabaseId, ancestor: DatabaseId) {
-        self.table.delete(&keys::with_id(&keys::ancestors_of(child), ancestor));
-        let unpinned = self.edit(ancestor, |machine, entry| {
-            machine.unpin(entry, PinId(child.0));
-            Ok(())
-        });
-        unpinned.ok();
+        let pin = siblings::pin_id(self.table, child, ancestor);
+        self.table.delete(&keys::ancestor(child, ancestor));
+        self.leave_pin(child, (ancestor, pin), false);
     }
 }
 

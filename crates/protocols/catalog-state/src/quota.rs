@@ -15,7 +15,7 @@ use crate::ledger::{self, stored_bytes, within};
 use crate::loans::loan;
 use crate::op::{Machine, Verdict, require};
 use crate::pins::ancestors;
-use crate::{Entry, Table, TableMut, backup, keys, read};
+use crate::{Entry, Table, TableMut, backup, keys, read, siblings};
 
 pub fn counts_sizes(table: &impl Table) -> bool {
     table.get(keys::COUNTS_SIZES).is_some()
@@ -139,7 +139,12 @@ fn is_erased(entry: &Entry) -> bool {
 
 /// Such a pin lasts until the branch's objects have gone. The branch's own branches pin for themselves what they use.
 fn is_an_erased_branchs(table: &impl Table, pin: &Pin) -> bool {
-    matches!(pin.purpose, PinPurpose::Branch { child, .. } if read::entry(table, child).is_some_and(|it| is_erased(&it)))
+    let is_gone = |branch| read::entry(table, branch).is_some_and(|it| is_erased(&it));
+    match pin.purpose {
+        PinPurpose::Branch { child, .. } => is_gone(child),
+        PinPurpose::Siblings { .. } => !siblings::any(table, (pin.database, pin.id), |it| !is_gone(it)),
+        _ => false,
+    }
 }
 
 /// What the row's team has left, if it has a quota.

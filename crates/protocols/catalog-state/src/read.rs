@@ -18,6 +18,8 @@ pub use crate::ledger::{admit_wake_beside, usage};
 pub use crate::loans::{borrowed, remains};
 use crate::pins::StoredPin;
 pub use crate::quota::{counts_sizes, storage_room};
+pub use crate::siblings::branches;
+pub use crate::spent::is_spent;
 pub use crate::stamps::stamp;
 use crate::table::{collect, collect_from, decode, keys_between, load};
 pub use crate::trash::{list_trash, trashed};
@@ -33,11 +35,6 @@ pub fn entry(table: &impl Table, id: DatabaseId) -> Option<Entry> {
 
 pub fn row(table: &impl Table, id: DatabaseId) -> Option<Row> {
     entry(table, id).map(|entry| entry.row)
-}
-
-/// Whether the id has been used or refused, and has no row any more.
-pub fn is_spent(table: &impl Table, id: DatabaseId) -> bool {
-    table.get(&keys::spent(id)).is_some()
 }
 
 /// The row, or a tombstone if it has been dropped.

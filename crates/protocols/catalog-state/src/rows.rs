@@ -9,7 +9,7 @@ use tidewell_wire::row::{Owner, Process, Replica, Row, Segment, Settings, Usage}
 
 use crate::entry::Grave;
 use crate::op::{Machine, Verdict, require};
-use crate::{Entry, TableMut, keys, ledger, names, read};
+use crate::{Entry, TableMut, ledger, names, read, spent};
 
 /// How soon a head falls due again when its page server's clock is behind the leader's.
 const REVISIT_MS: u64 = 2000;
@@ -25,12 +25,13 @@ impl<T: TableMut> Machine<'_, T> {
             return Ok(());
         }
         let version = intended.as_ref().map_or(1, |intended| intended.row.version + 1);
-        require(self.table.get(&keys::spent(row.id)).is_none())?;
+        require(spent::admit(self.table, self.now, row.id))?;
         let Row { id, name, team, settings, page_size, page_count, head, .. } = row;
         let mut row = Row { version, team, settings, page_size, page_count, head, ..Row::new(id, name) };
         row.position = row.uploaded();
         row.page_count = row.head.as_ref().map_or(row.page_count, |head| head.page_count);
-        let mut entry = Entry::new(row);
+        let last_page_server = intended.as_ref().and_then(|it| it.last_page_server.clone());
+        let mut entry = Entry { last_page_server, ..Entry::new(row) };
 
         let admitted = names::available(self.table, &entry.row, &entry.row.name).and_then(|name| {
             entry.row.name = name;
@@ -38,7 +39,7 @@ impl<T: TableMut> Machine<'_, T> {
         });
         if admitted.is_err() {
             // The sender will now delete the row's objects, so a late copy of its command must fail too.
-            self.table.put(&keys::spent(id), &[]);
+            spent::spend(self.table, self.now, id);
             return admitted;
         }
         if let Some((parent, position)) = branch_of {
@@ -48,13 +49,12 @@ impl<T: TableMut> Machine<'_, T> {
         Ok(())
     }
 
-    pub fn intend(&mut self, id: DatabaseId, lasts_ms: u64) -> Verdict {
+    pub fn intend(&mut self, id: DatabaseId, lasts_ms: u64, page_server: Option<NodeName>) -> Verdict {
         let before = read::entry(self.table, id);
-        require(
-            before.as_ref().is_none_or(Entry::is_intended) && self.table.get(&keys::spent(id)).is_none(),
-        )?;
+        require(before.as_ref().is_none_or(Entry::is_intended) && spent::admit(self.table, self.now, id))?;
         let mut entry = Entry::new(Row { version: 1, deleted: true, ..Row::new(id, String::new()) });
         entry.grave = Some(Grave::Intended(Timestamp(self.now.0.saturating_add(lasts_ms))));
+        entry.last_page_server = page_server.or_else(|| before.as_ref()?.last_page_server.clone());
         self.save(before, Some(entry));
         Ok(())
     }
@@ -62,7 +62,7 @@ impl<T: TableMut> Machine<'_, T> {
     pub fn purge(&mut self, id: DatabaseId, generation: Generation, again_ms: u64) -> Verdict {
         let Some(entry) = read::entry(self.table, id) else {
             // An id that was never spent may be a database that a rebuilt catalog has lost, whose objects must stay.
-            if generation == Generation(0) && self.table.get(&keys::spent(id)).is_some() {
+            if generation == Generation(0) && spent::is_spent(self.table, id) {
                 let mut entry = Entry::new(Row::tombstone(id, self.now));
                 entry.grave = Some(Grave::Swept(Timestamp(self.now.0.saturating_add(again_ms))));
                 self.save(None, Some(entry));
@@ -86,7 +86,7 @@ impl<T: TableMut> Machine<'_, T> {
             self.row = Some(entry.row);
             return Ok(());
         }
-        self.table.put(&keys::spent(id), &[]);
+        spent::spend(self.table, self.now, id);
         self.save(Some(entry), None);
         Ok(())
     }

@@ -89,6 +89,7 @@ fn lane(op: &Op) -> Lane {
         | Command::ConfigureTeam { .. } => Lane::Suspends,
         Command::AddReplica { .. } => Lane::Wakes,
         Command::Create { .. }
+        | Command::BeginBranch { .. }
         | Command::CreateBranch { .. }
         | Command::Configure { .. }
         | Command::Meter { .. }

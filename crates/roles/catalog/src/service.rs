@@ -111,6 +111,7 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
         .call(|leader, ReadUnnamed(name)| async move {
             leader.member.barrier.pass().await.map(|_| leader.unnamed(&name))
         })
+        .call(|leader, request| async move { Ok(leader.place_branch(request)) })
         .call(poll_rows)
         .call(|leader, ReadVersion| async move { leader.confirmed_version().await })
         .call(|leader, Finalize| async move { leader.finalize().await })

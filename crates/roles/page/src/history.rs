@@ -23,7 +23,8 @@ pub async fn find_time(server: Arc<Server>, request: FindTime) -> Result<Option<
 }
 
 pub async fn branch(server: Arc<Server>, request: Branch) -> Result<(HeadRef, Loans), PageError> {
-    let head = Head::open(&server.store, request.database, &request.head).await.map_err(page_error)?;
+    let store = server.store_for(request.team.as_deref());
+    let head = Head::open(&store, request.database, &request.head).await.map_err(page_error)?;
     let _uploading = server.node.catalog.uploading(request.child);
     tidewell_layer_writer::branch(&head, request.position, request.child).await.map_err(page_error)
 }

@@ -5,6 +5,7 @@
 
 mod accounts;
 mod applications;
+mod broods;
 mod errands;
 mod fleet;
 mod operator;

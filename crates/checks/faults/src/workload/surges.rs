@@ -34,6 +34,7 @@ pub enum Surge {
     Windows,
     ColdJoins,
     Stampedes,
+    Broods,
 }
 
 impl Workload {
@@ -67,6 +68,7 @@ impl Workload {
                 Surge::Windows => self.add_changing_windows(options, rng),
                 Surge::ColdJoins => self.add_libraries(options, rng),
                 Surge::Stampedes => self.add_herd(options, rng),
+                Surge::Broods => self.add_broods(options, rng),
             }
         }
         self

@@ -26,6 +26,7 @@ mod snapshots;
 mod sound_restarts;
 mod stalled_storage;
 mod storms;
+mod templates;
 mod two_histories;
 mod vectors;
 mod zombies;

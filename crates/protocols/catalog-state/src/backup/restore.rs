@@ -12,7 +12,7 @@ use crate::entry::Grave;
 use crate::ledger::StoredTeam;
 use crate::op::{Machine, Verdict, require};
 use crate::table::{collect, decode};
-use crate::{Entry, Table, TableMut, apply, keys, ledger, names, read};
+use crate::{Entry, Table, TableMut, apply, keys, ledger, loans, names, read, siblings};
 
 /// How far a rebuild can vouch that a database has all its commits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -187,7 +187,7 @@ pub fn doubt(table: &impl Table, database: DatabaseId, id: PinId) -> Option<(Pos
     })
 }
 
-/// Gives a branch that the backup lacks its pin on one ancestor.
+/// Makes or moves a branch's pin on one ancestor. The branch keeps its loan.
 pub fn pin_ancestor(
     table: &mut impl TableMut,
     now: Timestamp,
@@ -195,7 +195,11 @@ pub fn pin_ancestor(
     ancestor: DatabaseId,
     at: Position,
 ) {
-    Machine::new(table, now).pin_ancestor(child, ancestor, at);
+    if table.get(&keys::pin(ancestor, PinId(child.0))).is_some() {
+        return Machine::new(table, now).pin_ancestor(child, ancestor, at);
+    }
+    let lent = loans::loan(table, ancestor, siblings::pin_id(table, child, ancestor));
+    Machine::new(table, now).share_pin(child, ancestor, at, lent);
 }
 
 /// Gives a restored row what was recovered, and puts it beyond every term, generation and version that the lost catalog

@@ -104,3 +104,30 @@ fn a_blind_end_is_read() {
     is_stored_as(late, &[&[17, 1], DB_BYTES, DB_BYTES, b"\xac\x02\x01\x03log"]);
     assert_eq!([2, 3].map(|id| read::ending(&table, DB, SegmentId(id))), [Ending::Blind(end), Ending::Other]);
 }
+
+#[test]
+fn a_shared_pin_and_a_span_of_spent_ids_are_read() {
+    let (branch, position) = (DatabaseId(2), Position(7));
+    let begin = Command::BeginBranch {
+        database: DB,
+        lasts_ms: 9,
+        parent: DB,
+        position,
+        page_server: Some("p".into()),
+    };
+    is_stored_as(begin, &[&[0, 47], DB_BYTES, &[9], DB_BYTES, b"\x07\x01\x01p"]);
+    let [db, child, pin] = [1u128, 2, 3].map(u128::to_be_bytes);
+    let table = MemoryTable::from([
+        ([&b"a"[..], &child, &db].concat(), pin.into()),
+        ([&b"b"[..], &db, &pin, &child].concat(), Vec::new()),
+        ([&b"l"[..], &db, &pin].concat(), b"TWln\x01\0\x04\0\0\0\x01\x03\x04\x05\x5a\x39\x23\x03".into()),
+        ([&b"p"[..], &db, &pin].concat(), b"TWpi\x01\0\x22\0\0\0\x03\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\x01\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\x05\x07\x9c\x42\x17\x8b".into()),
+        (b"X".into(), b"TWsp\x01\0\x04\0\0\0\x01\0\x05\x09\x4c\xfe\x4c\x3a".into()),
+    ]);
+    assert_eq!(read::branches(&table, DB), [(branch, position)]);
+    assert_eq!(read::borrowed(&table, branch), [(DB, Some([((Generation(3), 4), 5)].into()))].into());
+    assert_eq!(
+        [4, 5, 8, 9].map(|time| read::is_spent(&table, DatabaseId(time << 64))),
+        [false, true, true, false]
+    );
+}

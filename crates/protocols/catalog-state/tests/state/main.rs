@@ -16,6 +16,8 @@ mod premises;
 mod repeats;
 mod rewinds;
 mod rows;
+mod siblings;
+mod spent;
 mod teams;
 mod versions;
 

@@ -9,7 +9,7 @@ use tidewell_core::{DatabaseId, Generation, Timestamp};
 use tidewell_layer_format::Error;
 use tidewell_layer_reader::Store;
 use tidewell_layer_writer::{Candidate, Packs};
-use tidewell_wire::row::{Pin, PinPurpose};
+use tidewell_wire::row::Pin;
 
 use super::insist;
 
@@ -40,8 +40,7 @@ pub async fn pin_packs(
 
 /// Places the pins that the backup has on an ancestor, by their loans. A loan may list more than its branch still uses.
 pub async fn pin_again(store: &Store, table: &mut MemoryTable, now: Timestamp, ancestor: DatabaseId) {
-    for pin in read::pins(table, ancestor) {
-        let PinPurpose::Branch { child, .. } = pin.purpose else { continue };
+    for (child, _) in read::branches(table, ancestor) {
         match read::borrowed(table, child).remove(&ancestor).flatten() {
             Some(lent) => {
                 let signposts = read::row(table, child).and_then(|row| row.head?.signposts);

@@ -20,7 +20,7 @@ use tidewell_wire::fleet::{NodeState, Progress, Role};
 use tidewell_wire::names::READ_LEASE;
 use tidewell_wire::notes::Mark;
 use tidewell_wire::rebuild::{OldTokens, RebuildReport};
-use tidewell_wire::row::{Pin, PinPurpose, Row};
+use tidewell_wire::row::{Pin, Row};
 use tidewell_wire::trash::Trashed;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -321,10 +321,8 @@ impl Rebuild<'_> {
             // No deleted branch's pin matters, and any may have been given up in a gap.
             let is_there =
                 |id| objects.contains_key(&id) && read::row(table, id).is_some_and(|row| !row.deleted);
-            let branches = read::pins(table, id).into_iter().filter_map(|pin| match pin.purpose {
-                PinPurpose::Branch { position, child } if is_there(child) && !self.has_gap => Some(position),
-                _ => None,
-            });
+            let branches = read::branches(table, id).into_iter();
+            let branches = branches.filter(|(child, _)| is_there(*child) && !self.has_gap).map(|(_, at)| at);
             let is_branch = !read::borrowed(table, id).is_empty();
             let subject = Subject {
                 row: &row,

@@ -7,7 +7,7 @@ use anyhow::Context;
 use tidewell_catalog_state::leader::{Chore, Standing, Want, copy_target, has_last_copy, short_segment};
 use tidewell_catalog_state::{Entry, Op, read};
 use tidewell_core::{DatabaseId, NodeName};
-use tidewell_wire::catalog::{Answer, Applied, Command};
+use tidewell_wire::catalog::{Answer, Applied, Command, PlaceBranch};
 use tidewell_wire::compute::{Recover, Suspend, Target};
 use tidewell_wire::fleet::{HandOn, Role, roll_over_spread};
 use tidewell_wire::log::CopySegment;
@@ -34,8 +34,8 @@ const COMPLAIN_AT_ATTEMPT: u32 = 10;
 pub fn at_once(chore: Chore) -> usize {
     match chore {
         Chore::Repair => 1024,
-        Chore::AssignPageServer | Chore::TakeOver | Chore::Vacate => 256,
-        Chore::RollOver | Chore::DropReplica | Chore::Bury | Chore::ExpirePins => 64,
+        Chore::AssignPageServer | Chore::TakeOver | Chore::Vacate | Chore::Bury | Chore::ExpirePins => 256,
+        Chore::RollOver | Chore::DropReplica => 64,
     }
 }
 
@@ -149,6 +149,14 @@ impl Leader {
         page_server: NodeName,
     ) -> impl Future<Output = Answer<Applied>> + use<> {
         self.member.proposer.propose(Op::Assign { database: row.id, generation: row.generation, page_server })
+    }
+
+    /// A branch starts where its parent's head is cached, unless that server has had more than its share lately.
+    pub fn place_branch(&self, PlaceBranch { database, parent }: PlaceBranch) -> Option<NodeName> {
+        let mut entry = self.member.state.read(|table| read::entry(table, parent))?;
+        (entry.row, entry.last_compute) = (Row::new(database, String::new()), None);
+        let Desk { placer, fleet, .. } = &mut *self.desk.lock();
+        placer.page_server(fleet, &entry)
     }
 
     async fn recover(&self, entry: Entry) -> anyhow::Result<()> {

@@ -15,7 +15,6 @@ use tidewell_layer_writer::copy_to;
 use tidewell_node::{Catalog, Delivered, Uploading};
 use tidewell_wire::catalog::{CatalogError, Command, Lookup, Refusal};
 use tidewell_wire::names;
-use tidewell_wire::page::Branch;
 use tidewell_wire::rebuild::ReadEra;
 use tidewell_wire::row::{Row, Settings};
 use tokio_util::task::AbortOnDropHandle;
@@ -94,7 +93,7 @@ fn name_taken(name: &str) -> Failure {
 }
 
 /// A command's first copy finds a new id superseded only once the catalog has given it up, and another call would draw another.
-fn refusal_of_new(refusal: Refusal) -> Failure {
+pub(super) fn refusal_of_new(refusal: Refusal) -> Failure {
     match refusal {
         Refusal::Superseded => Failure::unavailable("the call was held up for too long"),
         other => other.into(),
@@ -108,8 +107,6 @@ pub fn with_head(row: Row, head: HeadRef) -> Row {
 /// A database whose objects are being written. It is given up when this is dropped, unless it has been fulfilled.
 pub(super) struct Intention {
     unmade: Option<(Catalog, DatabaseId)>,
-    /// For a branch: the head that its pins were made on.
-    parent_head: Option<HeadRef>,
     _renewals: AbortOnDropHandle<()>,
     _uploading: Uploading,
 }
@@ -170,66 +167,58 @@ impl Gateway {
         // Protection is for one database's data, and deleting a branch or a copy never harms its source.
         row.settings = named.applied_to(&Settings { delete_protection: false, ..parent.settings.clone() })?;
         self.check_name_is_free(&row.name).await?;
+        if !copy {
+            return self.in_window(&parent, point, self.branch(&grant, parent.clone(), point, row)).await;
+        }
         let _turn = self.history_turn(&grant).await?;
-        self.at_point(parent, point, |pinned| self.fork(&grant, pinned, row, copy)).await
+        self.at_point(parent, point, |pinned| self.copy(&grant, pinned, row)).await
     }
 
-    async fn fork(&self, grant: &Grant, pinned: Pinned, row: Row, copy: bool) -> Result<Row> {
-        let (parent, position) = (&pinned.row, pinned.position);
-        let row = Row { page_size: parent.page_size, ..row };
-        let Some(head) = &parent.head else { return self.record(grant, row, None).await };
-        let branch_of = (!copy).then_some((parent.id, position));
-        let intended = self.intend(row.id, branch_of).await?;
-        // The caller's pin may have lapsed by now, and its head's packs be garbage.
-        let head = intended.parent_head.as_ref().unwrap_or(head);
+    async fn copy(&self, grant: &Grant, pinned: Pinned, row: Row) -> Result<Row> {
+        let source = &pinned.row;
+        let row = Row { page_size: source.page_size, ..row };
+        let Some(head) = &source.head else { return self.record(grant, row, None).await };
+        let intended = self.intend(row.id).await?;
         let make = async {
-            let branch = Branch { database: parent.id, head: head.clone(), position, child: row.id };
-            if !copy && let Some(made) = self.ask_page_server(parent, &branch).await {
-                return Ok(made);
-            }
-            let head = Head::open(&pinned.store, parent.id, head).await?;
-            if copy {
-                Ok((copy_to(&head, position, row.id).await?, Loans::new()))
-            } else {
-                tidewell_layer_writer::branch(&head, position, row.id).await
-            }
+            copy_to(&Head::open(&pinned.store, source.id, head).await?, pinned.position, row.id).await
         };
-        let read = Row { head: Some(head.clone()), ..parent.clone() };
-        let (head, loans) = self.read_stored(&read, make).await?;
-        let branch_of = branch_of.map(|(parent, position)| (parent, position, loans));
-        let row = self.record(grant, with_head(row, head), branch_of).await?;
+        let head = self.read_stored(source, make).await?;
+        let row = self.record(grant, with_head(row, head), None).await?;
         intended.fulfil();
         Ok(row)
     }
 
     /// Has the catalog see to the deletion of an id's objects, unless it gets a row.
-    pub(super) async fn intend(
+    pub(super) async fn intend(&self, database: DatabaseId) -> Result<Intention> {
+        let first = Command::Intend { database, lasts_ms: self.options.abandon_ms };
+        Ok(self.intend_by(database, &first).await?.map_err(refusal_of_new)?.0)
+    }
+
+    /// The same by a `first` command of the caller's. Also gives the row that it answers with.
+    pub(super) async fn intend_by(
         &self,
         database: DatabaseId,
-        branch_of: Option<(DatabaseId, Position)>,
-    ) -> Result<Intention> {
+        first: &Command,
+    ) -> Result<Result<(Intention, Row), Refusal>> {
         let (catalog, lasts_ms) = (self.node.catalog.clone(), self.options.abandon_ms);
         let command = Command::Intend { database, lasts_ms };
-        let first = branch_of.map(|(parent, position)| Command::IntendBranch {
-            database,
-            lasts_ms,
-            parent,
-            position,
-        });
-        let applied = catalog.call(first.as_ref().unwrap_or(&command)).await?;
-        applied.verdict.map_err(refusal_of_new)?;
+        let applied = catalog.call(first).await?;
+        let row = match applied.verdict.and(applied.row.ok_or(Refusal::NotFound)) {
+            Ok(row) => row,
+            Err(refusal) => return Ok(Err(refusal)),
+        };
         let renewals = tokio::spawn(async move {
             loop {
                 tokio::time::sleep(Duration::from_millis(lasts_ms / 10)).await;
                 catalog.call(&command).await.ok();
             }
         });
-        Ok(Intention {
+        let intention = Intention {
             unmade: Some((self.node.catalog.clone(), database)),
-            parent_head: applied.row.and_then(|row| row.head),
             _renewals: AbortOnDropHandle::new(renewals),
             _uploading: self.node.catalog.uploading(database),
-        })
+        };
+        Ok(Ok((intention, row)))
     }
 
     /// Adds the row.

@@ -34,6 +34,8 @@ const FILE_BYTES_MAX: u64 = 256 << 30;
 const TRANSFERS_MAX: usize = 32;
 /// Each may hold all the commits between two checkpoints in memory.
 const HISTORY_CALLS_MAX: usize = 64;
+/// Each waits for one write to the store, so a team's share allows over a thousand a second.
+const BRANCHES_MAX: usize = 1024;
 /// So that one team's slow calls can't hold every turn.
 const TEAMS_SERVED_MIN: usize = 4;
 const SQLITE_FILE: &str = "application/vnd.sqlite3";
@@ -43,6 +45,7 @@ pub struct Transfers {
     spool_dir: PathBuf,
     files: Shares,
     pub(super) history: Shares,
+    pub(super) branches: Shares,
 }
 
 impl Transfers {
@@ -52,6 +55,7 @@ impl Transfers {
             spool_dir: node.args.data_dir.clone(),
             files: Shares::new(TRANSFERS_MAX, TRANSFERS_MAX / TEAMS_SERVED_MIN),
             history: Shares::new(HISTORY_CALLS_MAX, HISTORY_CALLS_MAX / TEAMS_SERVED_MIN),
+            branches: Shares::new(BRANCHES_MAX, BRANCHES_MAX / TEAMS_SERVED_MIN),
         })
     }
 
@@ -179,7 +183,7 @@ impl Gateway {
             Ok(chunk.map(|chunk| (chunk, (body, pace))))
         });
         let (store, spool_dir) = (self.transfers.store(), &self.transfers.spool_dir);
-        let intended = self.intend(row.id, None).await?;
+        let intended = self.intend(row.id).await?;
         let chunks = self.while_granted(grant.clone(), chunks);
         let imported = transfer::import(&store, row.id, chunks, bytes_max, spool_dir).await;
         match imported {

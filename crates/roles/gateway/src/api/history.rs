@@ -47,6 +47,12 @@ impl Point {
             (Some(_), Some(_)) => Err(Failure::bad_request("give a position or a timestamp, not both")),
         }
     }
+
+    /// Whether it now means a later position than the one that was refused. With a short window, the floor can pass a
+    /// position as soon as there is a newer one.
+    pub fn has_moved_past(self, position: Position, refusal: &Refusal) -> bool {
+        matches!((self, refusal), (Self::Now, Refusal::OutsideHistory { floor, .. }) if *floor > position)
+    }
 }
 
 /// A position that the row's head can show, and that stays in the store until this is dropped.
@@ -69,60 +75,76 @@ impl Gateway {
         }
     }
 
-    /// Pins a point for some work. Whoever finds it outside the history, the caller is told the present window:
-    /// that can be the catalog, the head or a compute, if the pin lapses while the work is held up.
+    /// Pins a point for some work.
     pub(super) async fn at_point<T, F: Future<Output = Result<T>>>(
         &self,
         row: Row,
         point: Point,
         work: impl FnOnce(Pinned) -> F,
     ) -> Result<T> {
-        match async { work(self.pin(row.clone(), point).await?).await }.await {
+        self.in_window(&row, point, async { work(self.pin(row.clone(), point).await?).await }).await
+    }
+
+    /// Whoever finds the point outside the history, the caller is told the present window: that can be the catalog,
+    /// the head or a compute, if the pin lapses while the work is held up.
+    pub(super) async fn in_window<T>(
+        &self,
+        row: &Row,
+        point: Point,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        match Box::pin(work).await {
             Err(failure) if failure.code == OUTSIDE_HISTORY => {
-                let present = self.glance(self.reread(&row).await?).await?;
+                let present = self.glance(self.reread(row).await?).await?;
                 Err(Failure::outside_history(window(&present.row, point, present.inspection.position)))
             }
             result => result,
         }
     }
 
+    /// Finds the position that a point means, and has it uploaded.
+    pub(super) async fn locate(&self, store: &Store, mut row: Row, point: Point) -> Result<(Row, Position)> {
+        let present = self.confirm(row).await?;
+        let newest = present.inspection.position;
+        row = present.row;
+        let position = match point {
+            Point::Now => Some(newest),
+            Point::Position(position) => Some(position).filter(|position| *position <= newest),
+            Point::Time(time) => {
+                // Only a time after the last uploaded commit has to wait for an upload, but it starts at once.
+                if let Some(server) = row.page_server.as_ref().filter(|_| row.uploaded() < newest) {
+                    let flush = Flush { database: row.id, position: newest };
+                    drop(self.node.link(server).call(&flush));
+                }
+                let known = self.position_at(store, &row, time).await?;
+                if known == Some(row.uploaded()) && row.uploaded() < newest {
+                    row = self.upload(row, newest).await?;
+                    self.position_at(store, &row, time).await?
+                } else {
+                    known
+                }
+            }
+        };
+        let position = position.ok_or_else(|| Failure::outside_history("there is no such commit"))?;
+        if row.uploaded() < position {
+            row = self.upload(row, position).await?;
+        }
+        Ok((row, position))
+    }
+
     async fn pin(&self, mut row: Row, point: Point) -> Result<Pinned> {
         let store = self.transfers.store();
         loop {
-            let present = self.confirm(row).await?;
-            let newest = present.inspection.position;
-            row = present.row;
-            let position = match point {
-                Point::Now => Some(newest),
-                Point::Position(position) => Some(position).filter(|position| *position <= newest),
-                Point::Time(time) => {
-                    // Only a time after the last uploaded commit has to wait for an upload, but it starts at once.
-                    if let Some(server) = row.page_server.as_ref().filter(|_| row.uploaded() < newest) {
-                        let flush = Flush { database: row.id, position: newest };
-                        drop(self.node.link(server).call(&flush));
-                    }
-                    let known = self.position_at(&store, &row, time).await?;
-                    if known == Some(row.uploaded()) && row.uploaded() < newest {
-                        row = self.upload(row, newest).await?;
-                        self.position_at(&store, &row, time).await?
-                    } else {
-                        known
-                    }
-                }
-            };
-            let position = position.ok_or_else(|| Failure::outside_history("there is no such commit"))?;
-            if row.uploaded() < position {
-                row = self.upload(row, position).await?;
-            }
+            let position;
+            (row, position) = self.locate(&store, row, point).await?;
             let (id, unpin) = self.keep_pinned(row.id, position);
             let applied =
                 self.node.catalog.call(&pin_command(row.id, id, position, self.options.abandon_ms)).await?;
             row = applied.row.filter(|row| !row.deleted).ok_or_else(|| Failure::no_database(&row.name))?;
-            match (applied.verdict, point) {
-                (Ok(()), _) => return Ok(Pinned { row, position, store, _unpin: unpin }),
-                // With a short window, the floor can pass a position as soon as there is a newer one.
-                (Err(Refusal::OutsideHistory { floor, .. }), Point::Now) if floor > position => {}
-                (Err(refusal), _) => return Err(refusal.into()),
+            match applied.verdict {
+                Ok(()) => return Ok(Pinned { row, position, store, _unpin: unpin }),
+                Err(refusal) if point.has_moved_past(position, &refusal) => {}
+                Err(refusal) => return Err(refusal.into()),
             }
         }
     }

@@ -3,6 +3,7 @@
 mod activity;
 mod audit;
 mod backup;
+mod branch;
 mod create;
 mod databases;
 mod deletion;

@@ -1,0 +1,136 @@
+//! Pins that branches share.
+//!
+//! Branches that hold the same position of an ancestor, and borrow the same objects, have one pin and one loan between
+//! them. So nothing that reads a template's pins costs more as it gains branches. The pin's id is a hash of what it holds,
+//! and the pin goes with its last branch.
+//!
+//! A branch that wasn't begun with `BeginBranch` has pins of its own, under its own id. So the commands in an older log
+//! have the same effects when they are applied again.
+
+use std::ops::ControlFlow;
+
+use sha2::{Digest, Sha256};
+use tidewell_core::format::append_postcard;
+use tidewell_core::{DatabaseId, Lent, NodeName, PinId, Position};
+use tidewell_wire::row::{Pin, PinPurpose};
+
+use crate::op::{Machine, Verdict};
+use crate::pins::StoredPin;
+use crate::table::{collect, load};
+use crate::{Table, TableMut, keys, loans, read};
+
+fn shared_pin(table: &impl Table, branch: DatabaseId, ancestor: DatabaseId) -> Option<PinId> {
+    let id = table.get(&keys::ancestor(branch, ancestor))?;
+    Some(PinId(u128::from_be_bytes(id.try_into().ok()?)))
+}
+
+pub(crate) fn shares(table: &impl Table, branch: DatabaseId, ancestor: DatabaseId) -> bool {
+    shared_pin(table, branch, ancestor).is_some()
+}
+
+pub(crate) fn pin_id(table: &impl Table, branch: DatabaseId, ancestor: DatabaseId) -> PinId {
+    shared_pin(table, branch, ancestor).unwrap_or(PinId(branch.0))
+}
+
+/// The position of an ancestor that a branch holds.
+pub(crate) fn held(table: &impl Table, branch: DatabaseId, ancestor: DatabaseId) -> Option<Position> {
+    load::<StoredPin>(table, &keys::pin(ancestor, pin_id(table, branch, ancestor)))?.0.held()
+}
+
+/// Every branch that pins an ancestor, and the position that it holds.
+pub fn branches(table: &impl Table, ancestor: DatabaseId) -> Vec<(DatabaseId, Position)> {
+    let holders = |pin: Pin| match pin.purpose {
+        PinPurpose::Branch { position, child } => vec![(child, position)],
+        PinPurpose::Siblings { position } => {
+            collect(table, &keys::siblings(ancestor, pin.id), |key, _| (keys::last_id(key), position))
+        }
+        _ => Vec::new(),
+    };
+    read::pins(table, ancestor).into_iter().flat_map(holders).collect()
+}
+
+/// Whether any of a shared pin's branches passes a test.
+pub(crate) fn any(
+    table: &impl Table,
+    (ancestor, pin): (DatabaseId, PinId),
+    test: impl Fn(DatabaseId) -> bool,
+) -> bool {
+    let (prefix, mut is_found) = (keys::siblings(ancestor, pin), false);
+    table.scan(&prefix, |key, _| {
+        let is_sibling = key.starts_with(&prefix);
+        is_found = is_sibling && test(keys::last_id(key));
+        if is_sibling && !is_found { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    });
+    is_found
+}
+
+impl<T: TableMut> Machine<'_, T> {
+    pub fn begin_branch(
+        &mut self,
+        branch: DatabaseId,
+        lasts_ms: u64,
+        (parent, position): (DatabaseId, Position),
+        page_server: Option<NodeName>,
+    ) -> Verdict {
+        let lineage = self.lineage(parent, position)?;
+        self.intend(branch, lasts_ms, page_server.clone())?;
+        lineage.into_iter().for_each(|(ancestor, position)| self.share_pin(branch, ancestor, position, None));
+        self.edit(parent, |_, entry| {
+            entry.note_visit(page_server.filter(|server| entry.last_page_server.as_ref() != Some(server)));
+            Ok(())
+        })
+    }
+
+    /// Has a branch share the pin that holds this position and these objects, in place of any other that it shares.
+    pub fn share_pin(
+        &mut self,
+        branch: DatabaseId,
+        ancestor: DatabaseId,
+        position: Position,
+        lent: Option<Lent>,
+    ) {
+        let hash = Sha256::digest(append_postcard(&(position, &lent), Vec::new()));
+        let id = PinId(u128::from_be_bytes(*hash.first_chunk().expect("a hash has 32 bytes")));
+        let before = shared_pin(self.table, branch, ancestor);
+        if before == Some(id) {
+            return;
+        }
+        let keeps_position = before.is_some() && held(self.table, branch, ancestor) == Some(position);
+        self.table.put(&keys::ancestor(branch, ancestor), &id.0.to_be_bytes());
+        self.table.put(&keys::with_id(&keys::siblings(ancestor, id), branch), &[]);
+        if self.table.get(&keys::pin(ancestor, id)).is_none() {
+            lent.into_iter().for_each(|lent| loans::put(self.table, ancestor, id, lent));
+            let pinned = self.edit(ancestor, |machine, entry| {
+                machine.put_pin(
+                    entry,
+                    Pin { id, database: ancestor, purpose: PinPurpose::Siblings { position } },
+                );
+                Ok(())
+            });
+            pinned.expect("a pinned row exists");
+        }
+        if let Some(before) = before {
+            self.leave_pin(branch, (ancestor, before), keeps_position);
+        }
+    }
+
+    /// Takes a branch off a pin, which goes if no other shares it. That frees no history if the branch `keeps_position`.
+    pub fn leave_pin(
+        &mut self,
+        branch: DatabaseId,
+        (ancestor, pin): (DatabaseId, PinId),
+        keeps_position: bool,
+    ) {
+        self.table.delete(&keys::with_id(&keys::siblings(ancestor, pin), branch));
+        if any(self.table, (ancestor, pin), |_| true) {
+            return;
+        }
+        let unpinned = self.edit(ancestor, |machine, entry| {
+            let is_still_held_back = keeps_position && std::mem::take(&mut entry.held_back);
+            machine.unpin(entry, pin);
+            entry.held_back |= is_still_held_back;
+            Ok(())
+        });
+        unpinned.ok();
+    }
+}
