@@ -68,7 +68,6 @@ with other people, who got the old people's rows. Neither had an error.
 - The text of an `INSERT … SELECT` is parsed when it runs, and nothing is read for it until a drop comes. Counting the copy's rows at once would have put cold reads into ordinary transactions.
 - Parents are judged as soon as all are back, not at the commit, since the next migration may update them.
 - `UPDATE` and `DELETE` of kept rows are allowed. They can't double a row, and their author expects the rows to be there.
-- What still can't be told from a rebuild: a seed that brings back the very same values, or parents that have only a key. The children then stay.
 
 At first every such `INSERT` was refused. But migrations for D1 put their children back with `OR IGNORE`, which had worked, and an applied migration is not edited lightly. So the late cascade runs in the one case
 where it is plainly meant and loses nothing unsaved: every table that it reaches was copied before the drop, none has been touched since, and the `INSERT` is from such a copy.
@@ -77,11 +76,22 @@ Any copy counted at first. So a migration that set some children aside, and adde
 
 Any table that was filled from kept rows also counted as holding them, so a second `INSERT` into a new look-up table or a full-text index was refused. Such a table now counts only if it may have the keys.
 
-Children that a later transaction puts back are still doubled. Refusing a rebuild beside a copy of its children would refuse every migration that keeps a backup, and a note that outlasts the commit would refuse the application's own inserts.
+## Twins
 
-Each of the two open cases has a twin that sends the same statements.
+Two cases stayed silent at first, since each has a twin that sends the same statements. But a twin shows only that both can't be served. Both can be refused, if the twin is no ordinary program.
 
-| what is sent | one program | its twin |
-| --- | --- | --- |
-| `BEGIN`, `DROP TABLE member`, `CREATE TABLE member`, an `INSERT` of the same values, `COMMIT` | resets its data, and counts on the cascade | rebuilds the table from rows that it holds, and must keep the children |
-| a copy of `fee`, a rebuild of `member`, `COMMIT`, and later an `INSERT` into `fee` from the copy | puts its children back, and must have each once | kept its children, and charges last month's fees again. It must have each twice |
+| what is sent | one program | its twin | now |
+| --- | --- | --- | --- |
+| `BEGIN`, `DROP TABLE member`, `CREATE TABLE member`, an `INSERT … VALUES` of the same rows, `COMMIT` | resets its data, and counts on the cascade | rebuilds the table from rows that it holds | Refused, if the key has an action. None of the tested tools rebuilds so, a dump turns foreign keys off, and on libSQL the twin loses its children |
+| a copy of `fee`, a rebuild of `member`, `COMMIT`, and later an `INSERT` of the whole copy into `fee` | puts its children back | charges every fee again, with not even a date to tell them apart | Refused. The twin adds `WHERE true` |
+| the first, with an `INSERT … SELECT` from a table of the same rows | resets its data from a table of seeds | is the plain rebuild itself | Open |
+| the second, with `VALUES` or a `WHERE` | puts its children back | is the application, adding a row like one that it has | Open |
+
+The last two twins are the programs that all this is for, so no rule can refuse them.
+
+| how to know the second case | verdict |
+| --- | --- |
+| refuse a rebuild beside a copy of its children | It refuses every migration that keeps a backup |
+| a note of the rebuild in memory | A suspend or a fail-over loses it |
+| a note in the catalog's row | It isn't written with the commit, and a branch or an export lacks it |
+| **the order of `sqlite_schema`, and the rows themselves** | Built. A parent can be newer than its child with no rebuild, so the refusal also needs an exact double of the whole table. Only a bare copy of a whole table is looked at |

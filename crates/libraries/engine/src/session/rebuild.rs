@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tidewell_hrana::Error;
 
 use super::Access;
-use super::kept::Kept;
+use super::kept::{Kept, refuse_doubles};
 use super::references::{self, OldOrphans, Reference, referring_to};
 use super::savepoints::Savepoints;
 use super::schema::{self, text, value_of};
@@ -91,6 +91,9 @@ pub(super) fn before(
     let follows_drop = writes_rows && !drops.borrow().tables.is_empty();
     let writes = if follows_drop { connection.writes_of(sql)? } else { Vec::new() };
     drops.borrow_mut().kept.before(connection, kind, sql, &writes)?;
+    if kind == Kind::Insert && may_write(connection) {
+        refuse_doubles(connection, sql)?;
+    }
     match kind {
         _ if follows_drop => doubt_keys(connection, writes)?,
         Kind::Commit => check_commit(connection)?,

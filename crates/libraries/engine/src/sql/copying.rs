@@ -11,6 +11,8 @@ pub struct Copying {
     pub terms: Vec<Term>,
     /// The first table of the `FROM` clause.
     pub from: String,
+    /// Nothing follows that table, and nothing says what a conflict does.
+    pub is_bare: bool,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -34,6 +36,7 @@ impl Copying {
     pub fn parse(statement: &str) -> Option<Self> {
         let mut rest = tokens(statement);
         let verb = rest.find(|token| !token.is(";"))?;
+        let resolves_conflicts = verb.is("REPLACE") || rest.accept("OR");
         if verb.is("CREATE") {
             _ = rest.accept("TEMP") || rest.accept("TEMPORARY");
             // With `IF NOT EXISTS` it may have done nothing, and then `IF` is taken for a name that no query follows.
@@ -72,7 +75,8 @@ impl Copying {
         let alias = rest.clone().next().map(|token| lower(&token));
         let is_source = |name: &Token<'_>| lower(name) == from || Some(lower(name)) == alias;
         let terms = terms.iter().map(|term| Term::of(term, &is_source)).collect();
-        (!rest.any(|token| token.is("UNION"))).then_some(Self { into, columns, terms, from })
+        let is_bare = !resolves_conflicts && rest.clone().skip(1).all(|token| token.is(";"));
+        (!rest.any(|token| token.is("UNION"))).then_some(Self { into, columns, terms, from, is_bare })
     }
 }
 
@@ -91,6 +95,11 @@ impl Term {
             _ => Self::Other,
         }
     }
+}
+
+/// Whether an `INSERT` spells its rows out, and takes them from no table.
+pub fn is_seed(insert: &str) -> bool {
+    tokens(insert).find(|token| token.is_any(&["VALUES", "FROM"])).is_none_or(|token| token.is("VALUES"))
 }
 
 /// The table that an `INSERT` names.
@@ -124,7 +133,7 @@ pub fn updated_columns(update: &str) -> Option<(String, Vec<String>)> {
 fn only_a_column_of_the_source_is_taken_for_one() {
     let sql = "INSERT OR IGNORE INTO main.\"B\" (x, [y]) SELECT *, u.*, a.Id, CAST(u.id AS TEXT) AS k, o.id, id + 1, 'id',
         f(id, 2) FROM a AS u JOIN o";
-    let Copying { into, columns, terms, from } = Copying::parse(sql).unwrap();
+    let Copying { into, columns, terms, from, .. } = Copying::parse(sql).unwrap();
     assert_eq!([into, columns.join(" "), from], ["b", "x y", "a"]);
     let id = || Term::Column("id".into());
     assert_eq!(terms, [Term::All, Term::All, id(), id(), Term::Other, Term::Other, Term::Other, Term::Other]);

@@ -53,7 +53,8 @@ async fn a_rebuild_keeps_its_children_whatever_it_does_to_its_other_columns() {
             "CREATE TEMP TABLE saved AS SELECT * FROM member; {AFRESH}; INSERT INTO member SELECT id, upper(name), 0 FROM saved"
         ),
         format!(
-            "{AFRESH}; INSERT INTO member VALUES (1, 'Al', 'user'); INSERT INTO member VALUES (2, 'Bo', 'user')"
+            "{NEW}; {COPY} | {AFRESH}; INSERT INTO member VALUES (0, 'nobody', 0); INSERT INTO member SELECT * FROM new;
+            {OTHERS}"
         ),
         format!("{NEW}; {COPY}; ALTER TABLE new RENAME role TO kind | {SWAP}"),
         format!(
@@ -154,23 +155,69 @@ async fn a_migration_that_saves_every_child_gets_sqlites_rows() {
     }
 }
 
-/// An open bug. A rebuild from a dump, or from its client's memory, sends the same statements.
+#[tokio::test]
+async fn a_reseed_with_the_same_values_is_refused_if_sqlite_would_run_an_action() {
+    for seed in [
+        "VALUES (1, 'Al', 'user'), (2, 'Bo', 'user')",
+        "VALUES (1, 'Al', 'user'); INSERT INTO member VALUES (2, 'Bo', 'user')",
+        "SELECT 1, 'Al', 'user' UNION ALL SELECT 2, 'Bo', 'user'",
+        "VALUES (1, 'Al', 'user'); INSERT INTO member SELECT * FROM new WHERE id = 2",
+        "SELECT * FROM new WHERE id = 2; INSERT INTO member VALUES (1, 'Al', 'user'); CREATE TABLE later (x)",
+    ] {
+        let script = format!("{NEW}; {COPY} | {AFRESH}; INSERT INTO member {seed}");
+        for action in ["CASCADE", "SET NULL"] {
+            assert!(migrate(action, &script).await.expect_err(seed).contains("before the drop"));
+        }
+        assert_eq!(migrate("NO ACTION", &script).await.as_deref(), Ok(WHOLE), "{seed}");
+    }
+}
+
+/// An open bug. A rebuild from an earlier copy sends the same statements.
 #[tokio::test]
 #[should_panic(expected = "the children have stayed")]
-async fn a_reseed_with_the_same_values_gets_sqlites_rows_or_a_refusal() {
-    let script = format!("{AFRESH}; INSERT INTO member VALUES (1, 'Al', 'user'), (2, 'Bo', 'user')");
+async fn a_reseed_from_a_table_with_the_same_values_gets_sqlites_rows_or_a_refusal() {
+    let script = format!("{NEW}; {COPY}; COMMIT; BEGIN; {AFRESH}; INSERT INTO member SELECT * FROM new");
     let rows = migrate("CASCADE", &script).await;
     assert!(rows.is_err() || rows == Ok(in_sqlite(&script)), "the children have stayed");
 }
 
-/// An open bug. The first transaction is a plain rebuild, and nothing of it is remembered after its commit.
+const SAVE: &str =
+    "CREATE TABLE fees AS SELECT member, pence FROM fee; CREATE TEMP TABLE notes AS SELECT * FROM note";
+const PUT_BACK: &str = "INSERT INTO fee (member, pence) SELECT * FROM fees";
+
+#[tokio::test]
+async fn children_that_a_later_transaction_puts_back_are_not_doubled() {
+    let rebuilt = format!("{SAVE}; BEGIN; {NEW}; {COPY}; {SWAP}; COMMIT");
+    for rest in [
+        format!("| {PUT_BACK}"),
+        format!("; {PUT_BACK} |"),
+        "| INSERT INTO fee SELECT NULL, f.member, pence FROM fees f".to_owned(),
+        "| INSERT INTO note SELECT * FROM notes".to_owned(),
+    ] {
+        let refusal = migrate("CASCADE", &format!("{rebuilt} {rest}")).await.expect_err(&rest);
+        assert!(refusal.contains("would double them"), "{rest}: {refusal}");
+    }
+    for (action, script, rows) in [
+        ("CASCADE", format!("{rebuilt} | DELETE FROM fee; {PUT_BACK}"), "al300,bo450 0"),
+        ("CASCADE", format!("{rebuilt} | {PUT_BACK} WHERE true"), "al300,bo450,al300,bo450 1"),
+        (
+            "CASCADE",
+            format!("{rebuilt} | UPDATE fees SET pence = 300; {PUT_BACK}"),
+            "al300,bo450,al300,bo300 1",
+        ),
+        ("CASCADE", format!("{SAVE} | {PUT_BACK}"), "al300,bo450,al300,bo450 1"),
+        ("NO ACTION", format!("{rebuilt} | {PUT_BACK}"), "al300,bo450,al300,bo450 1"),
+    ] {
+        assert_eq!(migrate(action, &script).await.as_deref(), Ok(rows), "{script}");
+    }
+}
+
+/// An open bug. An application's own inserts are the same statements.
 #[tokio::test]
 #[should_panic(expected = "the children are doubled")]
-async fn children_that_a_later_transaction_puts_back_are_not_doubled() {
-    let script = format!(
-        "CREATE TABLE fees AS SELECT member, pence FROM fee; {NEW}; {COPY}; {SWAP}; COMMIT;
-        BEGIN; INSERT INTO fee (member, pence) SELECT * FROM fees"
-    );
+async fn children_that_a_later_transaction_puts_back_one_by_one_are_not_doubled() {
+    let script =
+        format!("{NEW}; {COPY}; {SWAP}; COMMIT; BEGIN; INSERT INTO fee (member, pence) VALUES (1, 300)");
     let rows = migrate("CASCADE", &script).await;
     assert!(rows.is_err() || rows == Ok(in_sqlite(&script)), "the children are doubled");
 }

@@ -4,13 +4,15 @@
 //! ways:
 //!
 //! - It gives their keys to other parents. So each parent that comes back must be the one that went: the transaction
-//!   [copied](copies) it with its key, or it has the [same values](likeness).
+//!   [copied](copies) it with its key, or it has the [same values](likeness). A seed has those too, so where SQLite
+//!   would have run an action, the parent must come from a table.
 //! - It puts back rows that it had saved. So no `INSERT` may add to a table that still holds kept rows, unless the
-//!   actions can still be [run first](put_back).
+//!   actions can still be [run first](put_back). A later transaction may not [double them all](doubles).
 //!
 //! See journal/table-rebuilds.md.
 
 mod copies;
+mod doubles;
 mod likeness;
 mod put_back;
 
@@ -18,6 +20,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use copies::{Fill, Origins};
+pub(super) use doubles::refuse_doubles;
 use likeness::Likeness;
 use put_back::PutBack;
 use tidewell_hrana::{Error, code};
@@ -60,6 +63,8 @@ struct Dropped {
     /// Absent once anything has happened to one of those.
     put_back: Option<Arc<PutBack>>,
     parents: Parents,
+    /// Some parent may have come by an `INSERT` that spelled it out.
+    is_seeded: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -99,9 +104,10 @@ impl Kept {
             if writes.iter().any(|write| dropped.holders.contains_key(&write.table.1)) {
                 dropped.put_back = None;
             }
-            // A dump may have an `INSERT` for each row, so those are judged together.
+            // A dump may have an `INSERT` for each row, so those of one kind are judged together.
+            let is_seed = filled.is_some() && sql::is_seed(sql);
             if dropped.parents == Parents::Arriving
-                && (filled.is_none() || dropped.copies.contains_key(&table.1))
+                && (filled.is_none() || is_seed != dropped.is_seeded || dropped.copies.contains_key(&table.1))
             {
                 dropped.parents = dropped.look_for_parents(connection, table)?;
             }
@@ -109,6 +115,7 @@ impl Kept {
                 dropped.admit_insert(connection, &table.1, written)?;
                 if written == table && dropped.parents == Parents::Away {
                     dropped.parents = Parents::Arriving;
+                    dropped.is_seeded |= is_seed;
                 }
             }
             dropped.copies.retain(|copy, _| Some(copy) != filled.as_ref());
@@ -202,7 +209,16 @@ impl Kept {
         };
         dropped.insert(
             table.clone(),
-            Dropped { keys, orphans, copies, likeness, holders, put_back, parents: Parents::Away },
+            Dropped {
+                keys,
+                orphans,
+                copies,
+                likeness,
+                holders,
+                put_back,
+                parents: Parents::Away,
+                is_seeded: false,
+            },
         );
         Ok(())
     }
@@ -324,13 +340,17 @@ impl Dropped {
         Ok(())
     }
 
-    fn look_for_parents(&self, connection: &Connection, table: &Table) -> Result<Parents, Error> {
+    fn look_for_parents(&mut self, connection: &Connection, table: &Table) -> Result<Parents, Error> {
         let (schema, name) = table;
         let references = referring_to(connection, schema, name)?;
         // The kept rows may be waiting in a table that has no key.
         let mut is_back = false;
         for reference in references.iter().filter(|it| self.holders.contains_key(&it.child)) {
             is_back = is_back || reference.is_used(connection)?;
+        }
+        // So far the seed may have added only rows that have no kept children.
+        if is_back && self.is_seeded {
+            self.is_seeded = self.child_of_a_stranger(connection, table)?.is_some();
         }
         is_back = is_back
             && self.orphans.child_with_another(connection, &references, name)?.is_none()
@@ -347,8 +367,10 @@ impl Dropped {
                 self.copies.get(name).and_then(|it| key.iter().map(|at| it.get(at).cloned()).collect());
             let has_stranger = match &self.likeness {
                 _ if old_key.is_some_and(|key| self.keys.contains(&key)) => false,
-                Some(likeness) => likeness.has_stranger(connection, &reference, name)?,
-                None => reference.has_rows(connection, name, true)?,
+                Some(likeness) if !(self.is_seeded && self.holders[&reference.child]) => {
+                    likeness.has_stranger(connection, &reference, name)?
+                }
+                _ => reference.has_rows(connection, name, true)?,
             };
             if has_stranger {
                 return Ok(Some(reference.child));
