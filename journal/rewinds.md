@@ -36,6 +36,9 @@ The follower knows both, so it searches, and the log's simulator checks that it 
 The mark doesn't drop the owner itself, since only a seal stops a writer. The leader has the database suspended, as for one in the trash. A take-over that can't learn its page count suspends with none.
 So the mark lasts until *everything* is uploaded, when the head gives the count, and not only until the hole is filled.
 
+**In the trash.** A hole kept its holders unhealthy until its deleted database was erased, which held up every restart that waits for health. To accept the loss at the deletion would drop commits that a returning disk and an undelete can still save.
+So the segment stays, and only stops counting. A log node can't see the trash, so it leaves a marked hole to the leader, which counts it against every holder while the database is live. The row's other segments count as ever.
+
 ## Accepting a loss
 
 The first plan was a take-over that ends before the hole. That would reopen closed segments, and need a page count at a position that only the log has.

@@ -286,7 +286,7 @@ impl World {
         };
         self.losses.count == 0
             || (self.log_ids().all(known)
-                && catalog.entries.values().all(|entry| lost_by(&entry.row, &catalog.liveness).is_empty())
+                && catalog.entries.values().all(|entry| lost_by(entry, &catalog.liveness).is_empty())
                 && !self.losses.segments.iter().any(at_risk))
     }
 

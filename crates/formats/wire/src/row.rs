@@ -127,6 +127,12 @@ impl Row {
         History(self.extras.rewind.map_or(rebuilt, |rewind| rewind.term.max(rebuilt)))
     }
 
+    /// The segment that lacks the lost commit, once all before that is uploaded. No copy of it can be made.
+    pub fn holed_segment(&self) -> Option<&Segment> {
+        let lost = self.extras.lost.filter(|lost| *lost == self.uploaded().next())?;
+        self.segments.iter().find(|segment| segment.first <= lost && Some(lost) <= segment.end)
+    }
+
     /// What its clients are told, if it is stopped for a lost commit.
     pub fn damage(&self) -> Option<String> {
         self.extras.lost.map(|position| {

@@ -319,7 +319,6 @@ async fn trash_hole(lab: &Lab) -> (Database, String) {
 }
 
 #[test]
-#[should_panic(expected = "a log node is unhealthy")]
 fn a_hole_in_the_trash_leaves_its_log_nodes_healthy() {
     play_with(&[AWAKE], async |scene| {
         let lab = &scene.lab;
@@ -334,6 +333,7 @@ fn a_loss_is_accepted_after_an_undelete() {
         let lab = &scene.lab;
         let (shop, id) = trash_hole(lab).await;
         api(lab, 0).post(&format!("deleted/{id}/undelete"), json!({})).await;
+        eventually("the hole counts again", async || !api(lab, 0).healthy(None).await).await;
         assert_eq!(accept_loss(lab).await.unwrap()["accepted"], true);
         goes_on_with(lab, &shop, 3).await;
         api(lab, 0).wait_until_healthy().await;

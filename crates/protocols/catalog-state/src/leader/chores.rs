@@ -128,12 +128,16 @@ pub fn has_last_copy(row: &Row, fleet: &Liveness) -> bool {
 }
 
 /// The nodes that aren't healthy on this row's account: each lost a copy of a segment that is still short.
-pub fn lost_by(row: &Row, fleet: &Liveness) -> Vec<NodeName> {
-    let short = row.segments.iter().filter(|segment| sound_holders(segment, fleet).len() < COPIES);
+/// Every holder lacks the commit of a hole. Nobody waits for that once its database is in the trash.
+pub fn lost_by(entry: &Entry, fleet: &Liveness) -> Vec<NodeName> {
+    let holed = entry.row.holed_segment();
+    let whole = entry.row.segments.iter().filter(|segment| Some(*segment) != holed);
+    let short = whole.filter(|segment| sound_holders(segment, fleet).len() < COPIES);
     let lost = short
         .flat_map(holders)
         .filter(|(node, process)| fleet.standing(node, Some(*process)) == Standing::Gone);
-    lost.map(|(node, _)| node.clone()).collect()
+    let holed = holed.filter(|_| !entry.is_trashed());
+    lost.chain(holed.into_iter().flat_map(holders)).map(|(node, _)| node.clone()).collect()
 }
 
 /// The log node for a further copy, on a machine that has none, and if it can be, with room and in a zone that has none.

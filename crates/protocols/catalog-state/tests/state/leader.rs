@@ -141,13 +141,13 @@ fn a_restarted_log_node_is_unhealthy_until_its_segments_are_copied() {
     assert_eq!(catalog.chores(&fleet), [Chore::RollOver]);
     catalog.ok(catalog.suspend(DB, 4, commits(0)));
     assert_eq!(catalog.chores(&fleet), [Chore::Repair]);
-    assert_eq!(lost_by(&catalog.row(DB), &fleet), [NodeName::from("log-1")]);
+    assert_eq!(lost_by(&catalog.entry(DB), &fleet), [NodeName::from("log-1")]);
 
     let short = catalog.row(DB).segments.remove(0);
     let targets = [0, 1].map(|attempt| copy_target(&short, &fleet, attempt).unwrap());
     assert!(targets.contains(&info("log-1", 2)) && targets.contains(&info("log-4", 1)));
     catalog.ok(Op::Copied { database: DB, segment: short.id, holder: process("log-4") });
-    assert_eq!((catalog.chores(&fleet), lost_by(&catalog.row(DB), &fleet)), (vec![], vec![]));
+    assert_eq!((catalog.chores(&fleet), lost_by(&catalog.entry(DB), &fleet)), (vec![], vec![]));
     kill(&mut fleet, "log-4");
     kill(&mut fleet, "page-1");
     assert_eq!(catalog.chores(&fleet), [Chore::AssignPageServer, Chore::Repair]);

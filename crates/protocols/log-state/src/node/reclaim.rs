@@ -161,6 +161,11 @@ impl<P: Clone + PartialEq> LogNode<P> {
                 |row: &Row| row.deleted || (1..LEAP).contains(&row.term.0.saturating_sub(segment.term.0));
             // Upload cures a lost copy, and frees the node of a segment whose upload is overdue.
             match row.iter().flat_map(|row| &row.segments).find(|listed| listed.id == id) {
+                // The catalog knows what its holders lack, and judges their health.
+                listed @ Some(_) if segment.closed && listed == row.and_then(Row::holed_segment) => {
+                    concern.upload = true;
+                    self.excuse(id);
+                }
                 Some(listed @ row::Segment { end: Some(end), .. }) => {
                     self.note_due(listed, *end);
                     self.close(id, Some(*end));

@@ -29,7 +29,7 @@ impl<P: Clone + PartialEq> LogNode<P> {
         }
     }
 
-    /// No row lists the segment, so nobody counts on its records.
+    /// Nobody counts on the segment's records, since no row lists it or its row marks a hole in it.
     pub(super) fn excuse(&mut self, id: SegmentId) {
         let segment = self.segments.get_mut(&id).expect("a polled segment is known");
         (segment.unreadable, segment.due) = Default::default();

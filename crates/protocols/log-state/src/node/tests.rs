@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tidewell_wire::log::Until;
 use tidewell_wire::rebuild::LEAP;
-use tidewell_wire::row::Row;
+use tidewell_wire::row::{self, Member, Row};
 
 use super::*;
 
@@ -131,6 +131,27 @@ fn a_take_overs_segment_waits_for_a_record_that_is_slow_to_arrive_but_not_for_ev
     assert!(takes_after(Some(Position(1)), 30));
     assert!(!takes_after(Some(Position(1)), 100));
     assert!(!takes_after(None, 30));
+}
+
+#[test]
+fn a_member_that_lacks_a_commit_is_short_until_the_row_marks_that_as_lost() {
+    let mut bench = Bench::new(8 * MIB);
+    bench.open(1, None);
+    let member = |node: &str| Member {
+        node: node.into(),
+        handle: bench.writers[&1].handle,
+        disk: DiskId(1),
+        incarnation: Incarnation(1),
+    };
+    let (first, end, members) = (Position(1), Some(Position(2)), ["a", "b", "c"].map(member));
+    let segments =
+        vec![row::Segment { id: SegmentId(1), term: Term(1), first, end, members, copies: Vec::new() }];
+    let mut row = Row { term: Term(1), segments, ..Row::new(DatabaseId(1), "shop".into()) };
+    for (lost, short) in [(None, 1), (None, 1), (Some(Position(2)), 1), (Some(first), 0), (Some(first), 0)] {
+        row.extras.lost = lost;
+        bench.node.row_read(bench.now, DatabaseId(1), Some(&row));
+        assert_eq!(bench.node.stats().short_segments, short, "{lost:?}");
+    }
 }
 
 #[test]

@@ -184,7 +184,7 @@ impl Leader {
 
     fn review(self: &Arc<Self>, desk: &mut Desk, entry: &Entry) -> Vec<Chore> {
         let id = entry.row.id;
-        match lost_by(&entry.row, &desk.fleet) {
+        match lost_by(entry, &desk.fleet) {
             lost if lost.is_empty() => desk.short.remove(&id),
             lost => desk.short.insert(id, lost),
         };
