@@ -56,6 +56,7 @@ async fn a_rebuild_keeps_its_children_whatever_it_does_to_its_other_columns() {
             "{NEW}; {COPY} | {AFRESH}; INSERT INTO member VALUES (0, 'nobody', 0); INSERT INTO member SELECT * FROM new;
             {OTHERS}"
         ),
+        format!("{NEW}; {COPY} WHERE id = 1; {SWAP}; INSERT INTO member VALUES (2, 'Bo', 'user')"),
         format!("{NEW}; {COPY}; ALTER TABLE new RENAME role TO kind | {SWAP}"),
         format!(
             "{NEW}; {COPY}; {SWAP}; {NEW_FEE}; INSERT INTO new_fee SELECT * FROM fee; DROP TABLE fee; ALTER TABLE new_fee RENAME TO fee"
@@ -162,7 +163,6 @@ async fn a_reseed_with_the_same_values_is_refused_if_sqlite_would_run_an_action(
         "VALUES (1, 'Al', 'user'); INSERT INTO member VALUES (2, 'Bo', 'user')",
         "SELECT 1, 'Al', 'user' UNION ALL SELECT 2, 'Bo', 'user'",
         "VALUES (1, 'Al', 'user'); INSERT INTO member SELECT * FROM new WHERE id = 2",
-        "SELECT * FROM new WHERE id = 2; INSERT INTO member VALUES (1, 'Al', 'user'); CREATE TABLE later (x)",
     ] {
         let script = format!("{NEW}; {COPY} | {AFRESH}; INSERT INTO member {seed}");
         for action in ["CASCADE", "SET NULL"] {

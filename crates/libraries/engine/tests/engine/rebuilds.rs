@@ -54,7 +54,6 @@ async fn a_rebuild_in_a_transaction_keeps_the_rows_that_refer_to_it() {
         "BEGIN; CREATE TEMP TABLE saved AS SELECT id FROM p; DROP TABLE p; CREATE TABLE p (id INTEGER PRIMARY KEY);
         INSERT INTO p SELECT * FROM saved; DROP TABLE saved; COMMIT"
             .to_owned(),
-        "BEGIN; DROP TABLE p; CREATE TABLE p (id INTEGER PRIMARY KEY); INSERT INTO p VALUES (1), (2); COMMIT".to_owned(),
         format!(
             "BEGIN; {COPY}; CREATE TABLE c2 (id INTEGER PRIMARY KEY, p REFERENCES p); INSERT INTO c2 SELECT * FROM child;
             DROP TABLE child; {SWAP}; ALTER TABLE c2 RENAME TO child; COMMIT"

@@ -63,8 +63,10 @@ struct Dropped {
     /// Absent once anything has happened to one of those.
     put_back: Option<Arc<PutBack>>,
     parents: Parents,
-    /// Some parent may have come by an `INSERT` that spelled it out.
+    /// The first parents may have come by an `INSERT` that spelled them out.
     is_seeded: bool,
+    /// They have come from a table, so no later `INSERT` is a seed.
+    is_refilled: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -105,7 +107,7 @@ impl Kept {
                 dropped.put_back = None;
             }
             // A dump may have an `INSERT` for each row, so those of one kind are judged together.
-            let is_seed = filled.is_some() && sql::is_seed(sql);
+            let is_seed = filled.is_some() && !dropped.is_refilled && sql::is_seed(sql);
             if dropped.parents == Parents::Arriving
                 && (filled.is_none() || is_seed != dropped.is_seeded || dropped.copies.contains_key(&table.1))
             {
@@ -115,7 +117,7 @@ impl Kept {
                 dropped.admit_insert(connection, &table.1, written)?;
                 if written == table && dropped.parents == Parents::Away {
                     dropped.parents = Parents::Arriving;
-                    dropped.is_seeded |= is_seed;
+                    dropped.is_seeded |= is_seed && !dropped.is_refilled;
                 }
             }
             dropped.copies.retain(|copy, _| Some(copy) != filled.as_ref());
@@ -218,6 +220,7 @@ impl Kept {
                 put_back,
                 parents: Parents::Away,
                 is_seeded: false,
+                is_refilled: false,
             },
         );
         Ok(())
@@ -344,14 +347,14 @@ impl Dropped {
         let (schema, name) = table;
         let references = referring_to(connection, schema, name)?;
         // The kept rows may be waiting in a table that has no key.
-        let mut is_back = false;
+        let (mut is_back, mut has_parent) = (false, false);
         for reference in references.iter().filter(|it| self.holders.contains_key(&it.child)) {
             is_back = is_back || reference.is_used(connection)?;
+            has_parent = has_parent || reference.has_rows(connection, name, true)?;
         }
         // So far the seed may have added only rows that have no kept children.
-        if is_back && self.is_seeded {
-            self.is_seeded = self.child_of_a_stranger(connection, table)?.is_some();
-        }
+        self.is_seeded &= has_parent;
+        self.is_refilled |= has_parent && !self.is_seeded;
         is_back = is_back
             && self.orphans.child_with_another(connection, &references, name)?.is_none()
             && self.child_of_a_stranger(connection, table)?.is_none();
