@@ -61,7 +61,8 @@ Then eight kinds of program ran through a proxy that lost or cut one request in 
 
 Where no mark can be given, version 1.1 was still let begin. It begins only in a lone `sequence` or a cursor with no conditions, so those are now refused there, if a header names a JavaScript runtime.
 A hand-written `fetch` of that form is refused with it, and is told the option. To refuse the form from every sender would stop any program in any language that speaks the protocol through a proxy, so a runtime
-with no such header stays open: its bytes are those of a client that keeps its baton.
+with no such header stays open: its bytes are those of a client that keeps its baton. To mark every client instead would give all of them a `base_url`, which is promised to be null, and
+would do nothing behind a proxy. Cloudflare Workers, the driver's likeliest other runtime, do name themselves, by `CF-Worker`. That header now counts too, though no real Worker was tried.
 
 For a wrong `--public-url` behind a hidden `Host`, a gateway could count the clients that it sends away and never sees again. Behind a balancer another gateway may see
 them all, so that would refuse sound set-ups, and it was not built.

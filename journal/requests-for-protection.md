@@ -29,7 +29,8 @@ On a WebSocket, `@libsql/client` closes the stream of a `batch` or `migrate` onl
 negated condition. That form now counts as a close. Refusing every lone setting would break the clients that keep their streams. The wait at first looked only at a script's last statement, so
 `query_only = ON; journal_mode = WAL` was ignored 46 times in 100.
 
-Three cases stay open. In each, two programs make the same calls or differ only in what is never sent.
+Three cases are limits of the clients. In each, two programs make the same calls or differ only in what is never sent, and the first is an ordinary, correct one, so both can't be refused.
+The sender's address tells no two programs apart: one program has several behind a pool or in serverless functions, and several have one on a host or behind a proxy.
 
 | what is sent | one program | its twin |
 | --- | --- | --- |

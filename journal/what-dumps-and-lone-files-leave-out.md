@@ -8,6 +8,7 @@ Giving the rows their old numbers back would mend contentless indexes too, by ma
 would again be silent. So an index that has a `content` table is rebuilt, if it fails SQLite's comparison with that table and has as many rows. Otherwise a rebuild could add rows that were left out on purpose, and the dump
 is refused. So is one whose trigger passes a rowid, as `new.rowid`, `last_insert_rowid()` or a query of its table does, to a virtual table whose numbers are no longer the table's. Rowids that an application stored by itself leave no sign in a dump.
 Give `soup` and `tart` the rowids 2 and 3 in one database, and 1 and 2 in another, and store the number 2 in a second table of each. The two dumps are the same bytes, and the join must find `soup` in one and `tart` in the other.
+To refuse both would refuse every dump that has a table with a text key beside a column of integers. So this is a limit of dumps, which `sqlite3` has too.
 
 ## Counters
 

@@ -116,7 +116,7 @@ pub struct Manner {
     /// The client sent this request before it could know that its transaction was forfeited.
     pub expects_transaction: bool,
     pub mark: Option<Mark>,
-    /// The `fetch` of Node, Bun, Deno or a browser sent it.
+    /// The `fetch` of Node, Bun, Deno, a Cloudflare Worker or a browser sent it.
     pub is_fetch: bool,
     /// Present if the client would lose a transaction unseen, and so may not leave one open.
     pub no_url: Option<NoUrl>,

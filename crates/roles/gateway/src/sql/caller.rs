@@ -37,7 +37,7 @@ pub struct Caller {
     pub is_direct: bool,
     /// So is `Connection`, which an HTTP proxy drops or replaces. Deno and Go send none.
     is_surely_direct: bool,
-    /// The `fetch` of Node, Bun, Deno or a browser sent it.
+    /// The `fetch` of Node, Bun, Deno, a Cloudflare Worker or a browser sent it.
     pub is_fetch: bool,
 }
 
@@ -97,7 +97,9 @@ impl Caller {
         let closes_as_python = is_python && header("connection").is_some() && type_at < connection_at;
         let is_surely_direct = is_direct && (keeps_alive || closes_as_python);
         let is_forwarded = forwarded.is_some();
-        let is_fetch = header("sec-fetch-mode").is_some() || is_agent(b"Bun/") || is_agent(b"Deno");
+        let is_fetch = header("sec-fetch-mode").or_else(|| header("cf-worker")).is_some()
+            || is_agent(b"Bun/")
+            || is_agent(b"Deno");
         (dialect, Self { host, is_forwarded, is_direct, is_surely_direct, is_fetch })
     }
 

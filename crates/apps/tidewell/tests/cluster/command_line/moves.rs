@@ -99,7 +99,7 @@ async fn a_dump_loads_if_its_index_numbers_rows_by_itself() {
     assert_eq!(found, json!([["soup"]]));
 }
 
-/// An open bug. Nothing in the dump says that the index's numbers are the table's.
+/// A limit of dumps. Nothing in the dump says that the index's numbers are the table's.
 #[tokio::test]
 #[should_panic(expected = "the search has found another row")]
 async fn rowids_that_an_application_stored_find_their_rows_or_the_dump_is_refused() {

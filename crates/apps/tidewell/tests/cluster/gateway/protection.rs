@@ -56,7 +56,7 @@ async fn a_failed_push_by_drizzle_kit_stops_no_cascade() {
     assert_eq!(fleet.rows("SELECT * FROM trip").await, json!([]));
 }
 
-/// An open bug. Nothing but the token says which program has sent a statement.
+/// A limit of the client. Nothing but the token says which program has sent a statement.
 #[tokio::test]
 #[should_panic(expected = "the cascade has run")]
 async fn one_programs_keys_stay_off_when_another_with_its_token_turns_its_own_on() {
@@ -85,14 +85,14 @@ async fn is_refused_on_a_socket(name: &str, options: &str, call: &str) {
     assert!(said.trim() == "refused", "the request was {said}");
 }
 
-/// An open bug. The client never sends the key.
+/// A limit of the client, which never sends the key.
 #[tokio::test]
 #[should_panic(expected = "the request was ignored")]
 async fn a_key_is_refused_on_a_socket() {
     is_refused_on_a_socket("socket-key.js", r#"remoteEncryptionKey: "a2V5""#, r#"execute("SELECT 1")"#).await;
 }
 
-/// An open bug. Until its `COMMIT`, this is a transaction that will go on to use the setting.
+/// A limit of the client. Until its `COMMIT`, this is a transaction that will go on to use the setting.
 #[tokio::test]
 #[should_panic(expected = "the request was ignored")]
 async fn a_setting_that_is_alone_in_a_transaction_is_refused_on_a_socket() {
