@@ -57,6 +57,8 @@ The stamp now names the file and offset of the last write, and counts as zero in
 A named file with a bad frame still passes, because take-overs already handle damage, and stopping would be worse.
 
 The stamp's file now has one size, since a write and a change of length are two steps. It holds everything twice, so one damaged byte no longer costs a disk its id. A missing file still does: a copy from before the first stamp looks the same.
+So does a copy of any age that left the file out. The file and its folder are synced before the catalog hears of a stamp, so no crash removes it, and whatever did may have removed frames too.
+To condemn a sound disk costs a repair, or with two of them a stop that `accept-loss` ends. To pass an old one loses commits in silence.
 
 ## What no rule can do
 

@@ -70,6 +70,13 @@ A head whose last record has expired showed no term, so it gave no such evidence
 Times can't stand in for the term: a head's time never goes back, but a record's own can, so a good record may be older than the head before it. So a head now stores its last term, in version 3.
 That also covers a head that ends in a restore or a large transaction, which never had a record to show.
 
+Further scenes then found two more mixes. A large transaction or a restore as the last commit, a branch and a copy all held.
+
+| scene | what went wrong | now |
+| --- | --- | --- |
+| two rebuilds in a row, beside a head of the lost commits | The first reports those as lost, so the second looks for them again. It asked only the heads past the row's for their terms, and the later history's was now the row's own. The database was left unreadable | the row's head counts as evidence too |
+| a log node has missed the last trim | Its later commits began at position 7, and their first three were trimmed, so the fork seemed to be at 7 and not at 4. The rebuild prefers the oldest head from which the log leads to the end, and replayed three lost commits in their place, with no error | if the last term is news to the row, the log is replayed from no lower than the log nodes have trimmed. A head there was recorded, so no older one is needed |
+
 A rebuild also used to cut a stopped database's log at its hole. It reported that, but nobody had accepted it, and the disk's return no longer helped.
 
 ## What a power cut costs
@@ -82,4 +89,4 @@ Seconds from the restart of every log node, compute, page server and catalog mem
 | 300, each with a closed segment | the same | 6.6, 7.7 | 5.8, 7.3 |
 | 60, each with two | refuses uploads | 3.2, 3.5 | 3.1, 3.3 |
 
-**Tests.** The scenes in `two_histories`, `forgotten_rewinds` and `holes`, the catalog's `rewinds::*`, and the teeth named "Rewinds" and "Holes".
+**Tests.** The scenes in `two_histories`, `forgotten_rewinds`, `expired_rewinds` and `holes`, the catalog's `rewinds::*`, and the teeth named "Rewinds" and "Holes".

@@ -11,12 +11,12 @@ use crate::slow_logs::AWAKE;
 use crate::two_histories::{commit_what_will_be_lost, go_on, set_up, store_an_unrecorded_head};
 use crate::{api, play_with};
 
-async fn stop_backups(lab: &Lab) {
+pub async fn stop_backups(lab: &Lab) {
     lab.store_faults(json!({"put_error_rate": 1.0, "put_error_keys": "catalog/backup"})).await;
 }
 
 /// Rebuilds the catalog from a backup that lacks the rewind, with a disk that has the lost commits.
-async fn rebuild_with(lab: &Lab, disk: NodeId) {
+pub async fn rebuild_with(lab: &Lab, disk: NodeId) {
     let nodes = [lab.role("catalog"), lab.role("page"), lab.role("compute"), vec![disk]].concat();
     nodes.iter().for_each(|node| lab.kill(*node));
     lab.swap_disk(disk);

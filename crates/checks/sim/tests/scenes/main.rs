@@ -4,6 +4,7 @@ mod cut_off;
 mod deletions;
 mod departed_clients;
 mod detours;
+mod expired_rewinds;
 mod forgetful_catalog;
 mod forgotten_rewinds;
 mod full_disks;

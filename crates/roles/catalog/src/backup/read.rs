@@ -44,6 +44,8 @@ pub struct Trace {
     pub is_branch: bool,
     /// The highest position of any of its heads.
     pub uploaded: Position,
+    /// How far the log nodes say that they have trimmed it, which they do only under a recorded head.
+    pub trimmed: Position,
 }
 
 /// The era and the index in a key of the backup.

@@ -304,9 +304,10 @@ impl Rebuild<'_> {
             });
             let is_unknown = read::entry(table, id).is_none();
             let mut trace = self.traces.get(&id).copied().unwrap_or_default();
+            trace.trimmed = census.uploads.get(&id).map(|heard| heard.covers(row.term)).unwrap_or_default();
             // An id with no row may have been erased since, unless the pieces that have its creation say otherwise.
-            if let Some(heard) = census.uploads.get(&id).filter(|_| !is_unknown || trace.is_created) {
-                trace.uploaded = trace.uploaded.max(heard.covers(row.term));
+            if !is_unknown || trace.is_created {
+                trace.uploaded = trace.uploaded.max(trace.trimmed);
             }
             let is_settled = as_recorded
                 && row.segments.is_empty()

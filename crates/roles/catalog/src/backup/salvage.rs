@@ -143,20 +143,32 @@ impl Subject<'_> {
                 || among.iter().any(|other| self.lineage_of(other) > own))
     }
 
-    /// Says that of each head, and counts the rewinds that the row is too old to show. None goes back past its own head.
+    /// Says that of each head, and counts the rewinds that the row is too old to show. None goes back past its own head,
+    /// but that head may be all that still shows one, if an earlier rebuild has chosen it.
     async fn find_forsaken(&self, heads: &[Candidate]) -> Result<Vec<bool>> {
         let mut ends = Vec::new();
         for head in heads {
             let is_past_the_rows = head.end().position > self.row.uploaded();
-            let has_rivals = heads.len() > 1 || self.holdings.has_records();
-            let term = if is_past_the_rows && has_rivals { head.last_term().await? } else { None };
+            let has_rivals = heads.len() > 1 || is_past_the_rows && self.holdings.has_records();
+            let term = if has_rivals { head.last_term().await? } else { None };
             ends.push((term, head.end().position));
         }
-        let is_forsaken = |(head, &(term, end)): (_, &(Option<Term>, _))| {
+        let is_forsaken = |(head, &(term, end)): (&Candidate, &(Option<Term>, _))| {
+            let term = term.filter(|_| Some(head.head.reference()) != self.row.head.as_ref());
             let fork = term.and_then(|term| self.holdings.rewritten_from(term, ends.iter().copied()));
             fork.is_some_and(|fork| fork <= end) || self.has_forsaken(head, heads)
         };
         Ok(heads.iter().zip(&ends).map(is_forsaken).collect())
+    }
+
+    /// The lowest position from which the log may be replayed. If the tip's term is news to the row, a rewind may lie before
+    /// it. What was trimmed then shows no fork, and lost commits could lead up to the later ones that a node still has.
+    fn replays_from(&self, tip: Tip) -> Position {
+        let known = self.row.segments.last().map_or(self.row.term, |segment| segment.term);
+        match tip.term {
+            Some(term) if term <= known => Position(0),
+            _ => self.trace.trimmed.min(tip.position),
+        }
     }
 
     /// Leaves out the records that can't be replayed. A restarted log node offers even those that it had trimmed.
@@ -280,12 +292,13 @@ async fn follow(member: &Member, census: &Census, subject: &Subject<'_>) -> Resu
             age(head),
         )
     };
-    let chosen = heads.iter().filter(|head| holdings.bridges(row, head.end().position, tip)).max_by_key(rank);
+    let bridges = |from| from >= subject.replays_from(tip) && holdings.bridges(row, from, tip);
+    let chosen = heads.iter().filter(|head| bridges(head.end().position)).max_by_key(rank);
     // A first head may have been refused too, or have outlived its failed upload, and then the log has everything.
     let from_nothing = row.head.is_none()
         && chosen.is_some_and(|head| !head.is_intact || head.expired != [0])
         && !subject.is_unknown
-        && holdings.bridges(row, Position(0), tip);
+        && bridges(Position(0));
     let chosen = chosen.filter(|_| !from_nothing);
 
     let uploaded = chosen.map_or(row.uploaded(), |head| head.end().position);
