@@ -39,3 +39,14 @@
 ## A missing file proved every backup whole
 
 A new `notes` file began with marks that said "no change yet". A tester saw that the folders of 0.1.0, which have none of the older files, looked new in the same way, and so would a folder whose `notes` was removed. Telling a new folder from an old one would have been a third special case. So no file starts with marks now, and only a leader gives them. A new log node therefore proves nothing until its first heartbeat.
+
+## A disk that is full before the file exists
+
+The file takes 2.5 MiB under the default limit, so a node that comes from 0.2.0 with less room takes no notes until it has some. It then makes the file by itself. These were weighed, and none was built:
+
+| option | why not |
+| --- | --- |
+| answer without the notes | a rebuild could then undo a deletion or a revocation, and call its backup whole |
+| write the notes over the old files | a power cut would leave neither |
+| delete the old files first | the same, and another program may take the room |
+| start with the smallest file, of 52 KiB | it helps only between that and 3 MiB free, where the node has no room for a new log file of 16 MiB either |
