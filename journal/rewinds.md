@@ -75,7 +75,7 @@ Further scenes then found two more mixes. A large transaction or a restore as th
 | scene | what went wrong | now |
 | --- | --- | --- |
 | two rebuilds in a row, beside a head of the lost commits | The first reports those as lost, so the second looks for them again. It asked only the heads past the row's for their terms, and the later history's was now the row's own. The database was left unreadable | the row's head counts as evidence too |
-| a log node has missed the last trim | Its later commits began at position 7, and their first three were trimmed, so the fork seemed to be at 7 and not at 4. The rebuild prefers the oldest head from which the log leads to the end, and replayed three lost commits in their place, with no error | if the last term is news to the row, the log is replayed from no lower than the log nodes have trimmed. A head there was recorded, so no older one is needed |
+| a log node has missed the last trim | Its later commits began at position 7, and their first three were trimmed, so the fork seemed to be at 7 and not at 4. The rebuild prefers the oldest head from which the log leads to the end, and replayed three lost commits in their place, with no error | if the last term is news to the row, no earlier term's records are replayed from below the last trim. To replay nothing from there was tried first, and lost a database whose packs were gone and whose log was whole |
 
 A rebuild also used to cut a stopped database's log at its hole. It reported that, but nobody had accepted it, and the disk's return no longer helped.
 

@@ -161,9 +161,9 @@ impl Subject<'_> {
         Ok(heads.iter().zip(&ends).map(is_forsaken).collect())
     }
 
-    /// The lowest position from which the log may be replayed. If the tip's term is news to the row, a rewind may lie before
-    /// it. What was trimmed then shows no fork, and lost commits could lead up to the later ones that a node still has.
-    fn replays_from(&self, tip: Tip) -> Position {
+    /// Up to here, a rewind may have left no sign: the tip's term is news to the row, and its first commits may be trimmed.
+    /// Lost commits could then lead up to later ones that a node still has.
+    fn last_hidden_fork(&self, tip: Tip) -> Position {
         let known = self.row.segments.last().map_or(self.row.term, |segment| segment.term);
         match tip.term {
             Some(term) if term <= known => Position(0),
@@ -292,13 +292,22 @@ async fn follow(member: &Member, census: &Census, subject: &Subject<'_>) -> Resu
             age(head),
         )
     };
-    let bridges = |from| from >= subject.replays_from(tip) && holdings.bridges(row, from, tip);
-    let chosen = heads.iter().filter(|head| bridges(head.end().position)).max_by_key(rank);
+    let is_before_the_tip = |head: &Candidate| {
+        Some(head.head.reference()) == row.head.as_ref()
+            || heads.iter().any(|last| last.end().position == tip.position && last.follows(head))
+    };
+    let bridges = |head: Option<&Candidate>| {
+        let from = head.map_or(Position(0), |head| head.end().position);
+        let is_one_history = from >= subject.last_hidden_fork(tip)
+            || head.is_none_or(is_before_the_tip) && !holdings.has_earlier_writer(from, tip);
+        is_one_history && holdings.bridges(row, from, tip)
+    };
+    let chosen = heads.iter().filter(|head| bridges(Some(head))).max_by_key(rank);
     // A first head may have been refused too, or have outlived its failed upload, and then the log has everything.
     let from_nothing = row.head.is_none()
         && chosen.is_some_and(|head| !head.is_intact || head.expired != [0])
         && !subject.is_unknown
-        && bridges(Position(0));
+        && bridges(None);
     let chosen = chosen.filter(|_| !from_nothing);
 
     let uploaded = chosen.map_or(row.uploaded(), |head| head.end().position);

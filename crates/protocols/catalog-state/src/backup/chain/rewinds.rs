@@ -7,7 +7,7 @@ use tidewell_core::{Position, Term};
 use tidewell_wire::rebuild::lineage;
 use tidewell_wire::row::Row;
 
-use super::{Holdings, Tip};
+use super::{Holdings, Logged, Tip};
 
 impl Holdings {
     /// The first position that a later term than this one has committed to, by the log or by the last records of heads.
@@ -22,6 +22,12 @@ impl Holdings {
         let made = logged.map(|(position, stamp)| (Some(stamp.term), *position)).chain(heads);
         let is_later = |made: Term| made > term && lineage(made.0) == lineage(term.0);
         made.filter(|(made, _)| made.is_some_and(is_later)).map(|(_, position)| position).min()
+    }
+
+    /// Whether a segment of an earlier term than the tip's has records after that position, or may.
+    pub fn has_earlier_writer(&self, after: Position, tip: Tip) -> bool {
+        let earlier = self.0.values().filter(|logged| tip.term.is_none_or(|term| logged.term < term));
+        earlier.flat_map(Logged::held).any(|held| *held.end() > after)
     }
 
     /// Whether the row vouches for commits that were given up since.
