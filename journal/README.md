@@ -24,6 +24,11 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [What a session costs](session-cost.md)
 - [Few peers for each node, however large the fleet](few-peers.md)
 
+## Teams
+
+- [Names within a team](team-names.md)
+- [Tokens that are revoked singly, and the Platform API](keyring.md)
+
 ## Commits
 
 - [The commit path: wake-ups, not work](commit-path.md)

@@ -31,6 +31,12 @@ enum Command {
     Sql(cli::shell::Options),
     /// Manage teams, their quotas and their tokens
     Teams(cli::Manage<cli::teams::Command>),
+    /// Manage a team's groups of databases, and their tokens
+    Groups(cli::Manage<cli::keyring::Groups>),
+    /// Make, list and revoke a team's named tokens
+    Tokens(cli::Manage<cli::keyring::Tokens>),
+    /// Manage the keys with which a team signs its own tokens
+    Keys(cli::Manage<cli::keyring::Keys>),
     /// Show usage by the hour
     Usage(cli::usage::Options),
     /// Show the busiest databases or teams
@@ -80,6 +86,9 @@ fn run(command: Command) -> Result<()> {
             runtime.block_on(cli::shell::run(options))
         }
         Command::Teams(manage) => block_on(manage.run(cli::teams::run)),
+        Command::Groups(manage) => block_on(manage.run(cli::keyring::groups)),
+        Command::Tokens(manage) => block_on(manage.run(cli::keyring::tokens)),
+        Command::Keys(manage) => block_on(manage.run(cli::keyring::keys)),
         Command::Usage(options) => block_on(cli::usage::run(options)),
         Command::Top(options) => block_on(cli::top::run(options)),
         Command::Audit(options) => block_on(cli::audit::run(options)),

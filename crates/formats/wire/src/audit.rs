@@ -8,10 +8,18 @@ use crate::catalog::Answer;
 /// When a call arrived, and a number drawn for it.
 pub type CallId = (Timestamp, u32);
 
+/// Whose token a call came with. The first two cases have the bytes of the `bool` that releases up to 3674eee stored.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Author {
+    Team,
+    Admin,
+    NamedToken(String),
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AuditEntry {
     pub id: CallId,
-    pub by_admin: bool,
+    pub by: Author,
     /// The caller's team, or the one that the admin's call concerns.
     pub team: Option<String>,
     pub database: Option<String>,

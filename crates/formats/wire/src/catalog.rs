@@ -324,6 +324,10 @@ pub enum Command {
         position: Position,
         page_server: Option<NodeName>,
     },
+    ChangeKeyring {
+        team: String,
+        change: crate::keyring::KeyChange,
+    },
 }
 
 /// What keeps a database stopped until its disks are back, or an operator accepts it.
@@ -442,6 +446,8 @@ pub struct Peek(pub Vec<String>);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct List {
     pub team: Option<String>,
+    /// Of that team.
+    pub group: Option<String>,
     pub prefix: String,
     pub after: Option<String>,
     pub limit: u32,

@@ -45,17 +45,22 @@ pub enum Endpoint {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Token {
     Admin,
-    /// It is revoked if its epoch is below the team's, which needn't be looked up before `good_until`.
+    /// It is revoked if its epoch is below the team's, or by its [serial](crate::keyring). Neither needs looking up
+    /// before `good_until`. `mark` tells it from other tokens, and is 0 for one from 3674eee or before.
     Team {
         name: String,
         id: u64,
         epoch: u32,
         good_until: Timestamp,
+        serial: Option<u64>,
+        expires: Option<Timestamp>,
+        mark: u64,
     },
     /// It is revoked if its epoch is below the row's.
     Database {
         epoch: u32,
         expires: Option<Timestamp>,
+        mark: u64,
     },
 }
 

@@ -88,6 +88,10 @@ pub const READ_LEASE: Duration = Duration::from_secs(10);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadOusted(pub DatabaseId);
 
+/// As [`ReadOusted`], for any database.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadAllOusted;
+
 /// As [`ReadOusted`], for the databases that have lately lost this name.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadUnnamed(pub String);
@@ -111,5 +115,6 @@ crate::calls! {
     0x01e0: Resolve => Answer<Option<(Row, Naming)>>;
     0x01e1: ListOwned => Answer<Vec<DatabaseId>>;
     0x01e2: ReadOusted => Answer<Vec<(NodeName, Duration)>>;
+    0x014a: ReadAllOusted => Answer<Vec<(NodeName, Duration)>>;
     0x01e3: ReadUnnamed => Answer<Unnamed>;
 }

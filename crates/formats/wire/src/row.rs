@@ -61,6 +61,12 @@ stored::extras! {
     10 => home: Option<NodeName>,
     /// The name that it takes once its computes have stopped.
     18 => next_name: Option<String>,
+    /// Absent for its team's default group.
+    19 => group: Option<String>,
+    /// It runs no SQL, and only keeps a name for a file that is to come.
+    20 => awaits_upload: bool,
+    /// The database that awaited this one's file. Its tokens open this one.
+    21 => replaces: Option<DatabaseId>,
 }
 
 /// A position names one state within a history. Each rewind and each rebuild begins a greater one.
@@ -160,6 +166,17 @@ pub struct Settings {
     /// A plain `BEGIN` means `BEGIN CONCURRENT`.
     pub concurrent_transactions: bool,
     pub delete_protection: bool,
+    pub limits: Limits,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Limits {
+    /// No commit may grow the database beyond this.
+    pub size_bytes: Option<u64>,
+    /// It runs no SQL.
+    pub block_reads: bool,
+    /// It commits nothing.
+    pub block_writes: bool,
 }
 
 impl Default for Settings {
@@ -169,6 +186,7 @@ impl Default for Settings {
             history_ms: 24 * 60 * 60 * 1000,
             concurrent_transactions: false,
             delete_protection: false,
+            limits: Limits::default(),
         }
     }
 }
@@ -185,13 +203,27 @@ enum StoredSettings {
         concurrent_transactions: bool,
         delete_protection: bool,
     },
+    Third {
+        idle_timeout_ms: Option<u64>,
+        history_ms: u64,
+        concurrent_transactions: bool,
+        delete_protection: bool,
+        limits: Limits,
+    },
 }
 
 impl From<Settings> for StoredSettings {
     fn from(
-        Settings { idle_timeout_ms, history_ms, concurrent_transactions, delete_protection }: Settings,
+        Settings { idle_timeout_ms, history_ms, concurrent_transactions, delete_protection, limits }: Settings,
     ) -> Self {
         match idle_timeout_ms {
+            _ if limits != Limits::default() => Self::Third {
+                idle_timeout_ms,
+                history_ms,
+                concurrent_transactions,
+                delete_protection,
+                limits,
+            },
             _ if concurrent_transactions || delete_protection => {
                 Self::Second { idle_timeout_ms, history_ms, concurrent_transactions, delete_protection }
             }
@@ -213,7 +245,20 @@ impl From<StoredSettings> for Settings {
                 history_ms,
                 concurrent_transactions,
                 delete_protection,
-            } => Self { idle_timeout_ms, history_ms, concurrent_transactions, delete_protection },
+            } => Self {
+                idle_timeout_ms,
+                history_ms,
+                concurrent_transactions,
+                delete_protection,
+                ..Self::default()
+            },
+            StoredSettings::Third {
+                idle_timeout_ms,
+                history_ms,
+                concurrent_transactions,
+                delete_protection,
+                limits,
+            } => Self { idle_timeout_ms, history_ms, concurrent_transactions, delete_protection, limits },
         }
     }
 }

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use tidewell_core::{DatabaseId, Timestamp};
 
 use crate::catalog::Answer;
+use crate::keyring::Revocations;
 use crate::row::Usage;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,15 +57,16 @@ impl Team {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct QuotaSet(pub DatabaseId);
 
-/// Tells a database's primary that its team's tokens of earlier epochs are revoked.
+/// Tells a database's primary, or all of a compute's that are the team's, which of the team's tokens are revoked.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TeamRevoked {
-    pub database: DatabaseId,
-    pub epoch: u32,
+    pub database: Option<DatabaseId>,
+    pub team: String,
+    pub revocations: Revocations,
 }
 
-/// From a replica that can't hear the catalog to the primary: an epoch of the team with this id that covers every
-/// revocation which has returned.
+/// From a replica that can't hear the catalog to the primary: the revocations of the team with this id, with
+/// every one that has returned.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct VouchForTeam {
     pub database: DatabaseId,
@@ -118,5 +120,5 @@ crate::calls! {
     0x0143: ReadUsage => Answer<Vec<HourlyUsage>>;
     0x0440: QuotaSet => bool;
     0x0448: TeamRevoked => ();
-    0x0449: VouchForTeam => Option<u32>;
+    0x0449: VouchForTeam => Option<Revocations>;
 }

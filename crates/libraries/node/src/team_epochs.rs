@@ -1,6 +1,6 @@
 //! Which of a team's tokens are revoked, as a node that can't ask the catalog at every request knows it.
 //!
-//! A team's epoch is held on a lease: one read of it serves for [`TEAM_LEASE`] from when it was sent, and is renewed
+//! A team's revocations are held on a lease: one read serves for [`TEAM_LEASE`] from when it was sent, and is renewed
 //! behind the requests that use it. Revoking outwaits the lease. While the catalog is silent, only a database's primary can
 //! say, since a revocation tells it too.
 
@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
 use tidewell_wire::catalog::{Answer, CatalogError};
-use tidewell_wire::team::ReadTeam;
+use tidewell_wire::keyring::{ReadRevocations, Revocations};
 
 use crate::Catalog;
 
@@ -27,16 +27,15 @@ pub struct TeamEpochs {
 }
 
 pub struct TeamReading {
-    /// Tokens of earlier epochs are revoked.
-    pub epoch: u32,
-    /// Otherwise later ones may be too.
+    pub revoked: Arc<Revocations>,
+    /// Otherwise there may be more.
     pub is_leased: bool,
 }
 
 #[derive(Default)]
 struct Lease {
-    /// The epoch, and when the read that gave it was sent.
-    known: Mutex<Option<(u32, Instant)>>,
+    /// With when the read that gave them was sent.
+    known: Mutex<Option<(Arc<Revocations>, Instant)>>,
     /// When the first read since that one was sent.
     unanswered_since: Mutex<Option<Instant>>,
     /// Held for the length of a read, which then serves all who waited behind it.
@@ -44,15 +43,19 @@ struct Lease {
 }
 
 impl Lease {
-    fn within(&self, age: Duration) -> Option<u32> {
-        self.known.lock().filter(|(_, sent)| sent.elapsed() < age).map(|(epoch, _)| epoch)
+    fn within(&self, age: Duration) -> Option<Arc<Revocations>> {
+        self.known
+            .lock()
+            .as_ref()
+            .filter(|(_, sent)| sent.elapsed() < age)
+            .map(|(revoked, _)| revoked.clone())
     }
 
     async fn renew(&self, catalog: &Catalog, name: &str, id: u64) -> Answer<()> {
         let sent = Instant::now();
         self.unanswered_since.lock().get_or_insert(sent);
-        let epoch = read(catalog, name, id).await?;
-        *self.known.lock() = Some((epoch, sent));
+        let revoked = read(catalog, name, id).await?;
+        *self.known.lock() = Some((revoked.into(), sent));
         *self.unanswered_since.lock() = None;
         Ok(())
     }
@@ -66,9 +69,11 @@ impl Lease {
 }
 
 /// A team that the catalog doesn't know has an epoch above every token's.
-async fn read(catalog: &Catalog, name: &str, id: u64) -> Answer<u32> {
-    let team = Box::pin(catalog.call(&ReadTeam(name.to_owned()))).await?;
-    Ok(team.filter(|team| team.id == id).map_or(u32::MAX, |team| team.token_epoch))
+async fn read(catalog: &Catalog, name: &str, id: u64) -> Answer<Revocations> {
+    let team = Box::pin(catalog.call(&ReadRevocations(name.to_owned()))).await?;
+    Ok(team
+        .filter(|(known, _)| *known == id)
+        .map_or(Revocations { epoch: u32::MAX, serials: Vec::new() }, |(_, revoked)| revoked))
 }
 
 impl TeamEpochs {
@@ -77,19 +82,19 @@ impl TeamEpochs {
     }
 
     /// Asks the catalog itself.
-    pub async fn afresh(&self, name: &str, id: u64) -> Answer<u32> {
+    pub async fn afresh(&self, name: &str, id: u64) -> Answer<Revocations> {
         read(&self.catalog, name, id).await
     }
 
     /// Covers every revocation that has returned.
-    pub async fn leased(&self, name: &str, id: u64) -> Answer<u32> {
+    pub async fn leased(&self, name: &str, id: u64) -> Answer<Arc<Revocations>> {
         let lease = self.lease(id);
-        if let Some(epoch) = lease.within(RENEW_AFTER) {
-            return Ok(epoch);
+        if let Some(revoked) = lease.within(RENEW_AFTER) {
+            return Ok(revoked);
         }
-        if let Some(epoch) = lease.within(TEAM_LEASE) {
+        if let Some(revoked) = lease.within(TEAM_LEASE) {
             lease.renew_behind(&self.catalog, name, id);
-            return Ok(epoch);
+            return Ok(revoked);
         }
         // A read sent since the request came is good for it, however long the answer takes.
         let came = Instant::now();
@@ -97,7 +102,7 @@ impl TeamEpochs {
             let _reading = lease.reading.lock().await;
             loop {
                 match lease.within(TEAM_LEASE + came.elapsed()) {
-                    Some(epoch) => return Ok(epoch),
+                    Some(revoked) => return Ok(revoked),
                     None => lease.renew(&self.catalog, name, id).await?,
                 }
             }
@@ -110,8 +115,8 @@ impl TeamEpochs {
     /// The same, but it waits only until the catalog has been silent for a moment.
     pub async fn unless_silent(&self, name: &str, id: u64) -> TeamReading {
         let lease = self.lease(id);
-        if let Some(epoch) = lease.within(RENEW_AFTER) {
-            return TeamReading { epoch, is_leased: true };
+        if let Some(revoked) = lease.within(RENEW_AFTER) {
+            return TeamReading { revoked, is_leased: true };
         }
         // It must outlast this wait, or a slow catalog would never be heard.
         lease.renew_behind(&self.catalog, name, id);
@@ -122,14 +127,24 @@ impl TeamEpochs {
             }
             None => lease.within(TEAM_LEASE),
         };
-        let epoch = leased.or_else(|| lease.within(Duration::MAX)).unwrap_or(0);
-        TeamReading { epoch, is_leased: leased.is_some() }
+        let is_leased = leased.is_some();
+        let revoked = leased.or_else(|| lease.within(Duration::MAX)).unwrap_or_default();
+        TeamReading { revoked, is_leased }
     }
 
-    /// For how long no revocation of a token of this epoch can return.
-    pub fn time_left(&self, id: u64, epoch: u32) -> Duration {
-        let known = self.leases.read().get(&id).and_then(|lease| *lease.known.lock());
-        let valid = known.filter(|(current, _)| *current <= epoch);
+    /// What was last heard, if anything was. It never waits.
+    pub fn last_heard(&self, name: &str, id: u64) -> Option<Arc<Revocations>> {
+        let lease = self.lease(id);
+        lease.within(RENEW_AFTER).or_else(|| {
+            lease.renew_behind(&self.catalog, name, id);
+            lease.within(Duration::MAX)
+        })
+    }
+
+    /// For how long no revocation of such a token can return.
+    pub fn time_left(&self, id: u64, epoch: u32, serial: Option<u64>) -> Duration {
+        let known = self.leases.read().get(&id).and_then(|lease| lease.known.lock().clone());
+        let valid = known.filter(|(revoked, _)| !revoked.cover(epoch, serial));
         valid.map_or(Duration::ZERO, |(_, sent)| TEAM_LEASE.saturating_sub(sent.elapsed()))
     }
 

@@ -166,8 +166,12 @@ impl Entry {
     }
 
     fn name_keys(&self) -> BTreeSet<Vec<u8>> {
-        let in_team = || keys::name(self.row.team.as_deref(), self.row.own_name());
-        self.name().map(|name| [keys::name(None, name), in_team()].into()).unwrap_or_default()
+        let Some(name) = self.name() else { return BTreeSet::new() };
+        let (team, own) = (self.row.team.as_deref(), self.row.own_name());
+        let group =
+            self.row.extras.group.as_deref().filter(|group| *group != tidewell_wire::keyring::DEFAULT_GROUP);
+        let in_group = team.zip(group).map(|(team, group)| keys::in_group(team, group, own));
+        [keys::name(None, name), keys::name(team, own)].into_iter().chain(in_group).collect()
     }
 }
 

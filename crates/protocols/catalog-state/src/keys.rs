@@ -27,6 +27,9 @@
 //! | `G` team or none, kind | where that queue of the audit log starts, and its length |
 //! | `G` team or none, kind, time, number | nothing: the entry is in that queue |
 //! | `T` team | the team. The one without a name holds the cluster's totals. A deleted one has the last epoch |
+//! | `J` team | its keyring, unless that has only ever had the default group |
+//! | `K` team | the serials that have left its keyring |
+//! | `g` team, group, name | database. The default group has no such keys |
 //! | `Q` | nothing: the totals count databases' sizes |
 //! | `u` team or all, hour | usage |
 //! | `N` node | [`crate::NodeRecord`] |
@@ -209,6 +212,18 @@ pub fn audit_extent(team: &str) -> Vec<u8> {
 
 pub fn audit_queue(team: &str, kind: CallKind) -> Vec<u8> {
     [of_team(b'G', team), vec![kind as u8]].concat()
+}
+
+pub fn keyring(team: &str) -> Vec<u8> {
+    of_team(b'J', team)
+}
+
+pub fn revoked(team: &str) -> Vec<u8> {
+    of_team(b'K', team)
+}
+
+pub fn in_group(team: &str, group: &str, name: &str) -> Vec<u8> {
+    [&of_team(b'g', team), group.as_bytes(), b"\0", name.as_bytes()].concat()
 }
 
 pub fn team(name: &str) -> Vec<u8> {

@@ -11,6 +11,7 @@ mod ends;
 mod entry;
 mod homes;
 mod identity;
+mod keyring;
 mod keys;
 pub mod leader;
 mod ledger;

@@ -343,6 +343,9 @@ impl<'a, T: TableMut> Machine<'a, T> {
             Command::Rename { database, version, name } => {
                 self.edit(database, |machine, entry| machine.rename(entry, version, name))
             }
+            Command::ChangeKeyring { team, change } => {
+                crate::keyring::change(self.table, self.now, &team, change)
+            }
             Command::DeleteTeam { name } => ledger::delete_team(self.table, &name),
             Command::CreateTeam { name, id, quota } => ledger::create_team(self.table, name, id, quota),
             Command::ConfigureTeam { name, quota_version, quota } => {

@@ -5,6 +5,7 @@ use std::ops::ControlFlow;
 
 use tidewell_core::{DatabaseId, NodeName, Timestamp};
 use tidewell_wire::catalog::List;
+use tidewell_wire::keyring::DEFAULT_GROUP;
 use tidewell_wire::names::{name_in_label, split};
 use tidewell_wire::row::{Pin, Row};
 use tidewell_wire::team::{ListTeams, Team, Totals};
@@ -13,6 +14,7 @@ pub use crate::audit::audit;
 pub use crate::crashes::{crashes, may_take_over};
 pub use crate::ends::ending;
 pub use crate::identity::{cluster, is_empty};
+pub use crate::keyring::{keyring, revocations};
 use crate::ledger::StoredTeam;
 pub use crate::ledger::{admit_wake_beside, usage};
 pub use crate::loans::{borrowed, remains};
@@ -70,13 +72,26 @@ pub fn owned(table: &impl Table, team: &str) -> Vec<DatabaseId> {
     ids
 }
 
-pub fn list(table: &impl Table, request: &List) -> Vec<Row> {
-    let team = request.team.as_deref();
-    let from = request.after.as_ref().map(|after| keys::after(keys::name(team, after))).unwrap_or_default();
-    let limit = PAGE_MAX.min(request.limit as usize);
-    let ids =
-        collect_from(table, &keys::name(team, &request.prefix), &from, limit, |_, id| keys::last_id(id));
-    ids.into_iter().filter_map(|id| row(table, id)).collect()
+/// The default group has no index, so its list also costs for the other groups' databases that it passes.
+pub fn list(table: &impl Table, List { team, group, prefix, after, limit }: &List) -> Vec<Row> {
+    let key = |name: &str| match (team, group) {
+        (Some(team), Some(group)) if group != DEFAULT_GROUP => keys::in_group(team, group, name),
+        _ => keys::name(team.as_deref(), name),
+    };
+    let is_member = |row: &Row| {
+        group.as_ref().is_none_or(|group| group == row.extras.group.as_deref().unwrap_or(DEFAULT_GROUP))
+    };
+    let mut from = after.as_ref().map(|after| keys::after(key(after))).unwrap_or_default();
+    let (limit, mut rows) = (PAGE_MAX.min(*limit as usize), Vec::new());
+    while rows.len() < limit {
+        let found = collect_from(table, &key(prefix), &from, limit - rows.len(), |key, id| {
+            (key.to_vec(), keys::last_id(id))
+        });
+        let Some((last, _)) = found.last() else { break };
+        from = keys::after(last.clone());
+        rows.extend(found.iter().filter_map(|(_, id)| row(table, *id)).filter(is_member));
+    }
+    rows
 }
 
 pub fn pins(table: &impl Table, database: DatabaseId) -> Vec<Pin> {

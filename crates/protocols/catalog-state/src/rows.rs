@@ -4,12 +4,13 @@ use tidewell_core::{
     DatabaseId, Generation, HeadRef, NodeName, ObjectRef, Position, SegmentId, Term, Timestamp,
 };
 use tidewell_wire::catalog::{Change, Premises, Refusal};
+use tidewell_wire::keyring::DEFAULT_GROUP;
 use tidewell_wire::log::BlindEnd;
 use tidewell_wire::row::{Owner, Process, Replica, Row, Segment, Settings, Usage};
 
 use crate::entry::Grave;
 use crate::op::{Machine, Verdict, require};
-use crate::{Entry, TableMut, ledger, names, read, spent};
+use crate::{Entry, TableMut, keyring, ledger, names, read, spent};
 
 /// How soon a head falls due again when its page server's clock is behind the leader's.
 const REVISIT_MS: u64 = 2000;
@@ -26,17 +27,24 @@ impl<T: TableMut> Machine<'_, T> {
         }
         let version = intended.as_ref().map_or(1, |intended| intended.row.version + 1);
         require(spent::admit(self.table, self.now, row.id))?;
-        let Row { id, name, team, settings, page_size, page_count, head, .. } = row;
+        let Row { id, name, team, settings, page_size, page_count, head, token_epoch, extras, .. } = row;
         let mut row = Row { version, team, settings, page_size, page_count, head, ..Row::new(id, name) };
+        row.extras.group = extras.group.filter(|group| group != DEFAULT_GROUP);
+        (row.extras.awaits_upload, row.extras.replaces) = (extras.awaits_upload, extras.replaces);
         row.position = row.uploaded();
         row.page_count = row.head.as_ref().map_or(row.page_count, |head| head.page_count);
         let last_page_server = intended.as_ref().and_then(|it| it.last_page_server.clone());
         let mut entry = Entry { last_page_server, ..Entry::new(row) };
 
-        let admitted = names::available(self.table, &entry.row, &entry.row.name).and_then(|name| {
-            entry.row.name = name;
-            ledger::admit_database(self.table, &entry)
-        });
+        let admitted = if let Some(awaiting) = extras.replaces {
+            self.take_place_of(awaiting, token_epoch, &mut entry)
+        } else {
+            names::available(self.table, &entry.row, &entry.row.name).and_then(|name| {
+                entry.row.name = name;
+                keyring::require_group(self.table, &entry.row)?;
+                ledger::admit_database(self.table, &entry)
+            })
+        };
         if admitted.is_err() {
             // The sender will now delete the row's objects, so a late copy of its command must fail too.
             spent::spend(self.table, self.now, id);
@@ -47,6 +55,29 @@ impl<T: TableMut> Machine<'_, T> {
         }
         self.save(intended, Some(entry));
         Ok(())
+    }
+
+    /// Erases a database that awaits an upload, and gives `new` its name, settings and tokens. Those must still be of `epoch`.
+    fn take_place_of(&mut self, awaiting: DatabaseId, epoch: u32, new: &mut Entry) -> Verdict {
+        let verdict = self.edit(awaiting, |machine, old| {
+            old.require_live().and(old.require_untrashed())?;
+            if !old.row.extras.awaits_upload
+                || old.row.token_epoch != epoch
+                || old.is_awake()
+                || old.row.position > Position(0)
+            {
+                return Err(Refusal::Conflict("the database's tokens were revoked during the upload".into()));
+            }
+            if let Some(team) = old.row.team.as_ref().and_then(|team| read::team(machine.table, team)) {
+                crate::quota::admit(machine.table, &team, new)?;
+            }
+            (new.row.name, new.row.settings, new.row.token_epoch) =
+                (old.row.name.clone(), old.row.settings.clone(), epoch);
+            old.delete();
+            Ok(())
+        });
+        self.row = None;
+        verdict
     }
 
     pub fn intend(&mut self, id: DatabaseId, lasts_ms: u64, page_server: Option<NodeName>) -> Verdict {

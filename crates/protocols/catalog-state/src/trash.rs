@@ -125,6 +125,7 @@ impl<T: TableMut> Machine<'_, T> {
             entry.row.version += 1;
             // So that a late copy of the deletion is refused.
             entry.configured = entry.row.version;
+            crate::keyring::require_group(machine.table, &entry.row)?;
             admit(machine.table, entry)?;
             if !has_kept_name {
                 machine.table.put(&keys::named(id), &machine.now.0.to_be_bytes());

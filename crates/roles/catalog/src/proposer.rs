@@ -86,6 +86,7 @@ fn lane(op: &Op) -> Lane {
         | Command::HandOnLosses { .. }
         | Command::RevokeTokens { .. }
         | Command::RevokeTeamTokens { .. }
+        | Command::ChangeKeyring { .. }
         | Command::ConfigureTeam { .. } => Lane::Suspends,
         Command::AddReplica { .. } => Lane::Wakes,
         Command::Create { .. }

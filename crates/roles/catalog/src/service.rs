@@ -18,8 +18,9 @@ use tidewell_wire::catalog::{
 use tidewell_wire::crashes::ReadCrashes;
 use tidewell_wire::fleet::{FindProbe, Heartbeat, ListNodes, ReadNode, Role, Suspect};
 use tidewell_wire::homes::FindHome;
+use tidewell_wire::keyring::{ReadKeyring, ReadRevocations};
 use tidewell_wire::log::{PollRows, ReadEndings, ReadStamp, RecordEnds, RecordStamp};
-use tidewell_wire::names::{ListOwned, ReadOusted, ReadUnnamed, Resolve};
+use tidewell_wire::names::{ListOwned, ReadAllOusted, ReadOusted, ReadUnnamed, Resolve};
 use tidewell_wire::rebuild::{AwaitBackup, ReadBackup, ReadEra, ReadRebuild, first_token_epoch};
 use tidewell_wire::row::Row;
 use tidewell_wire::team::{ListTeams, ReadTeam, ReadTotals, ReadUsage};
@@ -112,6 +113,9 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
             leader.member.barrier.pass().await.map(|_| leader.unnamed(&name))
         })
         .call(|leader, request| async move { Ok(leader.place_branch(request)) })
+        .call(|leader, ReadAllOusted| async move {
+            leader.member.barrier.pass().await.map(|_| leader.all_ousted())
+        })
         .call(poll_rows)
         .call(|leader, ReadVersion| async move { leader.confirmed_version().await })
         .call(|leader, Finalize| async move { leader.finalize().await })
@@ -143,6 +147,8 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
         .read(|table, list: List| read::list(table, &list))
         .read(|table, ListOwned(team)| read::owned(table, &team))
         .read(|table, ReadTeam(name)| read::team(table, &name))
+        .read(|table, ReadKeyring(team)| read::keyring(table, Timestamp::now(), &team))
+        .read(|table, ReadRevocations(team)| read::revocations(table, &team))
         .read(|table, list: ListTeams| read::teams(table, &list))
         .read(|table, ReadRebuild| hold::report(table).map(|report| (report, hold::hold(table))))
         .read(|table, ReadTotals| read::totals(table))

@@ -52,6 +52,10 @@ impl Claim {
         self.row.borrow().clone()
     }
 
+    pub fn limits(&self) -> tidewell_wire::row::Limits {
+        self.row.borrow().settings.limits
+    }
+
     pub fn token_epoch(&self) -> u32 {
         self.row.borrow().token_epoch
     }

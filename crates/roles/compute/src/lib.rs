@@ -149,8 +149,10 @@ fn routes(host: &Arc<Host>) -> Router {
             survey.await.map_err(failure::unavailable)?
         }))
         .call(on(host, |host, QuotaSet(database)| async move { host.quota_set(database).await }))
-        .call(on(host, |host, TeamRevoked { database, epoch }| async move {
-            host.awake(database).for_each(|database| database.team.note_epoch(epoch))
+        .call(on(host, |host, TeamRevoked { database, team, revocations }| async move {
+            let mut told = database.map_or_else(|| host.all_awake(), |id| host.awake(id).collect());
+            told.retain(|it| it.claim().row().team.as_ref() == Some(&team));
+            told.iter().for_each(|it| it.team.note(&revocations))
         }))
         .call(on(host, |host, VouchForTeam { database, team }| async move {
             team::vouch(&*host.find(&Target::awake(database, false)).await.ok()?, team).await

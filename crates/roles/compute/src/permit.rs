@@ -44,6 +44,10 @@ pub struct Permit {
 pub async fn allow_commit() -> Result<(), ComputeError> {
     let permit = RUNNING.with(Arc::clone);
     permit.check().await?;
+    let limits = permit.database.claim().limits();
+    if limits.block_writes || limits.block_reads {
+        return Err(blocked(if limits.block_writes { "block_writes" } else { "block_reads" }));
+    }
     // Noted now, since the request may be cut off at any moment after its record is queued.
     if let Some(lineage) = permit.lineage.get() {
         let position = permit.database.pages.versions().tip().position.next();
@@ -61,7 +65,7 @@ pub fn running_token() -> Token {
 pub async fn may_take_over(next: &Token, last: &Token, database: &Database) -> bool {
     match (next, last) {
         // It has just been checked, and nobody need be asked again.
-        (Token::Team { id, epoch, .. }, Token::Team { id: was, epoch: had, .. })
+        (Token::Team { id, epoch, .. }, Token::Team { id: was, epoch: had, serial: None, .. })
             if (id, epoch) == (was, had) =>
         {
             true
@@ -90,8 +94,13 @@ pub fn watch_parked(database: &Arc<Database>, stream: u64) {
 async fn check_epoch(token: &Token, database: &Database) -> Result<(), ComputeError> {
     let is_revoked = match token {
         Token::Database { epoch, .. } => *epoch < database.claim().token_epoch(),
-        Token::Team { name, id, epoch, good_until } if *good_until <= Timestamp::now() => {
-            Box::pin(team::has_revoked(database, name, *id, *epoch)).await?
+        Token::Team { id, epoch, serial: Some(serial), .. }
+            if let Some(is_revoked) = database.team.has_revoked(*id, *epoch, *serial) =>
+        {
+            is_revoked
+        }
+        Token::Team { name, id, epoch, good_until, serial, .. } if *good_until <= Timestamp::now() => {
+            Box::pin(team::has_revoked(database, name, *id, *epoch, *serial)).await?
         }
         _ => false,
     };
@@ -100,11 +109,17 @@ async fn check_epoch(token: &Token, database: &Database) -> Result<(), ComputeEr
 
 async fn check(token: &Token, database: &Database) -> Result<(), ComputeError> {
     match token {
-        Token::Database { expires: Some(expires), .. } if *expires <= Timestamp::now() => {
+        Token::Database { expires: Some(expires), .. } | Token::Team { expires: Some(expires), .. }
+            if *expires <= Timestamp::now() =>
+        {
             Err(failure::invalid(401, code::AUTH_JWT_EXPIRED, "the token has expired"))
         }
         _ => check_epoch(token, database).await,
     }
+}
+
+fn blocked(setting: &str) -> ComputeError {
+    failure::invalid(409, code::BLOCKED, format_args!("the database has {setting} set"))
 }
 
 fn revoked() -> ComputeError {
@@ -133,7 +148,10 @@ impl Permit {
 
     /// The one check that the gateway may not have made before it sent the request.
     pub async fn check_epoch(&self) -> Result<(), ComputeError> {
-        if matches!(self.token, Token::Team { .. }) {
+        if self.database.claim().limits().block_reads {
+            return Err(blocked("block_reads"));
+        }
+        if matches!(self.token, Token::Team { serial: None, .. }) {
             team::until_known(&self.database).await;
         }
         check_epoch(&self.token, &self.database).await

@@ -1,17 +1,17 @@
 //! Checks a team's token while the catalog is silent, as a database's own is checked: by what the primary has been told.
 //!
-//! A primary reads its team's epoch once its row names it. A revocation that the read misses is recorded later, so it
+//! A primary reads its team's revocations once its row names it. A revocation that the read misses is recorded later, so it
 //! finds the primary in the row, and returns only when that has heard or has been replaced. A primary whose log nodes
 //! confirm that it hasn't been replaced therefore knows of every revocation that has returned.
+//! A token with a serial is always checked so, and therefore waits for no lease.
 
-use std::sync::atomic::AtomicU32;
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tidewell_node::TeamReading;
 use tidewell_wire::compute::ComputeError;
-use tidewell_wire::rebuild::is_suspension;
-use tidewell_wire::team::{ReadTeam, VouchForTeam};
+use tidewell_wire::keyring::{ReadRevocations, Revocations};
+use tidewell_wire::team::VouchForTeam;
 use tokio::sync::SetOnce;
 use tokio::time::{sleep, timeout};
 
@@ -27,16 +27,19 @@ const VOUCH_TIME_MAX: Duration = Duration::from_secs(5);
 /// What a primary knows of its team.
 #[derive(Default)]
 pub struct KnownTeam {
-    /// Set by the first read. Until then `epoch` may lack a revocation from before the wake.
+    /// Set by the first read. Until then `revoked` may lack a revocation from before the wake.
     id: SetOnce<u64>,
-    epoch: AtomicU32,
+    revoked: Mutex<Revocations>,
 }
 
 impl KnownTeam {
-    pub fn note_epoch(&self, epoch: u32) {
-        self.epoch
-            .fetch_update(SeqCst, SeqCst, |known| (known < epoch || is_suspension(known)).then_some(epoch))
-            .ok();
+    pub fn note(&self, news: &Revocations) {
+        self.revoked.lock().merge(news);
+    }
+
+    /// Whether such a token is revoked, if this is a primary that has read its team.
+    pub fn has_revoked(&self, team: u64, epoch: u32, serial: u64) -> Option<bool> {
+        (self.id.get() == Some(&team)).then(|| self.revoked.lock().cover(epoch, Some(serial)))
     }
 }
 
@@ -46,19 +49,19 @@ pub async fn follow(database: &Database) -> ! {
     let Some(name) = database.primary().and(database.claim().row().team.clone()) else {
         std::future::pending().await
     };
-    let team = loop {
-        match Box::pin(context.node.catalog.call(&ReadTeam(name.clone()))).await {
+    let (id, revoked) = loop {
+        match Box::pin(context.node.catalog.call(&ReadRevocations(name.clone()))).await {
             Ok(Some(team)) => break team,
             Ok(None) => sleep(READ_AGAIN_EVERY).await,
             Err(_) => sleep(RETRY_PAUSE).await,
         }
     };
-    known.note_epoch(team.token_epoch);
-    known.id.set(team.id).expect("only this sets it");
+    known.note(&revoked);
+    known.id.set(id).expect("only this sets it");
     loop {
         sleep(READ_AGAIN_EVERY).await;
-        if let Ok(epoch) = Box::pin(context.teams.leased(&name, team.id)).await {
-            known.note_epoch(epoch);
+        if let Ok(revoked) = Box::pin(context.teams.leased(&name, id)).await {
+            known.note(&revoked);
         }
     }
 }
@@ -70,25 +73,31 @@ pub async fn until_known(database: &Database) {
     }
 }
 
-/// Whether a token of this epoch is revoked. That is sure for every revocation that has returned.
-pub async fn has_revoked(database: &Database, name: &str, id: u64, epoch: u32) -> Result<bool, ComputeError> {
+/// Whether such a token is revoked. That is sure for every revocation that has returned.
+pub async fn has_revoked(
+    database: &Database,
+    name: &str,
+    id: u64,
+    epoch: u32,
+    serial: Option<u64>,
+) -> Result<bool, ComputeError> {
     let teams = &database.context().teams;
-    let TeamReading { epoch: last, is_leased } = teams.unless_silent(name, id).await;
+    let TeamReading { revoked: last, is_leased } = teams.unless_silent(name, id).await;
     if is_leased {
-        database.team.note_epoch(last);
+        database.team.note(&last);
     }
-    if is_leased || epoch < last {
-        return Ok(epoch < last);
+    if is_leased || last.cover(epoch, serial) {
+        return Ok(last.cover(epoch, serial));
     }
     let current = tokio::select! {
         biased;
-        Ok(Some(vouched)) = timeout(VOUCH_TIME_MAX, ask_primary(database, id)) => vouched,
+        Ok(Some(vouched)) = timeout(VOUCH_TIME_MAX, ask_primary(database, id)) => vouched.into(),
         leased = teams.leased(name, id) => leased.map_err(failure::unavailable)?,
     };
-    Ok(epoch < current)
+    Ok(current.cover(epoch, serial))
 }
 
-async fn ask_primary(database: &Database, team: u64) -> Option<u32> {
+async fn ask_primary(database: &Database, team: u64) -> Option<Revocations> {
     if database.primary().is_some() {
         return vouch(database, team).await;
     }
@@ -97,9 +106,9 @@ async fn ask_primary(database: &Database, team: u64) -> Option<u32> {
     link.call(&VouchForTeam { database: row.id, team }).await.ok()?
 }
 
-/// The team's epoch, if this is its database's primary and knows it.
-pub async fn vouch(database: &Database, team: u64) -> Option<u32> {
+/// The team's revocations, if this is its database's primary and knows them.
+pub async fn vouch(database: &Database, team: u64) -> Option<Revocations> {
     let primary = database.primary().filter(|_| database.team.id.get() == Some(&team))?;
     primary.writer.confirm().await.ok()?;
-    Some(database.team.epoch.load(SeqCst))
+    Some(database.team.revoked.lock().clone())
 }

@@ -6,25 +6,32 @@
 //! A management call can make tokens and delete
 //! databases, so it reads the epoch afresh. Work that lasts checks its grant again before each effect.
 
+mod first_version;
+mod own_signed;
+
 use std::time::Duration;
 
 use axum::http::{HeaderMap, header};
 use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
+use tidewell_core::format::FormatError;
 use tidewell_core::{DatabaseId, Format, Timestamp};
 use tidewell_hrana::code::{AUTH_JWT_EXPIRED, AUTH_JWT_INVALID, AUTH_JWT_MISSING};
 use tidewell_node::{Catalog, Credentials, TeamEpochs};
 use tidewell_wire::compute::Token;
-use tidewell_wire::names::join;
+use tidewell_wire::keyring::{Access, Reach, Revocations, Terms};
+use tidewell_wire::names::{join, split};
 use tidewell_wire::rebuild::is_suspension;
 use tidewell_wire::row::Row;
 use tidewell_wire::signed::Signer;
 use tidewell_wire::team::Team;
 
+pub use self::own_signed::OwnSigned;
 use crate::failure::{Failure, Result};
 
 /// Lets secret scanners, and people, know a token when they see one.
 const PREFIX: &str = "tw_";
+const REVOKED: &str = "the token has been revoked";
 /// How far a compute's reading of the cluster's clock may be behind this gateway's.
 const CLOCK_MARGIN: Duration = Duration::from_millis(500);
 
@@ -35,6 +42,10 @@ pub enum Grant {
         name: String,
         id: u64,
         epoch: u32,
+        /// Drawn for each token, so that a compute can tell one from another.
+        mark: u64,
+        /// Absent for a token that the admin made for the team.
+        scope: Option<Box<Scope>>,
     },
     /// `owner` is the database's team. It grants nothing. Once the token is opened, `name` is the full name.
     Database {
@@ -44,13 +55,30 @@ pub enum Grant {
         read_only: bool,
         expires: Option<Timestamp>,
         owner: Option<String>,
+        mark: u64,
     },
+}
+
+/// What a token from a key of its team's keyring may do.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scope {
+    /// The key's name.
+    pub key: String,
+    pub serial: u64,
+    pub terms: Terms,
 }
 
 impl Format for Grant {
     const NAME: &'static str = "token";
     const MAGIC: [u8; 4] = *b"TWtk";
-    const VERSION: u16 = 1;
+    const VERSION: u16 = 2;
+
+    fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
+        match Self::payload(bytes) {
+            Err(FormatError::Version(_, 1)) => first_version::Grant::decode(bytes).map(Into::into),
+            payload => postcard::from_bytes(payload?).map_err(|_| FormatError::Malformed(Self::NAME)),
+        }
+    }
 }
 
 /// The part of a row that decides who may use it.
@@ -59,6 +87,8 @@ pub struct Tenancy {
     pub database: DatabaseId,
     pub name: String,
     pub team: Option<String>,
+    group: Option<String>,
+    replaces: Option<DatabaseId>,
     token_epoch: u32,
 }
 
@@ -68,14 +98,26 @@ impl From<&Row> for Tenancy {
             database: row.id,
             name: row.name.clone(),
             team: row.team.clone(),
+            group: row.extras.group.clone(),
+            replaces: row.extras.replaces,
             token_epoch: row.token_epoch,
         }
     }
 }
 
 impl Grant {
-    pub fn for_team(team: &Team) -> Self {
-        Self::Team { name: team.name.clone(), id: team.id, epoch: team.token_epoch }
+    pub fn for_team(name: &str, id: u64, epoch: u32) -> Self {
+        Self::Team { name: name.into(), id, epoch, mark: rand::random(), scope: None }
+    }
+
+    pub fn within(team: &Team, scope: Scope) -> Self {
+        Self::Team {
+            name: team.name.clone(),
+            id: team.id,
+            epoch: team.token_epoch,
+            mark: rand::random(),
+            scope: Some(scope.into()),
+        }
     }
 
     pub fn for_database(row: &Row, read_only: bool, expires: Option<Timestamp>) -> Self {
@@ -86,6 +128,7 @@ impl Grant {
             read_only,
             expires,
             owner: row.team.clone(),
+            mark: rand::random(),
         }
     }
 
@@ -93,13 +136,63 @@ impl Grant {
     pub fn check(&self, name: &str, tenancy: &Tenancy) -> Result<()> {
         match self {
             Self::Admin => Ok(()),
-            Self::Team { name: team, .. } if tenancy.team.as_ref() == Some(team) => Ok(()),
+            Self::Team { name: team, .. }
+                if tenancy.team.as_ref() == Some(team)
+                    && self.reach().covers(split(&tenancy.name).0, tenancy.group.as_deref()) =>
+            {
+                Ok(())
+            }
             Self::Team { .. } => Err(Failure::no_database(name)),
-            Self::Database { id, .. } if *id != tenancy.database => Err(Failure::unauthorized(
-                AUTH_JWT_INVALID,
-                "the token was made for an earlier database of this name",
-            )),
+            Self::Database { id, .. } if *id != tenancy.database && Some(*id) != tenancy.replaces => {
+                Err(Failure::unauthorized(
+                    AUTH_JWT_INVALID,
+                    "the token was made for an earlier database of this name",
+                ))
+            }
             Self::Database { epoch, .. } => require_epoch(*epoch, tenancy.token_epoch),
+        }
+    }
+
+    pub fn scope(&self) -> Option<&Scope> {
+        if let Self::Team { scope, .. } = self { scope.as_deref() } else { None }
+    }
+
+    pub fn reach(&self) -> &Reach {
+        self.scope().map_or(&Reach::All, |scope| &scope.terms.reach)
+    }
+
+    pub fn access(&self) -> Access {
+        match self {
+            Self::Database { read_only: true, .. } => Access::ReadOnly,
+            Self::Database { .. } => Access::ReadWrite,
+            _ => self.scope().map_or(Access::Manage, |scope| scope.terms.access),
+        }
+    }
+
+    pub fn expires(&self) -> Option<Timestamp> {
+        if let Self::Database { expires, .. } = self { *expires } else { self.scope()?.terms.expires }
+    }
+
+    fn serial(&self) -> Option<u64> {
+        self.scope().map(|scope| scope.serial)
+    }
+
+    fn require_unexpired(&self) -> Result<()> {
+        match self.expires() {
+            Some(expires) if expires <= Timestamp::now() => {
+                Err(Failure::unauthorized(AUTH_JWT_EXPIRED, "the token has expired"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// For a team's token of that epoch.
+    fn require_unrevoked(&self, epoch: u32, revoked: &Revocations) -> Result<()> {
+        require_epoch(epoch, revoked.epoch)?;
+        if revoked.cover(epoch, self.serial()) {
+            Err(Failure::unauthorized(AUTH_JWT_INVALID, REVOKED))
+        } else {
+            Ok(())
         }
     }
 
@@ -122,6 +215,14 @@ impl Grant {
         }
     }
 
+    /// For a row that is to be made, or renamed so.
+    pub fn require_reach(&self, row: &Row) -> Result<()> {
+        let is_within = self.reach().covers(row.own_name(), row.extras.group.as_deref());
+        is_within
+            .then_some(())
+            .ok_or_else(|| Failure::forbidden("the database would be outside the token's group or prefix"))
+    }
+
     pub fn require_admin(&self) -> Result<()> {
         if *self == Self::Admin { Ok(()) } else { Err(Failure::forbidden("this call needs the admin token")) }
     }
@@ -133,7 +234,7 @@ fn require_epoch(epoch: u32, current: u32) -> Result<()> {
         true => {
             "the token is from before a rebuild of the catalog, and is suspended or revoked: see `tidewell rebuild show`"
         }
-        false => "the token has been revoked",
+        false => REVOKED,
     };
     Err(Failure::unauthorized(AUTH_JWT_INVALID, message))
 }
@@ -156,13 +257,15 @@ pub struct Authority {
     admin_tokens: Vec<String>,
     signer: Signer,
     teams: TeamEpochs,
+    pub own_signed: OwnSigned,
 }
 
 impl Authority {
-    pub fn new(credentials: &Credentials, catalog: Catalog) -> Self {
+    pub fn new(credentials: &Credentials, catalog: Catalog, options: &crate::Options) -> Self {
         Self {
             admin_tokens: credentials.admin_tokens().into_iter().map(Into::into).collect(),
             signer: Signer::new(&credentials.signing_secrets(), "tidewell token"),
+            own_signed: OwnSigned::new(catalog.clone(), options.jwks_allow.clone()),
             teams: TeamEpochs::new(catalog),
         }
     }
@@ -172,18 +275,30 @@ impl Authority {
     }
 
     pub async fn authenticate(&self, token: &str) -> Result<Grant> {
-        let grant = self.open(token)?;
+        let grant = self.verify(token).await?;
         self.check(&grant).await.map(|()| grant)
     }
 
-    /// The same for SQL, whose compute checks the token again. So a team's may pass unchecked if the catalog is silent.
+    /// The same for SQL, whose compute checks the token again. So a team's may pass unchecked if the catalog is silent, and
+    /// one with a scope waits for the catalog only before it is refused.
     pub async fn authenticate_sql(&self, token: &str) -> Result<Grant> {
-        let grant = self.open(token)?;
-        match &grant {
-            Grant::Team { name, id, epoch } => {
-                require_epoch(*epoch, self.teams.unless_silent(name, *id).await.epoch).map(|()| grant)
+        let grant = self.verify(token).await?;
+        grant.require_unexpired()?;
+        if let Grant::Team { name, id, epoch, scope, .. } = &grant {
+            let seems_revoked =
+                || self.teams.last_heard(name, *id).is_some_and(|it| it.cover(*epoch, grant.serial()));
+            if scope.is_none() || seems_revoked() {
+                grant.require_unrevoked(*epoch, &self.teams.unless_silent(name, *id).await.revoked)?;
             }
-            _ => self.check(&grant).await.map(|()| grant),
+        }
+        Ok(grant)
+    }
+
+    /// Checks the signature, be it the cluster's or a team's.
+    async fn verify(&self, token: &str) -> Result<Grant> {
+        match self.open(token) {
+            Err(_) if token.contains('.') => Box::pin(self.own_signed.open(token.trim(), &self.teams)).await,
+            opened => opened,
         }
     }
 
@@ -207,11 +322,11 @@ impl Authority {
 
     /// Whether the grant still stands, as far as that can be told without its database's row.
     pub async fn check(&self, grant: &Grant) -> Result<()> {
+        grant.require_unexpired()?;
         match grant {
-            Grant::Database { expires: Some(expires), .. } if *expires <= Timestamp::now() => {
-                Err(Failure::unauthorized(AUTH_JWT_EXPIRED, "the token has expired"))
+            Grant::Team { name, id, epoch, .. } => {
+                grant.require_unrevoked(*epoch, &*self.teams.leased(name, *id).await?)
             }
-            Grant::Team { name, id, epoch } => require_epoch(*epoch, self.teams.leased(name, *id).await?),
             _ => Ok(()),
         }
     }
@@ -219,7 +334,9 @@ impl Authority {
     /// Checks a team's token against the catalog itself, for a call that needs the catalog anyway.
     pub async fn confirm(&self, grant: &Grant) -> Result<()> {
         match grant {
-            Grant::Team { name, id, epoch } => require_epoch(*epoch, self.teams.afresh(name, *id).await?),
+            Grant::Team { name, id, epoch, .. } => {
+                grant.require_unrevoked(*epoch, &self.teams.afresh(name, *id).await?)
+            }
             _ => Ok(()),
         }
     }
@@ -228,13 +345,21 @@ impl Authority {
     pub fn token(&self, grant: &Grant) -> Token {
         match *grant {
             Grant::Admin => Token::Admin,
-            Grant::Database { epoch, expires, .. } => Token::Database { epoch, expires },
-            Grant::Team { ref name, id, epoch } => {
+            Grant::Database { epoch, expires, mark, .. } => Token::Database { epoch, expires, mark },
+            Grant::Team { ref name, id, epoch, mark, .. } => {
                 let now = Timestamp::now().0.saturating_sub(CLOCK_MARGIN.as_millis() as u64);
-                let left = self.teams.time_left(id, epoch);
+                let left = self.teams.time_left(id, epoch, grant.serial());
                 // One that is unchecked must not pass, whatever the compute's clock says.
                 let good_until = Timestamp(if left.is_zero() { 0 } else { now + left.as_millis() as u64 });
-                Token::Team { name: name.clone(), id, epoch, good_until }
+                Token::Team {
+                    name: name.clone(),
+                    id,
+                    epoch,
+                    good_until,
+                    serial: grant.serial(),
+                    expires: grant.expires(),
+                    mark,
+                }
             }
         }
     }
@@ -255,6 +380,7 @@ mod tests {
             read_only: true,
             expires: None,
             owner: None,
+            mark: 7,
         }
     }
 
@@ -265,11 +391,13 @@ mod tests {
                 database: DatabaseId(id),
                 name: "a".into(),
                 team: team.map(Into::into),
+                group: None,
+                replaces: None,
                 token_epoch,
             };
             grant.check("a", &tenancy).map_or_else(|failure| failure.status.as_u16(), |()| 200)
         };
-        let team = Grant::Team { name: "red".into(), id: 1, epoch: 0 };
+        let team = Grant::for_team("red", 1, 0);
         assert_eq!([Some("red"), Some("blue"), None].map(|of| status(&team, 1, of, 0)), [200, 404, 404]);
         let token = database_grant(3);
         assert_eq!([(1, 3), (2, 3), (1, 4)].map(|(id, at)| status(&token, id, None, at)), [200, 401, 401]);

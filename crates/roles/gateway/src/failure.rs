@@ -135,7 +135,11 @@ impl Failure {
 
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
-        let body = ErrorBody { code: self.code.into(), error: self.message.clone(), message: self.message };
+        let body = ErrorBody {
+            code: self.code.to_string(),
+            error: self.message.clone(),
+            message: self.message.clone(),
+        };
         let mut response = (self.status, Json(body)).into_response();
         if let Some(ms) = self.retry_after_ms {
             response.headers_mut().insert(header::RETRY_AFTER, ms.div_ceil(1000).into());
@@ -143,6 +147,8 @@ impl IntoResponse for Failure {
         if self.status == StatusCode::UNAUTHORIZED {
             response.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
         }
+        // For a call that another call has made.
+        response.extensions_mut().insert(self);
         response
     }
 }

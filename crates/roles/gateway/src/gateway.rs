@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_node::Node;
+use tidewell_shares::Shares;
 use tidewell_wire::baton::BatonKey;
 use tidewell_wire::fleet::Vitals;
 use tokio::sync::Semaphore;
@@ -27,6 +28,8 @@ pub struct Gateway {
     pub peers: Arc<Peers>,
     pub transfers: Transfers,
     pub pace: Pace,
+    /// Turns at visiting all of a team's databases, to tell them of a revocation.
+    pub revocations: Shares,
     pub metrics: Arc<Metrics>,
     /// Turns at tracing a slow request.
     pub traces: Arc<Semaphore>,
@@ -42,13 +45,14 @@ impl Gateway {
     pub fn new(node: Arc<Node>, options: Options) -> anyhow::Result<Arc<Self>> {
         let metrics = Arc::new(Metrics::new(&node.metrics));
         Ok(Arc::new(Self {
-            authority: Authority::new(&node.credentials, node.catalog.clone()),
+            authority: Authority::new(&node.credentials, node.catalog.clone(), &options),
             batons: BatonKey::new(&node.credentials.signing_secrets()),
             bodies: Bodies::new(Duration::from_millis(options.client_stall_ms)),
             routes: Routes::new(node.clone(), &options, metrics.clone()),
             peers: Peers::new(node.clone(), metrics.clone()),
             transfers: Transfers::new(&node)?,
             pace: Pace::default(),
+            revocations: Shares::new(16, 2),
             leaving: CancellationToken::new(),
             stopping: CancellationToken::new(),
             tasks: TaskTracker::new(),

@@ -42,6 +42,9 @@ pub struct Options {
     /// Serve plain HTTP beyond loopback, behind a proxy that ends TLS. --plaintext allows it too
     #[arg(long, conflicts_with = "tls_cert")]
     pub plain_http: bool,
+    /// Teams may register a JWKS at this address or under it. Repeat it for several [default: none]
+    #[arg(long, value_name = "URL", value_parser = jwks_address)]
+    pub jwks_allow: Vec<reqwest::Url>,
     /// The most client connections, of which one team may hold half. Never over seven eighths of the limit on open files
     #[arg(long, default_value_t = 100_000, value_name = "N", value_parser = clap::value_parser!(u32).range(2..))]
     pub connections_max: u32,
@@ -68,6 +71,16 @@ fn domain(text: &str) -> Result<String, &'static str> {
     (is_name && !domain.is_empty())
         .then(|| domain.into())
         .ok_or("it must be a name such as db.example.com, with no scheme or port")
+}
+
+fn jwks_address(text: &str) -> Result<reqwest::Url, &'static str> {
+    let is_safe = |url: &reqwest::Url| {
+        matches!(
+            (url.scheme(), url.host_str()),
+            ("https", _) | ("http", Some("127.0.0.1" | "[::1]" | "localhost"))
+        )
+    };
+    text.parse().ok().filter(is_safe).ok_or("it must be an https:// URL, or an http:// one on loopback")
 }
 
 fn public_url(text: &str) -> Result<String, &'static str> {

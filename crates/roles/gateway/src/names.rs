@@ -53,9 +53,11 @@ impl Grant {
         }
     }
 
-    /// The same for the first label of a host, which is `NAME-TEAM` or the name alone.
+    /// The same for the first label of a host, which is `NAME-TEAM` or the name alone. A token with no scope may be in an
+    /// older program's hands, to which a name that ends in `-TEAM` is the whole label.
     pub fn full_name_of_host(&self, label: &str) -> Result<String> {
         match self.owner().and_then(|team| Some((name_in_label(label, team)?, team))) {
+            Some((name, _)) if self.scope().is_some() => self.full_name(name),
             Some((name, team)) if check_name(name).is_ok() => Ok(name_or_label(label, team)),
             _ => self.full_name(label),
         }

@@ -22,5 +22,6 @@ pub async fn run(Options { from, json, target }: Options) -> Result<()> {
     let client = target.connect()?;
     let filter = [("team", client.team.as_deref()), ("from", from.as_deref())];
     let calls = client.list(["audit", "calls"], &filter, None, usize::MAX).await?;
-    Report::list(calls, "calls", &["time", "by", "team", "status", "method", "path", "body"]).print(json)
+    Report::list(calls, "calls", &["time", "by", "token", "team", "status", "method", "path", "body"])
+        .print(json)
 }

@@ -8,7 +8,7 @@ use reqwest::Method;
 use serde_json::{Value, json};
 
 use super::print::Report;
-use super::{Client, files, losses};
+use super::{Client, files, losses, teams};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -16,7 +16,7 @@ pub enum Command {
     Create {
         name: String,
         #[command(flatten)]
-        settings: Settings,
+        settings: NewSettings,
     },
     /// Create a database from a SQLite file or a SQL dump
     Import {
@@ -27,6 +27,9 @@ pub enum Command {
         /// or 17 [default: as its source did]
         #[arg(long, value_parser = files::parse_digits)]
         real_digits: Option<tidewell_engine::Digits>,
+        /// Its group [default: `default`]
+        #[arg(long, value_name = "NAME")]
+        group: Option<String>,
     },
     /// Save a consistent SQLite file of a database
     Export {
@@ -42,6 +45,9 @@ pub enum Command {
         /// Only names that start with this
         #[arg(long, default_value = "")]
         prefix: String,
+        /// Only this group's
+        #[arg(long, value_name = "NAME")]
+        group: Option<String>,
         /// Only names that sort after this one
         #[arg(long, value_name = "NAME")]
         after: Option<String>,
@@ -57,7 +63,7 @@ pub enum Command {
     Configure {
         name: String,
         #[command(flatten)]
-        settings: Settings,
+        settings: ChangedSettings,
     },
     /// Give a database another name. Its open transactions are aborted, and its own tokens need making again
     Rename { name: String, new_name: String },
@@ -85,14 +91,14 @@ pub enum Command {
         #[command(flatten)]
         point: Point,
         #[command(flatten)]
-        settings: Settings,
+        settings: NewSettings,
     },
     /// Create an independent copy of a database. It takes the source's settings, but for --delete-protection
     Copy {
         source: String,
         name: String,
         #[command(flatten)]
-        settings: Settings,
+        settings: NewSettings,
     },
     /// Put a database back to an earlier point, as a new commit
     #[command(mut_group("Point", |group| group.required(true)))]
@@ -167,6 +173,33 @@ pub struct Settings {
     /// Refuse to delete it
     #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
     delete_protection: Option<bool>,
+    /// The size beyond which no commit may grow it, or `none`
+    #[arg(long, value_name = "BYTES", value_parser = teams::limit)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    size_limit_bytes: Option<teams::Limit>,
+}
+
+#[derive(clap::Args, serde::Serialize)]
+pub struct NewSettings {
+    /// Its group [default: its source's, or `default`]
+    #[arg(long, value_name = "NAME")]
+    group: Option<String>,
+    #[command(flatten)]
+    #[serde(flatten)]
+    settings: Settings,
+}
+
+#[derive(clap::Args, serde::Serialize)]
+pub struct ChangedSettings {
+    /// Refuse all SQL
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
+    block_reads: Option<bool>,
+    /// Refuse commits
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
+    block_writes: Option<bool>,
+    #[command(flatten)]
+    #[serde(flatten)]
+    settings: Settings,
 }
 
 #[derive(clap::Args, serde::Serialize)]
@@ -198,9 +231,18 @@ impl Command {
     }
 }
 
-fn with_source(settings: &Settings, from: Value) -> Value {
+/// The options that were given. Null lifts a size limit.
+fn given(settings: &impl serde::Serialize) -> Value {
     let mut body = json!(settings);
-    body["from"] = from;
+    if let Some(fields) = body.as_object_mut() {
+        fields.retain(|name, value| !value.is_null() || name == "size_limit_bytes");
+    }
+    body
+}
+
+fn with_source(settings: &NewSettings, from: Value) -> Value {
+    let mut body = given(settings);
+    body["from"] = given(&from);
     body
 }
 
@@ -212,10 +254,15 @@ pub async fn run(command: Command, client: &Client) -> Result<Report> {
     let create = async |name: &str, mut body: Value| {
         body["name"] = name.into();
         body["team"] = json!(client.team);
-        located(client, name, "Created", client.post(&["databases"], body).await?)
+        located(
+            client,
+            name,
+            "Created",
+            client.json(client.api(Method::POST, &["databases"])?.json(&body)).await?,
+        )
     };
     Ok(match command {
-        Command::Create { name, settings } => create(&name, json!(settings)).await?,
+        Command::Create { name, settings } => create(&name, given(&settings)).await?,
         Command::Branch { source, name, point, settings } => {
             let mut from = json!(point);
             from["database"] = client.full_name(&source).into();
@@ -228,18 +275,25 @@ pub async fn run(command: Command, client: &Client) -> Result<Report> {
             )
             .await?
         }
-        Command::Import { name, file, real_digits } => {
-            located(client, &name, "Imported", files::import(client, &name, &file, real_digits).await?)?
-        }
+        Command::Import { name, file, real_digits, group } => located(
+            client,
+            &name,
+            "Imported",
+            files::import(client, &name, &file, real_digits, group).await?,
+        )?,
         Command::Export { name, file, force } => {
             let file = file.unwrap_or_else(|| format!("{name}.db").into());
             files::export(client, &name, &file, force).await?
         }
-        Command::List { prefix, after, limit } => {
+        Command::List { prefix, group, after, limit } => {
             let list = client
                 .list(
                     ["databases"; 2],
-                    &[("prefix", Some(&prefix)), ("team", client.team.as_deref())],
+                    &[
+                        ("prefix", Some(&prefix)),
+                        ("group", group.as_deref()),
+                        ("team", client.team.as_deref()),
+                    ],
                     after,
                     limit.map_or(usize::MAX, usize::from),
                 )
@@ -254,9 +308,9 @@ pub async fn run(command: Command, client: &Client) -> Result<Report> {
             let url = client.url(&["db", &name, ""])?;
             Report::new(json!({"url": url.as_str()}), url)
         }
-        Command::Configure { name, settings } => {
-            Report::fields(client.call(Method::PATCH, &["databases", &name], json!(settings)).await?)
-        }
+        Command::Configure { name, settings } => Report::fields(
+            client.json(client.api(Method::PATCH, &["databases", &name])?.json(&given(&settings))).await?,
+        ),
         Command::Suspend { name, evict } => {
             let answer = client.post(&["databases", &name, "suspend"], json!({"evict": evict})).await?;
             Report::new(answer, format!("{name} is idle"))

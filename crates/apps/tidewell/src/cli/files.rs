@@ -27,7 +27,13 @@ pub fn parse_digits(text: &str) -> Result<Digits> {
     }
 }
 
-pub async fn import(client: &Client, name: &str, path: &Path, digits: Option<Digits>) -> Result<Value> {
+pub async fn import(
+    client: &Client,
+    name: &str,
+    path: &Path,
+    digits: Option<Digits>,
+    group: Option<String>,
+) -> Result<Value> {
     // Say so before a long upload, not after.
     ensure!(client.get(&["databases", name]).await.is_err(), "a database named {name} already exists");
     let mut source = Source::open(path).with_context(|| format!("can't read {}", path.display()))?;
@@ -36,7 +42,7 @@ pub async fn import(client: &Client, name: &str, path: &Path, digits: Option<Dig
     }
     digits.into_iter().for_each(|digits| source.set_digits(digits));
 
-    let mut request = client.api(Method::PUT, &["databases", name, "file"])?;
+    let mut request = client.api(Method::PUT, &["databases", name, "file"])?.query(&[("group", group)]);
     let progress = progress("Importing", source.length);
     if let Some(bytes) = source.length {
         request = request.header("content-length", bytes);

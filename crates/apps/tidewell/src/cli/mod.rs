@@ -7,6 +7,7 @@ pub mod db;
 mod dump;
 mod encoding;
 mod files;
+pub mod keyring;
 mod literal;
 mod losses;
 pub mod nodes;

@@ -59,9 +59,9 @@ pub struct Limits {
 
 /// Holds nothing for no limit.
 #[derive(Clone, serde::Serialize)]
-struct Limit(Option<u64>);
+pub struct Limit(Option<u64>);
 
-fn limit(text: &str) -> Result<Limit, &'static str> {
+pub fn limit(text: &str) -> Result<Limit, &'static str> {
     let most = (text != "none").then(|| text.parse()).transpose();
     most.map(Limit).map_err(|_| "give a whole number, or `none`")
 }

@@ -7,6 +7,7 @@ mod failures;
 mod install;
 mod lost_gateway;
 mod overlapping;
+mod platform;
 mod vectors;
 
 use std::path::{Path, PathBuf};

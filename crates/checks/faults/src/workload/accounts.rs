@@ -88,7 +88,17 @@ impl Session {
 
     /// The token is tried at once: on new streams, and on ones that it opened while it was good. Gives its client.
     async fn outlive(&self, name: &str, path: &str, body: Value) -> Option<Client> {
-        let issued = self.client.call("POST", path, body).await.ok()?;
+        self.outlive_at(name, [path, path], body).await
+    }
+
+    /// The same for a token that is made at one path and revoked at another.
+    pub(super) async fn outlive_at(
+        &self,
+        name: &str,
+        [made_at, path]: [&str; 2],
+        body: Value,
+    ) -> Option<Client> {
+        let issued = self.client.call("POST", made_at, body).await.ok()?;
         let client = self.client.with_token(issued["token"].as_str()?);
         let open = |number| nth_stream(&client, name, number);
         let select = async |stream: &mut Stream| self.try_token(stream, "SELECT 1").await;
@@ -164,7 +174,7 @@ impl Session {
         self.require(database, "the check of a token", patiently(attempt).await);
     }
 
-    async fn try_token(&self, stream: &mut Stream, sql: &str) -> (Micros, Option<Failure>) {
+    pub(super) async fn try_token(&self, stream: &mut Stream, sql: &str) -> (Micros, Option<Failure>) {
         (self.record.now(), stream.run(&[Statement::new(sql)], false).await.err())
     }
 

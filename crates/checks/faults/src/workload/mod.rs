@@ -8,6 +8,7 @@ mod applications;
 mod broods;
 mod errands;
 mod fleet;
+mod namesakes;
 mod operator;
 mod overlaps;
 mod probes;

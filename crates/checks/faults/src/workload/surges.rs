@@ -124,6 +124,11 @@ impl Workload {
             let team = team.clone();
             async move { _ = session.revoke(&team).await }
         });
+        let pair = format!("n{:x}", fastrand::u32(..));
+        self.repeat(every(), 0..2000, Rng::with_seed(0), move |session, _, _| {
+            let pair = pair.clone();
+            async move { _ = session.keep_namesakes_apart(&pair).await }
+        });
         for _ in 0..6 {
             let name = format!("k{:x}", fastrand::u32(..));
             self.repeat(every(), 0..4000, rng.fork(), move |session, _, _| {

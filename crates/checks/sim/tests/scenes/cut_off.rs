@@ -114,32 +114,81 @@ fn a_transaction_on_a_replaced_primary_does_not_outlast_its_token() {
 #[test]
 fn a_teams_token_works_beyond_a_cut_until_its_revocation_returns() {
     play_without_detours(&[], async |scene| {
-        let (lab, (near, primary)) = (&scene.lab, set_up_for(&scene, Some("red")).await);
-        let (side, logs) = ([primary, scene.near_gateway()], lab.role("log"));
-        let mut others = lab.role("compute");
-        others.retain(|compute| *compute != primary);
-        lab.network.cut(&others, &logs);
-        lab.network.cut(&side, &lab.except(&[&side[..], &logs, &lab.role("page")].concat()));
-        let writes = async || answers(&mut stream(&near, Source::Primary), "INSERT INTO t VALUES (1)").await;
-        tokio::time::sleep(2 * ANSWER_TIME).await;
-        assert!(writes().await, "a valid token needs the catalog");
+        let set_up = set_up_for(&scene, Some("red")).await;
+        works_until_revoked(scene, set_up, "teams/red/tokens?keep_database_tokens=true").await;
+    });
+}
 
-        let revocation = async {
-            let path = "teams/red/tokens?keep_database_tokens=true";
-            patiently(|| async { scene.far.client.call("DELETE", path, Value::Null).await.ok() })
-                .await
-                .unwrap();
-            writes().await || answers(&mut stream(&near, Source::Primary), "SELECT * FROM t").await
-        };
-        let relief = async {
-            // Longer than any lease.
-            tokio::time::sleep(4 * ANSWER_TIME).await;
-            lab.network.join(&others, &logs);
-        };
-        assert!(!tokio::join!(revocation, relief).0, "a revoked token still works");
+#[test]
+fn a_named_token_works_beyond_a_cut_until_its_revocation_returns() {
+    play_without_detours(&[], async |scene| {
+        let set_up = set_up_named(&scene).await;
+        works_until_revoked(scene, set_up, NAMED).await;
+    });
+}
+
+#[test]
+fn a_transaction_on_a_replaced_primary_does_not_outlast_its_named_token() {
+    play(async |scene| {
+        let (lab, (near, primary)) = (&scene.lab, set_up_named(&scene).await);
+        let mut open = stream(&near, Source::Primary);
+        open.run(&["BEGIN IMMEDIATE", "SELECT * FROM t"].map(Statement::new), false).await.unwrap();
+        let side = [primary, scene.near_gateway()];
+        lab.network.cut(&side, &lab.except(&side));
+
+        revoke_at(&scene, NAMED).await;
+        assert!(!answers(&mut open, "SELECT * FROM t").await, "a revoked token still reads");
         scene.heal().await;
         scene.conclude().await;
     });
+}
+
+const NAMED: &str = "tokens/app?team=red";
+
+async fn set_up_named(scene: &Scene) -> (Client, NodeId) {
+    let (near, primary) = set_up_for(scene, Some("red")).await;
+    let token = near.call("POST", "tokens", json!({"name": "app", "access": "read_write"})).await.unwrap();
+    (near.with_token(token["token"].as_str().unwrap()), primary)
+}
+
+/// A repeated call's 404 promises as much as a success.
+async fn revoke_at(scene: &Scene, path: &str) {
+    let call = || async {
+        scene
+            .far
+            .client
+            .call("DELETE", path, Value::Null)
+            .await
+            .err()
+            .is_none_or(|it| it.status == 404)
+            .then_some(())
+    };
+    patiently(call).await.expect("the token is revoked");
+}
+
+async fn works_until_revoked(scene: Scene, (near, primary): (Client, NodeId), path: &str) {
+    let lab = &scene.lab;
+    let (side, logs) = ([primary, scene.near_gateway()], lab.role("log"));
+    let mut others = lab.role("compute");
+    others.retain(|compute| *compute != primary);
+    lab.network.cut(&others, &logs);
+    lab.network.cut(&side, &lab.except(&[&side[..], &logs, &lab.role("page")].concat()));
+    let writes = async || answers(&mut stream(&near, Source::Primary), "INSERT INTO t VALUES (1)").await;
+    tokio::time::sleep(2 * ANSWER_TIME).await;
+    assert!(writes().await, "a valid token needs the catalog");
+
+    let revocation = async {
+        revoke_at(&scene, path).await;
+        writes().await || answers(&mut stream(&near, Source::Primary), "SELECT * FROM t").await
+    };
+    let relief = async {
+        // Longer than any lease.
+        tokio::time::sleep(4 * ANSWER_TIME).await;
+        lab.network.join(&others, &logs);
+    };
+    assert!(!tokio::join!(revocation, relief).0, "a revoked token still works");
+    scene.heal().await;
+    scene.conclude().await;
 }
 
 /// A replica and the near gateway, cut off together while the far gateway deletes their database.

@@ -103,3 +103,37 @@ fn a_change_is_noted_while_two_log_disks_hang() {
         }
     });
 }
+
+#[test]
+fn a_rebuild_brings_back_no_revoked_named_token_and_keeps_none_that_it_cannot_list() {
+    play_without_detours(&[], async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        api.post("teams", json!({"name": "red"})).await;
+        api.create("shop.red").await;
+        let make = async |name: &str| {
+            let made = api.post("tokens?team=red", json!({"name": name, "access": "read_only"})).await;
+            api.with_token(made["token"].as_str().unwrap()).database("shop")
+        };
+        let revoke =
+            async |name| api.call("DELETE", &format!("tokens/{name}?team=red"), Value::Null).await.unwrap();
+        let status = async |shop: &tidewell_testkit::Database| {
+            shop.script("SELECT 1").await.map_or_else(|it| it.status, |_| 200)
+        };
+        let (kept, first, second) = (make("kept").await, make("first").await, make("second").await);
+        revoke("first").await;
+        rebuild(lab).await;
+        assert_eq!([status(&kept).await, status(&first).await], [200, 401]);
+
+        let saved = backup(lab).await;
+        let unlisted = make("unlisted").await;
+        rebuild_from(lab, &saved).await;
+        accept(lab, "keep").await.unwrap();
+        assert_eq!([status(&kept).await, status(&unlisted).await], [200, 401]);
+
+        let saved = backup(lab).await;
+        revoke("second").await;
+        rebuild_from(lab, &saved).await;
+        accept(lab, "keep").await.ok();
+        assert_eq!([status(&make("new").await).await, status(&second).await], [200, 401]);
+    });
+}

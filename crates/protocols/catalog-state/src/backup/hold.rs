@@ -104,6 +104,7 @@ pub fn suspend_tokens(table: &mut impl TableMut, now: Timestamp, era: u64) {
     }
     for StoredTeam(team) in collect(table, keys::TEAMS, |_, team| decode(team)) {
         if !team.name.is_empty() {
+            crate::keyring::pass_lost_serials(table, &team.name, era);
             suspend(table, keys::suspended_team(&team.name), Some(team.name), team.token_epoch);
         }
     }

@@ -33,7 +33,10 @@ pub fn is_replayed(command: &Command) -> bool {
 }
 
 pub fn is_about_a_team(command: &Command) -> bool {
-    matches!(command, Command::CreateTeam { .. } | Command::ConfigureTeam { .. })
+    matches!(
+        command,
+        Command::CreateTeam { .. } | Command::ConfigureTeam { .. } | Command::ChangeKeyring { .. }
+    )
 }
 
 /// Applies a command that was proposed `at` that time. Every database that has commits must have its row by now.

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use tidewell_core::Format;
 use tidewell_wire::catalog::Command;
 use tidewell_wire::fleet::Progress;
+use tidewell_wire::keyring::KeyChange;
 use tidewell_wire::notes::{Mark, Note};
 use tidewell_wire::rebuild::{Acceptance, OldTokens};
 
@@ -39,6 +40,10 @@ impl Musts {
             Op::Command(
                 Command::RevokeTokens { .. }
                 | Command::RevokeTeamTokens { .. }
+                | Command::ChangeKeyring {
+                    change: KeyChange::Remove { .. } | KeyChange::Rotate { .. }, ..
+                }
+                | Command::DeleteTeam { .. }
                 | Command::AcceptRebuild(Acceptance { tokens: Some(OldTokens::Revoke), .. }),
             ) => (self.changed, self.revoked) = (at, at),
             Op::Command(Command::CreateBranch { .. } | Command::AcceptRebuild(_)) | Op::Christen(_) => {

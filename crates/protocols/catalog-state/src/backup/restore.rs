@@ -149,11 +149,16 @@ impl<T: TableMut> Machine<'_, T> {
         self.christen(found, row)
     }
 
-    pub(super) fn christen(&mut self, found: Entry, Row { name, team, settings, .. }: Row) -> Verdict {
+    pub(super) fn christen(
+        &mut self,
+        found: Entry,
+        Row { name, team, settings, extras, .. }: Row,
+    ) -> Verdict {
         found.require_live()?;
         require(found.row.name == recovered_name(found.row.id) && found.grave.is_none())?;
         let mut row = Row { team, settings, version: found.row.version + 1, ..found.row.clone() };
         row.name = names::available(self.table, &row, &name)?;
+        row.extras.group = extras.group;
         let named = Entry { row, ..found.clone() };
         if named.row.team != found.row.team {
             ledger::admit_database(self.table, &named)?;

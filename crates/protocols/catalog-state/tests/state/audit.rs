@@ -47,7 +47,16 @@ impl TableMut for Log {
 
 pub fn entry(id: CallId, team: Option<&str>, status: Option<u16>) -> Box<AuditEntry> {
     let (team, method, path, body) = (team.map(Into::into), "M".into(), "/p".into(), "b".into());
-    Box::new(AuditEntry { id, by_admin: false, team, database: None, method, path, body, status })
+    Box::new(AuditEntry {
+        id,
+        by: tidewell_wire::audit::Author::Team,
+        team,
+        database: None,
+        method,
+        path,
+        body,
+        status,
+    })
 }
 
 impl Log {

@@ -162,7 +162,8 @@ fn lists_go_by_prefix_and_page() {
         catalog.ok(create(DatabaseId(id), name));
     }
     let list = |prefix: &str, after: Option<&str>, limit| {
-        let request = List { team: None, prefix: prefix.into(), after: after.map(Into::into), limit };
+        let request =
+            List { group: None, team: None, prefix: prefix.into(), after: after.map(Into::into), limit };
         read::list(&catalog.table, &request).into_iter().map(|row| row.name).collect::<Vec<_>>()
     };
     assert_eq!(list("b", Some("a"), 2), ["b", "b-1"]);

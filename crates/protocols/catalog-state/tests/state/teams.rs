@@ -34,7 +34,7 @@ fn quotas_bind_one_team_and_free_up() {
     assert_eq!(read::storage_room(&catalog.table, &catalog.row(DB)), Some(0));
     assert!(matches!(catalog.run(create_in_team(3)), Err(Refusal::Quota(_))));
     catalog.ok(create(DatabaseId(4), "no-team"));
-    let list = List { team: Some("red".into()), prefix: String::new(), after: None, limit: 9 };
+    let list = List { group: None, team: Some("red".into()), prefix: String::new(), after: None, limit: 9 };
     assert_eq!(read::list(&catalog.table, &list).len(), 2);
 
     catalog.ok(catalog.wake(DB));

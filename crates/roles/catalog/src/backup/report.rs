@@ -157,6 +157,7 @@ pub fn refusal(table: &MemoryTable, command: &Command, refusal: &Refusal) -> Opt
     let (what, of) = match command {
         Command::Create { row, .. } => ("creation", format!("database {}", row.name)),
         Command::CreateTeam { name, .. } => ("creation", format!("team {name}")),
+        Command::ChangeKeyring { team, .. } => ("change to the groups or tokens", format!("team {team}")),
         Command::DeleteTeam { name } => ("deletion", format!("team {name}")),
         Command::Rename { database: id, .. } => ("renaming", database(id)?),
         Command::ConfigureTeam { name, .. } => ("change to the quota", format!("team {name}")),

@@ -271,6 +271,14 @@ impl Leader {
         Unnamed { rows, ousted: self.ousted(&ids) }
     }
 
+    pub fn all_ousted(&self) -> Vec<(NodeName, Duration)> {
+        let ids = self.desk.lock().recent.deserted();
+        let mut ousted = self.ousted(&ids);
+        ousted.sort_unstable_by(|one, other| other.cmp(one));
+        ousted.dedup_by(|next, longest| next.0 == longest.0);
+        ousted
+    }
+
     pub fn ousted(&self, ids: &[DatabaseId]) -> Vec<(NodeName, Duration)> {
         let computes = self.nodes(Role::Compute).into_iter().filter(|node| !node.is_removed());
         self.desk.lock().recent.ousted(ids, computes.map(|node| node.info.name), tokio::time::Instant::now())

@@ -99,6 +99,11 @@ impl Recent {
         self.unnamed.iter().filter(|(_, lost, _)| lost == name).map(|(.., id)| *id).collect()
     }
 
+    /// The databases that have lately lost a compute.
+    pub fn deserted(&self) -> Vec<DatabaseId> {
+        self.departed.keys().copied().collect()
+    }
+
     /// The computes that may still answer reads of these databases, and for how long. A new leader suspects all of them.
     pub fn ousted(
         &self,

@@ -17,8 +17,9 @@ const TRIES_MAX: usize = 8;
 fn digest() -> u64 {
     let parts = match permit::running_token() {
         Token::Admin => [0, 0, 0],
+        Token::Team { mark, .. } | Token::Database { mark, .. } if mark != 0 => [3, 0, mark],
         Token::Team { id, epoch, .. } => [1, epoch.into(), id],
-        Token::Database { epoch, expires } => [2, epoch.into(), expires.map_or(0, |at| at.0)],
+        Token::Database { epoch, expires, .. } => [2, epoch.into(), expires.map_or(0, |at| at.0)],
     };
     parts.into_iter().fold(0, |digest, part| mix(digest ^ part))
 }

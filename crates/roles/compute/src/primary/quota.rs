@@ -51,6 +51,13 @@ impl Turn {
         if page_count == from {
             return Ok(());
         }
+        let size_bytes = u64::from(page_count) * primary.pages.page_size.bytes() as u64;
+        if let Some(limit) =
+            primary.pages.claim.limits().size_bytes.filter(|it| page_count > from && size_bytes > *it)
+        {
+            let why = format_args!("the commit would pass the database's size limit of {limit} bytes");
+            return Err(failure::invalid(403, code::SQLITE_FULL, why));
+        }
         self.resizing.set(primary.quota.resizing.clone().lock_owned().await).expect("a turn commits once");
         if page_count > from && primary.quota.is_unconfirmed.swap(false, Relaxed) {
             let primary = primary.clone();

@@ -13,8 +13,9 @@ use axum::response::Response;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tidewell_core::Timestamp;
-use tidewell_wire::audit::{AuditEntry, CallKind, ReadAudit};
+use tidewell_wire::audit::{AuditEntry, Author, CallKind, ReadAudit};
 use tidewell_wire::catalog::{Command, Lookup};
+use tidewell_wire::keyring::Access;
 use utoipa::{IntoParams, ToSchema};
 
 use super::extract::{Caller, Query, Time, json_in, page_length, read_body, rfc3339};
@@ -37,7 +38,8 @@ fn kind_of(method: &Method, route: &str, uri: &Uri, json: &Value) -> CallKind {
             CallKind::Deletion
         }
         ("DELETE", "databases/{name}" | "deleted/{id}") => CallKind::Erasure,
-        ("DELETE", "databases/{name}/tokens" | "teams/{name}/tokens") => CallKind::Revocation,
+        ("DELETE", "databases/{name}/tokens" | "teams/{name}/tokens" | "groups/{name}/tokens")
+        | ("DELETE", "groups/{name}" | "tokens/{name}" | "keys/{name}") => CallKind::Revocation,
         ("POST", "databases/{name}/restore") => CallKind::Restore,
         ("GET" | "HEAD", "databases/{name}/file") => CallKind::Export,
         ("PATCH", "databases/{name}") if !has("history_ms") && !has("delete_protection") => CallKind::Routine,
@@ -45,7 +47,7 @@ fn kind_of(method: &Method, route: &str, uri: &Uri, json: &Value) -> CallKind {
             "POST",
             "databases" | "databases/{name}/tokens" | "databases/{name}/suspend" | "deleted/{id}/undelete",
         )
-        | ("POST", "teams" | "teams/{name}/tokens")
+        | ("POST", "teams" | "teams/{name}/tokens" | "groups" | "groups/{name}/tokens")
         | ("PUT", "databases/{name}/file" | "teams/{name}/quota")
         | ("DELETE", "databases/{name}/running/{id}") => CallKind::Routine,
         _ => CallKind::Other,
@@ -68,7 +70,7 @@ pub async fn record(
     let route = route.as_str().trim_start_matches("/api/v1/");
     let is_file = route == "databases/{name}/file";
     let grant = match gateway.authority.authenticate(bearer(request.headers())).await? {
-        Grant::Database { .. } => return Ok(next.run(request).await),
+        grant if grant.access() != Access::Manage => return Ok(next.run(request).await),
         grant => grant,
     };
     let cost = pace::cost(&method, route, in_query(&uri, "limit").and_then(|limit| limit.parse().ok()));
@@ -84,16 +86,24 @@ pub async fn record(
     let kind = kind_of(&method, route, &uri, &json);
     let mut entry = AuditEntry {
         id: (Timestamp::now(), rand::random()),
-        by_admin: grant == Grant::Admin,
+        by: match (grant.team(), grant.scope()) {
+            (None, _) => Author::Admin,
+            (_, None) => Author::Team,
+            (_, Some(scope)) => Author::NamedToken(scope.key.clone()),
+        },
         team: grant.team().map(Into::into),
         database: None,
         method: method.to_string(),
         path: start_of(uri.path_and_query().map_or("", |it| it.as_str())),
-        body: start_of(String::from_utf8_lossy(&body).trim()),
+        // A private key may have been sent by mistake.
+        body: start_of(&match route {
+            "keys" => json!({"name": json["name"], "jwks_url": json["jwks_url"]}).to_string(),
+            _ => String::from_utf8_lossy(&body).trim().into(),
+        }),
         status: None,
     };
     let mut for_source = None;
-    if entry.by_admin {
+    if grant == Grant::Admin {
         let named = parameters.ok().and_then(|all| Some(start_of(all.iter().next()?.1)));
         for_source = gateway.attribute(&mut entry, (route, named), &uri, &json).await?;
     }
@@ -148,6 +158,9 @@ impl Gateway {
                     return Ok(Some(AuditEntry { id, team, body: start_of(&body), ..entry.clone() }));
                 }
             }
+            (_, Some("groups" | "tokens" | "keys")) => {
+                entry.team = in_query(uri, "team").map(|team| start_of(&team))
+            }
             (_, Some("databases")) => entry.database = named,
             _ => {}
         }
@@ -192,6 +205,8 @@ pub struct AuditedCall {
     time: String,
     /// Whose token it came with: `admin` or `team`.
     by: &'static str,
+    /// The token's name, if it has one.
+    token: Option<String>,
     team: Option<String>,
     method: String,
     path: String,
@@ -219,9 +234,10 @@ pub async fn list_calls(
     let mut found = gateway.node.catalog.call(&read).await?;
     let has_more = found.drain(found.len().min(length as usize)..).count() > 0;
     let next = found.last().filter(|_| has_more).map(|last| format!("{}.{}", last.id.0.0, last.id.1));
-    let describe = |AuditEntry { id, by_admin, team, method, path, body, status, .. }| AuditedCall {
+    let describe = |AuditEntry { id, by, team, method, path, body, status, .. }| AuditedCall {
         time: rfc3339(id.0),
-        by: if by_admin { "admin" } else { "team" },
+        by: if by == Author::Admin { "admin" } else { "team" },
+        token: if let Author::NamedToken(name) = by { Some(name) } else { None },
         team,
         method,
         path,

@@ -16,14 +16,14 @@ use tidewell_node::{Catalog, Delivered, Uploading};
 use tidewell_wire::catalog::{CatalogError, Command, Lookup, Refusal};
 use tidewell_wire::names;
 use tidewell_wire::rebuild::ReadEra;
-use tidewell_wire::row::{Row, Settings};
+use tidewell_wire::row::{Limits, Row, Settings};
 use tokio_util::task::AbortOnDropHandle;
 use utoipa::ToSchema;
 
 use super::Shared;
 use super::backup::{IDLE_WAITS_MAX, require_saved};
 use super::databases::{DatabaseDetail, SettingsChange};
-use super::extract::{Caller, Input, Time};
+use super::extract::{Input, Manager, Time};
 use super::history::{Pinned, Point};
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
@@ -43,10 +43,16 @@ pub struct NewDatabase {
     /// For the admin: the team that will own it.
     team: Option<String>,
     from: Option<Source>,
+    /// By default its source's, or else its token's, or else `default`.
+    group: Option<String>,
+    #[serde(default, deserialize_with = "super::teams::given")]
+    size_limit_bytes: Option<Option<u64>>,
+    /// It runs no SQL until `POST /v1/upload` has brought its file.
+    awaits_upload: Option<bool>,
 }
 
 /// What a branch or a copy starts from: the source as it is now, or at a position or a time. It takes each of the
-/// source's present settings that the call doesn't name, except `delete_protection`.
+/// source's present settings that the call doesn't name, except `delete_protection` and its blocks.
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Source {
@@ -64,7 +70,7 @@ pub struct Source {
 pub async fn create(
     State(gateway): Shared,
     meant: Meant,
-    Caller(grant): Caller,
+    Manager(grant): Manager,
     Input(new): Input<NewDatabase>,
 ) -> Result<(StatusCode, Json<DatabaseDetail>)> {
     let NewDatabase {
@@ -75,10 +81,25 @@ pub async fn create(
         delete_protection,
         team,
         from,
+        group,
+        size_limit_bytes,
+        awaits_upload,
     } = new;
-    let settings = SettingsChange { idle_timeout_ms, history_ms, concurrent_transactions, delete_protection };
+    let settings = SettingsChange {
+        idle_timeout_ms,
+        history_ms,
+        concurrent_transactions,
+        delete_protection,
+        size_limit_bytes,
+        ..SettingsChange::default()
+    };
     let row = gateway.new_row(&grant, name, team, settings).await?;
+    let mut row = gateway.in_group(&grant, row, group).await?;
+    row.extras.awaits_upload = awaits_upload == Some(true);
     let row = match from {
+        Some(_) if row.extras.awaits_upload => {
+            return Err(Failure::bad_request("a database with a source can't await an upload"));
+        }
         None => gateway.record(&grant, row, None).await?,
         Some(source) => {
             gateway.to_the_end(gateway.clone().derive(grant.clone(), row, settings, source, meant)).await?
@@ -164,8 +185,13 @@ impl Gateway {
         let point = Point::new(source.position, source.timestamp)?;
         let copy = source.copy == Some(true);
         let parent = self.lookup(&grant, &source.database, meant).await?;
+        if row.team == parent.team {
+            row.extras.group = row.extras.group.or(parent.extras.group.clone());
+        }
+        let limits = Limits { size_bytes: parent.settings.limits.size_bytes, ..Limits::default() };
         // Protection is for one database's data, and deleting a branch or a copy never harms its source.
-        row.settings = named.applied_to(&Settings { delete_protection: false, ..parent.settings.clone() })?;
+        row.settings =
+            named.applied_to(&Settings { delete_protection: false, limits, ..parent.settings.clone() })?;
         self.check_name_is_free(&row.name).await?;
         if !copy {
             return self.in_window(&parent, point, self.branch(&grant, parent.clone(), point, row)).await;

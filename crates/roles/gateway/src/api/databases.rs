@@ -7,12 +7,13 @@ use serde::{Deserialize, Serialize};
 use tidewell_core::HeadRef;
 use tidewell_wire::catalog::{Command, List, Refusal};
 use tidewell_wire::crashes::ReadCrashes;
+use tidewell_wire::keyring::{DEFAULT_GROUP, Reach};
 use tidewell_wire::names::split;
-use tidewell_wire::row::{Row, Settings};
+use tidewell_wire::row::{Limits, Row, Settings};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
-use super::extract::{Caller, Database, Input, Query, cut_page, page_length, rfc3339};
+use super::extract::{Database, Input, Manager, Query, cut_page, page_length, rfc3339};
 use super::losses::LossKind;
 use super::state::{Activity, Present};
 use crate::auth::Grant;
@@ -33,6 +34,8 @@ pub struct Listing {
     limit: Option<u32>,
     /// For the admin: only this team's.
     team: Option<String>,
+    /// Only this group's.
+    group: Option<String>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -44,6 +47,9 @@ pub struct DatabaseList {
 #[derive(Serialize, ToSchema)]
 pub struct DatabaseSummary {
     name: String,
+    id: String,
+    #[serde(flatten)]
+    rules: Rules,
     state: Activity,
     /// As of its last suspend or upload, if its compute is slow to say.
     size_bytes: u64,
@@ -83,11 +89,37 @@ pub struct DatabaseDetail {
     idle_timeout_ms: Option<u64>,
     history_ms: u64,
     concurrent_transactions: bool,
-    delete_protection: bool,
+    #[serde(flatten)]
+    rules: Rules,
     /// For the admin: where its layers are listed in the store.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
     head: Option<HeadRef>,
+}
+
+/// Who may do what with a database.
+#[derive(Serialize, ToSchema)]
+pub struct Rules {
+    /// Null if it has no team.
+    group: Option<String>,
+    delete_protection: bool,
+    size_limit_bytes: Option<u64>,
+    block_reads: bool,
+    block_writes: bool,
+}
+
+impl Rules {
+    fn of(row: &Row) -> Self {
+        let Limits { size_bytes: size_limit_bytes, block_reads, block_writes } = row.settings.limits;
+        let group = row.team.as_ref().map(|_| row.extras.group.as_deref().unwrap_or(DEFAULT_GROUP).into());
+        Self {
+            group,
+            delete_protection: row.settings.delete_protection,
+            size_limit_bytes,
+            block_reads,
+            block_writes,
+        }
+    }
 }
 
 /// A setting that is left out stays as it is.
@@ -102,6 +134,13 @@ pub struct SettingsChange {
     pub concurrent_transactions: Option<bool>,
     /// Whether a deletion is refused. It isn't by default.
     pub delete_protection: Option<bool>,
+    /// The size beyond which no commit may grow it. Null lifts the limit.
+    #[serde(default, deserialize_with = "super::teams::given")]
+    pub size_limit_bytes: Option<Option<u64>>,
+    /// Whether all SQL is refused.
+    pub block_reads: Option<bool>,
+    /// Whether commits are refused.
+    pub block_writes: Option<bool>,
 }
 
 impl SettingsChange {
@@ -118,6 +157,11 @@ impl SettingsChange {
             history_ms: self.history_ms.unwrap_or(settings.history_ms),
             concurrent_transactions: self.concurrent_transactions.unwrap_or(settings.concurrent_transactions),
             delete_protection: self.delete_protection.unwrap_or(settings.delete_protection),
+            limits: Limits {
+                size_bytes: self.size_limit_bytes.unwrap_or(settings.limits.size_bytes),
+                block_reads: self.block_reads.unwrap_or(settings.limits.block_reads),
+                block_writes: self.block_writes.unwrap_or(settings.limits.block_writes),
+            },
         })
     }
 }
@@ -133,6 +177,7 @@ impl DatabaseDetail {
             name: grant.name_of(&row),
             id: row.id.to_string(),
             state: activity,
+            rules: Rules::of(&row),
             set_aside_at: None,
             loss: None,
             term: row.term.0,
@@ -147,7 +192,6 @@ impl DatabaseDetail {
             idle_timeout_ms: row.settings.idle_timeout_ms,
             history_ms: row.settings.history_ms,
             concurrent_transactions: row.settings.concurrent_transactions,
-            delete_protection: row.settings.delete_protection,
             head: row.head.filter(|_| *grant == Grant::Admin),
             team: row.team,
         })
@@ -158,19 +202,38 @@ impl DatabaseDetail {
 #[utoipa::path(get, path = "/api/v1/databases", params(Listing), responses((status = 200, body = DatabaseList)))]
 pub async fn list(
     State(gateway): Shared,
-    Caller(grant): Caller,
-    Query(Listing { prefix, after, limit, team }): Query<Listing>,
+    Manager(grant): Manager,
+    Query(Listing { prefix, after, limit, team, group }): Query<Listing>,
 ) -> Result<Json<DatabaseList>> {
     let length = page_length(limit)?;
     let team = grant.acting_for(team)?;
     // A team's list is in the order of the names that the team knows.
     let in_list = |name: String| if team.is_some() { split(&name).0.to_owned() } else { name };
     let after = after.map(in_list);
-    let list = List { team: team.clone(), prefix: prefix.unwrap_or_default(), after, limit: length + 1 };
+    let prefix = match (grant.reach(), prefix.unwrap_or_default()) {
+        (Reach::Prefix(own), asked) if own.starts_with(&asked) => own.clone(),
+        (Reach::Prefix(own), asked) if !asked.starts_with(own) => {
+            return Ok(Json(DatabaseList { databases: Vec::new(), next: None }));
+        }
+        (_, asked) => asked,
+    };
+    let group = match (grant.reach(), group) {
+        (Reach::Group(own), Some(asked)) if *own != asked => {
+            return Err(Failure::forbidden("the token is for another group"));
+        }
+        (Reach::Group(own), _) => Some(own.clone()),
+        (_, Some(_)) if team.is_none() => {
+            return Err(Failure::bad_request("the admin must name the group's team"));
+        }
+        (_, asked) => asked,
+    };
+    let list = List { team: team.clone(), group, prefix, after, limit: length + 1 };
     let mut rows = gateway.node.catalog.call(&list).await?;
     let next = cut_page(&mut rows, length, |row| &row.name).map(in_list);
     let summary = async |row: Row| DatabaseSummary {
         state: Activity::of(&row),
+        id: row.id.to_string(),
+        rules: Rules::of(&row),
         size_bytes: size_bytes(&row, gateway.page_count(&row).await),
         loss: gateway.kind_of_loss(&row),
         name: grant.name_of(&row),
@@ -199,13 +262,21 @@ pub async fn configure(
 ) -> Result<Json<DatabaseDetail>> {
     let settings = change.applied_to(&row.settings)?;
     let command = Command::Configure { database: row.id, version: row.version, settings: settings.clone() };
+    let sets_limit =
+        change.size_limit_bytes.is_some() || change.block_reads.or(change.block_writes).is_some();
     let change = async {
         let applied = gateway.propose(&command).await?;
         // A copy sent again finds its own change already made.
         let Some(after) = applied.row.filter(|after| after.settings == settings) else {
             return Err(applied.verdict.err().unwrap_or(Refusal::Superseded).into());
         };
-        gateway.announce(&row, Some(after.clone())).await;
+        if sets_limit {
+            let unheard =
+                |_| Failure::outcome_unknown("the database's computes may not have heard; repeat the call");
+            gateway.tell_computes(after.clone()).await.map_err(unheard)?;
+        } else {
+            gateway.announce(&row, Some(after.clone())).await;
+        }
         Ok(after)
     };
     let after = gateway.durably(change).await?;

@@ -17,7 +17,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
 use super::databases::{DatabaseDetail, size_bytes};
-use super::extract::{Caller, Input, Name, Query, page_length, rfc3339};
+use super::extract::{Caller, Input, Manager, Name, Query, page_length, rfc3339};
 use super::state::computes_of;
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
@@ -41,7 +41,7 @@ pub struct Deletion {
 pub async fn delete(
     State(gateway): Shared,
     meant: Meant,
-    Caller(grant): Caller,
+    Manager(grant): Manager,
     Name(name): Name,
     Query(Deletion { erase }): Query<Deletion>,
 ) -> Result<StatusCode> {

@@ -7,6 +7,7 @@ use axum::http::request::Parts;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer};
 use tidewell_core::Timestamp;
+use tidewell_wire::keyring::{Access, Reach};
 use tidewell_wire::row::Row;
 
 use crate::auth::{Grant, bearer};
@@ -20,8 +21,11 @@ const BODY_BYTES_MAX: usize = 64 << 10;
 const PAGE_LENGTH: u32 = 100;
 pub const PAGE_LENGTH_MAX: u32 = 1000;
 
-/// The admin, or a team.
+/// The admin, or a token that manages all of a team.
 pub struct Caller(pub Grant);
+
+/// The same, or a token that manages only a group or a prefix. The call must keep to its reach.
+pub struct Manager(pub Grant);
 
 pub struct Admin;
 
@@ -48,8 +52,22 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
     type Rejection = Failure;
 
     async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Result<Self> {
+        match Manager::from_request_parts(parts, gateway).await?.0 {
+            grant if *grant.reach() == Reach::All => Ok(Self(grant)),
+            _ => Err(Failure::forbidden("this call needs a token for all of the team's databases")),
+        }
+    }
+}
+
+impl FromRequestParts<Arc<Gateway>> for Manager {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Result<Self> {
         match gateway.authority.authenticate(bearer(&parts.headers)).await? {
             Grant::Database { .. } => Err(Failure::forbidden("a database's token reaches only its SQL")),
+            grant if grant.access() != Access::Manage => {
+                Err(Failure::forbidden("the token runs SQL, and manages nothing"))
+            }
             grant => gateway.authority.confirm(&grant).await.map(|()| Self(grant)),
         }
     }
@@ -89,7 +107,7 @@ impl FromRequestParts<Arc<Gateway>> for Database {
 
     async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Result<Self> {
         let meant = Meant::from_request_parts(parts, gateway).await?;
-        let Caller(grant) = Caller::from_request_parts(parts, gateway).await?;
+        let Manager(grant) = Manager::from_request_parts(parts, gateway).await?;
         let Name(name) = Name::from_request_parts(parts, gateway).await?;
         Ok(Self { row: gateway.lookup(&grant, &name, meant).await?, grant })
     }

@@ -22,7 +22,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::Shared;
 use super::create::with_head;
 use super::databases::{DatabaseDetail, SettingsChange};
-use super::extract::{Caller, Database, Name, Query};
+use super::extract::{Database, Manager, Name, Query};
 use super::history::{Pinned, Point};
 use crate::auth::Grant;
 use crate::body::Lingering;
@@ -74,6 +74,7 @@ pub struct ImportSettings {
     delete_protection: Option<bool>,
     /// For the admin: the team that will own it.
     team: Option<String>,
+    group: Option<String>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -90,22 +91,30 @@ pub struct ImportedDatabase {
     responses((status = 201, body = ImportedDatabase)))]
 pub async fn import(
     State(gateway): Shared,
-    caller: Result<Caller>,
+    caller: Result<Manager>,
     name: Result<Name>,
     settings: Result<Query<ImportSettings>>,
     body: Body,
 ) -> Result<(StatusCode, Json<ImportedDatabase>)> {
     let body = Lingering::new(body);
-    let (Caller(grant), Name(name)) = (caller?, name?);
+    let (Manager(grant), Name(name)) = (caller?, name?);
     let Query(ImportSettings {
         idle_timeout_ms,
         history_ms,
         concurrent_transactions,
         delete_protection,
         team,
+        group,
     }) = settings?;
-    let settings = SettingsChange { idle_timeout_ms, history_ms, concurrent_transactions, delete_protection };
+    let settings = SettingsChange {
+        idle_timeout_ms,
+        history_ms,
+        concurrent_transactions,
+        delete_protection,
+        ..SettingsChange::default()
+    };
     let row = gateway.new_row(&grant, name, team, settings).await?;
+    let row = gateway.in_group(&grant, row, group).await?;
     gateway.check_name_is_free(&row.name).await?;
     let (row, notes) = gateway.to_the_end(gateway.clone().import(grant.clone(), row, body)).await?;
     let Json(database) = DatabaseDetail::new(row.into(), &grant);
@@ -166,7 +175,12 @@ impl Gateway {
         turn.map_err(|_| Failure::overloaded(format!("too many {kind} are running"), 5000))
     }
 
-    async fn import(self: Arc<Self>, grant: Grant, row: Row, body: Lingering) -> Result<(Row, Vec<String>)> {
+    pub(super) async fn import(
+        self: Arc<Self>,
+        grant: Grant,
+        row: Row,
+        body: Lingering,
+    ) -> Result<(Row, Vec<String>)> {
         if body.bytes_left() > FILE_BYTES_MAX {
             return Err(transfer::Error::TooLarge { bytes_max: FILE_BYTES_MAX }.into());
         }
@@ -176,7 +190,7 @@ impl Gateway {
             Some(team) => self.team(&grant, team).await?.storage_room(),
             None => None,
         };
-        let bytes_max = room.map_or(FILE_BYTES_MAX, |room| room.min(FILE_BYTES_MAX));
+        let bytes_max = room.into_iter().chain(row.settings.limits.size_bytes).fold(FILE_BYTES_MAX, u64::min);
         let _turn = self.transfer_turn(&row).await?;
         let chunks = futures::stream::try_unfold((body, self.bodies.pace()), async |(mut body, mut pace)| {
             let chunk = pace.next(&mut body).await.map_err(|failure| io::Error::other(failure.message))?;

@@ -10,9 +10,11 @@ mod deletion;
 mod extract;
 mod files;
 mod history;
+mod keyring;
 mod losses;
 mod nodes;
 mod pace;
+mod platform;
 mod rebuild;
 mod rename;
 mod set_aside;
@@ -23,6 +25,7 @@ mod suspend;
 mod teams;
 mod tokens;
 mod upgrade;
+mod upload;
 mod usage;
 
 use std::sync::Arc;
@@ -42,6 +45,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 pub use self::files::Transfers;
+use self::keyring::{groups, named_tokens, signing_keys};
 pub use self::pace::Pace;
 use crate::failure::{ErrorBody, Failure, Result};
 use crate::gateway::Gateway;
@@ -84,6 +88,13 @@ pub fn router(gateway: Arc<Gateway>) -> anyhow::Result<Router> {
         .routes(routes!(teams::set_quota))
         .routes(routes!(tokens::issue_for_team, tokens::revoke_for_team))
         .routes(routes!(teams::account))
+        .routes(routes!(groups::list_groups, groups::create_group))
+        .routes(routes!(groups::delete_group))
+        .routes(routes!(groups::issue_for_group, groups::revoke_for_group))
+        .routes(routes!(named_tokens::list_tokens, named_tokens::create_token))
+        .routes(routes!(named_tokens::revoke_token))
+        .routes(routes!(signing_keys::list_keys, signing_keys::add_key))
+        .routes(routes!(signing_keys::remove_key))
         .routes(routes!(nodes::list_nodes))
         .routes(routes!(nodes::drain, nodes::undrain))
         .routes(routes!(nodes::retire))
@@ -95,18 +106,22 @@ pub fn router(gateway: Arc<Gateway>) -> anyhow::Result<Router> {
     describe_common_parts(&mut description);
     let calls = strays::Calls::new(gateway.clone(), &description);
     let description = Bytes::from(description.to_pretty_json()?);
-    Ok(router
+    let own = router
         .route_layer(axum::middleware::from_fn_with_state(calls, strays::refuse))
         .route_layer(axum::middleware::from_fn_with_state(gateway.clone(), audit::record))
         .route("/api/v1/openapi.json", get(([(header::CONTENT_TYPE, "application/json")], description)))
         .merge(crate::console::router())
+        .route("/v1/upload", axum::routing::post(upload::upload))
         .route("/health", get(health))
         .route("/version", get(concat!("tidewell ", env!("CARGO_PKG_VERSION"), "\n")))
         .fallback(async || Failure::not_found("there is no such call: /api/v1/openapi.json lists them"))
-        .method_not_allowed_fallback(async || {
-            Failure::new(StatusCode::METHOD_NOT_ALLOWED, "METHOD_NOT_ALLOWED", "the call has no such method")
-        })
-        .with_state(gateway))
+        .method_not_allowed_fallback(no_such_method)
+        .with_state(gateway.clone());
+    Ok(platform::router(gateway, own.clone()).merge(own))
+}
+
+async fn no_such_method() -> Failure {
+    Failure::new(StatusCode::METHOD_NOT_ALLOWED, "METHOD_NOT_ALLOWED", "the call has no such method")
 }
 
 /// Every call takes a token, and fails with the same body.

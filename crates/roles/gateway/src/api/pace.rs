@@ -86,7 +86,7 @@ mod tests {
                 *served += 1;
                 *served
             };
-            pace.run(&Grant::Team { name: team.into(), id: 1, epoch: 0 }, 4, serve).await
+            pace.run(&Grant::for_team(team, 1, 0), 4, serve).await
         };
         let other = async {
             sleep(Duration::from_millis(1)).await;

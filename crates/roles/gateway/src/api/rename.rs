@@ -32,6 +32,7 @@ pub async fn rename(
     Input(Renaming { name }): Input<Renaming>,
 ) -> Result<Json<DatabaseDetail>> {
     let name = another_name(&row, &name)?;
+    grant.require_reach(&Row { name: name.clone(), ..row.clone() })?;
     let command = Command::Rename { database: row.id, version: row.version, name: name.clone() };
     let change = async {
         let begun = gateway.command(&command).await?.ok_or(Refusal::NotFound)?;

@@ -45,7 +45,7 @@ pub struct NewQuota {
     awake: Option<Option<u64>>,
 }
 
-fn given<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Option<Option<u64>>, D::Error> {
+pub(super) fn given<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Option<Option<u64>>, D::Error> {
     Option::deserialize(from).map(Some)
 }
 
@@ -134,10 +134,15 @@ impl Gateway {
 
     /// Refuses early what the catalog would refuse after long work: a new database of this size.
     pub(super) async fn check_room(&self, row: &Row, size_bytes: u64) -> Result<()> {
+        if let Some(limit) = row.settings.limits.size_bytes.filter(|limit| size_bytes > *limit) {
+            return Err(Failure::too_large(format_args!(
+                "the file is over the database's size limit of {limit} bytes"
+            )));
+        }
         let Some(name) = &row.team else { return Ok(()) };
         let Team { quota, totals, .. } = self.team(&Grant::Admin, name).await?;
         let limits = [
-            ("databases", quota.databases, totals.databases + 1),
+            ("databases", quota.databases, totals.databases + u64::from(row.extras.replaces.is_none())),
             ("stored bytes", quota.stored_bytes, totals.charged_bytes().saturating_add(size_bytes)),
         ];
         limits.into_iter().try_for_each(|(what, limit, wanted)| match limit {
@@ -218,7 +223,7 @@ pub async fn create_team(
     let id = rand::random();
     let command = Command::CreateTeam { name: name.clone(), id, quota: quota.unwrap_or_default().into() };
     gateway.durably(gateway.command(&command)).await?;
-    let token = gateway.authority.issue(&Grant::Team { name: name.clone(), id, epoch: 0 });
+    let token = gateway.authority.issue(&Grant::for_team(&name, id, 0));
     Ok((StatusCode::CREATED, Json(CreatedTeam { name, token })))
 }
 

@@ -1,13 +1,16 @@
-//! Making and revoking tokens. None is stored, so a revocation covers all of a database's or a team's at once.
+//! Making and revoking the tokens of databases and of teams. None is stored, so a revocation covers all of a database's or a team's at once.
 
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tidewell_core::Timestamp;
+use tidewell_core::{TeamId, Timestamp};
 use tidewell_hrana::code;
 use tidewell_node::TEAM_LEASE;
 use tidewell_wire::catalog::{Command, Refusal, RowsChanged};
+use tidewell_wire::keyring::ReadRevocations;
+use tidewell_wire::names::ReadAllOusted;
 use tidewell_wire::row::Row;
 use tidewell_wire::team::TeamRevoked;
 use utoipa::{IntoParams, ToSchema};
@@ -30,9 +33,9 @@ pub enum Access {
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct TokenRequest {
-    access: Access,
+    pub access: Access,
     /// Without it, the token lasts until it is revoked.
-    expires_in_s: Option<u64>,
+    pub expires_in_s: Option<u64>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -49,6 +52,13 @@ pub struct Token {
     expires_at: Option<String>,
 }
 
+pub(super) fn expiry(expires_in_s: Option<u64>) -> Result<Option<Timestamp>> {
+    if expires_in_s.is_some_and(|seconds| !(1..=LIFE_S_MAX).contains(&seconds)) {
+        return Err(Failure::bad_request(format_args!("expires_in_s must be from 1 to {LIFE_S_MAX}")));
+    }
+    Ok(expires_in_s.map(|seconds| Timestamp(Timestamp::now().0 + seconds * 1000)))
+}
+
 /// Make a token for one database's SQL
 #[utoipa::path(post, path = "/api/v1/databases/{name}/tokens", params(("name" = String, Path)),
     request_body = TokenRequest, responses((status = 200, body = Token)))]
@@ -57,14 +67,10 @@ pub async fn issue(
     Database { grant, row }: Database,
     Input(TokenRequest { access, expires_in_s }): Input<TokenRequest>,
 ) -> Result<Json<Token>> {
-    if expires_in_s.is_some_and(|seconds| !(1..=LIFE_S_MAX).contains(&seconds)) {
-        return Err(Failure::bad_request(format_args!("expires_in_s must be from 1 to {LIFE_S_MAX}")));
-    }
+    let expires = expiry(expires_in_s)?;
     // The row was then read before any revocation of the team's tokens, which will therefore cover this one.
     gateway.authority.confirm(&grant).await?;
-    let expires = expires_in_s.map(|seconds| Timestamp(Timestamp::now().0 + seconds * 1000));
-    let token = gateway.authority.issue(&Grant::for_database(&row, access == Access::ReadOnly, expires));
-    Ok(Json(Token { token, expires_at: expires.map(rfc3339) }))
+    Ok(gateway.token_for(&Grant::for_database(&row, access == Access::ReadOnly, expires)))
 }
 
 /// Revoke all of a database's tokens
@@ -82,7 +88,10 @@ pub async fn revoke(State(gateway): Shared, Database { row, .. }: Database) -> R
     responses((status = 200, body = Token)))]
 pub async fn issue_for_team(State(gateway): Shared, _: Admin, Name(name): Name) -> Result<Json<Token>> {
     let team = gateway.team(&Grant::Admin, &name).await?;
-    Ok(Json(Token { token: gateway.authority.issue(&Grant::for_team(&team)), expires_at: None }))
+    Ok(Json(Token {
+        token: gateway.authority.issue(&Grant::for_team(&name, team.id, team.token_epoch)),
+        expires_at: None,
+    }))
 }
 
 /// Revoke all of a team's tokens, and those of its databases
@@ -97,28 +106,10 @@ pub async fn revoke_for_team(
     Name(name): Name,
     Query(TeamRevocation { keep_database_tokens }): Query<TeamRevocation>,
 ) -> Result<StatusCode> {
-    let unheard = |failure: Failure| {
-        unfinished(format!("some of the team's databases may still take the tokens ({})", failure.message))
-    };
     let revocation = async {
         let epoch = gateway.team(&Grant::Admin, &name).await?.token_epoch;
         gateway.command(&Command::RevokeTeamTokens { name: name.clone(), epoch }).await?;
-        // The margin is for clocks that run at different rates.
-        let leases_end = tokio::time::sleep(TEAM_LEASE.mul_f32(1.02));
-        // A primary goes by this while the catalog is silent. After a rebuild it may have risen by more than one.
-        let epoch = gateway.team(&Grant::Admin, &name).await.map_err(unheard)?.token_epoch;
-        let news = |row: &Row| TeamRevoked { database: row.id, epoch };
-        let visit = async |row: Row| {
-            let told = gateway.tell_primary(row.clone(), news);
-            if keep_database_tokens == Some(true) {
-                return told.await.map(drop);
-            }
-            let (told, revoked) = tokio::join!(told, gateway.revoke_tokens(row));
-            told.and(revoked)
-        };
-        gateway.for_each_database(&name, visit).await.map_err(unheard)?;
-        leases_end.await;
-        Ok(())
+        gateway.spread_revocations(&Grant::Admin, &name, |_| keep_database_tokens != Some(true)).await
     };
     gateway.durably(revocation).await?;
     Ok(StatusCode::NO_CONTENT)
@@ -130,6 +121,61 @@ fn unfinished(why: impl std::fmt::Display) -> Failure {
 }
 
 impl Gateway {
+    pub(super) fn token_for(&self, grant: &Grant) -> Json<Token> {
+        Json(Token { token: self.authority.issue(grant), expires_at: grant.expires().map(rfc3339) })
+    }
+
+    /// Returns once no node takes a token of the team's that the catalog has revoked. It also revokes the tokens of the
+    /// databases that `also` picks.
+    pub(super) async fn spread_revocations(
+        &self,
+        caller: &Grant,
+        team: &str,
+        also: impl Fn(&Row) -> bool,
+    ) -> Result<()> {
+        // The margin is for clocks that run at different rates.
+        let leases_end = tokio::time::sleep(TEAM_LEASE.mul_f32(1.02));
+        let tell_all = async {
+            let shares = &self.revocations;
+            let _turn = self
+                .turn(
+                    caller.team().map_or_else(|| shares.exempt(), |team| shares.of(TeamId::of(Some(team)))),
+                    "revocations",
+                )
+                .await?;
+            let (_, revocations) =
+                self.node.catalog.call(&ReadRevocations(team.into())).await?.unwrap_or_default();
+            let news =
+                |database| TeamRevoked { database, team: team.into(), revocations: revocations.clone() };
+            let visit = async |row: Row| {
+                let told = self.tell_primary(row.clone(), |row| news(Some(row.id)));
+                if !also(&row) {
+                    return told.await.map(drop);
+                }
+                let (told, revoked) = tokio::join!(told, self.revoke_tokens(row));
+                told.and(revoked)
+            };
+            self.for_each_database(team, visit).await?;
+            Ok((news(None), self.node.catalog.call(&ReadAllOusted).await?))
+        };
+        let (news, ousted) = tell_all.await.map_err(|failure: Failure| {
+            unfinished(format!(
+                "some of the team's databases may still take the tokens ({})",
+                failure.message
+            ))
+        })?;
+        // A primary that has been replaced unawares goes by what it was told, for as long as it answers reads.
+        join_all(ousted.iter().map(|(node, left)| self.ask_or_outwait(node, *left, &news))).await;
+        leases_end.await;
+        Ok(())
+    }
+
+    /// Returns once every compute that can still answer for a database has its row.
+    pub(super) async fn tell_computes(&self, row: Row) -> Result<()> {
+        // A primary has no lease to outwait, since commits must not need the catalog.
+        self.tell_readers(self.tell_primary(row, |row| RowsChanged(vec![row.clone()])).await?).await
+    }
+
     async fn revoke_tokens(&self, row: Row) -> Result<()> {
         let applied =
             self.propose(&Command::RevokeTokens { database: row.id, epoch: row.token_epoch }).await?;
@@ -137,9 +183,6 @@ impl Gateway {
             return Err(applied.verdict.err().unwrap_or(Refusal::Superseded).into());
         };
         self.routes.forget_database(&row);
-        // A primary has no lease to outwait, since commits must not need the catalog.
-        let news = |row: &Row| RowsChanged(vec![row.clone()]);
-        let told = async { self.tell_readers(self.tell_primary(after, news).await?).await };
-        told.await.map_err(|_| unfinished("the database's computes may not have heard"))
+        self.tell_computes(after).await.map_err(|_| unfinished("the database's computes may not have heard"))
     }
 }

@@ -161,7 +161,7 @@ fn a_teams_databases_draw_on_one_share() {
 
     let bodies = Bodies::new(std::time::Duration::ZERO);
     let payer = |team: &str, name| {
-        let grant = &Grant::Team { name: team.into(), id: 1, epoch: 0 };
+        let grant = &Grant::for_team(team, 1, 0);
         bodies.payer(Destination { grant, name, meant: crate::routing::Meant::now(), replica: false })
     };
     let mut all = bodies.charge(payer("red", "a"), SHARE_BYTES - 1).unwrap();

@@ -141,13 +141,16 @@ impl Gateway {
             }
             let find = async {
                 // A team's token may have come in unchecked, and must then wake nothing.
-                if to.grant.team().is_some() {
-                    self.authority.check(to.grant).await?;
-                }
-                match errand.may_wake() {
-                    true => self.routes.find(to).await.map(Either::Left),
-                    false => Box::pin(self.routes.find_awake(to)).await.map(Either::Right),
-                }
+                let check = async {
+                    if to.grant.team().is_some() { self.authority.check(to.grant).await } else { Ok(()) }
+                };
+                let ask = async {
+                    Ok(match errand.may_wake() {
+                        true => self.routes.find(to).await.map(Either::Left),
+                        false => Box::pin(self.routes.find_awake(to)).await.map(Either::Right),
+                    })
+                };
+                tokio::try_join!(check, ask)?.1
             };
             let found = async {
                 tokio::select! {

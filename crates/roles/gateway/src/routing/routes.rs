@@ -254,6 +254,9 @@ impl Routes {
             self.row(to).await?;
             return Err(Failure::unavailable("the catalog's leader is changing"));
         }
+        if placement.row.extras.awaits_upload {
+            return Err(Failure::conflict("CONFLICT", "the database awaits its file, at POST /v1/upload"));
+        }
         *flight.turn.lock() =
             turn.filter(|_| is_idle(&placement.row)).map(|turn| turn.assigned_to(&placement.row.team));
         Ok((placement, route))

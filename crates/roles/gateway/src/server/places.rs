@@ -155,7 +155,7 @@ mod tests {
     use super::*;
 
     fn team(name: &str) -> Grant {
-        Grant::Team { name: name.into(), id: 1, epoch: 0 }
+        Grant::for_team(name, 1, 0)
     }
 
     async fn take_all(places: &Arc<Places>, grant: &Grant) -> Vec<Arc<Place>> {

@@ -2,10 +2,12 @@
 
 use std::sync::OnceLock;
 
+use axum::http::request::Parts;
 use axum::http::{Request, header};
 use tidewell_hrana::{Dialect, Manner};
 use tidewell_wire::compute;
-use tidewell_wire::names::{name_in_label, split};
+use tidewell_wire::keyring::Reach;
+use tidewell_wire::names::{join, name_in_label, split};
 
 use super::caller::Caller;
 use super::mark;
@@ -71,6 +73,18 @@ impl Address {
             endpoint => endpoint != Endpoint::Unknown,
         };
         is_ours.then_some(address)
+    }
+
+    /// For a call that isn't SQL, but names its database in the same ways.
+    pub fn of_head(head: &Parts, domain: &str) -> Self {
+        let mut address = Self::parse(head.uri.path());
+        address.meant = head.extensions.get().copied().unwrap_or(address.meant);
+        address.complete(
+            |name| head.headers.get(name).map(|value| value.as_bytes()),
+            std::iter::empty(),
+            domain,
+        );
+        address
     }
 
     /// Skips empty segments, since some clients double the slash after a base URL.
@@ -164,6 +178,9 @@ impl Address {
                     .label(asked, grant)
                     .map_or_else(|| grant.full_name(asked), |label| grant.full_name_of_host(label))?;
                 Ok(self.full_name.get_or_init(|| full))
+            }
+            (None, _) if let Reach::Database(name) = grant.reach() => {
+                Ok(self.full_name.get_or_init(|| join(name, grant.team())))
             }
             (None, _) => Err(Failure::bad_request(
                 "the request names no database: use a URL that ends in /db/NAME/, or a database's own token. \

@@ -15,7 +15,6 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use super::stranded;
-use crate::auth::Grant;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
 use crate::routing::{Destination, Errand, Pending};
@@ -150,7 +149,7 @@ impl Errand for Forwarding<'_> {
 
     fn call(&self, target: Target, resent: bool) -> Sql {
         let Query { id: request, to, endpoint, manner, ref body, min_position, .. } = *self.query;
-        let read_only = matches!(to.grant, Grant::Database { read_only: true, .. });
+        let read_only = to.grant.access() == tidewell_wire::keyring::Access::ReadOnly;
         let token = self.gateway.authority.token(to.grant);
         Sql {
             id: rand::random(),

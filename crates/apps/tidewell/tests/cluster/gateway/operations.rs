@@ -16,7 +16,10 @@ async fn every_described_call_exists_needs_a_token_and_is_in_the_manual() {
     let cluster = start(&[]).await;
     let stranger = cluster.api().with_token("");
     let description = stranger.get("openapi.json").await;
-    let manual = include_str!("../../../../../../docs/api.md");
+    let manual = concat!(
+        include_str!("../../../../../../docs/api.md"),
+        include_str!("../../../../../../docs/tokens.md")
+    );
     let mut ids = BTreeSet::new();
     for (path, operations) in description["paths"].as_object().unwrap() {
         for (method, operation) in operations.as_object().unwrap() {

@@ -20,6 +20,8 @@ enum End {
     Revoked,
     Expired,
     TeamRevoked,
+    NamedRevoked,
+    GroupExpired,
 }
 
 /// A database of its own with one row, and a token for it that ends in one of the ways.
@@ -35,9 +37,17 @@ impl Tenant {
         let (admin, name) = (cluster.api(), format!("{name}-{end:?}").to_lowercase());
         let team = with_new_token(&admin, "teams", json!({"name": name})).await;
         team.create(&name).await.run("CREATE TABLE t (x); INSERT INTO t VALUES ('before')").await;
-        let life = matches!(end, End::Expired).then_some(LIFE_S);
-        let request = json!({"access": "read_write", "expires_in_s": life});
-        let own = with_new_token(&team, &format!("databases/{name}/tokens"), request).await;
+        let life = matches!(end, End::Expired | End::GroupExpired).then_some(LIFE_S);
+        let mut request = json!({"access": "read_write", "expires_in_s": life});
+        let path = match end {
+            End::NamedRevoked => {
+                request["name"] = "app".into();
+                "tokens".into()
+            }
+            End::GroupExpired => "groups/default/tokens".into(),
+            _ => format!("databases/{name}/tokens"),
+        };
+        let own = with_new_token(&team, &path, request).await;
         Self { api: if matches!(end, End::TeamRevoked) { team } else { own }, name, end, admin }
     }
 
@@ -45,7 +55,8 @@ impl Tenant {
         let path = match self.end {
             End::Revoked => format!("databases/{}/tokens", self.name),
             End::TeamRevoked => format!("teams/{}/tokens?keep_database_tokens=true", self.name),
-            End::Expired => return tokio::time::sleep(Duration::from_secs(LIFE_S)).await,
+            End::NamedRevoked => format!("tokens/app?team={}", self.name),
+            End::Expired | End::GroupExpired => return tokio::time::sleep(Duration::from_secs(LIFE_S)).await,
         };
         self.admin.call("DELETE", &path, Value::Null).await.unwrap();
     }
@@ -56,7 +67,11 @@ impl Tenant {
 }
 
 async fn in_every_way(test: impl AsyncFn(End)) {
-    join_all([End::Revoked, End::Expired, End::TeamRevoked].map(|end| test(end))).await;
+    join_all(
+        [End::Revoked, End::Expired, End::TeamRevoked, End::NamedRevoked, End::GroupExpired]
+            .map(|end| test(end)),
+    )
+    .await;
 }
 
 /// The body up to its end, and whether that was a clean one.

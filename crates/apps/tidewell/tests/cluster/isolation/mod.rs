@@ -3,7 +3,9 @@
 mod compute_shares;
 mod gateway_shares;
 mod management;
+mod named_tokens;
 mod names;
+mod own_signed;
 mod quotas;
 mod schemas;
 mod stopping;

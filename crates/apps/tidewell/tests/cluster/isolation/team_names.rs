@@ -16,7 +16,7 @@ async fn two_mains(cluster: &Cluster) -> [Api; 2] {
     [red, blue]
 }
 
-async fn status(api: &Api, name: &str) -> u16 {
+pub async fn status(api: &Api, name: &str) -> u16 {
     api.database(name).script("SELECT 1").await.map_or_else(|failure| failure.status, |_| 200)
 }
 

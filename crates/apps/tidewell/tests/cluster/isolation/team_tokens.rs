@@ -10,7 +10,7 @@ use super::{granted, team};
 use crate::start;
 
 /// Returns when no node has a lease left.
-async fn end_catalog(cluster: &Cluster) {
+pub async fn end_catalog(cluster: &Cluster) {
     for member in cluster.names("catalog") {
         cluster.kill(&member).await;
     }

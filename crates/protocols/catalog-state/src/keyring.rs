@@ -1,0 +1,122 @@
+//! Teams' [keyrings](tidewell_wire::keyring). The revoked serials are stored apart, since every wake reads them.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use tidewell_core::{Format, Timestamp};
+use tidewell_wire::catalog::Refusal;
+use tidewell_wire::keyring::{DEFAULT_GROUP, Key, KeyChange, Keyring, Kind, Purpose, Reach, Revocations};
+use tidewell_wire::rebuild::is_suspension;
+use tidewell_wire::row::Row;
+use tidewell_wire::team::Team;
+
+use crate::op::{Verdict, require};
+use crate::table::{has_any, load};
+use crate::{Table, TableMut, keys, read};
+
+const SERIALS_IN_AN_ERA: u64 = 1 << 32;
+
+#[derive(Default, Serialize, Deserialize)]
+struct StoredKeyring(Keyring);
+
+impl Format for StoredKeyring {
+    const NAME: &'static str = "team's keyring";
+    const MAGIC: [u8; 4] = *b"TWkr";
+    const VERSION: u16 = 1;
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Revoked(Vec<Range<u64>>);
+
+impl Format for Revoked {
+    const NAME: &'static str = "list of revoked serials";
+    const MAGIC: [u8; 4] = *b"TWks";
+    const VERSION: u16 = 1;
+}
+
+/// It lacks the keys that have expired, or that a revocation of all the team's tokens has ended.
+pub fn keyring(table: &impl Table, now: Timestamp, team: &str) -> Option<(Team, Keyring)> {
+    let team = read::team(table, team)?;
+    let StoredKeyring(mut ring) = load(table, &keys::keyring(&team.name)).unwrap_or_default();
+    ring.keys.retain(|key| match &key.purpose {
+        Purpose::Group => true,
+        Purpose::Token(terms) if terms.expires.is_some_and(|expires| expires <= now) => false,
+        _ => key.epoch >= team.token_epoch || is_suspension(team.token_epoch),
+    });
+    Some((team, ring))
+}
+
+pub fn revocations(table: &impl Table, team: &str) -> Option<(u64, Revocations)> {
+    let Revoked(serials) = load(table, &keys::revoked(team)).unwrap_or_default();
+    read::team(table, team).map(|team| (team.id, Revocations { epoch: team.token_epoch, serials }))
+}
+
+fn save(table: &mut impl TableMut, team: &str, ring: Keyring) {
+    let live = || ring.keys.iter().map(|key| key.serial);
+    let gaps = [0].into_iter().chain(live().map(|serial| serial + 1)).zip(live().chain([ring.next_serial]));
+    let revoked = gaps.map(|(start, end)| start..end).filter(|gap| !gap.is_empty());
+    table.put(&keys::revoked(team), &Revoked(revoked.collect()).encode());
+    table.put(&keys::keyring(team), &StoredKeyring(ring).encode());
+}
+
+pub(crate) fn change(table: &mut impl TableMut, now: Timestamp, team: &str, change: KeyChange) -> Verdict {
+    let (_, mut ring) = keyring(table, now, team).ok_or(Refusal::NotFound)?;
+    let renumbered = match change {
+        KeyChange::Add(key) if ring.keys.iter().any(|known| known.id == key.id) => None,
+        KeyChange::Add(key) => {
+            let Revoked(revoked) = load(table, &keys::revoked(team)).unwrap_or_default();
+            require(revoked.last().is_none_or(|last| last.end <= key.serial))?;
+            admit(&ring, &key).map(|()| Some(*key))?
+        }
+        KeyChange::Remove { id } => {
+            let removed = ring.keys.extract_if(.., |key| key.id == id).next();
+            if let Some(Key { name, purpose: Purpose::Group, .. }) = removed {
+                if name == DEFAULT_GROUP {
+                    return Err(Refusal::Conflict(format!("every team keeps the group `{name}`")));
+                } else if has_any(table, &keys::in_group(team, &name, "")) {
+                    return Err(Refusal::Conflict(format!(
+                        "the group `{name}` still has databases: delete them first"
+                    )));
+                }
+                // They would otherwise open a later group of the name.
+                let reach = Reach::Group(name);
+                ring.keys
+                    .retain(|key| !matches!(&key.purpose, Purpose::Token(terms) if terms.reach == reach));
+            }
+            None
+        }
+        KeyChange::Rotate { serial } => ring.keys.extract_if(.., |key| key.serial == serial).next(),
+    };
+    if let Some(key) = renumbered {
+        ring.keys.push(Key { serial: ring.next_serial, ..key });
+        ring.next_serial += 1;
+    }
+    save(table, team, ring);
+    Ok(())
+}
+
+fn admit(ring: &Keyring, key: &Key) -> Verdict {
+    let (kind, most) = (key.kind(), key.kind().count_max());
+    if ring.find(kind, &key.name).is_some() {
+        Err(Refusal::NameTaken)
+    } else if ring.keys.iter().filter(|known| known.kind() == kind).count() >= most {
+        Err(Refusal::Quota(format!("a team can have at most {most} {}s", kind.noun())))
+    } else {
+        Ok(())
+    }
+}
+
+pub(crate) fn require_group(table: &impl Table, row: &Row) -> Verdict {
+    let Some(group) = &row.extras.group else { return Ok(()) };
+    match row.team.as_ref().and_then(|team| load(table, &keys::keyring(team))) {
+        Some(StoredKeyring(ring)) if ring.find(Kind::Group, group).is_some() => Ok(()),
+        _ => Err(Refusal::Conflict(format!("there is no group named `{group}`: create it first"))),
+    }
+}
+
+/// Revokes every serial that a lost catalog may have given out since this table's backup. Nobody could list such a token,
+/// or revoke it singly.
+pub(crate) fn pass_lost_serials(table: &mut impl TableMut, team: &str, era: u64) {
+    let StoredKeyring(ring) = load(table, &keys::keyring(team)).unwrap_or_default();
+    save(table, team, Keyring { next_serial: ring.next_serial.max(era * SERIALS_IN_AN_ERA), ..ring });
+}

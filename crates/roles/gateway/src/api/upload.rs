@@ -1,0 +1,38 @@
+//! The file for a database that awaits one. It comes to the database's own host, under any token that may write there.
+//!
+//! The file is imported under a new id, so a failed upload leaves nothing behind, and can be tried again. The new row then
+//! takes the place of the one that waited.
+
+use axum::Json;
+use axum::extract::{Request, State};
+use serde_json::{Value, json};
+use tidewell_core::{DatabaseId, Timestamp};
+use tidewell_wire::keyring::Access;
+use tidewell_wire::row::Row;
+
+use super::Shared;
+use crate::auth::bearer;
+use crate::body::Lingering;
+use crate::failure::{Failure, Result};
+use crate::sql::Address;
+
+pub async fn upload(State(gateway): Shared, request: Request) -> Result<Json<Value>> {
+    let (head, body) = request.into_parts();
+    let (body, address) = (Lingering::new(body), Address::of_head(&head, &gateway.options.domain));
+    let grant = gateway.authority.authenticate(bearer(&head.headers)).await?;
+    let waiting = gateway.routes.row(address.destination(&grant)?).await?;
+    if grant.access() == Access::ReadOnly {
+        return Err(Failure::forbidden("the token is read-only"));
+    } else if !waiting.extras.awaits_upload {
+        return Err(Failure::conflict(
+            "CONFLICT",
+            "the database awaits no upload: it needs a seed of type database_upload, and takes one file",
+        ));
+    }
+    let Row { id, name, team, settings, token_epoch, extras, .. } = waiting;
+    let mut row =
+        Row { team, settings, token_epoch, ..Row::new(DatabaseId::drawn_at(Timestamp::now()), name) };
+    (row.extras.group, row.extras.replaces) = (extras.group, Some(id));
+    let (_, notes) = gateway.to_the_end(gateway.clone().import(grant, row, body)).await?;
+    Ok(Json(json!({"notes": notes})))
+}
