@@ -74,6 +74,8 @@ struct Lane {
     path: Vec<PathStep>,
     direction: isize,
     is_interior: bool,
+    /// Present if its pages are the parents of leaves: those that it has asked for, and that have yet to come.
+    unopened: Option<Vec<u32>>,
     /// The pages that SQLite should read next at this level, and how many of them have been asked for.
     ahead: VecDeque<u32>,
     asked: usize,
@@ -201,6 +203,7 @@ impl ReadAhead {
                 path: path[..depth].to_vec(),
                 direction: run.direction,
                 is_interior: is_interior || !is_own,
+                unopened: (!is_interior && depth + 1 == path.len()).then(Vec::new),
                 ahead: VecDeque::new(),
                 asked: 0,
                 overflows: VecDeque::new(),
@@ -301,7 +304,22 @@ impl Lane {
             let end = window.min(self.ahead.len()).max(self.asked);
             let predictor = if self.is_interior { Predictor::ScanInterior } else { Predictor::ScanLeaves };
             prefetcher.ask(predictor, self.ahead.range(self.asked..end).copied());
+            self.unopened.iter_mut().for_each(|unopened| unopened.extend(self.ahead.range(self.asked..end)));
             self.asked = end;
         }
+        self.open_parents(prefetcher);
+    }
+
+    /// Asks for one leaf of each parent that has come, which brings the others to the page server. The parent brought them
+    /// only if it came from the store, and not from a cache or a hot set.
+    fn open_parents(&mut self, prefetcher: Prefetcher<'_>) {
+        let (Some(unopened), mut leaves) = (&mut self.unopened, Vec::new()) else { return };
+        unopened.drain(..unopened.len().saturating_sub(self.asked));
+        unopened.retain(|&page| {
+            let parent = cached_interior(prefetcher.snapshot, page);
+            let is_missing = |&leaf: &u32| cached(prefetcher.snapshot, leaf).is_none();
+            parent.map(|parent| leaves.extend(parent.children().find(is_missing))).is_none()
+        });
+        prefetcher.ask(Predictor::ScanLeaves, leaves);
     }
 }
