@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Clue, DatabaseId, Generation, PageNo, Position};
 
+/// The most that a hot set keeps of what computes have learned of its database's queries.
+pub const PLAYBOOK_BYTES_MAX: usize = 120 << 10;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HotSet {
     pub habit: Habit,

@@ -16,7 +16,7 @@ mod shape;
 mod team;
 
 pub use format::{Format, FormatError, checksum, fingerprint, mix};
-pub use hot_set::{Habit, HotObject, HotSet, Reads, Stretch};
+pub use hot_set::{Habit, HotObject, HotSet, PLAYBOOK_BYTES_MAX, Reads, Stretch};
 pub use ids::*;
 pub use loans::{Lent, Loans};
 pub use object::{Clue, HeadRef, ObjectRef, Signposts};

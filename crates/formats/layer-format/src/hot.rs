@@ -1,7 +1,7 @@
 //! The object of a hot set: copies of the pages that sessions have read, their steps, and the heat of each tree.
 //!
 //! ```text
-//! each part, of 1 MiB but for the last: | part (TWho) | zeros | seal |
+//! each part, of 1 MiB but for the last: | part (TWho) | in the first, perhaps a playbook (TWhp) | zeros | seal |
 //! ```
 //!
 //! A copy names the top block of its group's stack. Blocks never change, so the copy is the page in any snapshot whose
@@ -115,6 +115,18 @@ pub struct HotPart {
     pub visits: Vec<Vec<Step>>,
     /// The best first.
     pub pages: Vec<HotPage>,
+    #[serde(skip)]
+    pub playbook: Option<Playbook>,
+}
+
+/// What computes have learned of the database's queries, in a format of their own.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Playbook(pub Bytes);
+
+impl Format for Playbook {
+    const NAME: &'static str = "hot set's playbook";
+    const MAGIC: [u8; 4] = *b"TWhp";
+    const VERSION: u16 = 1;
 }
 
 impl Format for HotPart {
@@ -125,7 +137,8 @@ impl Format for HotPart {
 
 impl HotPart {
     pub fn unpadded(bytes: Bytes) -> Result<Self, FormatError> {
-        Ok(Self::decode_first(&bytes)?.0)
+        let (part, rest) = Self::decode_first(&bytes)?;
+        Ok(Self { playbook: Playbook::decode_first(rest).ok().map(|(playbook, _)| playbook), ..part })
     }
 
     /// Adds a session's steps, and forgets the oldest that don't fit.
@@ -143,11 +156,13 @@ impl HotPart {
         let (mut object, padded) = (Vec::new(), (PART_BYTES - Extent::sealed_length(&[])) as usize);
         loop {
             let visits_bytes: usize = self.visits.iter().flatten().map(Step::stored_bytes).sum();
-            let mut room = padded - OVERHEAD_BYTES - self.heat.stored_bytes() - visits_bytes;
+            let playbook = self.playbook.as_ref().map(Playbook::encode).unwrap_or_default();
+            let mut room = padded - OVERHEAD_BYTES - playbook.len() - self.heat.stored_bytes() - visits_bytes;
             let fits =
                 |page: &&HotPage| room.checked_sub(page.stored_bytes()).map(|left| room = left).is_some();
             let rest = self.pages.split_off(self.pages.iter().take_while(fits).count());
             let mut part = self.encode_in(PART_BYTES as usize);
+            part.extend(playbook);
             assert!(part.len() <= padded, "a part's size was overestimated");
             if !rest.is_empty() {
                 part.resize(padded, 0);

@@ -68,6 +68,25 @@ impl Notice for Trail {
     const METHOD: u16 = 0x0321;
 }
 
+/// The playbook in a head's hot set, which says which of its database's queries follow which.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadPlaybook {
+    pub database: DatabaseId,
+    pub team: Option<String>,
+    pub head: HeadRef,
+}
+
+/// The playbook for the next hot set.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Learned {
+    pub database: DatabaseId,
+    pub playbook: Bytes,
+}
+
+impl Notice for Learned {
+    const METHOD: u16 = 0x032b;
+}
+
 /// A wake that may have something to teach is about to be suspended at this position. Answers once what it taught is safe.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct EndWake {
@@ -208,6 +227,7 @@ pub struct WakeRoom {
 crate::calls! {
     0x0330: RoomForWakes => WakeRoom;
     0x0322: EndWake => ();
+    0x032a: ReadPlaybook => Bytes;
     0x0300: Prepare => ();
     0x0303: ReadPages => Result<Pages, PageError>;
     0x0304: Describe => Result<Description, PageError>;

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use crate::budget::{Budget, Reservation};
+use crate::follow::Follower;
 use crate::pool::Pool;
 use crate::rowids::Rowids;
 use crate::session::KeysOff;
@@ -18,6 +19,7 @@ pub struct Database(Arc<Shared>);
 struct Shared {
     storage: Arc<dyn Storage>,
     budget: Arc<Budget>,
+    follower: Follower,
     keys_off: KeysOff,
     monitor: Arc<Monitor>,
     rowids: Rowids,
@@ -39,6 +41,7 @@ impl Database {
             pool: Pool::new(storage.clone(), budget.clone(), spares, team),
             storage,
             budget,
+            follower: Follower::default(),
             keys_off: KeysOff::default(),
             monitor: Arc::default(),
             rowids: Rowids::default(),
@@ -99,6 +102,10 @@ impl Database {
 
     pub(crate) fn budget(&self) -> &Arc<Budget> {
         &self.0.budget
+    }
+
+    pub(crate) fn follower(&self) -> &Follower {
+        &self.0.follower
     }
 
     pub(crate) fn keys_off(&self) -> &KeysOff {

@@ -14,6 +14,7 @@ mod connection;
 mod database;
 mod ffi;
 mod files;
+mod follow;
 mod hooks;
 mod memory;
 mod monitor;

@@ -7,7 +7,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewell_core::{Generation, Habit, HeadRef, HotSet, PageNo, Position, Reads};
 use tidewell_layer_format::{
-    Block, BlockId, Clipping, Extent, GroupKey, Heat, HotPage, HotPart, ObjectId, Result, Sheet, Step,
+    Block, BlockId, Clipping, Extent, GroupKey, Heat, HotPage, HotPart, ObjectId, Playbook, Result, Sheet,
+    Step,
 };
 use tidewell_layer_reader::{CacheKey, Cached, Forest, Reader, blocking, fetch_many};
 
@@ -42,6 +43,8 @@ pub struct Lesson {
     bytes: usize,
     /// The wake speculated, and has ended without becoming a session.
     pub was_in_vain: bool,
+    /// It replaces the hot set's.
+    pub playbook: Option<Playbook>,
 }
 
 impl Lesson {
@@ -147,6 +150,8 @@ pub(crate) async fn relearn(
     };
     let (heat, visits) =
         parts.first().map(|part| (part.heat.clone(), part.visits.clone())).unwrap_or_default();
+    let playbook =
+        lesson.as_ref().and_then(|it| it.playbook.clone()).or_else(|| parts.first()?.playbook.clone());
     let is_read_whole = habit.is_eager()
         && outline.packs.iter().map(|pack| pack.length).sum::<u64>()
             <= reader.store.warm_bytes().min(PAGES_BYTES_MAX as u64);
@@ -160,7 +165,7 @@ pub(crate) async fn relearn(
         keep_best(&mut pages);
         let has_copies = pages.iter().any(|hot| hot.clipping.is_some());
         let is_worth_storing = has_copies || habit.is_eager() && !pages.is_empty();
-        let mut whole = HotPart { heat, visits, pages };
+        let mut whole = HotPart { heat, visits, pages, playbook };
         if let Some(session) = session {
             session.warm(&mut whole.heat, &forest);
             whole.add_visit(session.steps.clone());

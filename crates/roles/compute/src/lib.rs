@@ -19,6 +19,7 @@ mod options;
 mod ownership;
 mod pages;
 mod permit;
+mod playbook;
 mod primary;
 mod replica;
 mod requests;

@@ -40,6 +40,7 @@ pub async fn supervise(database: &Database) -> bool {
         () = database.claim().ended() => Event::Superseded,
         () = follow_log(database) => Event::Superseded,
         () = meter(database) => Event::Superseded,
+        never = crate::playbook::follow(database) => match never {},
         never = crate::team::follow(database) => never,
     };
     database.ownership().note(end);

@@ -78,6 +78,12 @@ impl Lessons {
     }
 }
 
+impl Pupil {
+    pub fn note_playbook(&self, playbook: bytes::Bytes) {
+        self.notes.lock().lesson.playbook = Some(tidewell_layer_format::Playbook(playbook));
+    }
+}
+
 impl Drop for Pupil {
     fn drop(&mut self) {
         self.all_memory_bytes.fetch_sub(self.notes.get_mut().lesson.memory_bytes(), Relaxed);

@@ -17,6 +17,7 @@ mod memory;
 mod metrics;
 mod pages;
 mod purges;
+mod playbooks;
 mod reads;
 mod routes;
 mod schedule;

@@ -116,6 +116,11 @@ impl Server {
             .call(self.handler(crate::history::rehearse_restore))
             .call(self.handler(lessons::end_wake))
             .call(self.handler(crate::purges::evict))
+            .call(self.handler(crate::playbooks::read))
+            .notice({
+                let server = self.clone();
+                move |learned, _| crate::playbooks::learn(&server, learned)
+            })
             .call(self.handler(Self::room))
             .call(self.handler(Self::followed))
             .call(self.handler(|server, ReadStoreReads { database, span }| async move {

@@ -18,6 +18,7 @@ pub use self::team::process_memory_bytes;
 pub(crate) use self::team::{Team, Teams};
 use crate::Config;
 use crate::ffi::fiber;
+use crate::follow::Allowance;
 
 /// A database that holds less than this gets memory even when the process or its team is at its limit.
 const LIGHT_BYTES: i64 = 16 << 20;
@@ -44,6 +45,7 @@ pub(crate) struct Budget {
     /// Wakes the writers in line when the lock's holder is waiting for the store.
     pub writer_is_stuck: Notify,
     pub scouts_in_line: Semaphore,
+    pub guesses: Allowance,
     /// What the turns that have ended took.
     pub cpu_ns: AtomicU64,
     memory_bytes: AtomicI64,
@@ -73,6 +75,7 @@ impl Budget {
             is_halting: false.into(),
             writer_is_stuck: Notify::new(),
             scouts_in_line: Semaphore::new(SCOUTS_IN_LINE_MAX),
+            guesses: Allowance::default(),
             cpu_ns: 0.into(),
             memory_bytes: 0.into(),
             spill_bytes: 0.into(),
@@ -167,6 +170,7 @@ impl Budget {
 impl Drop for Budget {
     fn drop(&mut self) {
         self.add_memory(-self.memory_bytes.load(Relaxed));
+        self.guesses.renew(&self.config);
     }
 }
 

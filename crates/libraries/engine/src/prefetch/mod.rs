@@ -20,6 +20,7 @@ mod trail;
 mod usage;
 mod work;
 
+pub(crate) use bytecode::{QueryHints, explain};
 pub use clues::{KEY_COLUMNS_MAX, KeyPart, clue, clues, is_preamble};
 pub use interior::read_varint;
 pub(crate) use interior::{INDEX_LEAF, Interior};
@@ -28,9 +29,10 @@ pub(crate) use lookups::Lookups;
 pub(crate) use nearby::Nearby;
 pub(crate) use read_ahead::ReadAhead;
 pub use record::{fields, key_parts};
+pub(crate) use rig::{Rig, STATEMENT_TIME};
 pub use route::follow_route;
 pub(crate) use route::{Descent, Key, Order, Routes, Ties};
-pub(crate) use scout::{scout, scout_in_line};
+pub(crate) use scout::{WINDOW_MIN, scout, scout_in_line};
 pub use usage::{Predictor, PrefetchMeter};
 pub(crate) use work::{Place, Text, Work};
 

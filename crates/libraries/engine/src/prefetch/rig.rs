@@ -6,12 +6,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewell_hrana::Stmt;
+
 use super::pretend::Pretend;
 use crate::budget::Budget;
-use crate::connection::Connection;
-use crate::ffi::fiber;
+use crate::connection::{Connection, Prepared};
+use crate::ffi::{Statement, fiber};
 use crate::files::DatabaseFile;
-use crate::{Access, Config, Database};
+use crate::sql::{self, Kind};
+use crate::{Access, Config, Database, Snapshot};
 
 pub const STATEMENT_TIME: Duration = Duration::from_millis(10);
 const MEMORY_BYTES_MAX: u64 = 32 << 20;
@@ -34,6 +37,51 @@ impl Rig {
         let connection = fiber::run(&budget, cpu, || pool.take_for_scout(file)).await.ok()?.ok()?;
         connection.file().access = Access::ReadWrite;
         Some(Self { connection, pretend, budget })
+    }
+
+    /// Runs `work` as one statement on a new pretence of `real`, in which it may miss `window` pages.
+    pub fn attempt<T>(
+        &mut self,
+        real: &Arc<dyn Snapshot>,
+        kind: Kind,
+        window: usize,
+        rows_wanted: Option<usize>,
+        work: impl FnOnce(&mut Self) -> Option<T>,
+    ) -> Option<T> {
+        self.pretend.begin(real, kind, window, rows_wanted);
+        self.within_statement(|rig| {
+            if rows_wanted.is_none() {
+                return work(rig);
+            }
+            rig.connection.run_own("PRAGMA cache_size = 0", &[]).ok()?;
+            let outcome = work(rig);
+            rig.connection.run_own("PRAGMA cache_size = -2000", &[]).ok().and(outcome)
+        })
+    }
+
+    pub fn within_statement<T>(&mut self, work: impl FnOnce(&mut Self) -> Option<T>) -> Option<T> {
+        let outcome = self.connection.begin_statement().ok().and_then(|()| work(self));
+        self.connection.end_statement();
+        outcome
+    }
+
+    /// Runs a statement until it ends or fails, and keeps it for the next time.
+    pub fn step_through(
+        &mut self,
+        mut prepared: Prepared,
+        stmt: &Stmt,
+        mut each_row: impl FnMut(&mut Statement),
+    ) {
+        if prepared.matches_patterns {
+            fiber::expect_patterns();
+        }
+        if sql::bind(&mut prepared.statement, stmt).is_ok() {
+            while prepared.statement.step().is_ok_and(|has_row| has_row) {
+                self.pretend.count_row();
+                each_row(&mut prepared.statement);
+            }
+        }
+        self.connection.put_back(prepared);
     }
 
     pub fn keep(self, database: &Database) {

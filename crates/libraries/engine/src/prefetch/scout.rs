@@ -26,6 +26,7 @@ use super::interior::TABLE_LEAF;
 use super::rig::{Rig, STATEMENT_TIME};
 use super::route::InsertRoutes;
 use super::{Lookout, Predictor, Routes, Work};
+use crate::connection::Connection;
 use crate::ffi::{fiber, sys};
 use crate::random::{Random, Seed};
 use crate::sql::{self, Kind};
@@ -238,7 +239,7 @@ impl Scout<'_> {
         let known = self.hints.get(&key).map(|hints| hints.rows);
         let mut missed = self.run(real, trial, known.flatten());
         if known.is_none() && trial.kind == Kind::Query && missed.len() >= MISSES_FOR_HINTS_MIN {
-            let hints = self.within_statement(|it| QueryHints::of(&it.rig.connection, trial.sql, trial.stmt));
+            let hints = self.rig.within_statement(|it| QueryHints::of(&it.connection, trial.sql, trial.stmt));
             let hints = hints.unwrap_or_default();
             if hints.rows.is_some() {
                 missed = self.run(real, trial, hints.rows);
@@ -259,53 +260,33 @@ impl Scout<'_> {
         missed
     }
 
-    fn within_statement<T>(&mut self, work: impl FnOnce(&mut Self) -> Option<T>) -> Option<T> {
-        let outcome = self.rig.connection.begin_statement().ok().and_then(|()| work(self));
-        self.rig.connection.end_statement();
-        outcome
-    }
-
     fn run(&mut self, real: &Arc<dyn Snapshot>, trial: Trial<'_>, rows_wanted: Option<usize>) -> Vec<PageNo> {
-        self.rig.pretend.begin(real, trial.kind, self.window, rows_wanted);
         self.rig.connection.hooks().random.replace(Random::replaying(trial.seed).into());
-        self.within_statement(|it| {
-            if rows_wanted.is_none() {
-                return it.step_through(trial);
-            }
-            it.rig.connection.run_own("PRAGMA cache_size = 0", &[]).ok()?;
-            it.step_through(trial);
-            it.rig.connection.run_own("PRAGMA cache_size = -2000", &[]).ok().map(drop)
-        });
+        let routes = self.rig.attempt(real, trial.kind, self.window, rows_wanted, |it| run_trial(it, trial));
+        self.routes = routes.unwrap_or_default();
         self.rig.pretend.take_missed()
     }
+}
 
-    fn step_through(&mut self, Trial { text, sql, kind, stmt, .. }: Trial<'_>) -> Option<()> {
-        let mut prepared = self.rig.connection.take_cached(text).or_else(|| {
-            self.set_lenient(false);
-            self.rig.connection.prepare(text, &past_constraints(sql), kind).ok()
-        })?;
-        self.routes = prepared.routes(&self.rig.connection, sql, stmt);
-        if kind != Kind::Query {
-            self.set_lenient(true);
-        }
-        if prepared.matches_patterns {
-            fiber::expect_patterns();
-        }
-        if sql::bind(&mut prepared.statement, stmt).is_ok() {
-            while prepared.statement.step().is_ok_and(|has_row| has_row) {
-                self.rig.pretend.count_row();
-            }
-        }
-        self.rig.connection.put_back(prepared);
-        Some(())
+fn run_trial(rig: &mut Rig, Trial { text, sql, kind, stmt, .. }: Trial<'_>) -> Option<Routes> {
+    let connection = &mut rig.connection;
+    let mut prepared = connection.take_cached(text).or_else(|| {
+        set_lenient(connection, false);
+        connection.prepare(text, &past_constraints(sql), kind).ok()
+    })?;
+    let routes = prepared.routes(connection, sql, stmt);
+    if kind != Kind::Query {
+        set_lenient(connection, true);
     }
+    rig.step_through(prepared, stmt, |_| {});
+    Some(routes)
+}
 
-    /// While lenient, SQLite goes on when an index lacks a row's entry, as a made-up leaf does. It would then also
-    /// accept writes to the schema, so a statement is always first prepared without it.
-    fn set_lenient(&self, on: bool) {
-        self.rig.connection.handle().set_flag(sys::SQLITE_DBCONFIG_DEFENSIVE, !on);
-        self.rig.connection.handle().set_flag(sys::SQLITE_DBCONFIG_WRITABLE_SCHEMA, on);
-    }
+/// While lenient, SQLite goes on when an index lacks a row's entry, as a made-up leaf does. It would then also
+/// accept writes to the schema, so a statement is always first prepared without it.
+fn set_lenient(connection: &Connection, on: bool) {
+    connection.handle().set_flag(sys::SQLITE_DBCONFIG_DEFENSIVE, !on);
+    connection.handle().set_flag(sys::SQLITE_DBCONFIG_WRITABLE_SCHEMA, on);
 }
 
 /// `sql` is the one statement within `text`.

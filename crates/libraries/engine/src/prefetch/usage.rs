@@ -25,10 +25,11 @@ pub enum Predictor {
     Overflow,
     Nearby,
     Vector,
+    Keys,
 }
 
 impl Predictor {
-    pub const ALL: [(Self, &str); 9] = [
+    pub const ALL: [(Self, &str); 10] = [
         (Self::Route, "route"),
         (Self::Scout, "scout"),
         (Self::ScoutInLine, "scout_in_line"),
@@ -38,6 +39,7 @@ impl Predictor {
         (Self::Overflow, "overflow"),
         (Self::Nearby, "nearby"),
         (Self::Vector, "vector"),
+        (Self::Keys, "keys"),
     ];
 }
 

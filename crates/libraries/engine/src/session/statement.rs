@@ -39,7 +39,11 @@ impl Request<'_> {
         if self.stream.has_live_transaction() && self.take_cancellation() {
             self.stream.abort(CANCELLED);
         }
+        let query = self.stream.database.begin_query(text, stmt);
         let mut result = self.run_unwatched(text, stmt, cursor);
+        if let (Some(query), Ok(result)) = (&query, &result) {
+            self.stream.database.end_query(query, &result.rows);
+        }
         if self.take_cancellation() && self.stream.has_live_transaction() {
             self.stream.abort(CANCELLED);
         }

@@ -4,8 +4,9 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
-use tidewell_core::{HotObject, PageNo, ReadClass};
+use tidewell_core::{Habit, HeadRef, HotObject, PageNo, ReadClass};
 use tidewell_layer_format::{Block, Clipping, Entry, Extent, GroupKey, HotPart, Result, Sheet};
 use tokio::sync::watch;
 
@@ -118,6 +119,19 @@ impl WarmUp {
 }
 
 impl Store {
+    /// The playbook in a head's hot set. It takes no request of its own where the wake warms up.
+    pub async fn playbook(&self, database: tidewell_core::DatabaseId, head: &HeadRef) -> Option<Bytes> {
+        let extent = HotPart::extents(head.hot_pages()?).next()?;
+        if head.habit() != Habit::Light {
+            self.recall_pages(database, head);
+        }
+        let first = match async { self.warm_ups().get(database)?.clippings.first_part().await }.await {
+            Some(first) => first,
+            None => fetch_piece(extent, &self.background(), database, HotPart::unpadded).await.ok()?.into(),
+        };
+        Some(first.playbook.clone()?.0)
+    }
+
     /// The parts of a hot set: as a warm-up has them, or else from the store. Those that can't be read are left out.
     pub async fn hot_parts(
         &self,

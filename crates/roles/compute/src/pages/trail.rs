@@ -11,6 +11,7 @@ use rustc_hash::FxHashSet;
 use tidewell_core::{Clue, Habit, HeadRef, PageNo, Reads};
 use tidewell_hrana::Stmt;
 use tidewell_wire::page::{self, EndWake};
+use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use super::Pages;
@@ -29,6 +30,7 @@ const LESSON_TIME_MAX: Duration = Duration::from_secs(2);
 pub struct Trail {
     is_full: AtomicBool,
     state: Mutex<State>,
+    has_reported: Notify,
 }
 
 #[derive(Default)]
@@ -47,6 +49,13 @@ struct State {
 impl Pages {
     fn habit(&self) -> Habit {
         self.claim.row().head.as_ref().map(HeadRef::habit).unwrap_or_default()
+    }
+
+    /// Returns once the wake looks like a session.
+    pub async fn until_session(&self) {
+        if !self.habit().is_eager() {
+            self.trail.has_reported.notified().await;
+        }
     }
 
     pub fn note_request<'a>(&self, statements: impl Iterator<Item = &'a Stmt>) {
@@ -92,6 +101,7 @@ impl Pages {
 
     fn report(&self, state: &mut State, clue: Option<Clue>) {
         state.is_reporting = true;
+        self.trail.has_reported.notify_one();
         let trail = page::Trail {
             database: self.claim.database(),
             statements: std::mem::take(&mut state.unsent),

@@ -82,6 +82,7 @@ impl DatabaseFile {
                     }
                     read.await
                 })??;
+                self.budget.guesses.note_wait(began.elapsed());
                 self.held_up = self.held_up.map(|so_far| {
                     so_far + if self.keeps_writers_waiting() { began.elapsed() } else { Duration::ZERO }
                 });
@@ -95,6 +96,7 @@ impl DatabaseFile {
                 usage.note_asked(Predictor::Route, snapshot.take_unasked());
             }
             usage.note_read(page);
+            self.budget.guesses.note_read(PageNo(page), &self.budget.config);
             self.read_ahead.note(
                 Prefetcher { snapshot, usage, page_bytes: image.len() },
                 page,

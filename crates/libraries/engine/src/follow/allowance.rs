@@ -1,0 +1,100 @@
+//! Whether a database is cold enough to follow keys for, and how much its guesses may still cost.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
+use tidewell_core::PageNo;
+
+use crate::{Config, Predictor};
+
+/// A page that takes this long has probably come from the store.
+const SLOW: Duration = Duration::from_millis(10);
+/// A database counts as cold for this many statements after its wake, and after each such page.
+const COLD_STATEMENTS: u32 = 64;
+/// The allowance is renewed after this many queries on a cold database.
+pub const QUERIES_A_PERIOD: u32 = 256;
+/// Pages that guesses have asked for in one period, and no statement has read.
+const UNREAD_PAGES_MAX: usize = 512;
+const CPU_MAX: Duration = Duration::from_millis(250);
+
+pub(crate) struct Allowance {
+    cold_statements_left: AtomicU32,
+    has_waited: AtomicBool,
+    /// Spares a warm statement the lock.
+    has_unread: AtomicBool,
+    spent: Mutex<Spent>,
+}
+
+#[derive(Default)]
+struct Spent {
+    unread: FxHashSet<PageNo>,
+    page_bytes: u64,
+    cpu: Duration,
+}
+
+impl Default for Allowance {
+    fn default() -> Self {
+        let (has_waited, has_unread, spent) = Default::default();
+        Self { cold_statements_left: COLD_STATEMENTS.into(), has_waited, has_unread, spent }
+    }
+}
+
+impl Allowance {
+    /// A statement has waited this long for a page.
+    pub fn note_wait(&self, wait: Duration) {
+        if wait >= SLOW {
+            self.has_waited.store(true, Relaxed);
+            self.cold_statements_left.store(COLD_STATEMENTS, Relaxed);
+        }
+    }
+
+    /// A statement has read this page.
+    pub fn note_read(&self, page: PageNo, config: &Config) {
+        if self.has_unread.load(Relaxed) {
+            let mut spent = self.spent.lock();
+            if spent.unread.remove(&page) {
+                config.prefetch_meter.iter().for_each(|it| it.count(Predictor::Keys, spent.page_bytes, 0));
+            }
+        }
+    }
+
+    /// Counts a statement. Unless the database is warm, gives for how many more it will be cold.
+    pub(super) fn count_statement(&self) -> Option<u32> {
+        self.cold_statements_left
+            .fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1))
+            .ok()
+            .map(|it| it - 1)
+    }
+
+    /// Whether any page of this wake has been slow.
+    pub(super) fn has_waited(&self) -> bool {
+        self.has_waited.load(Relaxed)
+    }
+
+    pub(super) fn is_left(&self) -> bool {
+        let spent = self.spent.lock();
+        spent.unread.len() < UNREAD_PAGES_MAX && spent.cpu < CPU_MAX
+    }
+
+    /// Counts a guess's run, and leaves it those of its missed pages that it may ask for.
+    pub(super) fn spend(&self, cpu: Duration, missed: &mut Vec<PageNo>, page_bytes: usize) {
+        let mut spent = self.spent.lock();
+        missed.truncate(UNREAD_PAGES_MAX - spent.unread.len());
+        spent.unread.extend(&*missed);
+        (spent.cpu, spent.page_bytes) = (spent.cpu + cpu, page_bytes as u64);
+        self.has_unread.store(!spent.unread.is_empty(), Relaxed);
+    }
+
+    /// Ends a period. What is still unread counts as wasted.
+    pub fn renew(&self, config: &Config) {
+        let mut spent = self.spent.lock();
+        let Spent { unread, page_bytes, .. } = std::mem::take(&mut *spent);
+        if self.has_unread.swap(false, Relaxed) {
+            let wasted = unread.len() as u64 * page_bytes;
+            config.prefetch_meter.iter().for_each(|it| it.count(Predictor::Keys, 0, wasted));
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! Runs guesses. Each is tried, asks for the pages that it missed, and is tried again whenever some have come.
+
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use rustc_hash::FxHashMap;
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+use tidewell_core::{PageNo, ReadClass};
+
+use super::Guess;
+use super::trial::Trials;
+use crate::Database;
+use crate::ffi::fiber;
+
+/// A guess that needs more is a scan, which read-ahead will serve.
+const PAGES_A_GUESS_MAX: usize = 160;
+/// The pages of this many guesses are asked for together, and the later guesses don't hold them up.
+const TRIED_AT_ONCE: usize = 24;
+
+/// A guess that waits for pages.
+struct Open {
+    guess: Guess,
+    /// A page that it misses twice has been dropped or refused, and would be again.
+    missed: BTreeSet<PageNo>,
+}
+
+impl Database {
+    /// Runs the guesses that are waiting, and all that follow from them. One call at a time is enough.
+    pub async fn follow_keys(&self) {
+        // A wake whose pages all come quickly only learns.
+        let is_cold = self.budget().guesses.has_waited();
+        let has_work = self.following(|state| {
+            state.spell.waiting.retain(|it| is_cold || state.playbook.needs_vetting(it.lookup.shape));
+            !state.spell.waiting.is_empty()
+        });
+        if has_work && self.run_guesses().await.is_none() {
+            self.following(|state| state.spell.waiting.clear());
+        }
+    }
+
+    /// `None` if it gave up.
+    async fn run_guesses(&self) -> Option<()> {
+        let (allowance, storage, mut cpu) = (&self.budget().guesses, self.storage(), Duration::ZERO);
+        let may_go_on = || allowance.is_left() && !self.budget().is_stopped.load(Relaxed);
+        may_go_on().then_some(())?;
+        let mut trials = Trials::begin(self, &mut cpu).await?;
+        allowance.spend(cpu, &mut Vec::new(), storage.page_size().bytes());
+        let (mut open, mut due, budget) = (Vec::new(), BTreeSet::new(), trials.budget());
+        let (mut arriving, mut waiters) = (FuturesUnordered::new(), FxHashMap::<_, Vec<usize>>::default());
+        while may_go_on() {
+            for guess in self.following(|state| std::mem::take(&mut state.spell.waiting)) {
+                due.insert(open.len());
+                open.push(Open { guess, missed: BTreeSet::new() });
+            }
+            while let Some(Some(page)) = arriving.next().now_or_never() {
+                due.extend(waiters.remove(&page).into_iter().flatten());
+            }
+            if due.is_empty() {
+                tokio::select! {
+                    biased;
+                    page = arriving.next() => match page {
+                        Some(page) => due.extend(waiters.remove(&page).into_iter().flatten()),
+                        None => break,
+                    },
+                    () = self.has_guesses() => {}
+                }
+                continue;
+            }
+            let (real, mut wanted) = (storage.snapshot().ok()?, Vec::new());
+            let try_some = || {
+                for number in std::iter::from_fn(|| due.pop_first()).take(TRIED_AT_ONCE) {
+                    let (Open { guess, missed: before }, began) = (&mut open[number], fiber::cpu_time_now());
+                    let tried = trials.run(&real, &guess.lookup);
+                    self.following(|state| {
+                        state.playbook.vet(guess.lookup.shape, tried.is_some());
+                        tried
+                            .iter()
+                            .for_each(|(rows, _)| state.show_rows(guess.lookup.shape, rows, guess.rank));
+                    });
+                    let mut missed = tried.map(|(_, missed)| missed).unwrap_or_default();
+                    missed.retain(|&page| before.len() < PAGES_A_GUESS_MAX && before.insert(page));
+                    let spent = fiber::cpu_time_now().saturating_sub(began);
+                    allowance.spend(spent, &mut missed, storage.page_size().bytes());
+                    for page in missed {
+                        wanted.extend((!waiters.contains_key(&page)).then_some(page));
+                        waiters.entry(page).or_default().push(number);
+                    }
+                    if !may_go_on() {
+                        break;
+                    }
+                }
+            };
+            fiber::run(&budget, &mut cpu, try_some).await.ok()?;
+            real.prefetch(&wanted);
+            for page in wanted {
+                let real = real.clone();
+                arriving.push(async move { real.read(page, ReadClass::Prefetch).map(|_| page).await });
+            }
+            tokio::task::yield_now().await;
+        }
+        trials.end(self);
+        may_go_on().then_some(())
+    }
+}

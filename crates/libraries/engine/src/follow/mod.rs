@@ -1,0 +1,248 @@
+//! Following keys ahead: fetching for the queries that an application is about to send.
+//!
+//! A page of an application is a dozen queries, each of which seeks keys that an earlier one showed. On a cold database
+//! each waits for the store once or twice, though few of them depend on each other. So while a database is cold, its
+//! queries are taken apart into [`shape`]s, their keys are traced among the [`recent`] ones, and what follows from what goes
+//! into a [`playbook`]. When a key next shows, the queries that should follow become [`guesses`], which run at once and show
+//! keys in turn.
+//!
+//! A guess runs on the scout's storage, which can't commit and has no lock. Its rows go nowhere but here. All that comes of
+//! it is prefetches, within an [`allowance`], and its time is no part of the database's. Writes are not foreseen.
+
+mod allowance;
+mod guesses;
+mod playbook;
+mod recent;
+mod shape;
+mod trial;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
+use tidewell_core::Format;
+use tidewell_hrana::{Stmt, Value};
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+pub(crate) use self::allowance::Allowance;
+use self::allowance::QUERIES_A_PERIOD;
+use self::playbook::{Constant, Playbook, Port, Side, Source};
+use self::recent::Recent;
+use self::shape::{KEYS_MAX, Lookup, Query, ShapeId, if_short};
+use crate::Database;
+
+/// In one period.
+const GUESSES_MAX: usize = 2048;
+/// How many guesses may lie between a real query and another guess.
+const DEPTH_MAX: u8 = 12;
+
+#[derive(Default)]
+pub(crate) struct Follower {
+    /// Absent until the first query.
+    state: Mutex<Option<Box<State>>>,
+    has_guesses: Notify,
+    has_learned: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    playbook: Playbook,
+    spell: Spell,
+}
+
+/// What is kept only while the database is cold.
+#[derive(Default)]
+struct Spell {
+    recent: Recent,
+    /// At the ports that rules watch.
+    latest: BTreeMap<Port, Value>,
+    waiting: VecDeque<Guess>,
+    /// The real queries of this period, and the identities of those and of its guesses.
+    queries: u32,
+    asked: FxHashSet<u64>,
+    guessed: FxHashSet<u64>,
+    /// The lookups of the real query that began last, for a playbook that arrives meanwhile.
+    running: Vec<Lookup>,
+}
+
+struct Guess {
+    lookup: Lookup,
+    rank: Rank,
+}
+
+#[derive(Clone, Copy)]
+struct Rank {
+    /// How many rules lie between it and a real query.
+    depth: u8,
+    /// It stands for the first key of its list. A rule that takes one row takes the first.
+    is_first: bool,
+}
+
+impl Rank {
+    const REAL: Self = Self { depth: 0, is_first: true };
+
+    /// That of one of its lookups or rows.
+    fn at(self, index: usize) -> Self {
+        Self { is_first: self.is_first && index == 0, ..self }
+    }
+}
+
+impl State {
+    fn guess(&mut self, lookup: Lookup, rank: Rank) {
+        let guessed = &mut self.spell.guessed;
+        let identity = lookup.identity() ^ u64::from(rank.is_first);
+        if rank.depth > DEPTH_MAX || guessed.len() >= GUESSES_MAX || !guessed.insert(identity) {
+            return;
+        }
+        // An index shows some of a real query's keys a round before its rows do.
+        let shows_keys =
+            || self.playbook.after(lookup.shape).any(|it| matches!(it.0.from.side, Side::Column(_)));
+        if rank.depth > 0 || shows_keys() || self.playbook.needs_vetting(lookup.shape) {
+            self.spell.waiting.push_back(Guess { lookup: lookup.clone(), rank });
+        }
+        self.show(lookup.shape, Side::Slot, &lookup.args, rank);
+    }
+
+    /// Follows the keys in a shape's arguments, or in one of its rows.
+    fn show(&mut self, shape: ShapeId, side: fn(u8) -> Side, values: &[Value], rank: Rank) {
+        let value_at = |port: Port| {
+            let (Side::Slot(at) | Side::Column(at)) = port.side;
+            let value = values.get(usize::from(at)).filter(|_| port == Port { shape, side: side(at) });
+            value.map(if_short).filter(|value| *value != Value::Null)
+        };
+        if rank.is_first {
+            self.spell
+                .latest
+                .extend(self.playbook.watched().filter_map(|port| Some((port, value_at(port)?))));
+        }
+        self.follow(shape, value_at, rank);
+    }
+
+    fn follow(&mut self, shape: ShapeId, value_at: impl Fn(Port) -> Option<Value>, rank: Rank) {
+        let rules = self.playbook.after(shape).filter(|(rule, _)| rank.is_first || rule.takes_all);
+        let lookups = rules.filter_map(|(rule, sql)| {
+            let key = value_at(rule.from)?;
+            let value = |source: &Source| match source {
+                Source::Key => Some(key.clone()),
+                Source::Latest(port) => value_at(*port).or_else(|| self.spell.latest.get(port).cloned()),
+                Source::Constant(Constant(value)) => Some(value.clone()),
+            };
+            Some(Lookup {
+                shape: rule.to,
+                sql: sql.clone(),
+                args: rule.sources.iter().map(value).collect::<Option<_>>()?,
+            })
+        });
+        for lookup in lookups.collect::<Vec<_>>() {
+            self.guess(lookup, Rank { depth: rank.depth + 1, ..rank });
+        }
+    }
+
+    fn show_rows(&mut self, shape: ShapeId, rows: &[Vec<Value>], rank: Rank) {
+        for (index, row) in rows.iter().take(KEYS_MAX).enumerate() {
+            self.show(shape, Side::Column, row, rank.at(index));
+        }
+    }
+
+    /// Gives whether the query has taught anything.
+    fn begin(&mut self, query: &Query) -> bool {
+        let is_new = self.spell.asked.insert(query.identity());
+        let lesson = self.spell.recent.begin(query, is_new, Instant::now());
+        if is_new {
+            self.playbook.count_chance(query.shape, |side| matches!(side, Side::Slot(_)));
+        }
+        let chosen = lesson.map(|(rule, key)| {
+            let from = rule.from;
+            self.playbook.confirm(rule, &query.sql);
+            (from, &query.slots[key].values)
+        });
+        self.spell.running = query.lookups().collect();
+        self.guess_running();
+        // The application may have chosen another row than the first, and its next queries will keep to that one.
+        if let Some((from, keys)) = chosen
+            && let [key] = &keys[..]
+        {
+            self.spell.latest.entry(from).and_modify(|latest| latest.clone_from(key));
+            self.follow(from.shape, |port| (port == from).then(|| key.clone()), Rank::REAL);
+        }
+        chosen.is_some()
+    }
+
+    fn guess_running(&mut self) {
+        for (index, lookup) in self.spell.running.clone().into_iter().enumerate() {
+            self.guess(lookup, Rank::REAL.at(index));
+        }
+    }
+}
+
+impl Database {
+    fn following<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+        let mut state = self.follower().state.lock();
+        let state = state.get_or_insert_default();
+        let outcome = change(state);
+        if !state.spell.waiting.is_empty() {
+            self.follower().has_guesses.notify_one();
+        }
+        outcome
+    }
+
+    /// A client's statement begins. If this gives a query, [`Self::end_query`] wants its rows.
+    pub(crate) fn begin_query(&self, text: &str, stmt: &Stmt) -> Option<Query> {
+        let (allowance, config) = (&self.budget().guesses, &self.budget().config);
+        if allowance.count_statement()? == 0 {
+            allowance.renew(config);
+            self.follower().state.lock().as_mut()?.spell = Spell::default();
+            return None;
+        }
+        let query = Query::of(text, stmt)?;
+        self.following(|state| {
+            let Spell { queries, asked, guessed, .. } = &mut state.spell;
+            *queries += 1;
+            if *queries > QUERIES_A_PERIOD {
+                (*queries, *asked, *guessed) = Default::default();
+                state.spell.waiting.clear();
+                allowance.renew(config);
+            }
+            if state.begin(&query) {
+                self.follower().has_learned.notify_one();
+            }
+        });
+        Some(query)
+    }
+
+    pub(crate) fn end_query(&self, query: &Query, rows: &[Vec<Value>]) {
+        self.following(|state| {
+            if state.spell.recent.end(query, rows, Instant::now()) && !rows.is_empty() {
+                state.playbook.count_chance(query.shape, |side| matches!(side, Side::Column(_)));
+            }
+            state.show_rows(query.shape, rows, Rank::REAL);
+        });
+    }
+
+    /// Returns when [`Self::follow_keys`] may have work.
+    pub async fn has_guesses(&self) {
+        self.follower().has_guesses.notified().await;
+    }
+
+    /// Returns when [`Self::playbook`] may have changed.
+    pub async fn has_learned(&self) {
+        self.follower().has_learned.notified().await;
+    }
+
+    /// What it has learned of its application, for [`Self::recall`] in a later wake. That holds no user's values.
+    pub fn playbook(&self) -> Option<Bytes> {
+        self.follower().state.lock().as_ref()?.playbook.stored().map(Bytes::from)
+    }
+
+    /// Takes in an earlier wake's playbook. One that can't be read is done without.
+    pub fn recall(&self, playbook: &[u8]) {
+        let Ok(earlier) = Playbook::decode(playbook) else { return };
+        self.following(|state| {
+            state.playbook.add_earlier(earlier);
+            state.spell.guessed.clear();
+            state.guess_running();
+        });
+    }
+}

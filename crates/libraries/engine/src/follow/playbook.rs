@@ -1,0 +1,217 @@
+//! What has been learned of an application: which query follows from which key. No I/O.
+//!
+//! Its stored form outlives the rows that taught it, and goes with branches and copies. So that holds no user's value:
+//! only shapes, and whole numbers up to [`PLAIN_NUMBER_MAX`]. Any other constant is stored as a blank of its type, which
+//! as a rule leads to the same part of an index.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidewell_core::{Format, PLAYBOOK_BYTES_MAX};
+use tidewell_hrana::Value;
+
+use super::shape::{PLAIN_NUMBER_MAX, ShapeId, whole_number};
+
+const RULES_MAX: usize = 192;
+/// The rest is enough for the rules, if each has every slot.
+const TEXT_BYTES_MAX: usize = PLAYBOOK_BYTES_MAX / 2;
+/// A rule is followed while it comes true for one in this many of its chances.
+const CHANCES_A_HIT_MAX: u8 = 3;
+/// Both counts are halved here, so that a rule follows a changed application within some tens of runs.
+const CHANCES_MAX: u8 = 32;
+
+/// A place where a shape's runs show a value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Port {
+    pub shape: ShapeId,
+    pub side: Side,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Side {
+    Slot(u8),
+    Column(u8),
+}
+
+/// Where one of a query's values comes from.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Source {
+    /// The key that its rule follows.
+    Key,
+    /// The value that was last shown there.
+    Latest(Port),
+    /// The value that it had last time.
+    Constant(Constant),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(from = "Blank", into = "Blank")]
+pub struct Constant(pub Value);
+
+/// All that is stored of a constant.
+#[derive(Serialize, Deserialize)]
+enum Blank {
+    Null,
+    Number(i8),
+    Text,
+    Blob,
+}
+
+impl From<Constant> for Blank {
+    fn from(Constant(value): Constant) -> Self {
+        match value {
+            Value::Null => Self::Null,
+            Value::Text(_) => Self::Text,
+            Value::Blob(_) => Self::Blob,
+            // A limit of -1 is none.
+            number => Self::Number(whole_number(&number).unwrap_or(0).clamp(-1, PLAIN_NUMBER_MAX) as i8),
+        }
+    }
+}
+
+impl From<Blank> for Constant {
+    fn from(blank: Blank) -> Self {
+        Self(match blank {
+            Blank::Null => Value::Null,
+            Blank::Number(number) => Value::Integer(number.into()),
+            Blank::Text => Value::Text(String::new()),
+            Blank::Blob => Value::Blob(Vec::new()),
+        })
+    }
+}
+
+/// A new key at `from` is soon sought by a query of the shape `to`.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Rule {
+    pub from: Port,
+    pub to: ShapeId,
+    /// One for each slot.
+    pub sources: Vec<Source>,
+    /// Every row's key is sought, and not just one row's.
+    pub takes_all: bool,
+    /// How many of `from`'s runs it came true for, and out of how many.
+    pub hits: u8,
+    pub chances: u8,
+}
+
+impl Rule {
+    pub fn pays(&self) -> bool {
+        self.hits.saturating_mul(CHANCES_A_HIT_MAX) >= self.chances
+    }
+
+    /// One that has come true once counts for less than one that mostly does.
+    fn worth(&self) -> u32 {
+        1000 * u32::from(self.hits) / (u32::from(self.chances) + 2)
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Text {
+    sql: Arc<str>,
+    /// SQLite has found a name for each of its words. Otherwise one in double quotes may be a user's value.
+    is_vetted: bool,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Playbook {
+    rules: Vec<Rule>,
+    /// Of the shapes that rules lead to.
+    texts: BTreeMap<ShapeId, Text>,
+}
+
+impl Format for Playbook {
+    const NAME: &'static str = "playbook";
+    const MAGIC: [u8; 4] = *b"TWpb";
+    const VERSION: u16 = 1;
+}
+
+impl Playbook {
+    /// The rules that are worth following from a shape, each with the text that it leads to.
+    pub fn after(&self, shape: ShapeId) -> impl Iterator<Item = (&Rule, &Arc<str>)> {
+        let paying = self.rules.iter().filter(move |rule| rule.from.shape == shape && rule.pays());
+        paying.filter_map(|rule| Some((rule, &self.texts.get(&rule.to)?.sql)))
+    }
+
+    /// The ports whose latest values some rule needs.
+    pub fn watched(&self) -> impl Iterator<Item = Port> {
+        let port = |source: &Source| if let Source::Latest(port) = source { Some(*port) } else { None };
+        self.rules.iter().flat_map(|rule| &rule.sources).filter_map(port)
+    }
+
+    /// A shape has shown new keys at those of its sides that `has_shown`.
+    pub fn count_chance(&mut self, shape: ShapeId, has_shown: impl Fn(Side) -> bool) {
+        for rule in self.rules.iter_mut().filter(|rule| rule.from.shape == shape && has_shown(rule.from.side))
+        {
+            if rule.chances >= CHANCES_MAX {
+                (rule.hits, rule.chances) = (rule.hits / 2, rule.chances / 2);
+            }
+            rule.chances += 1;
+        }
+    }
+
+    /// Takes in a rule that has just come true. Its `hits` are zero if that run of `from` has been counted already.
+    pub fn confirm(&mut self, seen: Rule, sql: &Arc<str>) {
+        match self.rules.iter_mut().find(|rule| (rule.from, rule.to) == (seen.from, seen.to)) {
+            Some(rule) => {
+                rule.hits = rule.hits.saturating_add(seen.hits).min(rule.chances);
+                rule.takes_all |= seen.takes_all;
+                rule.sources = seen.sources;
+            }
+            None => {
+                self.texts.entry(seen.to).or_insert_with(|| Text { sql: sql.clone(), is_vetted: false });
+                self.rules.push(seen);
+                self.trim();
+            }
+        }
+    }
+
+    /// Drops the least useful rules until the rest fit. Of equals the newest goes, since a first page comes first.
+    fn trim(&mut self) {
+        loop {
+            self.texts.retain(|shape, _| self.rules.iter().any(|rule| rule.to == *shape));
+            let text_bytes: usize = self.texts.values().map(|text| text.sql.len()).sum();
+            let worst = (0..self.rules.len()).rev().min_by_key(|&at| self.rules[at].worth());
+            match worst.filter(|_| self.rules.len() > RULES_MAX || text_bytes > TEXT_BYTES_MAX) {
+                Some(worst) => self.rules.remove(worst),
+                None => return,
+            };
+        }
+    }
+
+    pub fn needs_vetting(&self, shape: ShapeId) -> bool {
+        self.texts.get(&shape).is_some_and(|text| !text.is_vetted)
+    }
+
+    /// A shape that SQLite refuses is forgotten, as after a migration.
+    pub fn vet(&mut self, shape: ShapeId, is_sound: bool) {
+        if is_sound {
+            self.texts.entry(shape).and_modify(|text| text.is_vetted = true);
+        } else {
+            self.texts.remove(&shape);
+            self.rules.retain(|rule| rule.to != shape);
+        }
+    }
+
+    /// Adds what earlier wakes learned to what this one has so far.
+    pub fn add_earlier(&mut self, earlier: Self) {
+        let Self { rules, texts } = std::mem::replace(self, earlier);
+        for (shape, text) in texts {
+            self.texts.entry(shape).or_insert(text);
+        }
+        for rule in rules {
+            if !self.rules.iter().any(|known| (known.from, known.to) == (rule.from, rule.to)) {
+                self.rules.push(rule);
+            }
+        }
+        self.trim();
+    }
+
+    /// `None` if there is nothing to store.
+    pub fn stored(&self) -> Option<Vec<u8>> {
+        let mut stored = self.clone();
+        stored.rules.retain(|rule| rule.hits > 0 && !self.needs_vetting(rule.to));
+        stored.trim();
+        (!stored.rules.is_empty()).then(|| stored.encode())
+    }
+}

@@ -1,0 +1,54 @@
+//! Has the engine follow keys ahead for a wake that is a session, and carries its playbook from one wake to the next.
+//!
+//! The playbook travels in the hot set, which the page server fetches beside the head. No statement waits for it, and a
+//! wake that is no session does nothing here.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use tidewell_core::TeamId;
+use tidewell_engine::crash::blamed;
+use tidewell_wire::page::{Learned, ReadPlaybook};
+use tokio::time::sleep;
+
+use crate::database::Database;
+
+/// Well within the pause after which a page server stores a lesson.
+const TELL_EVERY: Duration = Duration::from_secs(3);
+
+pub async fn follow(database: &Database) -> Infallible {
+    database.pages.until_session().await;
+    Box::pin(futures::future::join(guess(database), carry(database))).await.0
+}
+
+/// Guesses run on the threads for wakes, so no commit queues behind one.
+async fn guess(database: &Database) -> Infallible {
+    let (id, team) = (database.claim().database(), database.group.unwrap_or(TeamId::NONE));
+    loop {
+        database.engine.has_guesses().await;
+        let engine = database.engine.clone();
+        let guesses = blamed(id, async move { engine.follow_keys().await });
+        database.context().wakes.executor().run_in_group(team, guesses).await;
+    }
+}
+
+/// A wake that couldn't ask for the old playbook tells nothing, since its own would replace that.
+async fn carry(database: &Database) -> Option<()> {
+    let (claim, row) = (database.claim(), database.claim().row());
+    let server = || Some(claim.context.page_link(claim.row().page_server.as_ref()?));
+    if let Some(head) = row.head.clone().filter(|head| head.hot_pages().is_some()) {
+        let request = ReadPlaybook { database: row.id, team: row.team.clone(), head };
+        database.engine.recall(&server()?.call(&request).await.ok()?);
+    }
+    let tell = || {
+        let playbook = database.engine.playbook()?;
+        server().map(|link| link.notify(&Learned { database: claim.database(), playbook }))
+    };
+    // This comes before the end of the wake, on the same link.
+    scopeguard::defer!(_ = tell());
+    loop {
+        database.engine.has_learned().await;
+        sleep(TELL_EVERY).await;
+        tell();
+    }
+}
