@@ -39,6 +39,8 @@ async fn carry(database: &Database) -> Option<()> {
     if let Some(head) = row.head.clone().filter(|head| head.hot_pages().is_some()) {
         let request = ReadPlaybook { database: row.id, team: row.team.clone(), head };
         database.engine.recall(&server()?.call(&request).await.ok()?);
+    } else {
+        database.engine.recall(&[]);
     }
     let tell = || {
         let playbook = database.engine.playbook()?;

@@ -129,6 +129,17 @@ impl Statement {
         (0..self.column_count()).map(column).collect()
     }
 
+    /// The table and the column that each of its columns is, unless that is an expression.
+    pub fn origins(&self) -> Vec<Option<[String; 2]>> {
+        let raw = self.raw.as_ptr();
+        // SAFETY: the statement is live, and each name is null or a C string.
+        let origin = |index| unsafe {
+            let table = string_of(sys::sqlite3_column_table_name(raw, index))?;
+            Some([table, string_of(sys::sqlite3_column_origin_name(raw, index))?])
+        };
+        (0..self.column_count()).map(origin).collect()
+    }
+
     /// One column of the current row, converted as SQLite does.
     pub fn integer(&mut self, index: c_int) -> i64 {
         // SAFETY: the statement is live.

@@ -71,8 +71,22 @@ impl Database {
             let try_some = || {
                 for number in std::iter::from_fn(|| due.pop_first()).take(TRIED_AT_ONCE) {
                     let (Open { guess, missed: before }, began) = (&mut open[number], fiber::cpu_time_now());
-                    let tried = trials.run(&real, &guess.lookup);
+                    let assumed = std::mem::take(&mut guess.asks_schema)
+                        .then(|| trials.assumed(&real, &guess.lookup.sql));
+                    let tried = trials.run(&real, &guess.lookup).map(|(rows, missed)| {
+                        (
+                            if missed.is_empty() || super::schema::knob("AHEAD_WHOLE") == 0 {
+                                rows
+                            } else {
+                                Vec::new()
+                            },
+                            missed,
+                        )
+                    });
                     self.following(|state| {
+                        for (rule, sql) in assumed.flatten().unwrap_or_default() {
+                            state.playbook.confirm(rule, &sql.into());
+                        }
                         state.playbook.vet(guess.lookup.shape, tried.is_some());
                         tried
                             .iter()
@@ -82,6 +96,16 @@ impl Database {
                     missed.retain(|&page| before.len() < PAGES_A_GUESS_MAX && before.insert(page));
                     let spent = fiber::cpu_time_now().saturating_sub(began);
                     allowance.spend(spent, &mut missed, storage.page_size().bytes());
+                    if super::schema::knob("AHEAD_TRACE") > 0 && !missed.is_empty() {
+                        let q = &guess.lookup.sql;
+                        eprintln!(
+                            "TR {:p} {:?} guess{} {}",
+                            self.follower(),
+                            std::time::UNIX_EPOCH.elapsed().unwrap().as_millis(),
+                            missed.len(),
+                            &q[q.find("FROM").unwrap_or(0)..]
+                        );
+                    }
                     for page in missed {
                         wanted.extend((!waiters.contains_key(&page)).then_some(page));
                         waiters.entry(page).or_default().push(number);

@@ -13,6 +13,7 @@ mod allowance;
 mod guesses;
 mod playbook;
 mod recent;
+mod schema;
 mod shape;
 mod trial;
 
@@ -50,6 +51,8 @@ pub(crate) struct Follower {
 struct State {
     playbook: Playbook,
     spell: Spell,
+    /// Present if there was no playbook to recall: the shapes for which the schema has been asked.
+    assumed: Option<FxHashSet<ShapeId>>,
 }
 
 /// What is kept only while the database is cold.
@@ -70,6 +73,7 @@ struct Spell {
 struct Guess {
     lookup: Lookup,
     rank: Rank,
+    asks_schema: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -99,8 +103,13 @@ impl State {
         // An index shows some of a real query's keys a round before its rows do.
         let shows_keys =
             || self.playbook.after(lookup.shape).any(|it| matches!(it.0.from.side, Side::Column(_)));
-        if rank.depth > 0 || shows_keys() || self.playbook.needs_vetting(lookup.shape) {
-            self.spell.waiting.push_back(Guess { lookup: lookup.clone(), rank });
+        let asks_schema = usize::from(rank.depth) < schema::knob("AHEAD_SCHEMA")
+            && self.spell.queries <= 16
+            && self.assumed.as_mut().is_some_and(|assumed| assumed.insert(lookup.shape));
+        let is_assuming =
+            self.assumed.as_ref().is_some_and(|it| it.contains(&lookup.shape)) && self.spell.queries <= 16;
+        if is_assuming || rank.depth > 0 || shows_keys() || self.playbook.needs_vetting(lookup.shape) {
+            self.spell.waiting.push_back(Guess { lookup: lookup.clone(), rank, asks_schema });
         }
         self.show(lookup.shape, Side::Slot, &lookup.args, rank);
     }
@@ -196,7 +205,15 @@ impl Database {
             self.follower().state.lock().as_mut()?.spell = Spell::default();
             return None;
         }
-        let query = Query::of(text, stmt)?;
+        let query = Query::of(text, stmt).filter(|_| schema::knob("AHEAD_OFF") == 0)?;
+        if schema::knob("AHEAD_TRACE") > 0 {
+            eprintln!(
+                "TR {:p} {:?} begin {}",
+                self.follower(),
+                std::time::UNIX_EPOCH.elapsed().unwrap().as_millis(),
+                &query.sql[query.sql.find("FROM").unwrap_or(0)..]
+            );
+        }
         self.following(|state| {
             let Spell { queries, asked, guessed, .. } = &mut state.spell;
             *queries += 1;
@@ -238,9 +255,11 @@ impl Database {
 
     /// Takes in an earlier wake's playbook. One that can't be read is done without.
     pub fn recall(&self, playbook: &[u8]) {
-        let Ok(earlier) = Playbook::decode(playbook) else { return };
         self.following(|state| {
-            state.playbook.add_earlier(earlier);
+            match Playbook::decode(playbook) {
+                Ok(earlier) => state.playbook.add_earlier(earlier),
+                Err(_) => state.assumed = Some(FxHashSet::default()),
+            }
             state.spell.guessed.clear();
             state.guess_running();
         });

@@ -8,6 +8,8 @@ use rustc_hash::FxHashMap;
 use tidewell_core::PageNo;
 use tidewell_hrana::{Stmt, Value};
 
+use super::playbook::Rule;
+use super::schema::{self, Reference};
 use super::shape::{KEYS_MAX, Lookup, ShapeId, if_short};
 use crate::budget::Budget;
 use crate::connection::Connection;
@@ -22,6 +24,7 @@ pub struct Trials {
     rig: Rig,
     /// Absent for a shape that can't be tried.
     plans: FxHashMap<ShapeId, Option<Plan>>,
+    references: Option<Vec<Reference>>,
 }
 
 struct Plan {
@@ -36,7 +39,7 @@ impl Trials {
         rig.connection.hooks().time_base.set(STATEMENT_TIME);
         // SQLite takes an unknown name in double quotes for text, which must not be stored as part of a shape.
         rig.connection.handle().set_flag(sys::SQLITE_DBCONFIG_DQS_DML, false);
-        Some(Self { rig, plans: FxHashMap::default() })
+        Some(Self { rig, plans: FxHashMap::default(), references: None })
     }
 
     pub fn end(self, database: &Database) {
@@ -48,13 +51,22 @@ impl Trials {
         self.rig.budget.clone()
     }
 
+    /// As [`schema::assumed`].
+    pub fn assumed(&mut self, real: &Arc<dyn Snapshot>, sql: &str) -> Option<Vec<(Rule, String)>> {
+        self.rig.attempt(real, Kind::Query, 0, None, |Rig { connection, .. }| {
+            let references =
+                self.references.get_or_insert_with(|| schema::references(connection).unwrap_or_default());
+            schema::assumed(connection, references, sql)
+        })
+    }
+
     /// Gives its first rows and the pages that it missed, or `None` if its shape is no sound query.
     pub fn run(
         &mut self,
         real: &Arc<dyn Snapshot>,
         lookup: &Lookup,
     ) -> Option<(Vec<Vec<Value>>, Vec<PageNo>)> {
-        let (Self { rig, plans }, stmt) = (self, Stmt { args: lookup.args.clone(), ..Stmt::default() });
+        let (Self { rig, plans, .. }, stmt) = (self, Stmt { args: lookup.args.clone(), ..Stmt::default() });
         let plan =
             || rig.attempt(real, Kind::Query, 0, None, |it| Plan::of(&it.connection, &lookup.sql, &stmt));
         let Plan { sql, rows: rows_wanted } = plans.entry(lookup.shape).or_insert_with(plan).as_ref()?;
