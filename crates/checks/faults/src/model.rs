@@ -94,7 +94,7 @@ pub fn file(page_bytes: u64, auto_vacuum: bool, rows: u64) -> anyhow::Result<Vec
     file_of(page_bytes, auto_vacuum, &fill.sql)
 }
 
-pub(crate) fn file_of(page_bytes: u64, auto_vacuum: bool, fill: &str) -> anyhow::Result<Vec<u8>> {
+pub fn file_of(page_bytes: u64, auto_vacuum: bool, fill: &str) -> anyhow::Result<Vec<u8>> {
     let file = tempfile::NamedTempFile::new()?;
     let settings = format!("PRAGMA page_size = {page_bytes}; PRAGMA auto_vacuum = {}", u8::from(auto_vacuum));
     let script = [&settings, "PRAGMA synchronous = OFF", &NOISE.join(";"), fill].join(";");

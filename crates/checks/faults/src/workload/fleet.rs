@@ -81,7 +81,8 @@ async fn visit(session: Session, database: Arc<Database>, mut rng: Rng) {
             _ => Source::Primary,
         };
         let (readers, bytes) = match rng.u8(..40) {
-            0..20 => return drop(session.join(&database, source, first..first + 1, 20).await),
+            0..10 => return drop(session.page(&database, source, first).await),
+            10..20 => return drop(session.join(&database, source, first..first + 1, 20).await),
             20..26 => return drop(session.join(&database, source, first..first + 8, 100).await),
             30 if rng.u8(..3) == 0 => return drop(session.audit(&database, source).await),
             31 if rng.u8(..3) == 0 => return drop(session.export(&database).await),
@@ -97,6 +98,21 @@ async fn visit(session: Session, database: Arc<Database>, mut rng: Rng) {
 }
 
 impl Session {
+    /// Reads as an application does, a request at a time, each with a key from an earlier answer. So the compute learns to
+    /// follow those keys ahead, and the join that ends the page, which is checked, reads what its guesses have fetched.
+    async fn page(&self, database: &Database, source: Source, key: u64) -> Result<u64, Failure> {
+        let ask = async |sql: String| {
+            let mut stream = Stream::new(&self.client, &database.name, source, Pipeline);
+            stream.run(&[Statement::new(&sql)], true).await.map(|mut answer| answer.values.remove(0))
+        };
+        let reader = ask(format!("SELECT id, v FROM reader WHERE handle = 'reader-{key}'")).await?;
+        let isbn = ask(format!("SELECT isbn FROM loan WHERE reader = '{reader}' ORDER BY id DESC")).await?;
+        for table in ["book", "note"] {
+            ask(format!("SELECT v FROM {table} WHERE isbn = '{isbn}'")).await?;
+        }
+        self.join(database, source, key..key + 1, 20).await
+    }
+
     /// Joins a library's tables, and then reads which state that was.
     async fn join(
         &self,
