@@ -6,7 +6,8 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use tidewell_core::TeamId;
+use bytes::Bytes;
+use tidewell_core::{Habit, TeamId};
 use tidewell_engine::crash::blamed;
 use tidewell_wire::page::{Learned, ReadPlaybook};
 use tokio::time::sleep;
@@ -36,12 +37,14 @@ async fn guess(database: &Database) -> Infallible {
 async fn carry(database: &Database) -> Option<()> {
     let (claim, row) = (database.claim(), database.claim().row());
     let server = || Some(claim.context.page_link(claim.row().page_server.as_ref()?));
-    if let Some(head) = row.head.clone().filter(|head| head.hot_pages().is_some()) {
-        let request = ReadPlaybook { database: row.id, team: row.team.clone(), head };
-        database.engine.recall(&server()?.call(&request).await.ok()?);
-    } else {
-        database.engine.recall(&[]);
-    }
+    let earlier = match row.head.clone().filter(|head| head.hot_pages().is_some()) {
+        Some(head) => {
+            server()?.call(&ReadPlaybook { database: row.id, team: row.team.clone(), head }).await.ok()?
+        }
+        None => Bytes::new(),
+    };
+    database.engine.recall(&earlier, database.pages.habit() != Habit::Light);
+    drop((earlier, row));
     let tell = || {
         let playbook = database.engine.playbook()?;
         server().map(|link| link.notify(&Learned { database: claim.database(), playbook }))
@@ -49,8 +52,8 @@ async fn carry(database: &Database) -> Option<()> {
     // This comes before the end of the wake, on the same link.
     scopeguard::defer!(_ = tell());
     loop {
-        database.engine.has_learned().await;
         sleep(TELL_EVERY).await;
         tell();
+        database.engine.has_learned().await;
     }
 }

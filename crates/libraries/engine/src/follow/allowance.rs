@@ -79,12 +79,16 @@ impl Allowance {
         spent.unread.len() < UNREAD_PAGES_MAX && spent.cpu < CPU_MAX
     }
 
-    /// Counts a guess's run, and leaves it those of its missed pages that it may ask for.
-    pub(super) fn spend(&self, cpu: Duration, missed: &mut Vec<PageNo>, page_bytes: usize) {
+    pub(super) fn spend_time(&self, cpu: Duration) {
+        self.spent.lock().cpu += cpu;
+    }
+
+    /// Leaves a guess those of its missed pages that it may ask for.
+    pub(super) fn spend_pages(&self, missed: &mut Vec<PageNo>, page_bytes: usize) {
         let mut spent = self.spent.lock();
         missed.truncate(UNREAD_PAGES_MAX - spent.unread.len());
         spent.unread.extend(&*missed);
-        (spent.cpu, spent.page_bytes) = (spent.cpu + cpu, page_bytes as u64);
+        spent.page_bytes = page_bytes as u64;
         self.has_unread.store(!spent.unread.is_empty(), Relaxed);
     }
 

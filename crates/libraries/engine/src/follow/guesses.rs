@@ -1,17 +1,20 @@
 //! Runs guesses. Each is tried, asks for the pages that it missed, and is tried again whenever some have come.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use rustc_hash::FxHashMap;
-use std::collections::BTreeSet;
-use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 use tidewell_core::{PageNo, ReadClass};
 
 use super::Guess;
+use super::shape::Lookup;
 use super::trial::Trials;
-use crate::Database;
 use crate::ffi::fiber;
+use crate::{Database, Snapshot};
 
 /// A guess that needs more is a scan, which read-ahead will serve.
 const PAGES_A_GUESS_MAX: usize = 160;
@@ -39,13 +42,21 @@ impl Database {
         }
     }
 
+    fn ask_schema(&self, trials: &mut Trials, real: &Arc<dyn Snapshot>, Lookup { shape, sql, .. }: &Lookup) {
+        if !self.following(|state| state.playbook.has_met(*shape))
+            && let Some(rules) = trials.assumed(real, sql)
+        {
+            self.following(|state| state.playbook.meet(*shape, rules));
+        }
+    }
+
     /// `None` if it gave up.
     async fn run_guesses(&self) -> Option<()> {
         let (allowance, storage, mut cpu) = (&self.budget().guesses, self.storage(), Duration::ZERO);
         let may_go_on = || allowance.is_left() && !self.budget().is_stopped.load(Relaxed);
         may_go_on().then_some(())?;
         let mut trials = Trials::begin(self, &mut cpu).await?;
-        allowance.spend(cpu, &mut Vec::new(), storage.page_size().bytes());
+        allowance.spend_time(cpu);
         let (mut open, mut due, budget) = (Vec::new(), BTreeSet::new(), trials.budget());
         let (mut arriving, mut waiters) = (FuturesUnordered::new(), FxHashMap::<_, Vec<usize>>::default());
         while may_go_on() {
@@ -71,22 +82,11 @@ impl Database {
             let try_some = || {
                 for number in std::iter::from_fn(|| due.pop_first()).take(TRIED_AT_ONCE) {
                     let (Open { guess, missed: before }, began) = (&mut open[number], fiber::cpu_time_now());
-                    let assumed = std::mem::take(&mut guess.asks_schema)
-                        .then(|| trials.assumed(&real, &guess.lookup.sql));
-                    let tried = trials.run(&real, &guess.lookup).map(|(rows, missed)| {
-                        (
-                            if missed.is_empty() || super::schema::knob("AHEAD_WHOLE") == 0 {
-                                rows
-                            } else {
-                                Vec::new()
-                            },
-                            missed,
-                        )
-                    });
+                    if std::mem::take(&mut guess.asks_schema) {
+                        self.ask_schema(&mut trials, &real, &guess.lookup);
+                    }
+                    let tried = trials.run(&real, &guess.lookup);
                     self.following(|state| {
-                        for (rule, sql) in assumed.flatten().unwrap_or_default() {
-                            state.playbook.confirm(rule, &sql.into());
-                        }
                         state.playbook.vet(guess.lookup.shape, tried.is_some());
                         tried
                             .iter()
@@ -94,17 +94,10 @@ impl Database {
                     });
                     let mut missed = tried.map(|(_, missed)| missed).unwrap_or_default();
                     missed.retain(|&page| before.len() < PAGES_A_GUESS_MAX && before.insert(page));
-                    let spent = fiber::cpu_time_now().saturating_sub(began);
-                    allowance.spend(spent, &mut missed, storage.page_size().bytes());
-                    if super::schema::knob("AHEAD_TRACE") > 0 && !missed.is_empty() {
-                        let q = &guess.lookup.sql;
-                        eprintln!(
-                            "TR {:p} {:?} guess{} {}",
-                            self.follower(),
-                            std::time::UNIX_EPOCH.elapsed().unwrap().as_millis(),
-                            missed.len(),
-                            &q[q.find("FROM").unwrap_or(0)..]
-                        );
+                    allowance.spend_time(fiber::cpu_time_now().saturating_sub(began));
+                    // A real query's own pages are no guess.
+                    if guess.rank.depth > 0 {
+                        allowance.spend_pages(&mut missed, storage.page_size().bytes());
                     }
                     for page in missed {
                         wanted.extend((!waiters.contains_key(&page)).then_some(page));

@@ -4,7 +4,7 @@
 //! each waits for the store once or twice, though few of them depend on each other. So while a database is cold, its
 //! queries are taken apart into [`shape`]s, their keys are traced among the [`recent`] ones, and what follows from what goes
 //! into a [`playbook`]. When a key next shows, the queries that should follow become [`guesses`], which run at once and show
-//! keys in turn.
+//! keys in turn. Where nothing has been learned yet, the [`schema`] says where a key may lead.
 //!
 //! A guess runs on the scout's storage, which can't commit and has no lock. Its rows go nowhere but here. All that comes of
 //! it is prefetches, within an [`allowance`], and its time is no part of the database's. Writes are not foreseen.
@@ -39,6 +39,9 @@ const GUESSES_MAX: usize = 2048;
 /// How many guesses may lie between a real query and another guess.
 const DEPTH_MAX: u8 = 12;
 
+/// A preamble and a first page.
+const FIRST_QUERIES: u32 = 18;
+
 #[derive(Default)]
 pub(crate) struct Follower {
     /// Absent until the first query.
@@ -51,8 +54,9 @@ pub(crate) struct Follower {
 struct State {
     playbook: Playbook,
     spell: Spell,
-    /// Present if there was no playbook to recall: the shapes for which the schema has been asked.
-    assumed: Option<FxHashSet<ShapeId>>,
+    /// Those of the whole wake that it has seen.
+    queries: u32,
+    may_ask_schema: bool,
 }
 
 /// What is kept only while the database is cold.
@@ -94,6 +98,10 @@ impl Rank {
 }
 
 impl State {
+    fn is_unknown(&self, shape: ShapeId) -> bool {
+        self.may_ask_schema && self.queries <= FIRST_QUERIES && !self.playbook.has_met(shape)
+    }
+
     fn guess(&mut self, lookup: Lookup, rank: Rank) {
         let guessed = &mut self.spell.guessed;
         let identity = lookup.identity() ^ u64::from(rank.is_first);
@@ -103,12 +111,8 @@ impl State {
         // An index shows some of a real query's keys a round before its rows do.
         let shows_keys =
             || self.playbook.after(lookup.shape).any(|it| matches!(it.0.from.side, Side::Column(_)));
-        let asks_schema = usize::from(rank.depth) < schema::knob("AHEAD_SCHEMA")
-            && self.spell.queries <= 16
-            && self.assumed.as_mut().is_some_and(|assumed| assumed.insert(lookup.shape));
-        let is_assuming =
-            self.assumed.as_ref().is_some_and(|it| it.contains(&lookup.shape)) && self.spell.queries <= 16;
-        if is_assuming || rank.depth > 0 || shows_keys() || self.playbook.needs_vetting(lookup.shape) {
+        let asks_schema = rank.depth == 0 && self.is_unknown(lookup.shape);
+        if rank.depth > 0 || asks_schema || shows_keys() || self.playbook.needs_vetting(lookup.shape) {
             self.spell.waiting.push_back(Guess { lookup: lookup.clone(), rank, asks_schema });
         }
         self.show(lookup.shape, Side::Slot, &lookup.args, rank);
@@ -157,6 +161,7 @@ impl State {
 
     /// Gives whether the query has taught anything.
     fn begin(&mut self, query: &Query) -> bool {
+        self.queries = self.queries.saturating_add(1);
         let is_new = self.spell.asked.insert(query.identity());
         let lesson = self.spell.recent.begin(query, is_new, Instant::now());
         if is_new {
@@ -205,15 +210,7 @@ impl Database {
             self.follower().state.lock().as_mut()?.spell = Spell::default();
             return None;
         }
-        let query = Query::of(text, stmt).filter(|_| schema::knob("AHEAD_OFF") == 0)?;
-        if schema::knob("AHEAD_TRACE") > 0 {
-            eprintln!(
-                "TR {:p} {:?} begin {}",
-                self.follower(),
-                std::time::UNIX_EPOCH.elapsed().unwrap().as_millis(),
-                &query.sql[query.sql.find("FROM").unwrap_or(0)..]
-            );
-        }
+        let query = Query::of(text, stmt)?;
         self.following(|state| {
             let Spell { queries, asked, guessed, .. } = &mut state.spell;
             *queries += 1;
@@ -231,10 +228,10 @@ impl Database {
 
     pub(crate) fn end_query(&self, query: &Query, rows: &[Vec<Value>]) {
         self.following(|state| {
+            state.show_rows(query.shape, rows, Rank::REAL);
             if state.spell.recent.end(query, rows, Instant::now()) && !rows.is_empty() {
                 state.playbook.count_chance(query.shape, |side| matches!(side, Side::Column(_)));
             }
-            state.show_rows(query.shape, rows, Rank::REAL);
         });
     }
 
@@ -250,16 +247,15 @@ impl Database {
 
     /// What it has learned of its application, for [`Self::recall`] in a later wake. That holds no user's values.
     pub fn playbook(&self) -> Option<Bytes> {
-        self.follower().state.lock().as_ref()?.playbook.stored().map(Bytes::from)
+        Some(self.follower().state.lock().as_ref()?.playbook.stored().into())
     }
 
-    /// Takes in an earlier wake's playbook. One that can't be read is done without.
-    pub fn recall(&self, playbook: &[u8]) {
+    /// Takes in an earlier wake's playbook. One that can't be read is done without. With `may_ask_schema`, the wake's first
+    /// queries that the playbook has never met are followed along foreign keys.
+    pub fn recall(&self, playbook: &[u8], may_ask_schema: bool) {
         self.following(|state| {
-            match Playbook::decode(playbook) {
-                Ok(earlier) => state.playbook.add_earlier(earlier),
-                Err(_) => state.assumed = Some(FxHashSet::default()),
-            }
+            state.playbook.add_earlier(Playbook::decode(playbook).unwrap_or_default());
+            state.may_ask_schema = may_ask_schema;
             state.spell.guessed.clear();
             state.guess_running();
         });

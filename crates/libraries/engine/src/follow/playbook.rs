@@ -14,6 +14,7 @@ use tidewell_hrana::Value;
 use super::shape::{PLAIN_NUMBER_MAX, ShapeId, whole_number};
 
 const RULES_MAX: usize = 192;
+const MET_MAX: usize = 256;
 /// The rest is enough for the rules, if each has every slot.
 const TEXT_BYTES_MAX: usize = PLAYBOOK_BYTES_MAX / 2;
 /// A rule is followed while it comes true for one in this many of its chances.
@@ -118,6 +119,8 @@ pub struct Playbook {
     rules: Vec<Rule>,
     /// Of the shapes that rules lead to.
     texts: BTreeMap<ShapeId, Text>,
+    /// The shapes for which the schema has been asked, the latest last.
+    met: Vec<ShapeId>,
 }
 
 impl Format for Playbook {
@@ -179,6 +182,17 @@ impl Playbook {
         }
     }
 
+    pub fn has_met(&self, shape: ShapeId) -> bool {
+        self.met.contains(&shape) || self.rules.iter().any(|rule| rule.from.shape == shape)
+    }
+
+    /// Takes in the rules that the schema suggests for a new shape.
+    pub fn meet(&mut self, shape: ShapeId, assumed: Vec<(Rule, String)>) {
+        self.met.push(shape);
+        self.met.drain(..self.met.len().saturating_sub(MET_MAX));
+        assumed.into_iter().for_each(|(rule, sql)| self.confirm(rule, &sql.into()));
+    }
+
     pub fn needs_vetting(&self, shape: ShapeId) -> bool {
         self.texts.get(&shape).is_some_and(|text| !text.is_vetted)
     }
@@ -195,7 +209,7 @@ impl Playbook {
 
     /// Adds what earlier wakes learned to what this one has so far.
     pub fn add_earlier(&mut self, earlier: Self) {
-        let Self { rules, texts } = std::mem::replace(self, earlier);
+        let Self { rules, texts, .. } = std::mem::replace(self, earlier);
         for (shape, text) in texts {
             self.texts.entry(shape).or_insert(text);
         }
@@ -207,11 +221,10 @@ impl Playbook {
         self.trim();
     }
 
-    /// `None` if there is nothing to store.
-    pub fn stored(&self) -> Option<Vec<u8>> {
+    pub fn stored(&self) -> Vec<u8> {
         let mut stored = self.clone();
         stored.rules.retain(|rule| rule.hits > 0 && !self.needs_vetting(rule.to));
         stored.trim();
-        (!stored.rules.is_empty()).then(|| stored.encode())
+        stored.encode()
     }
 }

@@ -1,4 +1,4 @@
-//! Where a query's keys lead by the schema's foreign keys, for a database that has no playbook yet.
+//! Where a query's keys lead by the schema's foreign keys, for a query of which nothing has been learned yet.
 
 use tidewell_hrana::Value;
 
@@ -14,6 +14,11 @@ const REFERENCES: &str = r#"
                 WHERE i.seqno = 0 AND i.name = f."from" AND NOT l.partial)
     FROM sqlite_schema m, pragma_foreign_key_list(m.name) f WHERE m.type = 'table' AND m.rootpage > 0 AND f.seq = 0"#;
 
+/// Of those that name one key. More cost bytes, and fewer left a first page a round longer.
+const ROWS: usize = 2;
+/// For one query.
+const RULES_MAX: usize = 24;
+
 /// A table and one of its columns, in lower case.
 type Column = [String; 2];
 
@@ -21,10 +26,6 @@ pub struct Reference {
     from: Column,
     to: Column,
     is_indexed: bool,
-}
-
-pub fn knob(name: &str) -> usize {
-    std::env::var(name).ok().and_then(|it| it.parse().ok()).unwrap_or(0)
 }
 
 pub fn references(connection: &Connection) -> Option<Vec<Reference>> {
@@ -44,19 +45,19 @@ pub fn assumed(connection: &Connection, references: &[Reference], sql: &str) -> 
     for (at, origin) in (0..=u8::MAX).zip(Statement::prepare(connection.handle(), sql).ok()?.origins()) {
         let Some(origin) = origin.map(|names| names.map(|name| name.to_ascii_lowercase())) else { continue };
         let parent = references.iter().find(|it| it.from == origin).map(|it| &it.to);
-        let mut assume = |[table, column]: &Column, what: &str, rows: usize, takes_all| {
-            let sql =
-                format!("SELECT {what} FROM {} WHERE {} = ? LIMIT {rows}", quoted(table), quoted(column));
+        let mut assume = |[table, column]: &Column, takes_all| {
+            let sql = format!("SELECT * FROM {} WHERE {} = ? LIMIT {ROWS}", quoted(table), quoted(column));
             let (from, to) = (Port { shape, side: Side::Column(at) }, ShapeId::of(&sql));
             rules.push((Rule { from, to, sources: vec![Source::Key], takes_all, hits: 0, chances: 0 }, sql));
         };
-        parent.inspect(|parent| assume(parent, "*", 1, true));
+        parent.inspect(|parent| assume(parent, true));
         let names_it =
             |it: &&Reference| it.is_indexed && it.from != origin && it.to == *parent.unwrap_or(&origin);
         for child in references.iter().filter(names_it) {
-            let rows = knob("AHEAD_ROWS");
-            assume(&child.from, if rows > 0 { "*" } else { "1" }, rows.max(1), parent.is_none());
+            // A list's rows are often shown with their children, and seldom with all their siblings.
+            assume(&child.from, parent.is_none());
         }
     }
+    rules.truncate(RULES_MAX);
     Some(rules)
 }

@@ -15,11 +15,11 @@ const TRIP: Duration = Duration::from_millis(100);
 
 async fn tracker() -> TestDb {
     let script = format!(
-        "CREATE TABLE sessions (token TEXT PRIMARY KEY, user, note);
+        "CREATE TABLE sessions (token TEXT PRIMARY KEY, user REFERENCES users, note);
          CREATE TABLE users (id INTEGER PRIMARY KEY, note);
-         CREATE TABLE issues (id INTEGER PRIMARY KEY, owner, helper, note);
-         CREATE TABLE comments (issue, note);
-         CREATE TABLE notices (user, state, note);
+         CREATE TABLE issues (id INTEGER PRIMARY KEY, owner REFERENCES Users (ID), helper, note);
+         CREATE TABLE comments (issue REFERENCES issues, note);
+         CREATE TABLE notices (user REFERENCES users, state, note);
          CREATE TABLE details (id INTEGER PRIMARY KEY, note);
          CREATE INDEX by_owner ON issues (owner);
          CREATE INDEX by_issue ON comments (issue);
@@ -54,7 +54,7 @@ async fn wake(db: &TestDb, playbook: Option<Bytes>) -> (TestDb, Arc<Meter>) {
     let meter = Arc::<Meter>::default();
     let woken = TestDb::on(db.storage.clone(), |config| config.prefetch_meter = Some(meter.clone()));
     woken.conditions.lock().latency = Some(TRIP);
-    playbook.inspect(|playbook| woken.database.recall(playbook));
+    playbook.inspect(|playbook| woken.database.recall(playbook, true));
     let database = woken.database.clone();
     tokio::spawn(async move {
         loop {
@@ -124,6 +124,24 @@ async fn the_second_visitor_of_a_wake_gains_from_the_first() {
     let (db, _) = wake(&tracker().await, None).await;
     home_page(&db, 11).await;
     assert_eq!(home_page(&db, 2500).await.0, 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn foreign_keys_are_followed_the_first_time_that_a_query_is_met() {
+    let db = tracker().await;
+    let (first, _) = wake(&db, Some(Bytes::new())).await;
+    let (before, after) = (home_page(&wake(&db, None).await.0, 500).await, home_page(&first, 500).await);
+    assert_eq!(after.1, before.1);
+    assert!(after.0 + 8 <= before.0, "{} trips became {}", before.0, after.0);
+
+    let (mut playbook, mut fetched) = (Some(Bytes::new()), Vec::new());
+    for _ in 0..2 {
+        let (woken, _) = wake(&db, playbook).await;
+        ask(&woken, "SELECT user FROM sessions WHERE token = 'secret7'", &[]).await;
+        playbook = playbook_of(&woken).await;
+        fetched.push(pages(&woken));
+    }
+    assert!(fetched[0] > 10 && fetched[1] == 5, "{fetched:?}");
 }
 
 #[tokio::test(start_paused = true)]

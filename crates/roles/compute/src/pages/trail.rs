@@ -47,7 +47,7 @@ struct State {
 }
 
 impl Pages {
-    fn habit(&self) -> Habit {
+    pub fn habit(&self) -> Habit {
         self.claim.row().head.as_ref().map(HeadRef::habit).unwrap_or_default()
     }
 
