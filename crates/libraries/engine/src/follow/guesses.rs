@@ -18,8 +18,8 @@ use crate::{Database, Snapshot};
 
 /// A guess that needs more is a scan, which read-ahead will serve.
 const PAGES_A_GUESS_MAX: usize = 160;
-/// The pages of this many guesses are asked for together, and the later guesses don't hold them up.
-const TRIED_AT_ONCE: usize = 24;
+/// What guesses miss in this long is asked for together, so that later guesses don't hold it up.
+const TURN_TIME: Duration = Duration::from_millis(2);
 
 /// A guess that waits for pages.
 struct Open {
@@ -78,10 +78,10 @@ impl Database {
                 }
                 continue;
             }
-            let (real, mut wanted) = (storage.snapshot().ok()?, Vec::new());
+            let (real, mut wanted, cpu_before) = (storage.snapshot().ok()?, Vec::new(), cpu);
             let try_some = || {
-                for number in std::iter::from_fn(|| due.pop_first()).take(TRIED_AT_ONCE) {
-                    let (Open { guess, missed: before }, began) = (&mut open[number], fiber::cpu_time_now());
+                while let Some(number) = due.pop_first() {
+                    let Open { guess, missed: before } = &mut open[number];
                     if std::mem::take(&mut guess.asks_schema) {
                         self.ask_schema(&mut trials, &real, &guess.lookup);
                     }
@@ -94,7 +94,6 @@ impl Database {
                     });
                     let mut missed = tried.map(|(_, missed)| missed).unwrap_or_default();
                     missed.retain(|&page| before.len() < PAGES_A_GUESS_MAX && before.insert(page));
-                    allowance.spend_time(fiber::cpu_time_now().saturating_sub(began));
                     // A real query's own pages are no guess.
                     if guess.rank.depth > 0 {
                         allowance.spend_pages(&mut missed, storage.page_size().bytes());
@@ -103,12 +102,13 @@ impl Database {
                         wanted.extend((!waiters.contains_key(&page)).then_some(page));
                         waiters.entry(page).or_default().push(number);
                     }
-                    if !may_go_on() {
+                    if !may_go_on() || fiber::cpu_time_now() > cpu_before + TURN_TIME {
                         break;
                     }
                 }
             };
             fiber::run(&budget, &mut cpu, try_some).await.ok()?;
+            allowance.spend_time(cpu - cpu_before);
             real.prefetch(&wanted);
             for page in wanted {
                 let real = real.clone();

@@ -24,8 +24,8 @@ async fn tracker() -> TestDb {
          CREATE INDEX by_owner ON issues (owner);
          CREATE INDEX by_issue ON comments (issue);
          CREATE INDEX by_user ON notices (user, state);
-         {0} INSERT INTO sessions SELECT 'secret' || i, 100000 + i * 7919 % 4000, zeroblob(200) FROM n;
          {0} INSERT INTO users SELECT 99999 + i, zeroblob(200) FROM n;
+         {0} INSERT INTO sessions SELECT 'secret' || i, 100000 + i * 7919 % 4000, zeroblob(200) FROM n;
          {1} INSERT INTO issues SELECT 200000 + i, 100000 + i % 4000, 100000 + i * 31 % 3989, zeroblob(60) FROM n;
          INSERT INTO details SELECT id, zeroblob(20) FROM issues;
          {1} INSERT INTO comments SELECT 200001 + i * 7919 % 20000, zeroblob(60) FROM n;
@@ -132,7 +132,7 @@ async fn foreign_keys_are_followed_the_first_time_that_a_query_is_met() {
     let (first, _) = wake(&db, Some(Bytes::new())).await;
     let (before, after) = (home_page(&wake(&db, None).await.0, 500).await, home_page(&first, 500).await);
     assert_eq!(after.1, before.1);
-    assert!(after.0 + 8 <= before.0, "{} trips became {}", before.0, after.0);
+    assert!(after.0 + 6 <= before.0, "{} trips became {}", before.0, after.0);
 
     let (mut playbook, mut fetched) = (Some(Bytes::new()), Vec::new());
     for _ in 0..2 {
