@@ -194,3 +194,16 @@ impl From<HotObject> for ObjectId {
         Self { generation: object.generation, nonce: object.nonce }
     }
 }
+
+#[test]
+fn a_playbook_follows_the_first_part_in_bytes_that_never_change() {
+    let id = ObjectId { generation: tidewell_core::Generation(1), nonce: 2 };
+    for playbook in [None, Some(Bytes::from("rules"))] {
+        let whole = HotPart { playbook: playbook.clone().map(Playbook), ..HotPart::default() };
+        let (object, bytes) = whole.into_object(id);
+        let stored = b"TWhp\x01\x00\x06\x00\x00\x00\x05rules";
+        assert_eq!(bytes.windows(stored.len()).any(|bytes| bytes == stored), playbook.is_some());
+        let part = HotPart::extents(object).next().unwrap().unseal(bytes).and_then(HotPart::unpadded);
+        assert_eq!(part.unwrap().playbook.map(|it| it.0), playbook);
+    }
+}

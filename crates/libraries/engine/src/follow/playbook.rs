@@ -228,3 +228,45 @@ impl Playbook {
         stored.encode()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn rule(number: usize, sources: Vec<Source>, sql: &str) -> (Rule, Arc<str>) {
+        let from = Port { shape: ShapeId::of(&number.to_string()), side: Side::Column(200) };
+        (Rule { from, to: ShapeId::of(sql), sources, takes_all: true, hits: 1, chances: 1 }, sql.into())
+    }
+
+    fn of(rules: impl IntoIterator<Item = (Rule, Arc<str>)>) -> Playbook {
+        let mut playbook = Playbook::default();
+        for (rule, sql) in rules {
+            playbook.confirm(rule, &sql);
+            playbook.vet(ShapeId::of(&sql), true);
+        }
+        playbook
+    }
+
+    #[test]
+    fn its_stored_bytes_never_change() {
+        const STORED: &str = "5457706201003300000001e0b5f8940601c8b79eebe20b070200020114020164020202030001000001\
+            01010101b79eebe20b0853454c454354203f0100d0f1997b";
+        let values = [Value::Null, 20.into(), 4321.into(), "open".into(), Value::Blob(vec![7])];
+        let latest = Source::Latest(Port { shape: ShapeId::of(""), side: Side::Slot(1) });
+        let sources = values.map(|value| Source::Constant(Constant(value))).into_iter();
+        let stored = of([rule(0, sources.chain([Source::Key, latest]).collect(), "SELECT ?")]).stored();
+        assert_eq!(data_encoding::HEXLOWER.encode(&stored), STORED);
+        assert_eq!(Playbook::decode(&stored).unwrap().stored(), stored);
+    }
+
+    #[test]
+    fn the_largest_fits_in_a_hot_set() {
+        let sources = vec![Source::Latest(rule(1, Vec::new(), "").0.from); 32];
+        for width in [TEXT_BYTES_MAX / RULES_MAX, 16 << 10] {
+            let stored =
+                of((0..400).map(|number| rule(number, sources.clone(), &format!("{number:width$}"))))
+                    .stored();
+            assert!((TEXT_BYTES_MAX / 2..=PLAYBOOK_BYTES_MAX).contains(&stored.len()), "{}", stored.len());
+        }
+    }
+}
