@@ -67,6 +67,8 @@ enum Command {
     Versus(versus::Options),
     /// Send transactions a statement at a time, as ORMs do, to Tidewell and to PostgreSQL
     Interactive(interactive::Options),
+    /// Time small and large reads and writes over each interface, with and without TLS
+    Interfaces(interfaces::Options),
     /// Kill and pause each role under load, and measure the gaps that clients see
     Failover(failover::Options),
     /// Throttle, stop and restore uploads under load
@@ -132,6 +134,7 @@ impl Cli {
             Command::Idle(options) => idle::run(options, &bench().await?).await,
             Command::Versus(options) => versus::run(options, &self.target, bench, report).await,
             Command::Interactive(options) => interactive::run(options, &self.target, bench, report).await,
+            Command::Interfaces(options) => interfaces::run(options, &bench().await?).await,
             Command::Failover(options) => failover::run(options, &bench().await?).await,
             Command::UploadLag(options) => upload_lag::run(options, &bench().await?).await,
             Command::Churn(options) => churn::run(options, &bench().await?).await,

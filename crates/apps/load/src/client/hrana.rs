@@ -269,7 +269,7 @@ fn write_transaction(out: &mut Vec<u8>, statements: &[Statement]) {
     put!(out, r#""stmt":{{"sql":"ROLLBACK"}}}}]}}}}"#);
 }
 
-fn write_statement(out: &mut Vec<u8>, statement: &Statement) {
+pub(super) fn write_statement(out: &mut Vec<u8>, statement: &Statement) {
     put!(out, r#"{{"sql":"#);
     write_json(out, &statement.sql);
     put!(out, r#","args":["#);
@@ -337,14 +337,14 @@ impl Results<'_> {
 }
 
 #[derive(Deserialize)]
-struct Cell<'a> {
+pub(super) struct Cell<'a> {
     r#type: &'a str,
     #[serde(borrow, default, alias = "base64")]
     value: Cow<'a, str>,
 }
 
 impl Cell<'_> {
-    fn decode(self) -> Result<Value> {
+    pub fn decode(self) -> Result<Value> {
         Ok(match self.r#type {
             "integer" => Value::Integer(self.value.parse()?),
             "text" => Value::Text(self.value.into_owned()),

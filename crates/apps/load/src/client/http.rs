@@ -15,7 +15,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::{Buf, BytesMut};
 use parking_lot::Mutex;
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::TcpStream,
     sync::{Semaphore, watch},
     task::JoinSet,
@@ -65,6 +65,14 @@ impl Pool {
             is_watched: AtomicBool::new(false),
             failing: watch::Sender::new(vec![false; urls.len()]),
         })
+    }
+
+    pub fn token(&self) -> &str {
+        &self.token
+    }
+
+    pub fn first_address(&self) -> &str {
+        &self.addresses[0]
     }
 
     /// Another pool, which dials the address that `detour` gives for each gateway's.
@@ -158,8 +166,8 @@ fn is_shunned(failing: &[bool], gateway: usize) -> bool {
     failing[gateway] && failing.contains(&false)
 }
 
-struct Connection {
-    socket: TcpStream,
+pub(super) struct Connection<S = TcpStream> {
+    socket: S,
     gateway: usize,
     received: BytesMut,
 }
@@ -176,9 +184,17 @@ impl Connection {
     fn is_open(&self) -> bool {
         self.socket.try_read(&mut [0]).is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
     }
+}
 
-    async fn exchange(&mut self, request: &[u8]) -> Result<(Response, bool)> {
+impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
+    /// One that belongs to no pool.
+    pub fn over(socket: S) -> Self {
+        Self { socket, gateway: 0, received: BytesMut::new() }
+    }
+
+    pub async fn exchange(&mut self, request: &[u8]) -> Result<(Response, bool)> {
         self.socket.write_all(request).await?;
+        self.socket.flush().await?;
         let head = loop {
             self.receive().await?;
             if let Some(head) = self.parse_head()? {

@@ -3,6 +3,7 @@
 pub mod admin;
 pub mod hrana;
 pub mod http;
+pub mod interface;
 pub mod postgres;
 
 use std::borrow::Cow;

@@ -6,6 +6,7 @@ pub mod postgres;
 mod restart;
 pub mod rig;
 mod store;
+pub mod tls;
 pub mod usage;
 
 use std::{

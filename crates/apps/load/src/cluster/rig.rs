@@ -97,7 +97,7 @@ impl Rig {
 }
 
 impl Node {
-    fn set_option(&mut self, option: &str, value: String) {
+    pub(super) fn set_option(&mut self, option: &str, value: String) {
         if let Some(at) = self.command.iter().position(|word| word == option) {
             self.command[at + 1] = value;
         }

@@ -14,6 +14,7 @@ pub mod generate;
 pub mod hot;
 pub mod idle;
 pub mod interactive;
+pub mod interfaces;
 mod meeting;
 mod overload;
 mod platform;
