@@ -8,7 +8,8 @@ use std::cell::{Cell, RefCell};
 use std::ffi::c_void;
 use std::mem::MaybeUninit;
 use std::ptr;
-use std::sync::atomic::AtomicU32;
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 
 use corosensei::stack::DefaultStack;
 use corosensei::{Coroutine, CoroutineResult, Yielder};
@@ -21,6 +22,13 @@ type Shared = &'static RefCell<Kernel>;
 const STACK_BYTES: usize = 8 << 20;
 const LENDER_STACK_BYTES: usize = 128 << 10;
 const LC_GLOBAL_LOCALE: libc::locale_t = ptr::without_provenance_mut(usize::MAX);
+
+/// Valgrind's processor is known by its lack of the instructions that reach the thread's register.
+#[cfg(target_arch = "x86_64")]
+static IS_EMULATED: LazyLock<bool> = LazyLock::new(|| std::arch::x86_64::__cpuid_count(7, 0).ebx & 1 == 0);
+#[cfg(not(target_arch = "x86_64"))]
+static IS_EMULATED: LazyLock<bool> = LazyLock::new(|| false);
+static LENDERS_STARTED: AtomicU32 = AtomicU32::new(0);
 
 thread_local! {
     static YIELDER: Cell<*const Yielder<Shared, ()>> = const { Cell::new(ptr::null()) };
@@ -68,14 +76,17 @@ pub fn suspend() {
     unsafe { YIELDER.get().as_ref() }.expect("this is a simulated thread").suspend(());
 }
 
+#[expect(clippy::disallowed_methods)]
 fn start_lender() -> libc::pthread_t {
-    #[expect(clippy::disallowed_methods)]
     extern "C" fn sleep(_: *mut c_void) -> *mut c_void {
+        LENDERS_STARTED.fetch_add(1, SeqCst);
+        _ = futex::wake(&LENDERS_STARTED, futex::Flags::PRIVATE, 1);
         loop {
             // Past the C library, which would take this thread for the simulated one.
             _ = futex::wait(&AtomicU32::new(0), futex::Flags::PRIVATE, 0, None);
         }
     }
+    let started = LENDERS_STARTED.load(SeqCst);
     let (mut attributes, mut lender) = (MaybeUninit::uninit(), 0);
     // SAFETY: the attributes are initialized before they are used.
     let error = unsafe {
@@ -84,15 +95,19 @@ fn start_lender() -> libc::pthread_t {
         libc::pthread_create(&mut lender, attributes.as_ptr(), sleep, ptr::null_mut())
     };
     assert_eq!(error, 0, "a thread can be started");
+    // Until it has started, its storage says that the kernel has restartable sequences, which Valgrind's has not.
+    while *IS_EMULATED && LENDERS_STARTED.load(SeqCst) == started {
+        _ = futex::wait(&LENDERS_STARTED, futex::Flags::PRIVATE, started, None);
+    }
     lender
 }
 
 fn thread_pointer() -> usize {
     let pointer;
-    // SAFETY: it reads a register.
+    // SAFETY: it reads a register, or the first word of the storage, which points to itself.
     unsafe {
         #[cfg(target_arch = "x86_64")]
-        asm!("rdfsbase {}", out(reg) pointer);
+        asm!("mov {}, fs:0", out(reg) pointer);
         #[cfg(target_arch = "aarch64")]
         asm!("mrs {}, tpidr_el0", out(reg) pointer);
     }
@@ -103,7 +118,15 @@ unsafe fn set_thread_pointer(pointer: usize) {
     // SAFETY: the caller's.
     unsafe {
         #[cfg(target_arch = "x86_64")]
-        asm!("wrfsbase {}", in(reg) pointer);
+        if !*IS_EMULATED {
+            asm!("wrfsbase {}", in(reg) pointer);
+        } else {
+            const ARCH_SET_FS: usize = 0x1002;
+            asm!(
+                "syscall",
+                inout("rax") libc::SYS_arch_prctl => _, in("rdi") ARCH_SET_FS, in("rsi") pointer, out("rcx") _, out("r11") _,
+            );
+        }
         #[cfg(target_arch = "aarch64")]
         asm!("msr tpidr_el0, {}", in(reg) pointer);
     }

@@ -28,9 +28,18 @@ pub struct Run {
 impl Run {
     /// Starts this program with `arguments`, and has [`Run::assigned`] give it the seed.
     pub fn make(seed: u64, arguments: impl IntoIterator<Item: AsRef<OsStr>>) -> io::Result<Self> {
+        Self::make_by(Command::new(env::current_exe()?), seed, arguments)
+    }
+
+    /// The same by a command that ends with this program's name.
+    pub fn make_by(
+        mut command: Command,
+        seed: u64,
+        arguments: impl IntoIterator<Item: AsRef<OsStr>>,
+    ) -> io::Result<Self> {
         // In memory, since the disks are simulated anyway.
         let dir = TempDir::with_prefix_in("tidewell-sim-", "/dev/shm")?;
-        let (path, mut command) = (dir.path().join("output"), Command::new(env::current_exe()?));
+        let path = dir.path().join("output");
         let output = File::create(&path)?;
         command.args(arguments).env(VARIABLE, format!("{seed} {}", dir.path().display()));
         // Huge pages, and more blocks kept for each thread, save a fifth of its time.

@@ -8,7 +8,9 @@
 //! | `machines` | the fault run's lab, on the kernel's machines |
 //! | `recipe` | what a seed draws: the cluster's settings, the load and the kinds of episode |
 //! | `isolate` | a real process for each run |
+//! | `budget` | the instructions that a commit and a hot writer's megabyte may take |
 
+pub mod budget;
 mod isolate;
 mod machines;
 mod recipe;
@@ -30,12 +32,16 @@ use tracing_subscriber::prelude::*;
 
 /// Runs `main` beside the simulated machines. Then the real process ends, well if `main` gave true.
 pub fn simulate(seed: u64, main: impl AsyncFnOnce() -> bool + Send + 'static) -> ! {
+    simulate_on(Config::new(seed), main)
+}
+
+fn simulate_on(config: Config, main: impl AsyncFnOnce() -> bool + Send + 'static) -> ! {
     // As in a real node, a panic is the end. Its text goes to the real standard error, past the node's log.
     std::panic::set_hook(Box::new(|panic| {
         let (time, backtrace) = (trace().time.as_secs_f64(), std::backtrace::Backtrace::capture());
         tidewell_kernel::exit(101, &format!("{time:9.3} BROKEN NoCrash: {panic}\n{backtrace}"))
     }));
-    let config = Config { swap_static: Timestamp::set_booted_at, ..Config::new(seed) };
+    let config = Config { swap_static: Timestamp::set_booted_at, ..config };
     tidewell_kernel::run(config, move || {
         start_logs();
         tidewell_transfer::start_threads();

@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use anyhow::Result;
 use clap::Parser;
-use tidewell_sim::{Overrides, Recipe, Run, simulate};
+use tidewell_sim::{Overrides, Recipe, Run, budget, simulate};
 
 /// Runs whole clusters under faults, each on one seeded thread
 #[derive(Parser)]
@@ -30,6 +30,12 @@ struct Options {
     /// Run this one seed, print its faults and outcomes, and keep its record and its nodes' logs
     #[arg(long, value_name = "SEED", conflicts_with_all = ["seeds", "from", "jobs", "failures_max"])]
     replay: Option<u64>,
+    /// Instead, count the instructions of a commit and of a hot writer's MB with Valgrind, and check their budgets
+    #[arg(long, exclusive = true)]
+    budgets: bool,
+    /// One of the runs that --budgets counts
+    #[arg(long, exclusive = true, hide = true)]
+    counted: Option<budget::Work>,
     #[command(flatten)]
     overrides: Overrides,
 }
@@ -37,6 +43,9 @@ struct Options {
 fn main() -> Result<ExitCode> {
     let options = Options::parse();
     let passed = if let Some((seed, dir)) = Run::assigned() {
+        if let Some(work) = options.counted {
+            budget::play(work, dir);
+        }
         let recipe = Recipe::draw(seed, &options.overrides);
         eprintln!("{recipe:?}");
         simulate(seed, async move || match recipe.run(&dir).await {
@@ -49,6 +58,8 @@ fn main() -> Result<ExitCode> {
                 false
             }
         })
+    } else if options.budgets {
+        budget::check()?
     } else if let Some(seed) = options.replay {
         let run = Run::make(seed, std::env::args_os().skip(1))?;
         println!("{}the record and the logs are in {}", run.output, run.dir.keep().display());
