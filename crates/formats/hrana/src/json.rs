@@ -22,22 +22,13 @@ pub fn to_json<T: Serialize>(value: &T) -> Vec<u8> {
     body
 }
 
-/// How long [`to_json`]'s result would be. Escapes can make a text six times as long.
-pub fn json_bytes<T: Serialize>(value: &T) -> usize {
-    struct Counter(usize);
-    impl io::Write for Counter {
-        fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-            self.0 += bytes.len();
-            Ok(bytes.len())
-        }
-
-        fn flush(&mut self) -> io::Result<()> {
-            Ok(())
-        }
+pub fn needs_escapes(text: &[u8]) -> bool {
+    // With no early exit this compiles to vector instructions.
+    let mut found = false;
+    for &byte in text {
+        found |= (byte < b' ') | (byte == b'"') | (byte == b'\\');
     }
-    let mut counter = Counter(0);
-    write_json(value, &mut counter);
-    counter.0
+    found
 }
 
 /// Appends one line of a cursor's response.
@@ -46,7 +37,7 @@ pub fn write_json_line<T: Serialize>(value: &T, out: &mut Vec<u8>) {
     out.push(b'\n');
 }
 
-fn write_json<T: Serialize>(value: &T, out: &mut impl io::Write) {
+pub(crate) fn write_json<T: Serialize>(value: &T, out: &mut impl io::Write) {
     serde_json::to_writer(out, value).expect("protocol types always serialize");
 }
 

@@ -7,6 +7,7 @@
 //! struct of optional fields and then converted.
 
 mod batch;
+mod compact;
 mod cursor;
 mod dialect;
 mod error;
@@ -20,10 +21,11 @@ mod stmt;
 mod value;
 
 pub use batch::{Batch, BatchResult, Condition, ConditionKind, Step};
+pub use compact::{Compact, WriteCompact, write_entry};
 pub use cursor::{CursorEntry, CursorRequest, CursorResponse};
 pub use dialect::{Dialect, Form, Manner, Mark, NoUrl};
 pub use error::{Error, code};
-pub use json::{from_json, json_bytes, to_json, write_json_line};
+pub use json::{from_json, needs_escapes, to_json, write_json_line};
 pub use parts::{PART_BYTES, json_parts};
 pub use pipeline::{
     PipelineRequest, PipelineResponse, RequestKind, StreamRequest, StreamResponse, StreamResult,

@@ -45,7 +45,7 @@ impl Value {
     }
 }
 
-static BASE64: LazyLock<Simd> = LazyLock::new(|| Simd::standard(NO_PAD_INDIFFERENT));
+pub(crate) static BASE64: LazyLock<Simd> = LazyLock::new(|| Simd::standard(NO_PAD_INDIFFERENT));
 
 /// JSON has no infinity, but JavaScript reads these literals as one.
 static INFINITIES: LazyLock<[Box<RawValue>; 2]> = LazyLock::new(|| {

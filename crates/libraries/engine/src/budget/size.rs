@@ -18,7 +18,8 @@ impl Size {
             ..b' ' => Self::ESCAPE_BYTES_MAX,
             _ => 0,
         };
-        let escape_bytes = self.escape_bytes + text.iter().map(added).sum::<usize>();
+        let escape_bytes = self.escape_bytes
+            + if tidewell_hrana::needs_escapes(text) { text.iter().map(added).sum() } else { 0 };
         Self { bytes: self.bytes + text.len(), escape_bytes }
     }
 }

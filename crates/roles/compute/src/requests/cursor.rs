@@ -10,7 +10,7 @@ use bytes::Bytes;
 use tidewell_core::Position;
 use tidewell_engine::crash::blamed;
 use tidewell_engine::{CursorChunk, Outcome, Session};
-use tidewell_hrana::{Batch, CursorEntry, CursorRequest, CursorResponse, Form, write_json_line};
+use tidewell_hrana::{Batch, CursorEntry, CursorRequest, CursorResponse, Form, write_entry, write_json_line};
 use tidewell_net::Link;
 use tidewell_wire::compute::{ComputeError, Sql};
 use tokio::sync::{mpsc, oneshot};
@@ -205,7 +205,7 @@ impl Response<'_> {
 
     fn gather(&mut self, entries: &[CursorEntry]) {
         for entry in entries {
-            write_json_line(entry, &mut self.unsent);
+            write_entry(entry, &mut self.unsent);
             match entry {
                 CursorEntry::StepBegin { step, .. } => self.step = *step,
                 CursorEntry::StepEnd { .. } if !self.started => {
@@ -233,7 +233,7 @@ impl Response<'_> {
         self.unsent.truncate(end);
         let error = failure::for_statement(failure);
         for step in kept.step + 1..batch.steps.len() as u32 {
-            write_json_line(&CursorEntry::StepError { step, error: error.clone() }, &mut self.unsent);
+            write_entry(&CursorEntry::StepError { step, error: error.clone() }, &mut self.unsent);
         }
         Ok(kept.position)
     }

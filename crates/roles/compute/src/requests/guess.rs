@@ -6,9 +6,8 @@ use tidewell_hrana::{Stmt, StreamRequest, Verb};
 const READS: [&str; 4] = ["select", "with", "pragma", "rollback"];
 
 fn starts_with_any(stmt: &Stmt, words: &[&str]) -> bool {
-    let sql = stmt.sql.as_deref().unwrap_or_default().trim_start();
-    let word = sql.split(|c: char| !c.is_ascii_alphabetic()).next().unwrap_or_default();
-    words.iter().any(|expected| word.eq_ignore_ascii_case(expected))
+    let sql = stmt.sql.as_deref().unwrap_or_default().as_bytes().trim_ascii_start();
+    words.iter().any(|word| sql.get(..word.len()).is_some_and(|it| it.eq_ignore_ascii_case(word.as_bytes())))
 }
 
 /// Whether the statements will probably commit something. A wrong guess costs a round trip or a few messages.

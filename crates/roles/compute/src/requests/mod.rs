@@ -17,11 +17,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use serde::de::DeserializeOwned;
 use tidewell_core::{DatabaseId, Position, TeamId};
 use tidewell_engine::crash::{blamed, carry_blame};
 use tidewell_executor::Place;
-use tidewell_hrana::{code, from_json};
+use tidewell_hrana::{Compact, code};
 use tidewell_net::Link;
 use tidewell_wire::compute::{ComputeError, Endpoint, Inspection, Sql, Target};
 use tidewell_wire::row::Row;
@@ -109,10 +108,10 @@ pub async fn confirmed_tip(database: &Database) -> Result<Snapshot, ComputeError
     Ok(tip)
 }
 
-async fn parse<T: DeserializeOwned + Send + 'static>(body: Bytes) -> Result<T, ComputeError> {
+async fn parse<T: Compact + Send + 'static>(body: Bytes) -> Result<T, ComputeError> {
     let parsed = match body.len() {
-        0..=INLINE_BYTES_MAX => from_json(&body),
-        _ => tokio::task::spawn_blocking(carry_blame(move || from_json(&body)))
+        0..=INLINE_BYTES_MAX => T::parse(&body),
+        _ => tokio::task::spawn_blocking(carry_blame(move || T::parse(&body)))
             .await
             .map_err(failure::unavailable)?,
     };

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewell_engine::{CommitMark, Session};
 use tidewell_hrana::{
-    Error, Form, PipelineRequest, StreamResponse, StreamResult, is_script_in_a_batch, to_json,
+    Error, Form, PipelineRequest, StreamResponse, StreamResult, WriteCompact, is_script_in_a_batch, to_json,
 };
 use tidewell_net::Link;
 use tidewell_wire::compute::{ComputeError, Sql, SqlAnswer};
@@ -16,6 +16,8 @@ use super::parts::{PART_BYTES, Reply};
 use super::{guess, parse};
 use crate::failure;
 use crate::host::Host;
+
+const SMALL_ANSWER_BYTES: usize = 512;
 
 /// A request that has run, and waits for the log. Hundreds may, so it keeps as little as it can: all else is freed
 /// while it is in the core's cache, for the next request to use.
@@ -58,7 +60,7 @@ async fn run(host: &Arc<Host>, sql: Sql, gateway: Link) -> Result<Box<Ran>, Comp
     };
     let is_divisible =
         session.commit_marks().first().is_some_and(|first| first.position < session.report().seen);
-    let encoded = to_json(&results);
+    let encoded = results.to_compact(SMALL_ANSWER_BYTES);
     let counted = (encoded.len() > PART_BYTES).then(|| exchange.visit.engine.count_answer(encoded.len()));
     let is_script = is_divisible && is_script_in_a_batch(&request.requests);
     Ok(Box::new(Ran {
@@ -84,7 +86,7 @@ pub async fn answer(host: &Arc<Host>, sql: Sql, gateway: Link) -> Reply {
                     kept,
                     &if ran.is_script { error.after_a_commit(kept.step + 2) } else { error },
                 );
-                ran.encoded = to_json(results);
+                ran.encoded = results.to_compact(SMALL_ANSWER_BYTES);
             }
             kept.position
         }

@@ -8,13 +8,12 @@ use std::sync::Arc;
 
 use axum::response::Response;
 use bytes::BytesMut;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidewell_core::Position;
 use tidewell_core::activity::RequestId;
 use tidewell_hrana::{
-    Batch, CursorEntry, CursorRequest, CursorResponse, Manner, PART_BYTES, PipelineRequest, PipelineResponse,
-    Stmt, StreamRequest, StreamResponse, from_json, json_bytes, json_parts, to_json,
+    Batch, Compact, CursorEntry, CursorRequest, CursorResponse, Manner, PART_BYTES, PipelineRequest,
+    PipelineResponse, Stmt, StreamRequest, StreamResponse, WriteCompact, from_json, json_parts, to_json,
 };
 use tidewell_wire::compute::Endpoint;
 
@@ -60,8 +59,8 @@ pub struct Cursor {
 /// Counts a request's parts.
 pub type Counter = fn(&[u8]) -> Result<usize, String>;
 
-pub fn parse_answer<T: DeserializeOwned>(json: &[u8]) -> Result<T> {
-    chew(json.len(), || from_json(json))
+pub fn parse_answer<T: Compact>(json: &[u8]) -> Result<T> {
+    chew(json.len(), || T::parse(json))
         .map_err(|error| Failure::outcome_unknown(format_args!("the answer is malformed: {error}")))
 }
 
@@ -87,18 +86,18 @@ impl Translator<'_> {
     async fn forward(
         self,
         endpoint: Endpoint,
-        request: impl Serialize,
+        request: impl WriteCompact,
         parsed: &mut Charge,
     ) -> Result<Answer> {
         let Self { id, gateway, to, manner, min_position, sender, .. } = self;
-        let bytes = json_bytes(&request);
+        let bytes = request.json_bytes();
         if bytes > JSON_BYTES_MAX {
             let why = format_args!("the request is too large: as JSON it is over {JSON_BYTES_MAX} bytes");
             return Err(Failure::too_large(why));
         }
         parsed.shrink_to_outline();
         let charge = gateway.bodies.charge_if_large(gateway.bodies.payer(to), bytes)?;
-        let body = charge.attach(chew(bytes, move || to_json(&request)));
+        let body = charge.attach(chew(bytes, move || request.to_compact(bytes)));
         gateway.forward(Query { id, to, endpoint, manner, body, min_position, sender }).await
     }
 
@@ -215,7 +214,7 @@ impl Cursor {
 
     async fn line(&mut self, wait: bool, charge: &mut Charge) -> Result<Option<BytesMut>> {
         loop {
-            if let Some(end) = self.unread[self.searched..].iter().position(|byte| *byte == b'\n') {
+            if let Some(end) = memchr::memchr(b'\n', &self.unread[self.searched..]) {
                 let length = std::mem::take(&mut self.searched) + end + 1;
                 let line = self.unread.split_to(length);
                 if length > LONG_LINE_BYTES {

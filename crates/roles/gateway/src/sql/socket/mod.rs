@@ -25,7 +25,7 @@ use futures::{SinkExt, StreamExt};
 use hyper::upgrade::Upgraded;
 use hyper_util::rt::TokioIo;
 use tidewell_core::Position;
-use tidewell_hrana::{ClientMessage, PART_BYTES, ServerMessage, from_json, json_parts, protobuf, to_json};
+use tidewell_hrana::{ClientMessage, Compact, PART_BYTES, ServerMessage, WriteCompact, json_parts, protobuf};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
@@ -130,7 +130,7 @@ impl Socket {
     fn decode(&self, message: Message, payer: Payer) -> Result<Option<(ClientMessage, usize)>, Closing> {
         let (count, parse): (Counter, fn(&[u8]) -> _) = match (&message, self.protobuf) {
             (Message::Text(_), false) => {
-                (json_parts, |text| from_json(text).map_err(|error| error.to_string()))
+                (json_parts, |text| ClientMessage::parse(text).map_err(|error| error.to_string()))
             }
             (Message::Binary(_), true) => (protobuf::client_message_parts, protobuf::decode_client_message),
             (Message::Text(_), true) => {
@@ -169,7 +169,7 @@ impl Socket {
         let message = if self.protobuf {
             Message::binary(protobuf::encode_server_message(message))
         } else {
-            let json = to_json(&message);
+            let json = message.to_compact(512);
             // Or it would be held twice while the client doesn't read.
             drop(message);
             Message::text(String::from_utf8(json).expect("JSON is UTF-8"))
