@@ -13,9 +13,10 @@ use clap::Parser;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::{SigSet, Signal};
 use tidewell::node;
+use tidewell_allocator::Reusing;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: Reusing<mimalloc::MiMalloc> = Reusing(mimalloc::MiMalloc);
 
 /// A process that finds its parent's id here ends when that parent does.
 const PARENT_VARIABLE: &str = "TIDEWELL_PARENT_PID";

@@ -39,8 +39,16 @@ pub struct Desk {
     is_demoted: AtomicBool,
 }
 
+#[derive(Clone, Copy)]
+pub enum Arrival {
+    Started,
+    Woken,
+}
+
 #[derive(Default)]
 pub struct Held {
+    /// What the running task has started or woken. They are placed together, under one taking of the pool's lock.
+    pub arrivals: Vec<(Runnable, Arrival)>,
     /// The first that the running task woke.
     pub next: Option<Runnable>,
     /// The line that waits for the running task.

@@ -29,7 +29,7 @@ use tokio::time::Sleep;
 
 use crate::Spin;
 use crate::alarm::Alarm;
-use crate::desk::{Desk, Held, Manner, Runnable, Watched};
+use crate::desk::{Arrival, Desk, Held, Manner, Runnable, Watched};
 use crate::haste::Haste;
 use crate::priority::give_way;
 use crate::queue::{HasTasks, Queue};
@@ -51,6 +51,8 @@ const BLOCKED_MAX: usize = 512;
 const PATIENCE: Duration = Duration::from_micros(100);
 const PATIENCE_AMONG_MANY: Duration = Duration::from_micros(500);
 const MANY_TASKS: usize = 24;
+/// A task that starts or wakes many lets other threads have them in lots of this size.
+const ARRIVALS_MAX: usize = 16;
 
 thread_local! {
     static POOL: OnceCell<Arc<Pool>> = const { OnceCell::new() };
@@ -179,63 +181,50 @@ impl Pool {
             WithInfo(move |task, info: ScheduleInfo| pool.schedule(task, info.woken_while_running));
         let (runnable, handle) = async_task::Builder::new().metadata(manner).spawn(|_| task, schedule);
         handle.detach();
-        if let Some(runnable) = self.join_line(runnable, |line| &mut line.unstarted) {
-            self.make_ready(runnable, false);
-        }
+        self.arrive(runnable, Arrival::Started);
     }
 
     fn schedule(&self, task: Runnable, is_yielding: bool) {
         if !is_yielding {
-            if let Some(task) = self.join_line(task, |line| &mut line.woken) {
-                self.make_ready(task, false);
-            }
-        } else if task.metadata().line.swap(0, Relaxed) != 0 && ptr::eq(RUNNING.get(), self) {
-            let mut state = self.state.lock();
-            let head = DESK.with(|desk| state.leave_line(&mut desk.held.lock()));
-            state.queue.extend(head.map(|(head, _)| head));
-            drop(state);
-            self.make_ready(task, false);
-        } else {
-            self.make_ready(task, true);
+            return self.arrive(task, Arrival::Woken);
         }
-    }
-
-    /// Gives the task back if nothing is ahead of it.
-    fn join_line(&self, task: Runnable, part: fn(&mut Line) -> &mut VecDeque<Runnable>) -> Option<Runnable> {
-        let Some(line) = task.metadata().line() else { return Some(task) };
-        match self.state.lock().lines.entry(line) {
-            Entry::Occupied(mut line) => part(line.get_mut()).push_back(task),
-            Entry::Vacant(line) => {
-                line.insert(Line::default());
-                return Some(task);
-            }
-        }
-        None
-    }
-
-    fn make_ready(&self, task: Runnable, is_yielding: bool) {
+        let (was_in_line, mut state) = (task.metadata().line.swap(0, Relaxed) != 0, self.state.lock());
         if !ptr::eq(RUNNING.get(), self) {
-            let mut state = self.state.lock();
             state.queue.push_back(task);
             return wake_leader(state);
         }
-        // This thread will get to it, so no other is woken.
-        let is_patient = task.metadata().is_patient;
-        let may_stay = !is_yielding || !is_patient && self.state.lock().queue.is_empty();
-        let left = DESK.with(|desk| {
+        DESK.with(|desk| {
             let mut held = desk.held.lock();
-            match may_stay {
-                true if is_patient => held.patient.push(task),
-                true if held.next.is_none() && !(is_yielding && held.successor.is_some()) => {
-                    held.next = Some(task)
-                }
-                _ => return Some(task),
+            state.place_arrivals(&mut held);
+            if was_in_line && let Some((head, _)) = state.leave_line(&mut held) {
+                state.queue.push_back(head);
             }
-            None
+            let has_no_rival =
+                !task.metadata().is_patient && state.queue.is_empty() && held.successor.is_none();
+            match held.next {
+                None if was_in_line || has_no_rival => held.next = Some(task),
+                _ => state.queue.push_back(task),
+            }
         });
-        if let Some(task) = left {
-            self.state.lock().queue.push_back(task);
+    }
+
+    fn arrive(&self, task: Runnable, arrival: Arrival) {
+        if !ptr::eq(RUNNING.get(), self) {
+            let mut state = self.state.lock();
+            if let Some(task) = state.join_line(task, arrival) {
+                state.queue.push_back(task);
+                wake_leader(state);
+            }
+            return;
         }
+        // This thread will get to it, so no other is woken.
+        DESK.with(|desk| {
+            let mut held = desk.held.lock();
+            held.arrivals.push((task, arrival));
+            if { held }.arrivals.len() >= ARRIVALS_MAX {
+                self.state.lock().place_arrivals(&mut desk.held.lock());
+            }
+        });
     }
 
     fn add_thread(self: &Arc<Self>) -> io::Result<()> {
@@ -247,6 +236,7 @@ impl Pool {
             if pool.gives_way {
                 give_way();
             }
+            tidewell_allocator::keep_blocks();
             let _context = pool.runtime.enter();
             POOL.with(|own| own.get_or_init(|| pool.clone()).work());
         };
@@ -295,6 +285,7 @@ impl Pool {
         if let Some((group, took)) = shift.ran.take() {
             state.queue.note_run(group, took);
         }
+        state.place_arrivals(&mut held);
         let waiting = state.move_up(&mut held);
         let patience = if waiting < MANY_TASKS { PATIENCE } else { PATIENCE_AMONG_MANY };
         let mut has_handed_over = false;
@@ -376,6 +367,7 @@ impl Pool {
     fn review(self: &Arc<Self>, desk: &Desk, shift: &Shift) {
         let mut state = self.state.lock();
         let mut held = desk.held.lock();
+        state.place_arrivals(&mut held);
         let behind = held.line.map_or(0, |line| state.lines[&line].len());
         if state.queue.is_empty() && !held.has_work() && behind == 0 {
             return;
@@ -438,6 +430,31 @@ impl Pool {
 }
 
 impl State {
+    /// Gives the task back if nothing is ahead of it.
+    fn join_line(&mut self, task: Runnable, arrival: Arrival) -> Option<Runnable> {
+        let Some(line) = task.metadata().line() else { return Some(task) };
+        match (self.lines.entry(line), arrival) {
+            (Entry::Occupied(mut line), Arrival::Started) => line.get_mut().unstarted.push_back(task),
+            (Entry::Occupied(mut line), Arrival::Woken) => line.get_mut().woken.push_back(task),
+            (Entry::Vacant(line), _) => {
+                line.insert(Line::default());
+                return Some(task);
+            }
+        }
+        None
+    }
+
+    fn place_arrivals(&mut self, held: &mut Held) {
+        for (task, arrival) in held.arrivals.drain(..) {
+            match self.join_line(task, arrival) {
+                Some(task) if task.metadata().is_patient => held.patient.push(task),
+                Some(task) if held.next.is_none() => held.next = Some(task),
+                Some(task) => self.queue.push_back(task),
+                None => {}
+            }
+        }
+    }
+
     /// Gives the new head of the line that `held` was heading, and how many are behind that.
     fn leave_line(&mut self, held: &mut Held) -> Option<(Runnable, usize)> {
         let Entry::Occupied(mut line) = self.lines.entry(held.line.take()?) else {
@@ -466,6 +483,7 @@ impl State {
 
     /// Puts all that a thread holds in the queue.
     fn clear(&mut self, held: &mut Held) {
+        self.place_arrivals(held);
         let head = self.leave_line(held).map(|(head, _)| head);
         self.queue
             .extend(held.patient.drain(..).chain(held.next.take()).chain(held.successor.take()).chain(head));
