@@ -51,8 +51,8 @@ pub enum Message {
 impl Message {
     pub fn record_bytes(&self) -> usize {
         match self {
-            Self::ToLog(ToLog { request: Request::Append { record, .. }, .. }) => record.len(),
-            Self::FromLog(FromLog { reply: Reply::Records { records, .. }, .. }) => {
+            Self::ToLog(ToLog { request: Request::Append { records, .. }, .. })
+            | Self::FromLog(FromLog { reply: Reply::Records { records, .. }, .. }) => {
                 records.iter().map(|record| record.len()).sum()
             }
             _ => 0,

@@ -110,5 +110,31 @@ pub trait Format: Serialize + DeserializeOwned {
 
 /// Appends a value's postcard encoding to a buffer.
 pub fn append_postcard<T: Serialize + ?Sized>(value: &T, buffer: Vec<u8>) -> Vec<u8> {
-    postcard::to_io(value, buffer).expect("writing to memory succeeds")
+    postcard::serialize_with_flavor(value, Appending(buffer)).expect("writing to memory succeeds")
+}
+
+/// Postcard writes most fields a byte at a time, and as an `io::Write` a vector would call `memcpy` for each.
+struct Appending(Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Appending {
+    type Output = Vec<u8>;
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match bytes {
+            [byte] => self.0.push(*byte),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<Vec<u8>> {
+        Ok(self.0)
+    }
 }

@@ -32,8 +32,9 @@ pub enum Request {
     /// Answered by `Opened`. A repeat gets the same handle and changes nothing, even after a seal.
     /// A segment opened for a take-over may draw on the node's reserve until it holds `recovering_to`.
     Open { database: DatabaseId, term: Term, first: Position, recovering_to: Option<Position> },
-    /// Answered by `Synced` once it is on disk (a repeat too), or by `Behind`, `Busy` or `Rejected`.
-    Append { handle: Handle, position: Position, commit: Position, record: Bytes },
+    /// Consecutive records from `position` on. Answered by `Synced` once they are on disk (a repeat too), or by
+    /// `Behind`, `Busy` or `Rejected`.
+    Append { handle: Handle, position: Position, commit: Position, records: Vec<Bytes> },
     /// Asks after the append at `position`. Answered as a repeat of it would be, or by `Behind` if it never came.
     Probe { handle: Handle, position: Position },
     /// Announces the commit point. No answer.

@@ -49,6 +49,7 @@ pub struct Cell<M> {
 struct State<M> {
     machine: M,
     alarms: Alarms,
+    is_due_a_tick: bool,
     /// Those who wait for a mark, lowest first.
     waiting: VecDeque<(u64, Waker)>,
 }
@@ -60,7 +61,12 @@ impl<M: Watched> Cell<M> {
             shared: shared.clone(),
             tag: rand::random(),
             database,
-            state: Mutex::new(State { machine, alarms: Alarms::default(), waiting: VecDeque::new() }),
+            state: Mutex::new(State {
+                machine,
+                alarms: Alarms::default(),
+                is_due_a_tick: false,
+                waiting: VecDeque::new(),
+            }),
             progressed: Notify::new(),
         });
         shared.cells(cell.tag).write().insert(cell.tag, Arc::<Self>::downgrade(&cell));
@@ -75,7 +81,8 @@ impl<M: Watched> Cell<M> {
     pub fn with<T>(&self, act: impl FnOnce(&mut M, &mut Context<'_>) -> T) -> T {
         let (view, mut out) = (self.shared.node.view(), OUT.take());
         let mut state = self.state.lock();
-        let State { machine, alarms, waiting } = &mut *state;
+        let State { machine, alarms, is_due_a_tick, waiting } = &mut *state;
+        *is_due_a_tick = false;
         let (now, before) = (self.shared.timers.now(), machine.progress());
         let machines = self.shared.machines.load(Relaxed);
         let result = act(machine, &mut Context { now, fleet: &view.fleet, machines, out: &mut out });
@@ -85,15 +92,26 @@ impl<M: Watched> Cell<M> {
         if let Some(at) = machine.deadline().filter(|at| alarms.note(*at, now)) {
             self.shared.timers.set(at, self.tag);
         }
-        while let Some((_, waker)) = waiting.pop_front_if(|(mark, _)| *mark <= machine.mark()) {
-            waker.wake();
-        }
+        let reached = waiting.partition_point(|(mark, _)| *mark <= machine.mark());
+        let woken: Vec<_> = waiting.drain(..reached).collect();
         let progressed = machine.progress() != before;
         drop(state);
+        woken.into_iter().for_each(|(_, waker)| waker.wake());
         if progressed {
             self.progressed.notify_waiters();
         }
         result
+    }
+
+    /// Changes the machine, and has it ticked once the tasks that are ready have run. `act` gives whether it needs that.
+    pub fn with_late_tick(&self, act: impl FnOnce(&mut M) -> bool) -> bool {
+        let mut state = self.state.lock();
+        let needs_tick = act(&mut state.machine);
+        if needs_tick && !std::mem::replace(&mut state.is_due_a_tick, true) {
+            drop(state);
+            self.shared.tick_soon(self.tag);
+        }
+        needs_tick
     }
 
     /// Waits until `check`, which runs after each progress, gives a value.
@@ -155,6 +173,7 @@ impl<M: Watched> Cell<M> {
 
 impl<M: Watched> Stepped for Cell<M> {
     fn step(self: Arc<Self>, input: Input) {
+        tidewell_allocator::prefetch(&*self);
         self.with(|machine, cx| machine.step(input, cx));
     }
 }

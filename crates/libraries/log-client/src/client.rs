@@ -1,11 +1,12 @@
 //! A process's machines, and the delivery of their inputs.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
+use rustc_hash::FxHashMap;
 use tidewell_core::{DatabaseId, NodeName, Position};
 use tidewell_net::{Link, Router};
 use tidewell_node::Node;
@@ -30,7 +31,7 @@ pub struct LogClient(Arc<Shared>);
 
 const PARTS: u64 = 16;
 
-type Cells = RwLock<HashMap<u64, Weak<dyn Stepped>>>;
+type Cells = RwLock<FxHashMap<u64, Weak<dyn Stepped>>>;
 
 #[derive(Default)]
 #[repr(align(64))]
@@ -47,12 +48,14 @@ pub struct Shared {
     pub proposals: Batcher<Proposal>,
     down: Mutex<BTreeSet<NodeName>>,
     went_down: Notify,
+    due_a_tick: Mutex<Vec<u64>>,
+    came_due: Notify,
 }
 
 impl LogClient {
     /// Pass the process's router through [`LogClient::routes`] too.
     pub fn new(node: Arc<Node>) -> Self {
-        let (machines, down, went_down) = Default::default();
+        let (machines, down, went_down, due_a_tick, came_due) = Default::default();
         let cells = (0..PARTS).map(|_| Part::default()).collect();
         let (timers, proposals) = (Timers::new(), Batcher::new(COMMANDS_A_CALL_MAX));
         let doubts = node.metrics.counter(
@@ -60,9 +63,21 @@ impl LogClient {
             "Take-overs that may have lost a commit to two bad disks",
         );
         let receipts = Receipts::load(&node.args.data_dir);
-        let shared =
-            Arc::new(Shared { node, cells, machines, timers, doubts, receipts, proposals, down, went_down });
+        let shared = Arc::new(Shared {
+            node,
+            cells,
+            machines,
+            timers,
+            doubts,
+            receipts,
+            proposals,
+            down,
+            went_down,
+            due_a_tick,
+            came_due,
+        });
         shared.node.network.executor().spawn_patient(shared.clone().send_proposals());
+        shared.node.network.executor().spawn_patient(shared.clone().tick_late());
         tokio::spawn(shared.clone().tick());
         tokio::spawn(shared.clone().sweep());
         tokio::spawn(shared.clone().save_receipts());
@@ -139,10 +154,27 @@ impl Shared {
         }
     }
 
+    pub fn tick_soon(&self, tag: u64) {
+        self.due_a_tick.lock().push(tag);
+        self.came_due.notify_one();
+    }
+
+    /// It runs when the links would next be written anyway, so what it sends leaves no later for having waited.
+    async fn tick_late(self: Arc<Self>) {
+        loop {
+            self.came_due.notified().await;
+            let tags = std::mem::take(&mut *self.due_a_tick.lock());
+            self.tick_all(tags);
+        }
+    }
+
+    fn tick_all(&self, tags: Vec<u64>) {
+        self.node.network.flush_after(|| tags.into_iter().for_each(|tag| self.step(tag, Input::Tick)));
+    }
+
     async fn tick(self: Arc<Self>) {
         loop {
-            let tags = self.timers.expired().await;
-            self.node.network.flush_after(|| tags.into_iter().for_each(|tag| self.step(tag, Input::Tick)));
+            self.tick_all(self.timers.expired().await);
             tokio::task::coop::consume_budget().await;
         }
     }

@@ -47,6 +47,11 @@ impl Writer {
         Self(cell)
     }
 
+    /// See [`tidewell_allocator::prefetch`].
+    pub fn prefetch(&self) {
+        tidewell_allocator::prefetch(&*self.0);
+    }
+
     /// Sets it going, unless news of its row or of the fleet already has.
     pub fn begin(&self) {
         self.0.with(|state, cx| state.step(Input::Tick, cx));
@@ -68,6 +73,11 @@ impl Writer {
 
     /// Queues the record for the next position. After an error it was not sent, and never will be.
     pub fn append(&self, position: Position, record: Bytes) -> Result<(), End> {
+        // More are likely to follow one that finds others under way.
+        let follows_others = |state: &State| state.appended() > state.committed();
+        if self.0.with_late_tick(|state| follows_others(state) && state.queue(position, record.clone())) {
+            return Ok(());
+        }
         self.0.with(|state, cx| if state.append(position, record, cx) { Ok(()) } else { Err(end_of(state)) })
     }
 

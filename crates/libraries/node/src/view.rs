@@ -4,12 +4,12 @@
 //! between cores. Here it only reads a stamp that seldom changes.
 
 use std::cell::RefCell;
-use std::collections::HashMap;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
+use rustc_hash::FxHashMap;
 use tidewell_core::NodeName;
 use tidewell_net::Link;
 use tidewell_wire::fleet::{Fleet, FleetUpdate, NodeState, Role};
@@ -39,7 +39,7 @@ pub struct View {
     /// A gateway that has yet to hear from the catalog has the computes that it remembers.
     pub fleet: Arc<Fleet>,
     bad_links: BadLinks,
-    links: RefCell<HashMap<NodeName, Link>>,
+    links: RefCell<FxHashMap<NodeName, Link>>,
 }
 
 impl View {

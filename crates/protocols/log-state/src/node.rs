@@ -236,10 +236,10 @@ impl<P: Clone + PartialEq> LogNode<P> {
                 }
                 Some(self.opened(now, id))
             }
-            Request::Append { handle, position, commit, record } => {
+            Request::Append { handle, position, commit, records } => {
                 if self.hear_writer(now, id, handle, &sender) {
                     self.hear_commit(id, commit);
-                    self.append(now, id, position, record)
+                    self.append_all(now, id, position, records)
                 } else {
                     Some(Reply::Rejected)
                 }
@@ -411,6 +411,29 @@ impl<P: Clone + PartialEq> LogNode<P> {
             return Some(Reply::Behind { next });
         }
         (position <= synced).then(|| self.progress(now, id))
+    }
+
+    /// It stops at the first record that is dropped.
+    fn append_all(
+        &mut self,
+        now: Duration,
+        id: SegmentId,
+        first: Position,
+        records: Vec<Bytes>,
+    ) -> Option<Reply> {
+        let mut progress = None;
+        for (position, record) in (first.0..).map(Position).zip(records) {
+            match self.append(now, id, position, record) {
+                None => {}
+                synced @ Some(Reply::Synced { .. }) => progress = synced,
+                refusal => {
+                    let writer = self.grant_mut(id).expect("the handle is open").writer.clone();
+                    progress.into_iter().for_each(|synced| self.reply(writer.clone(), id, synced));
+                    return refusal;
+                }
+            }
+        }
+        progress
     }
 
     fn append(&mut self, now: Duration, id: SegmentId, position: Position, record: Bytes) -> Option<Reply> {

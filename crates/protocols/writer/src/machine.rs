@@ -91,6 +91,7 @@ impl Context<'_> {
         self.out.push(Output::Log { to: to.clone(), segment, request });
     }
 
+    #[inline]
     pub(crate) fn is_due(&self, at: Option<Duration>) -> bool {
         at.is_some_and(|at| at <= self.now)
     }
@@ -101,8 +102,15 @@ pub(crate) fn backoff(first: Duration, attempts: u32, max: Duration) -> Duration
     (first * (1 << attempts.min(16))).min(max)
 }
 
+#[inline]
 pub(crate) fn earliest(times: impl IntoIterator<Item = Option<Duration>>) -> Option<Duration> {
-    times.into_iter().flatten().min()
+    let mut earliest = None;
+    for time in times {
+        if time.is_some_and(|time| earliest.is_none_or(|earliest| time < earliest)) {
+            earliest = time;
+        }
+    }
+    earliest
 }
 
 /// One request to the catalog, repeated unchanged until it is answered.

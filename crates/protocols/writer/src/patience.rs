@@ -10,7 +10,7 @@ use std::time::Duration;
 pub const SILENT_AFTER: Duration = Duration::from_secs(1);
 const PATIENCE_MAX: Duration = Duration::from_secs(64);
 /// A record is given the time that it would take to reach one node at this rate.
-const SLOW_BYTES_PER_S: f64 = (4 << 20) as f64;
+const SLOW_BYTES_PER_S: u64 = 4 << 20;
 /// A sync may wait for the one before it, and the next may be slower.
 const SYNC_MARGIN: u32 = 4;
 
@@ -25,7 +25,7 @@ impl Default for Patience {
 
 impl Patience {
     pub fn for_record(self, bytes: u64) -> Duration {
-        self.0 + Duration::from_secs_f64(bytes as f64 / SLOW_BYTES_PER_S)
+        self.0 + Duration::from_micros(bytes * 1_000_000 / SLOW_BYTES_PER_S)
     }
 
     /// Whether a node's sync shows that its slow spell is over. One that has always been quick says nothing of the others.

@@ -24,6 +24,8 @@ const QUIET_AFTER: Duration = Duration::from_millis(40);
 const SLOW_BY: Duration = Duration::from_secs(2);
 /// Committed records aren't kept for a slow member beyond this.
 const LAG_BYTES_MAX: u64 = 32 << 20;
+/// Records that are due together share a message up to this size.
+const APPEND_BYTES_MAX: u64 = 64 << 10;
 
 /// What the writer wants its members to have.
 pub struct Goal<'a> {
@@ -135,8 +137,10 @@ impl Replication {
     }
 
     /// The highest value that two members reach.
+    #[inline]
     fn of_two<T: Ord + Copy>(&self, value: impl Fn(&Progress) -> T) -> T {
-        let [a, b, c] = self.members.each_ref().map(value);
+        let [a, b, c] = &self.members;
+        let (a, b, c) = (value(a), value(b), value(c));
         a.min(b).max(a.max(b).min(c))
     }
 
@@ -233,9 +237,8 @@ impl Replication {
         let announce = cx.is_due(self.announce_at());
         self.unannounced_since.take_if(|_| announce);
         for (member, address) in self.members.iter_mut().zip(&self.segment.members) {
-            member.lost |= tail.bytes_above(member.synced.min(commit)) - tail.bytes_above(commit)
-                > LAG_BYTES_MAX
-                && member.behind.is_some_and(|(_, since)| since + RESEND_AFTER <= cx.now);
+            member.lost |= member.behind.is_some_and(|(_, since)| since + RESEND_AFTER <= cx.now)
+                && tail.bytes_above(member.synced.min(commit)) - tail.bytes_above(commit) > LAG_BYTES_MAX;
             if member.lost {
                 continue;
             }
@@ -251,14 +254,10 @@ impl Replication {
             }
             member.paused_until.take_if(|until| *until <= now);
             while member.paused_until.is_none() && member.sent < tail.end() {
-                member.sent = member.sent.next();
-                member.announced = commit;
-                send(Request::Append {
-                    handle,
-                    position: member.sent,
-                    commit,
-                    record: tail.get(member.sent).clone(),
-                });
+                let position = member.sent.next();
+                let records = tail.run_from(position, APPEND_BYTES_MAX);
+                (member.sent, member.announced) = (Position(member.sent.0 + records.len() as u64), commit);
+                send(Request::Append { handle, position, commit, records });
             }
             // Acknowledgements keep putting `resend_at` off, so a lost confirmation has a time of its own.
             let overdue = member.nonce_confirmed < nonce && member.nonce_sent_at + RESEND_AFTER_MAX <= now;
@@ -358,9 +357,8 @@ impl Replication {
 
     pub fn deadline(&self) -> Option<Duration> {
         let members = self.members.iter().filter(|member| !member.lost);
-        earliest(
-            members.flat_map(|member| [member.resend_at, member.paused_until]).chain([self.announce_at()]),
-        )
+        let of_members = earliest(members.map(|member| earliest([member.resend_at, member.paused_until])));
+        earliest([of_members, self.announce_at()])
     }
 }
 
@@ -372,7 +370,7 @@ impl Progress {
 
     fn note_debts(&mut self, goal: &Goal<'_>, now: Duration) {
         if self.synced < goal.tail.end() || self.nonce_confirmed < goal.nonce {
-            self.resend_at.get_or_insert(now + backoff(RESEND_AFTER, self.resends, RESEND_AFTER_MAX));
+            self.resend_at.get_or_insert_with(|| now + backoff(RESEND_AFTER, self.resends, RESEND_AFTER_MAX));
             self.silent_since.get_or_insert(now);
         } else {
             self.answered();

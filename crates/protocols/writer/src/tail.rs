@@ -31,6 +31,13 @@ impl Tail {
         &self.records[(position.0 - self.base.0 - 1) as usize].0
     }
 
+    /// The record at `first`, and as many after it as come to `bytes_max` with it.
+    pub fn run_from(&self, first: Position, bytes_max: u64) -> Vec<Bytes> {
+        let limit = self.bytes_to(first).max(self.bytes_to(first.previous()) + bytes_max);
+        let records = self.records.range((first.0 - self.base.0 - 1) as usize..);
+        records.take_while(|(_, total)| *total <= limit).map(|(record, _)| record.clone()).collect()
+    }
+
     pub fn bytes_above(&self, position: Position) -> u64 {
         self.bytes_to(self.end()) - self.bytes_to(position)
     }

@@ -194,15 +194,24 @@ impl Writer {
         }
     }
 
-    /// Queues the record at the next position. Gives false, and does nothing, unless it is serving.
+    /// Queues the record at the next position, and sends it. Gives false, and does nothing, unless it is serving.
     #[must_use]
     pub fn append(&mut self, position: Position, record: Bytes, cx: &mut Context<'_>) -> bool {
+        let is_queued = self.queue(position, record);
+        if is_queued {
+            self.send(cx);
+        }
+        is_queued
+    }
+
+    /// As [`Writer::append`], but the record leaves only with the next input, so that several can share a message.
+    #[must_use]
+    pub fn queue(&mut self, position: Position, record: Bytes) -> bool {
         if self.status != Status::Serving {
             return false;
         }
         assert_eq!(position, self.tail.end().next(), "records are appended in order");
         self.tail.push(record);
-        self.advance(cx);
         true
     }
 
@@ -298,6 +307,11 @@ impl Writer {
     fn advance(&mut self, cx: &mut Context<'_>) {
         self.count(cx);
         self.steer(cx);
+        self.send(cx);
+    }
+
+    /// Sends each log node what it is due, and forgets the records that none needs.
+    fn send(&mut self, cx: &mut Context<'_>) {
         if self.nonce_confirmed == self.nonce_sent {
             self.nonce_sent = self.nonce_wanted;
         }
@@ -358,6 +372,18 @@ impl Machine for Writer {
             (Phase::New, _) => self.phase = Phase::Due(cx.now, Trouble::Stuck),
             (Phase::Recovering(_), Input::Row(row)) if row.term > self.term => self.see(*row, cx),
             (Phase::Recovering(_), input) => self.recover(input, cx),
+            // Two of a commit's three acknowledgements decide nothing, and one look for trouble is enough.
+            (Phase::Steady, Input::Log { from, segment, reply: reply @ Reply::Synced { .. } })
+                if self.status == Status::Serving =>
+            {
+                let commit = self.commit;
+                self.hear(&from, segment, &reply, cx);
+                self.count(cx);
+                if self.commit > commit {
+                    self.steer(cx);
+                }
+                return self.send(cx);
+            }
             (_, Input::Log { from, segment, reply }) => self.hear(&from, segment, &reply, cx),
             (_, Input::LinkDown(node)) => {
                 let now = cx.now;

@@ -87,7 +87,7 @@ impl Writer {
                 handle,
                 position: self.synced.next(),
                 commit: self.synced,
-                record: self.record.clone(),
+                records: vec![self.record.clone()],
             })
         }
     }

@@ -76,7 +76,10 @@ impl Bench {
         static ZEROS: [u8; 1 << 20] = [0; 1 << 20];
         let Writer { handle, synced, .. } = self.writers[&number];
         let record = Bytes::from_static(&ZEROS[..bytes as usize]);
-        self.send(number, Request::Append { handle, position: synced.next(), commit: synced, record });
+        self.send(
+            number,
+            Request::Append { handle, position: synced.next(), commit: synced, records: vec![record] },
+        );
         !self.writers[&number].busy
     }
 
@@ -107,7 +110,8 @@ fn only_a_sync_releases_an_acknowledgement() {
     let mut bench = Bench::new(8 * MIB);
     bench.open(1, None);
     let (handle, record) = (bench.writers[&1].handle, Bytes::from_static(b"record"));
-    let request = Request::Append { handle, position: Position(1), commit: Position(0), record };
+    let request =
+        Request::Append { handle, position: Position(1), commit: Position(0), records: vec![record] };
     let append = ToLog { tag: 0, segment: SegmentId(1), request };
     bench.node.request(bench.now, &(), append.clone());
     let batch = bench.node.take_batch().unwrap();
