@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, Waker, ready};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::{Stream, stream};
@@ -30,6 +30,9 @@ use crate::handshake::{Reader, Writer};
 use crate::network::Flusher;
 use crate::outbox::Outbox;
 use crate::path::Way;
+
+/// A call may wait longer than this to be written, so a hang-up that is so recent could be missed anyway.
+const HANG_UP_LOOK_LASTS: Duration = Duration::from_micros(300);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CallError {
@@ -94,6 +97,8 @@ struct State {
     last_call: u64,
     sent: u64,
     way: Option<Arc<Way>>,
+    /// When the peer was last found not to have hung up.
+    found_open_at: Option<Instant>,
     /// When it broke, and what a call now gets.
     closed: Option<(Instant, CallError)>,
 }
@@ -168,10 +173,16 @@ impl Link {
     }
 
     /// Whether the peer that this end dialed has ended the connection, though the link may have yet to read that.
-    /// A call would then be [`CallError::Lost`], where it needn't have been sent. It costs a system call.
+    /// A call would then be [`CallError::Lost`], where it needn't have been sent.
     pub fn has_hung_up(&self) -> bool {
-        let way = self.0.state.lock().way.clone();
-        way.is_some_and(|way| way.has_ended())
+        let (now, state) = (Instant::now(), self.0.state.lock());
+        if state.found_open_at.is_some_and(|at| now < at + HANG_UP_LOOK_LASTS) {
+            return false;
+        }
+        let way = { state }.way.clone();
+        let has_hung_up = way.is_some_and(|way| way.has_ended());
+        self.0.state.lock().found_open_at = (!has_hung_up).then_some(now);
+        has_hung_up
     }
 
     /// Streams don't count, since they may rightly be quiet for ever.
