@@ -5,6 +5,8 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use tidewell_allocator::prefetch;
+
 use crate::budget::{Budget, Reservation};
 use crate::follow::Follower;
 use crate::pool::Pool;
@@ -48,6 +50,13 @@ impl Database {
             rows_read: 0.into(),
             rows_written: 0.into(),
         }))
+    }
+
+    /// Starts to bring what every request needs into the processor's cache.
+    pub fn prefetch(&self) {
+        prefetch(&*self.0);
+        prefetch(&*self.0.budget);
+        prefetch(&*self.0.monitor);
     }
 
     /// Opens or resumes a stream. It takes a connection only while it needs one.

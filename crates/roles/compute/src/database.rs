@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use parking_lot::Mutex;
+use tidewell_allocator::prefetch;
 use tidewell_core::TeamId;
 use tidewell_core::Timestamp;
 use tidewell_wire::catalog::Placement;
@@ -67,6 +68,16 @@ impl Database {
             activity: Mutex::new(Activity::new()),
             named: Mutex::new(Named { at: Timestamp::default(), version: 0, known_since: Instant::now() }),
         })
+    }
+
+    /// Among hundreds of databases, this one's state has left the processor's cache since its last request.
+    pub fn prefetch(&self) {
+        prefetch(self);
+        self.primary().inspect(|primary| prefetch::<Primary>(primary));
+        self.pages.prefetch_state();
+        self.engine.prefetch();
+        self.primary().inspect(|primary| primary.writer.prefetch());
+        prefetch(self.ownership());
     }
 
     pub fn claim(&self) -> &Claim {

@@ -97,6 +97,7 @@ impl Host {
         stream: Option<u64>,
     ) -> Result<Visit, ComputeError> {
         let (database, is_confirmed) = self.reach(target).await?;
+        database.prefetch();
         database.check_name(target)?;
         loop {
             match database.enter(stream, is_confirmed) {

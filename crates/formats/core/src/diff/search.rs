@@ -14,6 +14,8 @@ use crate::{PageNo, checksum};
 const WORD: usize = 8;
 /// Most of a page is unchanged, and is skipped in strides this long.
 const STRIDE: usize = 64;
+/// Or in leaps this long, by the C library, which uses the processor's widest instructions.
+const LEAP: usize = 512;
 /// An insertion into an array of small slots shifts its tail by about this much.
 const SHIFTS: [isize; 8] = [-2, 2, -4, 4, -6, 6, -8, 8];
 const SHIFTED_BYTES_MIN: usize = 2 * WORD;
@@ -54,7 +56,11 @@ pub fn between<'a>(
         // Now, while the page is in the processor's cache.
         found.push((checksum(new), range));
     }
-    if let Some(mut lost) = Lost::index(lenders) {
+    let may_gain =
+        |&(index, ..): &(usize, _, _, _)| found[index].1.as_ref().is_none_or(|it| it.len() > page_bytes / 32);
+    if much_changed.iter().any(may_gain)
+        && let Some(mut lost) = Lost::index(lenders)
+    {
         for (index, page, old, new) in much_changed {
             let best = &mut found[index].1;
             // A difference that needs other pages is dearer to read, so it has to save more than a little.
@@ -87,6 +93,9 @@ fn word(bytes: &[u8], at: usize) -> u64 {
 #[inline]
 fn common_prefix(a: &[u8], b: &[u8]) -> usize {
     let (length, mut at) = (a.len().min(b.len()), 0);
+    while at + LEAP <= length && a[at..at + LEAP] == b[at..at + LEAP] {
+        at += LEAP;
+    }
     while let (Some(a), Some(b)) = (a[at..].first_chunk::<STRIDE>(), b[at..].first_chunk::<STRIDE>()) {
         // With no early exit this compiles to a few vector instructions, where `==` would be a call.
         let mut differing = 0;

@@ -55,17 +55,17 @@ impl Teams {
 }
 
 impl Team {
-    pub fn take_stack(&self, is_awaited: bool) -> Option<StackLeave<'_>> {
-        let stacks = &self.stacks;
-        let has_room = if is_awaited {
-            stacks.held_by_all() < STACKS_MAX + STACKS_RESERVED
+    pub fn has_room_for_a_stack(&self, is_awaited: bool) -> bool {
+        if is_awaited {
+            self.stacks.held_by_all() < STACKS_MAX + STACKS_RESERVED
         } else {
-            stacks.is_modest(STACKS_MAX)
-        };
-        has_room.then(|| {
-            stacks.add(1);
-            StackLeave(stacks)
-        })
+            self.stacks.is_modest(STACKS_MAX)
+        }
+    }
+
+    pub fn count_stack(&self) -> StackLeave<'_> {
+        self.stacks.add(1);
+        StackLeave(&self.stacks)
     }
 }
 

@@ -28,10 +28,11 @@ use crate::sql::Mode;
 
 /// What an idle connection may keep of SQLite's page cache. The host's shared cache has the pages anyway.
 const IDLE_PAGE_CACHE_BYTES_MAX: usize = 128 << 10;
-/// The same for one that is in such demand that copying its pages back would take much of its time.
-const BUSY_PAGE_CACHE_BYTES_MAX: usize = 1 << 20;
-/// And for one that makes one large commit after another: all that SQLite holds by default.
-const STEADY_PAGE_CACHE_BYTES_MAX: usize = 9 << 18;
+/// The same for one that is in such demand, or makes such large commits, that copying its pages back would take much of
+/// its time: all that SQLite holds by default. SQLite then reuses its buffers, and allocates nothing.
+const BUSY_PAGE_CACHE_BYTES_MAX: usize = 9 << 18;
+/// More than one page of an application sends.
+const BUSY_FROM_DEMAND: u8 = 24;
 
 pub(crate) struct Connection {
     /// Absent only while dropping.
@@ -40,8 +41,10 @@ pub(crate) struct Connection {
     programs: Programs,
     pub plans: Plans,
     settings: Settings,
-    /// It was borrowed again almost as soon as it was last given back.
-    pub is_in_demand: bool,
+    /// Rises each time that it is borrowed almost as soon as it was given back, and falls otherwise.
+    pub demand: u8,
+    /// It was borrowed within a fraction of a second of that.
+    pub is_steady: bool,
     /// It was borrowed soon after it had made a large commit.
     pub follows_large_commit: bool,
     /// Absent if it may know more of its database than these pages say, and so can't serve another.
@@ -65,7 +68,8 @@ impl Connection {
             programs: Programs::default(),
             plans: Plans::default(),
             settings: Settings::default(),
-            is_in_demand: false,
+            demand: 0,
+            is_steady: false,
             follows_large_commit: false,
             source: None,
             sqlite_bytes: Cell::new(0),
@@ -232,12 +236,12 @@ impl Connection {
 
     /// Readies the connection to wait for another stream. False if no other may have it.
     pub fn retire(&mut self) -> bool {
-        let bytes_max = match (self.follows_large_commit && self.file().made_large_commit, self.is_in_demand)
-        {
-            (true, _) => STEADY_PAGE_CACHE_BYTES_MAX,
-            (false, true) => BUSY_PAGE_CACHE_BYTES_MAX,
-            (false, false) => IDLE_PAGE_CACHE_BYTES_MAX,
-        };
+        let is_busy =
+            self.demand >= BUSY_FROM_DEMAND || self.follows_large_commit && self.file().made_large_commit;
+        let bytes_max = if is_busy { BUSY_PAGE_CACHE_BYTES_MAX } else { IDLE_PAGE_CACHE_BYTES_MAX };
+        if !self.is_steady {
+            self.forget_long_program();
+        }
         // It counts against the database's memory.
         self.hooks().drops.take();
         if self.handle().page_cache_bytes() > bytes_max {

@@ -16,11 +16,14 @@ use crate::sql::{self, Kind, Write, pragmas};
 
 const CACHED_STATEMENTS_MAX: usize = 32;
 const CACHED_SQL_BYTES_MAX: usize = 4096;
+/// One longer statement is kept too, if it has parameters. An insert of many rows takes as long to prepare as to run.
+const LONG_SQL_BYTES_MAX: usize = 64 << 10;
 
 #[derive(Default)]
 pub(super) struct Programs {
     /// The most recently used is last.
     cached: Vec<Prepared>,
+    may_have_long: bool,
     /// They were made under `PRAGMA defer_foreign_keys`.
     defer_keys: bool,
     /// A rollback would take the schema back.
@@ -54,6 +57,10 @@ impl Prepared {
         self.lookups.as_ref().is_some_and(|lookups| lookups.is_plain_insert)
     }
 
+    fn is_long(&self) -> bool {
+        self.key.as_ref().is_some_and(|key| key.len() > CACHED_SQL_BYTES_MAX)
+    }
+
     pub fn is_one_row(&self) -> bool {
         self.lookups.as_ref().is_some_and(|lookups| lookups.is_one_row)
     }
@@ -64,6 +71,12 @@ impl Connection {
         self.programs.cached.clear();
         self.programs.optimizers = None;
         self.plans.clear();
+    }
+
+    pub(super) fn forget_long_program(&mut self) {
+        if std::mem::take(&mut self.programs.may_have_long) {
+            self.programs.cached.retain(|prepared| !prepared.is_long());
+        }
     }
 
     /// How a statement that names none of the [`optimizers`] could use one. It may read the schema's table.
@@ -197,7 +210,9 @@ impl Connection {
         // A PRAGMA acts while it is prepared, and the others are not run twice.
         let is_reusable =
             !matches!(kind, Kind::Pragma { .. } | Kind::Vacuum | Kind::Other) && !statement.is_explain();
-        let key = (is_reusable && key.len() <= CACHED_SQL_BYTES_MAX).then(|| key.into());
+        let bytes_max =
+            if statement.parameter_count() > 0 { LONG_SQL_BYTES_MAX } else { CACHED_SQL_BYTES_MAX };
+        let key = (is_reusable && key.len() <= bytes_max).then(|| key.into());
         Ok(Prepared {
             statement,
             kind,
@@ -211,6 +226,10 @@ impl Connection {
     /// Ends a statement's run, and keeps it for the next.
     pub fn put_back(&mut self, mut prepared: Prepared) {
         prepared.statement.reset();
+        if prepared.is_long() {
+            self.forget_long_program();
+            self.programs.may_have_long = true;
+        }
         if prepared.key.is_some() {
             if self.programs.cached.len() == CACHED_STATEMENTS_MAX {
                 self.programs.cached.remove(0);

@@ -18,8 +18,8 @@
 
 use std::cell::Cell;
 use std::pin::{Pin, pin};
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 use std::{future, io, mem, ptr};
@@ -319,8 +319,13 @@ pub async fn run_as<T: Send>(
     cpu: &mut Duration,
     work: impl FnOnce() -> T + Send,
 ) -> io::Result<T> {
-    let _leave = budget.team.take_stack(rank == Rank::UrgentWriter).ok_or(io::ErrorKind::QuotaExceeded)?;
-    let _counted = budget.count_request();
+    if !budget.team.has_room_for_a_stack(rank == Rank::UrgentWriter) {
+        return Err(io::ErrorKind::QuotaExceeded.into());
+    }
+    let _request = budget.count_request();
+    // Most work ends in its first turn, and then never writes to the count that all threads share.
+    let leave = OnceLock::new();
+    let count_stack = || _ = leave.get_or_init(|| budget.team.count_stack());
     let stack = take_stack()?;
     let mut result = None;
     let work: Box<dyn FnOnce() + Send + '_> = Box::new(|| result = Some(work()));
@@ -344,10 +349,22 @@ pub async fn run_as<T: Send>(
         cpu,
         allocated_bytes: 0,
     };
-    let mut seat = fiber.seat().await;
+    let mut seat = {
+        let mut seat = pin!(fiber.seat());
+        match futures::poll!(&mut seat) {
+            Poll::Ready(seat) => seat,
+            Poll::Pending => {
+                count_stack();
+                seat.await
+            }
+        }
+    };
     loop {
         let stop = future::poll_fn(|context| Poll::Ready(fiber.resume(Some(context.waker())))).await;
         drop(seat);
+        if stop != Stop::Finished {
+            count_stack();
+        }
         match stop {
             Stop::Finished => break,
             Stop::Waits => {
@@ -403,7 +420,12 @@ fn poll<F: Future>(future: Pin<&mut F>) -> Result<Result<F::Output, *const Yield
 
 /// Lets other tasks run if this turn has used its slice.
 pub fn share_thread() -> Result<(), Cancelled> {
-    let is_due = |turn: &Turn<'_>| turn.started.elapsed() > turn.slice();
+    share_thread_at(Instant::now())
+}
+
+/// The same, for a caller that has just read the clock.
+pub fn share_thread_at(now: Instant) -> Result<(), Cancelled> {
+    let is_due = |turn: &Turn<'_>| now - turn.started > turn.slice();
     match with_turn(|turn| turn.waker.map(|_| is_due(turn))).flatten() {
         Some(true) => give_way(),
         Some(false) => Ok(()),
@@ -442,7 +464,11 @@ pub fn cpu_time() -> Duration {
 
 /// The same up to now. The present turn counts for its length.
 pub fn cpu_time_now() -> Duration {
-    with_turn(|turn| turn.cpu_before + turn.started.elapsed()).unwrap_or_default()
+    cpu_time_at(Instant::now())
+}
+
+pub fn cpu_time_at(now: Instant) -> Duration {
+    with_turn(|turn| turn.cpu_before + (now - turn.started)).unwrap_or_default()
 }
 
 /// The budget of the database whose work is running.

@@ -70,6 +70,7 @@ impl Handle {
                 Some(progress),
                 Arc::as_ptr(&handle).cast_mut().cast(),
             );
+            tidewell_sqlite::tidewell_spare_page_one(db);
             sys::sqlite3_set_authorizer(db, Some(authorize), hooks);
         }
         handle.bound_matching();

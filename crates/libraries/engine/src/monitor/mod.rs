@@ -120,18 +120,18 @@ impl Tracker {
     }
 
     /// A statement that has begun by waiting for the lock keeps its start.
-    pub fn begin(&self, text: &str) {
+    pub fn begin(&self, text: &str, at: Instant) {
         let (tally, mut now) = (self.monitor.tally(text), self.lookout.watch.now.lock());
-        let since = now.statement.as_ref().filter(|_| now.is_running).map_or_else(Instant::now, |it| it.1);
+        let since = now.statement.as_ref().filter(|_| now.is_running).map_or(at, |it| it.1);
         (now.statement, now.is_running) = (Some((tally, since)), true);
     }
 
     /// `cost` lacks its waits.
-    pub fn end(&self, cost: Cost) {
+    pub fn end(&self, at: Instant, cost: Cost) {
         let mut now = self.lookout.watch.now.lock();
         let waited = std::mem::take(&mut now.waited);
         now.is_running = false;
-        now.statement.iter_mut().for_each(|(_, since)| *since = Instant::now());
+        now.statement.iter_mut().for_each(|(_, since)| *since = at);
         charge(&mut now, cost + waited);
     }
 

@@ -31,7 +31,7 @@ use crate::files::DatabaseFile;
 const IDLE_CONNECTIONS_MAX: usize = 512;
 /// Connections beyond the first are closed once they have gone unused for this long.
 const IDLE_FOR: Duration = Duration::from_secs(2);
-const IN_DEMAND_WITHIN: Duration = Duration::from_millis(1);
+const IN_DEMAND_WITHIN: Duration = Duration::from_millis(4);
 /// A connection that makes large commits this often would free and allocate hundreds of pages for each.
 const STEADY_WITHIN: Duration = Duration::from_millis(250);
 /// A new connection with less takes under a millisecond to open, and a thousand of them fit in a database's memory.
@@ -94,10 +94,16 @@ impl Pool {
 
     fn take_idle(&self) -> Option<Connection> {
         let (since, mut connection) = self.idle.lock().pop_back()?;
+        tidewell_allocator::prefetch(&**connection.handle());
         let idled = since.elapsed();
-        connection.is_in_demand = idled < IN_DEMAND_WITHIN;
+        connection.is_steady = idled < STEADY_WITHIN;
+        connection.demand = match (idled < IN_DEMAND_WITHIN, connection.is_steady) {
+            (true, _) => connection.demand.saturating_add(1),
+            (false, true) => connection.demand / 2,
+            (false, false) => 0,
+        };
         let was_large = std::mem::take(&mut connection.file().made_large_commit);
-        connection.follows_large_commit = was_large && idled < STEADY_WITHIN;
+        connection.follows_large_commit = was_large && connection.is_steady;
         Some(connection)
     }
 

@@ -26,7 +26,7 @@ use std::convert::Infallible;
 use std::future;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use cursor::Cursor;
 pub use cursor::{CursorChunk, Outcome};
@@ -230,10 +230,10 @@ impl Session {
             });
         let storage = self.stream.database.storage();
         let early_lock = if locks_first {
-            self.stream.tracker.begin(work.first().unwrap_or_default());
+            self.stream.tracker.begin(work.first().unwrap_or_default(), Instant::now());
             let (database, stored_sql) = (&self.stream.database, &self.stream.state.stored_sql);
             let scouting = async {
-                scout_in_line(database, &self.stream.lookout, work, stored_sql).await;
+                Box::pin(scout_in_line(database, &self.stream.lookout, work, stored_sql)).await;
                 future::pending::<Infallible>().await
             };
             tokio::select! {

@@ -33,14 +33,15 @@ impl Request<'_> {
         stmt: &Stmt,
         cursor: Option<&mut Cursor<'_>>,
     ) -> Result<StmtResult, Error> {
-        let (lookout, cpu_before) = (self.stream.lookout.clone(), fiber::cpu_time_now());
+        let began = Instant::now();
+        let (lookout, cpu_before) = (self.stream.lookout.clone(), fiber::cpu_time_at(began));
         let watch = &lookout.watch;
-        self.stream.tracker.begin(text);
+        self.stream.tracker.begin(text, began);
         if self.stream.has_live_transaction() && self.take_cancellation() {
             self.stream.abort(CANCELLED);
         }
         let query = self.stream.database.begin_query(text, stmt);
-        let mut result = self.run_unwatched(text, stmt, cursor);
+        let mut result = self.run_unwatched(text, stmt, cursor, began);
         if let (Some(query), Ok(result)) = (&query, &result) {
             self.stream.database.end_query(query, &result.rows);
         }
@@ -48,23 +49,19 @@ impl Request<'_> {
             self.stream.abort(CANCELLED);
         }
         self.note_outcome(text, &result);
-        let scanned = watch.rows_scanned.swap(0, Relaxed);
+        let (scanned, ended) = (watch.rows_scanned.swap(0, Relaxed), Instant::now());
         let (rows_read, rows_written) = result.as_mut().map_or((scanned, 0), |result| {
             result.rows_read = result.rows_read.max(scanned);
+            result.query_duration_ms = (ended - began).as_nanos() as u64 as f64 / 1e6;
             (result.rows_read, result.rows_written)
         });
         self.stream.database.count_rows(rows_read, rows_written);
         watch.holds_lock.store(self.stream.holds_write_lock(), Relaxed);
-        let cpu_us = fiber::cpu_time_now().saturating_sub(cpu_before).as_micros() as u64;
+        let cpu_us = fiber::cpu_time_at(ended).saturating_sub(cpu_before).as_micros() as u64;
         let failures = result.is_err().into();
-        self.stream.tracker.end(Cost {
-            calls: 1,
-            failures,
-            cpu_us,
-            rows_read,
-            rows_written,
-            ..Cost::default()
-        });
+        self.stream
+            .tracker
+            .end(ended, Cost { calls: 1, failures, cpu_us, rows_read, rows_written, ..Cost::default() });
         result
     }
 
@@ -80,11 +77,12 @@ impl Request<'_> {
         text: &str,
         stmt: &Stmt,
         cursor: Option<&mut Cursor<'_>>,
+        began: Instant,
     ) -> Result<StmtResult, Error> {
         let early_lock = self.early_lock.take();
         self.check_temp_objects()?;
         // This also stops the rest of a cancelled request, which must not end the transaction that was aborted.
-        fiber::share_thread()?;
+        fiber::share_thread_at(began)?;
         if let Some(answer) = self.rule_on(text, stmt) {
             return answer;
         }
@@ -113,7 +111,6 @@ impl Request<'_> {
         self.check_savepoint(text)?;
         self.check_mark(text)?;
         self.check_setting(text)?;
-        let started = Instant::now();
         let access = if self.stream.is_readonly_transaction { Access::ReadOnly } else { self.access };
         let is_concurrent = access != Access::ReadOnly && self.stream.takes_for_concurrent(text, self.work);
         let text = if is_concurrent { "BEGIN CONCURRENT" } else { text };
@@ -168,23 +165,17 @@ impl Request<'_> {
         {
             connection.record_temp_objects(&mut self.stream.state);
         }
-        match result {
-            Ok(result) => {
-                Ok(StmtResult { query_duration_ms: started.elapsed().as_secs_f64() * 1e3, ..result })
-            }
-            Err(error) => {
-                let is_own_doing =
-                    kind == Kind::Commit || error.code == code::SQLITE_CONSTRAINT && !host_failed;
-                let remains = match is_autocommit {
-                    true if is_own_doing => Remains::Undone { is_heeded: self.is_heeded() },
-                    true => Remains::Lost,
-                    // Otherwise the rest of the transaction would commit without this part.
-                    false if host_failed && !LIMIT_CODES.contains(&error.code.as_str()) => Remains::Lost,
-                    false => Remains::Whole,
-                };
-                Err(Failed { error, remains })
-            }
-        }
+        result.map_err(|error| {
+            let is_own_doing = kind == Kind::Commit || error.code == code::SQLITE_CONSTRAINT && !host_failed;
+            let remains = match is_autocommit {
+                true if is_own_doing => Remains::Undone { is_heeded: self.is_heeded() },
+                true => Remains::Lost,
+                // Otherwise the rest of the transaction would commit without this part.
+                false if host_failed && !LIMIT_CODES.contains(&error.code.as_str()) => Remains::Lost,
+                false => Remains::Whole,
+            };
+            Failed { error, remains }
+        })
     }
 
     /// Describes the first statement in `text`.

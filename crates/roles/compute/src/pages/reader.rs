@@ -6,6 +6,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, MutexGuard};
+use tidewell_allocator::prefetch;
 use tidewell_core::{HeadRef, PageNo, PageSize, Position, ReadClass};
 use tidewell_hrana::Error;
 
@@ -41,6 +42,13 @@ impl Pages {
             trail: Trail::default(),
             unasked: Mutex::default(),
         })
+    }
+
+    /// See [`prefetch`].
+    pub fn prefetch_state(&self) {
+        prefetch(self);
+        prefetch(&*self.claim);
+        prefetch(&*self.versions);
     }
 
     pub fn versions(&self) -> MutexGuard<'_, Versions> {

@@ -77,7 +77,7 @@ impl Line {
             return Err(Denial::TooLong);
         }
         let (began, turns_before) = (Instant::now(), self.turns.load(Relaxed));
-        let granted = timeout(WAIT_MAX, self.lock.clone().acquire_owned()).await;
+        let granted = Box::pin(timeout(WAIT_MAX, self.lock.clone().acquire_owned())).await;
         self.turns.fetch_add(granted.is_ok().into(), Relaxed);
         self.note_wait(began.elapsed(), self.turns.load(Relaxed).wrapping_sub(turns_before));
         granted.map_err(|_| Denial::TimedOut)?.map_err(|_| Denial::Closed)

@@ -211,7 +211,7 @@ impl Turn {
             self.primary.durable(crowded.unwrap_or_default()).await?;
             writer.admit(record_bytes as u64).await.map_err(|_| ComputeError::NotHere)
         };
-        timeout(ADMISSION_WAIT_MAX, room)
+        Box::pin(timeout(ADMISSION_WAIT_MAX, room))
             .await
             .unwrap_or_else(|_| Err(failure::overloaded(writer.waiting_for())))
     }

@@ -2,7 +2,6 @@
 
 use std::ffi::c_int;
 
-use tidewell_core::PageNo;
 use tidewell_hrana::{Error, code};
 
 use super::{DatabaseFile, spill_error};
@@ -68,17 +67,8 @@ impl File for DatabaseFile {
             page
         });
         let bytes = remarked.as_deref().unwrap_or(bytes);
-        // Every commit stamps page 1, and few change anything else on it.
-        let stored = self.snapshot.as_ref().filter(|_| offset == 0 && writes.kept_count > 0);
-        if stored
-            .and_then(|it| it.cached(PageNo(1)))
-            .is_some_and(|old| header::same_but_for_counters(&old, bytes))
-        {
-            writes.remove(1);
-        } else {
-            let inserted = writes.insert((offset / page_bytes) as u32 + 1, bytes);
-            inserted.map_err(|error| self.fail(spill_error(error)))?;
-        }
+        let inserted = writes.insert((offset / page_bytes) as u32 + 1, bytes);
+        inserted.map_err(|error| self.fail(spill_error(error)))?;
         self.trail.1 = true;
         self.leave_trail((offset / page_bytes) as u32 + 1);
         if offset == 0 {

@@ -20,12 +20,13 @@ impl DatabaseFile {
                 self.was_stale = true;
                 return Ok(sys::SQLITE_BUSY_SNAPSHOT);
             }
+            self.was_locked_first = false;
             self.write_lock = Some(match &self.lookout {
                 Some(lookout) => fiber::block_on(lookout.watch.lock(self.storage.lock()))??,
                 None => fiber::block_on(self.storage.lock())??,
             });
         }
-        self.was_stale = self.write_lock.is_some() && self.is_stale()?;
+        self.was_stale = self.write_lock.is_some() && !self.was_locked_first && self.is_stale()?;
         if self.was_stale {
             return Ok(sys::SQLITE_BUSY_SNAPSHOT);
         }
@@ -76,7 +77,11 @@ impl DatabaseFile {
             if self.access == Access::Resent {
                 return Err(crate::session::maybe_committed());
             }
-            let cookie = header::schema_cookie(&first_page.map_or_else(|| self.stored_page(1), Ok)?);
+            let known = self.schema.filter(|(_, at)| first_page.is_none() && *at == base.position());
+            let cookie = match known.and_then(|(version, _)| version.cookie) {
+                Some(cookie) => cookie,
+                None => header::schema_cookie(&first_page.map_or_else(|| self.stored_page(1), Ok)?),
+            };
             let lock = self.write_lock.take().ok_or_else(crate::session::stale)?;
             self.made_large_commit = commit.bytes() >= LARGE_COMMIT_BYTES;
             let published = fiber::block_on(lock.commit(commit))??;

@@ -80,6 +80,8 @@ pub(crate) struct DatabaseFile {
     /// The running statement was kept from writing, because others had committed since the snapshot.
     was_stale: bool,
     write_lock: Option<Box<dyn WriteLock>>,
+    /// The snapshot was taken under the latest lock, so it is the newest for as long as that is held.
+    was_locked_first: bool,
     /// Present while SQLite holds RESERVED or more.
     writes: Option<WriteBuffer>,
 
@@ -130,6 +132,7 @@ impl DatabaseFile {
             is_fresh: false,
             was_stale: false,
             write_lock: None,
+            was_locked_first: false,
             writes: None,
             cached_at: None,
             file_version: [0; 16],
@@ -242,6 +245,7 @@ impl DatabaseFile {
 
     /// Takes over the lock for the next statement, which releases it unless it begins to write.
     pub fn lend_write_lock(&mut self, lock: Box<dyn WriteLock>) {
+        self.was_locked_first = false;
         self.write_lock = Some(lock).filter(|_| !self.has_given_way);
     }
 
@@ -302,6 +306,7 @@ impl DatabaseFile {
     }
 
     fn take_snapshot(&mut self) -> Result<&Arc<dyn Snapshot>, Error> {
+        self.was_locked_first = self.write_lock.is_some() && self.next_snapshot.is_none();
         let snapshot = self.next_snapshot.take().map_or_else(|| self.storage.snapshot(), Ok)?;
         Ok(self.adopt(snapshot))
     }
