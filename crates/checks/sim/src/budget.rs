@@ -21,8 +21,8 @@ use tokio::net::TcpStream;
 use crate::{Run, defaults, simulate_on, start_lab};
 
 /// For the build that `cargo test` makes, on x86-64. Each is about a tenth above its count.
-const COMMIT_INSTRUCTIONS_MAX: u64 = 1;
-const MEGABYTE_INSTRUCTIONS_MAX: u64 = 1;
+const COMMIT_INSTRUCTIONS_MAX: u64 = 445_000;
+const MEGABYTE_INSTRUCTIONS_MAX: u64 = 800_000_000;
 
 const CLIENTS: u64 = 50;
 const COMMITS_EACH: u64 = 100;
@@ -96,7 +96,7 @@ pub fn play(work: Work, dir: PathBuf) -> ! {
         latency_max: Duration::from_micros(50),
         window_bytes: 4 << 20,
         sync_time_max: Duration::from_micros(200),
-        ..Config::new(env::var("SEED").map_or(0, |it| it.parse().unwrap()))
+        ..Config::new(0)
     };
     simulate_on(machines, async move || {
         let node_option = NODE_OPTIONS.map(String::from).into();

@@ -3,7 +3,8 @@
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::task::{Poll, Waker};
 
 use parking_lot::Mutex;
@@ -43,6 +44,8 @@ pub struct Cell<M> {
     tag: u64,
     database: DatabaseId,
     state: Mutex<State<M>>,
+    /// Follows the machine's, for those who needn't take the lock.
+    mark: AtomicU64,
     progressed: Notify,
 }
 
@@ -61,6 +64,7 @@ impl<M: Watched> Cell<M> {
             shared: shared.clone(),
             tag: rand::random(),
             database,
+            mark: machine.mark().into(),
             state: Mutex::new(State {
                 machine,
                 alarms: Alarms::default(),
@@ -72,6 +76,10 @@ impl<M: Watched> Cell<M> {
         shared.cells(cell.tag).write().insert(cell.tag, Arc::<Self>::downgrade(&cell));
         shared.machines.fetch_add(1, Relaxed);
         cell
+    }
+
+    pub fn mark(&self) -> u64 {
+        self.mark.load(SeqCst)
     }
 
     pub fn read<T>(&self, read: impl FnOnce(&M) -> T) -> T {
@@ -86,6 +94,8 @@ impl<M: Watched> Cell<M> {
         let (now, before) = (self.shared.timers.now(), machine.progress());
         let machines = self.shared.machines.load(Relaxed);
         let result = act(machine, &mut Context { now, fleet: &view.fleet, machines, out: &mut out });
+        // Before any message can tell others of it.
+        self.mark.store(machine.mark(), SeqCst);
         // Still under the lock, so that messages leave in the order in which the machine made them.
         out.drain(..).for_each(|output| self.carry_out(output));
         OUT.set(out);

@@ -83,6 +83,9 @@ impl Writer {
 
     /// Waits until `position` is on two log nodes. After an error its outcome is unknown.
     pub async fn committed(&self, position: Position) -> Result<(), End> {
+        if self.commit_point() >= position {
+            return Ok(());
+        }
         self.0
             .reach(
                 position.0,
@@ -151,7 +154,10 @@ impl Writer {
     }
 
     pub fn commit_point(&self) -> Position {
-        self.0.read(State::committed)
+        match self.0.mark() {
+            u64::MAX => self.0.read(State::committed),
+            committed => Position(committed),
+        }
     }
 
     pub fn record_bytes_max(&self) -> u64 {

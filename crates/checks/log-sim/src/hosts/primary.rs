@@ -106,7 +106,12 @@ impl Primary {
         let record = Record { database: self.cell.database, term, position, timestamp, page_count: 1, body };
         let (serial, bytes) = io.env.oracle.make(&record);
         let record_bytes = bytes.len() as u64;
-        if self.cell.with(io, |writer, cx| writer.append(position, bytes, cx)) {
+        // As on a compute, one that follows others may leave with the next input.
+        let is_held = writer.appended() > writer.committed() && noise_bytes.is_multiple_of(2);
+        let is_queued = self.cell.with(io, |writer, cx| {
+            if is_held { writer.queue(position, bytes) } else { writer.append(position, bytes, cx) }
+        });
+        if is_queued {
             let by_zombie = self.is_zombie(io);
             self.commits.push_back(Commit {
                 position,

@@ -122,6 +122,21 @@ fn only_a_sync_releases_an_acknowledgement() {
 }
 
 #[test]
+fn a_run_of_records_may_overlap_what_is_held_but_may_leave_no_gap() {
+    let mut bench = Bench::new(8 * MIB);
+    bench.open(1, None);
+    let handle = bench.writers[&1].handle;
+    let mut send = |first, count| {
+        let records = vec![Bytes::from_static(b"record"); count];
+        bench.send(1, Request::Append { handle, position: Position(first), commit: Position(0), records })
+    };
+    assert!(matches!(send(1, 3)[..], [Reply::Synced { synced: Position(3), .. }]));
+    assert_eq!(send(5, 3), [Reply::Behind { next: Position(4) }]);
+    assert!(matches!(send(2, 4)[..], [_, Reply::Synced { synced: Position(5), .. }]));
+    assert_eq!(bench.node.stats().appends, 5);
+}
+
+#[test]
 fn a_take_overs_segment_waits_for_a_record_that_is_slow_to_arrive_but_not_for_ever() {
     let takes_after = |recovering_to, seconds| {
         let mut bench = Bench::new(8 * MIB);
