@@ -53,7 +53,7 @@ stored::extras! {
     2 => lost: Option<Position>,
     /// An operator lets this open segment be taken over, although two of its disks are changed or retired.
     3 => forsaken: Option<SegmentId>,
-    /// When it was last evicted. A page server that missed that drops what it has kept from before.
+    /// When it was last evicted or deleted. A page server that missed that drops what it has kept from before.
     7 => evicted_at: Option<Timestamp>,
     /// Digests of the latest tokens that turned foreign keys off on a stream which closed at once, the oldest first.
     8 => keys_off: Vec<u64>,

@@ -62,6 +62,7 @@ impl<T: TableMut> Machine<'_, T> {
             let (at, until) =
                 (machine.now, Timestamp(machine.now.0.saturating_add(entry.row.settings.history_ms)));
             entry.grave = Some(Grave::Trashed { at, until, has_name: true });
+            entry.row.extras.evicted_at = Some(at);
             entry.row.version += 1;
             Ok(())
         })

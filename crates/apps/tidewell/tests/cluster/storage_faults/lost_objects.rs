@@ -169,6 +169,8 @@ async fn a_checkpoint_that_keeps_meeting_a_damaged_block_leaves_nothing_and_the_
     let id = id_of(&cluster, "shop").await;
     let pack = objects(&cluster, &id).await.remove(0);
     flip_a_bit(&cluster, &pack.location, |length| length / 10 * 9).await;
+    // Its disk has a sound copy of the block.
+    cluster.wipe(&server).await;
     cluster.restart(&server).await;
     api.wait_until_healthy().await;
 
