@@ -34,7 +34,7 @@ const NODE_OPTIONS: [(&str, &[&str]); 8] = [
     // A deleted database is listed for the last time after 60 of these, which must be within the lab's patience.
     ("page=--grace-ms", &["100", "500", "500", "1500"]),
     ("page=--ingest-mb", &["4", "640"]),
-    ("page=--disk-cache-mb", &["0", "2048"]),
+    ("page=--disk-cache-mb", &["0", "1", "2048"]),
     ("compute=--cache-mb", &["1", "8"]),
     ("compute=--threads", &["1", "2", "3"]),
     ("gateway=--abandon-ms", &["5000", "15000"]),

@@ -25,6 +25,13 @@ fn undeleting_cancelling_damaged_objects_and_ending_tokens_keep_the_promises() {
 }
 
 #[test]
+fn damaged_old_and_full_tiers_keep_the_promises() {
+    let output =
+        simulate(&["--seeds=4", "--jobs=4", "--episodes=bad-tiers", "--node-option=page=--disk-cache-mb=1"]);
+    assert!(output.starts_with("4 seeds kept every promise"));
+}
+
+#[test]
 fn two_old_log_disks_lose_no_commit_unseen() {
     let output = simulate(&["--seeds=2", "--jobs=2", "--episodes=two-old-log-disks"]);
     assert!(output.starts_with("2 seeds kept every promise"));

@@ -27,6 +27,24 @@ impl Lab {
         self.change_disk(id, |dir| damage(dir, rng));
     }
 
+    /// Kills a page server, and damages its tier or puts some of it back from the disk that was saved last. Says which.
+    pub fn spoil_tier(&self, id: NodeId, rng: &mut Rng) -> String {
+        let (saved, part) = (self.saved_disk(id), rng.choice(["tier", "tier/index", "tier/ranges"]).unwrap());
+        let is_put_back = rng.u8(..3) > 0 && saved.join(part).exists();
+        self.change_disk(id, |dir| match part {
+            _ if !is_put_back => (0..8).for_each(|_| damage(&dir.join("tier"), rng)),
+            "tier" => copy(&saved.join(part), &dir.join(part)),
+            _ => drop(fs::copy(saved.join(part), dir.join(part))),
+        });
+        if is_put_back { format!("put back an old {part}") } else { "damage the tier".into() }
+    }
+
+    /// The page servers whose tiers have any byte but zero.
+    pub(super) fn unwiped_tiers(&self) -> Vec<NodeId> {
+        let ranges = |id: NodeId| fs::read(self.nodes[id].dir.join("tier/ranges")).unwrap_or_default();
+        self.role("page").into_iter().filter(|&id| ranges(id).iter().any(|&byte| byte != 0)).collect()
+    }
+
     /// Kills the node and gives it the disk that was saved last, or an empty one.
     pub fn put_back_disk(&self, id: NodeId) {
         self.change_disk(id, |dir| put_back(&self.saved_disk(id), dir));

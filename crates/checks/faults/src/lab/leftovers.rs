@@ -1,4 +1,4 @@
-//! Once every database is deleted, nothing of any may stay in the store or in the totals.
+//! Once every database is deleted, nothing of any may stay in the store, on a page server's disk or in the totals.
 
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -41,7 +41,10 @@ impl Lab {
             *left.lock() =
                 format!("{} databases, the totals {totals}, and keys such as {keys:?}", names.len());
             let nothing = json!({"databases": 0, "stored_bytes": 0, "awake": 0});
-            (paths.is_empty() && keys.is_empty() && totals == nothing).then_some(())
+            (paths.is_empty() && keys.is_empty() && totals == nothing).then_some(())?;
+            let unwiped = self.unwiped_tiers();
+            *left.lock() = format!("bytes on the disks of {}", self.names(&unwiped));
+            unwiped.is_empty().then_some(())
         });
         if gone.await.is_none() {
             let evidence =

@@ -277,6 +277,7 @@ impl Lab {
             "store=--store-latency-ms=0..10".into(),
             "store=--store-error-rate=0.01".into(),
             "page=--cache-mb=16".into(),
+            "page=--disk-cache-mb=24".into(),
             "page=--grace-ms=500".into(),
             "compute=--cache-mb=8".into(),
             "gateway=--abandon-ms=15000".into(),

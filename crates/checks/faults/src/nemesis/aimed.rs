@@ -40,6 +40,8 @@ pub enum Episode {
     DamagedObjects,
     /// Tokens are revoked while their transactions are open, or their writes wait for the lock
     EndingTokens,
+    /// Page servers' disk tiers are damaged, put back from copies, filled and stalled
+    BadTiers,
 }
 
 /// The `kinds` take turns without end. The mixed episodes are those of `plan`, whatever comes between them.
@@ -58,12 +60,28 @@ pub fn schedule(kinds: &[Episode], mut plan: Plan, seed: u64) -> impl Iterator<I
             Some(vec![lag(), Step::PutBackTwoLogDisks, lag()])
         }
         Episode::OldBucket => Some(vec![wait(500..3000, &mut rng)]),
+        Episode::BadTiers => Some(bad_tiers(&mut rng)),
         Episode::Gray => Some(gray(&mut rng)),
         Episode::Undeletions => Some(errand(Errand::Undelete, &mut rng)),
         Episode::Cancellations => Some(errand(Errand::Cancel, &mut rng)),
         Episode::DamagedObjects => Some(errand(Errand::DamageObjects, &mut rng)),
         Episode::EndingTokens => Some(errand(Errand::EndTokens, &mut rng)),
     })
+}
+
+fn bad_tiers(rng: &mut Rng) -> Vec<Step> {
+    let servers = nodes_of(&["page"]);
+    let mut steps = vec![wait(500..2000, rng)];
+    steps.extend(servers.iter().copied().map(Step::SaveDisk));
+    let mut harms = [Harm::FillDisk, Harm::StallDisk, Harm::CutPower];
+    rng.shuffle(&mut harms);
+    for harm in harms {
+        steps.push(wait(500..3000, rng));
+        steps.extend(servers.iter().map(|&node| Step::SpoilTier { node, seed: rng.u64(..) }));
+        steps.extend([wait(0..2000, rng), Step::Harm(Victims::Nodes(servers.clone()), harm)]);
+        steps.extend([wait(0..3000, rng), Step::Heal]);
+    }
+    steps
 }
 
 fn lost_gateways(round: usize, rng: &mut Rng) -> Vec<Step> {

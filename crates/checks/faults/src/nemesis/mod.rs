@@ -85,6 +85,11 @@ impl<'a> Nemesis<'a> {
                     self.lose_disk(node, &mut Rng::with_seed(seed)).await;
                 }
             }
+            Step::SpoilTier { node, seed } => {
+                let how = lab.spoil_tier(node, &mut Rng::with_seed(seed));
+                self.note(format!("{how} of {}", lab.nodes[node].name));
+                lab.start_node(node).await;
+            }
             Step::Harm(Victims::Nodes(victims), harm) => self.harm(victims, harm).await,
             Step::Harm(Victims::CatalogLeader, harm) => {
                 let members = lab.role("catalog");

@@ -31,6 +31,10 @@ pub enum Step {
         node: NodeId,
         seed: u64,
     },
+    SpoilTier {
+        node: NodeId,
+        seed: u64,
+    },
     Harm(Victims, Harm),
     Store(Value),
     Drain(NodeId),
