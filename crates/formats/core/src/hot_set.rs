@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Clue, DatabaseId, Generation, PageNo, Position};
+use crate::{DatabaseId, Generation, PageNo, Position};
 
 /// The most that a hot set keeps of what computes have learned of its database's queries.
 pub const PLAYBOOK_BYTES_MAX: usize = 120 << 10;
@@ -61,8 +61,6 @@ pub enum Habit {
 pub struct Reads {
     pub pages: Vec<PageNo>,
     pub writes: bool,
-    /// What its request sought.
-    pub clue: Option<Clue>,
 }
 
 impl Habit {

@@ -1,4 +1,4 @@
-//! The object of a hot set: copies of the pages that sessions have read, their steps, and the heat of each tree.
+//! The object of a hot set: copies of the pages that sessions have read, and the heat of each tree.
 //!
 //! ```text
 //! each part, of 1 MiB but for the last: | part (TWho) | in the first, perhaps a playbook (TWhp) | zeros | seal |
@@ -9,13 +9,11 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewell_core::{Clue, Format, FormatError, HotObject, PageNo};
+use tidewell_core::{Format, FormatError, HotObject, PageNo};
 
 use crate::{Entry, Extent, Heat, ObjectId};
 
 const PART_BYTES: u32 = 1 << 20;
-/// About 500 sessions.
-const VISITS_BYTES_MAX: usize = 640 << 10;
 /// More than an envelope and a seal take, and than a page takes beside its image.
 const OVERHEAD_BYTES: usize = 64;
 
@@ -78,41 +76,15 @@ impl HotPage {
     }
 }
 
-/// One statement of an earlier session.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Step {
-    /// Half of the clue for what it sought.
-    clue: Option<u32>,
-    /// While the hot set has this page, it probably has the others.
-    pub last_page: PageNo,
-    pub groups: Vec<u32>,
-}
-
-impl Step {
-    pub fn new(clue: Option<Clue>, last_page: PageNo, groups: Vec<u32>) -> Self {
-        Self { clue: clue.map(Self::half), last_page, groups }
-    }
-
-    fn half(clue: Clue) -> u32 {
-        (clue.0 >> 32) as u32
-    }
-
-    pub fn sought(&self, clue: Clue) -> bool {
-        self.clue == Some(Self::half(clue))
-    }
-
-    /// No less than it takes, even alone in its visit.
-    pub fn stored_bytes(&self) -> usize {
-        16 + 5 * self.groups.len()
-    }
-}
+/// What releases up to 0.2.0 noted of a session's statements.
+type Visit = Vec<(Option<u32>, PageNo, Vec<u32>)>;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct HotPart {
-    /// Only the first part has this, or any visits.
+    /// Only the first part has this.
     pub heat: Heat,
-    /// The steps of each earlier session, the latest first.
-    pub visits: Vec<Vec<Step>>,
+    /// Passed over when it is read, and written empty.
+    visits: Vec<Visit>,
     /// The best first.
     pub pages: Vec<HotPage>,
     #[serde(skip)]
@@ -136,28 +108,21 @@ impl Format for HotPart {
 }
 
 impl HotPart {
+    pub fn new(heat: Heat, pages: Vec<HotPage>, playbook: Option<Playbook>) -> Self {
+        Self { heat, pages, playbook, ..Self::default() }
+    }
+
     pub fn unpadded(bytes: Bytes) -> Result<Self, FormatError> {
         let (part, rest) = Self::decode_first(&bytes)?;
         Ok(Self { playbook: Playbook::decode_first(rest).ok().map(|(playbook, _)| playbook), ..part })
-    }
-
-    /// Adds a session's steps, and forgets the oldest that don't fit.
-    pub fn add_visit(&mut self, steps: Vec<Step>) {
-        let mut room = VISITS_BYTES_MAX;
-        self.visits.splice(..0, steps.iter().any(|step| step.clue.is_some()).then_some(steps));
-        let fits = |visit: &&Vec<Step>| {
-            room.checked_sub(visit.iter().map(Step::stored_bytes).sum()).map(|left| room = left).is_some()
-        };
-        self.visits.truncate(self.visits.iter().take_while(fits).count());
     }
 
     /// Cuts it into the sealed parts of one object.
     pub fn into_object(mut self, id: ObjectId) -> (HotObject, Bytes) {
         let (mut object, padded) = (Vec::new(), (PART_BYTES - Extent::sealed_length(&[])) as usize);
         loop {
-            let visits_bytes: usize = self.visits.iter().flatten().map(Step::stored_bytes).sum();
             let playbook = self.playbook.as_ref().map(Playbook::encode).unwrap_or_default();
-            let mut room = padded - OVERHEAD_BYTES - playbook.len() - self.heat.stored_bytes() - visits_bytes;
+            let mut room = padded - OVERHEAD_BYTES - playbook.len() - self.heat.stored_bytes();
             let fits =
                 |page: &&HotPage| room.checked_sub(page.stored_bytes()).map(|left| room = left).is_some();
             let rest = self.pages.split_off(self.pages.iter().take_while(fits).count());
@@ -205,5 +170,24 @@ fn a_playbook_follows_the_first_part_in_bytes_that_never_change() {
         assert_eq!(bytes.windows(stored.len()).any(|bytes| bytes == stored), playbook.is_some());
         let part = HotPart::extents(object).next().unwrap().unseal(bytes).and_then(HotPart::unpadded);
         assert_eq!(part.unwrap().playbook.map(|it| it.0), playbook);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewell_core::checksum;
+
+    use super::*;
+
+    #[test]
+    fn the_visits_of_earlier_releases_are_passed_over() {
+        let empty = HotPart::default().encode();
+        let (_, heat) = empty[..empty.len() - 6].split_at(10);
+        // One visit of one step, with a clue, a last page and two groups. Then page 9, with a score of 3.
+        let payload = [heat, b"\x01\x01\x01\x81\x01\x07\x02\x04\x05", b"\x01\x09\x03\x00"].concat();
+        let mut bytes = [&b"TWho\x01\x00"[..], &(payload.len() as u32).to_le_bytes(), &payload].concat();
+        bytes.extend(checksum(&bytes).to_le_bytes());
+        let pages = HotPart::unpadded(bytes.into()).unwrap().pages;
+        assert!(matches!(pages[..], [HotPage { page: PageNo(9), score: 3, clipping: None }]));
     }
 }

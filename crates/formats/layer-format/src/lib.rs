@@ -39,7 +39,7 @@ pub use error::{Error, ObjectName, Result};
 pub use fold::{find_in, flatten, fold};
 pub use head::{Epoch, Point, Root};
 pub use heat::{BANDS, Heat, Tree};
-pub use hot::{BlockId, Clipping, HotPage, HotPart, Playbook, Step};
+pub use hot::{BlockId, Clipping, HotPage, HotPart, Playbook};
 pub use large::LargeManifest;
 pub use ledger::{Ledger, Retention, Volume};
 pub use manifest::{Crown, Manifest, Outline, Pack, WakeSet};

@@ -60,8 +60,6 @@ impl Notice for Clues {
 pub struct Trail {
     pub database: DatabaseId,
     pub statements: Vec<Reads>,
-    /// What a statement that has just missed a page seeks.
-    pub clue: Option<Clue>,
 }
 
 impl Notice for Trail {

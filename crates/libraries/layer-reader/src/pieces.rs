@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use tidewell_core::{DatabaseId, FormatError};
-use tidewell_layer_format::{Extent, Result};
+use tidewell_layer_format::{Extent, Result, in_object};
 
 use crate::transfers::Transfer;
 use crate::{Cached, Key, Store};
@@ -60,12 +60,10 @@ pub async fn transfer_piece<T>(
     key: String,
     decode: impl Decode<T>,
 ) -> Result<T> {
-    let fetch = async {
-        match Box::pin(transfer.store.warmed(database, extent)).await {
-            Some(sealed) => Ok(sealed),
-            None => transfer.fetch_range(&key, extent.range()).await,
-        }
-    };
+    if let Some(piece) = Box::pin(transfer.store.warmed(database, &key, extent)).await {
+        return decode(piece).map_err(in_object(&key));
+    }
+    let fetch = transfer.fetch_range(&key, extent.range());
     transfer.store.kept_or((&key, extent.range()), fetch, |sealed| decode(extent.unseal(sealed)?)).await
 }
 

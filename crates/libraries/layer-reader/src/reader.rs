@@ -13,7 +13,7 @@ use tidewell_layer_format::{Block, Entry, Error, Extent, GroupKey, Manifest, Res
 
 use crate::habits::Habits;
 use crate::parts::PartSource;
-use crate::pieces::{load_piece, transfer_piece};
+use crate::pieces::load_piece;
 use crate::usage::{Predictor, Usage};
 use crate::{CacheKey, Cached, Store};
 
@@ -195,11 +195,7 @@ impl Reader {
     }
 
     async fn block(&self, extent: Extent) -> Result<Arc<Block>> {
-        let begin = |transfer| {
-            self.note_miss(extent);
-            transfer_piece(extent, transfer, self.database, extent.key(self.database), Block::decode)
-        };
-        self.store.load(extent.cache_key(self.database), begin).await
+        load_piece(extent, &self.store, self.database, Block::decode).await
     }
 
     /// Fetches a group's whole stack in one round.

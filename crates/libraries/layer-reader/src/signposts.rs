@@ -13,14 +13,16 @@ const CLUES_MAX: usize = 4;
 impl Head {
     /// Fetches into the cache the groups that these clues lead to. Nothing comes of a failure.
     ///
-    /// It does nothing once the head is cached: the index's group can then be asked for as soon as a signpost.
+    /// It does nothing once the head is at hand: the index's group can then be asked for as soon as a signpost.
     pub fn follow(
         store: &Store,
         database: DatabaseId,
         head: HeadRef,
         clues: &[Clue],
     ) -> Option<impl Future<Output = ()> + use<>> {
-        let signposts = head.signposts.filter(|_| !Self::is_cached(store, database, &head))?;
+        let is_kept =
+            || store.has_kept(&head.object.key, head.object.length.saturating_sub(1)..head.object.length);
+        let signposts = head.signposts.filter(|_| !Self::is_cached(store, database, &head) && !is_kept())?;
         let known = clues.iter().filter(|clue| signposts.classes & clue.class_bit() != 0);
         let (store, clues): (_, Vec<_>) = (store.clone(), known.take(CLUES_MAX).copied().collect());
         Some(async move {

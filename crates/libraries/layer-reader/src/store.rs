@@ -248,11 +248,6 @@ impl Store {
         self.shared.options.manifest_bytes_max
     }
 
-    /// Whether the window has room for more than this handle's reads must have.
-    pub(crate) fn has_slack(&self) -> bool {
-        self.class.serves_a_statement() && self.shared.scheduler.has_slack(self.tenant)
-    }
-
     /// Whether a statement's read of this size would fit in the window now.
     pub(crate) fn has_room_for(&self, bytes: u64) -> bool {
         self.class.serves_a_statement() && self.shared.scheduler.has_room_for(self.tenant, bytes)

@@ -77,8 +77,12 @@ impl Store {
         let tier = self.tier().filter(|tier| tier.capacity() > 0).ok_or_else(refused)?;
         let (gaps, asked) = (tier.missing(key, range), Instant::now());
         let (Some(first), Some(last)) = (gaps.first(), gaps.last()) else { return Ok(()) };
-        let pieces = [self.past_tier().fetch_range(key, first.start..last.end).await?];
-        let passing = Passing { key, offset: first.start, pieces: &pieces, asked, purpose: Purpose::Reads };
-        tier.keep_in_turn(&passing).await.then_some(()).ok_or_else(refused)
+        let bytes = self.past_tier().fetch_range(key, first.start..last.end).await?;
+        self.keep_in_turn(key, first.start, bytes, asked).await.then_some(()).ok_or_else(refused)
+    }
+
+    pub(crate) async fn keep_in_turn(&self, key: &str, offset: u64, bytes: Bytes, asked: Instant) -> bool {
+        let Some(tier) = self.tier() else { return false };
+        tier.keep_in_turn(&Passing { key, offset, pieces: &[bytes], asked, purpose: Purpose::Reads }).await
     }
 }

@@ -16,11 +16,10 @@ pub enum Predictor {
     Bucket,
     HotPages,
     HotGroups,
-    Visits,
 }
 
 impl Predictor {
-    pub const ALL: [(Self, &str); 8] = [
+    pub const ALL: [(Self, &str); 7] = [
         (Self::WakeSet, "wake_set"),
         (Self::HeadParts, "head_parts"),
         (Self::Signposts, "signposts"),
@@ -28,7 +27,6 @@ impl Predictor {
         (Self::Bucket, "bucket"),
         (Self::HotPages, "hot_pages"),
         (Self::HotGroups, "hot_groups"),
-        (Self::Visits, "visits"),
     ];
 }
 

@@ -8,7 +8,6 @@ use bytes::Bytes;
 use tidewell_core::{Generation, Habit, HeadRef, HotSet, PageNo, Position, Reads};
 use tidewell_layer_format::{
     Block, BlockId, Clipping, Extent, GroupKey, Heat, HotPage, HotPart, ObjectId, Playbook, Result, Sheet,
-    Step,
 };
 use tidewell_layer_reader::{CacheKey, Cached, Forest, Reader, blocking, fetch_many};
 
@@ -35,7 +34,6 @@ pub struct Lesson {
     /// The weight of each statement, and the groups that it was the first to need.
     statements: Vec<(f32, Vec<GroupKey>)>,
     groups: BTreeSet<GroupKey>,
-    steps: Vec<Step>,
     pages: Vec<HotPage>,
     /// How many of them came from the hot set, and how many from groups.
     known: usize,
@@ -49,22 +47,19 @@ pub struct Lesson {
 
 impl Lesson {
     /// Takes in a statement that has just ended, while its blocks are still cached.
-    pub fn note(&mut self, reader: &Reader, Reads { pages, writes, clue }: &Reads, may_copy: bool) {
+    pub fn note(&mut self, reader: &Reader, Reads { pages, writes }: &Reads, may_copy: bool) {
         let weight = match (writes, self.statements.len()) {
             (true, _) => WRITE_WEIGHT,
             (false, ..FIRST_STATEMENTS) => 1.0,
             (false, _) => LATER_WEIGHT,
         };
         let (mut groups, mut is_beyond_head) = (Vec::new(), false);
-        let (mut all_groups, mut last_page) = (BTreeSet::new(), clue.and(pages.last().copied()));
         for &page in pages {
             let is_in_snapshot = page.0 <= reader.snapshot.outline.page_count;
             let needs_group = is_in_snapshot && !reader.snapshot.carries(page);
             let recalled = needs_group.then(|| reader.recall(page)).flatten();
             if let Some(recalled) = &recalled {
                 groups.extend(self.groups.insert(recalled.group).then_some(recalled.group));
-                all_groups.insert(recalled.group.0);
-                last_page = Some(page);
                 *if recalled.was_hot { &mut self.known } else { &mut self.unknown } += 1;
             }
             if !writes || pages.len() <= WRITE_PAGES_MAX {
@@ -75,10 +70,6 @@ impl Lesson {
             }
             is_beyond_head |= needs_group;
         }
-        let step = last_page
-            .filter(|_| !writes)
-            .map(|page| Step::new(*clue, page, all_groups.into_iter().collect()));
-        self.steps.extend(step);
         self.statements.extend(is_beyond_head.then_some((weight, groups)));
     }
 
@@ -148,8 +139,7 @@ pub(crate) async fn relearn(
         Some(object) => reader.store.hot_parts(reader.database, object).await,
         None => Vec::new(),
     };
-    let (heat, visits) =
-        parts.first().map(|part| (part.heat.clone(), part.visits.clone())).unwrap_or_default();
+    let heat = parts.first().map(|part| part.heat.clone()).unwrap_or_default();
     let playbook =
         lesson.as_ref().and_then(|it| it.playbook.clone()).or_else(|| parts.first()?.playbook.clone());
     let is_read_whole = habit.is_eager()
@@ -165,12 +155,11 @@ pub(crate) async fn relearn(
         keep_best(&mut pages);
         let has_copies = pages.iter().any(|hot| hot.clipping.is_some());
         let is_worth_storing = has_copies || habit.is_eager() && !pages.is_empty();
-        let mut whole = HotPart { heat, visits, pages, playbook };
+        let mut whole = HotPart::new(heat, pages, playbook);
         if let Some(session) = session {
             session.warm(&mut whole.heat, &forest);
-            whole.add_visit(session.steps.clone());
         }
-        forest.plan(&whole.heat, reader.store.warm_bytes(), false, |_| true).write_into(&mut hot_set);
+        forest.plan(&whole.heat, reader.store.warm_bytes(), |_| true).write_into(&mut hot_set);
         let id = ObjectId::new(generation);
         let (object, bytes) = is_worth_storing.then(|| whole.into_object(id)).unzip();
         Ok((Some(HotSet { pages: object, ..hot_set }), bytes.map(|bytes| (id, bytes))))

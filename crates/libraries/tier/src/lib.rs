@@ -254,14 +254,17 @@ impl Tier {
 
     /// Gives whether it has all of the bytes now.
     pub fn keep(&self, passing: &Passing) -> bool {
-        self.try_to_keep(passing).inspect_err(|_| self.count_dropped(passing)).is_ok()
+        self.try_to_keep(passing, self.shared.options.queue_bytes)
+            .inspect_err(|_| self.count_dropped(passing))
+            .is_ok()
     }
 
-    /// The same, but it waits for room in the queue for as long as the disk makes progress.
+    /// The same, but it waits for room in the queue for as long as the disk makes progress. It leaves half of the
+    /// queue to those who can't wait.
     pub async fn keep_in_turn(&self, passing: &Passing<'_>) -> bool {
         let mut progress = self.shared.progress.subscribe();
         loop {
-            match self.try_to_keep(passing) {
+            match self.try_to_keep(passing, self.shared.options.queue_bytes / 2) {
                 Err(Refusal::QueueIsFull) if timeout(PATIENCE, progress.changed()).await.is_ok() => {}
                 outcome => return outcome.inspect_err(|_| self.count_dropped(passing)).is_ok(),
             }
@@ -272,7 +275,7 @@ impl Tier {
         self.counters().dropped_bytes.fetch_add(passing.length(), Relaxed);
     }
 
-    fn try_to_keep(&self, passing: &Passing) -> Result<(), Refusal> {
+    fn try_to_keep(&self, passing: &Passing, queue_bytes: u64) -> Result<(), Refusal> {
         let range = passing.offset..passing.offset + passing.length();
         let (object, range) = locate(passing.key, range).ok_or(Refusal::Other)?;
         let admit = || {
@@ -284,7 +287,7 @@ impl Tier {
             if !is_on || is_purged || is_spent || passing.asked.elapsed() >= READ_TIME_MAX {
                 return Err(Refusal::Other);
             }
-            let has_room = state.index.unwritten_bytes < self.shared.options.queue_bytes;
+            let has_room = state.index.unwritten_bytes < queue_bytes;
             (has_room && state.index.backlog() < BACKLOG_MAX).then_some(state).ok_or(Refusal::QueueIsFull)
         };
         let bytes = match passing.pieces {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewell_core::{DatabaseId, Habit, HeadRef, PageSize, Reads, Timestamp};
-use tidewell_layer_reader::{Head, Reader};
+use tidewell_layer_reader::Head;
 use tidewell_layer_writer::Lesson;
 use tidewell_wire::page::{EndWake, Trail};
 use tidewell_wire::row::Row;
@@ -32,6 +32,8 @@ const ADVANCE_MAX: Duration = Duration::from_secs(10);
 const LESSON_BYTES_MIN: u64 = 750_000;
 /// Pages that take no more than this are fetched by every wake, since they cost about what one group does.
 const FEW_PAGES_BYTES_MAX: u32 = 256 << 10;
+/// A hot set serves cold wakes. So of the wakes that the tier serves alone, only one in this many rewrites it.
+const WARM_WAKES_A_LESSON: u64 = 16;
 
 /// What all of a server's lessons share.
 #[derive(Default)]
@@ -117,16 +119,16 @@ pub fn prepare(server: &Server, row: &Row, head: &HeadRef) {
     }
 }
 
-pub async fn follow_trail(server: Arc<Server>, Trail { database, statements, clue }: Trail) -> Option<()> {
+pub async fn follow_trail(server: Arc<Server>, Trail { database, statements }: Trail) -> Option<()> {
     let database = server.attached(database)?;
-    let ((is_session, reader), row) = (note(&database, &statements).await?, database.row());
+    let (is_session, row) = (note(&database, &statements).await?, database.row());
     let head = row.head.as_ref().filter(|head| is_session || head.habit() != Habit::Light)?;
     warm_up(&server, (row.id, row.page_size), row.team.as_deref(), head);
-    reader.retrace(clue?).await
+    Some(())
 }
 
-/// Adds statements to the lesson, and gives whether that is a session's, with the snapshot that they read.
-async fn note(database: &Database, statements: &[Reads]) -> Option<(bool, Reader)> {
+/// Adds statements to the lesson, and gives whether that is a session's.
+async fn note(database: &Database, statements: &[Reads]) -> Option<bool> {
     let timeline = database.progress.borrow().loaded.clone()?.timeline;
     let applied = timeline.applied().position;
     let reader = timeline.view(applied..=applied).await.ok()?.reader;
@@ -146,7 +148,7 @@ async fn note(database: &Database, statements: &[Reads]) -> Option<(bool, Reader
         database.amend(|demands| is_first = demands.learn_at.replace(learn_at).is_none());
         is_first.then(|| database.keeper_has_news.notify_one());
     }
-    Some((is_session, reader))
+    Some(is_session)
 }
 
 /// Answers once the wake's lesson is recorded, or will be with the head that settles its writes.
@@ -179,8 +181,11 @@ pub fn take(server: &Server, database: &Database) -> Option<Lesson> {
     let head = row.head.as_ref()?;
     let old_bytes = head.hot_pages().map_or(0, |object| object.length);
     lesson.was_in_vain = !was_session && !lesson.is_session() && server.store.is_speculating(row.id);
+    let is_due = server.store.take_was_cold(row.id)
+        || old_bytes == 0
+        || row.term.0.is_multiple_of(WARM_WAKES_A_LESSON);
     let is_worthwhile = match lesson.is_session() {
-        true => lesson.is_news() || lesson.habit_after(head.habit()) != head.habit(),
+        true => is_due && lesson.is_news() || lesson.habit_after(head.habit()) != head.habit(),
         false if lesson.was_in_vain => head.habit() != Habit::Light,
         false => lesson.is_news() && !was_session && old_bytes <= FEW_PAGES_BYTES_MAX,
     };

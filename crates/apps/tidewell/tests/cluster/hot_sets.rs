@@ -146,7 +146,8 @@ async fn a_preamble_fetches_a_small_database_whole_until_that_has_been_in_vain()
 
     let preamble = async {
         database.rows("PRAGMA foreign_keys = ON").await;
-        let is_whole = async || metric(&cluster, "tidewell_page_warm_up_bytes").await > 10_000_000;
+        const LANDED: &str = r#"tidewell_page_prefetch_asked_bytes_total{predictor="hot_groups"}"#;
+        let is_whole = async || metric(&cluster, LANDED).await > 10_000_000;
         eventually("it is fetched whole", is_whole).await;
         let before = cluster.store().total("get").await;
         one_row().await;
@@ -170,36 +171,21 @@ async fn a_preamble_fetches_a_small_database_whole_until_that_has_been_in_vain()
 }
 
 #[tokio::test]
-async fn a_user_whose_pages_are_forgotten_gets_every_group_at_the_first_statement() {
-    let cluster = start(&ONLY_PAGES).await;
+async fn a_session_that_the_disk_serves_alone_leaves_the_hot_set_as_it_is() {
+    let flags = ["--page-servers", "1", "--node-option", "page=--disk-cache-mb=100"];
+    let cluster = start(&[ONLY_PAGES, flags].concat()).await;
     let (api, database) = (cluster.api(), cluster.api().import("app", application()).await.unwrap());
-    database
-        .run(
-            "CREATE TABLE other (id INTEGER PRIMARY KEY, pad);
-             WITH RECURSIVE n (i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n WHERE i < 2400)
-             INSERT INTO other SELECT i, randomblob(4000) FROM n",
-        )
-        .await;
-    api.evict("app").await;
-    database.rows("SELECT count(*) FROM sqlite_schema").await;
-    first_page(&database, 100).await;
-    api.evict("app").await;
-    for from in (0..2400).step_by(200) {
-        database
-            .rows(&format!("SELECT max(pad) > 0 FROM other WHERE id BETWEEN {from} AND {from} + 200"))
-            .await;
+    let hot_pages_after = async |user| {
+        first_page(&database, user).await;
+        api.suspend("app").await;
+        hot_set(&cluster, "app").await["pages"].clone()
+    };
+    for table in 0..TABLES {
+        database.rows(&format!("SELECT sum(length(hex(pad))) FROM t{table}")).await;
     }
+    api.suspend("app").await;
+    let learned = hot_pages_after(100).await;
+    assert_eq!(hot_pages_after(900).await, learned);
     api.evict("app").await;
-
-    const FETCHED: &str = "tidewell_page_store_read_bytes_total";
-    const ASKED: &str = r#"tidewell_page_prefetch_asked_bytes_total{predictor="visits"}"#;
-    wake(&cluster, "app").await;
-    let (fetched, asked) = (metric(&cluster, FETCHED).await, metric(&cluster, ASKED).await);
-    database.rows("SELECT next FROM t0 WHERE id = 100").await;
-    let has_all = async || metric(&cluster, FETCHED).await > fetched + 10_000_000;
-    eventually("every table's group comes", has_all).await;
-    assert!(metric(&cluster, ASKED).await > asked + 8_000_000);
-    let before = cluster.store().total("get").await;
-    assert_eq!(first_page(&database, 100).await, vec![json!("new"); TABLES]);
-    assert_eq!(cluster.store().total("get").await, before);
+    assert_ne!(hot_pages_after(1700).await, learned);
 }

@@ -64,27 +64,8 @@ impl Clippings {
     }
 
     pub async fn first_part(&self) -> Option<Arc<HotPart>> {
-        self.first_part_once(|parts| parts.first().is_none_or(Option::is_some)).await
-    }
-
-    /// Gives the first part, once it is known which pages the others have.
-    pub async fn all_landed(&self) -> Option<Arc<HotPart>> {
-        self.first_part_once(|parts| parts.iter().all(Option::is_some)).await
-    }
-
-    async fn first_part_once(&self, is_ready: impl Fn(&[Slot]) -> bool) -> Option<Arc<HotPart>> {
-        self.landed
-            .subscribe()
-            .wait_for(|landed| is_ready(&landed.parts))
-            .await
-            .ok()?
-            .parts
-            .first()?
-            .clone()?
-    }
-
-    pub fn has(&self, page: PageNo) -> bool {
-        self.landed.borrow().get(page).is_some()
+        let is_ready = |landed: &Landed| landed.parts.first().is_none_or(Option::is_some);
+        self.landed.subscribe().wait_for(is_ready).await.ok()?.parts.first()?.clone()?
     }
 
     /// Waits until a part has the page, or none is left to come.

@@ -2,24 +2,22 @@
 //!
 //! - [`clippings`] are copies of the pages that earlier sessions read. They serve a returning user.
 //! - [`runs`] are ranges of the packs themselves, which hold the groups that a [`plan`] ranks best. They serve a new one.
-//! - [`visits`] lead from a value that a session seeks to the groups that an earlier one read next.
 //!
-//! Most of those bytes are never read, so they wait here, unchecked, and a block enters the cache only when a read needs it.
-//! They have the memory that nothing else wants. Nothing here can fail a read: whatever isn't found is fetched as ever.
+//! Most of those bytes are never read, so they wait unchecked, and a block enters the cache only when a read needs it.
+//! Runs go on to the tier. Until then, or if it can't take them, they have the memory that nothing else wants. Nothing
+//! here can fail a read: whatever isn't found is fetched as ever.
 
 mod clippings;
 mod plan;
 mod runs;
-mod visits;
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use tidewell_core::{DatabaseId, HeadRef};
-use tidewell_layer_format::Extent;
 use tokio::time::Instant;
 
 use self::clippings::Clippings;
@@ -30,11 +28,8 @@ use crate::{Head, Reader, Share, Store, blocking};
 
 /// Unread bytes are dropped after this long, even if nothing needs their memory.
 const KEEP_TIME: Duration = Duration::from_secs(600);
-/// About how long after a wake its first page ends, and its first few pages.
-const FIRST_PAGE_TIME: Duration = Duration::from_millis(900);
-const SESSION_TIME: Duration = Duration::from_secs(10);
-/// A database whose statements wait for the store this many more times gets another helping.
-const MISSES_A_HELPING: u32 = 40;
+/// About how long after a wake its first page has ended.
+const FIRST_PAGE_TIME: Duration = Duration::from_secs(2);
 
 /// Every database's warm-up.
 pub(crate) struct WarmUps {
@@ -49,11 +44,10 @@ struct WarmUp {
     runs: Runs,
     /// It has sent for groups, and not just for the pages.
     is_speculating: AtomicBool,
-    misses: AtomicU32,
-    /// How many groups have been fetched because an earlier session read them.
-    retraced: AtomicU32,
-    /// The size of the largest plan that has been sent for.
-    planned_bytes: AtomicU64,
+    /// All of its plan has been sent for.
+    is_planned: AtomicBool,
+    /// A piece has been needed that neither the cache nor the tier had.
+    was_cold: AtomicBool,
 }
 
 impl WarmUps {
@@ -68,18 +62,10 @@ impl WarmUps {
     /// Begins it, with the hot set's pages, unless it has begun.
     fn begin(&self, store: &Store, database: DatabaseId, head: &HeadRef) -> Arc<WarmUp> {
         let new = || {
-            let (clippings, runs, is_speculating, misses, retraced, planned_bytes) = Default::default();
+            let (clippings, runs, is_speculating, is_planned, was_cold) = Default::default();
             let began = Instant::now();
-            let new = Arc::new(WarmUp {
-                database,
-                began,
-                clippings,
-                runs,
-                is_speculating,
-                misses,
-                retraced,
-                planned_bytes,
-            });
+            let new =
+                Arc::new(WarmUp { database, began, clippings, runs, is_speculating, is_planned, was_cold });
             head.hot_pages().inspect(|&object| new.fetch_clippings(store, object));
             new
         };
@@ -98,8 +84,7 @@ impl WarmUps {
         }
     }
 
-    /// Gives up memory until the rest fits: first what is oldest and was ranked lowest, and last what a first page
-    /// is about to read.
+    /// Drops the runs that the tier has taken over, and then the oldest bytes until the rest fit.
     fn trim(&self) {
         let mut memory = self.memory.lock();
         let (now, room) = (Instant::now(), memory.room_for_warm_ups() / 16 * 15);
@@ -107,21 +92,18 @@ impl WarmUps {
         let mut held = Vec::new();
         for warm_up in &all {
             let bytes = warm_up.clippings.bytes();
-            held.extend((bytes > 0).then_some((now - warm_up.began, 0, bytes, warm_up, None)));
-            warm_up.runs.each_landed(|place, asked, rank, bytes| {
-                held.push((now - asked, rank, bytes, warm_up, Some(place)));
+            held.extend((bytes > 0).then_some((now - warm_up.began, KEEP_TIME, bytes, warm_up, None)));
+            warm_up.runs.each_landed(|place, asked, is_in_tier, bytes| {
+                let age_max = if is_in_tier { FIRST_PAGE_TIME } else { KEEP_TIME };
+                held.push((now - asked, age_max, bytes, warm_up, Some(place)));
             });
         }
-        held.sort_by_key(|&(age, rank, .., run)| match run {
-            None if age < SESSION_TIME => (0, 0),
-            Some(_) if age < FIRST_PAGE_TIME => (1, u128::from(rank)),
-            _ => (2, age.as_millis() * u128::from(rank + (8 << 20))),
-        });
+        held.sort_by_key(|&(age, .., run)| (run.is_some() && age > FIRST_PAGE_TIME, age));
         let mut kept = 0;
-        for (age, _, bytes, warm_up, place) in held {
+        for (age, age_max, bytes, warm_up, place) in held {
             match place {
-                _ if kept + bytes <= room && age < KEEP_TIME => kept += bytes,
-                Some(place) => warm_up.runs.drop_at(place),
+                _ if kept + bytes <= room && age < age_max => kept += bytes,
+                Some(place) => warm_up.runs.free(place),
                 None => warm_up.clippings.clear(),
             }
         }
@@ -154,12 +136,17 @@ impl Store {
             (pack, range.end - bytes..range.end)
         });
         warm_up.fetch_runs(self, within_room);
-        warm_up.planned_bytes.store(if hot_set.is_abridged { 0 } else { self.warm_bytes() }, Relaxed);
+        warm_up.is_planned.store(!hot_set.is_abridged, Relaxed);
         true
     }
 
     pub fn is_speculating(&self, database: DatabaseId) -> bool {
         self.warm_ups().get(database).is_some_and(|warm_up| warm_up.is_speculating.load(Relaxed))
+    }
+
+    /// Whether the database's statements have needed the store since this was last asked.
+    pub fn take_was_cold(&self, database: DatabaseId) -> bool {
+        self.warm_ups().get(database).is_none_or(|warm_up| warm_up.was_cold.swap(false, Relaxed))
     }
 
     /// Drops what a database's warm-up holds, and what it hasn't sent for yet.
@@ -188,44 +175,20 @@ impl Store {
 }
 
 impl Reader {
-    /// Sends for the rest of the first plan, which takes the head.
+    /// Sends for the rest of the plan, which takes the head.
     pub async fn finish_warm_up(self) {
-        let bytes = self.store.warm_bytes();
-        self.warm_up_to(bytes).await;
-    }
-
-    async fn warm_up_to(self, bytes: u64) {
         let Some(warm_up) = self.store.warm_ups().get(self.database) else { return };
-        if warm_up.planned_bytes.fetch_max(bytes, Relaxed) >= bytes || self.load_parts().await.is_err() {
+        if warm_up.is_planned.swap(true, Relaxed) || self.load_parts().await.is_err() {
             return;
         }
         let (first, reader) = (warm_up.clippings.first_part().await, self.clone());
         let heat = first.map(|part| part.heat.clone()).unwrap_or_default();
         let plan = blocking(move || {
             let is_wanted = |extent| !reader.has_cached(extent);
-            Ok(Forest::of(&reader.snapshot).plan(&heat, bytes, bytes > reader.store.warm_bytes(), is_wanted))
+            Ok(Forest::of(&reader.snapshot).plan(&heat, reader.store.warm_bytes(), is_wanted))
         });
         if let Ok(plan) = plan.await {
             warm_up.fetch_runs(&self.store, plan.ranges());
-        }
-    }
-
-    /// Counts a wait for the store. A database that keeps missing gets more of its groups, while there is ample room.
-    pub(crate) fn note_miss(&self, extent: Extent) {
-        if self.store.class().blocks_a_statement()
-            && let Some(warm_up) = self.store.warm_ups().get(self.database)
-            && warm_up.is_speculating.load(Relaxed)
-            && !warm_up.runs.has(extent)
-            && (warm_up.misses.fetch_add(1, Relaxed) + 1).is_multiple_of(MISSES_A_HELPING)
-        {
-            // On a server that is short, misses come of the shortage, and more helpings would only deepen it.
-            let memory = self.store.warm_ups().memory.lock();
-            let free = memory.room_for_warm_ups().saturating_sub(memory.bytes());
-            drop(memory);
-            let helping = self.store.warm_bytes();
-            if helping > 0 && free >= 2 * helping && self.store.spare_bytes() >= helping / 4 {
-                tokio::spawn(self.clone().warm_up_to(warm_up.planned_bytes.load(Relaxed) + helping));
-            }
         }
     }
 }

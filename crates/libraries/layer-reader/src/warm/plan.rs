@@ -8,7 +8,7 @@ use tidewell_layer_format::{BANDS, Extent, GroupKey, Heat, Layer, Manifest, Obje
 
 /// A database that is stored in no more than this is fetched whole.
 const WHOLE_BYTES_MAX: u64 = 64 << 20;
-/// What isn't expected to spare a session this many waits for each MB is left, unless the database keeps missing.
+/// What isn't expected to spare a session this many waits for each MB is left.
 const WORTH_MIN: f32 = 1.0 / 400.0;
 /// The directory is small, and any leaf may need it.
 const SHEETS_WORTH: f32 = 0.05;
@@ -131,10 +131,9 @@ impl<'a> Forest<'a> {
     }
 
     /// Chooses up to `bytes` of pieces, and gives the ranges that hold those which are wanted.
-    pub fn plan(&self, heat: &Heat, bytes: u64, is_greedy: bool, is_wanted: impl Fn(Extent) -> bool) -> Plan {
+    pub fn plan(&self, heat: &Heat, bytes: u64, is_wanted: impl Fn(Extent) -> bool) -> Plan {
         let (mut pieces, mut room) = (self.ranked(heat), bytes);
-        let takes_all =
-            is_greedy || pieces.iter().map(|it| u64::from(it.1.length)).sum::<u64>() <= WHOLE_BYTES_MAX;
+        let takes_all = pieces.iter().map(|it| u64::from(it.1.length)).sum::<u64>() <= WHOLE_BYTES_MAX;
         let fits = |(worth, extent, _): &&(f32, Extent, u64)| {
             (takes_all || *worth >= WORTH_MIN)
                 && room.checked_sub(extent.length.into()).map(|left| room = left).is_some()

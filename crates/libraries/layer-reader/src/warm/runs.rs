@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tidewell_core::{DatabaseId, HotObject, ReadClass};
 use tidewell_layer_format::{Extent, ObjectId};
@@ -33,10 +34,9 @@ pub(super) struct Runs(Mutex<BTreeMap<Place, Run>>);
 struct Run {
     end: u64,
     asked: Instant,
-    /// How many bytes were ranked above it.
-    rank: u64,
+    is_in_tier: bool,
     state: watch::Sender<State>,
-    used_bytes: u64,
+    unused_bytes: u64,
     totals: Arc<crate::usage::Totals>,
 }
 
@@ -45,13 +45,14 @@ enum State {
     Queued,
     Sent,
     Landed(Bytes),
+    /// It has left memory, and stays listed so that its use is counted.
+    Freed,
 }
 
 impl Drop for Run {
     fn drop(&mut self) {
-        if let State::Landed(bytes) = &*self.state.borrow() {
-            let wasted = (bytes.len() as u64).saturating_sub(self.used_bytes);
-            self.totals[Predictor::HotGroups as usize].wasted.fetch_add(wasted, Relaxed);
+        if matches!(*self.state.borrow(), State::Landed(_) | State::Freed) {
+            self.totals[Predictor::HotGroups as usize].wasted.fetch_add(self.unused_bytes, Relaxed);
         }
     }
 }
@@ -78,20 +79,16 @@ fn unkept(store: &Store, key: &str, range: Range<u64>) -> Vec<Range<u64>> {
 }
 
 impl Runs {
-    pub fn each_landed(&self, mut visit: impl FnMut(Place, Instant, u64, u64)) {
+    pub fn each_landed(&self, mut visit: impl FnMut(Place, Instant, bool, u64)) {
         for (&place, run) in self.0.lock().iter() {
             if matches!(*run.state.borrow(), State::Landed(_)) {
-                visit(place, run.asked, run.rank, run.end - place.1);
+                visit(place, run.asked, run.is_in_tier, run.end - place.1);
             }
         }
     }
 
-    pub fn has(&self, extent: Extent) -> bool {
-        overlapping(&mut self.0.lock(), extent.object, &extent.range()).next().is_some()
-    }
-
-    pub fn drop_at(&self, place: Place) {
-        let _freed_once_unlocked = self.0.lock().remove(&place);
+    pub fn free(&self, place: Place) {
+        self.advance(place, State::Freed);
     }
 
     pub fn clear(&self) {
@@ -100,7 +97,23 @@ impl Runs {
 
     /// Gives false if the run has been dropped.
     fn advance(&self, place: Place, state: State) -> bool {
-        self.0.lock().get(&place).map(|run| run.state.send_replace(state)).is_some()
+        let freed_once_unlocked = self.0.lock().get(&place).map(|run| run.state.send_replace(state));
+        freed_once_unlocked.is_some()
+    }
+
+    /// Gives how many of a piece's bytes have been sent for.
+    fn note_use(&self, extent: Extent) -> u64 {
+        let (wanted, mut used) = (extent.range(), 0);
+        for (start, run) in overlapping(&mut self.0.lock(), extent.object, &wanted) {
+            let is_of_use = match *run.state.borrow() {
+                State::Queued => false,
+                State::Sent | State::Landed(_) => true,
+                State::Freed => run.is_in_tier,
+            };
+            let bytes = if is_of_use { run.end.min(wanted.end) - start.max(wanted.start) } else { 0 };
+            (run.unused_bytes, used) = (run.unused_bytes.saturating_sub(bytes), used + bytes);
+        }
+        used
     }
 
     /// A copy of a piece, if every run that it lies in has been sent for. One that is still queued isn't waited for.
@@ -108,17 +121,17 @@ impl Runs {
         let (wanted, mut sources) = (extent.range(), Vec::new());
         let mut reached = wanted.start;
         for (start, run) in overlapping(&mut self.0.lock(), extent.object, &wanted) {
-            if start > reached || matches!(*run.state.borrow(), State::Queued) {
+            if start > reached || matches!(*run.state.borrow(), State::Queued | State::Freed) {
                 return None;
             }
             let end = run.end.min(wanted.end);
             sources.push((run.state.subscribe(), (reached - start) as usize..(end - start) as usize));
-            (run.used_bytes, reached) = (run.used_bytes + end - reached, end);
+            reached = end;
         }
         (reached == wanted.end).then_some(())?;
         let mut piece = Vec::with_capacity(extent.length as usize);
         for (mut state, within) in sources {
-            let landed = state.wait_for(|state| matches!(state, State::Landed(_))).await.ok()?.clone();
+            let landed = state.wait_for(|state| !matches!(state, State::Sent)).await.ok()?.clone();
             let State::Landed(bytes) = landed else { return None };
             piece.extend_from_slice(bytes.get(within)?);
         }
@@ -133,7 +146,7 @@ impl WarmUp {
         store: &Store,
         ranges: impl Iterator<Item = (HotObject, Range<u64>)>,
     ) {
-        let (store, mut rank) = (store.in_class(ReadClass::Speculative), 0);
+        let store = store.in_class(ReadClass::Speculative);
         let mut runs = self.runs.0.lock();
         for (pack, range) in ranges.filter(|(_, range)| !range.is_empty()) {
             let (object, mut gaps, mut reached) = (ObjectId::from(pack), Vec::new(), range.start);
@@ -149,7 +162,14 @@ impl WarmUp {
                 for number in (0..count).rev() {
                     let [start, end] = [number, number + 1].map(|number| gap.start + bytes * number / count);
                     let (state, totals) = (watch::Sender::new(State::Queued), store.prefetched().clone());
-                    let run = Run { end, asked: Instant::now(), rank, state, used_bytes: 0, totals };
+                    let run = Run {
+                        end,
+                        asked: Instant::now(),
+                        is_in_tier: false,
+                        state,
+                        unused_bytes: end - start,
+                        totals,
+                    };
                     runs.insert((object, start), run);
                     let ticket = store.join(store.class(), self.database, &(start..end));
                     tokio::spawn(self.clone().fetch_run(
@@ -159,7 +179,6 @@ impl WarmUp {
                         key.clone(),
                         start..end,
                     ));
-                    rank += end - start;
                 }
             }
         }
@@ -173,28 +192,40 @@ impl WarmUp {
         key: String,
         range: Range<u64>,
     ) {
-        let place = (object, range.start);
+        let (place, asked) = ((object, range.start), ticket.joined);
         if timeout(QUEUE_TIME_MAX, ticket.called()).await.is_ok()
             && self.runs.advance(place, State::Sent)
-            && let Ok(bytes) = store.read_with(ticket, store.class(), &key, range).await
+            && let Ok(bytes) = store.past_tier().read_with(ticket, store.class(), &key, range).await
         {
             let length = bytes.len() as u64;
             store.prefetched()[Predictor::HotGroups as usize].asked.fetch_add(length, Relaxed);
-            if self.runs.advance(place, State::Landed(bytes)) {
+            if self.runs.advance(place, State::Landed(bytes.clone())) {
                 store.warm_ups().count(|held| held + length);
             }
+            let state = self.runs.0.lock().get(&place).map(|run| run.state.subscribe());
+            let freed = async { state?.wait_for(|state| matches!(state, State::Freed)).await.ok().map(drop) };
+            tokio::select! {
+                biased;
+                is_kept = store.keep_in_turn(&key, place.1, bytes, asked) => {
+                    self.runs.0.lock().entry(place).and_modify(|run| run.is_in_tier = is_kept);
+                }
+                _ = freed => {}
+            }
         } else {
-            self.runs.drop_at(place);
+            self.runs.0.lock().remove(&place);
         }
     }
 }
 
 impl Store {
-    /// A sealed piece, if a warm-up has it or has sent for it, and it is sound.
-    pub(crate) async fn warmed(&self, database: DatabaseId, extent: Extent) -> Option<Bytes> {
-        let piece = self.warm_ups().get(database)?.runs.cut(extent).await?;
-        extent.unseal(piece.clone()).ok()?;
-        self.prefetched()[Predictor::HotGroups as usize].used.fetch_add(piece.len() as u64, Relaxed);
-        Some(piece)
+    /// A piece that the cache lacks, if a warm-up has it or has sent for it, and it is sound.
+    pub(crate) async fn warmed(&self, database: DatabaseId, key: &str, extent: Extent) -> Option<Bytes> {
+        let warm_up = self.warm_ups().get(database)?;
+        let (used, is_kept) = (warm_up.runs.note_use(extent), self.has_kept(key, extent.range()));
+        self.prefetched()[Predictor::HotGroups as usize].used.fetch_add(used, Relaxed);
+        warm_up.was_cold.fetch_or(self.class().serves_a_statement() && (used > 0 || !is_kept), Relaxed);
+        let cut = warm_up.runs.cut(extent);
+        let sealed = if is_kept { cut.now_or_never()? } else { cut.await }?;
+        extent.unseal(sealed).ok()
     }
 }

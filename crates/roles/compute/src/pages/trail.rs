@@ -8,8 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
-use tidewell_core::{Clue, Habit, HeadRef, PageNo, Reads};
-use tidewell_hrana::Stmt;
+use tidewell_core::{Habit, HeadRef, PageNo, Reads};
 use tidewell_wire::page::{self, EndWake};
 use tokio::sync::Notify;
 use tokio::time::timeout;
@@ -38,8 +37,6 @@ struct State {
     seen: FxHashSet<PageNo>,
     unsent: Vec<Reads>,
     statements: usize,
-    /// What the running request seeks, and whether the page server has been told.
-    clue: Option<(Clue, bool)>,
     has_ended_a_transaction: bool,
     /// It has missed a page other than the first.
     has_missed: bool,
@@ -58,14 +55,6 @@ impl Pages {
         }
     }
 
-    pub fn note_request<'a>(&self, statements: impl Iterator<Item = &'a Stmt>) {
-        let may_be_session = || self.trail.state.lock().has_ended_a_transaction || self.habit().is_eager();
-        if !self.trail.is_full.load(Relaxed) && may_be_session() {
-            let clue = tidewell_engine::clues(statements.take(1)).first().map(|&clue| (clue, false));
-            self.trail.state.lock().clue = clue;
-        }
-    }
-
     pub(super) fn note_statement(&self, pages: &[PageNo], writes: bool, ends_transaction: bool) {
         if self.trail.is_full.load(Relaxed) {
             return;
@@ -74,9 +63,9 @@ impl Pages {
         state.has_ended_a_transaction |= ends_transaction;
         let pages: Vec<_> = pages.iter().copied().filter(|&page| state.seen.insert(page)).collect();
         if !pages.is_empty() {
-            state.unsent.push(Reads { pages, writes, clue: state.clue.take().map(|(clue, _)| clue) });
+            state.unsent.push(Reads { pages, writes });
             if state.is_reporting || state.unsent.len() > UNSENT_MAX {
-                self.report(state, None);
+                self.report(state);
             }
         }
         state.statements += 1;
@@ -90,23 +79,16 @@ impl Pages {
     pub(super) fn note_miss(&self, page: PageNo) {
         let state = &mut *self.trail.state.lock();
         state.has_missed |= page != PageNo(1);
-        let untold = state
-            .clue
-            .as_mut()
-            .and_then(|(clue, is_told)| (!std::mem::replace(is_told, true)).then_some(*clue));
-        if untold.is_some() || state.has_ended_a_transaction && !state.is_reporting {
-            self.report(state, untold);
+        if state.has_ended_a_transaction && !state.is_reporting {
+            self.report(state);
         }
     }
 
-    fn report(&self, state: &mut State, clue: Option<Clue>) {
+    fn report(&self, state: &mut State) {
         state.is_reporting = true;
         self.trail.has_reported.notify_one();
-        let trail = page::Trail {
-            database: self.claim.database(),
-            statements: std::mem::take(&mut state.unsent),
-            clue,
-        };
+        let trail =
+            page::Trail { database: self.claim.database(), statements: std::mem::take(&mut state.unsent) };
         if let Some(server) = &self.claim.row().page_server {
             self.claim.context.page_link(server).notify(&trail);
         }
@@ -124,7 +106,7 @@ impl Pages {
             (is_sample || may_have_speculated).then(|| std::mem::take(&mut state.unsent))
         };
         if let Some((server, statements)) = row.page_server.as_ref().zip(statements) {
-            let trail = page::Trail { database: row.id, statements, clue: None };
+            let trail = page::Trail { database: row.id, statements };
             let end = EndWake { trail, position: self.versions().tip().position };
             timeout(LESSON_TIME_MAX, self.claim.context.page_link(server).call(&end)).await.ok();
         }

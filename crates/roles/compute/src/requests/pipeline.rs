@@ -44,7 +44,6 @@ async fn run(host: &Arc<Host>, sql: Sql, gateway: Link) -> Result<Box<Ran>, Comp
     let likely_to_commit = |open| guess::likely_to_commit(open, guess::statements(&request.requests));
     let (exchange, mut session) =
         Exchange::begin(host, &sql, gateway, (request.baton.as_deref(), form), likely_to_commit).await?;
-    exchange.visit.pages.note_request(guess::statements(&request.requests));
     let is_futile = async {
         host.abandoned.wait(sql.id).await;
         guess::leaves_nothing(&request.requests)
