@@ -16,6 +16,32 @@ pub fn from_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, serde_json::Erro
     )
 }
 
+/// A body's baton, if it has one. Clients put that first, and nothing after it is read.
+pub fn baton_of(body: &[u8]) -> Option<String> {
+    struct Finder<'a>(&'a mut Option<String>);
+    impl<'de> Visitor<'de> for Finder<'_> {
+        type Value = ();
+
+        fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+            f.write_str("an object")
+        }
+
+        fn visit_map<A: de::MapAccess<'de>>(self, mut map: A) -> Result<(), A::Error> {
+            while let Some(key) = map.next_key::<String>()? {
+                if key == "baton" {
+                    return map.next_value().map(|baton| *self.0 = baton);
+                }
+                map.next_value::<de::IgnoredAny>()?;
+            }
+            Ok(())
+        }
+    }
+    let mut baton = None;
+    // Stopping early is an error too.
+    _ = serde_json::Deserializer::from_slice(body).deserialize_map(Finder(&mut baton));
+    baton
+}
+
 pub fn to_json<T: Serialize>(value: &T) -> Vec<u8> {
     let mut body = Vec::with_capacity(512);
     write_json(value, &mut body);
@@ -61,7 +87,7 @@ fn without_lone_surrogates(body: &[u8]) -> Option<Vec<u8>> {
                 ESCAPE_BYTES
             }
             _ if body[at] == b'\\' => 2,
-            _ => 1,
+            _ => memchr::memchr(b'\\', &body[at..]).unwrap_or(body.len()),
         };
     }
     repaired
@@ -129,4 +155,15 @@ pub(crate) mod rowid {
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<i64>, D::Error> {
         Ok(Option::<Decimal>::deserialize(deserializer)?.map(|rowid| rowid.0))
     }
+}
+
+#[test]
+fn a_baton_is_found_only_at_the_top() {
+    let baton = |body: &str| baton_of(body.as_bytes());
+    assert_eq!(baton(r#"{"baton": "b", "requests": [never read"#).as_deref(), Some("b"));
+    assert_eq!(baton(r#"{"requests": [{"baton": "a"}, "\ud800"], "baton": "b"}"#).as_deref(), Some("b"));
+    assert_eq!(
+        [r#"{"baton": null}"#, r#"{"requests": [{"baton": "a"}]}"#, "["].map(baton),
+        [None, None, None]
+    );
 }

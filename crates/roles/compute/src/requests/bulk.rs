@@ -8,9 +8,8 @@
 use std::cell::RefCell;
 use std::time::Duration;
 
-use serde::Deserialize;
 use tidewell_core::TeamId;
-use tidewell_hrana::{code, from_json, json_parts};
+use tidewell_hrana::{baton_of, code, json_parts};
 use tidewell_shares::{Permit, Shares};
 use tidewell_wire::compute::{ComputeError, Sql};
 use tokio::time::timeout;
@@ -91,12 +90,8 @@ pub async fn pay(host: &Host, sql: &Sql) -> Result<Paid, ComputeError> {
 }
 
 async fn wait_for_room(host: &Host, sql: &Sql, parts: usize) -> Result<Paid, ComputeError> {
-    #[derive(Deserialize)]
-    struct OnlyBaton {
-        baton: String,
-    }
     let (context, target) = (&host.context, &sql.target);
-    let baton = look(sql, from_json::<OnlyBaton>).ok().and_then(|it| context.batons.read(&it.baton));
+    let baton = look(sql, baton_of).and_then(|baton| context.batons.read(&baton));
     let holding =
         baton.and_then(|baton| host.awake(target.database).find_map(|it| it.streams.holding(baton.stream)));
     let placed = || Some(TeamId::of(Some(target.placement.as_ref()?.row.team.as_ref()?)));
