@@ -74,6 +74,7 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [Dropping a table in the middle of a rebuild](table-rebuilds.md)
 - [The digits of a real's text](digits-of-reals.md)
 - [A patched SQLite](patched-sqlite.md)
+- [Splitting index pages in two](index-splits.md)
 - [Requests for protection](requests-for-protection.md)
 - [What dumps and lone files leave out](what-dumps-and-lone-files-leave-out.md)
 - [Seeing why a database is slow, and teams' turns](slow-databases.md)

@@ -33,4 +33,7 @@ unsafe extern "C" {
     pub fn tidewell_guard_like(db: *mut sqlite3, may_match: MayMatch);
 
     pub fn tidewell_limit_near(db: *mut sqlite3, phrases_max: c_int);
+
+    /// Applies once a transaction has changed this many old pages.
+    pub fn tidewell_split_in_two(db: *mut sqlite3, from_pages: c_int);
 }

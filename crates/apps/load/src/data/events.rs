@@ -32,11 +32,18 @@ pub struct Table {
     pub size_mb: u64,
     /// One part in this many of each body is random, and the rest repeats.
     pub compressibility: u64,
+    /// Whether a few accounts are far busier than the rest, and an index has each one's rows in order of time.
+    pub has_feeds: bool,
 }
 
 impl Table {
     pub fn name(self) -> String {
-        format!("events-{}m-c{}", self.size_mb, self.compressibility)
+        format!(
+            "{}-{}m-c{}",
+            if self.has_feeds { "feeds" } else { "events" },
+            self.size_mb,
+            self.compressibility
+        )
     }
 
     fn rows(self) -> u64 {
@@ -54,12 +61,14 @@ impl Table {
     }
 
     fn fields(self, row: u64, is_revised: bool) -> [Field; 4] {
-        let (created, account) = (Field::Integer(FIRST_MS + row), Field::Integer(mix(row | 4 << 60) >> 44));
+        let skew = if self.has_feeds { mix(row | 5 << 60) % 20 } else { 0 };
+        let (created, account) =
+            (Field::Integer(FIRST_MS + row), Field::Integer(mix(row | 4 << 60) >> 44 >> skew));
         [Field::Uuid { seed: row }, created, account, self.body(row, is_revised)]
     }
 
     pub fn file(self) -> Result<Streamed> {
-        let schema = [
+        let mut schema = vec![
             "CREATE TABLE events (id INTEGER PRIMARY KEY, uuid TEXT NOT NULL, created INTEGER NOT NULL, \
              account INTEGER NOT NULL, body TEXT NOT NULL)",
             "CREATE UNIQUE INDEX events_by_uuid ON events (uuid)",
@@ -69,16 +78,22 @@ impl Table {
             out.extend([Field::Null].into_iter().chain(self.fields(row, false)));
             Some(row + 1)
         });
-        let index = |column: usize| -> Entries {
+        let index = |columns: &'static [usize]| -> Entries {
             Box::new(move |row, out| {
-                out.extend([self.fields(row, false)[column], Field::Integer(row + 1)]);
+                let fields = self.fields(row, false);
+                out.extend(columns.iter().map(|&column| fields[column]).chain([Field::Integer(row + 1)]));
                 None
             })
         };
-        let trees = [("events", rows), ("events_by_uuid", index(0)), ("events_by_created", index(1))];
+        let mut trees =
+            vec![("events", rows), ("events_by_uuid", index(&[0])), ("events_by_created", index(&[1]))];
+        if self.has_feeds {
+            schema.push("CREATE INDEX events_by_account ON events (account, created)");
+            trees.push(("events_by_account", index(&[2, 1])));
+        }
         Streamed::new(
-            &schema.map(String::from),
-            trees.map(|(name, it)| (name.into(), self.rows(), it)).into(),
+            &Vec::from_iter(schema.into_iter().map(String::from)),
+            trees.into_iter().map(|(name, it)| (name.into(), self.rows(), it)).collect(),
         )
     }
 }
@@ -174,14 +189,18 @@ impl Events {
         database.execute(Statement::new(sql, [fields[0].clone()])).await?.expect_rows(0, &[fields])
     }
 
-    /// Checks that the table and both indexes hold every acknowledged row, and compares a sample.
+    /// Checks that the table and its indexes hold every acknowledged row, and compares a sample.
     pub async fn audit(&self, database: &Database) -> Result<()> {
         let live = self.state.lock().live.clone();
-        for source in [
+        let sources = [
             "NOT INDEXED WHERE id > 0",
             "INDEXED BY events_by_uuid WHERE uuid > ''",
             "INDEXED BY events_by_created WHERE created > 0",
-        ] {
+        ];
+        for source in sources
+            .into_iter()
+            .chain(self.table.has_feeds.then_some("INDEXED BY events_by_account WHERE account >= 0"))
+        {
             let count = Statement::new(format!("SELECT count(*) FROM events {source}"), []);
             let (found, expected) = (database.execute(count).await?.number(0)?, live.end - live.start);
             ensure!(found == expected, "events {source} has {found} rows, expected {expected}");

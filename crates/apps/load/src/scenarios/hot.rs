@@ -36,6 +36,8 @@ enum Rows {
     Inserts,
     /// The same, and a quarter as many updates of recent rows and deletes of the oldest
     Mixed,
+    /// Inserts, with a third index on (account, time), and a few accounts far busier than the rest
+    Feeds,
     /// Incompressible rows of 20 KB
     Blobs,
 }
@@ -139,7 +141,11 @@ async fn create(options: &Options, bench: &Bench) -> Result<Vec<Writer>> {
         return Ok(members.map(|(database, ledger)| writer(database, Contents::Blobs(ledger))).collect());
     }
     let (admin, _fast) = (&bench.cluster.admin, bench.fast_store().await?);
-    let table = Table { size_mb: options.size_mb, compressibility: options.compressibility };
+    let table = Table {
+        size_mb: options.size_mb,
+        compressibility: options.compressibility,
+        has_feeds: options.rows == Rows::Feeds,
+    };
     let template = format!("template-{}", table.name());
     if !admin.names(&template).await?.contains(&template) {
         bench.say(format!("importing {template}"));
@@ -208,6 +214,12 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
     report.figure("with the final suspend", "uploaded per byte", settled.1.since(before.1).bytes_in / bytes);
 
     let first = &writers[0];
+    for (figure, path, field) in
+        [("size", "", "size_bytes"), ("stored, with history", "/usage", "stored_bytes")]
+    {
+        let bytes = admin.number(&format!("databases/{}{path}", first.database.name), field).await?;
+        report.figure("one database afterwards, MB", figure, bytes / 1e6);
+    }
     if !options.flat_out.is_zero() {
         bench.say("writing flat out");
         let start = Instant::now();

@@ -73,7 +73,7 @@ impl Handle {
             tidewell_sqlite::tidewell_spare_page_one(db);
             sys::sqlite3_set_authorizer(db, Some(authorize), hooks);
         }
-        handle.bound_matching();
+        handle.use_patches();
         Ok(handle)
     }
 

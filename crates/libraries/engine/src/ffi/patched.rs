@@ -11,6 +11,8 @@ use crate::state::Counters;
 /// The most that the bytes of a `LIKE` or `GLOB` pattern times the text's may be.
 const MATCH_WORK_MAX: u64 = 1 << 33;
 const NEAR_PHRASES_MAX: c_int = 32;
+/// Smaller transactions keep indexes as full as plain SQLite does. See journal/index-splits.md.
+const SPLIT_IN_TWO_FROM_PAGES: c_int = 16;
 
 unsafe extern "C" fn may_match(context: Context, work: u64) -> c_int {
     let refusal =
@@ -20,12 +22,13 @@ unsafe extern "C" fn may_match(context: Context, work: u64) -> c_int {
 }
 
 impl Handle {
-    /// Bounds the work of `LIKE`, `GLOB` and FTS5's `NEAR`, which SQLite can't interrupt.
-    pub(super) fn bound_matching(&self) {
+    /// Bounds the work of `LIKE`, `GLOB` and FTS5's `NEAR`, which SQLite can't interrupt, and makes large writes cheaper.
+    pub(super) fn use_patches(&self) {
         // SAFETY: the connection is open, and has one owner.
         unsafe {
             patches::tidewell_guard_like(self.db, may_match);
             patches::tidewell_limit_near(self.db, NEAR_PHRASES_MAX);
+            patches::tidewell_split_in_two(self.db, SPLIT_IN_TWO_FROM_PAGES);
         }
     }
 

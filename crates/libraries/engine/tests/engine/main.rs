@@ -28,6 +28,7 @@ mod serial;
 mod shares;
 mod snapshots;
 mod spares;
+mod splits;
 mod storage;
 mod streams;
 mod twins;
