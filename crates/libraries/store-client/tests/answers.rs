@@ -377,3 +377,34 @@ async fn the_check_of_a_store_finds_that_its_ranges_lack_the_objects_length() {
     let refusal = store_by(answer).await.0.check_calls("checks/").await.unwrap_err().to_string();
     assert!(refusal.starts_with("the store lacks GetObject with a Content-Range"), "{refusal}");
 }
+
+const CRC: &str = "x-amz-checksum-crc64nvme: ";
+
+/// Uploads 36 MiB to a store that refuses some of a trial's bodies, and then one object more, whose answer may lack its
+/// CRC. Gives the check that each try at that object carried.
+async fn checks_after_trial(refused: &'static [&str], repeats_last_crc: bool) -> Vec<&'static str> {
+    let (client, asked) = store_by(move |head, sent| match head.lines().find(|line| line.starts_with(CRC)) {
+        _ if refused.iter().any(|body| body.as_bytes() == sent) => error(400, "BadDigest"),
+        Some(crc) if repeats_last_crc || !head.contains("/last") => (200, format!("{crc}\r\n\r\n")),
+        _ => tagged(200, &data_encoding::HEXLOWER.encode(&Md5::digest(&sent)), ""),
+    })
+    .await;
+    for key in ["a", "b", "c", "last"] {
+        client.put(key, vec![vec![7; 12 << 20].into()]).await.unwrap();
+    }
+    let check = |head: &String| match (head.contains(CRC), head.contains("content-md5: ")) {
+        (true, false) => "crc",
+        (false, true) => "md5",
+        _ => panic!("{head}"),
+    };
+    asked.lock().iter().filter(|head| head.contains("/last")).map(check).collect()
+}
+
+#[tokio::test]
+async fn large_uploads_carry_a_crc_only_to_a_store_that_is_shown_to_check_it() {
+    assert_eq!(checks_after_trial(&["wrong", ""], true).await, ["crc"]);
+    assert_eq!(checks_after_trial(&["wrong", ""], false).await, ["crc", "md5"]);
+    for refused in [&[][..], &["wrong"], &[""], &["right", "wrong", ""]] {
+        assert_eq!(checks_after_trial(refused, true).await, ["md5"], "{refused:?}");
+    }
+}

@@ -43,6 +43,8 @@ type Outgoing = http_body_util::Either<
 pub(crate) struct Answer {
     pub status: u16,
     pub etag: Option<String>,
+    /// The CRC-64 of an upload, if the store repeats it.
+    pub crc: Option<String>,
     pub content_length: Option<usize>,
     /// Where the bytes of a `Content-Range` start.
     pub range_start: Option<u64>,
@@ -117,6 +119,7 @@ pub(crate) async fn send(
     Ok(Answer {
         status: head.status.as_u16(),
         etag: header("etag").map(String::from),
+        crc: header(crate::s3::CRC_HEADER).map(String::from),
         content_length: header("content-length").filter(|_| !is_chunked).and_then(|it| it.parse().ok()),
         range_start: header("content-range")
             .and_then(|range| range.strip_prefix("bytes ")?.split_once('-')?.0.parse().ok()),

@@ -6,6 +6,7 @@
 //! Databases can be spread over several stand-in stores, since one process can't play S3 for a large fleet. A request
 //! then goes to the endpoint that its database's id picks.
 
+mod crc;
 mod deletion;
 mod endpoint;
 mod xml;
@@ -17,7 +18,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use data_encoding::{BASE64, HEXLOWER};
-use futures::future::try_join_all;
+use futures::future::{OptionFuture, try_join_all};
 use md5::Md5;
 use object_store::aws::AwsAuthorizer;
 pub use object_store::aws::AwsCredential as Keys;
@@ -27,6 +28,8 @@ use sha2::{Digest, Sha256};
 use tidewell_core::{DatabaseId, checksum};
 use tokio::sync::OnceCell;
 
+pub(crate) use self::crc::CRC_HEADER;
+use self::crc::Trust;
 use self::deletion::Versioning;
 use self::endpoint::Endpoint;
 use self::xml::Document;
@@ -69,6 +72,7 @@ pub(crate) struct S3 {
     keys: KeyProvider,
     region: String,
     guard: Guard,
+    trust: Trust,
     versioning: Versioning,
 }
 
@@ -127,6 +131,7 @@ impl S3 {
             keys: bucket.keys.clone(),
             region: bucket.region.into(),
             guard,
+            trust: Trust::default(),
             versioning: Versioning::default(),
         })
     }
@@ -148,14 +153,11 @@ impl S3 {
         }
         let length = matches!(method, "PUT" | "POST").then(|| payload.map_or(0, Payload::length).to_string());
         // Without Content-MD5, SeaweedFS stores a request that breaks off before its body as an empty object.
-        let (md5, sha256) = match payload {
-            Some(payload) if endpoint.signs_uploads => {
-                let both = (hash::<Md5>(payload, &payload.md5), hash::<Sha256>(payload, &payload.sha256));
-                tokio::try_join!(both.0, both.1).map(|(md5, sha256)| (Some(md5), Some(sha256)))?
-            }
-            Some(payload) => (Some(hash::<Md5>(payload, &payload.md5).await?), None),
-            None => (None, None),
-        };
+        let md5 =
+            payload.filter(|_| !matches!(header, Some((CRC_HEADER, _)))).map(|it| hash::<Md5>(it, &it.md5));
+        let sha256 = payload.filter(|_| endpoint.signs_uploads).map(|it| hash::<Sha256>(it, &it.sha256));
+        let (md5, sha256) = tokio::join!(OptionFuture::from(md5), OptionFuture::from(sha256));
+        let (md5, sha256) = (md5.transpose()?, sha256.transpose()?);
         let md5 = md5.map(|md5| BASE64.encode(md5));
         let headers = [("host", &*endpoint.host), ("user-agent", USER_AGENT)].into_iter().chain(header);
         let headers = headers.chain(md5.as_deref().map(|md5| ("content-md5", md5)));
@@ -221,6 +223,21 @@ impl S3 {
         }
     }
 
+    async fn put_with_md5(&self, key: &str, payload: &Payload, patience: Duration) -> Attempt<()> {
+        let request = Request { method: "PUT", key, payload: Some(payload), ..Request::default() };
+        let tag = self.write(request, patience).await?.ok_or_else(|| lacks("an ETag"))?;
+        let md5 = HEXLOWER.encode(hash::<Md5>(payload, &payload.md5).await?);
+        if tag.trim_matches('"').eq_ignore_ascii_case(&md5) {
+            return Ok(());
+        }
+        // A store that encrypts with a key service gives other tags.
+        match self.length(key, patience).await {
+            Ok(length) if length == payload.length() => Ok(()),
+            Ok(_) | Err(Fault::Missing) => Err(lacks("having stored the object")),
+            Err(doubt) => Err(doubt),
+        }
+    }
+
     /// Reads from `start`, up to `end` if that is given. Always as a range, since no proxy's page comes as one.
     async fn read(&self, key: &str, start: u64, end: Option<u64>, patience: Duration) -> Attempt<Answer> {
         let bytes = format!("bytes={start}-{}", end.map_or(String::new(), |end| (end - 1).to_string()));
@@ -275,18 +292,10 @@ impl Backend for S3 {
     }
 
     async fn put(&self, key: &str, payload: &Payload, patience: Duration) -> Attempt<()> {
-        let request = Request { method: "PUT", key, payload: Some(payload), ..Request::default() };
-        let tag = self.write(request, patience).await?.ok_or_else(|| lacks("an ETag"))?;
-        let md5 = HEXLOWER.encode(hash::<Md5>(payload, &payload.md5).await?);
-        if tag.trim_matches('"').eq_ignore_ascii_case(&md5) {
-            return Ok(());
+        if self.trust.covers(payload) {
+            return self.put_with_crc(key, payload, patience).await;
         }
-        // A store that encrypts with a key service gives other tags.
-        match self.length(key, patience).await {
-            Ok(length) if length == payload.length() => Ok(()),
-            Ok(_) | Err(Fault::Missing) => Err(lacks("having stored the object")),
-            Err(doubt) => Err(doubt),
-        }
+        tokio::join!(self.put_with_md5(key, payload, patience), self.try_crc_if_due(payload)).0
     }
 
     async fn create_multipart(&self, key: &str, patience: Duration) -> Attempt<String> {

@@ -25,6 +25,7 @@ use crate::upload::Upload;
 
 /// Bytes move in pieces of this size, each when the caps allow.
 const PIECE_BYTES: usize = 512 << 10;
+const CRC_HEADER: &str = "x-amz-checksum-crc64nvme";
 const KEY_BYTES_MAX: usize = 1024;
 /// MinIO's limit between two slashes.
 const SEGMENT_BYTES_MAX: usize = 255;
@@ -247,6 +248,9 @@ impl<'a> Call<'a> {
         let mut hash = promised.map(|_| Sha256::new());
         let promised_md5 = self.request.header("content-md5");
         let mut md5 = promised_md5.map(|_| Md5::new());
+        let promised_crc = self.request.header(CRC_HEADER);
+        let mut crc =
+            promised_crc.map(|_| Box::new(crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc64Nvme)));
         let mut upload = Upload::start(&self.store.objects, self.connection.unread_bytes)?;
         let started = Instant::now();
         let mut paced = started;
@@ -256,6 +260,7 @@ impl<'a> Call<'a> {
             self.store.counters.bytes_in.inc_by(piece.len() as u64);
             hash.iter_mut().for_each(|hash| hash.update(&piece));
             md5.iter_mut().for_each(|md5| md5.update(&piece));
+            crc.iter_mut().for_each(|crc| crc_fast::Digest::update(crc, &piece));
             upload = upload.append(piece).await?;
         }
         self.due += paced - started;
@@ -263,7 +268,10 @@ impl<'a> Call<'a> {
             return Err(Refusal(400, "XAmzContentSHA256Mismatch").into());
         }
         let md5 = md5.map(|md5| md5.finalize().to_vec());
-        if md5.as_ref().map(|md5| BASE64.encode(md5)).as_deref() != promised_md5 {
+        let crc = crc.map(|crc| BASE64.encode(&crc_fast::Digest::finalize(&crc).to_be_bytes()));
+        if md5.as_ref().map(|md5| BASE64.encode(md5)).as_deref() != promised_md5
+            || crc.as_deref() != promised_crc
+        {
             return Err(Refusal(400, "BadDigest").into());
         }
         Ok((upload, md5))
@@ -282,7 +290,9 @@ impl<'a> Call<'a> {
     }
 
     async fn send_tag(&mut self, tag: &str) -> Result<()> {
-        Ok(self.connection.respond(200, &format!("etag: {tag}\r\n"), 0, b"").await?)
+        let crc =
+            self.request.header(CRC_HEADER).map(|crc| format!("{CRC_HEADER}: {crc}\r\n")).unwrap_or_default();
+        Ok(self.connection.respond(200, &format!("etag: {tag}\r\n{crc}"), 0, b"").await?)
     }
 
     async fn multipart(&mut self, key: String) -> Result<()> {
