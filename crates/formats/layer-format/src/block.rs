@@ -32,19 +32,32 @@ pub fn word(bytes: &[u8], offset: usize) -> u32 {
 
 impl Block {
     pub fn encode(entries: &BTreeMap<PageNo, Entry>) -> Vec<u8> {
-        let body_bytes: usize = entries.values().map(|entry| entry.bytes.len()).sum();
+        Self::encode_in_order(entries.iter())
+    }
+
+    fn encode_in_order<'a>(
+        entries: impl ExactSizeIterator<Item = (&'a PageNo, &'a Entry)> + Clone,
+    ) -> Vec<u8> {
+        let body_bytes: usize = entries.clone().map(|(_, entry)| entry.bytes.len()).sum();
         // The spare bytes are for the seal.
         let mut bytes = Vec::with_capacity(HEADER_BYTES + entries.len() * SLOT_BYTES + body_bytes + 16);
         bytes.extend_from_slice(MAGIC);
         bytes.extend_from_slice(&(entries.len() as u32).to_le_bytes());
         let mut end = 0;
-        for (page, entry) in entries {
+        for (page, entry) in entries.clone() {
             end += entry.bytes.len() as u32;
             bytes.extend([page.0, end, entry.checksum].map(u32::to_le_bytes).as_flattened());
             bytes.push(entry.tag());
         }
-        entries.values().for_each(|entry| bytes.extend_from_slice(&entry.bytes));
+        entries.for_each(|(_, entry)| bytes.extend_from_slice(&entry.bytes));
         bytes
+    }
+
+    /// One that is only to be read by [`Self::at`].
+    pub(crate) fn of(entries: &[(PageNo, Entry)]) -> Self {
+        let mut body = Bytes::from(Self::encode_in_order(entries.iter().map(|(page, entry)| (page, entry))))
+            .split_off(HEADER_BYTES);
+        Self { slots: body.split_to(entries.len() * SLOT_BYTES), body }
     }
 
     pub fn decode(mut bytes: Bytes) -> Result<Self, FormatError> {
@@ -72,7 +85,7 @@ impl Block {
         self.slots.as_chunks().0
     }
 
-    fn at(&self, index: usize) -> (PageNo, Entry) {
+    pub(crate) fn at(&self, index: usize) -> (PageNo, Entry) {
         let slot = &self.slots()[index];
         let start = index.checked_sub(1).map_or(0, |before| word(&self.slots()[before], 4));
         let bytes = self.body.slice(start as usize..word(slot, 4) as usize);

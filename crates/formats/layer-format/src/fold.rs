@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
 
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 use tidewell_core::diff::{Origin, Piece, Pieces, Writer};
 use tidewell_core::{FormatError, PageNo, PageSize};
 
@@ -48,7 +49,7 @@ impl<'a> Draft<'a> {
         let expanded =
             (entry.packed || entry.kind == Kind::Ranges).then(|| entry.plain(self.size)).transpose()?;
         let (plain, mut elsewhere) = (&expanded.as_ref().unwrap_or(&entry.bytes)[..], Vec::new());
-        let mut pieces = Vec::with_capacity(16 + plain.len() / 16);
+        let mut pieces = SmallVec::<[Piece; 24]>::new();
         match entry.kind {
             Kind::Gone => return Err(FormatError::Malformed("difference, whose source has left its group,")),
             Kind::Image if plain.len() != self.size.bytes() => return Err(FormatError::Length("page image")),
@@ -67,9 +68,11 @@ impl<'a> Draft<'a> {
                         self.bytes[start..][..length].copy_from_slice(&bytes[skipped..][..length])
                     }
                     Origin::Copy(source, from) => {
-                        let [start, end, offset] =
-                            [start, start + length, from + skipped].map(|it| it as u32);
-                        let gap = Gap { start, end, offset };
+                        let gap = Gap {
+                            start: start as u32,
+                            end: (start + length) as u32,
+                            offset: (from + skipped) as u32,
+                        };
                         if source == page { onward.push(gap) } else { elsewhere.push((source, gap)) }
                     }
                 }
@@ -132,7 +135,9 @@ impl<'a> Draft<'a> {
         let goes_on = |(a, first): &(PageNo, Gap), (b, second): &(PageNo, Gap)| {
             a == b && first.end == second.start && first.offset + (first.end - first.start) == second.offset
         };
-        let (mut writer, mut written) = (Writer::new(page), 0);
+        let copied: usize = self.left.iter().map(|(_, gap)| (gap.end - gap.start) as usize).sum();
+        let steps = Vec::with_capacity(self.bytes.len() - copied + 6 * self.left.len() + 40);
+        let (mut writer, mut written) = (Writer::after(page, steps), 0);
         for run in self.left.chunk_by(goes_on) {
             let ((source, first), end) = (run[0], run[run.len() - 1].1.end as usize);
             let (start, origin) = (first.start as usize, Origin::Copy(source, first.offset as usize));

@@ -1,17 +1,27 @@
 //! Log records after a snapshot: stored as they came, and indexed in memory by page.
+//!
+//! A record comes into memory *loose*, as slices of its expanded bytes. Where many have gathered they are *packed*:
+//! images are compressed, as their checkpoint would have done anyway, and take about half the room until then.
 
 use std::borrow::Cow;
+use std::collections::VecDeque;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use tidewell_core::{Body, DatabaseId, Format, FormatError, PageChange, PageNo, PageSize, Position, Record};
 
-use crate::{Entry, Kind, Point, Result, fold};
+use crate::{Block, Entry, Kind, Point, Result, fold};
 
-/// What an entry costs in memory beyond its bytes.
+/// What an entry costs in memory beyond its bytes, on average.
 const ENTRY_OVERHEAD_BYTES: usize = 96;
+/// What is left of that outside its block, once it is packed.
+const PACKED_OVERHEAD_BYTES: usize = 32;
+/// Records are packed once they take this much.
+const LOOSE_BYTES_MAX: usize = 2 << 20;
 /// Entries are slices of their record, and keep its header alive too.
 const RECORD_OVERHEAD_BYTES: usize = 80;
 
@@ -48,14 +58,43 @@ pub struct Records {
 #[derive(Default)]
 struct Index {
     points: Vec<Point>,
-    pages: FxHashMap<PageNo, Vec<(Position, Entry)>>,
+    /// One for each point.
+    records: Vec<Held>,
+    /// Each page's versions, oldest first.
+    pages: FxHashMap<PageNo, SmallVec<[Version; 2]>>,
+    /// As if all were loose.
     bytes: usize,
+    saved_bytes: usize,
     amended_pages: usize,
+    /// The loose records that are worth packing, and what they take.
+    to_pack: VecDeque<usize>,
+    to_pack_bytes: usize,
+}
+
+#[derive(Clone, Copy)]
+struct Version {
+    record: u32,
+    slot: u32,
+}
+
+enum Held {
+    Loose(Arc<[(PageNo, Entry)]>),
+    Packed(Box<Block>),
+}
+
+fn loose_bytes(entries: &[(PageNo, Entry)]) -> usize {
+    entries.iter().map(|(_, entry)| entry.bytes.len() + ENTRY_OVERHEAD_BYTES).sum()
 }
 
 impl Records {
     pub fn memory_bytes(&self) -> usize {
-        self.index.read().bytes
+        let index = self.index.read();
+        index.bytes - index.saved_bytes
+    }
+
+    /// How much more memory they would take if they were loaded afresh.
+    pub fn saved_bytes(&self) -> usize {
+        self.index.read().saved_bytes
     }
 
     /// How many of its pages begin with a difference. A checkpoint may have to rewrite each.
@@ -71,29 +110,61 @@ impl Records {
         self.index.read().points.last().copied().unwrap_or(self.after)
     }
 
-    pub fn push(&self, point: Point, changes: Vec<PageChange>) {
-        let mut index = self.index.write();
+    /// `was_compressed` says that the record is worth packing.
+    pub fn push(&self, point: Point, changes: Vec<PageChange>, was_compressed: bool) {
+        let entries: Arc<[_]> =
+            changes.into_iter().map(|change| (change.page, Entry::from(change))).collect();
+        let index = &mut *self.index.write();
         let end = index.points.last().unwrap_or(&self.after);
         assert_eq!(point.position, end.position.next(), "records are applied in order");
         index.points.push(point);
-        index.bytes += size_of::<Point>() + RECORD_OVERHEAD_BYTES;
-        for change in changes {
-            let (page, entry) = (change.page, Entry::from(change));
-            index.bytes += entry.bytes.len() + ENTRY_OVERHEAD_BYTES;
-            let versions = index.pages.entry(page).or_insert_with(|| Vec::with_capacity(1));
-            let is_amended = versions.is_empty() && entry.kind != Kind::Image;
-            versions.push((point.position, entry));
-            index.amended_pages += usize::from(is_amended);
+        let (record, bytes) = (index.records.len(), loose_bytes(&entries));
+        index.bytes += size_of::<Point>() + RECORD_OVERHEAD_BYTES + bytes;
+        for (slot, (page, entry)) in (0..).zip(&*entries) {
+            let versions = index.pages.entry(*page).or_default();
+            index.amended_pages += usize::from(versions.is_empty() && entry.kind != Kind::Image);
+            versions.push(Version { record: record as u32, slot });
+        }
+        index.records.push(Held::Loose(entries));
+        if was_compressed {
+            index.to_pack.push_back(record);
+            index.to_pack_bytes += bytes;
+        }
+    }
+
+    pub fn needs_packing(&self) -> bool {
+        self.index.read().to_pack_bytes >= LOOSE_BYTES_MAX
+    }
+
+    /// Packs the loose records that are worth it, and compresses the images that `is_chosen`. It blocks, but holds up no reader.
+    pub fn pack(&self, is_chosen: impl Fn(PageNo, &Entry) -> bool) {
+        loop {
+            let mut index = self.index.write();
+            let Some(record) = index.to_pack.pop_front() else { return };
+            let Held::Loose(entries) = &index.records[record] else { unreachable!("it is listed once") };
+            let (entries, bytes) = (entries.clone(), loose_bytes(entries));
+            drop(index);
+            let pack = |(page, entry): &(PageNo, Entry)| match entry.kind {
+                Kind::Image if is_chosen(*page, entry) => (*page, entry.clone().pack()),
+                _ => (*page, entry.clone()),
+            };
+            let packed: Vec<_> = entries.iter().map(pack).collect();
+            let block = Box::new(Block::of(&packed));
+            let mut index = self.index.write();
+            index.to_pack_bytes -= bytes;
+            index.saved_bytes += bytes - block.memory_bytes() - entries.len() * PACKED_OVERHEAD_BYTES;
+            index.records[record] = Held::Packed(block);
         }
     }
 
     pub fn push_chunk(&self, chunk: &[u8]) -> Result<(), FormatError> {
         let chunk = Chunk::decode(chunk)?;
         for bytes in &chunk.records {
-            let record = Record::decode_in_place(bytes, chunk.author, self.end().position.next())?.0;
+            let (record, is_in_place) =
+                Record::decode_in_place(bytes, chunk.author, self.end().position.next())?;
             let point = self.end().then(&record);
             let Body::Pages(changes) = record.body else { return Err(FormatError::Malformed(Chunk::NAME)) };
-            self.push(point, changes);
+            self.push(point, changes, !is_in_place);
         }
         Ok(())
     }
@@ -108,17 +179,27 @@ impl Records {
     pub fn entry(&self, page: PageNo, at: Position, size: PageSize) -> Result<Option<Entry>> {
         let index = self.index.read();
         let newest = |page, below: u64| {
-            let versions = index.pages.get(&page).map_or(&[][..], Vec::as_slice);
-            let seen = &versions[..versions.partition_point(|(position, _)| position.0 < below)];
-            Ok(seen.last().map(|(position, entry)| (position.0, Cow::Borrowed(entry))))
+            let versions = index.pages.get(&page).map_or(&[][..], SmallVec::as_slice);
+            let seen = &versions[..versions.partition_point(|&version| self.position_of(version).0 < below)];
+            Ok(seen.last().map(|&version| {
+                let entry = match &index.records[version.record as usize] {
+                    Held::Loose(entries) => Cow::Borrowed(&entries[version.slot as usize].1),
+                    Held::Packed(block) => Cow::Owned(block.at(version.slot as usize).1),
+                };
+                (self.position_of(version).0, entry)
+            }))
         };
         fold(page, at.0 + 1, size, newest)
+    }
+
+    fn position_of(&self, version: Version) -> Position {
+        Position(self.after.position.0 + 1 + u64::from(version.record))
     }
 
     /// The pages that exist at `at` and have changed by then, in no order.
     pub fn pages(&self, at: Point) -> Vec<PageNo> {
         let index = self.index.read();
-        let changed = index.pages.iter().filter(|(_, versions)| versions[0].0 <= at.position);
+        let changed = index.pages.iter().filter(|(_, versions)| self.position_of(versions[0]) <= at.position);
         changed.map(|(&page, _)| page).filter(|page| page.0 <= at.page_count).collect()
     }
 }

@@ -96,11 +96,17 @@ fn history(seed: u64, size: PageSize, length: usize) -> (Vec<Pages>, Vec<Vec<Pag
     (states, records)
 }
 
+/// Two in three are packed.
 fn indexed(records: &[Vec<PageChange>]) -> Records {
     let index = Records::new(Point::default());
     for (position, changes) in (1..).map(Position).zip(records) {
-        index.push(Point { position, timestamp: Timestamp(0), page_count: u32::MAX }, changes.clone());
+        index.push(
+            Point { position, timestamp: Timestamp(0), page_count: u32::MAX },
+            changes.clone(),
+            position.0 % 3 > 0,
+        );
     }
+    index.pack(|page, _| page.0 % 4 > 0);
     index
 }
 
@@ -226,4 +232,12 @@ fn a_block_of_the_first_version_lies_under_a_new_one() {
     ];
     let read = |depth| find_in(&stack[..depth], PageNo(7), size).unwrap().unwrap().page(size).unwrap();
     assert_eq!([read(2), read(3)], [second, third]);
+}
+
+#[test]
+fn packed_records_take_less_memory() {
+    let image = Bytes::from(b"a row of text ".repeat(300)).slice(..4096);
+    let changes = PageChange::between((1..=10).map(|page| (PageNo(2 * page + 1), None, &image)));
+    let records = indexed(&vec![changes; 3]);
+    assert!(records.memory_bytes() < 11 * 4096 && records.memory_bytes() + records.saved_bytes() > 30 * 4096);
 }

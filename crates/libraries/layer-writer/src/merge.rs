@@ -9,6 +9,10 @@ use tidewell_layer_format::{Extent, GroupKey, Layer, ObjectId, Pack};
 /// fewer requests for a wake, and more bytes rewritten.
 pub(crate) const BLOCKS_ACTIVE: usize = 5;
 pub(crate) const BLOCKS_AT_REST: usize = 3;
+/// The most that a stack's upper blocks may weigh once its database is at rest, in percent of its bottom block.
+const UPPER_PERCENT_MAX: u64 = 40;
+/// A group is *busy* if one checkpoint lays this much over it, in the same measure.
+const BUSY_PERCENT: u64 = 5;
 /// An object is worth this many dead bytes, since it lengthens every head and every copy.
 const OBJECT_COST_BYTES: u64 = 64 << 10;
 /// Dead bytes up to this much, plus a quarter of the live ones, are left alone.
@@ -32,6 +36,18 @@ pub(crate) struct Incoming {
     pub replacing_bytes: u64,
 }
 
+fn length(layer: &Layer) -> u64 {
+    layer.extent.length.into()
+}
+
+/// Whether a stack must be merged even if nothing is laid over it. It may be left with `most` blocks.
+pub(crate) fn is_overgrown(stack: &[Layer], most: usize) -> bool {
+    let is_top_heavy = |(image, deltas): (_, &[Layer])| {
+        deltas.iter().map(length).sum::<u64>() * 100 > length(image) * UPPER_PERCENT_MAX
+    };
+    stack.len() > most || most == BLOCKS_AT_REST && stack.split_first().is_some_and(is_top_heavy)
+}
+
 /// How many blocks at the bottom of a stack stay as they are. The rest are merged with what is incoming. `chance` is
 /// drawn from 0 to 1.
 pub(crate) fn blocks_kept(
@@ -42,21 +58,24 @@ pub(crate) fn blocks_kept(
     most: usize,
 ) -> usize {
     let Some((image, deltas)) = stack.split_first() else { return 0 };
-    let length = |layer: &Layer| u64::from(layer.extent.length);
     let departed = u64::from(image.members).saturating_sub(members as u64);
     let waste = deltas.iter().map(length).sum::<u64>()
         + incoming
         + departed * length(image) / u64::from(image.members.max(1));
     // From 25% to 40%, by group: under even traffic they would otherwise all fall due in one checkpoint.
-    let percent = 25 + u64::from(group.0.wrapping_mul(0x9e37_79b9) >> 28);
-    if waste * 100 > length(image) * percent {
-        return 0;
-    }
+    let percent = UPPER_PERCENT_MAX - 15 + u64::from(group.0.wrapping_mul(0x9e37_79b9) >> 28);
     // Changes that compress far better than what they replace leave dead bytes that no block's length shows, and so no
     // later checkpoint would count. They bring on the rewrite by chance instead, as often as they would if they added up.
     let replaced = replaced_pages * length(image) as f64 / f64::from(image.members.max(1));
-    if replaced > 2.0 * replacing_bytes as f64 && replaced * 100.0 > chance * (length(image) * percent) as f64
-    {
+    let hides_dead_bytes = replaced > 2.0 * replacing_bytes as f64
+        && replaced * 100.0 > chance * (length(image) * percent) as f64;
+    // A busy group would be rewritten every other time. So it fills its stack unmerged, and then is rewritten whole.
+    let is_busy = most > BLOCKS_AT_REST
+        && (length(image) * BUSY_PERCENT..length(image) * percent).contains(&(incoming * 100));
+    if is_busy && stack.len() < most && waste * 100 <= length(image) * 2 * percent && !hides_dead_bytes {
+        return stack.len();
+    }
+    if waste * 100 > length(image) * percent || hides_dead_bytes {
         return 0;
     }
     let (mut kept, mut merged) = (stack.len(), incoming);
@@ -127,6 +146,22 @@ mod tests {
     use tidewell_core::{DatabaseId, Generation};
 
     use super::*;
+
+    #[test]
+    fn a_busy_group_fills_its_stack_before_it_is_rewritten_and_is_trimmed_at_rest() {
+        let object = ObjectId { generation: Generation(1), nonce: 1 };
+        let layer = |length| Layer { extent: Extent { owner: None, object, offset: 0, length }, members: 9 };
+        let stack = [1000, 110, 110, 110, 110].map(layer);
+        let kept = |blocks, bytes, most| {
+            let incoming = Incoming { bytes, replaced_pages: 0.0, replacing_bytes: 0 };
+            blocks_kept(GroupKey(0), &stack[..blocks], (incoming, 0.5), 9, most)
+        };
+        assert_eq!([1, 2, 3, 4, 5].map(|blocks| kept(blocks, 110, BLOCKS_ACTIVE)), [1, 2, 3, 4, 0]);
+        assert_eq!([kept(3, 110, BLOCKS_AT_REST), kept(4, 10, BLOCKS_ACTIVE)], [0, 0]);
+        let heavy = [1000, 250, 250].map(layer);
+        assert!(is_overgrown(&heavy, BLOCKS_AT_REST) && !is_overgrown(&heavy, BLOCKS_ACTIVE));
+        assert!(!is_overgrown(&stack[..3], BLOCKS_AT_REST));
+    }
 
     #[test]
     fn a_branch_stops_borrowing_sparse_packs_and_from_its_least_lenders() {

@@ -31,7 +31,7 @@ use tidewell_layer_reader::{CacheKey, Head, Shelf, Snapshot, Span, Store, View, 
 use self::strays::Strays;
 pub use self::uploads::{CHUNKS_MAX, Depth, Upload};
 
-/// A span of records is closed at this size in memory, which bounds a checkpoint and a read of history.
+/// A span of records is closed at this size before it is packed, which bounds a checkpoint and a read of history.
 const SPAN_BYTES_MAX: usize = 128 << 20;
 const RECORD_OVERHEAD_BYTES: usize = 64;
 /// A database that has lost a quarter of its pages gets a checkpoint for that alone, if they come to this much.
@@ -48,6 +48,8 @@ pub struct Backlog {
     pub checkpointed: Position,
     pub unuploaded_bytes: usize,
     pub memory_bytes: usize,
+    /// How much more the newest span would take on a server that had to load it.
+    pub packed_away_bytes: usize,
     /// The size of the snapshot's pages that the newest span has changed in part.
     pub amended_bytes: usize,
     /// The recorded head's chunks of records, and the size of its ledger, which every head repeats.
@@ -197,6 +199,7 @@ impl Timeline {
             uploaded: state.head.as_ref().map_or(Position(0), |head| head.reference.position),
             unuploaded_bytes: state.unuploaded_bytes,
             memory_bytes: closed.sum::<usize>() + state.open.memory_bytes() + state.unuploaded_memory_bytes,
+            packed_away_bytes: state.open.saved_bytes(),
             amended_bytes: state.open.amended_pages() * self.shelf.page_size.bytes(),
             uploadable: state.uploadable(),
             checkpointed: state.start().position,
@@ -223,9 +226,9 @@ impl Timeline {
             Body::Pages(changes) => {
                 let mut state = self.state.lock();
                 state.note_term(position, record.term);
-                state.open.push(point, changes);
+                state.open.push(point, changes, !shared);
                 state.await_upload(point, encoded, shared);
-                if state.open.memory_bytes() >= SPAN_BYTES_MAX {
+                if state.open.memory_bytes() + state.open.saved_bytes() >= SPAN_BYTES_MAX {
                     state.close_records();
                 }
                 return Ok(());

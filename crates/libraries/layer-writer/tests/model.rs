@@ -182,6 +182,9 @@ impl World {
         let record =
             Record { database: database.id, term: Term(1), position, timestamp: self.now, page_count, body };
         database.timeline.apply(&record.encode()).await.unwrap();
+        if position.0 % 3 == 0 {
+            _ = database.timeline.pack(SHAPE).await;
+        }
         database.log.insert(position, record.encode());
         database.states.insert(position, (self.now, pages));
     }

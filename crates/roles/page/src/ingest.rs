@@ -8,6 +8,7 @@ use bytes::Bytes;
 use tidewell_core::{Record, Timestamp};
 use tidewell_log_client::Followed;
 use tokio::time::{Instant, sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::damage;
 use crate::database::{Database, Loaded};
@@ -26,6 +27,7 @@ const MEMORY_PAUSE: Duration = Duration::from_millis(250);
 pub async fn run(server: Arc<Server>, database: Arc<Database>, Loaded { timeline, follower }: Loaded) {
     let (mut last_batch, mut pause) = (Instant::now(), Duration::ZERO);
     let mut unapplied = VecDeque::<Bytes>::new();
+    let mut packing = None::<AbortOnDropHandle<_>>;
     loop {
         let awaited = || database.wanted() > timeline.applied().position;
         // The log nodes wait too, when they are short of room.
@@ -73,6 +75,12 @@ pub async fn run(server: Arc<Server>, database: Arc<Database>, Loaded { timeline
         server.metrics.records.inc_by(records.len() as u64);
         server.metrics.record_bytes.inc_by(bytes as u64);
         drop(records);
+        // Beside this loop, since a reader may be waiting for the next record.
+        if packing.as_ref().is_none_or(AbortOnDropHandle::is_finished) && timeline.needs_packing() {
+            let (timeline, shape) = (timeline.clone(), server.shape);
+            // If it fails, the records stay as they are.
+            packing = Some(AbortOnDropHandle::new(tokio::spawn(async move { timeline.pack(shape).await })));
+        }
 
         let (demands, row, now) = (database.demands(), database.row(), Timestamp::now());
         let due = log_is_due(&backlog, &demands, now) || checkpoint_is_due(&backlog, &demands, now);

@@ -102,7 +102,7 @@ pub fn checkpoint_is_due(backlog: &Backlog, demands: &Demands, now: Timestamp) -
         || backlog.has_shrunk
         || demands.memory_pressure && backlog.memory_bytes > 0
         || backlog.chunks >= if pressed { PRESSED_CHUNKS_MAX } else { CHUNKS_MAX }
-        || !pressed && backlog.memory_bytes >= about(worthwhile, demands)
+        || !pressed && backlog.memory_bytes + backlog.packed_away_bytes >= about(worthwhile, demands)
 }
 
 /// How many bytes of records the next upload may take. A store that is slow to answer, and not short of bandwidth,

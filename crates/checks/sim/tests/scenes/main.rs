@@ -14,6 +14,7 @@ mod heads;
 mod held_up_calls;
 mod holds;
 mod holes;
+mod hot_writers;
 mod lagging_survivor;
 mod links;
 mod long_waits;

@@ -13,6 +13,8 @@ use crate::layout::Links;
 
 const PAGES_A_TASK: usize = 1024;
 const TASKS: usize = 6;
+/// Compressing a shorter difference saves too little for its time, since it will soon be merged.
+const PACK_DIFFERENCE_FROM_BYTES: usize = 768;
 
 pub(crate) enum Changes {
     Memory(Folded),
@@ -24,10 +26,20 @@ pub(crate) struct Folded {
     /// Ascending.
     pages: Vec<PageNo>,
     pub entries: FxHashMap<PageNo, Entry>,
+    /// The differences among them that compress, as they will be stored unless they are merged.
+    packed: FxHashMap<PageNo, Entry>,
     /// Of the images among them.
     links: Links,
     /// Each page whose difference *borrows*, which is to copy from another page, with all its sources.
     borrowers: FxHashMap<PageNo, Vec<PageNo>>,
+}
+
+/// Compresses the images among some records that their checkpoint needn't look at again. It blocks.
+pub(crate) fn pack(records: &Records, size: PageSize, shape: &TreeShape) {
+    records.pack(|page, image| {
+        let mut links = Links::default();
+        image.page(size).map(|bytes| links.note(shape, page, &bytes)).is_ok() && links.is_empty()
+    });
 }
 
 impl Changes {
@@ -44,25 +56,30 @@ impl Changes {
             let records = records.clone();
             blocking(move || {
                 let (mut entries, mut links, mut borrowers) = (Vec::new(), Links::default(), Vec::new());
+                let mut packed = Vec::new();
                 for page in pages {
                     let entry = records.entry(page, at.position, size)?.expect("it changed");
-                    // Looked at before it is compressed.
-                    if let Some(shape) = shape.filter(|_| entry.kind == Kind::Image) {
+                    // Looked at before it is compressed. One that [`pack`] has compressed has no links.
+                    if let Some(shape) = shape.filter(|_| entry.kind == Kind::Image && !entry.packed) {
                         links.note(&shape, page, &entry.page(size).map_err(Error::in_page(page))?);
                     }
                     let sources = entry.sources(page, size).map_err(Error::in_page(page))?;
                     if sources.iter().any(|&source| source != page) {
                         borrowers.push((page, sources));
                     }
-                    // A difference is read again, and may be merged at once, so it waits until its block is built.
+                    // A difference is read again, so it is kept both ways.
+                    if entry.kind != Kind::Image && entry.bytes.len() >= PACK_DIFFERENCE_FROM_BYTES {
+                        packed.extend(Some((page, entry.clone().pack())).filter(|(_, it)| it.packed));
+                    }
                     entries.push((page, if entry.kind == Kind::Image { entry.pack() } else { entry }));
                 }
-                Ok((entries, links, borrowers))
+                Ok((entries, packed, links, borrowers))
             })
         };
         let parts: Vec<_> = stream::iter(batches).map(fold).buffered(TASKS).try_collect().await?;
         let (mut entries, mut folded) = (Vec::with_capacity(pages.len()), Folded::default());
-        for (part, links, borrowers) in parts {
+        for (part, packed, links, borrowers) in parts {
+            folded.packed.extend(packed);
             entries.extend(part);
             folded.links.extend(links);
             folded.borrowers.extend(borrowers);
@@ -93,6 +110,12 @@ impl Changes {
         }
     }
 
+    /// The compressed form of an entry, if that is the page's difference among these and has one.
+    pub fn packed(&self, page: PageNo, entry: &Entry) -> Option<&Entry> {
+        let Self::Memory(Folded { entries, packed, .. }) = self else { return None };
+        packed.get(&page).filter(|_| entries[&page] == *entry)
+    }
+
     pub fn entry_bytes(&self, page: PageNo) -> Option<usize> {
         match self {
             Self::Memory(Folded { entries, .. }) => entries.get(&page).map(|entry| entry.bytes.len()),
@@ -103,9 +126,12 @@ impl Changes {
     /// How much of a page its change replaces, and with how many bytes once those are compressed.
     pub fn replaces(&self, page: PageNo, size: PageSize) -> (f64, usize) {
         match self {
-            Self::Memory(Folded { entries, .. }) if !self.is_image(page) => {
+            Self::Memory(Folded { entries, packed, .. }) if !self.is_image(page) => {
                 entries.get(&page).map_or((0.0, 0), |it| {
-                    ((it.bytes.len() as f64 / size.bytes() as f64).min(1.0), it.clone().pack().bytes.len())
+                    (
+                        (it.bytes.len() as f64 / size.bytes() as f64).min(1.0),
+                        packed.get(&page).unwrap_or(it).bytes.len(),
+                    )
                 })
             }
             _ => self.entry_bytes(page).map_or((0.0, 0), |bytes| (1.0, bytes)),

@@ -22,7 +22,7 @@ use tidewell_layer_format::{
 };
 use tidewell_layer_reader::{CacheKey, Reader, Snapshot, blocking, fetch_many};
 
-pub(crate) use self::changes::Changes;
+pub(crate) use self::changes::{Changes, pack};
 use crate::layout::Layout;
 use crate::wake_set;
 

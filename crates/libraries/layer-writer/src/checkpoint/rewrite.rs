@@ -99,12 +99,14 @@ impl Job {
             layers => flatten(layers, is_whole, checkpoint.base.size())?,
         };
         for (page, entry) in &mut entries {
-            // What was stored as it is, and an image among the changes, has had its chance to be compressed.
-            let is_stored = |layer: &BTreeMap<_, Entry>| {
+            // What was stored or has changed has had its chance to be compressed, unless it has been merged.
+            let is_from = |layer: &BTreeMap<_, Entry>| {
                 layer.get(page).is_some_and(|it| it.bytes.as_ptr() == entry.bytes.as_ptr())
             };
-            if !(checkpoint.changes.is_image(*page) || layers[..layers.len() - 1].iter().any(is_stored)) {
+            if inputs.strangers.contains_key(page) || !layers.iter().any(is_from) {
                 *entry = entry.clone().pack();
+            } else if let Some(packed) = checkpoint.changes.packed(*page, entry) {
+                *entry = packed.clone();
             }
         }
         if is_whole && entries.len() != self.members {
@@ -144,15 +146,16 @@ async fn build_batch(checkpoint: Arc<Checkpoint>, jobs: Vec<Job>) -> Result<Vec<
     .await
 }
 
-/// Plans a job for each group that has traffic, is too deep, or has a block in a pack that is to be emptied.
+/// Plans a job for each group that has traffic, is overgrown, or has a block in a pack that is to be emptied.
 /// `contents` is left with the other groups. Also gives the sheets that have to move.
 fn plan(
     checkpoint: &Checkpoint,
     mut traffic: BTreeMap<GroupKey, Traffic>,
     contents: &mut Contents,
 ) -> (BTreeMap<GroupKey, Job>, BTreeSet<u32>) {
-    let is_too_deep = |stack: &[Layer]| stack.len() > checkpoint.blocks_max && !checkpoint.is_makeshift;
-    for (&group, _) in contents.groups.iter().filter(|(_, stack)| is_too_deep(stack)) {
+    let is_overgrown =
+        |stack: &[Layer]| merge::is_overgrown(stack, checkpoint.blocks_max) && !checkpoint.is_makeshift;
+    for (&group, _) in contents.groups.iter().filter(|(_, stack)| is_overgrown(stack)) {
         traffic.entry(group).or_default();
     }
     let mut jobs = BTreeMap::new();

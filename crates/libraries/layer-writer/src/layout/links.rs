@@ -21,6 +21,10 @@ impl Links {
         self.next.extend(shape.next_in_chain(page, image).map(|next| (page, next)));
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.interiors.is_empty() && self.chains.is_empty() && self.next.is_empty()
+    }
+
     pub fn extend(&mut self, other: Self) {
         self.interiors.extend(other.interiors);
         self.chains.extend(other.chains);

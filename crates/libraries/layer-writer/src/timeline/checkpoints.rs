@@ -2,19 +2,41 @@
 
 use std::sync::Arc;
 
+use tidewell_core::TreeShape;
 use tidewell_layer_format::{Records, Result};
-use tidewell_layer_reader::{Reader, Snapshot, Span, Store};
+use tidewell_layer_reader::{Reader, Snapshot, Span, Store, blocking};
 
 use super::strays::Strays;
 use super::uploads::CHUNK_BYTES_MAX;
 use super::{Depth, Timeline, Upload};
-use crate::checkpoint::{Changes, Checkpoint};
+use crate::checkpoint::{Changes, Checkpoint, pack};
 use crate::merge::{BLOCKS_ACTIVE, BLOCKS_AT_REST};
+
+fn own_shape(base: &Reader) -> Option<TreeShape> {
+    base.snapshot.outline.shape.filter(|shape| shape.overflow.is_some())
+}
 
 impl Timeline {
     pub(super) async fn base(&self, store: &Store) -> Result<Reader> {
         let snapshot = self.head().and_then(|head| head.root.epoch.snapshot);
         Ok(Reader { store: store.background(), ..self.shelf.reader(snapshot).await? })
+    }
+
+    /// Whether enough records have gathered for [`Self::pack`].
+    pub fn needs_packing(&self) -> bool {
+        self.state.lock().open.needs_packing()
+    }
+
+    /// Does part of the next checkpoint early, so that the records take less memory. `shape` is as for an [`Upload`].
+    pub async fn pack(&self, shape: TreeShape) -> Result<()> {
+        let base = self.shelf.lazy_reader(self.head().and_then(|head| head.root.epoch.snapshot)).await?;
+        let (shape, size) = (own_shape(&base).unwrap_or(shape), self.shelf.page_size);
+        let records = self.state.lock().open.clone();
+        blocking(move || {
+            pack(&records, size, &shape);
+            Ok(())
+        })
+        .await
     }
 
     /// Ends the span that the next checkpoint is of, unless one is waiting already.
@@ -54,7 +76,7 @@ impl Timeline {
         upload: &Upload<'_>,
     ) -> Result<Arc<Snapshot>> {
         let size = self.shelf.page_size;
-        let shape = base.snapshot.outline.shape.filter(|shape| shape.overflow.is_some()).or(upload.shape);
+        let shape = own_shape(&base).or(upload.shape);
         let changes = match span {
             Span::Records(records) => {
                 Changes::of_records(records.clone(), records.end(), size, shape).await?

@@ -12,7 +12,7 @@ use super::strays::Strays;
 use super::{State, Timeline, Unuploaded, restores};
 use crate::draft::{Draft, INLINE_LOG_BYTES};
 use crate::lesson::Lesson;
-use crate::merge::BLOCKS_AT_REST;
+use crate::merge::{self, BLOCKS_AT_REST};
 
 pub(super) const CHUNK_BYTES_MAX: usize = 8 << 20;
 /// Opening a head that isn't settled takes a request for each chunk, so a settled one has no more than this.
@@ -112,6 +112,10 @@ impl Timeline {
             && epoch.log_bytes() + unuploaded_bytes <= INLINE_LOG_BYTES
             && borrow_across_groups(&open, &base).await?;
 
+        let is_overgrown = upload.depth == Depth::Settle
+            && base.snapshot.table.deeper_than(1)
+            && base.snapshot.groups().values().any(|stack| merge::is_overgrown(stack, BLOCKS_AT_REST));
+
         let (span, ready, chunks) = {
             let mut state = self.state.lock();
             let wanted = match upload.depth {
@@ -120,8 +124,8 @@ impl Timeline {
                 Depth::Settle => {
                     epoch.log.len() >= CHUNKS_MAX
                         || epoch.log_bytes() + state.unuploaded_bytes as u64 > INLINE_LOG_BYTES
-                        || base.snapshot.table.deeper_than(BLOCKS_AT_REST)
-                        || state.open.memory_bytes() > SETTLED_MEMORY_BYTES_MAX
+                        || is_overgrown
+                        || state.open.memory_bytes() + state.open.saved_bytes() > SETTLED_MEMORY_BYTES_MAX
                         || state.has_shrunk(self.shelf.page_size)
                         || is_scattered
                 }

@@ -132,6 +132,9 @@ impl Shop {
             body: Body::Pages(PageChange::between(pages.iter().enumerate().map(with_old))),
         };
         timeline.apply(&record.encode()).await.unwrap();
+        if let Some(shape) = self.shape {
+            timeline.pack(shape).await.unwrap();
+        }
     }
 
     /// Gives whether the database is then settled.
