@@ -14,6 +14,7 @@ pub enum Author {
     Team,
     Admin,
     NamedToken(String),
+    Database,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -62,7 +62,7 @@ pub enum Grant {
 /// What a token from a key of its team's keyring may do.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Scope {
-    /// The key's name.
+    /// The key's name in the audit log.
     pub key: String,
     pub serial: u64,
     pub terms: Terms,
@@ -167,6 +167,11 @@ impl Grant {
             Self::Database { .. } => Access::ReadWrite,
             _ => self.scope().map_or(Access::Manage, |scope| scope.terms.access),
         }
+    }
+
+    /// An application's token and its users' may not, since a team has only a few turns at exports.
+    pub fn may_export(&self) -> bool {
+        self.access() != Access::ReadWrite && !matches!(self.reach(), Reach::Database(_))
     }
 
     pub fn expires(&self) -> Option<Timestamp> {

@@ -36,6 +36,8 @@ pub enum Command {
         name: String,
         /// Give - for standard output [default: NAME.db]
         file: Option<PathBuf>,
+        #[command(flatten)]
+        point: Point,
         /// Replace the file if it exists
         #[arg(long)]
         force: bool,
@@ -281,9 +283,9 @@ pub async fn run(command: Command, client: &Client) -> Result<Report> {
             "Imported",
             files::import(client, &name, &file, real_digits, group).await?,
         )?,
-        Command::Export { name, file, force } => {
+        Command::Export { name, file, point, force } => {
             let file = file.unwrap_or_else(|| format!("{name}.db").into());
-            files::export(client, &name, &file, force).await?
+            files::export(client, &name, &file, &point, force).await?
         }
         Command::List { prefix, group, after, limit } => {
             let list = client

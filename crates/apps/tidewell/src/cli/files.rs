@@ -12,6 +12,7 @@ use tempfile::NamedTempFile;
 use tidewell_engine::Digits;
 use tokio_util::io::ReaderStream;
 
+use super::db::Point;
 use super::print::{Report, printable};
 use super::source::{DATABASE_MAGIC, STANDARD_STREAM, Source, side_files};
 use super::{Client, dump};
@@ -94,9 +95,9 @@ fn upload(Source { start, file, modified, .. }: Source, progress: ProgressBar) -
     })))
 }
 
-pub async fn export(client: &Client, name: &str, path: &Path, force: bool) -> Result<Report> {
+pub async fn export(client: &Client, name: &str, path: &Path, point: &Point, force: bool) -> Result<Report> {
     if path == STANDARD_STREAM {
-        download(client, name, &mut io::stdout()).await?;
+        download(client, name, point, &mut io::stdout()).await?;
         return Ok(Report::new(Value::Null, ""));
     }
     let shown = path.display();
@@ -116,7 +117,7 @@ pub async fn export(client: &Client, name: &str, path: &Path, force: bool) -> Re
     let folder = std::path::absolute(path)?.with_file_name("");
     let mut file =
         NamedTempFile::new_in(&folder).with_context(|| format!("can't write in {}", folder.display()))?;
-    let bytes = download(client, name, &mut file).await?;
+    let bytes = download(client, name, point, &mut file).await?;
     file.as_file().sync_all()?;
     match if force { file.persist(path) } else { file.persist_noclobber(path) } {
         Err(failure) if failure.error.kind() == io::ErrorKind::AlreadyExists => anyhow::bail!(exists),
@@ -126,9 +127,10 @@ pub async fn export(client: &Client, name: &str, path: &Path, force: bool) -> Re
     Ok(Report::new(json, format!("Exported {name} to {shown} ({})", HumanBytes(bytes))))
 }
 
-async fn download(client: &Client, name: &str, to: &mut impl Write) -> Result<u64> {
+async fn download(client: &Client, name: &str, point: &Point, to: &mut impl Write) -> Result<u64> {
     let gathering = progress("Gathering pages", None);
-    let mut response = client.send(client.api(Method::GET, &["databases", name, "file"])?).await?;
+    let mut response =
+        client.send(client.api(Method::GET, &["databases", name, "file"])?.query(point)).await?;
     drop(gathering);
     let progress = progress("Exporting", response.content_length());
     while let Some(chunk) = response.chunk().await.context("the export was cut short")? {

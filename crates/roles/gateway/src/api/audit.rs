@@ -70,6 +70,9 @@ pub async fn record(
     let route = route.as_str().trim_start_matches("/api/v1/");
     let is_file = route == "databases/{name}/file";
     let grant = match gateway.authority.authenticate(bearer(request.headers())).await? {
+        grant if is_file && method != Method::PUT && grant.may_export() => {
+            gateway.check_still(&grant).await.map(|()| grant)?
+        }
         grant if grant.access() != Access::Manage => return Ok(next.run(request).await),
         grant => grant,
     };
@@ -87,11 +90,12 @@ pub async fn record(
     let mut entry = AuditEntry {
         id: (Timestamp::now(), rand::random()),
         by: match (grant.team(), grant.scope()) {
+            (None, _) if grant != Grant::Admin => Author::Database,
             (None, _) => Author::Admin,
             (_, None) => Author::Team,
             (_, Some(scope)) => Author::NamedToken(scope.key.clone()),
         },
-        team: grant.team().map(Into::into),
+        team: grant.owner().map(Into::into),
         database: None,
         method: method.to_string(),
         path: start_of(uri.path_and_query().map_or("", |it| it.as_str())),
@@ -203,7 +207,7 @@ pub struct AuditLog {
 pub struct AuditedCall {
     #[schema(format = DateTime)]
     time: String,
-    /// Whose token it came with: `admin` or `team`.
+    /// Whose token it came with: `admin`, `team` or `database`.
     by: &'static str,
     /// The token's name, if it has one.
     token: Option<String>,
@@ -236,7 +240,11 @@ pub async fn list_calls(
     let next = found.last().filter(|_| has_more).map(|last| format!("{}.{}", last.id.0.0, last.id.1));
     let describe = |AuditEntry { id, by, team, method, path, body, status, .. }| AuditedCall {
         time: rfc3339(id.0),
-        by: if by == Author::Admin { "admin" } else { "team" },
+        by: match by {
+            Author::Admin => "admin",
+            Author::Database => "database",
+            Author::Team | Author::NamedToken(_) => "team",
+        },
         token: if let Author::NamedToken(name) = by { Some(name) } else { None },
         team,
         method,

@@ -27,6 +27,9 @@ pub struct Caller(pub Grant);
 /// The same, or a token that manages only a group or a prefix. The call must keep to its reach.
 pub struct Manager(pub Grant);
 
+/// A token that [may export](Grant::may_export) what it opens.
+pub struct Exporter(pub Grant);
+
 pub struct Admin;
 
 /// A valid name from the path.
@@ -69,6 +72,19 @@ impl FromRequestParts<Arc<Gateway>> for Manager {
                 Err(Failure::forbidden("the token runs SQL, and manages nothing"))
             }
             grant => gateway.authority.confirm(&grant).await.map(|()| Self(grant)),
+        }
+    }
+}
+
+impl FromRequestParts<Arc<Gateway>> for Exporter {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Result<Self> {
+        match gateway.authority.authenticate(bearer(&parts.headers)).await? {
+            grant if grant.may_export() => gateway.authority.confirm(&grant).await.map(|()| Self(grant)),
+            _ => Err(Failure::forbidden(
+                "an export needs a token that manages, or a read-only one that Tidewell made",
+            )),
         }
     }
 }

@@ -16,18 +16,20 @@ use tidewell_layer_reader::{Store, StoreOptions};
 use tidewell_node::Node;
 use tidewell_shares::{Permit, Share, Shares};
 use tidewell_transfer as transfer;
+use tidewell_wire::keyring::Access;
 use tidewell_wire::row::Row;
 use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
 use super::create::with_head;
 use super::databases::{DatabaseDetail, SettingsChange};
-use super::extract::{Database, Manager, Name, Query};
+use super::extract::{Exporter, Manager, Name, Query, Time};
 use super::history::{Pinned, Point};
 use crate::auth::Grant;
 use crate::body::Lingering;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
+use crate::routing::Meant;
 
 const FILE_BYTES_MAX: u64 = 256 << 30;
 /// Each holds buffers, and a spool on disk.
@@ -121,14 +123,37 @@ pub async fn import(
     Ok((StatusCode::CREATED, Json(ImportedDatabase { database, notes })))
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct ExportPoint {
+    position: Option<u64>,
+    #[param(value_type = Option<String>, format = DateTime)]
+    timestamp: Option<Time>,
+}
+
 /// Export a database as a SQLite file
 ///
 /// The file shows one position, given in `Tidewell-Position`. The export neither wakes nor blocks the database.
-#[utoipa::path(get, path = "/api/v1/databases/{name}/file", params(("name" = String, Path)),
+#[utoipa::path(get, path = "/api/v1/databases/{name}/file", params(("name" = String, Path), ExportPoint),
     responses((status = 200, body = String, content_type = "application/vnd.sqlite3")))]
-pub async fn export(State(gateway): Shared, Database { row, grant }: Database) -> Result<Response> {
+pub async fn export(
+    State(gateway): Shared,
+    meant: Meant,
+    Exporter(grant): Exporter,
+    Name(name): Name,
+    Query(at): Query<ExportPoint>,
+) -> Result<Response> {
+    let (point, row) = (Point::new(at.position, at.timestamp)?, gateway.lookup(&grant, &name, meant).await?);
+    if grant.access() != Access::Manage {
+        if !matches!(point, Point::Now) {
+            return Err(Failure::forbidden("a read-only token can't read history, which has deleted rows"));
+        }
+        if row.settings.limits.block_reads {
+            return Err(Failure::conflict(tidewell_hrana::code::BLOCKED, "the database has block_reads set"));
+        }
+    }
     let turn = gateway.transfer_turn(&row).await?;
-    gateway.at_point(row, Point::Now, |pinned| gateway.export(grant, pinned, turn)).await
+    gateway.at_point(row, point, |pinned| gateway.export(grant, pinned, turn)).await
 }
 
 impl Gateway {
@@ -142,9 +167,17 @@ impl Gateway {
             (header::CONTENT_DISPOSITION, format!("attachment; filename=\"{}.db\"", row.own_name())),
             (crate::sql::POSITION, pinned.position.to_string()),
         ];
-        self.authority.check(&grant).await?;
+        self.check_still(&grant).await?;
         let chunks = self.while_granted(grant, export.stream.map_err(io::Error::other));
         Ok((headers, Body::from_stream(chunks.inspect(move |_| _ = &turn))).into_response())
+    }
+
+    /// Whether a token still stands. No compute checks a database's for a transfer, so this asks the catalog.
+    pub(super) async fn check_still(&self, grant: &Grant) -> Result<()> {
+        if let Grant::Database { name, .. } = grant {
+            self.lookup(grant, name, Meant::now()).await?;
+        }
+        self.authority.check(grant).await
     }
 
     /// Breaks a transfer off once its token is revoked.
@@ -157,7 +190,7 @@ impl Gateway {
         chunks.and_then(move |chunk| {
             let (gateway, grant) = (gateway.clone(), grant.clone());
             async move {
-                let checked = gateway.authority.check(&grant).await;
+                let checked = gateway.check_still(&grant).await;
                 checked.map(|()| chunk).map_err(|failure| io::Error::other(failure.message))
             }
         })

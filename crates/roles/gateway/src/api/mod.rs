@@ -112,8 +112,6 @@ pub fn router(gateway: Arc<Gateway>) -> anyhow::Result<Router> {
         .route("/api/v1/openapi.json", get(([(header::CONTENT_TYPE, "application/json")], description)))
         .merge(crate::console::router())
         .route("/v1/upload", axum::routing::post(upload::upload))
-        .route("/health", get(health))
-        .route("/version", get(concat!("tidewell ", env!("CARGO_PKG_VERSION"), "\n")))
         .fallback(async || Failure::not_found("there is no such call: /api/v1/openapi.json lists them"))
         .method_not_allowed_fallback(no_such_method)
         .with_state(gateway.clone());
@@ -155,11 +153,6 @@ fn describe_common_parts(description: &mut openapi::OpenApi) {
             operation.responses.responses.insert("default".into(), failure.clone().into());
         }
     }
-}
-
-/// For load balancers.
-async fn health(State(gateway): Shared) -> Result<&'static str> {
-    if gateway.is_draining() { Err(Failure::unavailable("the gateway is draining")) } else { Ok("ok\n") }
 }
 
 impl Gateway {

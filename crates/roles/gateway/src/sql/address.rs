@@ -3,7 +3,7 @@
 use std::sync::OnceLock;
 
 use axum::http::request::Parts;
-use axum::http::{Request, header};
+use axum::http::{Method, Request, header};
 use tidewell_hrana::{Dialect, Manner};
 use tidewell_wire::compute;
 use tidewell_wire::keyring::Reach;
@@ -24,9 +24,12 @@ pub enum Endpoint {
     ProtobufCursor,
     V1Execute,
     V1Batch,
+    Dump,
+    Health,
+    Version,
     /// Asks whether a version is spoken.
     Probe,
-    /// The database's own URL, where WebSockets start.
+    /// The database's own URL, where WebSockets start, and which takes a `POST` of statements.
     Base,
     /// The client dropped the name, because its URL had no final slash.
     MissingSlash,
@@ -69,7 +72,9 @@ impl Address {
         address.meant = request.extensions().get().copied().unwrap_or(address.meant);
         let is_ours = match address.endpoint {
             _ if address.name.is_some() => true,
-            Endpoint::Base => request.headers().contains_key(header::UPGRADE),
+            Endpoint::Base => {
+                request.headers().contains_key(header::UPGRADE) || request.method() == Method::POST
+            }
             endpoint => endpoint != Endpoint::Unknown,
         };
         is_ours.then_some(address)
@@ -93,7 +98,10 @@ impl Address {
         let name = segments.next_if_eq(&"db").and_then(|_| segments.next());
         let replica = segments.next_if_eq(&"replica").is_some();
         let mark = segments.next_if_map(|segment| mark::parse(segment).ok_or(segment));
-        let manner = Manner { mark, ..Manner::of_version(matches!(segments.peek(), Some(&("v1" | "v2")))) };
+        let manner = Manner {
+            mark,
+            ..Manner::of_version(matches!(segments.peek(), None | Some(&("v1" | "v2" | "dump"))))
+        };
         let endpoint = match (segments.next(), segments.next(), segments.next()) {
             _ if name.is_some_and(is_protocol_version) => Endpoint::MissingSlash,
             (Some("v2" | "v3"), Some("pipeline"), None) => Endpoint::Pipeline,
@@ -103,6 +111,9 @@ impl Address {
             (Some("v1"), Some("execute"), None) => Endpoint::V1Execute,
             (Some("v1"), Some("batch"), None) => Endpoint::V1Batch,
             (Some(version), None, _) if is_protocol_version(version) => Endpoint::Probe,
+            (Some("dump"), None, _) => Endpoint::Dump,
+            (Some("health"), None, _) => Endpoint::Health,
+            (Some("version"), None, _) => Endpoint::Version,
             (None, ..) => Endpoint::Base,
             _ => Endpoint::Unknown,
         };

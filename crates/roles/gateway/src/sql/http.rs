@@ -20,7 +20,7 @@ use tokio::time::timeout;
 use super::address::{Address, Endpoint};
 use super::forward::{Answer, Query, Sender};
 use super::translate::Translator;
-use super::{caller, mark, protobuf, socket, stranded};
+use super::{caller, dump, first_api, mark, protobuf, socket, stranded};
 use crate::auth::{Grant, bearer};
 use crate::body::{Allowance, Lingering, Payer, SMALL_BYTES, SQL_BYTES_MAX, Unread};
 use crate::failure::{Failure, Result};
@@ -52,21 +52,31 @@ pub async fn answer(
         &gateway.options.domain,
     );
     let id = RequestId(rand::random());
+    let method = if address.endpoint == Endpoint::Dump { Method::GET } else { Method::POST };
     let outcome = match address.endpoint {
         Endpoint::Base if head.headers.contains_key(header::UPGRADE) => {
             Box::pin(socket::upgrade(gateway, place.clone(), address, head)).await
         }
         Endpoint::Probe => Ok("Tidewell speaks this version of the libSQL protocol.\n".into_response()),
+        Endpoint::Health if gateway.is_draining() => {
+            return Failure::unavailable("the gateway is draining").into_response();
+        }
+        Endpoint::Health => Ok("ok\n".into_response()),
+        Endpoint::Version => Ok(concat!("tidewell ", env!("CARGO_PKG_VERSION"), "\n").into_response()),
         Endpoint::MissingSlash => Err(Failure::not_found(
             "the database's name didn't arrive: its URL must end with a slash, as in /db/NAME/",
         )),
-        Endpoint::Base | Endpoint::Unknown => Err(Failure::not_found(
-            "there is no such endpoint: give a libSQL client the URL /db/NAME/, or POST to /db/NAME/v3/pipeline",
-        )),
-        _ if head.method != Method::POST => Err(Failure::new(
+        _ if address.endpoint == Endpoint::Unknown
+            || address.endpoint == Endpoint::Base && head.method != method =>
+        {
+            Err(Failure::not_found(
+                "there is no such endpoint: give a libSQL client the URL /db/NAME/, or POST to /db/NAME/v3/pipeline",
+            ))
+        }
+        _ if head.method != method => Err(Failure::new(
             StatusCode::METHOD_NOT_ALLOWED,
             "METHOD_NOT_ALLOWED",
-            "this endpoint takes POST",
+            format_args!("this endpoint takes {method}"),
         )),
         _ => post(gateway, id, place, &address, &head, body).await,
     };
@@ -128,6 +138,8 @@ async fn post(
         match address.endpoint {
             Endpoint::ProtobufPipeline => protobuf::pipeline(translator, &body).await,
             Endpoint::ProtobufCursor => protobuf::cursor(translator, &body).await,
+            Endpoint::Base => Box::pin(first_api::run(translator, &body)).await,
+            Endpoint::Dump => Box::pin(dump::dump(translator)).await,
             Endpoint::V1Execute => translator.v1_execute(&body).await,
             _ => translator.v1_batch(&body).await,
         }

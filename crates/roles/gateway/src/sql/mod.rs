@@ -5,6 +5,8 @@
 
 mod address;
 mod caller;
+mod dump;
+mod first_api;
 mod forward;
 mod http;
 mod mark;

@@ -13,7 +13,8 @@ use tidewell_core::Position;
 use tidewell_core::activity::RequestId;
 use tidewell_hrana::{
     Batch, Compact, CursorEntry, CursorRequest, CursorResponse, Manner, PART_BYTES, PipelineRequest,
-    PipelineResponse, Stmt, StreamRequest, StreamResponse, WriteCompact, from_json, json_parts, to_json,
+    PipelineResponse, Stmt, StmtResult, StreamRequest, StreamResponse, WriteCompact, from_json, json_parts,
+    to_json,
 };
 use tidewell_wire::compute::Endpoint;
 
@@ -172,6 +173,25 @@ impl Translator<'_> {
         }
         let (Request { batch }, charge) = self.parse(body, json_parts, from_json)?;
         self.v1(StreamRequest::Batch { batch }, charge).await
+    }
+
+    /// Runs a batch on a stream of its own. Gives the results of the steps that ran, unless any failed.
+    pub async fn whole_batch(self, batch: Batch, charge: &mut Charge) -> Result<(Position, Vec<StmtResult>)> {
+        let pipeline = PipelineRequest {
+            baton: None,
+            requests: vec![StreamRequest::Batch { batch }, StreamRequest::Close],
+        };
+        let (position, response) = self.pipeline(pipeline, charge).await?;
+        match response.results.into_iter().next().map(|result| result.into_result()) {
+            Some(Ok(StreamResponse::Batch { result })) => {
+                match result.step_errors.into_iter().flatten().next() {
+                    Some(error) => Err(Failure::of_statement(error)),
+                    None => Ok((position, result.step_results.into_iter().flatten().collect())),
+                }
+            }
+            Some(Err(error)) => Err(Failure::of_statement(error)),
+            _ => Err(Failure::outcome_unknown("the answer doesn't match the request")),
+        }
     }
 
     /// Version 1 has no streams, and tells of a failed statement by status.

@@ -14,6 +14,7 @@ mod protection;
 mod quotas;
 mod revocation;
 mod sizes;
+mod tools;
 mod transactions;
 mod usage;
 mod wakes;

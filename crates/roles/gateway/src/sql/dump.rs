@@ -1,0 +1,178 @@
+//! `GET /dump`: a database as SQL text, read through a cursor under the caller's own token.
+//!
+//! The schema is read first, to know what to select. The cursor's transaction checks that it hasn't changed since. A dump
+//! keeps rowids, and writes a virtual table as sqlite3 does: its definition, and the tables behind it.
+
+use std::collections::VecDeque;
+use std::fmt::Write;
+
+use axum::response::Response;
+use tidewell_engine::quoted;
+use tidewell_hrana::{Batch, CursorEntry, CursorRequest, Stmt, Value};
+
+use super::http::{respond, streamed};
+use super::translate::{Cursor, Translator};
+use crate::body::Charge;
+use crate::failure::{Failure, Result};
+
+const VERSION: &str = "PRAGMA schema_version";
+/// SQLite's own tables come after the others, whose rows change them.
+const SCHEMA: &str = r#"
+    SELECT s.name, s.sql, CASE WHEN s.type = 'table' AND s.rootpage = 0 THEN 'virtual' ELSE s.type END,
+        CASE WHEN s.type = 'table' AND s.rootpage > 0 THEN (
+            SELECT concat_ws(',',
+                CASE WHEN NOT EXISTS (SELECT 1 FROM pragma_index_info(s.name)) AND (
+                    NOT EXISTS (SELECT 1 FROM pragma_table_xinfo(s.name) WHERE pk)
+                    OR EXISTS (SELECT 1 FROM pragma_index_list(s.name) WHERE origin = 'pk')
+                ) THEN (
+                    SELECT max(column1) FROM (VALUES ('rowid'), ('oid'), ('_rowid_'))
+                    WHERE column1 NOT IN (SELECT lower(name) FROM pragma_table_xinfo(s.name))
+                ) END,
+                group_concat(format('"%w"', c.name), ',')
+            ) FROM pragma_table_xinfo(s.name) AS c WHERE c.hidden = 0
+        ) END
+    FROM sqlite_schema AS s
+    WHERE s.sql NOT NULL AND (s.name NOT GLOB 'sqlite_*' OR s.name IN ('sqlite_sequence', 'sqlite_stat1'))
+    ORDER BY s.name GLOB 'sqlite_*', s.rowid"#;
+
+fn write_literal(text: &mut String, value: &Value) {
+    let mut hex = |before: &str, bytes: &[u8], after: &str| {
+        text.push_str(before);
+        bytes.iter().try_for_each(|byte| write!(text, "{byte:02x}")).and(text.write_str(after))
+    };
+    match value {
+        Value::Blob(bytes) => hex("X'", bytes, "'"),
+        // A shell would end the statement at a NUL, and drop a carriage return.
+        Value::Text(string) if string.contains(['\0', '\r']) => {
+            hex("CAST(X'", string.as_bytes(), "' AS TEXT)")
+        }
+        Value::Text(string) => write!(text, "'{}'", string.replace('\'', "''")),
+        Value::Null => text.write_str("NULL"),
+        Value::Integer(integer) => write!(text, "{integer}"),
+        Value::Float(float) if float.is_infinite() => write!(text, "{}e999", float.signum()),
+        Value::Float(float) => write!(text, "{float:?}"),
+    }
+    .expect("a string can grow");
+}
+
+/// The text for one of the cursor's steps.
+#[derive(Default)]
+struct Section {
+    heading: String,
+    /// What comes before each row's values.
+    insert: String,
+}
+
+/// Gives the queries, and a section for each and for the `COMMIT`.
+fn plan(schema: &[Vec<Value>]) -> (Vec<Stmt>, VecDeque<Section>) {
+    let (mut queries, mut sections) = (Vec::new(), VecDeque::new());
+    let (mut virtual_tables, mut rest) = (String::new(), String::new());
+    for row in schema {
+        let [name, sql, kind, columns] = [0, 1, 2, 3].map(|at| row[at].as_text().unwrap_or_default());
+        // A definition may end in a comment.
+        let (table, definition) =
+            (quoted(name), format!("{sql}{};\n", if sql.contains("--") { "\n" } else { "" }));
+        match kind {
+            "table" => {
+                let heading = match name {
+                    "sqlite_sequence" => "DELETE FROM sqlite_sequence;\n".into(),
+                    "sqlite_stat1" => "ANALYZE sqlite_schema;\n".into(),
+                    _ => definition,
+                };
+                queries.push(Stmt::new(format!("SELECT {columns} FROM {table}")));
+                sections.push_back(Section {
+                    heading,
+                    insert: format!("INSERT INTO {table}({columns}) VALUES("),
+                });
+            }
+            "virtual" => {
+                let [name, sql] = [name, sql].map(|text| text.replace('\'', "''"));
+                virtual_tables += &format!(
+                    "INSERT INTO sqlite_schema(type,name,tbl_name,rootpage,sql)VALUES('table','{name}','{name}',0,'{sql}');\n"
+                );
+            }
+            _ => rest += &definition,
+        }
+    }
+    if !virtual_tables.is_empty() {
+        rest = format!("PRAGMA writable_schema=ON;\n{virtual_tables}{rest}PRAGMA writable_schema=OFF;\n");
+    }
+    sections.push_back(Section { heading: rest, ..Section::default() });
+    (queries, sections)
+}
+
+struct Dump {
+    cursor: Cursor,
+    sections: VecDeque<Section>,
+    /// Its heading is written with its first row, or at its end.
+    present: Section,
+    _plan: Charge,
+}
+
+impl Dump {
+    /// Empty at the end.
+    async fn next_part(&mut self, charge: &mut Charge) -> Result<String> {
+        let mut text = String::new();
+        while text.is_empty() && !self.cursor.is_done() {
+            for entry in self.cursor.fetch(usize::MAX, charge).await? {
+                self.write(&mut text, entry)?;
+            }
+        }
+        Ok(text)
+    }
+
+    fn write(&mut self, text: &mut String, entry: CursorEntry) -> Result<()> {
+        match entry {
+            CursorEntry::StepBegin { .. } => self.present = self.sections.pop_front().unwrap_or_default(),
+            CursorEntry::Row { row } => {
+                text.extend([&*std::mem::take(&mut self.present.heading), &self.present.insert]);
+                for (at, value) in row.iter().enumerate() {
+                    text.push_str(if at == 0 { "" } else { "," });
+                    write_literal(text, value);
+                }
+                text.push_str(");\n");
+            }
+            // An empty `sqlite_sequence` may have outlived every table that would create it.
+            CursorEntry::StepEnd { .. } if self.present.heading.starts_with("DELETE") => {}
+            CursorEntry::StepEnd { .. } => {
+                text.extend([&*self.present.heading, if self.sections.is_empty() { "COMMIT;\n" } else { "" }])
+            }
+            CursorEntry::StepError { error, .. } | CursorEntry::Error { error } => {
+                return Err(Failure::of_statement(error));
+            }
+        }
+        Ok(())
+    }
+}
+
+pub async fn dump(translator: Translator<'_>) -> Result<Response> {
+    let mut charge = Charge::default();
+    let (_, read) = translator
+        .whole_batch(Batch::transaction("BEGIN", [VERSION, SCHEMA].map(Stmt::new)), &mut charge)
+        .await?;
+    let (queries, sections) = plan(&read[2].rows);
+    let batch = Batch::transaction("BEGIN", [Stmt::new(VERSION)].into_iter().chain(queries));
+    let (_, mut cursor) =
+        translator.cursor(CursorRequest { baton: None, batch }, &mut Charge::default()).await?;
+    let mut steps_ended = 0;
+    while steps_ended < 2 {
+        match cursor.fetch(1, &mut charge).await?.pop() {
+            Some(CursorEntry::StepEnd { .. }) => steps_ended += 1,
+            Some(CursorEntry::StepBegin { .. }) => {}
+            Some(CursorEntry::Row { row }) if row == read[1].rows[0] => {}
+            Some(CursorEntry::StepError { error, .. } | CursorEntry::Error { error }) => {
+                return Err(Failure::of_statement(error));
+            }
+            _ => return Err(Failure::unavailable("the schema changed as the dump began")),
+        }
+    }
+    let position = cursor.position();
+    let dump = Dump { cursor, sections, present: Section::default(), _plan: charge };
+    let start = String::from("PRAGMA foreign_keys=OFF;\nBEGIN TRANSACTION;\n");
+    let parts = futures::stream::try_unfold((start, dump), |(start, mut dump)| async move {
+        let mut charge = Charge::default();
+        let text = start + &dump.next_part(&mut charge).await?;
+        Ok((!text.is_empty()).then(|| (charge.attach(text.into_bytes()), (String::new(), dump))))
+    });
+    Ok(respond(position, "application/sql", streamed(parts)))
+}
