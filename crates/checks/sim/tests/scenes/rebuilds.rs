@@ -1,5 +1,7 @@
 //! The catalog's backup, and what a rebuild makes of it and of records that never committed.
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use object_store::ObjectStoreExt;
 use object_store::path::Path as Key;
 use serde_json::{Value, json};
@@ -179,5 +181,51 @@ fn a_replica_that_is_cut_off_takes_no_token_once_a_rebuild_has_suspended_it() {
         let read = replica.execute("SELECT x FROM t", &[]).await;
         assert!(read.is_err(), "the replica has outlived its era");
         assert_eq!(holds(lab).await, [true; 2]);
+    });
+}
+
+#[test]
+fn a_catalog_that_is_lost_while_pieces_overtake_each_other_has_a_whole_backup() {
+    play_without_detours(&[], async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        for round in 0..3 {
+            lab.store_faults(json!({"latency_ms": [10, 900], "error_rate": 0.1})).await;
+            let create = async |number: u64| {
+                sleep_ms(20 * number).await;
+                let name = format!("shop-{round}-{number}");
+                api.call("POST", "databases", json!({"name": name})).await.ok().map(|_| name)
+            };
+            let calls: FuturesUnordered<_> = (0..1000).map(create).collect();
+            let made: Vec<_> = calls.filter_map(std::future::ready).take(40).collect().await;
+            lab.empty_catalog();
+            lab.store_faults(json!({"latency_ms": [10, 20], "error_rate": 0.0})).await;
+            rebuild(lab).await;
+            assert_eq!(holds(lab).await, [false; 2]);
+            assert_eq!(made.len(), 40);
+            for name in made {
+                api.show(&name).await;
+            }
+            scene.heal().await;
+        }
+    });
+}
+
+#[test]
+fn a_piece_of_the_backup_that_hangs_holds_up_no_later_change() {
+    play_without_detours(&[], async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        lab.store_faults(json!({"latency_ms": [10, 20], "error_rate": 0.0})).await;
+        api.create("first").await;
+        sleep_ms(5000).await;
+        // A request keeps the latency that it began with.
+        lab.store_faults(json!({"latency_ms": [2500, 2500]})).await;
+        let before = keys(lab, "catalog/backup").await.len();
+        let overtake = async {
+            sleep_ms(300).await;
+            lab.store_faults(json!({"latency_ms": [10, 20]})).await;
+            api.create("third").await;
+        };
+        tokio::join!(api.create("second"), overtake);
+        assert_eq!(keys(lab, "catalog/backup").await.len(), before + 1, "the later piece holds both");
     });
 }

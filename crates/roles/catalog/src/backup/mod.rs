@@ -4,7 +4,7 @@
 //! catalog/backup/ERA-INDEX-base-PART    the whole table as of that index of Raft's log, in parts
 //! catalog/backup/ERA-INDEX-end          that base is complete
 //! catalog/backup/ERA-INDEX-done         it once was, which shows a rebuild that lacks it how much is missing
-//! catalog/backup/ERA-INDEX-log          the applied entries up to that index, since the object before
+//! catalog/backup/ERA-INDEX-log          the applied entries up to that index, since an earlier object
 //! ```
 //!
 //! The state machine is deterministic, so a base and the entries since give the table. Keys sort by age, and what
@@ -15,6 +15,7 @@
 
 mod branches;
 pub mod census;
+mod changes;
 mod listing;
 pub mod marker;
 mod names;
@@ -32,26 +33,20 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use openraft::{EntryPayload, RaftLogReader};
 use serde::{Deserialize, Serialize};
-use tidewell_catalog_state::backup::{Musts, is_news};
+use tidewell_catalog_state::backup::Musts;
 use tidewell_catalog_state::{Backup, Op};
 use tidewell_core::{Format, Timestamp};
-use tidewell_wire::fleet::Progress;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 pub use self::saved::{Saved, catch_up, progress};
 use crate::disk::Pairs;
 use crate::leader::Leader;
 use crate::member::Member;
 use crate::raft::Batch;
-use crate::raft::succession::store::minding;
 
 const FOLDER: &str = "catalog/backup/";
-const EVERY: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const PUTS_IN_FLIGHT: usize = 8;
-/// A new base is due once the entries since the last outweigh it, or would take too many requests to read.
-const LOG_BYTES_MIN: u64 = 16 << 20;
-const LOG_OBJECTS_MAX: u64 = 10_000;
 
 #[derive(Serialize, Deserialize)]
 enum Piece {
@@ -123,41 +118,8 @@ pub async fn keep(leader: &Leader) -> anyhow::Result<()> {
     member.saved.through.send_replace(0);
     member.saved.stored.send_replace((backup.through.unwrap_or(0), member.state.read(Musts::of)));
     tokio::select! {
-        failed = store_changes(member, backup) => failed,
+        failed = changes::store(member, backup) => failed,
         never = saved::note(leader) => never,
-    }
-}
-
-async fn store_changes(member: &Member, mut backup: Backup) -> anyhow::Result<()> {
-    loop {
-        timeout(EVERY, member.saved.wanted.notified()).await.ok();
-        // Up to here the log holds no news that the store lacks.
-        let (quiet_through, mut musts) = *member.saved.stored.borrow();
-        let behind = member.metrics.backup_behind.get();
-        let applied = member.state.applied_index();
-        let since = batches(member, quiet_through + 1, applied).await?;
-        if since.is_none_or(|since| since.iter().flat_map(|(_, batch)| &batch.ops).any(is_news)) {
-            match minding(member, save(member, backup, applied)).await {
-                Ok(saved) => backup = saved,
-                Err(error) => {
-                    tracing::warn!(%error, "can't back the catalog up");
-                    continue;
-                }
-            }
-            // A base may reach further than `applied`.
-            let at = |index| Progress { era: backup.era, index };
-            let last = backup.through.unwrap_or(0);
-            match batches(member, quiet_through + 1, last).await? {
-                Some(saved) => saved
-                    .iter()
-                    .for_each(|(index, it)| it.ops.iter().for_each(|op| musts.see(at(*index), op))),
-                // Any of the entries that the log has dropped may have been a revocation.
-                None => musts = Musts { changed: at(last), revoked: at(last) },
-            }
-            member.proposer.propose(Op::Saved(backup, musts)).await.ok();
-        }
-        member.saved.stored.send_replace((backup.through.unwrap_or(0).max(applied), musts));
-        member.metrics.backup_behind.dec_by(behind);
     }
 }
 
@@ -180,19 +142,6 @@ async fn put(member: &Member, key: String, piece: Piece) -> anyhow::Result<u64> 
     let bytes = Bytes::from(stored.encode());
     member.store.put(&stored.key, bytes.clone()).await?;
     Ok(bytes.len() as u64)
-}
-
-async fn save(member: &Member, backup: Backup, last: u64) -> anyhow::Result<Backup> {
-    let base_due =
-        backup.log_bytes > LOG_BYTES_MIN.max(2 * backup.base_bytes) || backup.log_objects > LOG_OBJECTS_MAX;
-    if let Some(first) = backup.through.filter(|_| !base_due).map(|through| through + 1)
-        && let Some(batches) = batches(member, first, last).await?
-    {
-        let bytes = put_log(member, backup.era, first, last, batches).await?;
-        let (log_bytes, log_objects) = (backup.log_bytes + bytes, backup.log_objects + 1);
-        return Ok(Backup { through: Some(last), log_bytes, log_objects, ..backup });
-    }
-    save_base(member, backup).await
 }
 
 async fn put_log(
