@@ -74,7 +74,7 @@ impl Block {
             .ok_or_else(|| io::Error::other("a block of the catalog is missing"))
     }
 
-    fn covers(&self, key: &[u8]) -> bool {
+    pub fn covers(&self, key: &[u8]) -> bool {
         *self.from <= *key && self.until.as_ref().is_none_or(|until| *key < **until)
     }
 

@@ -8,6 +8,8 @@ use std::collections::BTreeMap;
 use std::ops::{Bound, ControlFlow};
 use std::sync::Arc;
 
+use bytes::Bytes;
+use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use tidewell_catalog_state::{Table, TableMut, is_dense};
@@ -21,6 +23,7 @@ pub type FileTable = redb::ReadOnlyTable<&'static [u8], &'static [u8]>;
 /// About what a row's key and value take in the cache, and what each entry adds to them.
 const CACHED_BYTES_USUAL: usize = 512;
 const CACHED_OVERHEAD_BYTES: usize = 96;
+const UNPACKED_MAX: usize = 1024;
 
 #[derive(Clone)]
 struct BySize;
@@ -40,12 +43,21 @@ pub struct Layers {
     pub(super) file: FileTable,
     /// Agrees with `file`.
     cached: Cache<Vec<u8>, Vec<u8>, BySize>,
+    /// Blocks of `file` that were lately read, by their lowest keys. They serve scans, and keys that are absent.
+    unpacked: Mutex<BTreeMap<Bytes, Arc<Block>>>,
 }
 
 impl Layers {
     pub(super) fn new(file: FileTable, cache_bytes: usize) -> Self {
         let cached = Cache::with_weighter(cache_bytes / CACHED_BYTES_USUAL, cache_bytes as u64, BySize);
-        Self { recent: Changes::new(), scattered: 0, flushing: Arc::default(), file, cached }
+        Self {
+            recent: Changes::new(),
+            scattered: 0,
+            flushing: Arc::default(),
+            file,
+            cached,
+            unpacked: Mutex::default(),
+        }
     }
 
     /// Gives the changes for a flush to write.
@@ -61,6 +73,7 @@ impl Layers {
                 self.cached.insert(key, value.clone());
             }
         }
+        self.unpacked.get_mut().clear();
         self.file = file;
     }
 
@@ -69,9 +82,22 @@ impl Layers {
         self.scattered += usize::from(is_new && !is_dense(key));
     }
 
-    fn block(&self, key: &[u8]) -> Block {
-        Block::find(&self.file, key)
-            .unwrap_or_else(|error| panic!("this catalog member's disk is damaged: {error}"))
+    fn block(&self, key: &[u8]) -> Arc<Block> {
+        let up_to = (Bound::Unbounded, Bound::Included(key));
+        if let Some((_, block)) = self.unpacked.lock().range::<[u8], _>(up_to).next_back()
+            && block.covers(key)
+        {
+            return block.clone();
+        }
+        let found = Block::find(&self.file, key);
+        let block =
+            Arc::new(found.unwrap_or_else(|error| panic!("this catalog member's disk is damaged: {error}")));
+        let mut unpacked = self.unpacked.lock();
+        if unpacked.len() >= UNPACKED_MAX {
+            unpacked.clear();
+        }
+        unpacked.insert(block.from.clone(), block.clone());
+        block
     }
 }
 
@@ -92,13 +118,14 @@ impl Table for Layers {
         let bounds = (Bound::Included(from), Bound::Unbounded);
         let mut changes =
             [&*self.flushing, &self.recent].map(|layer| layer.range::<[u8], _>(bounds).peekable());
-        let mut next = Some(bytes::Bytes::copy_from_slice(from));
+        let mut next = Some(Bytes::copy_from_slice(from));
         let blocks = std::iter::from_fn(|| {
             let block = self.block(&next.take()?);
-            next = block.until;
-            Some(block.pairs)
+            next.clone_from(&block.until);
+            let first = block.pairs.partition_point(|(key, _)| **key < *from);
+            Some((first..block.pairs.len()).map(move |at| block.pairs[at].clone()))
         });
-        let mut file = blocks.flatten().skip_while(|(key, _)| **key < *from);
+        let mut file = blocks.flatten();
         let mut stored = file.next();
         loop {
             let changed = changes.iter_mut().filter_map(|layer| layer.peek().map(|(key, _)| &key[..])).min();
