@@ -26,7 +26,7 @@ use tokio::runtime::Handle;
 
 use crate::desk::Manner;
 use crate::pool::Pool;
-pub use crate::pool::block_in_place;
+pub use crate::pool::{block_in_place, wake_out_of_line};
 pub use crate::priority::never_preempt;
 pub use crate::spin::Spin;
 

@@ -58,6 +58,7 @@ thread_local! {
     static POOL: OnceCell<Arc<Pool>> = const { OnceCell::new() };
     /// Set while this thread runs one of that pool's tasks, and will be back for more soon.
     static RUNNING: Cell<*const Pool> = const { Cell::new(ptr::null()) };
+    static WAKES_OUT_OF_LINE: Cell<bool> = const { Cell::new(false) };
     static DESK: Arc<Desk> = Arc::default();
 }
 
@@ -186,6 +187,9 @@ impl Pool {
 
     fn schedule(&self, task: Runnable, is_yielding: bool) {
         if !is_yielding {
+            if WAKES_OUT_OF_LINE.get() {
+                task.metadata().line.store(0, Relaxed);
+            }
             return self.arrive(task, Arrival::Woken);
         }
         let (was_in_line, mut state) = (task.metadata().line.swap(0, Relaxed) != 0, self.state.lock());
@@ -510,6 +514,14 @@ fn wake_leader(mut state: Locked<'_>) {
     if let Some(leader) = leader {
         leader.wake();
     }
+}
+
+/// Wakes tasks that no longer need their line. They leave it for good, so this thread can run them beside the line's.
+#[inline(never)]
+pub fn wake_out_of_line(wakers: impl IntoIterator<Item = Waker>) {
+    WAKES_OUT_OF_LINE.set(true);
+    wakers.into_iter().for_each(Waker::wake);
+    WAKES_OUT_OF_LINE.set(false);
 }
 
 /// Runs work that can't yield for a long while. Its thread first hands its other duties to another, on this executor

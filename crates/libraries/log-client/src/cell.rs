@@ -106,7 +106,7 @@ impl<M: Watched> Cell<M> {
         let woken: Vec<_> = waiting.drain(..reached).collect();
         let progressed = machine.progress() != before;
         drop(state);
-        woken.into_iter().for_each(|(_, waker)| waker.wake());
+        tidewell_executor::wake_out_of_line(woken.into_iter().map(|(_, waker)| waker));
         if progressed {
             self.progressed.notify_waiters();
         }

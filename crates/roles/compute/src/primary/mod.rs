@@ -50,6 +50,8 @@ pub struct Primary {
     /// The position of the last pointer record whose request gave up waiting for it. No snapshot below it may be
     /// taken, since it could be that request's next, and miss its own write.
     overdue: AtomicU64,
+    /// The last record that went into the versions as it was queued.
+    pushed: AtomicU64,
     tail: Mutex<Tail>,
 }
 
@@ -82,6 +84,7 @@ impl Primary {
             line: Line::new(),
             quota: quota::Quota::default(),
             overdue: AtomicU64::new(0),
+            pushed: AtomicU64::new(0),
             tail: Mutex::new(Tail { page_count, dated, timestamp, tally: Tally::default(), pointer: None }),
         })
     }
@@ -98,6 +101,14 @@ impl Primary {
     pub async fn durable(&self, position: Position) -> Result<(), ComputeError> {
         self.writer.committed(position).await.map_err(|_| ComputeError::NotHere)?;
         if self.catch_up() >= position { Ok(()) } else { Err(ComputeError::NotHere) }
+    }
+
+    /// As [`Primary::durable`], but where a later commit is under way, it leaves the versions for that one's writer or the
+    /// next reader to bring up. On a busy database that is the thread which has their pages in its cache.
+    pub async fn answerable(&self, position: Position) -> Result<(), ComputeError> {
+        self.writer.committed(position).await.map_err(|_| ComputeError::NotHere)?;
+        let is_followed = self.pushed.load(Relaxed) > position.0;
+        if is_followed || self.catch_up() >= position { Ok(()) } else { Err(ComputeError::NotHere) }
     }
 
     /// No later commit will have an earlier time than now. The versions may not have this one yet.
@@ -236,6 +247,7 @@ impl Turn {
         match effect {
             Effect::Images(images) => {
                 pages.versions().push(tip, images.into_iter().map(|(page, image)| (page, Some(image))));
+                self.primary.pushed.store(tip.position.0, Relaxed);
             }
             Effect::Pointer { changed, stored_bytes } => {
                 tail.pointer = Some((tip, changed));

@@ -150,7 +150,7 @@ impl Exchange {
                 if !committed && matches!(confirmation, Confirmation::NotAsked | Confirmation::Inherited) {
                     *confirmation = Confirmation::Asked(primary.writer.confirm().boxed());
                 }
-                primary.durable(seen).await?;
+                primary.answerable(seen).await?;
                 match std::mem::replace(confirmation, Confirmation::Given) {
                     Confirmation::Asked(answer) if !committed => {
                         answer.await.map_err(|_| ComputeError::NotHere)
@@ -188,10 +188,12 @@ impl Exchange {
             released = self.permit.allow_answer().await;
         }
         let Err(failure) = released else {
-            return Ok(report
-                .position
-                .or(self.transaction_at)
-                .unwrap_or_else(|| self.visit.pages.versions().committed()));
+            return Ok(report.position.or(self.transaction_at).unwrap_or_else(|| {
+                match self.visit.primary() {
+                    Some(primary) => primary.catch_up(),
+                    None => self.visit.pages.versions().committed(),
+                }
+            }));
         };
         let durable = self.visit.primary().map(|primary| primary.catch_up()).unwrap_or_default();
         let marks = session.commit_marks();
