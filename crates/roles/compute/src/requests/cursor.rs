@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::{Either, select};
 use tidewell_core::Position;
 use tidewell_engine::crash::blamed;
 use tidewell_engine::{CursorChunk, Outcome, Session};
@@ -18,7 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::exchange::{Cut, Exchange};
 use super::parts::{Outlet, PART_BYTES, Reply};
-use super::{guess, parse};
+use super::{guess, leave_line_unless, parse};
 use crate::failure;
 use crate::host::Host;
 use crate::streams::{BLOCKING_IDLE_MAX, TRANSACTION_IDLE_MAX};
@@ -33,12 +34,13 @@ pub async fn answer(host: &Arc<Host>, sql: Sql, gateway: Link, paid: super::bulk
     let CursorRequest { baton, batch } = parse(sql.body.clone()).await?;
     batch.validate().map_err(failure::for_request)?;
     crate::wake::send_clues(&host.context, &sql.target, batch.steps.iter().map(|step| &step.stmt));
+    leave_line_unless(guess::likely_to_write(batch.steps.iter().map(|step| &step.stmt))).await;
     let likely_to_commit = |open| guess::likely_to_commit(open, batch.steps.iter().map(|step| &step.stmt));
     let (exchange, session) =
         Exchange::begin(host, &sql, gateway, (baton.as_deref(), Form::Cursor(&batch)), likely_to_commit)
             .await?;
     let (context, (first, reply)) = (host.context.clone(), oneshot::channel());
-    host.context.spawn(async move {
+    let responding = Box::pin(async move {
         let response = Response {
             exchange,
             outlet: context.parts.outlet(first),
@@ -51,7 +53,15 @@ pub async fn answer(host: &Arc<Host>, sql: Sql, gateway: Link, paid: super::bulk
         };
         paid.over(blamed(sql.target.database, response.run(session, batch))).await;
     });
-    reply.await.unwrap_or(Err(ComputeError::OutcomeUnknown))
+    // Until its first part has left it runs in this task, which has its place in the database's line and its team's turns.
+    let reply = match select(responding, reply).await {
+        Either::Left(((), reply)) => reply.await,
+        Either::Right((reply, rest)) => {
+            host.context.spawn(rest);
+            reply
+        }
+    };
+    reply.unwrap_or(Err(ComputeError::OutcomeUnknown))
 }
 
 struct Response<'a> {

@@ -48,6 +48,13 @@ pub fn place(host: &Host, sql: &Sql) -> Place {
     Place { line, group: host.group(&sql.target) }
 }
 
+/// So that one database's readers can use many threads.
+async fn leave_line_unless(is_writing: bool) {
+    if !is_writing {
+        tokio::task::yield_now().await;
+    }
+}
+
 pub async fn sql(host: Arc<Host>, sql: Sql, gateway: Link) -> Reply {
     gateway.executor().note_request(sql.target.database.0 as u64);
     if !host.may_wake(&sql.target) {

@@ -13,7 +13,7 @@ use tokio::sync::oneshot;
 
 use super::exchange::{Cut, Exchange};
 use super::parts::{PART_BYTES, Reply};
-use super::{guess, parse};
+use super::{guess, leave_line_unless, parse};
 use crate::failure;
 use crate::host::Host;
 
@@ -36,10 +36,7 @@ async fn run(host: &Arc<Host>, sql: Sql, gateway: Link) -> Result<Box<Ran>, Comp
     let request: PipelineRequest = parse(sql.body.clone()).await?;
     request.validate().map_err(failure::for_request)?;
     crate::wake::send_clues(&host.context, &sql.target, guess::statements(&request.requests));
-    if !guess::likely_to_write(guess::statements(&request.requests)) {
-        // Leaves its line, so that one database's readers can use many threads.
-        tokio::task::yield_now().await;
-    }
+    leave_line_unless(guess::likely_to_write(guess::statements(&request.requests))).await;
     let form = Form::Pipeline(&request.requests);
     let likely_to_commit = |open| guess::likely_to_commit(open, guess::statements(&request.requests));
     let (exchange, mut session) =
