@@ -49,12 +49,22 @@ pub fn to_json<T: Serialize>(value: &T) -> Vec<u8> {
 }
 
 pub fn needs_escapes(text: &[u8]) -> bool {
-    // With no early exit this compiles to vector instructions.
-    let mut found = false;
-    for &byte in text {
-        found |= (byte < b' ') | (byte == b'"') | (byte == b'\\');
+    #[inline(always)]
+    fn has_any(bytes: &[u8]) -> bool {
+        let mut found = 0;
+        for &byte in bytes {
+            found |= u8::from(byte < b' ') | u8::from(byte == b'"') | u8::from(byte == b'\\');
+        }
+        found != 0
     }
-    found
+    // A block compiles to a few vector instructions. The last overlaps the one before.
+    let Some(last) = text.last_chunk::<16>() else { return has_any(text) };
+    for block in text.as_chunks::<16>().0 {
+        if has_any(block) {
+            return true;
+        }
+    }
+    has_any(last)
 }
 
 /// Appends one line of a cursor's response.

@@ -10,7 +10,7 @@ use proptest::test_runner::RngSeed;
 use tidewell_hrana::*;
 
 fn text() -> impl Strategy<Value = String> {
-    prop_oneof!["[a-z ]{0,40}", "[a\"\\\\\n\0é😀/}]{0,8}"]
+    prop_oneof!["[a-z ]{0,40}", "a{0,40}[\"\\\\\t]a{0,40}", "[a\"\\\\\n\0é😀/}]{0,8}"]
 }
 
 fn value() -> impl Strategy<Value = Value> {
