@@ -82,3 +82,5 @@ The later rows can't be told apart. The first guess was the new search for diffe
 The compute's profile is flat. But in one run each, its busiest thread had 41% of the samples at a34308e and 27% at 9ba5c5d. So a database's [line](lines.md) may now change threads more often, and pay for cold memory.
 A second such set gave medians of 56 thousand at a34308e, 43 at e76e8e1, and 40 to 42 at three commits after it. So the loss is in the 37 commits up to e76e8e1. Those that touch a commit's path
 include a7a6d00, e5e246e and e76e8e1 itself. Bisecting them is the next step.
+
+Counting instructions later showed both guesses to be wrong: the loss came in many small steps, mostly after e76e8e1. [The work around a commit](request-cost.md) takes it back.
