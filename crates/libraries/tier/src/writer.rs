@@ -19,6 +19,8 @@ use crate::{Allowance, READ_TIME_MAX, Shared, State};
 const IDLE_PAUSE: Duration = Duration::from_secs(1);
 /// A round gathers ranges for up to this long, since it takes two syncs, which a log on the same disk may wait for.
 const GATHER_TIME: Duration = Duration::from_millis(200);
+/// Writes may be this far ahead of their pace, which makes up for the time that syncs take.
+const ADVANCE_MAX: Duration = Duration::from_millis(50);
 const FAILURE_PAUSE: Duration = Duration::from_secs(5);
 
 pub fn run(shared: Arc<Shared>) {
@@ -109,7 +111,7 @@ fn round(shared: &Shared, files: &Files, pace: &mut Allowance) -> io::Result<()>
 fn write(shared: &Shared, files: &Files, pace: &mut Allowance, slot: Slot, entry: &Entry) -> io::Result<()> {
     let Some(bytes) = shared.state.lock().index.unwritten(slot, entry) else { return Ok(()) };
     files.write(entry, &bytes, |length| {
-        std::thread::sleep(pace.overdraft());
+        std::thread::sleep(pace.overdraft().saturating_sub(ADVANCE_MAX));
         pace.spend(length);
         shared.counters.written_bytes.fetch_add(length, Relaxed);
     })?;
