@@ -147,6 +147,7 @@ async fn note(database: &Database, statements: &[Reads]) -> Option<bool> {
         let mut is_first = false;
         database.amend(|demands| is_first = demands.learn_at.replace(learn_at).is_none());
         is_first.then(|| database.keeper_has_news.notify_one());
+        tokio::spawn(reader.copy_rest());
     }
     Some(is_session)
 }

@@ -9,6 +9,7 @@
 
 mod clippings;
 mod plan;
+mod rest;
 mod runs;
 
 use std::collections::HashMap;
@@ -48,6 +49,7 @@ struct WarmUp {
     is_planned: AtomicBool,
     /// A piece has been needed that neither the cache nor the tier had.
     was_cold: AtomicBool,
+    is_copying: AtomicBool,
 }
 
 impl WarmUps {
@@ -62,10 +64,18 @@ impl WarmUps {
     /// Begins it, with the hot set's pages, unless it has begun.
     fn begin(&self, store: &Store, database: DatabaseId, head: &HeadRef) -> Arc<WarmUp> {
         let new = || {
-            let (clippings, runs, is_speculating, is_planned, was_cold) = Default::default();
+            let (clippings, runs, is_speculating, is_planned, was_cold, is_copying) = Default::default();
             let began = Instant::now();
-            let new =
-                Arc::new(WarmUp { database, began, clippings, runs, is_speculating, is_planned, was_cold });
+            let new = Arc::new(WarmUp {
+                database,
+                began,
+                clippings,
+                runs,
+                is_speculating,
+                is_planned,
+                was_cold,
+                is_copying,
+            });
             head.hot_pages().inspect(|&object| new.fetch_clippings(store, object));
             new
         };
@@ -178,17 +188,18 @@ impl Reader {
     /// Sends for the rest of the plan, which takes the head.
     pub async fn finish_warm_up(self) {
         let Some(warm_up) = self.store.warm_ups().get(self.database) else { return };
-        if warm_up.is_planned.swap(true, Relaxed) || self.load_parts().await.is_err() {
-            return;
-        }
-        let (first, reader) = (warm_up.clippings.first_part().await, self.clone());
-        let heat = first.map(|part| part.heat.clone()).unwrap_or_default();
-        let plan = blocking(move || {
-            let is_wanted = |extent| !reader.has_cached(extent);
-            Ok(Forest::of(&reader.snapshot).plan(&heat, reader.store.warm_bytes(), is_wanted))
-        });
-        if let Ok(plan) = plan.await {
+        if !warm_up.is_planned.swap(true, Relaxed)
+            && let Some(plan) = self.plan(&warm_up, self.store.warm_bytes()).await
+        {
             warm_up.fetch_runs(&self.store, plan.ranges());
         }
+    }
+
+    async fn plan(&self, warm_up: &WarmUp, bytes: u64) -> Option<Plan> {
+        self.load_parts().await.ok()?;
+        let (first, reader) = (warm_up.clippings.first_part().await, self.clone());
+        let heat = first.map(|part| part.heat.clone()).unwrap_or_default();
+        let plan = move || Ok(Forest::of(&reader.snapshot).plan(&heat, bytes, |it| !reader.has_cached(it)));
+        blocking(plan).await.ok()
     }
 }

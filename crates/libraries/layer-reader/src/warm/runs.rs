@@ -78,7 +78,30 @@ fn unkept(store: &Store, key: &str, range: Range<u64>) -> Vec<Range<u64>> {
     parts
 }
 
+/// The parts of a range that neither a run nor the tier has.
+fn lacking(
+    runs: &mut BTreeMap<Place, Run>,
+    store: &Store,
+    (object, key): (ObjectId, &str),
+    range: Range<u64>,
+) -> Vec<Range<u64>> {
+    let (mut gaps, mut reached) = (Vec::new(), range.start);
+    for (start, run) in overlapping(runs, object, &range) {
+        gaps.push(reached..start);
+        reached = run.end;
+    }
+    gaps.push(reached..range.end);
+    gaps.into_iter().flat_map(|gap| unkept(store, key, gap)).collect()
+}
+
 impl Runs {
+    /// It first forgets the runs that left memory before the tier had them.
+    pub fn lacking(&self, store: &Store, object: ObjectId, key: &str, range: Range<u64>) -> Vec<Range<u64>> {
+        let runs = &mut self.0.lock();
+        runs.retain(|_, run| run.is_in_tier || !matches!(*run.state.borrow(), State::Freed));
+        lacking(runs, store, (object, key), range)
+    }
+
     pub fn each_landed(&self, mut visit: impl FnMut(Place, Instant, bool, u64)) {
         for (&place, run) in self.0.lock().iter() {
             if matches!(*run.state.borrow(), State::Landed(_)) {
@@ -149,14 +172,9 @@ impl WarmUp {
         let store = store.in_class(ReadClass::Speculative);
         let mut runs = self.runs.0.lock();
         for (pack, range) in ranges.filter(|(_, range)| !range.is_empty()) {
-            let (object, mut gaps, mut reached) = (ObjectId::from(pack), Vec::new(), range.start);
-            for (start, run) in overlapping(&mut runs, object, &range) {
-                gaps.push(reached..start);
-                reached = run.end;
-            }
-            gaps.push(reached..range.end);
+            let object = ObjectId::from(pack);
             let key = object.key(pack.owner.unwrap_or(self.database));
-            for gap in gaps.into_iter().flat_map(|gap| unkept(&store, &key, gap)).rev() {
+            for gap in lacking(&mut runs, &store, (object, &key), range).into_iter().rev() {
                 let bytes = gap.end - gap.start;
                 let count = bytes.div_ceil(RUN_BYTES_MAX);
                 for number in (0..count).rev() {
