@@ -287,3 +287,6 @@ impl Index {
         self.unwritten_bytes -= self.unwritten.remove(&slot).map_or(0, |bytes| bytes.len() as u64);
     }
 }
+
+#[cfg(test)]
+mod tests;
