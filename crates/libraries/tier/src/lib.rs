@@ -341,6 +341,11 @@ impl Tier {
 
     fn purge_where(&self, database: DatabaseId, goes: impl Fn(&Index, &Entry) -> bool) {
         let mut state = self.shared.state.lock();
+        if state.purged.len() == state.purged.capacity() {
+            state.purged.retain(|_, at| at.elapsed() < READ_TIME_MAX);
+            let count = state.purged.len();
+            state.purged.reserve(count);
+        }
         state.purged.insert(database, Instant::now());
         state.purge(database, goes);
     }

@@ -2,18 +2,18 @@
 //!
 //! Each round clears the records of entries that have gone, writes queued entries, syncs them, and then writes their
 //! records. So no record on disk ever covers another entry's bytes, and wiping every sector that no record covers
-//! leaves nothing of a purged database. That is done after each purge and at each start.
+//! leaves nothing of a purged database. That is done after each purge, at each start, and now and then.
 
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crate::entry::Entry;
 use crate::files::Files;
 use crate::index::{Index, SLOTS_MAX, Slot};
 use crate::size::Disk;
-use crate::{Allowance, READ_TIME_MAX, Shared, State};
+use crate::{Allowance, Shared, State};
 
 /// An idle tier looks at its disk's free space this often.
 const IDLE_PAUSE: Duration = Duration::from_secs(1);
@@ -21,10 +21,12 @@ const IDLE_PAUSE: Duration = Duration::from_secs(1);
 const GATHER_TIME: Duration = Duration::from_millis(200);
 /// Writes may be this far ahead of their pace, which makes up for the time that syncs take.
 const ADVANCE_MAX: Duration = Duration::from_millis(50);
+/// Free sectors may hold bytes of a database that has no entry left, and so is never purged.
+const WIPE_EVERY: Duration = Duration::from_secs(30);
 const FAILURE_PAUSE: Duration = Duration::from_secs(5);
 
 pub fn run(shared: Arc<Shared>) {
-    let mut pace = Allowance::new(shared.options.write_bytes_per_s);
+    let (mut pace, mut wiped) = (Allowance::new(shared.options.write_bytes_per_s), Instant::now());
     while !shared.state.lock().is_closed {
         let outcome = open(&shared).and_then(|files| round(&shared, files, &mut pace));
         let mut state = shared.state.lock();
@@ -35,7 +37,9 @@ pub fn run(shared: Arc<Shared>) {
             shared.counters.failures.fetch_add(1, Relaxed);
             shared.has_work.wait_while_for(&mut state, |state| !state.is_closed, FAILURE_PAUSE);
         } else {
-            state.purged.retain(|_, at| at.elapsed() < READ_TIME_MAX);
+            if wiped.elapsed() > WIPE_EVERY {
+                (state.is_soiled, wiped) = (true, Instant::now());
+            }
             let scrubs_done = *shared.progress.borrow();
             let can_wait =
                 |it: &mut State| !it.is_closed && it.scrubs_asked == scrubs_done && !shared.has_round(it);
