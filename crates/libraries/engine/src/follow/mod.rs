@@ -37,7 +37,7 @@ use crate::Database;
 /// In one period.
 const GUESSES_MAX: usize = 2048;
 /// How many guesses may lie between a real query and another guess.
-const DEPTH_MAX: u8 = 12;
+const DEPTH_MAX: u8 = 24;
 
 /// A preamble and a first page.
 const FIRST_QUERIES: u32 = 18;
@@ -164,19 +164,17 @@ impl State {
         self.queries = self.queries.saturating_add(1);
         let is_new = self.spell.asked.insert(query.identity());
         let lesson = self.spell.recent.begin(query, is_new, Instant::now());
+        let (rules, key) = lesson.unwrap_or_default();
+        let chosen = rules.first().map(|rule| rule.from);
+        rules.into_iter().for_each(|rule| self.playbook.confirm(rule, &query.sql));
+        self.spell.running = query.lookups().collect();
+        self.guess_running();
         if is_new {
             self.playbook.count_chance(query.shape, |side| matches!(side, Side::Slot(_)));
         }
-        let chosen = lesson.map(|(rule, key)| {
-            let from = rule.from;
-            self.playbook.confirm(rule, &query.sql);
-            (from, &query.slots[key].values)
-        });
-        self.spell.running = query.lookups().collect();
-        self.guess_running();
         // The application may have chosen another row than the first, and its next queries will keep to that one.
-        if let Some((from, keys)) = chosen
-            && let [key] = &keys[..]
+        if let Some(from @ Port { side: Side::Column(_), .. }) = chosen
+            && let [key] = &query.slots[key].values[..]
         {
             self.spell.latest.entry(from).and_modify(|latest| latest.clone_from(key));
             self.follow(from.shape, |port| (port == from).then(|| key.clone()), Rank::REAL);

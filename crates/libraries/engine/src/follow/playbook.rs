@@ -17,8 +17,6 @@ const RULES_MAX: usize = 192;
 const MET_MAX: usize = 256;
 /// The rest is enough for the rules, if each has every slot.
 const TEXT_BYTES_MAX: usize = PLAYBOOK_BYTES_MAX / 2;
-/// A rule is followed while it comes true for one in this many of its chances.
-const CHANCES_A_HIT_MAX: u8 = 3;
 /// Both counts are halved here, so that a rule follows a changed application within some tens of runs.
 const CHANCES_MAX: u8 = 32;
 
@@ -97,8 +95,11 @@ pub struct Rule {
 }
 
 impl Rule {
+    /// One that follows an answer must come true one time in three, and one that follows an argument two: a query such as
+    /// a user's look-up is part of many pages.
     pub fn pays(&self) -> bool {
-        self.hits.saturating_mul(CHANCES_A_HIT_MAX) >= self.chances
+        let thirds = if matches!(self.from.side, Side::Slot(_)) { 2 } else { 1 };
+        3 * u32::from(self.hits) >= thirds * u32::from(self.chances)
     }
 
     /// One that has come true once counts for less than one that mostly does.

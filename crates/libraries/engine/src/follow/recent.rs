@@ -1,7 +1,8 @@
 //! The queries that a database has lately run, on any stream, in which a new query's keys are traced. No I/O.
 //!
 //! A key is put down to the *earliest* place that showed it, since that is the first moment at which it could have been
-//! followed. Values tell visitors apart, so it doesn't matter how their queries are interleaved.
+//! followed. That place may lead to many kinds of page, as a user's id does. So the key is also put down to the last query
+//! that sought it, which shows the kind. Values tell visitors apart, so it doesn't matter how their queries are interleaved.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -40,51 +41,46 @@ struct Run {
     followers: Vec<(Side, ShapeId)>,
 }
 
+/// One of the runs, and where it showed a key.
+type Place = (usize, Side);
+
 fn half(value: &Value) -> Option<u32> {
     key_hash(value).map(|hash| (hash >> 16) as u32)
 }
 
 impl Recent {
-    /// Notes a query that begins. Gives the rule that would have foreseen it, and the slot that has that rule's key.
-    pub fn begin(&mut self, query: &Query, is_new: bool, now: Instant) -> Option<(Rule, usize)> {
+    /// Notes a query that begins. Gives the rules that would have foreseen it, and the slot that has their key.
+    pub fn begin(&mut self, query: &Query, is_new: bool, now: Instant) -> Option<(Vec<Rule>, usize)> {
         let identity = query.identity();
         // A visitor's next page begins as the last did, and owes nothing to that one's answers.
         self.runs.retain(|run| run.root != identity && now - run.at < KEEP_TIME);
         let traced: Vec<_> = query.slots.iter().map(|slot| self.trace(slot)).collect();
-        let last = traced.iter().copied().enumerate().filter_map(|(slot, from)| Some((from?, slot))).max();
+        // It could have left once the last of its keys was known.
+        let last =
+            traced.iter().enumerate().filter_map(|(slot, places)| Some((*places.first()?, slot))).max();
         let root = last.map_or(identity, |((run, _), _)| self.runs[run].root);
-        let port = |(run, side): (usize, Side)| Port { shape: self.runs[run].shape, side };
-        // Nothing is followed from a query that was asked before, so it says nothing of how often a rule pays.
-        let teaches = |&(from @ (run, _), _): &((usize, Side), usize)| {
-            self.runs[run].is_new
-                && !matches!(port(from), Port { shape, side: Side::Slot(_) } if shape == query.shape)
-        };
-        let lesson = last.filter(teaches).map(|(from @ (run, side), key)| {
-            let source = |(slot, traced): (&Slot, &Option<_>)| match *traced {
-                Some(same) if same == from => Source::Key,
-                Some(other) => Source::Latest(port(other)),
+        let lesson = last.map(|(origin, key)| {
+            let source = |(slot, places): (&Slot, &Vec<Place>)| match places.first() {
+                Some(&same) if same == origin => Source::Key,
+                Some(&other) => Source::Latest(self.port(other)),
                 None => Source::Constant(Constant(slot.values[0].clone())),
             };
-            let is_again = self.runs[run].followers.contains(&(side, query.shape));
-            let rule = Rule {
-                from: port(from),
-                to: query.shape,
-                sources: query.slots.iter().zip(&traced).map(source).collect(),
-                takes_all: query.slots[key].values.len() > 1 || is_again && is_new,
-                hits: (!is_again).into(),
-                chances: 1,
+            let sources: Vec<_> = query.slots.iter().zip(&traced).map(source).collect();
+            let sibling = traced[key][1..].iter().copied().rfind(|(_, side)| matches!(side, Side::Slot(_)));
+            let rule = |place| {
+                let is_again = self.note_follower(place, query.shape)?;
+                let takes_all = query.slots[key].values.len() > 1 || is_again && is_new;
+                let (from, sources) = (self.port(place), sources.clone());
+                Some(Rule { from, to: query.shape, sources, takes_all, hits: (!is_again).into(), chances: 1 })
             };
-            (rule, key, run)
+            ([origin].into_iter().chain(sibling).filter_map(rule).collect(), key)
         });
-        if let Some((rule, _, run)) = lesson.as_ref().filter(|(rule, ..)| rule.hits > 0) {
-            self.runs[*run].followers.push((rule.from.side, rule.to));
-        }
         let slots = query.keyed().flat_map(|(at, slot)| slot.values.iter().map(move |value| (at, value)));
         let shown = slots.filter_map(|(at, value)| Some((half(value)?, Side::Slot(at as u8))));
         let (shape, shown) = (query.shape, shown.take(SHOWN_MAX).collect());
         self.runs.push_back(Run { shape, identity, root, is_new, at: now, shown, followers: Vec::new() });
         self.runs.drain(..self.runs.len().saturating_sub(QUERIES_MAX));
-        lesson.map(|(rule, key, _)| (rule, key))
+        lesson
     }
 
     /// Notes its answer, and gives whether the query was new.
@@ -98,8 +94,22 @@ impl Recent {
         run.is_new
     }
 
-    /// The earliest of the places that have shown the most of a slot's keys.
-    fn trace(&self, slot: &Slot) -> Option<(usize, Side)> {
+    fn port(&self, (run, side): Place) -> Port {
+        Port { shape: self.runs[run].shape, side }
+    }
+
+    /// Gives whether the shape had followed from there already, or `None` if that makes no rule. Nothing is followed from a
+    /// query that was asked before, so it says nothing of how often a rule pays.
+    fn note_follower(&mut self, (run, side): Place, shape: ShapeId) -> Option<bool> {
+        let run = &mut self.runs[run];
+        (run.is_new && (run.shape != shape || matches!(side, Side::Column(_)))).then_some(())?;
+        let is_again = run.followers.contains(&(side, shape));
+        run.followers.extend((!is_again).then_some((side, shape)));
+        Some(is_again)
+    }
+
+    /// The places that have shown the most of a slot's keys, the earliest first.
+    fn trace(&self, slot: &Slot) -> Vec<Place> {
         let keys = slot.values.iter().filter(|_| slot.role != Role::Other).filter_map(half);
         let mut places = Vec::new();
         for key in keys.take(SAMPLE_KEYS) {
@@ -113,6 +123,8 @@ impl Recent {
             }
         }
         places.sort_unstable();
-        places.chunk_by(|a, b| a == b).rev().max_by_key(|same| same.len()).map(|same| same[0])
+        let counted = || places.chunk_by(|a, b| a == b);
+        let most = counted().map(<[_]>::len).max();
+        counted().filter(|same| Some(same.len()) == most).map(|same| same[0]).collect()
     }
 }

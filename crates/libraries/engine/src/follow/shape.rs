@@ -16,6 +16,8 @@ use crate::sql::{Token, tokens};
 
 const SQL_BYTES_MAX: usize = 16 << 10;
 const SLOTS_MAX: usize = 32;
+/// Each named parameter is sought among all the others.
+const NAMES_MAX: usize = 256;
 /// Of one list, or one column of an answer.
 pub const KEYS_MAX: usize = 48;
 /// A longer value is taken for content and not a key.
@@ -181,7 +183,8 @@ impl<'a> Parameters<'a> {
             suffix.and_then(|digits| digits.parse().ok()).map_or((next, 1), |number| (number, 2))
         } else {
             let (name, length) = sigil.strip_prefix('$').map(|name| (name, 1)).or(suffix.zip(Some(2)))?;
-            let mut named = self.stmt.named_args.iter().take(SLOTS_MAX * KEYS_MAX);
+            (self.names.len().max(self.stmt.named_args.len()) <= NAMES_MAX).then_some(())?;
+            let mut named = self.stmt.named_args.iter();
             if let Some(arg) = named.find(|arg| arg.name.trim_start_matches([':', '@', '$']) == name) {
                 return Some((&arg.value, length));
             }

@@ -127,6 +127,32 @@ async fn the_second_visitor_of_a_wake_gains_from_the_first() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_page_that_few_visitors_open_is_foreseen_from_its_first_query() {
+    let db = tracker().await;
+    let visit = async |db: &TestDb, visitor: u32, opens_it: bool| {
+        let user =
+            ask(db, "SELECT user FROM sessions WHERE token = ?", &[format!("secret{visitor}").into()]).await;
+        let began = Instant::now();
+        for rows in ["users WHERE id", "issues WHERE owner", "notices WHERE user"].iter().filter(|_| opens_it)
+        {
+            ask(db, &format!("SELECT note FROM {rows} = ?"), &user).await;
+        }
+        began.elapsed().div_duration_f64(TRIP).round() as u32
+    };
+    let (teacher, _) = wake(&db, None).await;
+    let before = visit(&teacher, 1, true).await;
+    for visitor in 2..9 {
+        visit(&teacher, visitor, false).await;
+    }
+    let (woken, _) = wake(&db, None).await;
+    woken.database.recall(&playbook_of(&teacher).await.unwrap(), false);
+    visit(&woken, 1000, false).await;
+    sleep(TRIP * 50).await;
+    assert_eq!(pages(&woken), 5);
+    assert_eq!((before, visit(&woken, 2000, true).await), (10, 4));
+}
+
+#[tokio::test(start_paused = true)]
 async fn foreign_keys_are_followed_the_first_time_that_a_query_is_met() {
     let db = tracker().await;
     let (first, _) = wake(&db, Some(Bytes::new())).await;
