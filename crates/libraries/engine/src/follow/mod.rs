@@ -36,6 +36,7 @@ use crate::Database;
 
 /// In one period.
 const GUESSES_MAX: usize = 2048;
+const WAITING_MAX: usize = 512;
 /// How many guesses may lie between a real query and another guess.
 const DEPTH_MAX: u8 = 24;
 
@@ -105,7 +106,8 @@ impl State {
     fn guess(&mut self, lookup: Lookup, rank: Rank) {
         let guessed = &mut self.spell.guessed;
         let identity = lookup.identity() ^ u64::from(rank.is_first);
-        if rank.depth > DEPTH_MAX || guessed.len() >= GUESSES_MAX || !guessed.insert(identity) {
+        let is_full = guessed.len() >= GUESSES_MAX || self.spell.waiting.len() >= WAITING_MAX;
+        if rank.depth > DEPTH_MAX || is_full || !guessed.insert(identity) {
             return;
         }
         // An index shows some of a real query's keys a round before its rows do.

@@ -22,6 +22,8 @@ const NAMES_MAX: usize = 256;
 pub const KEYS_MAX: usize = 48;
 /// A longer value is taken for content and not a key.
 const KEY_BYTES_MAX: usize = 256;
+/// Each guess has a copy of its values, which no budget counts.
+const LOOKUP_BYTES_MAX: usize = 512;
 /// Whole numbers from zero to this are taken for limits, flags and the like, which say nothing of any user.
 pub const PLAIN_NUMBER_MAX: i64 = 100;
 
@@ -90,10 +92,14 @@ pub fn key_hash(value: &Value) -> Option<u64> {
 
 /// The value, unless it is too long to be worth keeping.
 pub fn if_short(value: &Value) -> Value {
+    if bytes(value) <= KEY_BYTES_MAX { value.clone() } else { Value::Null }
+}
+
+fn bytes(value: &Value) -> usize {
     match value {
-        Value::Text(text) if text.len() > KEY_BYTES_MAX => Value::Null,
-        Value::Blob(bytes) if bytes.len() > KEY_BYTES_MAX => Value::Null,
-        short => short.clone(),
+        Value::Text(text) => text.len(),
+        Value::Blob(bytes) => bytes.len(),
+        _ => 0,
     }
 }
 
@@ -146,7 +152,12 @@ impl Query {
             }
             at += length;
         }
-        (slots.len() <= SLOTS_MAX).then(|| Self { shape: ShapeId::of(&sql), sql: sql.into(), slots })
+        let lookup_bytes: usize = slots.iter().filter_map(|slot| slot.values.iter().map(bytes).max()).sum();
+        (slots.len() <= SLOTS_MAX && lookup_bytes <= LOOKUP_BYTES_MAX).then(|| Self {
+            shape: ShapeId::of(&sql),
+            sql: sql.into(),
+            slots,
+        })
     }
 
     /// The slots that may hold keys, with their numbers.
@@ -245,7 +256,8 @@ mod tests {
     #[test]
     fn what_is_no_whole_query_has_no_shape() {
         let huge = format!("SELECT ?{}, ?", usize::MAX);
-        for sql in ["", "DELETE FROM t", "SELECT ?", "SELECT ?0", "SELECT :", "SELECT $", &huge] {
+        let wide = format!("SELECT {}", vec![format!("'{:200}'", 0); 3].join(","));
+        for sql in [&wide, "", "DELETE FROM t", "SELECT ?", "SELECT ?0", "SELECT :", "SELECT $", &huge] {
             assert!(Query::of(sql, &Stmt::default()).is_none(), "{sql}");
         }
         let query = Query::of("SELECT x'00ff', x'é', 0x1f, 1e3, 12345, '", &Stmt::default()).unwrap();
