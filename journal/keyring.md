@@ -21,12 +21,23 @@ A team's own token has three waits: the gateway's lease before it routes, the pr
 The gateway asks about the token while it asks for the route. The primary goes by what it has been told, as for a database's token.
 The price is that a revocation must also tell, or outwait, any compute that has lost a database unawares.
 
+The simulator compared the two kinds, with each answer from the catalog delayed by 0 to 100 ms, so that a round costs 50 ms. Each request came after 6 s of silence, when every lease had run out. These are means of 40, for four seeds:
+
+| ms | a database's token | a named token |
+| --- | --- | --- |
+| a wake with a commit | 108, 104, 95, 122 | 124, 121, 114, 122 |
+| a commit while awake | 0.2, 1.1, 1.4, 8.9 | 0.2, 1.0, 1.6, 7.7 |
+
+A wake gains no round, but waits for the slower of two answers. For two such delays that should be 17 ms more, and it was 13.
+The scene took over a minute, and its margin was too thin for other seeds, so it is not among the tests.
+
 ## The adapter
 
 Calling the handlers as functions would have skipped the audit log and the pacing, which are layers around them. So each of Turso's calls goes through the router as one of Tidewell's own.
 The adapter refuses unknown fields, though accepting them would suit more clients: the next option that Turso adds may be a protection.
 
 An upload needs a token before it has a file. Filling the waiting database in place would leave a failed upload's objects under a live id. So the file gets a new id, and its row replaces the waiting one in one command.
+A revocation that looked the waiting database up just before that would have succeeded on its tombstone, and left the tokens valid. It now says that it must be repeated.
 
 Deleting a group on Turso deletes its databases. Here it is refused, since one call should not empty a team.
 

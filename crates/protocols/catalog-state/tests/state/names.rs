@@ -126,3 +126,26 @@ fn only_an_empty_team_is_deleted_and_its_name_is_spent() {
         catalog.run(Command::CreateTeam { name: "blue".into(), id: 7, quota: Default::default() }).is_err()
     );
 }
+
+#[test]
+fn a_database_that_came_second_to_a_long_name_takes_under_a_kilobyte() {
+    use tidewell_wire::keyring::{Key, KeyChange, Purpose};
+
+    let (mut catalog, [team, group]) = (Catalog::default(), ["t", "g"].map(|letter| letter.repeat(63)));
+    let name = "n".repeat(63);
+    catalog.ok(Command::CreateTeam { name: team.clone(), id: 7, quota: Default::default() });
+    let key =
+        Key { id: 1, name: group.clone(), serial: 1, epoch: 0, made: catalog.now, purpose: Purpose::Group };
+    catalog.ok(Command::ChangeKeyring { team: team.clone(), change: KeyChange::Add(key.into()) });
+    catalog.ok(create(BLUES, &name));
+    let bytes = |catalog: &Catalog| {
+        let own = catalog.table.iter().filter(|(key, _)| !key.starts_with(b"u"));
+        own.map(|(key, value)| key.len() + value.len()).sum::<usize>()
+    };
+    let (before, mut row) = (bytes(&catalog), in_team(DB, &format!("{name}.{team}"), &team));
+    row.extras.group = Some(group);
+    catalog.ok(Command::Create { row: row.into(), branch_of: None });
+    catalog.write(DB, 5);
+    let added = bytes(&catalog) - before;
+    assert!(added < 1000, "{added} bytes");
+}

@@ -182,6 +182,9 @@ impl Gateway {
         let Some(after) = applied.row.filter(|after| after.token_epoch > row.token_epoch) else {
             return Err(applied.verdict.err().unwrap_or(Refusal::Superseded).into());
         };
+        if after.deleted && after.extras.awaits_upload {
+            return Err(unfinished("an upload may have taken the tokens to a new database meanwhile"));
+        }
         self.routes.forget_database(&row);
         self.tell_computes(after).await.map_err(|_| unfinished("the database's computes may not have heard"))
     }
