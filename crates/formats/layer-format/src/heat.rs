@@ -18,6 +18,8 @@ const PRIOR_SESSIONS: f32 = 0.3;
 const PRIOR_WAITS: f32 = 0.5;
 /// The next session may reach a little farther than this one: the share of a wait that goes to each band from its own on.
 const SPREAD: [f32; 3] = [0.45, 0.25, 0.15];
+/// What is left of one wait of a first page after about 40 sessions.
+const USED_WAITS_MIN: f32 = 0.015;
 const TREES_MAX: usize = 512;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -69,6 +71,12 @@ impl Heat {
         let total = |(_, bands): &(PageNo, [f32; BANDS])| bands.iter().sum::<f32>();
         self.trees.sort_by(|a, b| total(b).total_cmp(&total(a)));
         self.trees.truncate(TREES_MAX);
+    }
+
+    /// Whether recent sessions have used a tree. Before the first, any may be.
+    pub fn may_use(&self, tree: Tree) -> bool {
+        let seen = self.trees.iter().find(|&&(root, _)| root == tree.root);
+        self.trees.is_empty() || seen.is_some_and(|(_, bands)| bands.iter().sum::<f32>() >= USED_WAITS_MIN)
     }
 
     /// The waits that a session is spared for each MB of each band, given the bands' sizes. It never rises with distance,

@@ -1,7 +1,7 @@
 //! Homes and residents: which page server keeps a database on its disk, and how far it has got with that.
 
 use serde::{Deserialize, Serialize};
-use tidewell_core::{DatabaseId, NodeName};
+use tidewell_core::{DatabaseId, NodeName, Timestamp};
 
 use crate::Notice;
 use crate::catalog::Answer;
@@ -55,6 +55,7 @@ pub struct Terms {
     pub wakes: f64,
     pub all_wakes: f64,
     pub bytes: u64,
+    pub warmed_at: Option<Timestamp>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

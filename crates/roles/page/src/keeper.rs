@@ -375,7 +375,7 @@ impl<'a> Keeper<'a> {
     }
 }
 
-fn chore_error(error: anyhow::Error) -> PageError {
+pub fn chore_error(error: anyhow::Error) -> PageError {
     match error.downcast_ref::<tidewell_layer_format::Error>() {
         Some(cause) if cause.is_damage() => PageError::Damaged(format!("{error:#}")),
         _ => PageError::Unavailable(format!("{error:#}")),

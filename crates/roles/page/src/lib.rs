@@ -19,6 +19,7 @@ mod pages;
 mod playbooks;
 mod purges;
 mod reads;
+mod residency;
 mod routes;
 mod schedule;
 mod server;
@@ -56,6 +57,9 @@ pub struct Options {
     /// How long an object outlives the last head that needed it
     #[arg(long, value_name = "MS", default_value_t = 30_000, value_parser = clap::value_parser!(u64).range(100..))]
     pub grace_ms: u64,
+    /// How long a page server may be down or drained before the databases on its disk get other homes
+    #[arg(long, value_name = "MS", default_value_t = 600_000, value_parser = clap::value_parser!(u64).range(1000..=1 << 40))]
+    pub rehome_after_ms: u64,
     /// Send each read of the store once, not twice at once
     #[arg(long)]
     pub no_hedge: bool,
@@ -85,6 +89,7 @@ pub async fn run(args: NodeArgs, options: Options, shape: TreeShape, guide: Guid
     tokio::select! {
         () = node.until_its_era_ends() => match tidewell_node::start_again()? {},
         never = server.absentees.watch(&node, server.options.last_look_ms()) => never,
+        never = residency::run(&server) => never,
         never = server.count_failing() => never,
         never = purges::patrol(&server) => never,
         never = memory::reclaim(&server) => never,

@@ -23,7 +23,14 @@ const CALLS_A_GRACE: u32 = 6;
 impl Server {
     /// Drops all that it keeps of a database. The disk is wiped within about a second.
     pub fn purge(&self, id: DatabaseId) {
+        self.residents.forget(&self.tier, id);
         self.store.evict(id);
+    }
+
+    /// Takes a deleted database off the disk, but for what its resident branches use.
+    pub fn purge_deleted(&self, id: DatabaseId) {
+        self.residents.forget(&self.tier, id);
+        self.tier.purge_unless_used(id);
     }
 }
 
@@ -74,8 +81,7 @@ async fn go_round(
                 Some(row) if row.deleted => {
                     tombstones.insert(id, row.version);
                     if purged.get(&id) != Some(&row.version) {
-                        server.tier.release(id);
-                        server.tier.purge_unless_used(id);
+                        server.purge_deleted(id);
                     }
                 }
                 Some(row) if row.extras.evicted_at.is_some_and(|at| server.tier.has_from_before(id, at)) => {

@@ -15,6 +15,7 @@ use tidewell_wire::Call;
 use tidewell_wire::activity::ReadStoreReads;
 use tidewell_wire::catalog::RowsChanged;
 use tidewell_wire::fleet::Vitals;
+use tidewell_wire::homes::Dismiss;
 use tidewell_wire::log::{ReadFollowed, Trim};
 use tidewell_wire::page::{Clues, PageError, Prepare, RoomForWakes, UploadSoon, WakeRoom};
 use tidewell_wire::rebuild::{ListRows, ListVersions, Uploaded};
@@ -27,6 +28,7 @@ use crate::keeper::RETRY_PAUSE;
 use crate::lessons::{self, Lessons};
 use crate::memory::Memory;
 use crate::metrics::Metrics;
+use crate::residency::{self, Residents};
 use crate::turns::Turns;
 use crate::{Options, pages, reads, schedule};
 
@@ -46,6 +48,7 @@ pub struct Server {
     pub store: Store,
     pub tier: Arc<Tier>,
     pub lessons: Lessons,
+    pub residents: Residents,
     pub memory: Memory,
     pub metrics: Metrics,
     pub turns: Turns,
@@ -87,6 +90,7 @@ impl Server {
             store: Store::new(client, limits).with_tier(tier.clone()),
             tier,
             lessons: Lessons::default(),
+            residents: Residents::new(&node.metrics),
             memory: Memory::new(ingest_bytes as usize),
             metrics: Metrics::new(&node.metrics),
             turns: Turns::new(),
@@ -102,7 +106,7 @@ impl Server {
     }
 
     pub fn routes(self: &Arc<Self>) -> Router {
-        let [read, prepared, told, trailed, pressed] = [(); 5].map(|()| self.clone());
+        let [read, prepared, told, trailed, pressed, dismissed] = [(); 6].map(|()| self.clone());
         self.log
             .routes(Router::new())
             .stream(move |request, replies| pages::read_pages(read.clone(), request, replies))
@@ -121,6 +125,9 @@ impl Server {
                 let server = self.clone();
                 move |learned, _| crate::playbooks::learn(&server, learned)
             })
+            .call(self.handler(residency::warm::warm))
+            .call(self.handler(residency::warm::read))
+            .call(self.handler(residency::moves::consider))
             .call(self.handler(Self::room))
             .call(self.handler(Self::followed))
             .call(self.handler(|server, ReadStoreReads { database, span }| async move {
@@ -140,6 +147,7 @@ impl Server {
             .stream(move |request, replies| prepared.clone().prepare(request, replies))
             .notice(move |clues, _| told.follow(clues))
             .notice(move |trail, _| drop(tokio::spawn(lessons::follow_trail(trailed.clone(), trail))))
+            .notice(move |Dismiss(id), _| dismissed.purge_deleted(id))
             .notice(move |UploadSoon(databases), _| {
                 for database in databases.into_iter().filter_map(|id| pressed.attached(id)) {
                     database.demand(|demands| demands.press(Timestamp::now()));
@@ -197,6 +205,7 @@ impl Server {
 
     /// Takes in a copy of a row, from wherever it came: attaches the database, updates it, or lets it go.
     pub fn learn(self: &Arc<Self>, row: Row) {
+        residency::note(self, &row);
         let mut databases = self.databases.write();
         let ours = row.page_server.as_ref() == Some(&self.node.info.name);
         if let Some(database) = databases.get(&row.id) {

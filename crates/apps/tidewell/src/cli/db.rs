@@ -76,6 +76,8 @@ pub enum Command {
         #[arg(long)]
         evict: bool,
     },
+    /// Copy a database's used pages to its page server's disk, so that its next wakes are quick
+    Warm { name: String },
     /// Let a database that was set aside for crashing computes run SQL again
     Reinstate { name: String },
     /// Let a database go on without the commits that its log has lost. They can't be brought back afterwards
@@ -222,6 +224,7 @@ impl Command {
             Self::Configure { name, .. }
             | Self::Suspend { name, .. }
             | Self::Rename { name, .. }
+            | Self::Warm { name }
             | Self::Restore { name, .. }
             | Self::RevokeTokens { name }
             | Self::AcceptLoss { name: Some(name), .. }
@@ -320,6 +323,10 @@ pub async fn run(command: Command, client: &Client) -> Result<Report> {
         Command::Rename { name, new_name } => {
             let answer = client.post(&["databases", &name, "rename"], json!({"name": new_name})).await?;
             located(client, &new_name, &format!("Renamed {name} to"), answer)?
+        }
+        Command::Warm { name } => {
+            let answer = client.post(&["databases", &name, "warm"], json!({})).await?;
+            Report::new(answer, format!("{name} is warm"))
         }
         Command::Reinstate { name } => {
             let answer = client.post(&["databases", &name, "reinstate"], json!({})).await?;

@@ -279,6 +279,7 @@ impl Lab {
             "page=--cache-mb=16".into(),
             "page=--disk-cache-mb=24".into(),
             "page=--grace-ms=500".into(),
+            "page=--rehome-after-ms=5000".into(),
             "compute=--cache-mb=8".into(),
             "gateway=--abandon-ms=15000".into(),
             "gateway-2=--wakes-max=16".into(),

@@ -372,6 +372,9 @@ async fn manage(
                 if rng.bool() {
                     operator.session.meter(database).await;
                 }
+                if rng.u8(..6) == 0 {
+                    operator.session.warm(database).await;
+                }
                 operator.session.show(database).await;
                 None
             }

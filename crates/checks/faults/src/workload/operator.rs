@@ -244,6 +244,14 @@ pub(super) fn passing(failure: &Failure) -> bool {
 }
 
 impl Session {
+    /// Asks once for the database to be made a resident, which a small disk may refuse and an eviction may cut short.
+    pub async fn warm(&self, database: &Database) {
+        let (start, path) = (self.record.now(), format!("databases/{}/warm", database.name));
+        let failure = self.client.call("POST", &path, json!({})).await.err();
+        let failure = failure.filter(|failure| !["NO_ROOM", "EVICTED"].contains(&&*failure.code));
+        self.record.add(start, database.life, What::Call { call: "warm".into(), failure });
+    }
+
     /// Asks once for the database to be suspended.
     pub async fn suspend(&self, database: &Database, evict: bool) -> bool {
         let (start, path) = (self.record.now(), format!("databases/{}/suspend", database.name));

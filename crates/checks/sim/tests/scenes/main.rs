@@ -15,6 +15,7 @@ mod heads;
 mod held_up_calls;
 mod holds;
 mod holes;
+mod homes;
 mod hot_writers;
 mod lagging_survivor;
 mod links;

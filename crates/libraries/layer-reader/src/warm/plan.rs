@@ -18,6 +18,7 @@ const GAP_BYTES_MAX: u64 = 256 << 10;
 /// carries its best. That isn't worth a request for a small range.
 const TIER_BYTES: u64 = 56 << 20;
 const TIER_SPAN_BYTES_MIN: u64 = 3 << 20;
+const SMALL_TREES_IN_ALL: u64 = 500;
 const RANGES_MAX: usize = 160;
 /// With these, a row is at most about 300 bytes longer.
 const ROW_PACKS_MAX: usize = 8;
@@ -115,12 +116,15 @@ impl<'a> Forest<'a> {
     }
 
     /// Every block and sheet with its worth, the best first, and the bytes that are no use without it.
-    fn ranked(&self, heat: &Heat) -> Vec<(f32, Extent, u64)> {
+    fn ranked(&self, heat: &Heat, takes: impl Fn(Tree, u64) -> bool) -> Vec<(f32, Extent, u64)> {
         let sheets = self.snapshot.sheet_extents().into_values();
         let mut pieces: Vec<_> = sheets.map(|sheet| (SHEETS_WORTH, sheet, sheet.length.into())).collect();
         for (tree, groups) in &self.trees {
             let mut bytes = [0; BANDS];
             groups.iter().for_each(|(group, band)| bytes[*band] += bytes_of(&self.stacks[group]));
+            if !takes(*tree, bytes.iter().sum()) {
+                continue;
+            }
             let worth = heat.worth(*tree, bytes);
             for (stack, band) in groups.iter().map(|(group, band)| (&self.stacks[group], *band)) {
                 pieces.extend(stack.iter().map(|layer| (worth[band], layer.extent, bytes_of(stack))));
@@ -130,9 +134,15 @@ impl<'a> Forest<'a> {
         pieces
     }
 
+    /// The sheets, and the blocks of each tree that sessions use or that is small beside the rest, the best first.
+    pub(crate) fn used(&self, heat: &Heat) -> impl Iterator<Item = Extent> + use<> {
+        let small = self.stacks.values().map(|stack| bytes_of(stack)).sum::<u64>() / SMALL_TREES_IN_ALL;
+        self.ranked(heat, |tree, bytes| bytes <= small || heat.may_use(tree)).into_iter().map(|it| it.1)
+    }
+
     /// Chooses up to `bytes` of pieces, and gives the ranges that hold those which are wanted.
     pub fn plan(&self, heat: &Heat, bytes: u64, is_wanted: impl Fn(Extent) -> bool) -> Plan {
-        let (mut pieces, mut room) = (self.ranked(heat), bytes);
+        let (mut pieces, mut room) = (self.ranked(heat, |_, _| true), bytes);
         let takes_all = pieces.iter().map(|it| u64::from(it.1.length)).sum::<u64>() <= WHOLE_BYTES_MAX;
         let fits = |(worth, extent, _): &&(f32, Extent, u64)| {
             (takes_all || *worth >= WORTH_MIN)

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tidewell_catalog_state::{Entry, read};
 use tidewell_core::{DatabaseId, NodeName};
 use tidewell_wire::catalog::{Answer, CatalogError};
+use tidewell_wire::fleet::Role;
 use tidewell_wire::homes::Dismiss;
 
 use super::{Desk, Leader};
@@ -21,8 +22,9 @@ impl Leader {
     pub(super) fn tell_home(self: &Arc<Self>, desk: &mut Desk, before: &Entry, after: &Entry) {
         let (id, home) = (after.row.id, &before.row.extras.home);
         if before.name().is_some() && after.name().is_none() {
-            let peers = after.page_servers().filter_map(|node| desk.fleet.peer(node));
-            for peer in peers.filter(|peer| peer.state.alive) {
+            let nodes = after.cached_on().unwrap_or_else(|| after.page_servers().collect());
+            let peers = nodes.into_iter().filter_map(|node| desk.fleet.peer(node));
+            for peer in peers.filter(|peer| peer.state.alive && peer.state.info.role == Role::Page) {
                 self.member.node.network.link(&peer.state.info.address).notify(&Dismiss(id));
             }
         } else if let Some(node) = home {

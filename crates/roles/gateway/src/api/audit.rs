@@ -47,6 +47,7 @@ fn kind_of(method: &Method, route: &str, uri: &Uri, json: &Value) -> CallKind {
             "POST",
             "databases" | "databases/{name}/tokens" | "databases/{name}/suspend" | "deleted/{id}/undelete",
         )
+        | ("POST", "databases/{name}/warm")
         | ("POST", "teams" | "teams/{name}/tokens" | "groups" | "groups/{name}/tokens")
         | ("PUT", "databases/{name}/file" | "teams/{name}/quota")
         | ("DELETE", "databases/{name}/running/{id}") => CallKind::Routine,

@@ -16,6 +16,7 @@ use super::Shared;
 use super::extract::{Database, Input, Manager, Query, cut_page, page_length, rfc3339};
 use super::losses::LossKind;
 use super::state::{Activity, Present};
+use super::warm::Resident;
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
 
@@ -83,6 +84,11 @@ pub struct DatabaseDetail {
     compute: Option<String>,
     log_nodes: Vec<String>,
     page_server: Option<String>,
+    /// The page server that its wakes go back to.
+    home: Option<String>,
+    /// Present while its home keeps room on disk for it. Only a `GET` of the database and `warm` look this up.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    resident: Option<Resident>,
     /// The computes that hold read replicas.
     replicas: Vec<String>,
     /// Null for the cluster's default.
@@ -171,6 +177,10 @@ pub(super) fn size_bytes(row: &Row, page_count: u32) -> u64 {
 }
 
 impl DatabaseDetail {
+    pub fn with_resident(self, resident: Option<Resident>) -> Self {
+        Self { resident, ..self }
+    }
+
     pub fn new(Present { row, activity, inspection, .. }: Present, grant: &Grant) -> Json<Self> {
         let members = row.segments.last().into_iter().flat_map(|segment| &segment.members);
         Json(Self {
@@ -188,6 +198,8 @@ impl DatabaseDetail {
             compute: row.owner.map(|owner| owner.process.node.to_string()),
             log_nodes: members.map(|member| member.node.to_string()).collect(),
             page_server: row.page_server.filter(|_| activity != Activity::Idle).map(|node| node.to_string()),
+            home: row.extras.home.map(|node| node.to_string()),
+            resident: None,
             replicas: row.replicas.iter().map(|replica| replica.process.node.to_string()).collect(),
             idle_timeout_ms: row.settings.idle_timeout_ms,
             history_ms: row.settings.history_ms,
@@ -247,9 +259,13 @@ pub async fn list(
     responses((status = 200, body = DatabaseDetail)))]
 pub async fn show(State(gateway): Shared, Database { grant, row }: Database) -> Result<Json<DatabaseDetail>> {
     let (crashes, loss) = (ReadCrashes(row.id), gateway.kind_of_loss(&row));
-    let (present, crashes) = tokio::join!(gateway.glance(row), gateway.node.catalog.call(&crashes));
+    let (present, crashes, resident) = tokio::join!(
+        gateway.glance(row.clone()),
+        gateway.node.catalog.call(&crashes),
+        gateway.resident(&row)
+    );
     let Json(detail) = DatabaseDetail::new(present?, &grant);
-    Ok(Json(DatabaseDetail { set_aside_at: crashes?.set_aside.map(rfc3339), loss, ..detail }))
+    Ok(Json(DatabaseDetail { set_aside_at: crashes?.set_aside.map(rfc3339), loss, resident, ..detail }))
 }
 
 /// Change a database's settings

@@ -27,6 +27,7 @@ mod tokens;
 mod upgrade;
 mod upload;
 mod usage;
+mod warm;
 
 use std::sync::Arc;
 
@@ -71,6 +72,7 @@ pub fn router(gateway: Arc<Gateway>) -> anyhow::Result<Router> {
         .routes(routes!(files::import, files::export))
         .routes(routes!(suspend::suspend))
         .routes(routes!(rename::rename))
+        .routes(routes!(warm::warm))
         .routes(routes!(set_aside::reinstate))
         .routes(routes!(losses::accept))
         .routes(routes!(activity::statements))

@@ -1,0 +1,88 @@
+use super::*;
+
+const DISK: u64 = 1000;
+
+impl Ranking {
+    fn add(&mut self, id: u128, wakes: f64, bytes: u64) -> &mut Standing {
+        let standing = self.enter(DatabaseId(id), Standing::new(&Row::new(DatabaseId(id), "a".into()), 0.0));
+        (standing.wakes, standing.bytes) = (wakes, Some(bytes));
+        standing
+    }
+
+    fn warm(&mut self, id: u128, team: &str, bytes: u64) {
+        let standing = self.add(id, 0.0, bytes);
+        (standing.team, standing.warmed_at) = (Some(team.into()), Some(Timestamp(id as u64)));
+    }
+
+    fn residents(&mut self, day: u64) -> Vec<u128> {
+        self.choose(DISK, Timestamp(1000 + day * DAY_MS));
+        self.databases.iter().filter(|(_, it)| it.is_resident).map(|(id, _)| id.0).collect()
+    }
+}
+
+#[test]
+fn room_goes_by_wakes_for_each_byte_and_a_newcomer_must_be_clearly_better() {
+    let mut ranking = Ranking::default();
+    for (id, wakes, bytes) in [(1, 1.0, 1), (2, 4.0, 100), (3, 10.0, 600), (4, 11.0, 700), (5, 900.0, 800)] {
+        ranking.add(id, wakes, bytes);
+    }
+    assert_eq!(ranking.residents(0), [2, 3]);
+    ranking.add(6, 14.0, 600);
+    assert_eq!(ranking.residents(0), [2, 3]);
+    ranking.add(6, 16.0, 600);
+    assert_eq!(ranking.residents(0), [2, 6]);
+
+    (1..=14).for_each(|day| assert_eq!(ranking.residents(day), [2, 6]));
+    ranking.add(3, 7.0, 600);
+    assert_eq!(ranking.residents(14), [2, 3]);
+}
+
+#[test]
+fn warming_takes_nothing_that_was_earned_nor_another_teams_even_share() {
+    let mut ranking = Ranking::default();
+    (10..30).for_each(|id| ranking.warm(id, "greedy", 50));
+    assert_eq!(ranking.residents(0), Vec::from_iter(20..30));
+    ranking.add(1, 2.0, 700);
+    ranking.warm(2, "modest", 90);
+    assert_eq!(ranking.residents(0), [1, 2, 28, 29]);
+    ranking.warm(30, "greedy", 201);
+    assert_eq!(ranking.residents(0), [1, 2, 28, 29]);
+    ranking.add(3, 2.0, 50);
+    assert_eq!(ranking.residents(1), [1, 3]);
+}
+
+#[test]
+fn a_wake_counts_once_and_so_does_a_long_time_awake() {
+    let mut row = Row::new(DatabaseId(1), "a".into());
+    row.usage.wakes = 40;
+    let (mut standing, old) = (Standing::new(&row, 1.0), row.clone());
+    (row.usage.wakes, row.usage.active_us) = (42, 3 * ACTIVE_US_A_WAKE);
+    [&row, &old, &row].into_iter().for_each(|row| standing.count(row));
+    assert_eq!(standing.wakes, 6.0);
+}
+
+#[test]
+fn a_flood_of_databases_that_wake_once_displaces_neither_residents_nor_busier_ones() {
+    let mut ranking = Ranking::default();
+    ranking.warm(1, "team", 10);
+    ranking.add(2, 3.0, 2 * DISK);
+    assert_eq!(ranking.residents(0), [1]);
+    (3..2 * DATABASES_MAX as u128).for_each(|id| _ = ranking.add(id, 1.0, 1));
+    assert!(ranking.databases.len() <= DATABASES_MAX);
+    assert!(ranking.databases.keys().take(2).eq(&[DatabaseId(1), DatabaseId(2)]));
+}
+
+#[test]
+fn it_has_its_fixed_bytes() {
+    let mut ranking = Ranking::default();
+    ranking.add(1, 2.0, 300).warmed_at = Some(Timestamp(5));
+    ranking.residents(0);
+    let stored = [
+        &b"TWrk\x01\0\x24\0\0\0\xe8\x07\x01\x01"[..],
+        &[0; 25],
+        b"\x40\x01\xac\x02\x01\x05\x01\xe7\x2f\x50\xc7",
+    ]
+    .concat();
+    assert_eq!(ranking.encode(), stored);
+    assert_eq!(Ranking::decode(&stored).unwrap(), ranking);
+}

@@ -1,0 +1,101 @@
+//! Makes a database a resident on request, and says how far its copy has got.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewell_core::{TeamId, Timestamp};
+use tidewell_wire::homes::{ReadResidency, Residency, Warm, WarmError};
+use tidewell_wire::page::PageError;
+use tokio::time::Instant;
+
+use super::copier::{bytes_of, reckon, survey};
+use super::moves::become_home;
+use super::ranking::Standing;
+use crate::keeper::chore_error;
+use crate::server::Server;
+
+/// In this time a team may have a server copy as much as its disk holds, or this much if that is more.
+const ALLOWANCE_TIME: Duration = Duration::from_secs(24 * 60 * 60);
+const ALLOWANCE_BYTES_MIN: u64 = 64 << 30;
+
+/// Until when each team has spent its allowance.
+#[derive(Default)]
+pub(super) struct Allowances(BTreeMap<TeamId, Instant>);
+
+impl Allowances {
+    fn check(&mut self, team: TeamId) -> Result<(), WarmError> {
+        let now = Instant::now();
+        self.0.retain(|_, until| *until > now);
+        match self.0.get(&team).and_then(|until| (*until - now).checked_sub(ALLOWANCE_TIME)) {
+            Some(wait) => Err(WarmError::TooMuch { retry_after_ms: wait.as_millis() as u32 + 1 }),
+            None => Ok(()),
+        }
+    }
+
+    fn spend(&mut self, team: TeamId, bytes: u64, capacity: u64) {
+        *self.0.entry(team).or_insert_with(Instant::now) +=
+            ALLOWANCE_TIME.mul_f64(bytes as f64 / capacity.max(ALLOWANCE_BYTES_MIN) as f64);
+    }
+}
+
+pub async fn warm(server: Arc<Server>, Warm(id): Warm) -> Result<(), WarmError> {
+    let Server { residents, tier, node, .. } = &*server;
+    let _turn = server.unawaited_loads.acquire().await;
+    let row = node.catalog.row(id).await.map_err(|error| PageError::Unavailable(error.to_string()))?;
+    let row = row.filter(|row| !row.deleted).ok_or(PageError::NotHere)?;
+    let team = TeamId::of(row.team.as_deref());
+    residents.state.lock().allowances.check(team)?;
+    // First, so that an eviction reaches whatever the survey leaves here.
+    become_home(&server, &row).await.map_err(chore_error)?;
+    let holdings = survey(&server, &row).await.map_err(chore_error)?;
+    let (bytes, lacking_bytes) = (holdings.bytes(), bytes_of(&holdings.lacking(tier)));
+    {
+        let state = &mut *residents.state.lock();
+        state.heed_eviction(tier, &row);
+        let standing = state.ranking.enter(id, Standing::new(&row, 0.0));
+        let was_resident = standing.is_resident;
+        (standing.bytes, standing.warmed_at) = (Some(bytes), Some(Timestamp::now()));
+        state.changes += 1;
+        let room = residents.choose(state, tier);
+        let standing = state.ranking.databases.get_mut(&id).expect("it was just entered");
+        if !standing.is_resident || room == 0 {
+            standing.warmed_at = None;
+            return Err(WarmError::NoRoom { bytes, room });
+        }
+        if !was_resident {
+            state.allowances.spend(team, lacking_bytes, tier.capacity());
+        }
+        // An earlier failure mustn't hold up this copy.
+        state.copies.remove(&id);
+    }
+    reckon(&server, id, &holdings);
+    Ok(())
+}
+
+pub async fn read(server: Arc<Server>, ReadResidency(id): ReadResidency) -> Option<Residency> {
+    let state = server.residents.state.lock();
+    let bytes = state.ranking.databases.get(&id).filter(|it| it.is_resident)?.bytes?;
+    let copy = state.copies.get(&id);
+    let failure = copy.and_then(|it| it.failure.clone());
+    Some(Residency { bytes, lacking_bytes: copy.map_or(bytes, |it| it.lacking_bytes.min(bytes)), failure })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_team_that_has_warmed_a_disks_worth_waits_and_others_do_not() {
+        let (mut allowances, disk) = (Allowances::default(), 4 * ALLOWANCE_BYTES_MIN);
+        let [team, other] = ["team", "other"].map(|name| TeamId::of(Some(name)));
+        for _ in 0..3 {
+            allowances.check(team).unwrap();
+            allowances.spend(team, disk / 8 * 3, disk);
+        }
+        assert_eq!(allowances.check(team), Err(WarmError::TooMuch { retry_after_ms: 3 * 3_600_000 + 1 }));
+        allowances.check(other).unwrap();
+        tokio::time::sleep(ALLOWANCE_TIME / 7).await;
+        allowances.check(team).unwrap();
+    }
+}
