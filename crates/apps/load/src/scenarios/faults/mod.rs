@@ -4,6 +4,7 @@
 //! whoever runs the machines makes them.
 
 mod harm;
+mod stragglers;
 mod visitors;
 
 use std::{
@@ -17,6 +18,7 @@ use tokio::time::{sleep, timeout};
 
 use self::{
     harm::{Case, Strike},
+    stragglers::Stragglers,
     visitors::Visitors,
 };
 use super::{
@@ -144,9 +146,18 @@ impl Storm<'_> {
         let [wakes, commits, first_pages] =
             ["wake", "commit", "first page"].map(|kind| report.waits(&format!("{name}, {kind}")));
         let (schedule, waits) = (moments.into_iter().zip(self.visits.clone()), wakes.clone());
-        let waking = open_loop(report, schedule, move |visit, due| {
-            let waits = waits.clone();
-            async move { visit.ask().await.map(|()| waits.record(due.elapsed())) }
+        let stragglers = Stragglers::since_now();
+        let waking = open_loop(report, schedule, {
+            let stragglers = stragglers.clone();
+            move |visit, due| {
+                let (waits, stragglers) = (waits.clone(), stragglers.clone());
+                async move {
+                    visit.ask().await?;
+                    waits.record(due.elapsed());
+                    stragglers.note(&visit.database.name, due);
+                    Ok(())
+                }
+            }
         });
         let writing = writers.steady(bench, 1.0, length, commits.clone());
         let load =
@@ -164,6 +175,7 @@ impl Storm<'_> {
         ];
         figures.iter().for_each(|(figure, value)| report.figure(&name, figure, *value));
         bench.say(figures.map(|(figure, value)| format!("{figure} {value:.0}")).join(", "));
+        stragglers.explain(bench).await?;
         self.check_commits().await?;
         visitors.audit(bench).await?;
         writers.audit(bench).await
