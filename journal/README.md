@@ -54,6 +54,7 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [Checkpoints, history and deletion](checkpoints-and-history.md)
 - [Loading through SQL, with indexes in place](loading.md)
 - [One probe for a failing store](store-outage.md)
+- [Reads queue for a store that throttles, and give up on one that is down](throttled-store.md)
 - [The compute's page cache: one image for each page, in a map for each database](compute-page-cache.md)
 - [An uncommitted position names nothing](uncommitted-positions-name-nothing.md)
 - [How far behind a replica may be](replica-leases.md)
@@ -133,7 +134,6 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 
 ### Open, in whole or in part
 
-- [A rebuild mixes two histories if the later one has expired (open)](rewinds.md#a-backup-that-is-older-than-a-rewind)
 - [Python's first write can commit alone, and its PRAGMAs don't hold (open)](bug-python-first-write-commits-alone.md)
 - [Python's retry joined a transaction that a proxy had cut](bug-python-retry-joins-a-transaction-that-a-proxy-cut.md)
 - [After a power cut, a take-over waits for a log node that doesn't return](bug-take-over-waits-for-a-dead-log-node.md)
@@ -149,10 +149,10 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A stopping gateway fails a few writes on WebSockets (open)](bug-stopping-gateway-fails-socket-writes.md)
 - [A compute whose packets are only often late kept its work](bug-often-late-compute-is-not-drained.md)
 - [A node that was killed just after a very late upload leaked an object](bug-late-upload-leaks-an-object.md)
-- [Wakes were slow after a node died in a storm](bug-wakes-are-slow-after-a-death-in-a-storm.md)
 
 ### Fixed
 
+- [Wakes were slow after a node died in a storm](bug-wakes-are-slow-after-a-death-in-a-storm.md)
 - [The serverless client committed half after a network error](bug-serverless-commits-half-after-a-network-error.md)
 - [The serverless client committed alone after five seconds](bug-serverless-commits-alone-after-five-seconds.md)
 - [The serverless client committed what was queued behind its `ROLLBACK`](bug-serverless-commits-what-is-queued-behind-its-rollback.md)

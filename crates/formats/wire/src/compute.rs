@@ -124,6 +124,9 @@ pub enum ComputeError {
     /// The request is at fault, and nothing ran.
     #[error("{message}")]
     Invalid { status: u16, code: String, message: String },
+    /// Nothing committed, and nothing will. Holding the request is no use, since no other node can reach the store either.
+    #[error("the object store is unavailable: it fails every request")]
+    StoreDown,
 }
 
 /// Reads an awake primary's confirmed state. It doesn't count as activity.

@@ -24,6 +24,8 @@ pub enum PageError {
     /// Stored data fails its checks. The text names the object.
     #[error("{0}")]
     Damaged(String),
+    #[error("the object store fails every request")]
+    StoreDown,
 }
 
 /// Starts fetching a waking database's head, before the catalog has recorded the wake. Its stream has one reply or none.

@@ -126,9 +126,10 @@ impl Store {
     pub fn new(client: impl Into<Client>, options: StoreOptions) -> Self {
         let cache = Arc::new(Cache::new(options.cache_bytes));
         let budget = Budget::new(options.memory_bytes, cache.clone());
+        let client = client.into();
         let shared = Shared {
-            client: client.into(),
-            scheduler: Scheduler::new(&budget),
+            client: client.clone(),
+            scheduler: Scheduler::new(&budget, move || client.line_of_reads()),
             warm_ups: WarmUps::new(budget.share()),
             budget,
             background: Semaphore::new(BACKGROUND_CALLS),

@@ -18,7 +18,7 @@ use crate::memory::Memory;
 use crate::pace::{Access, Pace};
 use crate::read::read;
 use crate::s3::S3;
-use crate::{Bucket, Counters, Error, Guard, Part, Result};
+use crate::{Bucket, Counters, Error, Guard, Line, Part, Result};
 
 pub(crate) const DELETE_KEYS_MAX: usize = 1000;
 /// In an outage thousands of calls fail for one cause.
@@ -83,6 +83,11 @@ impl Client {
     /// Whether the store is throttling or failing reads, or this node is short of cores or network for them.
     pub fn is_strained(&self) -> bool {
         self.pace.is_strained()
+    }
+
+    /// The line of reads, while the store throttles them.
+    pub fn line_of_reads(&self) -> Option<Line> {
+        self.pace.line(Access::Read)
     }
 
     /// The one place where a fault's details are parted from it. They go to the log.

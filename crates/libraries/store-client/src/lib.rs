@@ -22,5 +22,5 @@ pub use check::CheckError;
 pub use client::{Client, Fetched, Urgency};
 pub use error::{Error, Result};
 pub use guard::Guard;
-pub use pace::Counters;
+pub use pace::{Counters, Line};
 pub use s3::{Bucket, KeyProvider, Keys, fixed_keys};

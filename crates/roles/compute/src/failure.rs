@@ -25,6 +25,7 @@ pub fn for_statement(failure: ComputeError) -> Error {
         ComputeError::NotHere => for_statement(unavailable("the database is being suspended or moved")),
         ComputeError::Overloaded { reason } => refusal(code::OVERLOADED, reason),
         ComputeError::Unavailable { reason } => refusal(code::UNAVAILABLE, reason),
+        ComputeError::StoreDown => refusal(code::UNAVAILABLE, failure.to_string()),
         ComputeError::OutcomeUnknown => Error::new(code::OUTCOME_UNKNOWN, failure.to_string()),
         ComputeError::Damaged(cause) => Error::new(code::DAMAGED, cause),
         ComputeError::Invalid { code, message, .. } => Error::new(&code, message),
@@ -34,6 +35,9 @@ pub fn for_statement(failure: ComputeError) -> Error {
 pub fn for_request(error: Error) -> ComputeError {
     match &*error.code {
         code::OVERLOADED => overloaded(error.message),
+        code::UNAVAILABLE if error.message.starts_with(&ComputeError::StoreDown.to_string()) => {
+            ComputeError::StoreDown
+        }
         code::UNAVAILABLE => unavailable(error.message),
         code::OUTCOME_UNKNOWN => ComputeError::OutcomeUnknown,
         code::DAMAGED => ComputeError::Damaged(error.message),

@@ -270,9 +270,10 @@ impl Host {
             Ok(side) => Database::new(side),
             Err(failure) => {
                 self.unlist(key);
-                let may_be_named =
-                    matches!(failure, ComputeError::Unavailable { .. } | ComputeError::Damaged(_))
-                        || start.news.lock().as_ref().is_some_and(|row| self.is_named(row, key));
+                let may_be_named = matches!(
+                    failure,
+                    ComputeError::Unavailable { .. } | ComputeError::StoreDown | ComputeError::Damaged(_)
+                ) || start.news.lock().as_ref().is_some_and(|row| self.is_named(row, key));
                 start.ownership.note(Event::StartFailed(failure));
                 if may_be_named {
                     self.tidy_soon(key);

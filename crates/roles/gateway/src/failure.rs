@@ -193,6 +193,7 @@ impl From<ComputeError> for Failure {
         match error {
             ComputeError::NotHere => Self::unavailable("the database is moving between computes"),
             ComputeError::Overloaded { reason } => Self::overloaded(reason, RETRY_AFTER_MS),
+            ComputeError::StoreDown => Self::unavailable(error),
             ComputeError::Unavailable { reason } => Self::unavailable(reason),
             ComputeError::OutcomeUnknown => Self::outcome_unknown("the request was cut off by a fail-over"),
             ComputeError::Damaged(cause) => Self::damaged(cause),

@@ -444,7 +444,7 @@ impl Lab {
         for change in unanswered {
             tokio::time::timeout(PATIENCE, change).await.ok();
         }
-        let calm = json!({"latency_ms": [0, 10], "error_rate": 0.01, "put_error_rate": 0, "put_error_keys": null, "put_bytes_per_s": null});
+        let calm = json!({"latency_ms": [0, 10], "error_rate": 0.01, "put_error_rate": 0, "put_error_keys": null, "put_bytes_per_s": null, "reads_per_s": null, "writes_per_s": null});
         patiently(|| async {
             self.restart_those_out_of_space().await;
             self.store_faults(calm.clone()).await.then_some(())

@@ -242,6 +242,8 @@ impl Plan {
                     json!({"error_rate": 0.4}),
                     json!({"latency_ms": [50, 1500]}),
                     json!({"put_bytes_per_s": 100_000}),
+                    json!({"reads_per_s": 10, "writes_per_s": 5}),
+                    json!({"error_rate": 1}),
                 ];
                 return self.steps.push(Step::Store(self.rng.choice(faults).unwrap()));
             }

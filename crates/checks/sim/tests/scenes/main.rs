@@ -32,6 +32,7 @@ mod sound_restarts;
 mod stalled_storage;
 mod storms;
 mod templates;
+mod troubled_stores;
 mod two_histories;
 mod vectors;
 mod zombies;

@@ -6,6 +6,7 @@ use futures::future::join_all;
 use serde_json::json;
 use tidewell_faults::lab::{Lab, NodeId};
 use tidewell_faults::sleep_ms;
+use tidewell_testkit::Api;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -15,9 +16,17 @@ const WAKES: u64 = 240;
 /// Twice the mean rate of the benchmark `faults`, which is its peak.
 const WAKE_EVERY_MS: u64 = 8;
 const WAIT_MAX: Duration = Duration::from_secs(3);
-const READ: &str = "SELECT i FROM t WHERE rowid = 9";
+pub const READ: &str = "SELECT i FROM t WHERE rowid = 9";
 const FILL: &str = "CREATE TABLE t AS WITH n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n LIMIT 20)
     SELECT i, randomblob(1000) FROM n";
+
+pub async fn populate(api: &Api, count: u64) -> Vec<String> {
+    let names: Vec<_> = (0..count).map(|number| format!("db-{number}")).collect();
+    for some in names.chunks(40) {
+        join_all(some.iter().map(async |name| api.create(name).await.run(FILL).await)).await;
+    }
+    names
+}
 
 /// The node of that role which serves the database.
 async fn victim(lab: &Lab, role: &str, name: &str) -> NodeId {
@@ -38,10 +47,7 @@ fn storms_beside(role: &'static str) {
         &[],
         async move |scene| {
             let (lab, [api, other]) = (&scene.lab, [0, 1].map(|gateway| api(&scene.lab, gateway)));
-            let names: Vec<_> = (0..WAKES).map(|number| format!("db-{number}")).collect();
-            for some in names.chunks(40) {
-                join_all(some.iter().map(async |name| api.create(name).await.run(FILL).await)).await;
-            }
+            let names = populate(&api, WAKES).await;
             for (fault, harm) in [("killed", Lab::kill as fn(&Lab, NodeId)), ("paused", Lab::pause)] {
                 join_all(names.iter().map(|name| api.evict(name))).await;
                 lab.store_faults(json!({"latency_ms": [50, 300]})).await;

@@ -4,6 +4,7 @@
 //! three levels: teams, then the classes of one team's reads, then its databases. So a team's backlog delays only that
 //! team, and its own urgent reads overtake it. A read leaves the queue when its caller's deadline drops its [`Ticket`].
 //! Speculative reads have a queue of their own, which moves only while the window has bytes to spare.
+//! While the store throttles, only a few reads stand in the client's line, and the rest wait their turns here.
 //!
 //! It refuses nothing. Gateways ask what room the queue has, and hold back the wakes that wouldn't fit.
 
@@ -18,6 +19,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidewell_core::{DatabaseId, ReadClass, TeamId};
+use tidewell_store_client as client;
 use tokio::sync::oneshot;
 
 use self::fair_queue::{FairQueue, Flow, Line, Number};
@@ -31,6 +33,11 @@ const TRANSFER_OVERHEAD_BYTES: u64 = 32 << 10;
 const WAKE_BYTES: u64 = 256 << 10;
 /// A wake may queue for this many round trips, which keeps the window full between two of a gateway's questions.
 const QUEUE_WINDOWS: u64 = 2;
+/// The same two, for a store that limits requests and not bytes.
+const WAKE_READS: u64 = 3;
+const THROTTLED_QUEUE_TIME: Duration = Duration::from_millis(500);
+/// What the client's line is given to go on with, until another read ends.
+const LINE_TIME: Duration = Duration::from_millis(50);
 const BACKLOG_READS_MIN: u64 = 32;
 
 impl Flow for TeamId {}
@@ -71,6 +78,7 @@ type Queue = FairQueue<TeamId, FairQueue<ReadClass, FairQueue<DatabaseId, VecDeq
 
 struct State {
     window: Window,
+    line: Box<dyn Fn() -> Option<client::Line> + Send>,
     /// The part of the process's memory that the bytes in flight will take.
     memory: Share,
     /// By lane.
@@ -95,9 +103,10 @@ pub struct Ticket {
 }
 
 impl Scheduler {
-    pub fn new(budget: &Arc<Budget>) -> Arc<Self> {
+    pub fn new(budget: &Arc<Budget>, line: impl Fn() -> Option<client::Line> + Send + 'static) -> Arc<Self> {
         Arc::new(Self(Mutex::new(State {
             window: Window::new(budget.transfer_bytes_max()),
+            line: Box::new(line),
             memory: budget.share(),
             queues: Default::default(),
             waiting: BTreeMap::new(),
@@ -125,20 +134,13 @@ impl Scheduler {
     /// How many more wakes would get their pages in good time: in all, and for each of these tenants.
     pub fn room_for_wakes(&self, tenants: impl Iterator<Item = TeamId>) -> (u64, Vec<u64>) {
         let state = self.0.lock();
-        let mut backlogs: Vec<_> = state.blocked_bytes.values().copied().collect();
-        backlogs.sort_unstable();
-        // Turns are even. So a tenant can count on an even share of the queue, and on what smaller ones leave of theirs.
-        let (mut bytes, mut sharers) = (QUEUE_WINDOWS * state.window.bytes(), backlogs.len() as u64 + 1);
-        for backlog in backlogs {
-            if backlog < bytes / sharers {
-                (bytes, sharers) = (bytes - backlog, sharers - 1);
-            }
-        }
-        let room = |backlog| (bytes / sharers).saturating_sub(backlog) / WAKE_BYTES;
-        (
-            room(0),
-            tenants.map(|tenant| room(state.blocked_bytes.get(&tenant).copied().unwrap_or(0))).collect(),
-        )
+        let bytes = room_in(QUEUE_WINDOWS * state.window.bytes(), &state.blocked_bytes);
+        let reads = (state.line)()
+            .map(|line| room_in(reads_within(line, THROTTLED_QUEUE_TIME), &state.waiting_by_tenant));
+        let room = |tenant| {
+            (bytes(tenant) / WAKE_BYTES).min(reads.as_ref().map_or(u64::MAX, |it| it(tenant) / WAKE_READS))
+        };
+        (room(None), tenants.map(Some).map(room).collect())
     }
 
     /// Whether a tenant's read may be sent twice: the window could carry a second copy of everything in it, or it is
@@ -170,6 +172,8 @@ impl Scheduler {
         let state = &mut *self.0.lock();
         let result = change(state);
         state.window.fit_memory(state.memory.room_for_transfers());
+        let places = |line: client::Line| (2 + reads_within(line, LINE_TIME)).saturating_sub(line.waiting);
+        state.window.fit_line((state.line)().map(places));
         state.call_waiters(Lane::Needed);
         state.call_waiters(Lane::Speculative);
         state.memory.set(state.window.in_flight_bytes());
@@ -221,6 +225,24 @@ impl State {
         }
         self.queues[lane as usize] = queue;
     }
+}
+
+fn reads_within(line: client::Line, time: Duration) -> u64 {
+    (line.per_s * time.as_secs_f64()) as u64
+}
+
+/// What a tenant, or a new one, may still add to a queue of this size. Turns are even, so it can count on an even share,
+/// and on what smaller ones leave of theirs.
+fn room_in(size: u64, backlogs: &BTreeMap<TeamId, u64>) -> impl Fn(Option<TeamId>) -> u64 {
+    let mut sorted: Vec<_> = backlogs.values().copied().collect();
+    sorted.sort_unstable();
+    let (mut left, mut sharers) = (size, sorted.len() as u64 + 1);
+    for backlog in sorted {
+        if backlog < left / sharers {
+            (left, sharers) = (left - backlog, sharers - 1);
+        }
+    }
+    move |tenant| (left / sharers).saturating_sub(*tenant.and_then(|it| backlogs.get(&it)).unwrap_or(&0))
 }
 
 fn take_off(counts: &mut BTreeMap<TeamId, u64>, tenant: TeamId, amount: u64) {

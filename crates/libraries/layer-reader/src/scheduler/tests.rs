@@ -10,7 +10,7 @@ const QUIET: u32 = 1;
 const NOISY: u32 = 2;
 
 fn scheduler(window_bytes: u64) -> Arc<Scheduler> {
-    Scheduler::new(&Budget::new(window_bytes * 6, Arc::new(Cache::new(1 << 20))))
+    Scheduler::new(&Budget::new(window_bytes * 6, Arc::new(Cache::new(1 << 20))), || None)
 }
 
 fn team(number: u32) -> TeamId {
@@ -139,7 +139,7 @@ fn speculation_takes_only_what_is_spare_and_holds_nobody_up() {
 #[test]
 fn a_shortage_of_memory_stops_hedges_and_speculation_before_reads() {
     let budget = Budget::new(WINDOW_BYTES * 6, Arc::new(Cache::new(1 << 20)));
-    let (scheduler, mut records) = (Scheduler::new(&budget), budget.share());
+    let (scheduler, mut records) = (Scheduler::new(&budget, || None), budget.share());
     let join = |bytes| scheduler.join(request(QUIET, ReadClass::Demand, 1, bytes));
     let _first = join(WINDOW_BYTES / 8);
     assert!(scheduler.has_slack(team(QUIET)) && scheduler.spare_bytes() > 0);
@@ -198,4 +198,21 @@ fn a_steady_load_on_a_free_link_leaves_the_window_more_than_half_empty() {
     finish_one(&mut window, Some(200_000), Duration::ZERO, Duration::ZERO);
     window.end(Lane::Needed, 200_000);
     assert_eq!(window.bytes(), 160 << 20, "a pause forgets nothing");
+}
+
+#[test]
+fn a_throttling_store_has_teams_take_turns_and_stops_speculation_and_wakes() {
+    let line = Arc::new(Mutex::new(client::Line { waiting: 100, per_s: 120.0 }));
+    let (budget, seen) = (Budget::new(1 << 30, Arc::new(Cache::new(1 << 20))), line.clone());
+    let scheduler = Scheduler::new(&budget, move || Some(*seen.lock()));
+    let join = |tenant, class| scheduler.join(request(tenant, class, 1, 1 << 16));
+    let (_first, mut guess) = (join(NOISY, ReadClass::Demand), join(QUIET, ReadClass::Speculative));
+    let mut noisy: Vec<_> = (0..50).map(|_| join(NOISY, ReadClass::Demand)).collect();
+    assert_eq!(scheduler.room_for_wakes([NOISY, QUIET].map(team).into_iter()), (10, vec![0, 10]));
+
+    line.lock().waiting = 4;
+    let mut quiet = join(QUIET, ReadClass::Demand);
+    let is_called = |ticket: &mut Ticket| ticket.called().now_or_never().is_some();
+    let noisy_called = noisy.iter_mut().map(is_called).filter(|it| *it).count();
+    assert_eq!((noisy_called, is_called(&mut quiet), is_called(&mut guess)), (3, true, false));
 }

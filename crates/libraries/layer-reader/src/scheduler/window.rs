@@ -48,13 +48,22 @@ pub(super) struct Window {
     memory_bytes: u64,
     needed_bytes: u64,
     speculative_bytes: u64,
+    /// How many more reads may start, while the store throttles.
+    places: Option<u64>,
 }
 
 impl Window {
     pub fn new(bytes_max: u64) -> Self {
         let link_bytes_max = bytes_max.max(BYTES_MIN);
         let link_bytes = RESTING_BYTES.min(link_bytes_max);
-        Self { link_bytes, link_bytes_max, memory_bytes: u64::MAX, needed_bytes: 0, speculative_bytes: 0 }
+        Self {
+            link_bytes,
+            link_bytes_max,
+            memory_bytes: u64::MAX,
+            needed_bytes: 0,
+            speculative_bytes: 0,
+            places: None,
+        }
     }
 
     pub fn bytes(&self) -> u64 {
@@ -65,6 +74,10 @@ impl Window {
         self.memory_bytes = bytes;
     }
 
+    pub fn fit_line(&mut self, places: Option<u64>) {
+        self.places = places;
+    }
+
     pub fn in_flight_bytes(&self) -> u64 {
         self.needed_bytes + self.speculative_bytes
     }
@@ -72,13 +85,15 @@ impl Window {
     /// The last transfer may overshoot, so a large one is never passed over.
     pub fn has_room(&self, lane: Lane) -> bool {
         match lane {
-            Lane::Needed => self.needed_bytes < self.bytes(),
+            // Only a read that ends makes the scheduler look at the line again.
+            _ if self.places.is_some() && self.in_flight_bytes() == 0 => true,
+            Lane::Needed => self.needed_bytes < self.bytes() && self.places != Some(0),
             Lane::Speculative => self.spare_bytes() > 0,
         }
     }
 
     pub fn has_room_for(&self, bytes: u64) -> bool {
-        self.needed_bytes + bytes <= self.bytes()
+        self.places.is_none() && self.needed_bytes + bytes <= self.bytes()
     }
 
     pub fn has_room_for_hedges(&self) -> bool {
@@ -87,6 +102,9 @@ impl Window {
 
     /// What is left for speculation.
     pub fn spare_bytes(&self) -> u64 {
+        if self.places.is_some() {
+            return 0;
+        }
         self.bytes().saturating_sub(HEADROOM * self.needed_bytes + self.speculative_bytes)
     }
 
@@ -99,6 +117,7 @@ impl Window {
 
     pub fn begin(&mut self, lane: Lane, bytes: u64) {
         *self.lane(lane) += bytes;
+        self.places = self.places.map(|places| places.saturating_sub(1));
     }
 
     pub fn end(&mut self, lane: Lane, bytes: u64) {

@@ -3,20 +3,27 @@
 mod budget;
 mod congestion;
 mod latency;
+mod throttle;
 mod uploads;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use self::budget::{Budget, Held};
+use tokio::time::{Instant, timeout_at};
+
+use self::budget::Budget;
 use self::congestion::Congestion;
 use self::latency::Latencies;
+pub use self::throttle::Line;
+use self::throttle::Throttle;
 use self::uploads::Uploads;
 use crate::backend::{Attempt, Fault};
 
-/// Attempts that were held back count too, so a call on a store that fails at once ends after about a second.
+/// Retries that the budget denies count too, so a call on a store that fails at once ends after about a second.
 const ATTEMPTS: u32 = 8;
+/// Attempts that the store throttles aren't counted. A call fails once they and the line have held it up for this long.
+const THROTTLED_TIME_MAX: Duration = Duration::from_secs(5);
 /// Doubles with each attempt. Most errors are isolated, so the first retry comes at once.
 const BACKOFF: Duration = Duration::from_millis(10);
 /// The least that an attempt may be silent. It is doubled once, and then the call fails.
@@ -60,6 +67,7 @@ pub(crate) struct Pace {
     pub latencies: Latencies,
     pub congestion: Congestion,
     budgets: [Budget; 2],
+    throttles: [Throttle; 2],
     pub uploads: Uploads,
 }
 
@@ -70,7 +78,12 @@ impl Pace {
     }
 
     pub fn is_strained(&self) -> bool {
-        !self.budgets[Access::Read as usize].allows_hedges() || self.congestion.is_heavy()
+        let read = Access::Read as usize;
+        self.budgets[read].is_low() || !self.throttles[read].is_calm() || self.congestion.is_heavy()
+    }
+
+    pub fn line(&self, access: Access) -> Option<Line> {
+        self.throttles[access as usize].line()
     }
 
     /// Makes an attempt, and takes note of its outcome.
@@ -78,7 +91,10 @@ impl Pace {
         self.counters.requests.fetch_add(1, Relaxed);
         let outcome = attempt.await;
         let fault = outcome.as_ref().err();
-        self.budgets[access as usize].note(fault);
+        self.throttles[access as usize].note(matches!(fault, Some(Fault::Throttled)));
+        if fault.is_none_or(Fault::is_answer) {
+            self.budgets[access as usize].note_success();
+        }
         self.counters.answers.fetch_add(fault.is_none_or(Fault::is_in_reach).into(), Relaxed);
         if fault.is_some_and(|fault| !fault.is_answer()) {
             self.counters.errors.fetch_add(1, Relaxed);
@@ -110,11 +126,12 @@ pub(crate) struct Tries<'a> {
     turns: u32,
     was_silent: bool,
     last: Option<Fault>,
+    throttled_since: Option<Instant>,
 }
 
 impl<'a> Tries<'a> {
     pub fn new(pace: &'a Pace, access: Access) -> Self {
-        Self { pace, access, turns: 0, was_silent: false, last: None }
+        Self { pace, access, turns: 0, was_silent: false, last: None, throttled_since: None }
     }
 
     pub fn patience(&self) -> Duration {
@@ -134,25 +151,39 @@ impl<'a> Tries<'a> {
 
     /// Waits until the next attempt may be sent, or gives the call's last word.
     pub async fn take_turn(&mut self) -> Attempt<()> {
-        let mut is_throttled = false;
+        let was_throttled = matches!(self.last, Some(Fault::Throttled));
+        if !was_throttled {
+            self.back_off().await?;
+        }
+        let throttle = &self.pace.throttles[self.access as usize];
+        let has_line = throttle.line().is_some();
+        if was_throttled || has_line {
+            let deadline = *self.throttled_since.get_or_insert_with(Instant::now) + THROTTLED_TIME_MAX;
+            let turn = Box::pin(timeout_at(deadline, throttle.wait_in_line(self.last.is_some())));
+            if Instant::now() >= deadline || has_line && turn.await.is_err() {
+                return Err(Fault::Throttled);
+            }
+        }
+        Ok(())
+    }
+
+    async fn back_off(&mut self) -> Attempt<()> {
         while self.turns < ATTEMPTS {
             if self.turns > 1 {
                 let backoff = BACKOFF * (1 << (self.turns - 1));
                 tokio::time::sleep(backoff.mul_f64(rand::random_range(0.5..1.5))).await;
             }
             self.turns += 1;
-            match self.budget().admit(self.last.is_some()) {
-                Ok(()) => return Ok(()),
-                Err(Held::Throttled) => is_throttled = true,
-                Err(Held::NoRetries) => {}
+            if self.last.is_none() || self.budget().take_retry() {
+                return Ok(());
             }
         }
-        Err(self.last.take().filter(|_| !is_throttled).unwrap_or(Fault::Throttled))
+        Err(self.last.take().expect("a first attempt is always made"))
     }
 
     /// Whether one more copy may be sent beside a request that is still under way. It counts as a retry.
     pub fn may_repeat(&self) -> bool {
-        self.budget().admit(true).is_ok()
+        self.budget().take_retry()
     }
 
     /// Gives the fault back if it ends the call.
@@ -169,6 +200,6 @@ impl<'a> Tries<'a> {
 
     /// An attempt failed, but brought the call nearer to its end.
     pub fn progressed(&mut self) {
-        (self.turns, self.was_silent) = (1, false);
+        (self.turns, self.was_silent, self.throttled_since) = (1, false, None);
     }
 }

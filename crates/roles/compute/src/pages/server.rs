@@ -6,14 +6,18 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::future::join_all;
+use rand::seq::IteratorRandom;
 use tidewell_core::{NodeName, Position};
 use tidewell_net::{CallError, Link};
 use tidewell_wire::Call;
 use tidewell_wire::catalog::LeavePageServer;
 use tidewell_wire::compute::ComputeError;
+use tidewell_wire::fleet::Role;
 use tidewell_wire::links::ProbeStore;
 use tidewell_wire::page::{Describe, Description, PageError};
 use tidewell_wire::row::Row;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::lateness::Read;
@@ -23,6 +27,8 @@ use crate::failure;
 
 /// How long a read may go without an answer.
 const PATIENCE: Duration = Duration::from_secs(25);
+/// The same, while the store fails every request.
+const OUTAGE_PATIENCE: Duration = Duration::from_secs(3);
 const REASON_TIME: Duration = Duration::from_secs(1);
 /// Longer than the store should take. The call stays open meanwhile.
 const SUSPECT_AFTER: Duration = Duration::from_millis(1500);
@@ -49,6 +55,7 @@ where
     F: Future<Output = Result<Result<T, PageError>, CallError>>,
 {
     let mut reason = "the page server isn't answering".to_owned();
+    let failed = Notify::new();
     let attempts = async {
         let (started, mut rows) = (Instant::now(), claim.watch_row());
         loop {
@@ -64,7 +71,10 @@ where
                         )
                         .await
                         {
-                            Err(PageError::Unavailable(why)) => reason = why,
+                            Err(PageError::Unavailable(why)) => {
+                                reason = why;
+                                failed.notify_one();
+                            }
                             Err(PageError::NotHere) => {}
                             answer => return Some(answer),
                         }
@@ -83,11 +93,33 @@ where
             }
         }
     };
+    let given_up = async {
+        sleep(OUTAGE_PATIENCE).await;
+        timeout(PATIENCE - OUTAGE_PATIENCE, Box::pin(until_store_is_down(claim, &failed))).await.is_ok()
+    };
     tokio::select! {
         biased;
         answer = attempts => answer,
         () = claim.ended() => Err(PageError::NotHere),
-        () = sleep(PATIENCE) => Err(PageError::Unavailable(reason)),
+        is_down = given_up => Err(if is_down { PageError::StoreDown } else { PageError::Unavailable(reason) }),
+    }
+}
+
+/// Returns once a call has failed, and the store then fails its page server and another one too, so that no move can
+/// help. A store that is only slow is waited for.
+async fn until_store_is_down(claim: &Claim, failed: &Notify) {
+    loop {
+        failed.notified().await;
+        let (own, fleet) = (claim.row().page_server.clone(), claim.context.node.fleet());
+        let servers = fleet.nodes.values().filter(|node| node.info.role == Role::Page && node.alive);
+        let others = servers.map(|node| &node.info.name).filter(|name| Some(*name) != own.as_ref());
+        let asked = own.iter().chain(others.choose(&mut rand::rng()));
+        let probes: Vec<_> =
+            asked.map(|server| claim.context.page_link(server).call(&ProbeStore(PATIENCE))).collect();
+        let answers = timeout(WITNESS_TIME, join_all(probes)).await.unwrap_or_default();
+        if !answers.is_empty() && answers.iter().all(|answer| *answer == Ok(false)) {
+            return;
+        }
     }
 }
 
@@ -189,6 +221,7 @@ pub fn refusal(error: PageError) -> ComputeError {
         PageError::NotHere => ComputeError::NotHere,
         PageError::TooOld { .. } => failure::unavailable(format_args!("the snapshot has expired: {error}")),
         PageError::Unavailable(reason) => failure::unavailable(reason),
+        PageError::StoreDown => ComputeError::StoreDown,
         PageError::Damaged(cause) => ComputeError::Damaged(cause),
     }
 }

@@ -79,7 +79,9 @@ async fn answer(host: Arc<Host>, sql: Sql, gateway: Link) -> Reply {
         (Err(refusal), _) => Err(refusal),
     };
     host.context.metrics.requests.inc();
-    if let Err(ComputeError::Overloaded { .. } | ComputeError::Unavailable { .. }) = reply {
+    if let Err(ComputeError::Overloaded { .. } | ComputeError::Unavailable { .. } | ComputeError::StoreDown) =
+        reply
+    {
         host.context.metrics.refusals.inc();
     }
     reply

@@ -4,6 +4,7 @@
 //! | --- | --- | --- |
 //! | was never sent, or met `NotHere` | is held, and sent again | the same; a new owner says that it was aborted |
 //! | was refused as unavailable | is held, and sent again | fails |
+//! | was refused because the store is down | fails | fails |
 //! | was sent and not answered | is sent once more, to run only if it writes nothing | fails, outcome unknown |
 //!
 //! The request itself may be what ended its compute, so it is never left unanswered more than twice.
@@ -81,6 +82,8 @@ pub(super) enum Miss {
     Unsent(Failure),
     /// Nothing committed.
     Refused(Failure),
+    /// Nothing committed, and another attempt would fare no better.
+    Hopeless(Failure),
     Unanswered,
 }
 
@@ -122,6 +125,7 @@ impl Gateway {
                     Miss::Moved => (ComputeError::NotHere.into(), true),
                     Miss::Unsent(failure) => (failure, true),
                     Miss::Refused(failure) => (failure, !in_transaction()),
+                    Miss::Hopeless(failure) => (failure, false),
                     Miss::Unanswered if to.replica && in_transaction() => {
                         let message =
                             "the transaction's replica stopped answering; send ROLLBACK, and run it again";
@@ -279,6 +283,7 @@ impl Gateway {
         {
             Ok(Ok(answer)) => Ok((answer, compute.clone())),
             Ok(Err(ComputeError::NotHere)) => Err(Miss::Moved),
+            Ok(Err(error @ ComputeError::StoreDown)) => Err(Miss::Hopeless(error.into())),
             Ok(Err(error)) => Err(Miss::Refused(error.into())),
             Err(CallError::Lost) => Err(Miss::Unanswered),
             Err(CallError::Refused | CallError::NotSent | CallError::Unsupported) => {

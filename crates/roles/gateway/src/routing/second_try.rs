@@ -86,6 +86,7 @@ async fn settle<T>(sooner: Attempt<T>, later: impl Future<Output = Attempt<T>>) 
         Miss::Moved => 0,
         Miss::Unsent(_) => 1,
         Miss::Refused(failure) if failure.code != code::OUTCOME_UNKNOWN => 2,
+        Miss::Hopeless(_) => 2,
         Miss::Unanswered => 3,
         Miss::Refused(_) => 4,
     };

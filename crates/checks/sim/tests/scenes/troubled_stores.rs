@@ -1,0 +1,50 @@
+//! Cold wakes on a store that throttles its reads, or fails them all.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde_json::json;
+use tidewell_faults::sleep_ms;
+use tokio::time::Instant;
+
+use crate::storms::{READ, populate};
+use crate::{api, play, play_without_detours};
+
+#[test]
+fn wakes_queue_in_order_for_a_store_that_throttles() {
+    play_without_detours(&[], async |scene| {
+        let api = api(&scene.lab, 0);
+        let names = populate(&api, 240).await;
+        join_all(names.iter().map(|name| api.evict(name))).await;
+        scene.lab.store_faults(json!({"latency_ms": [50, 300], "reads_per_s": 40})).await;
+        let wakes = (0..).zip(&names).map(async |(turn, name)| {
+            sleep_ms(turn * 18).await;
+            let began = Instant::now();
+            assert_eq!(api.database(name).value(READ).await, 9);
+            began.elapsed()
+        });
+        let longest = join_all(wakes).await.into_iter().max().unwrap();
+        assert!(longest < Duration::from_secs(5), "a wake waited {longest:?}");
+    });
+}
+
+#[test]
+fn a_wake_rides_out_a_short_outage_and_is_soon_refused_in_a_long_one() {
+    play(async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        let name = &populate(&api, 1).await[0];
+        let database = api.database(name);
+        api.evict(name).await;
+        lab.store_faults(json!({"error_rate": 1})).await;
+        let began = Instant::now();
+        let refusal = database.execute(READ, &[]).await.unwrap_err();
+        assert!(refusal.code == "UNAVAILABLE" && refusal.message.contains("object store"), "{refusal:?}");
+        assert!(began.elapsed() < Duration::from_secs(5), "it waited {:?}", began.elapsed());
+
+        let mend = async {
+            sleep_ms(2000).await;
+            lab.store_faults(json!({"error_rate": 0})).await;
+        };
+        assert_eq!(tokio::join!(database.value(READ), mend).0, 9);
+    });
+}
