@@ -26,9 +26,14 @@ pub fn start_members(cluster: &Cluster, options: &[&str]) -> Vec<Child> {
 }
 
 pub fn report(cluster: &Cluster) -> String {
+    find_report(cluster).unwrap()
+}
+
+/// Any member may have it, since a leader whose disk is slow hands over.
+pub fn find_report(cluster: &Cluster) -> Option<String> {
     let read =
         |name: &String| fs::read_to_string(cluster.node(name).data_dir.join("rebuild-report.txt")).ok();
-    cluster.names("catalog").iter().find_map(read).unwrap()
+    cluster.names("catalog").iter().find_map(read)
 }
 
 pub async fn until_it_serves(api: &Api) {

@@ -102,7 +102,7 @@ async fn a_surviving_table_loses_nothing(harm: impl AsyncFnOnce(&Cluster, Key)) 
     let folder = cluster.node(&leader).data_dir;
     eventually("the leader knows", async || folder.join("behind").exists()).await;
     fail_writes(&cluster, None).await;
-    eventually("it has rebuilt", async || folder.join("rebuild-report.txt").exists()).await;
+    eventually("it has rebuilt", async || crate::rebuilds::find_report(&cluster).is_some()).await;
     api.wait_until_healthy().await;
     assert_eq!(names(&team).await, ["latest", "shop"]);
     reports(&cluster, "Findings: 0.");

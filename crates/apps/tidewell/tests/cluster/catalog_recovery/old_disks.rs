@@ -160,14 +160,13 @@ async fn a_rebuild_does_not_wait_for_log_nodes_that_were_drained_and_stopped() {
     }
     create(&api, "shop").await;
     backup(&cluster).await;
-    let [leader, lost @ ..] = members(&cluster).await;
+    let [_, lost @ ..] = members(&cluster).await;
     for name in &lost {
         cluster.wipe(name).await;
     }
     for name in &lost {
         cluster.restart(name).await;
     }
-    let report = cluster.node(&leader).data_dir.join("rebuild-report.txt");
-    eventually("it has rebuilt", async || report.exists()).await;
+    eventually("it has rebuilt", async || crate::rebuilds::find_report(&cluster).is_some()).await;
     holds(&api, "shop", 1).await;
 }
