@@ -23,8 +23,8 @@ impl Disk {
     pub fn capacity(self, own_bytes: u64, limit: Option<u64>) -> u64 {
         let beyond = |reserve| (own_bytes + self.free_bytes).saturating_sub(reserve);
         match limit {
-            Some(limit) => limit.min(beyond((self.bytes / 16).min(4 * GIB))),
-            None => beyond((self.bytes / 8).max(8 * GIB)) / 3 * 2,
+            Some(limit) => limit.min(beyond((self.bytes / 16).min(4 * limit.min(GIB)))),
+            None => beyond((self.bytes / 8).clamp(8 * GIB, 32 * GIB)) / 3 * 2,
         }
     }
 }
@@ -46,9 +46,11 @@ mod tests {
 
     #[test]
     fn tiers_that_share_a_disk_even_out_and_never_take_its_reserve() {
-        assert_eq!(settle(2000 * GIB, 0, &[None]), (vec![1166], 833));
-        assert_eq!(settle(2000 * GIB, 1000 * GIB, &[None; 20]), (vec![36; 20], 250));
+        assert_eq!(settle(2000 * GIB, 0, &[None]), (vec![1312], 688));
+        let (sizes, least_free) = settle(2000 * GIB, 1000 * GIB, &[None; 20]);
+        assert!(sizes.iter().all(|size| (40..55).contains(size)) && least_free == 32);
         assert_eq!(settle(20 * GIB, 13 * GIB, &[None; 2]), (vec![0; 2], 7));
         assert_eq!(settle(100 * GIB, 0, &[Some(10 * GIB), Some(500 * GIB)]), (vec![10, 86], 4));
+        assert_eq!(Disk { bytes: 100 * GIB, free_bytes: GIB }.capacity(0, Some(GIB / 8)), GIB / 8);
     }
 }
