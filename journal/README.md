@@ -20,6 +20,7 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [Overflow chains in the layout](overflow-chains.md)
 - [What a wake costs](wake-cost.md)
 - [Hot sets: a first page in one to three rounds](hot-sets.md)
+- [The disk tier: keep the bytes, and predict less](disk-tier.md)
 - [Following keys ahead](following-keys.md)
 - [Databases share parsed schemas](shared-connections.md)
 - [What a session costs](session-cost.md)

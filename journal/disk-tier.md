@@ -1,0 +1,72 @@
+# The disk tier: keep the bytes, and predict less
+
+## The problem
+
+Page servers fetched the right bytes and threw them away. A second visitor, seconds into a wake of a 1 GB database, waited 1,612 ms where the first had waited 724, since the warm-up had left memory.
+The disk cache had 2 GiB, a file for each block, and was emptied at each start. It took nothing of a wake's first 96 fetches.
+
+## The design
+
+| question | chosen | not chosen, and why |
+| --- | --- | --- |
+| a library? | none | Disk caches such as foyer map whole keys to values. This needs any part of a kept range, protection by object, and wiping by database. None was tried |
+| layout | one sparse file with a best-fit allocator. A range may be cut across gaps, so nothing is ever compacted | Fixed cells of 64 KiB need 32 million index entries at 2 TB. A ring log copies every resident once for each turn |
+| integrity | a CRC and a salted mark in each 4 KiB | One checksum for an entry makes an 800 KB read check 8 MB. Seals alone don't cover a head's bytes |
+| index on disk | a table of fixed records, written after their bytes are synced | A journal needs compaction. A snapshot loses all that came after it |
+| eviction | a clock over the slots, which passes over protected objects | Two areas would copy a range when its database becomes resident |
+| whose entry? | the object's owner's, so a template's branches share it | By reader, as in memory, a thousand branches would keep a thousand copies |
+| purging a server that was away | it asks the catalog about what it holds, and the row has the time of the last eviction | Owed messages in the catalog miss a folder that is put back, and a server that holds an ancestor's packs |
+| size | two thirds of the room beyond a reserve, worked out each second | A share of the disk's size overfills a disk that twenty servers share |
+
+A model of the index at 2 TiB, with 1.5 TiB of residents and 2 TB of other ranges passing through, stayed 99.8% full with 817,000 entries. It took 109 MB, and 0.52 s to rebuild from its records in a test build.
+Its longest insertion took 39 ms on a loaded machine. No real disk of that size was at hand.
+
+## What each change gains
+
+Times are p50/p99 in ms, fully cold, at 1 GB, on the default store, with one page server and 1.7 sessions a second. The machine's load was 70 to 170 on 32 cores.
+Each row is one run with 12 to 54 samples, so its p99 is the slowest one.
+
+`sessions --apps tracker,market,accounts --databases 18 --rate 1.7 --days 1 --visitors 2 --visitors-until 12`, before keys were followed ahead:
+
+| | returning | new user | later page | later visitor | write | GETs, MB |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3674eee | 334/937 | 724/1,507 | 624/2,560 | 1,612/3,658 | 556/1,289 | 408, 280 |
+| the tier, without visits and helpings | 358/1,244 | 715/1,356 | 184/1,352 | 470/1,434 | 173/415 | 183, 206 |
+| that, without hot pages | **793**/1,678 | 842/1,254 | 158/1,392 | 347/1,371 | 154/475 | 183, 209 |
+| that, without hot groups | 404/2,378 | **2,816**/3,559 | 596/1,406 | 1,485/2,437 | 356/1,010 | 415, 165 |
+| that, without the bucket's guess | 304/990 | 766/1,285 | 205/1,153 | 476/1,506 | 210/557 | 171, 204 |
+| that, with `--warm-mb 256` | 409/2,310 | 1,177/2,503 | 436/1,466 | 1,497/2,703 | 146/986 | 247, 344 |
+
+So hot pages and hot groups stay. The bucket's guess fetched under 1 MB in a whole run, so these applications say nothing of it. It stays, as do sequels and a head's parts, which they never set off.
+
+A larger warm-up was my first guess for later visitors, and was worse. Its bursts probably outran the disk, and left memory before they were written.
+What worked is a second step that waits for the disk: once a session has lasted 1.5 s and still reads cold pages, the plan goes on to four warm-ups, eight requests at a time, straight to the tier.
+
+`--databases 12 --visitors 3 --visitors-until 24`, with keys followed ahead and `--disk-write-mb-s 1000`:
+
+| | after an import | new user | later page | later visitor | write | GETs, MB |
+| --- | --- | --- | --- | --- | --- | --- |
+| no second step | 815/1,162 | 543/630 | 183/400 | 269/532 | 194/489 | 178, 212 |
+| **the second step** | 877/1,319 | 584/831 | 26/445 | 41/149 | 17/44 | 138, 377 |
+| after 1 s, down to a tenth of the worth | 906/1,381 | 551/797 | 18/407 | 43/70 | 14/34 | 139, 408 |
+
+It costs 165 MB more for a cold wake that lasts, and saves requests. A database that wakes again would have had most of those bytes copied anyway.
+
+## A row from cold
+
+`storm --streamed --population 1900 --wakes 1200 --seconds 20 --writers 20 --sizes-mb 1024:1:wiki`, one run each:
+
+| | by key | by index | a join's next query | GETs, MB | page server's CPU, and other roles', in ms |
+| --- | --- | --- | --- | --- | --- |
+| 3674eee | 282/501 | 336/534 | 2,111/3,262 | 7.68, 2.76 | 4.7, 5.6 |
+| the tier | 277/482 | 333/518 | 775/1,622 | 7.68, 2.76 | 5.8, 6.7 |
+| that, without signposts | 293/513 | **425**/690 | 685/1,256 | 6.04, 2.47 | 5.8, 7.2 |
+
+Signposts stay. Roles that didn't change took 19% more CPU, which is the machine's noise, and the page server 24%. So keeping 2.8 MB costs between 0.2 and 1.1 ms.
+
+## Mistakes
+
+- The pace of writes lost the time of each sync, so a cap of 500 MB/s gave 350. Writes may now run 50 ms ahead.
+- A database in the trash has no tombstone, so the check against the catalog kept it. A test of a server that was down found that.
+- Free sectors were wiped only after a purge. A database whose entries had all been evicted was never purged, so its bytes could outlast its erasure.
+- With a head from the tier, a sweep for strays could have deleted older objects after the store had lost that head. It now needs the head in its listing.
