@@ -185,3 +185,18 @@ async fn another_large_transactions_manifest_is_damage() {
     let misplaced = ObjectRef { length: other.length, ..own };
     assert!(large::load(&store, DATABASE, &misplaced).await.is_err_and(|error| error.is_damage()));
 }
+
+#[tokio::test]
+async fn a_head_that_only_a_cache_has_condemns_no_stray() {
+    let story = Story::begin(128).await;
+    story.fill(1).await;
+    story.upload(Depth::Checkpoint).await;
+    let (store, head) = (&story.store, story.timeline.head().unwrap());
+    for strays in [1, 0] {
+        let older = tidewell_layer_format::ObjectId::new(Generation(0)).key(DATABASE);
+        store.put(&older, "older".into()).await.unwrap();
+        let listing = Listing::take(store, DATABASE).await.unwrap();
+        assert_eq!(listing.sweep(Some(&head), Generation(0)..Generation(1), &[]).await.unwrap(), strays);
+        store.delete(vec![head.reference.object.key.clone()]).await.unwrap();
+    }
+}
