@@ -9,6 +9,7 @@ use std::io::{self, BufReader, Read};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use nix::fcntl::{FallocateFlags, OFlag, fallocate};
 
@@ -83,8 +84,8 @@ impl Files {
         })
     }
 
-    /// `pace` is told each write's length before it.
-    pub fn write(&self, entry: &Entry, bytes: &[u8], mut pace: impl FnMut(u64)) -> io::Result<()> {
+    /// After each write, `pace` is told its length and how long it took.
+    pub fn write(&self, entry: &Entry, bytes: &[u8], mut pace: impl FnMut(u64, Duration)) -> io::Result<()> {
         let mut payloads = bytes.chunks(PAYLOAD_BYTES as usize);
         in_steps(entry.sectors(), |first, buffer| {
             for ((number, sector), payload) in
@@ -92,8 +93,10 @@ impl Files {
             {
                 entry.fill_sector(number, sector, payload);
             }
-            pace(buffer.len() as u64);
-            self.ranges.write_all_at(buffer, place(first))
+            let began = Instant::now();
+            self.ranges
+                .write_all_at(buffer, place(first))
+                .map(|()| pace(buffer.len() as u64, began.elapsed()))
         })
     }
 

@@ -127,9 +127,12 @@ impl Allowance {
         self.spent_until.saturating_duration_since(Instant::now())
     }
 
+    fn time_for(&self, bytes: u64) -> Duration {
+        Duration::from_secs_f64(bytes as f64 / self.bytes_per_s as f64)
+    }
+
     fn spend(&mut self, bytes: u64) {
-        let time = Duration::from_secs_f64(bytes as f64 / self.bytes_per_s as f64);
-        self.spent_until = self.spent_until.max(Instant::now()) + time;
+        self.spent_until = self.spent_until.max(Instant::now()) + self.time_for(bytes);
     }
 }
 

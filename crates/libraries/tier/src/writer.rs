@@ -114,9 +114,11 @@ fn round(shared: &Shared, files: &Files, pace: &mut Allowance) -> io::Result<()>
 
 fn write(shared: &Shared, files: &Files, pace: &mut Allowance, slot: Slot, entry: &Entry) -> io::Result<()> {
     let Some(bytes) = shared.state.lock().index.unwritten(slot, entry) else { return Ok(()) };
-    files.write(entry, &bytes, |length| {
-        std::thread::sleep(pace.overdraft().saturating_sub(ADVANCE_MAX));
+    files.write(entry, &bytes, |length, took| {
         pace.spend(length);
+        // A disk that is slower than the cap is left alone for half of the time.
+        let rest = if took > pace.time_for(length) { took.min(ADVANCE_MAX) } else { Duration::ZERO };
+        std::thread::sleep(rest.max(pace.overdraft().saturating_sub(ADVANCE_MAX)));
         shared.counters.written_bytes.fetch_add(length, Relaxed);
     })?;
     let index = &mut shared.state.lock().index;
