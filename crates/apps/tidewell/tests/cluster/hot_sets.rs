@@ -110,6 +110,8 @@ async fn a_returning_user_needs_no_group_whatever_has_happened_to_the_database()
     wake(&cluster, "past").await;
     assert_eq!(first_page(&api.database("past"), 100).await, vec![json!("new"); TABLES]);
     api.post("databases/app/restore", json!({"position": before})).await;
+    // The branch has left those packs on disk, and only a cold session is sure to teach.
+    api.evict("app").await;
     assert_eq!(first_page(&database, 100).await, vec![json!("new"); TABLES]);
     assert_remembered(&cluster, "app", 100, "new").await;
 }
