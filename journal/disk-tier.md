@@ -48,9 +48,28 @@ What worked is a second step that waits for the disk: once a session has lasted 
 | --- | --- | --- | --- | --- | --- | --- |
 | no second step | 815/1,162 | 543/630 | 183/400 | 269/532 | 194/489 | 178, 212 |
 | **the second step** | 877/1,319 | 584/831 | 26/445 | 41/149 | 17/44 | 138, 377 |
+| that, with the default cap of 500 MB/s | 842/1,384 | 604/689 | 60/595 | 46/290 | 30/216 | 151, 391 |
 | after 1 s, down to a tenth of the worth | 906/1,381 | 551/797 | 18/407 | 43/70 | 14/34 | 139, 408 |
 
 It costs 165 MB more for a cold wake that lasts, and saves requests. A database that wakes again would have had most of those bytes copied anyway.
+The last changes came after these runs: the rest after a slow write, and a limit of 24 such requests for a whole server, whose memory had peaked at 2,132 MB.
+
+The first page after an import is still over a second at p99, in the application whose keys are all random. It has neither heat nor keys to follow, and the tier can't help it.
+
+## Beside a log node
+
+`writers --databases 50 --rate 6 --seconds 6` ran beside a full tier that was fed 4 MB ranges as fast as it took them, on the log nodes' disk. Runs with and without it took turns.
+Other work wrote about 500 MB/s to that disk meanwhile, whose own limit is about 1.3 GB/s.
+
+| the tier's cap | runs | commit p50: median, and range | p99: median, and range |
+| --- | --- | --- | --- |
+| no tier | 8 | 2.5, 2.1 to 14.8 | 17, 7 to 184 |
+| 125 MB/s | 3 | 3.0, 2.1 to 6.7 | 38, 9 to 104 |
+| 250 MB/s | 3 | 2.2, 1.9 to 2.4 | 27, 17 to 34 |
+| 500 MB/s | 8 | 4.6, 1.8 to 16.8 | 53, 25 to 83 |
+
+So this doesn't show that the tier is harmless. At its cap, on a disk that is nearly saturated, it seems to double or triple a commit's wait. It needs measuring on a quiet disk.
+Resting after each slow write gained nothing that this noise lets through. Beside real cold wakes, commits took 2.4/8.3 in the storm against 2.7/11.3 without a tier, and 3.0/24 in the first table's sessions against 3.2/28.
 
 ## A row from cold
 

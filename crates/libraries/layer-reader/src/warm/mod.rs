@@ -19,6 +19,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use tidewell_core::{DatabaseId, HeadRef};
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use self::clippings::Clippings;
@@ -31,11 +32,14 @@ use crate::{Head, Reader, Share, Store, blocking};
 const KEEP_TIME: Duration = Duration::from_secs(600);
 /// About how long after a wake its first page has ended.
 const FIRST_PAGE_TIME: Duration = Duration::from_secs(2);
+/// Requests of all databases for the [`rest`] of their plans. Each holds its bytes until the tier takes them.
+const COPIES_AT_ONCE: usize = 24;
 
 /// Every database's warm-up.
 pub(crate) struct WarmUps {
     databases: RwLock<HashMap<DatabaseId, Arc<WarmUp>>>,
     memory: Mutex<Share>,
+    copies: Semaphore,
 }
 
 struct WarmUp {
@@ -54,7 +58,7 @@ struct WarmUp {
 
 impl WarmUps {
     pub fn new(memory: Share) -> Self {
-        Self { databases: RwLock::default(), memory: memory.into() }
+        Self { databases: RwLock::default(), memory: memory.into(), copies: Semaphore::new(COPIES_AT_ONCE) }
     }
 
     fn get(&self, database: DatabaseId) -> Option<Arc<WarmUp>> {

@@ -36,6 +36,7 @@ impl Reader {
         }
         let (store, database) = (&store, self.database);
         let copy = |(key, range): (String, _)| async move {
+            let _turn = store.warm_ups().copies.acquire().await;
             store.warm_ups().get(database).ok_or(Error::stopping())?;
             store.copy_to_tier(&key, range).await
         };
