@@ -242,3 +242,18 @@ async fn hot_writers_count_their_bytes_and_check_their_rows() {
     let complaints = load(&*Mock::start(Flaw::WrongText).await, &format!("{hot} inserts")).await.unwrap_err();
     assert!(complaints.contains("wrong answer"), "{complaints}");
 }
+
+#[tokio::test]
+async fn branches_and_count_pass_a_right_server_and_catch_wrong_rows() {
+    let beside = "--writers 2 --cold-rate 20 --population 20 --sizes-mb 1 --schemas shop --amendments 0";
+    for (command, line) in [
+        ("branches --templates 2 --life 0 --settle 0", "branch, written and read: n "),
+        ("count --databases 40 --teams 2 --depth 3", "cold wake: n 40 "),
+    ] {
+        let arguments = format!("{command} --template-mb 1 --rate 80 --seconds 0.5 {beside}");
+        let figures = load(&*Mock::start(Flaw::Flaky).await, &arguments).await.unwrap();
+        assert!(figures.contains(line), "{line} is not in {figures}");
+        let complaints = load(&*Mock::start(Flaw::WrongText).await, &arguments).await.unwrap_err();
+        assert!(complaints.contains("wrong answer"), "{complaints}");
+    }
+}

@@ -75,7 +75,10 @@ impl Team {
                 .await?;
             admin.delete(&imported).await?;
         } else {
-            self.api().create(name, json!({})).await?;
+            // Unlike a few commits, an import stores a pack, which each branch must then pin.
+            let file = tempfile::NamedTempFile::new()?;
+            rusqlite::Connection::open(&file)?.execute_batch(LINEAGE)?;
+            self.api().import(name, file.path()).await?;
         }
         let (database, lineage) = (self.database(name), Lineage::default().then(name));
         database.transact(&[Statement::new(LINEAGE, []), lineage.signature()]).await?;
