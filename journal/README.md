@@ -61,6 +61,9 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [How far behind a replica may be](replica-leases.md)
 - [Taking store requests out of a branch](branch-latency.md)
 - [What a branch holds of its ancestors](branch-loans.md)
+- [Hundreds of branches a second](cheap-branches.md)
+- [Pieces of the backup that overlap](overlapping-backup.md)
+- [Pacing a team's management calls](pace-of-calls.md)
 - [Undelete and the audit log](undelete.md)
 - [Verifying an uploaded file without SQLite](verifying-imports.md)
 
