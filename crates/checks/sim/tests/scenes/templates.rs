@@ -97,8 +97,10 @@ fn unwritten_siblings_outlive_a_rebuild_with_no_backup() {
         let name = |it: &Value| it["name"].as_str().unwrap().to_owned();
         let mut names: Vec<_> =
             api.get("databases").await["databases"].as_array().unwrap().iter().map(name).collect();
-        names.sort_by_key(|name| *name != template);
-        assert_eq!((names.len(), &names[0]), (5, &template));
+        // The template keeps its name if a page server is visiting it.
+        let is_template = |name: &String| *name == template || name == "template";
+        names.sort_by_key(|name| !is_template(name));
+        assert!(names.len() == 5 && is_template(&names[0]), "{names:?}");
         for pair in names.windows(2) {
             api.erase(&pair[0]).await;
             sleep_ms(SETTLE_MS).await;
