@@ -22,6 +22,7 @@ Runs of two pages instead of three gave 73% for 3,000 users.
 Halving always does leave (user, time) half full, as feared. The chosen rule keeps that index as full as SQLite does. For random keys nothing gave both: a page that may only split is 69% full on average, and each point above that is paid for in moved cells.
 
 So the growth is confined to those who gain by it. The rule applies only once a transaction has changed 16 old pages, and not where both neighbours are changed already, as in a bulk load or a small index. An application's ordinary commits leave the tree that plain SQLite would.
+Cells of over 100 bytes are left out, on judgement and not by measurement: a `WITHOUT ROWID` table of wide rows would make its whole file grow, and a cold search reads much of a vector index.
 Databases with `auto_vacuum` are left out too. They have asked to stay small, and the comparison with plain SQLite found that `PRAGMA incremental_vacuum` gives a row for each free page.
 
 Interior pages follow the same rule. At first they didn't, and each balancing of three moved leaves between [groups](tree-order.md), which stores them again.

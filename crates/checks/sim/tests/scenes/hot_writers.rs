@@ -19,7 +19,7 @@ fn a_hot_writers_rows_outlast_its_nodes() {
             for _ in 0..COMMITS_A_ROUND {
                 let write = &format!(
                     "WITH RECURSIVE n (i) AS (SELECT {rows} + 1 UNION ALL SELECT i + 1 FROM n WHERE i < {rows} + {ROWS_A_COMMIT})
-                     INSERT OR IGNORE INTO t SELECT i, printf('%-120x', i * 2654435761 % 4294967296), printf('%600d', i) FROM n"
+                     INSERT OR IGNORE INTO t SELECT i, printf('%-80x', i * 2654435761 % 4294967296), printf('%600d', i) FROM n"
                 );
                 patiently(|| async { events.script(write).await.ok() }).await.expect("it commits");
                 rows += ROWS_A_COMMIT;

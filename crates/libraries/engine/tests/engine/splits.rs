@@ -56,6 +56,12 @@ async fn runs_of_ascending_keys_still_fill_their_pages() {
 }
 
 #[tokio::test]
+async fn long_entries_leave_what_plain_sqlite_does() {
+    let [ours, plain] = double(&format!("{RANDOM} || printf('%80s', '')"), 400).await;
+    assert_eq!(ours, plain);
+}
+
+#[tokio::test]
 async fn small_transactions_leave_what_plain_sqlite_does() {
     let [ours, plain] = double(RANDOM, 2).await;
     assert_eq!(ours, plain);
