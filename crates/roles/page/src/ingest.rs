@@ -17,7 +17,7 @@ use crate::schedule::{checkpoint_is_due, log_is_due};
 use crate::server::Server;
 
 /// The pause between reads of the log aims at batches this large. A read of the log costs far more than a record.
-const BATCH_BYTES: usize = 256 << 10;
+const BATCH_BYTES: usize = 448 << 10;
 /// A batch may expand a thousandfold, so the budget is asked again after this much.
 const STEP_BYTES: usize = 4 << 20;
 const PAUSE_MAX: Duration = Duration::from_secs(4);
