@@ -96,3 +96,59 @@ A miss also waited for the page server to apply the last commit, since a hot wri
 - The compute's profile is flat. A dirty page crosses memory seven times: into SQLite, into its journal, out again, and to be compared with its old image. Changing cached pages in place would save two or three of those, and would need another design of the cache.
 - Blobs gained nothing. Their time is in the kernel and in copies, spread over seven sockets, with no part above a tenth. Their bytes are still uploaded twice, as records and as pages: by the profile, uploading once would save under a tenth of their CPU.
 - Log nodes still sync for nearly every large append. Holding large appends back would have cost them milliseconds, for a gain only above some tens of hot writers on each node. Not built.
+
+## The second round
+
+Beside 3674eee, the goals were 0.6 of the CPU for indexed rows, 0.75 with half of each index cached, 0.7 for blobs, and 2.4 bytes uploaded.
+
+Each pair ran side by side, once, without link-time optimization, with one compute and one page server, for 45 to 60 s (blobs for 20). The machine had 32 cores and a load average of 40 to 190, which makes every wake of a thread dear.
+Each cell has 3674eee and then the new code, which also has that day's cuts to the cost of a request.
+
+| | CPU ms for each MB | compute | page server | catalog and log nodes | uploaded |
+| --- | --- | --- | --- | --- | --- |
+| indexed rows, 4 writers | 217, 165 | 102, 84 | 78, 39 | 27, 32 | 3.06, 2.01 |
+| with an index on (account, time), 2 writers | 344, 256 | 160, 125 | 116, 51 | 54, 67 | 3.63, 2.48 |
+| half of each index cached, 2 writers | 372, 299 | 179, 142 | 139, 89 | 41, 56 | 2.85, 2.12 |
+| blobs, 16 writers | 34.0, 32.2 | 10.4, 9.1 | 9.3, 6.7 | 10.3, 12.6 | 2.08, 2.19 |
+
+So the uploads' goal is met, and **all three for CPU are missed**: 0.76, 0.80 and 0.95. The catalog and the log nodes cost more than before, by what looks like a fixed 45 ms a second. Log disks' stamps are the likely cause.
+
+Afterwards the first row's file was 4% larger, and its stored bytes 6% fewer, history included. A cold read through the index took two rounds both ways, with 9.8 and 8.4 requests and 2.2 MB.
+
+### Each change
+
+Most were measured together, so a gain by itself is its share of the profile before.
+
+| change | gain for each MB |
+| --- | --- |
+| no byte-by-byte scans of a request | 7 ms; 0.5 for blobs |
+| [two-way splits](index-splits.md) of leaves, with the rest of this table | uploads from 3.01 to 2.62, and the page server from 65 ms to 41 |
+| the same for interior pages | uploads from 2.62 to 1.78, and 41 ms to 36, in runs of 100 s that weren't side by side |
+| a busy group fills its stack unmerged, and is rewritten at twice the waste; a difference is compressed once | not measured apart |
+| CRC-64 for MD5, on a store that passes a trial | 4.5 ms; 3.1 for blobs |
+| reading the log in batches of 448 KiB, not 256 | within the noise |
+
+Rewriting less often had failed in the first round, because the upper blocks were merged instead. Now they aren't.
+SeaweedFS 4.18 accepts any body with any CRC, so the trial is needed. CRC-32C would be a poor choice, since every piece ends in its own.
+
+**Memory.** Records are now *packed* as they gather: new leaves are compressed then and not at the checkpoint, and a page's version takes 8 bytes of the index and not 48. So nothing has to spill.
+Ten writers on 512 MiB each held 190 to 280 MB of the 640 MiB, and uploaded 1.99 bytes for each. Ten on 1 GiB each, with only 300 MB of disk tier and a load average of 227, did not keep up: their checkpoints downloaded 4.8 bytes for each byte, and ingest stood at its limit.
+
+### What didn't pay
+
+- **A dictionary for zstd's tables.** With `zstd -b1 -B4096` on such pages, a trained one compressed more slowly (205 MB/s against 265; 113 against 158 for an index), and expanded 7 to 20% faster. Other match lengths and table sizes were within the noise.
+- **Not fetching a full leaf's neighbours** for a long batch. It fetched about a tenth fewer pages with half of the index cached, and the table above has that gain. But long entries are still balanced with their neighbours, and a cold batch of those took 53 trips instead of 10 at most. It was taken out again.
+- **Zeroing, and the journal's copy,** were each about 0.5 ms in the profile, and were left.
+- **Storing a blob once** was not built. It needs blocks that point into chunks of records, and could save at most half of the page server's 6.7 ms.
+
+### What is left
+
+The estimate for doing each step once is 35 ms. The compute has no part above a tenth, and mostly waits for memory. For each row it looks a leaf up, counts a reference, copies the leaf in and out, and compares it, and those misses are a third of its time.
+Only a cache whose pages SQLite changes in place would remove them. Compressing each new page once, on the compute, should save about 5 ms more, for a new format of records.
+For blobs, the gateway, the log nodes and the catalog are half of the cost, and most of that is in the kernel and in waking threads.
+
+### Profile-guided builds
+
+**Its gain has not been measured with this script;** a prototype gained 7% for hot writers. The one full run gained nothing: 182 ms against 176, and the same for small commits.
+The script had passed its flags through two different `RUSTC_WORKSPACE_WRAPPER`s, to spare the dependencies a rebuild. A wrapper's path goes into every symbol's name, so no function matched its profile, and nothing said so.
+It now uses `RUSTFLAGS`. On a toy workspace the counts then reach the second build.
