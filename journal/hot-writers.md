@@ -107,11 +107,12 @@ Each cell has 3674eee and then the new code, which also has that day's cuts to t
 | | CPU ms for each MB | compute | page server | catalog and log nodes | uploaded |
 | --- | --- | --- | --- | --- | --- |
 | indexed rows, 4 writers | 217, 165 | 102, 84 | 78, 39 | 27, 32 | 3.06, 2.01 |
+| the same, 3 writers | 232, 187 | 106, 88 | 75, 39 | 39, 48 | 2.94, 2.05 |
 | with an index on (account, time), 2 writers | 344, 256 | 160, 125 | 116, 51 | 54, 67 | 3.63, 2.48 |
 | half of each index cached, 2 writers | 372, 299 | 179, 142 | 139, 89 | 41, 56 | 2.85, 2.12 |
 | blobs, 16 writers | 34.0, 32.2 | 10.4, 9.1 | 9.3, 6.7 | 10.3, 12.6 | 2.08, 2.19 |
 
-So the uploads' goal is met, and **all three for CPU are missed**: 0.76, 0.80 and 0.95. The catalog and the log nodes cost more than before, by what looks like a fixed 45 ms a second. Log disks' stamps are the likely cause.
+So the uploads' goal is met, and **all three for CPU are missed**: 0.76 to 0.81, 0.80 and 0.95. The catalog and the log nodes cost more than before, by what looks like a fixed 45 ms a second. Log disks' stamps are the likely cause.
 
 Afterwards the first row's file was 4% larger, and its stored bytes 6% fewer, history included. A cold read through the index took two rounds both ways, with 9.8 and 8.4 requests and 2.2 MB.
 
