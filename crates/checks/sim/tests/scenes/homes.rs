@@ -190,6 +190,18 @@ fn a_home_that_stays_dead_is_replaced_and_lets_go_on_its_return() {
 }
 
 #[test]
+fn a_database_that_is_warmed_before_its_first_upload_stays_resident_as_it_grows() {
+    play(PATIENT, async |shop| {
+        shop.api.erase(NAME).await;
+        let database = shop.api.create(NAME).await;
+        shop.warm().await;
+        database.run("CREATE TABLE t AS SELECT randomblob(1000000)").await;
+        shop.api.suspend(NAME).await;
+        shop.until(|it| it["resident"]["copied_bytes"].as_u64() > Some(1_000_000)).await;
+    });
+}
+
+#[test]
 fn a_database_that_is_too_large_for_the_disk_is_refused_a_warming() {
     play(&["page=--disk-cache-mb=16"], async |shop| {
         let refusal = shop.api.call("POST", &format!("databases/{NAME}/warm"), json!({})).await.unwrap_err();

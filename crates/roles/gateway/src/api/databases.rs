@@ -177,8 +177,8 @@ pub(super) fn size_bytes(row: &Row, page_count: u32) -> u64 {
 }
 
 impl DatabaseDetail {
-    pub fn with_resident(self, resident: Option<Resident>) -> Self {
-        Self { resident, ..self }
+    pub fn with_resident(self, resident: Resident) -> Self {
+        Self { resident: Some(resident), ..self }
     }
 
     pub fn new(Present { row, activity, inspection, .. }: Present, grant: &Grant) -> Json<Self> {

@@ -51,7 +51,7 @@ pub async fn warm(
     Database { grant, row }: Database,
     Input(WarmRequest {}): Input<WarmRequest>,
 ) -> Result<Json<DatabaseDetail>> {
-    let resident = if row.head.is_some() { Some(gateway.copy_home(&row).await?) } else { None };
+    let resident = gateway.copy_home(&row).await?;
     let present = gateway.glance(gateway.reread(&row).await?).await?;
     Ok(Json(DatabaseDetail::new(present, &grant).0.with_resident(resident)))
 }
