@@ -32,6 +32,7 @@ All are from a 32-core machine with a load average of 13 to 130, so the times ar
 | the same at a load of 13 | 42 / 104 | 2.8, 0 |
 | the same on the `s3` profile, at a load of about 40 | 59.3 / 109 | 2.71, 0.036 |
 | 8 GB (tracker, 6 samples), with residents, at a load of about 100 | 153 / 204 | 3.5, 0 |
+| the same at a load of 8 | 120 / 182 | 3.67, 0 |
 
 The goal at 1 GB is 60 / 150, which the runs at a load of 100 missed. At 8 GB it is 150 / 300. Where no byte came from the store, what is left is CPU (230 ms for a whole session) and waiting for a core. I didn't find out which reads the first run sent to the store.
 A start reads each resident's head, so heads are in memory in this case.
