@@ -89,3 +89,4 @@ Signposts stay. Roles that didn't change took 19% more CPU, which is the machine
 - A database in the trash has no tombstone, so the check against the catalog kept it. A test of a server that was down found that.
 - Free sectors were wiped only after a purge. A database whose entries had all been evicted was never purged, so its bytes could outlast its erasure.
 - With a head from the tier, a sweep for strays could have deleted older objects after the store had lost that head. It now needs the head in its listing.
+- After a rebuild from an old bucket, a database whose head the store had lost took commits, since the tier still had that head. The fault run found it. Each entry now has the catalog's era, and a server uses none until it has heard the present one.

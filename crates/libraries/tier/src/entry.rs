@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! sector  | 4,088 bytes of the object, or zeros past the entry's end | mark: u32 | CRC-32C |
-//! record  | "TWt1" | database: u128 | nonce: u64 | offset, length, first sector, salt: u32 | kept at: u64 | zeros | CRC-32C |
+//! record  | "TWt1" | database: u128 | nonce: u64 | offset, length, first sector, salt: u32 | kept at, era: u64 | CRC-32C |
 //! ```
 //!
 //! A sector's mark is its number plus its entry's random salt. So a sector is refused by any entry but the one that wrote
@@ -50,6 +50,7 @@ pub struct Entry {
     pub sector: u32,
     pub salt: u32,
     pub kept_at: Timestamp,
+    pub era: u64,
 }
 
 impl Entry {
@@ -71,6 +72,7 @@ impl Entry {
             rest.put_u32_le(word);
         }
         rest.put_u64_le(self.kept_at.0);
+        rest.put_u64_le(self.era);
         end_with_checksum(&mut record);
         record
     }
@@ -80,7 +82,15 @@ impl Entry {
         let object = Object::new(DatabaseId(rest.get_u128_le()), rest.get_u64_le());
         let [offset, length, sector, salt] = [(); 4].map(|()| rest.get_u32_le());
         offset.checked_add(length).and(sector.checked_add(length)).filter(|_| length > 0)?;
-        Some(Self { object, offset, length, sector, salt, kept_at: Timestamp(rest.get_u64_le()) })
+        Some(Self {
+            object,
+            offset,
+            length,
+            sector,
+            salt,
+            kept_at: Timestamp(rest.get_u64_le()),
+            era: rest.get_u64_le(),
+        })
     }
 
     fn mark(&self, number: u32) -> [u8; 4] {
@@ -116,12 +126,12 @@ mod tests {
     #[test]
     fn a_record_has_its_fixed_bytes_and_any_changed_bit_voids_it() {
         let object = Object::new(DatabaseId(1), 2);
-        let entry = Entry { object, offset: 3, length: 4, sector: 5, salt: 6, kept_at: Timestamp(7) };
+        let entry = Entry { object, offset: 3, length: 4, sector: 5, salt: 6, kept_at: Timestamp(7), era: 8 };
         let record = entry.record();
         assert_eq!(
             &record[..60],
             b"TWt1\x01\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\x02\0\0\0\0\0\0\0\x03\0\0\0\x04\0\0\0\x05\0\0\0\x06\0\0\0\
-              \x07\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0"
+              \x07\0\0\0\0\0\0\0\x08\0\0\0\0\0\0\0"
         );
         assert_eq!(Entry::from_record(&record), Some(entry));
         for bit in 0..8 * RECORD_BYTES {

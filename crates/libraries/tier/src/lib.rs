@@ -104,6 +104,7 @@ struct State {
     scrubs_asked: u64,
     /// The writer's last round succeeded.
     is_working: bool,
+    is_withheld: bool,
     is_closed: bool,
 }
 
@@ -171,6 +172,7 @@ impl Tier {
             is_soiled: false,
             scrubs_asked: 0,
             is_working: false,
+            is_withheld: false,
             is_closed: false,
         };
         let (files, has_work, progress, counters) = Default::default();
@@ -178,6 +180,19 @@ impl Tier {
         let tier = Self { shared: shared.clone(), readers: Readers::new()? };
         std::thread::Builder::new().name("tier-write".into()).spawn(|| writer::run(shared))?;
         Ok(tier)
+    }
+
+    /// Has it give and take nothing until [`Self::enter_era`].
+    pub fn withhold(&self) {
+        self.shared.state.lock().is_withheld = true;
+    }
+
+    /// Drops all that was kept in another era of the catalog. A rebuild begins one, and the store may have lost any object
+    /// by then. Commits on top of a head that only the tier has would be lost with it.
+    pub fn enter_era(&self, era: u64) {
+        let state = &mut *self.shared.state.lock();
+        state.index.enter_era(era);
+        (state.is_withheld, state.is_soiled) = (false, true);
     }
 
     pub fn counters(&self) -> &Counters {
@@ -224,6 +239,7 @@ impl Tier {
 
     pub async fn get(&self, key: &str, range: Range<u64>) -> Option<Bytes> {
         let ((object, range), counters) = (locate(key, range)?, self.counters());
+        (!self.shared.state.lock().is_withheld).then_some(())?;
         let Some(sources) = self.shared.state.lock().index.find(object, range.clone()) else {
             counters.misses.fetch_add(1, Relaxed);
             return None;
@@ -286,7 +302,7 @@ impl Tier {
             let is_purged = state.purged.get(&object.database()).is_some_and(|&at| at >= passing.asked);
             let is_spent =
                 passing.purpose == Purpose::Upkeep && state.upkeep.overdraft() > UPKEEP_ADVANCE_MAX;
-            let is_on = state.is_working && state.index.capacity() > 0;
+            let is_on = state.is_working && !state.is_withheld && state.index.capacity() > 0;
             if !is_on || is_purged || is_spent || passing.asked.elapsed() >= READ_TIME_MAX {
                 return Err(Refusal::Other);
             }

@@ -81,6 +81,7 @@ pub async fn run(args: NodeArgs, options: Options, shape: TreeShape, guide: Guid
     let node = Node::start(args, Role::Page).await?;
     let server = Server::new(node.clone(), options, shape, guide)?;
     footprint::watch(server.store.share(), server.options.budget_bytes())?;
+    server.tier.withhold();
     // The first wakes would otherwise find the tier empty.
     server.tier.scrub().await;
     node.serve(server.routes())?;

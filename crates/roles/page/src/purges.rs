@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use tidewell_core::DatabaseId;
 use tidewell_wire::catalog::{ReadBorrowed, ReadRows};
+use tidewell_wire::fleet::Fleet;
 use tidewell_wire::page::Evict;
 use tokio::time::sleep;
 
@@ -48,6 +49,9 @@ pub async fn evict(server: Arc<Server>, Evict(id): Evict) {
 
 /// Runs for as long as the process does.
 pub async fn patrol(server: &Server) -> ! {
+    let is_known = |fleet: &Arc<Fleet>| fleet.version != Default::default();
+    let era = server.node.watch_fleet().wait_for(is_known).await.expect("the node is alive").version.era;
+    server.tier.enter_era(era);
     while !server.tier.scrub().await {}
     let (mut tombstones, mut pause) = (HashMap::new(), Duration::ZERO);
     loop {

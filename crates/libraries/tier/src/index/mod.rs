@@ -43,6 +43,7 @@ pub struct Index {
     queue: VecDeque<(Slot, Entry)>,
     pub unwritten_bytes: u64,
     pub protected: Protected,
+    pub era: Option<u64>,
 }
 
 /// The objects that residents use.
@@ -119,6 +120,16 @@ impl Index {
         self.by_offset.len()
     }
 
+    /// Removes the entries of every other.
+    pub fn enter_era(&mut self, era: u64) {
+        self.era = Some(era);
+        for slot in 0..self.slots.len() {
+            if self.slots[slot].is_some_and(|(entry, _)| entry.era != era) {
+                self.remove(slot as Slot);
+            }
+        }
+    }
+
     /// Protected entries go too, if the others aren't enough.
     pub fn resize(&mut self, bytes: u64) {
         self.capacity_sectors = (bytes / SECTOR_BYTES as u64).min(u64::from(u32::MAX / 2)) as u32;
@@ -179,7 +190,15 @@ impl Index {
                 };
                 let length = (end - start).min((sectors.end - sectors.start).saturating_mul(PAYLOAD_BYTES));
                 let (sector, salt) = (sectors.start, rand::random());
-                let entry = Entry { object, offset: start, length, sector, salt, kept_at };
+                let entry = Entry {
+                    object,
+                    offset: start,
+                    length,
+                    sector,
+                    salt,
+                    kept_at,
+                    era: self.era.unwrap_or(0),
+                };
                 self.insert(entry, bytes.slice((start - offset) as usize..).slice(..length as usize));
                 start += length;
             }

@@ -184,7 +184,7 @@ async fn the_log_is_followed_from_a_recorded_head_whose_ledger_is_damaged() {
 
 #[tokio::test]
 async fn a_database_without_its_head_waits_for_no_log_disk_that_is_given_up() {
-    let mut cluster = super::start_without_tiers(&STAY_AWAKE).await;
+    let mut cluster = start(&STAY_AWAKE).await;
     let (api, bucket) = (cluster.api(), cluster.store().bucket());
     create(&api, "shop").await;
     api.evict("shop").await;

@@ -117,8 +117,3 @@ fn reports(cluster: &Cluster, finding: &str) {
     let report = crate::rebuilds::report(cluster);
     assert!(report.contains(finding), "no {finding:?} in {report}");
 }
-
-/// For a test that takes away an object's only copy.
-async fn start_without_tiers(flags: &[&str]) -> Cluster {
-    crate::start(&[flags, &["--node-option", "page=--disk-cache-mb=0"]].concat()).await
-}

@@ -11,12 +11,12 @@ use tidewell_testkit::{Cluster, eventually};
 use super::branches::expire_history;
 use super::{
     allow_deletion, backup, fail_writes, flip, head_of, id_of, idle_piece, rebuild, rebuild_unaccepted,
-    reports, start_without_tiers, with_new_token,
+    reports, with_new_token,
 };
 use crate::catalog::{BACKUP, keys, lose_the_catalog};
 use crate::log_disks::log_files;
 use crate::rebuilds::{STAY_AWAKE, add, create, end, holds, kill_all, recovered_name, report, restart_all};
-use crate::sqlite_file;
+use crate::{sqlite_file, start};
 
 const REWRITE: &str = "DELETE FROM t; VACUUM; INSERT INTO t VALUES (1, randomblob(3000000))";
 const READ: &str = "SELECT hex(substr(pad, -16)) FROM t";
@@ -39,7 +39,7 @@ enum Head {
 }
 
 async fn branch_is_whole_once_the_head_is_back(known: Known, whose: &str, harm: Head) {
-    let mut cluster = start_without_tiers(&["--node-option", "page=--grace-ms=500"]).await;
+    let mut cluster = start(&["--node-option", "page=--grace-ms=500"]).await;
     let (api, bucket) = (cluster.api(), cluster.store().bucket());
     create(&api, "bystander").await;
     api.evict("bystander").await;
@@ -166,7 +166,7 @@ async fn a_branch_that_has_left_no_trace_keeps_its_packs() {
 
 #[tokio::test]
 async fn erasing_the_databases_with_unknown_ancestors_lets_the_others_objects_go() {
-    let mut cluster = start_without_tiers(&["--node-option", "page=--grace-ms=500"]).await;
+    let mut cluster = start(&["--node-option", "page=--grace-ms=500"]).await;
     let (api, bucket) = (cluster.api(), cluster.store().bucket());
     create(&api, "parent").await;
     api.evict("parent").await;
@@ -197,7 +197,7 @@ async fn erasing_the_databases_with_unknown_ancestors_lets_the_others_objects_go
 
 #[tokio::test]
 async fn another_team_has_its_room_at_once_and_its_erased_objects_go_when_the_head_is_back() {
-    let mut cluster = start_without_tiers(&["--node-option", "page=--grace-ms=500"]).await;
+    let mut cluster = start(&["--node-option", "page=--grace-ms=500"]).await;
     let (api, bucket) = (cluster.api(), cluster.store().bucket());
     let quota = json!({"name": "other", "quota": {"stored_bytes": 1_500_000}});
     let other = with_new_token(&api, "teams", quota).await;
@@ -232,7 +232,7 @@ async fn another_team_has_its_room_at_once_and_its_erased_objects_go_when_the_he
 
 #[tokio::test]
 async fn commits_that_only_the_log_has_follow_a_head_that_is_put_back() {
-    let mut cluster = start_without_tiers(&STAY_AWAKE).await;
+    let mut cluster = start(&STAY_AWAKE).await;
     let (api, bucket) = (cluster.api(), cluster.store().bucket());
     create(&api, "shop").await;
     api.evict("shop").await;
@@ -256,7 +256,7 @@ async fn commits_that_only_the_log_has_follow_a_head_that_is_put_back() {
 }
 
 async fn an_import_with_no_row_and_no_head_is_not_taken_to_begin_empty(first_commit: &str) {
-    let mut cluster = start_without_tiers(&[&STAY_AWAKE[..], &["--log-disk-limit-mb", "16"]].concat()).await;
+    let mut cluster = start(&[&STAY_AWAKE[..], &["--log-disk-limit-mb", "16"]].concat()).await;
     let (api, bucket) = (cluster.api(), cluster.store().bucket());
     let saved = backup(&cluster).await;
     let file = "CREATE TABLE t AS SELECT 1 AS x, randomblob(5000000) AS pad";
@@ -296,7 +296,7 @@ async fn an_imports_large_first_commit_waits_for_its_head() {
 
 #[tokio::test]
 async fn a_branch_is_read_as_soon_as_its_head_is_back() {
-    let mut cluster = start_without_tiers(&[]).await;
+    let mut cluster = start(&[]).await;
     let (api, bucket) = (cluster.api(), cluster.store().bucket());
     create(&api, "parent").await;
     api.evict("parent").await;
@@ -323,7 +323,7 @@ async fn a_branch_is_read_as_soon_as_its_head_is_back() {
 
 #[tokio::test]
 async fn a_missing_head_that_was_recorded_beyond_a_gap_is_reported() {
-    let mut cluster = start_without_tiers(&[]).await;
+    let mut cluster = start(&[]).await;
     let (api, bucket) = (cluster.api(), cluster.store().bucket());
     create(&api, "shop").await;
     api.evict("shop").await;
@@ -351,7 +351,7 @@ async fn a_missing_head_that_was_recorded_beyond_a_gap_is_reported() {
 
 #[tokio::test]
 async fn a_parent_that_was_erased_beyond_a_gap_is_not_taken_to_lack_its_head() {
-    let mut cluster = start_without_tiers(&["--node-option", "page=--grace-ms=500"]).await;
+    let mut cluster = start(&["--node-option", "page=--grace-ms=500"]).await;
     let (api, bucket) = (cluster.api(), cluster.store().bucket());
     create(&api, "old").await;
     api.evict("old").await;
@@ -390,7 +390,7 @@ async fn are_zero(cluster: &Cluster, role: &str, gauge: &str) -> bool {
 
 /// The catalog is lost, and so is the head with `shop`'s second row, which the backup never had. Gives what the store has lost.
 async fn with_an_unsaved_head_missing() -> (Cluster, Vec<(Key, PutPayload)>) {
-    let cluster = start_without_tiers(&STAY_AWAKE).await;
+    let cluster = start(&STAY_AWAKE).await;
     let (api, bucket) = (cluster.api(), cluster.store().bucket());
     create(&api, "shop").await;
     api.evict("shop").await;
