@@ -238,7 +238,7 @@ impl Client {
         Ok(keys)
     }
 
-    /// The keys under a prefix that ends at a `/`, a page at a time. Each page has its own retries, and an error
+    /// The keys under a prefix, a page at a time. Each page has its own retries, and an error
     /// ends the stream. To go on from there, give the last key as `after`.
     ///
     /// It gives no times, since S3's are in whole seconds and so can order nothing.

@@ -86,11 +86,15 @@ impl<S: ObjectStore + MultipartStore> Backend for Memory<S> {
     }
 
     async fn list(&self, prefix: &str, cursor: &Cursor, _: Duration) -> Attempt<Page> {
+        // These stores list only whole folders.
+        let folder = Path::from(prefix.rsplit_once('/').map_or("", |(folder, _)| folder));
         let objects = match cursor {
-            Cursor::After(key) => self.0.list_with_offset(Some(&prefix.into()), &key.as_str().into()),
-            _ => self.0.list(Some(&prefix.into())),
+            Cursor::After(key) => self.0.list_with_offset(Some(&folder), &key.as_str().into()),
+            _ => self.0.list(Some(&folder)),
         };
-        Ok(Page { keys: objects.map_ok(|object| object.location.into()).try_collect().await?, next: None })
+        let mut keys: Vec<String> = objects.map_ok(|object| object.location.into()).try_collect().await?;
+        keys.retain(|key| key.starts_with(prefix));
+        Ok(Page { keys, next: None })
     }
 
     async fn delete(&self, keys: &[String], _: Duration) -> Attempt<()> {

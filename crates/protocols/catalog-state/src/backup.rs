@@ -56,8 +56,7 @@ pub fn is_news(op: &Op) -> bool {
 
 pub fn ids(table: &impl Table) -> Vec<DatabaseId> {
     let is_row = |key: &[u8]| key.len() == keys::ROWS.len() + size_of::<DatabaseId>();
-    collect(table, keys::ROWS, |key, _| is_row(key).then(|| keys::last_id(key)))
-        .into_iter()
-        .flatten()
-        .collect()
+    let mut ids = Vec::new();
+    collect(table, keys::ROWS, |key, _| ids.extend(is_row(key).then(|| keys::last_id(key))));
+    ids
 }

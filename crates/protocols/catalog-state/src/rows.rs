@@ -6,6 +6,7 @@ use tidewell_core::{
 use tidewell_wire::catalog::{Change, Premises, Refusal};
 use tidewell_wire::keyring::DEFAULT_GROUP;
 use tidewell_wire::log::BlindEnd;
+use tidewell_wire::rebuild::{LEAP, lineage};
 use tidewell_wire::row::{Owner, Process, Replica, Row, Segment, Settings, Usage};
 
 use crate::entry::Grave;
@@ -27,8 +28,22 @@ impl<T: TableMut> Machine<'_, T> {
         }
         let version = intended.as_ref().map_or(1, |intended| intended.row.version + 1);
         require(spent::admit(self.table, self.now, row.id))?;
-        let Row { id, name, team, settings, page_size, page_count, head, token_epoch, extras, .. } = row;
+        let Row {
+            id,
+            name,
+            team,
+            settings,
+            page_size,
+            page_count,
+            head,
+            token_epoch,
+            extras,
+            generation,
+            ..
+        } = row;
         let mut row = Row { version, team, settings, page_size, page_count, head, ..Row::new(id, name) };
+        // A term and a generation are always of one lineage.
+        (row.generation, row.term) = (generation, Term(lineage(generation.0) * LEAP));
         row.extras.group = extras.group.filter(|group| group != DEFAULT_GROUP);
         (row.extras.awaits_upload, row.extras.replaces) = (extras.awaits_upload, extras.replaces);
         row.position = row.uploaded();

@@ -50,6 +50,7 @@ async fn copies_reach_every_store_and_each_fetches_the_source_once() {
     let all: Vec<_> = s3.listing("db/", None).try_collect().await.unwrap();
     let resumed: Vec<_> = s3.listing("db/", Some(all[14].clone())).try_collect().await.unwrap();
     assert_eq!((all.len(), &all[15..]), (30, &resumed[..]));
+    assert_eq!(s3.listing("db/00", None).try_collect::<Vec<_>>().await.unwrap(), all);
 
     for n in 0..30 {
         assert_eq!(s3.get(&key(n), Urgency::Background).await.unwrap(), vec![7; 100_000]);

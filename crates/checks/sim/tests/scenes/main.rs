@@ -18,6 +18,7 @@ mod holes;
 mod homes;
 mod hot_writers;
 mod lagging_survivor;
+mod large_catalogs;
 mod links;
 mod long_waits;
 mod lost_copies;

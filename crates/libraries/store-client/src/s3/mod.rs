@@ -375,8 +375,10 @@ impl Backend for S3 {
         if is_truncated && token.is_none() {
             return Err(lacks("a token for the rest of the listing"));
         }
-        // A listing of all databases goes through the endpoints in turn.
-        let has_more = token.is_some() || (prefix == DATABASES && shard + 1 < self.endpoints.len());
+        // A listing of several databases goes through the endpoints in turn.
+        let is_spread =
+            prefix.strip_prefix(DATABASES).is_some_and(|id| id.len() < 2 * size_of::<DatabaseId>());
+        let has_more = token.is_some() || (is_spread && shard + 1 < self.endpoints.len());
         let next = has_more.then(|| Cursor::Next { shard: shard + usize::from(token.is_none()), token });
         Ok(Page { keys: contents.into_iter().map(|object| object.key).collect(), next })
     }

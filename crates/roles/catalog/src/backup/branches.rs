@@ -4,7 +4,7 @@
 //! head's snapshot there is seen to have the packs. Any other is [`Pin::UNPLACED`].
 
 use tidewell_catalog_state::backup::pin_ancestor;
-use tidewell_catalog_state::{MemoryTable, read};
+use tidewell_catalog_state::{TableMut, read};
 use tidewell_core::{DatabaseId, Generation, Timestamp};
 use tidewell_layer_format::Error;
 use tidewell_layer_reader::Store;
@@ -16,7 +16,7 @@ use super::insist;
 /// Gives whether the ancestor has all the packs. It is pinned even if not, since it may have the rest.
 pub async fn pin_packs(
     store: &Store,
-    table: &mut MemoryTable,
+    table: &mut impl TableMut,
     now: Timestamp,
     [child, ancestor]: [DatabaseId; 2],
     packs: &Packs,
@@ -39,7 +39,7 @@ pub async fn pin_packs(
 }
 
 /// Places the pins that the backup has on an ancestor, by their loans. A loan may list more than its branch still uses.
-pub async fn pin_again(store: &Store, table: &mut MemoryTable, now: Timestamp, ancestor: DatabaseId) {
+pub async fn pin_again(store: &Store, table: &mut impl TableMut, now: Timestamp, ancestor: DatabaseId) {
     for (child, _) in read::branches(table, ancestor) {
         match read::borrowed(table, child).remove(&ancestor).flatten() {
             Some(lent) => {

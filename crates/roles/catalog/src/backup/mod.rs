@@ -46,7 +46,7 @@ use crate::raft::Batch;
 
 const FOLDER: &str = "catalog/backup/";
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
-const PUTS_IN_FLIGHT: usize = 8;
+const PUTS_IN_FLIGHT: usize = 16;
 
 #[derive(Serialize, Deserialize)]
 enum Piece {
@@ -100,10 +100,16 @@ pub async fn insist<T, E: Display, F: Future<Output = Result<T, E>>>(
     }
 }
 
+/// For work that passes over the whole table between two waits. Raft's heartbeats must not queue behind it.
+async fn apart<T>(work: impl Future<Output = T>) -> T {
+    let mut work = std::pin::pin!(work);
+    std::future::poll_fn(|task| tidewell_executor::block_in_place(|| work.as_mut().poll(task))).await
+}
+
 /// Founds the catalog: on the store's backup if it has one, or else empty. A new leader may repeat this.
 pub async fn found(member: &Member) -> anyhow::Result<()> {
     let keys = insist("look for a backup", || member.store.list(FOLDER)).await;
-    let era = rebuild::from(member, &keys).await?;
+    let era = apart(rebuild::from(member, &keys)).await?;
     insist("found the catalog", || {
         member.proposer.propose(Op::BackedUp(Backup { era, ..Backup::default() }))
     })

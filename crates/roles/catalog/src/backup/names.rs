@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_catalog_state::backup::{free_name, rename};
-use tidewell_catalog_state::{MemoryTable, read};
+use tidewell_catalog_state::{TableMut, read};
 use tidewell_core::{DatabaseId, Timestamp};
 use tidewell_wire::row::Row;
 
@@ -11,7 +11,7 @@ use super::census::Census;
 
 /// Sees that a name goes to the last database whose creation under it was acknowledged, though the backup lacks the
 /// deletions before that. Gives the rows that have lost theirs, as they were.
-pub fn make_way_for_creations(table: &mut MemoryTable, now: Timestamp, census: &mut Census) -> Vec<Row> {
+pub fn make_way_for_creations(table: &mut impl TableMut, now: Timestamp, census: &mut Census) -> Vec<Row> {
     census.creations.sort_by_key(|row| row.id.time());
     let mut last: BTreeMap<_, _> =
         census.creations.iter().flat_map(|row| [(row.name.clone(), row), (row.full_name(), row)]).collect();
@@ -27,7 +27,7 @@ pub fn make_way_for_creations(table: &mut MemoryTable, now: Timestamp, census: &
 /// Undoes that for a database that has been undeleted since, which shows in a commit under the name that is later than
 /// all that its holder did. Each of `woken` is the row of a database's last wake with a commit.
 pub fn give_back_names<'a>(
-    table: &mut MemoryTable,
+    table: &mut impl TableMut,
     now: Timestamp,
     woken: impl Iterator<Item = &'a Row>,
     backed_up: &BTreeSet<DatabaseId>,

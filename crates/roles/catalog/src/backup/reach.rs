@@ -8,7 +8,8 @@ use tidewell_wire::fleet::Progress;
 use tokio::time::sleep;
 
 use super::read::{newest_base, reach_of, restore};
-use super::{FOLDER, RETRY_PAUSE, batches, insist, put_base, put_log, save_base, stem};
+use super::{FOLDER, RETRY_PAUSE, apart, batches, insist, put_base, put_log, save_base, stem};
+use crate::disk::Scratch;
 use crate::member::Member;
 
 /// The points that the backup has reached, from this one on, in order. An unfinished base reaches nothing.
@@ -35,7 +36,8 @@ pub async fn secure(member: &Member, Backup { era, .. }: Backup) -> anyhow::Resu
     let decided = Progress { era, index: applied - blanks as u64 };
     for attempt in 0.. {
         let keys = insist("look for a backup", || member.store.list(FOLDER)).await;
-        let reached = match restore(&member.store, &keys).await {
+        let mut table = Scratch::new(&member.node.args.data_dir)?;
+        let reached = match apart(restore(&member.store, &keys, &mut table)).await {
             Ok(restored) if restored.reached >= Some(decided) => break,
             Err(damage) if newest_base(&keys).and_then(reach_of) > Some(decided) => return Err(damage),
             restored => restored.ok().and_then(|restored| restored.reached),

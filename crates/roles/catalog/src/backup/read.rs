@@ -5,14 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Context;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewell_catalog_state::backup::is_replayed;
-use tidewell_catalog_state::{MemoryTable, Op, apply};
+use tidewell_catalog_state::{Op, apply};
 use tidewell_core::{DatabaseId, Format, FormatError, Position, Timestamp};
 use tidewell_layer_reader::Store;
 use tidewell_wire::catalog::Command;
 use tidewell_wire::fleet::Progress;
 
 use super::{FOLDER, Piece, Stored, insist, part_key};
-use crate::disk::Block;
+use crate::disk::{Block, Scratch};
 use crate::raft::Batch;
 
 const REQUESTS_IN_FLIGHT: usize = 64;
@@ -21,8 +21,7 @@ const READS_OF_DAMAGE: usize = 3;
 
 #[derive(Default)]
 pub struct Restored {
-    pub table: MemoryTable,
-    /// The time of its last change. Absent if there is no backup.
+    /// The time of the table's last change. Absent if there is no backup.
     pub changed: Option<Timestamp>,
     /// How far the table has come. Absent if there is no base.
     pub reached: Option<Progress>,
@@ -63,11 +62,12 @@ pub fn newest_base(keys: &[String]) -> Option<&str> {
     keys.iter().map(String::as_str).filter(|key| key.ends_with("-end")).max()
 }
 
-pub async fn restore(store: &Store, keys: &[String]) -> anyhow::Result<Restored> {
+/// Fills an empty `table`.
+pub async fn restore(store: &Store, keys: &[String], table: &mut Scratch) -> anyhow::Result<Restored> {
     let mut restored = Restored::default();
     if let Some(stem) = newest_base(keys).and_then(|key| key.strip_suffix("-end")) {
         restored.reached = Some(place(stem).with_context(|| format!("{stem} is a malformed key"))?);
-        restored.read_base(store, keys, stem).await.with_context(|| {
+        restored.read_base(store, keys, stem, table).await.with_context(|| {
             format!(
                 "the catalog's backup is damaged. Put its objects back or, to rebuild from what else \
                  there is, move {stem}-end out of {FOLDER}"
@@ -95,7 +95,7 @@ pub async fn restore(store: &Store, keys: &[String]) -> anyhow::Result<Restored>
                 Some(reached) if index <= reached.index => {}
                 Some(_) => {
                     restored.changed = Some(now);
-                    ops.into_iter().for_each(|op| drop(apply(&mut restored.table, now, op)));
+                    ops.into_iter().for_each(|op| drop(apply(table, now, op)));
                 }
                 None => drop(late.insert(Progress { era, index }, (now, commands(ops)))),
             }
@@ -182,7 +182,13 @@ async fn get(store: &Store, key: &str) -> Result<Piece, FormatError> {
 }
 
 impl Restored {
-    async fn read_base(&mut self, store: &Store, keys: &[String], stem: &str) -> anyhow::Result<()> {
+    async fn read_base(
+        &mut self,
+        store: &Store,
+        keys: &[String],
+        stem: &str,
+        table: &mut Scratch,
+    ) -> anyhow::Result<()> {
         let Piece::BaseEnd { parts, taken } = get(store, &format!("{stem}-end")).await? else {
             anyhow::bail!("{stem} has no end")
         };
@@ -195,14 +201,14 @@ impl Restored {
         let mut next = Some(bytes::Bytes::new());
         while let Some(part) = parts.try_next().await? {
             let Piece::BasePart(blocks) = part else { anyhow::bail!("{stem} has a malformed part") };
-            for (_, block) in blocks {
-                let block = Block::unpack(&block)?;
+            for (_, block) in &blocks {
+                let block = Block::unpack(block)?;
                 anyhow::ensure!(next.as_ref() == Some(&block.from), "{stem} has parts that don't fit");
                 next.clone_from(&block.until);
-                self.table.extend(block.pairs.iter().map(|(key, value)| (key.to_vec(), value.to_vec())));
             }
+            table.add_blocks(&blocks);
         }
-        anyhow::ensure!(next.is_none() || self.table.is_empty(), "{stem} lacks its last part");
+        anyhow::ensure!(next.is_none_or(|next| next.is_empty()), "{stem} lacks its last part");
         self.changed = Some(taken);
         Ok(())
     }
@@ -241,6 +247,10 @@ mod tests {
         [base].into_iter().chain((1..).zip(commands).map(log)).collect()
     }
 
+    fn scratch() -> Scratch {
+        Scratch::new(tempfile::tempdir().unwrap().path()).unwrap()
+    }
+
     /// Stores all but the second creation, which it gives.
     async fn store_most(store: &Store) -> (Vec<String>, Stored) {
         let mut pieces = backup();
@@ -255,10 +265,11 @@ mod tests {
     async fn a_listed_piece_that_the_store_fails_to_give_is_waited_for() {
         let store = Store::in_memory();
         let (keys, left) = store_most(&store).await;
-        let mut reading = std::pin::pin!(restore(&store, &keys));
+        let mut table = scratch();
+        let mut reading = Box::pin(restore(&store, &keys, &mut table));
         assert!(tokio::time::timeout(Duration::from_secs(1), &mut reading).await.is_err());
         store.put(&left.key, left.encode().into()).await.unwrap();
-        let Restored { table, findings, .. } = reading.await.unwrap();
+        let Restored { findings, .. } = reading.await.unwrap();
         assert_eq!((read::totals(&table).databases, findings.len()), (1, 0));
         assert!(read::row(&table, SHOP).unwrap().deleted && read::lookup(&table, "other").is_some());
     }
@@ -268,7 +279,7 @@ mod tests {
         let store = Store::in_memory();
         let (mut keys, left) = store_most(&store).await;
         store.put(&left.key, left.encode()[1..].to_vec().into()).await.unwrap();
-        let Restored { late, findings, has_gap, .. } = restore(&store, &keys).await.unwrap();
+        let Restored { late, findings, has_gap, .. } = restore(&store, &keys, &mut scratch()).await.unwrap();
         assert!(has_gap && findings[0].contains(&left.key), "{findings:?}");
         assert_eq!(late, [(Timestamp(3), Command::Delete { database: SHOP })]);
 
@@ -279,7 +290,8 @@ mod tests {
         let piece = Piece::Log { first: 2, last: 4, batches: batches.collect() };
         keys.push(format!("{}-log", stem(0, 4)));
         store.put(&keys[4], Stored { key: keys[4].clone(), piece }.encode().into()).await.unwrap();
-        let Restored { table, late, findings, has_gap, .. } = restore(&store, &keys).await.unwrap();
+        let mut table = scratch();
+        let Restored { late, findings, has_gap, .. } = restore(&store, &keys, &mut table).await.unwrap();
         assert!(!has_gap && late.is_empty() && findings.is_empty(), "{findings:?}");
         assert!(read::lookup(&table, "other").is_some());
     }
@@ -290,9 +302,9 @@ mod tests {
         let (mut keys, left) = store_most(&store).await;
         store.put(&left.key, left.encode().into()).await.unwrap();
         keys.push(part_key(&stem(0, 9), 0));
-        let restored = restore(&store, &keys).await.unwrap();
+        let restored = restore(&store, &keys, &mut scratch()).await.unwrap();
         assert_eq!((restored.has_gap, restored.reached), (false, Some(Progress { era: 0, index: 3 })));
         keys.push(format!("{}-done", stem(0, 9)));
-        assert!(restore(&store, &keys).await.unwrap().has_gap);
+        assert!(restore(&store, &keys, &mut scratch()).await.unwrap().has_gap);
     }
 }

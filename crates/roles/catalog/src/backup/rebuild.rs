@@ -8,13 +8,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use tidewell_catalog_state::backup::{
     Doubt, Holdings, Recovered, adopt, bring_back, doubt, drop_intentions, hold, ids, is_about_a_team,
     recovered_name, renew_window, replay, revive, revoke_all, unfound,
 };
-use tidewell_catalog_state::{MemoryTable, Op, apply, read};
-use tidewell_core::{DatabaseId, Timestamp};
+use tidewell_catalog_state::{Op, apply, read};
+use tidewell_core::{DatabaseId, Generation, Position, Term, Timestamp};
 use tidewell_wire::catalog::Command;
 use tidewell_wire::fleet::{NodeState, Progress, Role};
 use tidewell_wire::names::READ_LEASE;
@@ -26,28 +27,30 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::branches::{pin_again, pin_packs};
 use super::census::{self, Census};
-use super::listing::{Objects, each_key, list_objects};
+use super::listing::{Listing, Objects, first_keys};
 use super::names::{give_back_names, make_way_for_creations};
 use super::read::{Restored, Trace, place, restore};
 use super::salvage::{Salvage, Subject, has_unknown_head, salvage, unknown_head};
 use super::{RETRY_PAUSE, insist, marker, report};
+use crate::disk::Scratch;
 use crate::member::Member;
 
 const DATABASES_IN_FLIGHT: usize = 128;
 const LOAD_PAIRS: usize = 2048;
+const LOADS_IN_FLIGHT: usize = 3;
 /// The least time in the trash for a database whose deletion may never have succeeded.
 const DOUBTFUL_TRASH_MS: u64 = 7 * 24 * 60 * 60 * 1000;
 
 /// Loads what can be recovered, given the backup's `keys`, and gives the era that follows. A new cluster has nothing.
 pub async fn from(member: &Member, keys: &[String]) -> anyhow::Result<u64> {
-    let mut is_new = keys.is_empty() && !member.options.rebuild;
-    each_key(member, usize::from(is_new), |_| is_new = false).await;
-    if is_new {
+    if keys.is_empty() && !member.options.rebuild && first_keys(member.store.client(), 1).await.is_empty() {
         return Ok(0);
     }
     let era = keys.iter().filter_map(|key| place(key)).max().map_or(0, |place| place.era) + 1;
-    let Restored { mut table, changed, reached, has_gap, late, traces, findings } =
-        restore(&member.store, keys).await?;
+    let mut table = Scratch::new(&member.node.args.data_dir)?;
+    tracing::info!("the rebuild reads the backup");
+    let Restored { changed, reached, has_gap, late, traces, findings } =
+        restore(&member.store, keys, &mut table).await?;
     crate::identity::claim_store(member, &table).await;
     let now = changed.unwrap_or_else(Timestamp::now);
     drop_intentions(&mut table, now);
@@ -70,17 +73,22 @@ pub async fn from(member: &Member, keys: &[String]) -> anyhow::Result<u64> {
     }
 
     unfound(&mut table);
-    let mut pairs = table.into_iter().peekable();
-    while pairs.peek().is_some() {
-        let op = Op::Load(pairs.by_ref().take(LOAD_PAIRS).collect());
-        insist("load the backup", || member.proposer.propose(op.clone())).await;
+    tracing::info!("the rebuild loads its table into the members");
+    let mut loads = FuturesUnordered::new();
+    for pairs in table.chunks(LOAD_PAIRS) {
+        loads.push(insist("load the backup", move || member.proposer.propose(Op::Load(pairs.clone()))));
+        if loads.len() == LOADS_IN_FLIGHT {
+            loads.next().await;
+        }
     }
+    loads.count().await;
+    tracing::info!("the rebuild has loaded its table");
     Ok(era)
 }
 
 struct Rebuild<'a> {
     member: &'a Member,
-    table: MemoryTable,
+    table: Scratch,
     /// The time of the backup's last change.
     now: Timestamp,
     /// How far the backup reaches without a gap.
@@ -98,6 +106,22 @@ struct Ending {
     fenced_at: Instant,
 }
 
+/// A database as the backup has it in the trash, which may hold millions.
+struct Deletion {
+    at: Timestamp,
+    position: Position,
+    term: Term,
+    generation: Generation,
+    is_awake: bool,
+}
+
+impl From<Trashed> for Deletion {
+    fn from(Trashed { row, at, .. }: Trashed) -> Self {
+        let Row { position, term, generation, owner, .. } = row;
+        Self { at, position, term, generation, is_awake: owner.is_some() }
+    }
+}
+
 /// All that was seen outside the backup.
 struct Evidence {
     census: Census,
@@ -107,7 +131,7 @@ struct Evidence {
     rows: BTreeMap<DatabaseId, Row>,
     /// The newest that the page servers have.
     served: BTreeMap<DatabaseId, Row>,
-    objects: BTreeMap<DatabaseId, Objects>,
+    objects: Listing,
     salvaged: BTreeMap<DatabaseId, Salvage>,
 }
 
@@ -115,13 +139,14 @@ impl Rebuild<'_> {
     async fn recover(&mut self, late: Vec<(Timestamp, Command)>) -> Ending {
         let nodes: Vec<_> = read::nodes(&self.table).into_iter().map(|record| record.state).collect();
         let backed_up: BTreeSet<_> = ids(&self.table).into_iter().collect();
-        let trash = backed_up.iter().filter_map(|id| Some((*id, read::trashed(&self.table, *id)?)));
-        let mut trash: BTreeMap<_, _> = trash.collect();
+        let trash = backed_up.iter().filter_map(|id| Some((*id, read::trashed(&self.table, *id)?.into())));
+        let mut trash: BTreeMap<_, Deletion> = trash.collect();
         let (of_teams, of_databases): (Vec<_>, _) = late.into_iter().partition(|(_, it)| is_about_a_team(it));
         self.replay(of_teams);
 
         let mut seen = self.gather(&nodes, &backed_up).await;
         let mut fenced_at = Instant::now();
+        tracing::info!("the rebuild brings the rows up to date");
         self.findings.extend_from_slice(&seen.census.findings);
         self.findings.extend(seen.may_lack_uploads.then(|| report::LOST_PIECES.into()));
         self.record_nodes(&seen.census, &nodes);
@@ -131,13 +156,13 @@ impl Rebuild<'_> {
             if let Some(row) = salvage.older_row.take() {
                 adopt(&mut self.table, self.now, Row { version: row.version + 1, ..row });
             }
-            self.add_if_unknown(*id, salvage, seen.objects.contains_key(id), lenders.contains(id));
+            self.add_if_unknown(*id, salvage, seen.objects.of(*id).is_some(), lenders.contains(id));
         }
         let deleted_late = self.replay(of_databases);
         self.report_vanished(&seen);
-        trash.retain(|id, trashed| !deleted_late.contains(id) && seen.has_committed_since(trashed));
+        trash.retain(|id, trashed| !deleted_late.contains(id) && seen.has_committed_since(*id, trashed));
         // A deletion is acknowledged only once the backup has its database asleep. But a gap may have held that.
-        let doubtful = trash.extract_if(.., |_, trashed| self.has_gap && trashed.row.owner.is_some());
+        let doubtful = trash.extract_if(.., |_, trashed| self.has_gap && trashed.is_awake);
         let doubtful: BTreeSet<_> = doubtful.map(|(id, _)| id).chain(deleted_late).collect();
 
         let is_live = |id| read::trashed(&self.table, id).is_none() || trash.contains_key(&id);
@@ -206,7 +231,9 @@ impl Rebuild<'_> {
             }
             let news = census.rows.drain(..).filter(|row| adopt(&mut self.table, self.now, row.clone()));
             rows.extend(news.map(|row| (row.id, row)));
-            let objects = list_objects(self.member, &self.table).await;
+            tracing::info!("the rebuild lists the store");
+            let objects = Listing::take(self.member.store.client(), &self.table).await;
+            tracing::info!("the rebuild looks into the databases that may have changed");
             let salvaged = self.salvage_all(&census, &objects, backed_up, &replaced).await;
             if census.silent_page_servers.is_empty() || !salvaged.values().any(|it| it.passed_over) {
                 let may_lack_uploads = census.mark(Mark::Overwritten) > self.reached;
@@ -278,31 +305,29 @@ impl Rebuild<'_> {
     async fn salvage_all(
         &self,
         census: &Census,
-        objects: &BTreeMap<DatabaseId, Objects>,
+        objects: &Listing,
         backed_up: &BTreeSet<DatabaseId>,
         replaced: &BTreeMap<DatabaseId, Row>,
     ) -> BTreeMap<DatabaseId, Salvage> {
-        let (table, nothing, no_objects) = (&self.table, &Holdings::default(), &Objects::default());
-        let all: BTreeSet<_> = ids(table)
-            .iter()
-            .chain(objects.keys())
-            .chain(census.holdings.keys())
-            .chain(self.traces.iter().filter(|(_, trace)| !trace.is_erased).map(|(id, _)| id))
-            .copied()
-            .collect();
-        let look = |id: DatabaseId| async move {
+        let (table, nothing) = (&self.table, &Holdings::default());
+        let mut all = BTreeSet::from_iter(ids(table));
+        all.extend(objects.ids());
+        all.extend(census.holdings.keys());
+        all.extend(self.traces.iter().filter(|(_, trace)| !trace.is_erased).map(|(id, _)| id));
+        let look = |id: DatabaseId| {
             let holdings = census.holdings.get(&id).unwrap_or(nothing);
-            let row = match read::entry(table, id) {
+            let (entry, listed) = (read::entry(table, id), objects.of(id));
+            let is_unknown = entry.is_none();
+            let row = match entry {
                 Some(entry) if entry.row.deleted || entry.deleting => return None,
                 Some(entry) => entry.row,
                 None if read::is_spent(table, id) => return None,
                 None => Row::new(id, recovered_name(id)),
             };
             let is_new = !backed_up.contains(&id);
-            let as_recorded = objects.get(&id).map_or(row.head.is_none(), |objects| {
+            let as_recorded = listed.as_ref().map_or(row.head.is_none(), |objects| {
                 objects.has_head && objects.generation <= row.generation && row.page_server.is_none()
             });
-            let is_unknown = read::entry(table, id).is_none();
             let mut trace = self.traces.get(&id).copied().unwrap_or_default();
             trace.trimmed = census.uploads.get(&id).map(|heard| heard.covers(row.term)).unwrap_or_default();
             // An id with no row may have been erased since, unless the pieces that have its creation say otherwise.
@@ -319,31 +344,33 @@ impl Rebuild<'_> {
             if is_settled && is_trusted && doubt(table, id, Pin::ALL_HISTORY).is_none() {
                 return None;
             }
-            // No deleted branch's pin matters, and any may have been given up in a gap.
-            let is_there =
-                |id| objects.contains_key(&id) && read::row(table, id).is_some_and(|row| !row.deleted);
-            let branches = read::branches(table, id).into_iter();
-            let branches = branches.filter(|(child, _)| is_there(*child) && !self.has_gap).map(|(_, at)| at);
-            let is_branch = !read::borrowed(table, id).is_empty();
-            let subject = Subject {
-                row: &row,
-                replaced: replaced.get(&id),
-                holdings,
-                branches: &branches.filter(|position| *position != Pin::UNPLACED).collect::<Vec<_>>(),
-                is_new,
-                is_unknown,
-                is_orphan,
-                objects: objects.get(&id).unwrap_or(no_objects),
-                doubt: doubt(table, id, Pin::STRAYS),
-                trace,
-                is_branch,
-                shuns_history: self.has_gap && is_branch,
-            };
-            let read = || salvage(self.member, census, &subject);
-            Some((id, insist(&format!("read the heads of database {}", row.name), read).await))
+            Some(async move {
+                // No deleted branch's pin matters, and any may have been given up in a gap.
+                let is_there =
+                    |id| objects.of(id).is_some() && read::row(table, id).is_some_and(|row| !row.deleted);
+                let branches = read::branches(table, id).into_iter();
+                let branches =
+                    branches.filter(|(child, _)| is_there(*child) && !self.has_gap).map(|(_, at)| at);
+                let is_branch = !read::borrowed(table, id).is_empty();
+                let subject = Subject {
+                    row: &row,
+                    replaced: replaced.get(&id),
+                    holdings,
+                    branches: &branches.filter(|position| *position != Pin::UNPLACED).collect::<Vec<_>>(),
+                    is_new,
+                    is_unknown,
+                    is_orphan,
+                    objects: &listed.unwrap_or_default(),
+                    doubt: doubt(table, id, Pin::STRAYS),
+                    trace,
+                    is_branch,
+                    shuns_history: self.has_gap && is_branch,
+                };
+                let read = || salvage(self.member, census, &subject);
+                (id, insist(&format!("read the heads of database {}", row.name), read).await)
+            })
         };
-        let looks = stream::iter(all).map(look).buffer_unordered(DATABASES_IN_FLIGHT);
-        looks.filter_map(std::future::ready).collect().await
+        stream::iter(all.into_iter().filter_map(look)).buffer_unordered(DATABASES_IN_FLIGHT).collect().await
     }
 
     /// One that can't be read gets a row too if it lends packs or may borrow them, since a pin needs a row at each end.
@@ -454,20 +481,20 @@ impl Evidence {
     }
 
     /// Whether a database has committed since this deletion of it.
-    fn has_committed_since(&self, Trashed { row, at, .. }: &Trashed) -> bool {
-        let id = row.id;
+    fn has_committed_since(&self, id: DatabaseId, deletion: &Deletion) -> bool {
         let end = self.salvaged.get(&id).and_then(|it| Some(it.chain.as_ref()?.end.max(it.furthest)));
-        let has_later_record = self.census.holdings.get(&id).is_some_and(|it| it.last_written() > row.term);
-        let has_later_upload = self.objects.get(&id).is_some_and(|it| it.generation > row.generation);
-        let is_later = match row.owner {
-            Some(_) => self.salvaged.get(&id).is_some_and(|it| it.written > *at),
-            None => has_later_record || has_later_upload || self.rows.contains_key(&id),
+        let has_later_record =
+            self.census.holdings.get(&id).is_some_and(|it| it.last_written() > deletion.term);
+        let has_later_upload = self.objects.of(id).is_some_and(|it| it.generation > deletion.generation);
+        let is_later = match deletion.is_awake {
+            true => self.salvaged.get(&id).is_some_and(|it| it.written > deletion.at),
+            false => has_later_record || has_later_upload || self.rows.contains_key(&id),
         };
-        end > Some(row.position) && is_later
+        end > Some(deletion.position) && is_later
     }
 
     fn take(&mut self, id: DatabaseId) -> Recovered {
-        let Objects { generation, uploads, .. } = self.objects.remove(&id).unwrap_or_default();
+        let Objects { generation, uploads, .. } = self.objects.of(id).unwrap_or_default();
         let salvage = self.salvaged.get_mut(&id);
         let doubt = match salvage.as_deref().is_some_and(Salvage::falls_short) {
             true => Doubt::Shortfall,

@@ -1,7 +1,7 @@
 //! What a rebuild tells the operator. Every database that may lack a commit, its name or its team is named there.
 
 use tidewell_catalog_state::backup::{Chain, hold, recovered_name};
-use tidewell_catalog_state::{MemoryTable, read};
+use tidewell_catalog_state::{Table, read};
 use tidewell_core::{DatabaseId, NodeName, Position, Timestamp};
 use tidewell_layer_format::ROOT;
 use tidewell_wire::catalog::{Command, Refusal};
@@ -28,7 +28,7 @@ const LINES_KEPT_MAX: usize = 1000;
 /// Gives the lines for the catalog to keep. `doubts` say why the backup isn't proven whole.
 pub fn write(
     member: &Member,
-    table: &MemoryTable,
+    table: &impl Table,
     [changed, doubted_end]: [Option<Timestamp>; 2],
     doubts: &[&str],
     findings: &[String],
@@ -152,7 +152,7 @@ pub fn renaming(row: &Row, seen: Option<&Row>, is_new: bool) -> Option<String> {
 }
 
 /// For a command from beyond the backup's gap.
-pub fn refusal(table: &MemoryTable, command: &Command, refusal: &Refusal) -> Option<String> {
+pub fn refusal(table: &impl Table, command: &Command, refusal: &Refusal) -> Option<String> {
     let database = |id: &DatabaseId| read::row(table, *id).map(|row| format!("database {}", row.name));
     let (what, of) = match command {
         Command::Create { row, .. } => ("creation", format!("database {}", row.name)),

@@ -23,6 +23,7 @@ const STRETCH: Duration = Duration::from_secs(1);
 #[derive(Debug)]
 pub struct PacedFile {
     file: File,
+    is_durable: bool,
     unsynced_bytes: AtomicUsize,
     /// When the extra syncs so far will have been no more than their share.
     repaid_at: Mutex<Instant>,
@@ -35,7 +36,18 @@ impl PacedFile {
         if file.metadata()?.len() == 0 {
             return Err(io::Error::other(format!("{} is empty", path.display())));
         }
-        Ok(Self { file, unsynced_bytes: 0.into(), repaid_at: Instant::now().into() })
+        Ok(Self::over(file, true))
+    }
+
+    /// An empty file that is gone once it is closed, and so is never synced. It has this path only for a moment.
+    pub fn unnamed(path: &Path) -> io::Result<Self> {
+        let file = File::options().read(true).write(true).create(true).truncate(true).open(path)?;
+        std::fs::remove_file(path)?;
+        Ok(Self::over(file, false))
+    }
+
+    fn over(file: File, is_durable: bool) -> Self {
+        Self { file, is_durable, unsynced_bytes: 0.into(), repaid_at: Instant::now().into() }
     }
 }
 
@@ -54,7 +66,7 @@ impl StorageBackend for PacedFile {
 
     fn sync_data(&self) -> Result<(), BackendError> {
         self.unsynced_bytes.store(0, Relaxed);
-        Ok(self.file.sync_data()?)
+        if self.is_durable { Ok(self.file.sync_data()?) } else { Ok(()) }
     }
 
     fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {

@@ -202,7 +202,8 @@ impl Gateway {
 
     async fn copy(&self, grant: &Grant, pinned: Pinned, row: Row) -> Result<Row> {
         let source = &pinned.row;
-        let row = Row { page_size: source.page_size, ..row };
+        // Its objects keep their source's generations. Its own come after those, so that a listing shows whether it has changed.
+        let row = Row { page_size: source.page_size, generation: source.generation, ..row };
         let Some(head) = &source.head else { return self.record(grant, row, None).await };
         let intended = self.intend(row.id).await?;
         let make = async {
