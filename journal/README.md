@@ -99,6 +99,7 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [Elections that are quick after a kill and still end on slow disks](catalog-elections.md)
 - [What a dead tenth of the fleet sets off](mass-failure.md)
 - [The leader is short of packets](leader-packets.md)
+- [Hourly usage moves to the store](usage-in-the-store.md)
 - [Backing up and rebuilding the catalog](catalog-backup.md)
 - [One kind of note on log nodes](one-kind-of-note.md)
 - [A rebuild fails closed](rebuild-fails-closed.md)

@@ -14,6 +14,7 @@ pub mod compute;
 pub mod crashes;
 pub mod fleet;
 pub mod homes;
+pub mod hours;
 pub mod keyring;
 pub mod links;
 pub mod log;

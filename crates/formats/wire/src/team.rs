@@ -117,7 +117,7 @@ crate::calls! {
     0x0140: ReadTeam => Answer<Option<Team>>;
     0x0141: ListTeams => Answer<Vec<Team>>;
     0x0142: ReadTotals => Answer<Totals>;
-    0x0143: ReadUsage => Answer<Vec<HourlyUsage>>;
+    0x0143: ReadUsage => Answer<crate::hours::RecentUsage>;
     0x0440: QuotaSet => bool;
     0x0448: TeamRevoked => ();
     0x0449: VouchForTeam => Option<Revocations>;

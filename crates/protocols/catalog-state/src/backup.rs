@@ -48,6 +48,7 @@ pub fn is_news(op: &Op) -> bool {
         Op::Node { info, alive } => info.role == Role::Log && !alive,
         Op::Fenced(databases) => databases.iter().any(|(_, next)| next.is_some()),
         Op::BackedUp(_) | Op::Saved(..) | Op::Stamp { .. } | Op::Command(Command::Meter { .. }) => false,
+        Op::UsageMoved(_) => false,
         // Making a token, or an export, changes no row.
         Op::Command(Command::RecordCall { entry, .. }) => matches!(entry.status, Some(200..300)),
         _ => true,

@@ -32,6 +32,8 @@
 //! | `g` team, group, name | database. The default group has no such keys |
 //! | `Q` | nothing: the totals count databases' sizes |
 //! | `u` team or all, hour | usage |
+//! | `U` database, team or all | nothing: some of its hours are to move to the store, or to be erased there |
+//! | `W` database, team or all | the first of its hours that the store has |
 //! | `N` node | [`crate::NodeRecord`] |
 //! | `L` disk | the latest stamp of a log disk |
 //! | `V` | how many times a node's record has changed |
@@ -56,6 +58,7 @@ pub const SPENT: &[u8] = b"x";
 pub const SPENT_SPANS: &[u8] = b"X";
 pub const TEAMS: &[u8] = b"T";
 pub const COUNTS_SIZES: &[u8] = b"Q";
+pub const MOVING_USAGE: &[u8] = b"U";
 pub const NODES: &[u8] = b"N";
 pub const NODE_CHANGES: &[u8] = b"V";
 pub const BACKUP: &[u8] = b"B";
@@ -240,6 +243,23 @@ pub fn usage_of(scope: &Scope) -> Vec<u8> {
 
 pub fn usage(scope: &Scope, hour: u32) -> Vec<u8> {
     [&usage_of(scope)[..], &hour.to_be_bytes()].concat()
+}
+
+pub fn stored_usage(scope: &Scope) -> Vec<u8> {
+    [b"W", &usage_of(scope)[..]].concat()
+}
+
+pub fn moving_usage(scope: &Scope) -> Vec<u8> {
+    [MOVING_USAGE, &usage_of(scope)].concat()
+}
+
+/// The inverse of [`moving_usage`].
+pub fn scope_of(key: &[u8]) -> Scope {
+    match &key[MOVING_USAGE.len()..] {
+        [b'r', id @ .., b'u'] => Scope::Database(last_id(id)),
+        [b'u', b't', name @ .., 0] => Scope::Team(String::from_utf8_lossy(name).into()),
+        _ => Scope::All,
+    }
 }
 
 pub fn last_hour(key: &[u8]) -> u32 {

@@ -1,21 +1,17 @@
-//! Teams, quotas, totals and hourly usage.
+//! Teams, quotas, totals and what [each hour](crate::hours) gets of them.
 //!
 //! All of it follows from the difference between a row's two versions, in the same step that changes the row, so
-//! nothing is counted twice and nothing ever adds up all the rows. An hour in which nothing changes has no record.
+//! nothing is counted twice and nothing ever adds up all the rows.
 
 use serde::{Deserialize, Serialize};
 use tidewell_core::{Format, Timestamp};
 use tidewell_wire::catalog::Refusal;
 use tidewell_wire::row::{Row, Usage};
-use tidewell_wire::team::{HourlyUsage, Quota, ReadUsage, Scope, Team, Totals, USAGE_DAYS};
+use tidewell_wire::team::{Quota, Scope, Team, Totals};
 
 use crate::op::Verdict;
-use crate::table::{collect, decode, load};
-use crate::{Entry, Table, TableMut, keys, quota, read, trash};
-
-const HOUR_MS: u64 = 3_600_000;
-/// How long hourly usage is kept. Totals are kept for ever.
-const HOURS_KEPT: u32 = USAGE_DAYS as u32 * 24;
+use crate::table::load;
+use crate::{Entry, Table, TableMut, hours, keys, quota, read, trash};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct StoredTeam(pub Team);
@@ -32,18 +28,6 @@ impl StoredTeam {
 impl Format for StoredTeam {
     const NAME: &'static str = "team";
     const MAGIC: [u8; 4] = *b"TWte";
-    const VERSION: u16 = 1;
-}
-
-#[derive(Default, Serialize, Deserialize)]
-struct Hour {
-    usage: Usage,
-    stored_bytes: u64,
-}
-
-impl Format for Hour {
-    const NAME: &'static str = "hour of usage";
-    const MAGIC: [u8; 4] = *b"TWus";
     const VERSION: u16 = 1;
 }
 
@@ -196,50 +180,13 @@ pub(crate) fn account(
             totals.awake = totals.awake + new.awake - old.awake;
         });
         if billable {
-            add_to_hour(table, &scope, now, used, totals.stored_bytes);
+            hours::add(table, &scope, now, used, totals.stored_bytes);
         }
     }
     let scope = Scope::Database(row.id);
     if after.is_none() {
-        collect(table, &keys::usage_of(&scope), |key, _| key.to_vec())
-            .iter()
-            .for_each(|key| table.delete(key));
+        hours::erase(table, &scope);
     } else if billable {
-        add_to_hour(table, &scope, now, used, new.stored_bytes);
+        hours::add(table, &scope, now, used, new.stored_bytes);
     }
-}
-
-fn hour_of(time: Timestamp) -> u32 {
-    u32::try_from(time.0 / HOUR_MS).unwrap_or(u32::MAX)
-}
-
-fn add_to_hour(table: &mut impl TableMut, scope: &Scope, now: Timestamp, used: Usage, stored_bytes: u64) {
-    let key = keys::usage(scope, hour_of(now));
-    let so_far = load(table, &key).unwrap_or_else(|| {
-        forget_old_hours(table, scope, now);
-        Hour::default()
-    });
-    table.put(&key, &Hour { usage: combine(so_far.usage, used, u64::saturating_add), stored_bytes }.encode());
-}
-
-/// Keeps the newest of the old hours, since its stored bytes carry forward.
-fn forget_old_hours(table: &mut impl TableMut, scope: &Scope, now: Timestamp) {
-    let kept = keys::usage(scope, hour_of(now).saturating_sub(HOURS_KEPT));
-    let old = crate::table::keys_between(table, &keys::usage_of(scope), &kept, usize::MAX);
-    old.iter().rev().skip(1).for_each(|key| table.delete(key));
-}
-
-pub fn usage(table: &impl Table, now: Timestamp, request: &ReadUsage) -> Vec<HourlyUsage> {
-    let records = collect(table, &keys::usage_of(&request.scope), |key, value| {
-        (keys::last_hour(key), decode::<Hour>(value))
-    });
-    let (Some(&(first, _)), Some(&(last, _))) = (records.first(), records.last()) else { return Vec::new() };
-    let latest = hour_of(now).max(last);
-    let from = hour_of(request.from).max(first).max(latest.saturating_sub(HOURS_KEPT));
-    let report = |hour: u32| {
-        let (recorded, record) = &records[records.partition_point(|(recorded, _)| *recorded <= hour) - 1];
-        let usage = if *recorded == hour { record.usage } else { Usage::default() };
-        HourlyUsage { hour: Timestamp(u64::from(hour) * HOUR_MS), usage, stored_bytes: record.stored_bytes }
-    };
-    (from..=hour_of(request.to).min(latest)).map(report).collect()
 }

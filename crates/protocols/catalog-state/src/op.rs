@@ -75,6 +75,8 @@ pub enum Op {
     BlindEnds(Vec<(DatabaseId, SegmentId, BlindEnd)>),
     /// Notes the time of an eviction in the row.
     Evicting(DatabaseId),
+    /// The store has taken some old hours of usage, or has erased them.
+    UsageMoved(crate::hours::Moved),
 }
 
 impl From<Command> for Op {
@@ -211,6 +213,7 @@ impl<'a, T: TableMut> Machine<'a, T> {
                 crate::version::raise(self.table, to);
                 Ok(())
             }
+            Op::UsageMoved(moved) => crate::hours::record_move(self.table, moved),
             Op::Identify(cluster) => identity::identify(self.table, cluster),
             Op::Clear { era } => identity::clear(self.table, era),
         }

@@ -10,6 +10,7 @@ mod backup;
 mod barrier;
 mod crowd;
 mod disk;
+mod hours;
 mod identity;
 mod leader;
 mod member;

@@ -49,7 +49,11 @@ impl Lane {
 }
 
 fn lane(op: &Op) -> Lane {
-    let Op::Command(command) = op else { return Lane::TakeOvers };
+    let command = match op {
+        Op::Command(command) => command,
+        Op::UsageMoved(_) => return Lane::Rest,
+        _ => return Lane::TakeOvers,
+    };
     match command {
         Command::Switch(switch) => match switch.change {
             Change::Roll { .. } | Change::Rewind { .. } => Lane::TakeOvers,

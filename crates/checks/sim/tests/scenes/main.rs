@@ -25,6 +25,7 @@ mod lost_copies;
 mod lost_uploads;
 mod old_disks;
 mod old_disks_under_a_writer;
+mod old_usage;
 mod orderly_stops;
 mod rebuilds;
 mod slow_logs;

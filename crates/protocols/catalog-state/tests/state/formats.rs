@@ -131,3 +131,25 @@ fn a_shared_pin_and_a_span_of_spent_ids_are_read() {
         [false, true, true, false]
     );
 }
+
+#[test]
+fn a_piece_of_usage_and_its_move_are_read() {
+    use tidewell_catalog_state::hours::Moved;
+    use tidewell_wire::hours::{Hour, Piece, key};
+    use tidewell_wire::team::Scope;
+
+    let piece = <Piece as tidewell_core::Format>::decode(
+        b"TWup\x01\x00\x0b\x00\x00\x00\x01\x6b\x01\xac\x02\x00\x00\x00\x07\x00\x09\xb8\xbb\x99\xe6",
+    )
+    .unwrap();
+    assert_eq!(
+        piece,
+        Piece { key: "k".into(), records: vec![(300, Hour { usage: commits(7), stored_bytes: 9 })] }
+    );
+    let scope = Scope::Team("red".into());
+    assert_eq!(key(&scope, &(3..5)), "catalog/usage/team/red/3-5");
+    is_stored_as(
+        Op::UsageMoved(Moved { scope, hours: Some(3..5), expired: Some(2) }),
+        &[&[19], b"\x01\x03red\x01\x03\x05\x01\x02"],
+    );
+}

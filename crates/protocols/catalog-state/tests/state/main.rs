@@ -7,6 +7,7 @@ mod forgotten;
 mod formats;
 mod holds;
 mod homes;
+mod hours;
 mod keyring;
 mod leader;
 mod lineages;

@@ -75,7 +75,7 @@ fn usage_counts_once_in_the_hour_of_its_report() {
     assert_eq!(catalog.row(DB).usage, commits(8));
     for scope in [Scope::Database(DB), Scope::Team("red".into()), Scope::All] {
         let request = ReadUsage { scope, from: Timestamp(0), to: Timestamp(u64::MAX) };
-        let hours = read::usage(&catalog.table, Timestamp(3 * HOUR_MS), &request);
+        let hours = read::usage(&catalog.table, Timestamp(3 * HOUR_MS), &request).hours;
         let hours: Vec<_> = hours.iter().map(|hour| (hour.usage.commits, hour.stored_bytes)).collect();
         assert_eq!(hours, [(5, 100), (0, 100), (3, 300), (0, 300)]);
     }
@@ -92,7 +92,7 @@ fn usage_is_kept_for_as_long_as_may_be_asked_for() {
         catalog.ok(Command::Meter { database: DB, claim, usage: commits(day + 1) });
     }
     let request = ReadUsage { scope: Scope::Database(DB), from: Timestamp(0), to: catalog.now };
-    let hours = read::usage(&catalog.table, catalog.now, &request);
+    let hours = read::usage(&catalog.table, catalog.now, &request).hours;
     assert_eq!(hours.iter().map(|hour| hour.usage.commits).sum::<u64>(), 367);
 }
 

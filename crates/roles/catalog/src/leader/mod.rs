@@ -160,6 +160,7 @@ async fn lead(member: &Arc<Member>, term: u64) -> anyhow::Result<()> {
     leader.spawn(leader.clone().scan_nodes(fleet::Scan::LogNodes));
     leader.spawn(leader.clone().scan_nodes(fleet::Scan::OtherNodes));
     leader.spawn(leader.clone().tend_fleet());
+    leader.spawn(crate::hours::keep(member.clone()));
     tokio::select! {
         failed = backup::keep(&leader) => failed,
         () = member.behind.until_in(era) => Ok(()),

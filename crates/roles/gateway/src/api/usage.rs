@@ -1,15 +1,19 @@
 //! What databases and teams have used: totals, and hour by hour.
 
 use std::fmt::Write;
+use std::ops::Range;
 
 use axum::Json;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tidewell_core::Timestamp;
+use tidewell_core::{Format as _, Timestamp};
+use tidewell_layer_reader::Store;
+use tidewell_wire::hours::{Piece, RecentUsage, cover, folder, report, start_of};
 use tidewell_wire::row;
-use tidewell_wire::team::{ReadUsage, Scope, USAGE_DAYS};
+use tidewell_wire::team::{HourlyUsage, ReadUsage, Scope, USAGE_DAYS};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
@@ -18,6 +22,7 @@ use crate::failure::{Failure, Result};
 use crate::routing::Meant;
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
+const PIECES_IN_FLIGHT: usize = 64;
 
 #[derive(Serialize, ToSchema)]
 pub struct Usage {
@@ -119,13 +124,30 @@ pub async fn hours(
             "`to` must follow `from` by at most {USAGE_DAYS} days"
         )));
     }
-    let hours = gateway.node.catalog.call(&ReadUsage { scope, from, to }).await?;
+    let RecentUsage { stored, mut hours } =
+        gateway.node.catalog.call(&ReadUsage { scope: scope.clone(), from, to }).await?;
+    if !stored.is_empty() {
+        let _turn = gateway.history_turn(&grant).await?;
+        hours = [stored_hours(&gateway.transfers.store(), &scope, stored).await?, hours].concat();
+    }
     let hours =
         hours.iter().map(|it| Hour { hour: rfc3339(it.hour), usage: Usage::new(it.usage, it.stored_bytes) });
     Ok(match span.format {
         Some(Format::Csv) => ([(header::CONTENT_TYPE, "text/csv")], csv(hours)).into_response(),
         Some(Format::Json) | None => Json(Hours { hours: hours.collect() }).into_response(),
     })
+}
+
+async fn stored_hours(store: &Store, scope: &Scope, hours: Range<u32>) -> Result<Vec<HourlyUsage>> {
+    let lost = |hour| {
+        Failure::damaged(format_args!("the usage of {} is missing from the store, or damaged", rfc3339(hour)))
+    };
+    let pieces = cover(&store.list(&folder(scope)).await?, hours).map_err(lost)?;
+    let read = |(key, hours): (String, Range<u32>)| async move {
+        let piece = Piece::decode(&store.get(&key).await?).ok().filter(|piece| piece.key == key);
+        Ok(report(&piece.ok_or_else(|| lost(start_of(hours.start)))?.records, hours))
+    };
+    stream::iter(pieces).map(read).buffered(PIECES_IN_FLIGHT).try_concat().await
 }
 
 /// Every field is a time or a number, so none needs quoting.

@@ -1,0 +1,59 @@
+//! Hourly usage that has moved to the store.
+
+use object_store::ObjectStoreExt;
+use serde_json::{Value, json};
+use tidewell_faults::lab::Lab;
+use tidewell_faults::sleep_ms;
+use tidewell_testkit::eventually;
+
+use crate::rebuilds::{backup, rebuild};
+use crate::{api, keys, play_without_detours};
+
+/// Time is cheap only while nothing runs.
+async fn pass_hours(lab: &Lab, hours: u64) {
+    lab.all().into_iter().for_each(|node| lab.pause(node));
+    sleep_ms(hours * 3_600_000).await;
+    lab.all().into_iter().for_each(|node| lab.resume(node));
+    api(lab, 0).wait_until_healthy().await;
+}
+
+#[test]
+fn it_gives_the_same_answers_outlives_a_rebuild_and_is_erased_with_its_database() {
+    play_without_detours(&[], async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        lab.store_faults(json!({"latency_ms": [10, 20], "error_rate": 0.0})).await;
+        api.post("teams", json!({"name": "red"})).await;
+        api.post("databases", json!({"name": "shop", "team": "red"})).await;
+        let work = async |hour| {
+            api.database("shop").run(&format!("CREATE TABLE t{hour} (x)")).await;
+            api.evict("shop").await;
+        };
+        for hour in 0..18 {
+            work(hour).await;
+            pass_hours(lab, 1).await;
+        }
+        let hours = api.get("usage?database=shop").await["hours"].take();
+        let [from, to] = [0, 17].map(|at| hours[at]["hour"].as_str().unwrap());
+        let paths =
+            ["&database=shop", "&team=red", ""].map(|scope| format!("usage?from={from}&to={to}{scope}"));
+        let answers = async || futures::future::join_all(paths.iter().map(|path| api.get(path))).await;
+        let before = answers().await;
+        assert!(before.iter().all(|usage| usage["hours"][0]["commits"] == 1), "{before:?}");
+
+        pass_hours(lab, 25).await;
+        work(18).await;
+        eventually("each scope has a piece", async || keys(lab, "catalog/usage").await.len() == 3).await;
+        sleep_ms(1000).await;
+        assert_eq!(answers().await, before);
+        backup(lab).await;
+        rebuild(lab).await;
+        assert_eq!(answers().await, before);
+
+        lab.bucket().delete(&keys(lab, "catalog/usage/all").await[0]).await.unwrap();
+        assert_eq!(api.call("GET", &paths[2], Value::Null).await.unwrap_err().code, "DAMAGED");
+
+        api.erase("shop").await;
+        eventually("its piece is gone", async || keys(lab, "catalog/usage/db").await.is_empty()).await;
+        assert_eq!(api.get(&paths[1]).await, before[1]);
+    });
+}

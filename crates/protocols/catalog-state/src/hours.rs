@@ -1,0 +1,144 @@
+//! Hourly usage, and which of it [moves to the store](tidewell_wire::hours).
+//!
+//! An hour in which nothing changes has no record. A scope is queued for a move when it begins a new record and has a
+//! piece's worth of old ones. So one that is idle is never looked at, and one that is seldom used costs few requests.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use tidewell_core::{Format, Timestamp};
+use tidewell_wire::hours::{Hour, Piece, RecentUsage, hour_of, key, report};
+use tidewell_wire::row::Usage;
+use tidewell_wire::team::{ReadUsage, Scope, USAGE_DAYS};
+
+use crate::backup::hold;
+use crate::ledger::combine;
+use crate::op::{Verdict, require};
+use crate::table::{collect, collect_from, decode, keys_between, load};
+use crate::{Table, TableMut, keys};
+
+/// How long hourly usage is kept. Totals are kept for ever.
+const HOURS_KEPT: u32 = USAGE_DAYS as u32 * 24;
+/// These stay in the table, so that a question about the last day needs no store.
+const HOURS_RECENT: u32 = 25;
+const PIECE_RECORDS_MIN: usize = 16;
+/// Expired pieces gather for so long, and then share one listing and one deletion.
+const EXPIRY_SLACK_HOURS: u32 = 30 * 24;
+
+/// What the store needs for one scope.
+pub struct Move {
+    pub piece: Option<Piece>,
+    /// For the catalog, once the store has done it.
+    pub moved: Moved,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Moved {
+    pub scope: Scope,
+    /// The piece's hours. Absent for an erased database, all of whose pieces go.
+    pub hours: Option<Range<u32>>,
+    /// Pieces that end by this hour go.
+    pub expired: Option<u32>,
+}
+
+fn first_hours(table: &impl Table, scope: &Scope, limit: usize) -> Vec<u32> {
+    let prefix = keys::usage_of(scope);
+    collect_from(table, &prefix, &prefix, limit, |key, _| keys::last_hour(key))
+}
+
+fn records(table: &impl Table, scope: &Scope) -> Vec<(u32, Hour)> {
+    collect(table, &keys::usage_of(scope), |key, value| (keys::last_hour(key), decode(value)))
+}
+
+/// The store has the hours from this one until the table's first.
+fn first_stored(table: &impl Table, scope: &Scope) -> Option<u32> {
+    table.get(&keys::stored_usage(scope)).map(|hour| keys::last_hour(&hour))
+}
+
+fn forget(table: &mut impl TableMut, scope: &Scope, until: u32, spared: usize) {
+    let old = keys_between(table, &keys::usage_of(scope), &keys::usage(scope, until), usize::MAX);
+    old.iter().rev().skip(spared).for_each(|key| table.delete(key));
+}
+
+pub(crate) fn add(table: &mut impl TableMut, scope: &Scope, now: Timestamp, used: Usage, stored_bytes: u64) {
+    let mut key = keys::usage(scope, hour_of(now));
+    let so_far: Hour = load(table, &key).unwrap_or_else(|| {
+        key = keys::usage(scope, begin(table, scope, hour_of(now)));
+        load(table, &key).unwrap_or_default()
+    });
+    table.put(&key, &Hour { usage: combine(so_far.usage, used, u64::saturating_add), stored_bytes }.encode());
+}
+
+/// Prepares for an hour that has no record, and gives the one to count in. That is later only if the clock has gone
+/// back among the hours that have moved.
+fn begin(table: &mut impl TableMut, scope: &Scope, hour: u32) -> u32 {
+    // The newest of the expired hours stays, since its stored bytes carry forward.
+    forget(table, scope, hour.saturating_sub(HOURS_KEPT), 1);
+    let hours = first_hours(table, scope, PIECE_RECORDS_MIN + 1);
+    if hours.get(PIECE_RECORDS_MIN).is_some_and(|next| next + HOURS_RECENT <= hour) {
+        table.put(&keys::moving_usage(scope), &[]);
+    }
+    hours
+        .first()
+        .copied()
+        .filter(|first| *first > hour && first_stored(table, scope).is_some())
+        .unwrap_or(hour)
+}
+
+pub(crate) fn erase(table: &mut impl TableMut, scope: &Scope) {
+    forget(table, scope, u32::MAX, 0);
+    if first_stored(table, scope).is_some() {
+        table.put(&keys::stored_usage(scope), &u32::MAX.to_be_bytes());
+        table.put(&keys::moving_usage(scope), &[]);
+    }
+}
+
+/// Up to `limit` of the scopes that wait for a move.
+pub fn queued(table: &impl Table, after: Option<&Scope>, limit: usize) -> Vec<Scope> {
+    let from = after.map(|scope| keys::after(keys::moving_usage(scope))).unwrap_or_default();
+    collect_from(table, keys::MOVING_USAGE, &from, limit, |key, _| keys::scope_of(key))
+}
+
+pub fn plan(table: &impl Table, now: Timestamp, scope: Scope) -> Move {
+    let (mut records, hour) = (records(table, &scope), hour_of(now));
+    let Some(&(first, _)) = records.first() else {
+        return Move { piece: None, moved: Moved { scope, hours: None, expired: Some(u32::MAX) } };
+    };
+    // Here too the newest stays.
+    let count = records.partition_point(|(old, _)| old + HOURS_RECENT <= hour).saturating_sub(1);
+    let hours = first..records[count].0;
+    records.truncate(count);
+    let piece = (count > 0).then(|| Piece { key: key(&scope, &hours), records });
+    let kept = hour.saturating_sub(HOURS_KEPT);
+    let expires =
+        first_stored(table, &scope).is_some_and(|first| first < kept.saturating_sub(EXPIRY_SLACK_HOURS));
+    let expired = (expires && !hold::is_in_force(table)).then_some(kept);
+    Move { piece, moved: Moved { scope, hours: Some(hours), expired } }
+}
+
+pub(crate) fn record_move(table: &mut impl TableMut, Moved { scope, hours, expired }: Moved) -> Verdict {
+    require(first_hours(table, &scope, 1).pop() == hours.as_ref().map(|hours| hours.start))?;
+    table.delete(&keys::moving_usage(&scope));
+    match hours {
+        None => table.delete(&keys::stored_usage(&scope)),
+        Some(hours) => {
+            forget(table, &scope, hours.end, 0);
+            let first =
+                first_stored(table, &scope).unwrap_or(u32::MAX).min(hours.start).max(expired.unwrap_or(0));
+            table.put(&keys::stored_usage(&scope), &first.to_be_bytes());
+        }
+    }
+    Ok(())
+}
+
+pub fn usage(table: &impl Table, now: Timestamp, request: &ReadUsage) -> RecentUsage {
+    let records = records(table, &request.scope);
+    let (Some(&(first, _)), Some(&(last, _))) = (records.first(), records.last()) else {
+        return RecentUsage::default();
+    };
+    let earliest = first_stored(table, &request.scope).unwrap_or(first).min(first);
+    let latest = hour_of(now).max(last);
+    let from = hour_of(request.from).max(earliest).max(latest.saturating_sub(HOURS_KEPT));
+    let until = hour_of(request.to).min(latest).saturating_add(1);
+    RecentUsage { stored: from..until.min(first), hours: report(&records, from.max(first)..until) }
+}
