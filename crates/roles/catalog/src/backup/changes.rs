@@ -26,8 +26,11 @@ const WANTED_EVERY: Duration = Duration::from_millis(50);
 const OVERLAPPING_MAX: usize = 6;
 /// After a piece that took so long, they go one at a time. The store may be short of bandwidth, which they would multiply.
 const SLOW: Duration = Duration::from_secs(1);
-/// A new base is due once the entries since the last outweigh it, or would take too many requests to read.
+/// A backlog goes in pieces of this size. A full one is written even if it has no news, since Raft's log is held for it.
+const PIECE_BYTES: u64 = 8 << 20;
+/// A new base is due once the entries since the last outweigh it, or would take a rebuild too long to read or replay.
 const LOG_BYTES_MIN: u64 = 16 << 20;
+const LOG_BYTES_MAX: u64 = 512 << 20;
 const LOG_OBJECTS_MAX: u64 = 10_000;
 
 /// An index of the log, and how many rows this leader had changed by then.
@@ -98,16 +101,23 @@ impl Changes<'_> {
             }
 
             let changes = self.recorded.load(Relaxed) + member.metrics.backup_behind.get();
-            let last = Mark { index: member.state.applied_index(), changes };
+            let applied = Mark { index: member.state.applied_index(), changes };
+            let full =
+                backup.through.and_then(|through| member.log.index_after_bytes(through + 1, PIECE_BYTES));
+            let full = full.filter(|index| *index <= applied.index).map(|index| Mark { index, ..quiet });
+            let last = full.unwrap_or(applied);
             let since = batches(member, ends.last().unwrap_or(&quiet.index) + 1, last.index).await?;
-            if since.is_some_and(|since| !since.iter().flat_map(|(_, batch)| &batch.ops).any(is_news)) {
+            let has_news =
+                since.is_none_or(|since| since.iter().flat_map(|(_, batch)| &batch.ops).any(is_news));
+            if !has_news && (full.is_none() || !ends.is_empty()) {
                 if ends.is_empty() {
                     self.landed.send_modify(|(_, quiet)| *quiet = last.max(*quiet));
                     is_wanted = false;
                 }
                 continue;
             }
-            let mut wants_base = backup.log_bytes > LOG_BYTES_MIN.max(2 * backup.base_bytes)
+            let mut wants_base = backup.log_bytes
+                > (2 * backup.base_bytes).clamp(LOG_BYTES_MIN, LOG_BYTES_MAX)
                 || backup.log_objects > LOG_OBJECTS_MAX;
             if let Some(first) = backup.through.map(|through| through + 1)
                 && let Some(batches) = batches(member, first, last.index).await?
@@ -116,7 +126,7 @@ impl Changes<'_> {
                     (minding(member, put_log(member, backup.era, first, last.index, batches)), looked);
                 writes.push(put.map(move |bytes| Written::Piece { last, began, bytes }).boxed());
                 ends.insert(last.index);
-                is_wanted = false;
+                is_wanted = full.is_some();
             } else {
                 wants_base = true;
             }

@@ -1,4 +1,4 @@
-//! Raft's log and vote. All of it is in memory, since it is cut every few MiB, and the file is read only at a start.
+//! Raft's log and vote. All of it is in memory, since it is cut every few MiB unless the backup lags, and the file is read only at a start.
 //!
 //! One thread makes every write, in order, and syncs whatever has queued up at once. An entry can be read as soon
 //! as it is queued, so the leader's sync overlaps with its followers'. Other changes show once they are synced.
@@ -93,6 +93,15 @@ impl LogStore {
     /// What the log held at the start, and all that has been added since.
     pub fn written_bytes(&self) -> u64 {
         self.log.lock().written_bytes
+    }
+
+    /// The entry with which those from `first` on come to this many bytes, if they do.
+    pub fn index_after_bytes(&self, first: u64, bytes: u64) -> Option<u64> {
+        let mut sum = 0;
+        self.log.lock().entries.range(first..).find_map(|(index, entry)| {
+            sum += entry.len() as u64;
+            (sum >= bytes).then_some(*index)
+        })
     }
 
     /// Waits until it has an entry at `index` or beyond.

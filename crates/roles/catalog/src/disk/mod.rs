@@ -26,7 +26,7 @@ pub use scratch::Scratch;
 pub use snapshot::{Image, Pairs, Transfer};
 pub use state::{State, Watcher};
 pub use table::Layers;
-use tidewell_catalog_state::read;
+use tidewell_catalog_state::{Backup, read};
 
 use crate::member::Member;
 
@@ -35,6 +35,8 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 const FLUSH_EVERY: Duration = Duration::from_secs(10);
 /// The log keeps one to two stretches this long, so that a member that was briefly away needs no snapshot.
 const LOG_STRETCH_BYTES: u64 = 4 << 20;
+/// It also keeps up to this much for a backup that lags. One that has lost its entries saves nothing until it has a new base.
+const LOG_HELD_BYTES_MAX: u64 = 128 << 20;
 
 fn open(folder: &Path, name: &str, cache_bytes: usize) -> io::Result<Database> {
     let path = folder.join(name);
@@ -53,6 +55,17 @@ impl<T, E: std::error::Error + Send + Sync + 'static> OrIo<T> for Result<T, E> {
     fn or_io(self) -> io::Result<T> {
         self.map_err(io::Error::other)
     }
+}
+
+/// Where to cut the log, if not to hold it for the backup. A cut rewrites all that stays while commands wait, so a long log
+/// is cut once and not at every stretch.
+fn cut_at(log: &LogStore, backup: Option<Backup>, wanted: u64, held_bytes_max: u64) -> Option<u64> {
+    let saved = backup.map_or(wanted, |backup| backup.through.unwrap_or(0));
+    let keeps_up = || log.index_after_bytes(saved + 1, held_bytes_max / 2).is_none();
+    if saved >= wanted {
+        return Some(wanted);
+    }
+    log.index_after_bytes(0, held_bytes_max).map(|_| if keeps_up() { saved } else { wanted })
 }
 
 /// Flushes the state and cuts the log, until the disk fails.
@@ -82,7 +95,9 @@ pub async fn keep(member: &Member) -> anyhow::Result<()> {
                 member.raft.trigger().snapshot().await?;
                 continue;
             }
-            if let Some(index) = stretch_index {
+            let cut =
+                |wanted| cut_at(&member.log, member.state.read(read::backup), wanted, LOG_HELD_BYTES_MAX);
+            if let Some(index) = stretch_index.and_then(cut) {
                 member.raft.trigger().purge_log(index).await?;
             }
             (stretch_index, stretch_bytes) = (applied(), member.log.written_bytes());

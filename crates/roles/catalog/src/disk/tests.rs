@@ -244,3 +244,22 @@ async fn pages_that_go_back_while_the_file_is_open_are_never_believed() {
         assert!(std::panic::catch_unwind(read).ok().is_none_or(|read| read == contents(&model, b"")));
     }
 }
+
+#[tokio::test]
+async fn the_log_is_held_for_a_lagging_backup_up_to_a_bound() {
+    let folder = TempDir::new().unwrap();
+    let mut log = LogStore::open(folder.path()).unwrap();
+    let blank = |index| Entry {
+        log_id: openraft::testing::log_id::<Types>(1, 1, index),
+        payload: EntryPayload::Blank,
+    };
+    log.blocking_append((0..100).map(blank)).await.unwrap();
+    let cut = |through, bytes_max| {
+        let backup = tidewell_catalog_state::Backup { through, ..Default::default() };
+        super::cut_at(&log, Some(backup), 90, bytes_max)
+    };
+    let (reaches, all) = ([None, Some(10), Some(70), Some(95)], log.written_bytes());
+    assert_eq!(reaches.map(|through| cut(through, all + 1)), [None, None, None, Some(90)]);
+    assert_eq!(reaches.map(|through| cut(through, all)), [90, 90, 70, 90].map(Some));
+    assert_eq!(super::cut_at(&log, None, 90, all + 1), Some(90), "a rebuild's load needs no backup");
+}

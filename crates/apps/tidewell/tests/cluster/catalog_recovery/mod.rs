@@ -1,5 +1,6 @@
 //! What survives the loss of the catalog's disks, and what a rebuild reports.
 
+mod backlogs;
 mod branches;
 mod damaged_backups;
 mod damaged_logs;
