@@ -23,6 +23,8 @@ The leader uploads all but the newest of those, and a command then drops them. T
 
 A test runs two tables through the same years of work, and moves the hours of only one, with lost and late commands and returns to old backups. Every answer must be the same.
 
+**Found on the way.** An erased database's hours never left the table. The ledger returned early for a change that moves no total, and dropping a tombstone is one. Those that earlier releases left are still there.
+
 **Left.** An erased database can leave one piece of counters behind in two ways: a deposed leader's upload lands after the erasure, or a rebuild forgets its first move and it is erased before the next.
 
 ## The audit log

@@ -164,6 +164,9 @@ pub(crate) fn account(
     if let Some(team) = &row.team {
         trash::account(table, team, before, after);
     }
+    if after.is_none() {
+        hours::erase(table, &Scope::Database(row.id));
+    }
     let (old, new) = (share(table, before), share(table, after));
     let used =
         combine(row.usage, before.map(|entry| entry.row.usage).unwrap_or_default(), u64::saturating_sub);
@@ -183,10 +186,7 @@ pub(crate) fn account(
             hours::add(table, &scope, now, used, totals.stored_bytes);
         }
     }
-    let scope = Scope::Database(row.id);
-    if after.is_none() {
-        hours::erase(table, &scope);
-    } else if billable {
-        hours::add(table, &scope, now, used, new.stored_bytes);
+    if billable && after.is_some() {
+        hours::add(table, &Scope::Database(row.id), now, used, new.stored_bytes);
     }
 }

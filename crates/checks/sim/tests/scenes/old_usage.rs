@@ -1,5 +1,7 @@
 //! Hourly usage that has moved to the store.
 
+use std::time::Duration;
+
 use object_store::ObjectStoreExt;
 use serde_json::{Value, json};
 use tidewell_faults::lab::Lab;
@@ -9,10 +11,10 @@ use tidewell_testkit::eventually;
 use crate::rebuilds::{backup, rebuild};
 use crate::{api, keys, play_without_detours};
 
-/// Time is cheap only while nothing runs.
+/// Time is cheap only while nothing runs, so this also blocks the one worker that the lab's own tasks have.
 async fn pass_hours(lab: &Lab, hours: u64) {
     lab.all().into_iter().for_each(|node| lab.pause(node));
-    sleep_ms(hours * 3_600_000).await;
+    tokio::spawn(async move { std::thread::sleep(Duration::from_secs(hours * 3600)) }).await.unwrap();
     lab.all().into_iter().for_each(|node| lab.resume(node));
     api(lab, 0).wait_until_healthy().await;
 }
@@ -53,6 +55,10 @@ fn it_gives_the_same_answers_outlives_a_rebuild_and_is_erased_with_its_database(
         assert_eq!(api.call("GET", &paths[2], Value::Null).await.unwrap_err().code, "DAMAGED");
 
         api.erase("shop").await;
+        // Its row stays until a second look for late uploads.
+        eventually("its objects are gone", async || keys(lab, "db").await.is_empty()).await;
+        sleep_ms(5000).await;
+        pass_hours(lab, 1).await;
         eventually("its piece is gone", async || keys(lab, "catalog/usage/db").await.is_empty()).await;
         assert_eq!(api.get(&paths[1]).await, before[1]);
     });

@@ -144,7 +144,12 @@ fn an_erased_database_leaves_no_piece_and_its_team_keeps_its_own() {
     store.serve(&catalog).into_iter().for_each(|op| catalog.ok(op));
     let has_pieces = scopes().map(|scope| store.0.keys().any(|key| key.starts_with(&folder(&scope))));
     assert_eq!(has_pieces, [false, true, true]);
-    assert!(!catalog.table.keys().any(|key| key.starts_with(b"Wr") || key.starts_with(b"U")));
+    assert!(
+        !catalog
+            .table
+            .keys()
+            .any(|key| key.starts_with(b"r") || key.starts_with(b"Wr") || key.starts_with(b"U"))
+    );
 }
 
 #[test]
