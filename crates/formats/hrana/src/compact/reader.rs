@@ -6,6 +6,9 @@ use crate::Value;
 use crate::json::needs_escapes;
 use crate::value::BASE64;
 
+/// More than any double needs. serde_json can round one of hundreds of digits wrongly.
+const FLOAT_BYTES_MAX: usize = 64;
+
 /// What is left to read.
 pub struct Reader<'a>(&'a str);
 
@@ -83,7 +86,8 @@ impl<'a> Reader<'a> {
     }
 
     pub fn float(&mut self) -> Option<f64> {
-        serde_json::from_str(self.take(self.0.bytes().position(|byte| byte == b'}')?)).ok()
+        let bytes = self.0.bytes().take(FLOAT_BYTES_MAX).position(|byte| byte == b'}')?;
+        serde_json::from_str(self.take(bytes)).ok()
     }
 
     pub fn decimal(&mut self) -> Option<i64> {
