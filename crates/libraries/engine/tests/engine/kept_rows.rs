@@ -212,6 +212,25 @@ async fn children_that_a_later_transaction_puts_back_are_not_doubled() {
     }
 }
 
+#[tokio::test]
+async fn a_copy_that_doubles_only_some_rows_or_none_is_not_refused() {
+    let rebuilt = format!("{SAVE}; BEGIN; {NEW}; {COPY}; {SWAP}; COMMIT");
+    let namesake = format!("{rebuilt} | CREATE TEMP TABLE fee AS SELECT member, pence FROM fee");
+    let put_back = "INSERT INTO main.fee (member, pence) SELECT * FROM temp.fee";
+    let scripts = [
+        format!("{rebuilt} | UPDATE fees SET member = 1, pence = 300; {PUT_BACK}"),
+        format!("{namesake}; DELETE FROM main.fee; {put_back}"),
+    ];
+    assert_eq!(
+        [migrate("CASCADE", &scripts[0]).await.as_deref(), migrate("CASCADE", &scripts[1]).await.as_deref()],
+        [Ok("al300,bo450,al300,al300 1"), Ok("al300,bo450 0")]
+    );
+    for insert in [put_back, "INSERT INTO main.fee SELECT NULL, * FROM fee"] {
+        let refusal = migrate("CASCADE", &format!("{namesake}; {insert}")).await.expect_err(insert);
+        assert!(refusal.contains("would double them"), "{refusal}");
+    }
+}
+
 /// An open bug. An application's own inserts are the same statements.
 #[tokio::test]
 #[should_panic(expected = "the children are doubled")]

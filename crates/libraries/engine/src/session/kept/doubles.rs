@@ -9,7 +9,7 @@ use super::copies::{Fill, count, stored_columns};
 use crate::connection::Connection;
 use crate::session::rebuild::violation;
 use crate::session::references::{Action, involving};
-use crate::session::schema::{self, primary_key, value_of};
+use crate::session::schema::{self, inspect, primary_key, text, value_of};
 use crate::sql::{Copying, quoted};
 
 /// Due before each try at an `INSERT` that may write.
@@ -24,10 +24,9 @@ pub fn refuse_doubles(connection: &Connection, insert: &str) -> Result<(), Error
     if !connection.handle().is_autocommit() {
         schema::lock(connection)?;
     }
-    let fill = Fill { copying: copying.into(), rows: None, updated: Vec::new() };
     if is_newer(connection, &copy, &child)?
         && let Some(parent) = newer_ancestor(connection, &child)?
-        && doubles_every_row(connection, &fill)?
+        && doubles_every_row(connection, copying)?
     {
         return Err(violation(format!(
             "{child} has the rows of {copy} already, so this INSERT would double them. A rebuild of {parent} keeps \
@@ -67,7 +66,15 @@ fn newer_ancestor(connection: &Connection, table: &str) -> Result<Option<String>
 }
 
 /// Whether the source has just the rows of the table that it fills, in every column but the primary key.
-fn doubles_every_row(connection: &Connection, fill: &Fill) -> Result<bool, Error> {
+fn doubles_every_row(connection: &Connection, mut copying: Copying) -> Result<bool, Error> {
+    // A temporary copy may have that table's name.
+    let mut stored = inspect(connection, "main", "table_xinfo", &copying.into)?;
+    stored.retain(|column| column[6] == Value::Integer(0));
+    let stored: Vec<_> = stored.iter().map(|column| text(&column[1]).to_ascii_lowercase()).collect();
+    if copying.columns.is_empty() {
+        copying.columns.clone_from(&stored);
+    }
+    let fill = Fill { copying: copying.into(), rows: None, updated: Vec::new() };
     let Copying { into, from, .. } = &*fill.copying;
     let Some(mut origins) = fill.origins(connection, into)? else { return Ok(false) };
     // A constant such as NULL passes for a column's name.
@@ -76,14 +83,18 @@ fn doubles_every_row(connection: &Connection, fill: &Fill) -> Result<bool, Error
     let (key, is_filled) = (primary_key(connection, "main", into)?, |it: &String| origins.contains_key(it));
     if origins.is_empty()
         || !key.is_empty() && key.iter().all(is_filled)
-        || !stored_columns(connection, into)?.iter().all(|it| is_filled(it) || key.contains(it))
+        || !stored.iter().all(|it| is_filled(it) || key.contains(it))
     {
         return Ok(false);
     }
     let (filled, read): (Vec<_>, Vec<_>) =
         origins.iter().map(|(to, from)| (quoted(to), quoted(from))).unzip();
-    let (filled, read, rows) = (filled.join(", "), read.join(", "), count(connection, into)?);
-    let new =
-        format!("SELECT {read} FROM {} EXCEPT SELECT {filled} FROM {} LIMIT 1", quoted(from), quoted(into));
-    Ok(rows > 0 && rows == count(connection, from)? && connection.run_own(&new, &[])?.is_empty())
+    let (filled, read, into) = (filled.join(", "), read.join(", "), format!("main.{}", quoted(into)));
+    let rows = value_of(connection, &format!("SELECT count(*) FROM {into}"), &[])?;
+    let tally =
+        |columns: &str, table: &str| format!("SELECT {columns}, count(*) FROM {table} GROUP BY {columns}");
+    let new = format!("{} EXCEPT {} LIMIT 1", tally(&read, &quoted(from)), tally(&filled, &into));
+    Ok(rows != 0.into()
+        && rows == count(connection, from)?.into()
+        && connection.run_own(&new, &[])?.is_empty())
 }
