@@ -30,9 +30,28 @@ thread_local! {
         const { [const { List { first: Cell::new(ptr::null_mut()), room_bytes: Cell::new(0) } }; SIZES] };
 }
 
-/// Has the calling thread keep freed blocks. Call it once, on a thread that lasts, since what it keeps is lost with it.
+/// Has the calling thread keep freed blocks. They are lost with it, unless it calls [`release_blocks`].
 pub fn keep_blocks() {
     LISTS.with(|lists| lists.iter().for_each(|list| list.room_bytes.set(KEPT_BYTES_MAX)));
+}
+
+/// Frees the blocks that the calling thread has kept, and has it keep no more.
+pub fn release_blocks() {
+    for bytes in (1..=BLOCK_BYTES_MAX).step_by(SMALL_STEP_BYTES) {
+        let (index, layout) = Layout::array::<u8>(bytes).ok().and_then(list_of).expect("the size has a list");
+        let mut block = LISTS.with(|lists| {
+            lists[index].room_bytes.set(0);
+            lists[index].first.take()
+        });
+        while !block.is_null() {
+            // SAFETY: it holds an address, and came from the global allocator with this layout.
+            unsafe {
+                let next = block.cast::<*mut u8>().read();
+                std::alloc::dealloc(block, layout);
+                block = next;
+            }
+        }
+    }
 }
 
 #[inline(always)]
@@ -57,7 +76,7 @@ pub fn prefetch<T>(value: &T) {
     }
 }
 
-/// Stands before another allocator.
+/// Stands before another allocator. It must be the global one, since a thread has only one set of lists.
 pub struct Reusing<A>(pub A);
 
 /// The list for blocks of this layout, and the layout that all of its blocks really have.

@@ -243,6 +243,7 @@ impl Pool {
             tidewell_allocator::keep_blocks();
             let _context = pool.runtime.enter();
             POOL.with(|own| own.get_or_init(|| pool.clone()).work());
+            tidewell_allocator::release_blocks();
         };
         thread::Builder::new().name("executor".into()).spawn(work).map(drop)
     }
