@@ -341,6 +341,10 @@ impl Replication {
         }
     }
 
+    pub fn is_overdue(&self, cx: &Context<'_>) -> bool {
+        matches!(self.trouble(cx), Some(Trouble::Stuck | Trouble::Slow))
+    }
+
     /// The members that the next segment should do without, if it can.
     pub fn laggards(&self, cx: &Context<'_>) -> Vec<NodeName> {
         let members = self.members.iter().zip(&self.segment.members);

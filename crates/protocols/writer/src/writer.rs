@@ -85,6 +85,8 @@ pub struct Writer {
     nonce_confirmed: u64,
     /// The page count and usage for the `Switch` that suspends.
     suspend: Option<(u32, Usage)>,
+    /// The current segment had outlasted the writer's patience when its successor was opened.
+    has_lost_patience: bool,
     /// Openings that have failed in a row, and the nodes that held up the last.
     failures: u32,
     avoid: Vec<NodeName>,
@@ -130,6 +132,7 @@ impl Writer {
             nonce_sent: 0,
             nonce_confirmed: 0,
             suspend: None,
+            has_lost_patience: false,
             failures: 0,
             avoid: Vec::new(),
             patience: Patience::default(),

@@ -54,7 +54,7 @@ impl Writer {
                 let needed = if self.current.is_some() { self.commit } else { self.tail.end() };
                 if next.synced() >= needed {
                     self.switch_if_whole(cx);
-                } else if matches!(next.trouble(cx), Some(Trouble::Stuck | Trouble::Slow)) {
+                } else if next.is_overdue(cx) {
                     self.avoid = next.laggards(cx);
                     self.patience.gave_up();
                     self.start_again(cx);
@@ -99,6 +99,8 @@ impl Writer {
     fn open(&mut self, trouble: Trouble, cx: &mut Context<'_>) {
         let mut avoid = std::mem::take(&mut self.avoid);
         avoid.extend(self.current.iter().flat_map(|current| current.laggards(cx)));
+        // On a slow link the opening waits behind the records, so they may have been answered by its end.
+        self.has_lost_patience = self.current.as_ref().is_some_and(|current| current.is_overdue(cx));
         let plan = Plan {
             id: SegmentId(self.rng.random()),
             database: self.row.id,
@@ -243,7 +245,7 @@ impl Writer {
             Phase::Joint(next, Some(_)) if mine && open == Some(next.segment.id) => {
                 let end = next.segment.first.previous();
                 if let Some(old) = self.current.replace(*next) {
-                    if matches!(old.trouble(cx), Some(Trouble::Stuck | Trouble::Slow)) {
+                    if self.has_lost_patience || old.is_overdue(cx) {
                         self.patience.gave_up();
                     }
                     old.close(Some(end), cx);
