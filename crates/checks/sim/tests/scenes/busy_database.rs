@@ -1,9 +1,11 @@
 //! Commits that travel together must still be each its own.
 
+use std::cell::Cell;
+
 use futures::future::join_all;
 use tidewell_faults::sleep_ms;
 
-use crate::slow_logs::AWAKE;
+use crate::slow_logs::{AWAKE, SMALL, create};
 use crate::{api, play_with};
 
 const CLIENTS: u64 = 30;
@@ -43,5 +45,31 @@ fn each_commit_has_its_own_position_while_log_nodes_come_and_go() {
         scene.heal().await;
         api.evict("shop").await;
         assert_eq!(database.value("SELECT n FROM counter").await, CLIENTS * COMMITS_EACH);
+    });
+}
+
+#[test]
+fn records_that_follow_an_unsynced_one_leave_at_once_and_none_is_answered() {
+    const COMMITS: u64 = 4;
+    play_with(&[AWAKE], async |scene| {
+        let (lab, shop) = (&scene.lab, create(&scene.lab, "shop").await);
+        // So that no timer of the writer's is left to send them.
+        sleep_ms(5000).await;
+        let compute = lab.named(api(lab, 0).show("shop").await["compute"].as_str().unwrap()).unwrap();
+        lab.role("log").into_iter().for_each(|node| lab.stall_disk(node));
+        let answers = Cell::new(0);
+        let commit = async |_| {
+            _ = shop.execute(SMALL, &[]).await;
+            answers.set(answers.get() + 1);
+        };
+        let crash = async {
+            // The writer first asks after a record at 150 ms.
+            sleep_ms(100).await;
+            assert_eq!(answers.get(), 0);
+            lab.kill(compute);
+            lab.heal().await;
+        };
+        tokio::join!(join_all((0..COMMITS).map(commit)), crash);
+        assert_eq!(shop.value("SELECT count(*) FROM t").await, COMMITS, "the log nodes had them all");
     });
 }
