@@ -88,12 +88,17 @@ impl Connection {
         let virtuals = "SELECT 1 FROM sqlite_schema WHERE sql LIKE '%virtual%' LIMIT 1";
         if role == Role::Stream && !connection.run_own(virtuals, &[]).is_ok_and(|rows| rows.is_empty()) {
             connection.forget_source();
-            if connection.budget.config.writes_shadow_tables {
+            if !connection.is_defensive() {
                 connection.handle().set_flag(sys::SQLITE_DBCONFIG_DEFENSIVE, false);
             }
         }
         connection.end_statement();
         Ok(connection)
+    }
+
+    /// Whether its users' statements run in SQLite's defensive mode.
+    pub fn is_defensive(&self) -> bool {
+        !self.budget.config.writes_shadow_tables
     }
 
     pub fn source(&self) -> Option<&Source> {

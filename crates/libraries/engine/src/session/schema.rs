@@ -73,8 +73,9 @@ pub(super) fn replace(connection: &Connection, rowid: &Value, sql: &str) -> Resu
 
 /// Runs a statement that defensive mode forbids.
 fn edit(connection: &Connection, sql: &str, args: &[Value]) -> Result<(), Error> {
+    let is_defensive = connection.is_defensive();
     let set = |is_editing: bool| {
-        connection.handle().set_flag(sys::SQLITE_DBCONFIG_DEFENSIVE, !is_editing);
+        connection.handle().set_flag(sys::SQLITE_DBCONFIG_DEFENSIVE, is_defensive && !is_editing);
         connection.handle().set_flag(sys::SQLITE_DBCONFIG_WRITABLE_SCHEMA, is_editing);
     };
     set(true);
