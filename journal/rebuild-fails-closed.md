@@ -53,3 +53,8 @@ A rebuild straight after `accept-loss`, from a backup without it, kept every lat
 The hold made several older tests empty, since they check that a rebuild's own pins keep a branch's packs, and nothing was deleted any more. They now allow deletion first.
 
 One scene showed that a rebuild with several log disks unread still waited for an operator to restart the computes. It now asks them to.
+
+## An erasure that outlived its catalog
+
+Once erasures began with a pause of 2 s, the episode found an object deleted during a hold, in two seeds of five. A page server had been given the erasure by the lost catalog.
+It then asked the rebuilt one whether the deletion was backed up, in the moment before it restarted, and was told yes. It now also requires the row to have the generation under which it was asked.

@@ -206,8 +206,10 @@ impl Station {
     pub async fn deletion_is_backed_up(&self) -> Answer<bool> {
         let catalog = &self.server.node.catalog;
         let era = catalog.call(&ReadEra).await?;
-        if let Some(row) = self.read_row().await?.filter(|row| !row.deleted) {
-            self.server.learn(row);
+        let (generation, row) = (self.row().generation, self.read_row().await?);
+        // A catalog that was rebuilt meanwhile hasn't asked for this erasure, and may be holding the objects.
+        if !row.as_ref().is_some_and(|row| row.deleted && row.generation == generation) {
+            self.learn(row);
             return Ok(false);
         }
         if !self.has_shown_deletion.load(Ordering::Relaxed) {

@@ -137,3 +137,23 @@ fn a_rebuild_brings_back_no_revoked_named_token_and_keeps_none_that_it_cannot_li
         assert_eq!([status(&make("new").await).await, status(&second).await], [200, 401]);
     });
 }
+
+#[test]
+fn an_erasure_that_the_lost_catalog_began_waits_for_the_hold() {
+    play_without_detours(&[], async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        api.create("shop").await;
+        let names = Vec::from_iter((0..8).map(|number| format!("db-{number}")));
+        for name in &names {
+            api.create(name).await.run("CREATE TABLE t (x)").await;
+            api.evict(name).await;
+        }
+        for name in &names {
+            api.erase(name).await;
+        }
+        let objects = keys(lab, "db").await;
+        rebuild_without_a_team(lab).await;
+        sleep_ms(10_000).await;
+        assert_eq!((objects.len() >= names.len(), keys(lab, "db").await), (true, objects));
+    });
+}
