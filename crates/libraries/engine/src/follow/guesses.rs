@@ -86,12 +86,14 @@ impl Database {
                         self.ask_schema(&mut trials, &real, &guess.lookup);
                     }
                     let tried = trials.run(&real, &guess.lookup);
-                    self.following(|state| {
-                        state.playbook.vet(guess.lookup.shape, tried.is_some());
-                        tried
-                            .iter()
-                            .for_each(|(rows, _)| state.show_rows(guess.lookup.shape, rows, guess.rank));
-                    });
+                    let Lookup { shape, sql, .. } = &guess.lookup;
+                    if tried.is_none() || self.following(|state| state.playbook.needs_vetting(*shape)) {
+                        let vetted = tried.as_ref().and_then(|_| trials.vetted(&real, sql));
+                        self.following(|state| state.playbook.vet(*shape, vetted));
+                    }
+                    if let Some((rows, _)) = &tried {
+                        self.following(|state| state.show_rows(*shape, rows, guess.rank));
+                    }
                     let mut missed = tried.map(|(_, missed)| missed).unwrap_or_default();
                     missed.retain(|&page| before.len() < PAGES_A_GUESS_MAX && before.insert(page));
                     // A real query's own pages are no guess.

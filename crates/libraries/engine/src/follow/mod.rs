@@ -12,6 +12,7 @@
 mod allowance;
 mod guesses;
 mod playbook;
+mod quotes;
 mod recent;
 mod schema;
 mod shape;

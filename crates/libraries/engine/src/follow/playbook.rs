@@ -198,10 +198,10 @@ impl Playbook {
         self.texts.get(&shape).is_some_and(|text| !text.is_vetted)
     }
 
-    /// A shape that SQLite refuses is forgotten, as after a migration.
-    pub fn vet(&mut self, shape: ShapeId, is_sound: bool) {
-        if is_sound {
-            self.texts.entry(shape).and_modify(|text| text.is_vetted = true);
+    /// Takes the text that may be stored. A shape without one is forgotten, as when SQLite refuses it after a migration.
+    pub fn vet(&mut self, shape: ShapeId, vetted: Option<Arc<str>>) {
+        if let Some(sql) = vetted {
+            self.texts.entry(shape).and_modify(|text| *text = Text { sql, is_vetted: true });
         } else {
             self.texts.remove(&shape);
             self.rules.retain(|rule| rule.to != shape);
@@ -243,7 +243,7 @@ mod tests {
         let mut playbook = Playbook::default();
         for (rule, sql) in rules {
             playbook.confirm(rule, &sql);
-            playbook.vet(ShapeId::of(&sql), true);
+            playbook.vet(ShapeId::of(&sql), Some(sql));
         }
         playbook
     }

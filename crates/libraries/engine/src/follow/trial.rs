@@ -9,11 +9,12 @@ use tidewell_core::PageNo;
 use tidewell_hrana::{Stmt, Value};
 
 use super::playbook::Rule;
+use super::quotes::without_values;
 use super::schema::{self, Reference};
 use super::shape::{KEYS_MAX, Lookup, ShapeId, if_short};
 use crate::budget::Budget;
 use crate::connection::Connection;
-use crate::ffi::sys;
+use crate::ffi::{Statement, sys};
 use crate::prefetch::{QueryHints, Rig, STATEMENT_TIME, WINDOW_MIN, explain};
 use crate::sql::{Kind, tokens};
 use crate::{Database, Snapshot};
@@ -58,6 +59,25 @@ impl Trials {
                 self.references.get_or_insert_with(|| schema::references(connection).unwrap_or_default());
             schema::assumed(connection, references, sql)
         })
+    }
+
+    /// The text of a sound shape, as it may be stored.
+    pub fn vetted(&mut self, real: &Arc<dyn Snapshot>, sql: &str) -> Option<Arc<str>> {
+        if !sql.contains('"') {
+            return Some(sql.into());
+        }
+        let mut origins = |sql: &str| {
+            self.rig.attempt(real, Kind::Query, 0, None, |Rig { connection, .. }| {
+                Some(Statement::prepare(connection.handle(), sql).map(|statement| statement.origins()))
+            })
+        };
+        let names = origins(sql)?.ok()?.into_iter().flatten().flatten();
+        let names: Vec<_> = names.map(|name| name.to_ascii_lowercase()).collect();
+        let compiles = |sql: &str| match origins(sql)? {
+            Ok(_) => Some(true),
+            Err(error) => (error.extended_code == sys::SQLITE_ERROR).then_some(false),
+        };
+        without_values(sql, &names, compiles).map(Into::into)
     }
 
     /// Gives its first rows and the pages that it missed, or `None` if its shape is no sound query.

@@ -190,6 +190,23 @@ async fn a_playbook_holds_no_value_that_a_client_sent_or_was_shown() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_playbook_holds_no_double_quoted_value_from_a_part_that_sqlite_skips() {
+    let (db, _) = wake(&tracker().await, None).await;
+    let user = ask(&db, "SELECT user FROM sessions WHERE token = 'secret7'", &[]).await;
+    for sql in [
+        r#"SELECT "note" FROM users WHERE "id" = ? OR (0 AND note = "secret")"#,
+        r#"SELECT note FROM issues WHERE "owner" = ? OR note = "secret" AND helper IN ()"#,
+        r#"WITH unused AS (SELECT "secret") SELECT "n"."note" FROM "notices" "n" WHERE user = ?"#,
+    ] {
+        ask(&db, sql, &user).await;
+    }
+    let text = String::from_utf8_lossy(&playbook_of(&db).await.unwrap()).into_owned();
+    for kept in [r#""note" FROM users WHERE "id""#, r#""owner" = ?"#, r#""n"."note" FROM "notices" "n""#] {
+        assert!(text.contains(kept) && !text.contains("secret"), "{text}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn guesses_that_nobody_wants_are_bounded_and_soon_given_up() {
     let db = tracker().await;
     let (teacher, _) = wake(&db, None).await;
