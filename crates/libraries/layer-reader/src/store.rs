@@ -280,10 +280,16 @@ impl Store {
 
     /// Drops all that is cached of a database.
     pub fn evict(&self, database: DatabaseId) {
+        self.evict_unless_used(database);
+        self.tier().inspect(|tier| tier.purge(database));
+    }
+
+    /// The same, but the tier keeps the objects that residents use.
+    pub fn evict_unless_used(&self, database: DatabaseId) {
         self.transfers().disown(database);
         self.end_warm_up(database);
         self.cache().evict(database);
-        self.tier().inspect(|tier| tier.purge(database));
+        self.tier().inspect(|tier| tier.purge_unless_used(database));
     }
 
     pub fn cache(&self) -> &Cache {

@@ -26,7 +26,7 @@ pub async fn delete_all_but(store: &Store, database: DatabaseId, lent: &Lent) ->
     let (count, prefix) = (keys.len(), prefix(database));
     delete_listed(store, keys).await?;
     store.call(&prefix, store.client().erase_hidden(&prefix, is_unused)).await?;
-    store.evict(database);
+    store.evict_unless_used(database);
     Ok(count)
 }
 

@@ -335,6 +335,12 @@ impl Tier {
         self.shared.state.lock().index.protected.set(resident, Default::default());
     }
 
+    /// The residents that use what it holds of a database, in no order.
+    pub fn users_of(&self, database: DatabaseId) -> Vec<DatabaseId> {
+        let index = &self.shared.state.lock().index;
+        index.protected.users_of(index.of_database(database).map(|(_, entry)| entry.object))
+    }
+
     /// Drops an object that has been deleted.
     pub fn forget(&self, key: &str) {
         self.forget_range(key, 0..u32::MAX.into());

@@ -25,7 +25,9 @@ impl Server {
     /// Drops all that it keeps of a database. The disk is wiped within about a second.
     pub fn purge(&self, id: DatabaseId) {
         self.residents.forget(&self.tier, id);
+        let branches = self.tier.users_of(id);
         self.store.evict(id);
+        self.residents.look_again(branches);
     }
 
     /// Takes a deleted database off the disk, but for what its resident branches use.

@@ -209,3 +209,45 @@ fn a_database_that_is_too_large_for_the_disk_is_refused_a_warming() {
         assert!(shop.api.show(NAME).await["resident"].is_null());
     });
 }
+
+#[test]
+fn a_resident_branch_gets_its_copy_back_when_its_parent_is_evicted_and_keeps_it_when_that_is_erased() {
+    play(PATIENT, async |shop| {
+        for other in &shop.lab.role("page")[1..] {
+            shop.api.post(&format!("nodes/{}/drain", shop.lab.names(&[*other])), json!({})).await;
+        }
+        shop.api.post(&format!("databases/{NAME}/rename"), json!({"name": "parent"})).await;
+        shop.api.post("databases", json!({"name": NAME, "from": {"database": "parent"}})).await;
+        shop.api.post("databases/parent/warm", json!({})).await;
+        let home = shop.warm().await;
+        let copied = async || shop.lab.metric(home, "tidewell_page_copied_bytes_total").await.unwrap() as u64;
+        let goal = copied().await + 7 * ROWS * ROW_BYTES;
+        shop.api.evict("parent").await;
+        patiently(|| async { (copied().await >= goal).then_some(()) }).await.expect("it copies them again");
+        shop.until_resident().await;
+
+        let before = copied().await;
+        shop.api.erase("parent").await;
+        sleep_ms(10_000).await;
+        assert_eq!(copied().await, before);
+        shop.needs_no_store(&[200, 700, 1200]).await;
+    });
+}
+
+#[test]
+fn a_warming_that_an_eviction_cuts_short_leaves_nothing_on_a_disk() {
+    play(PATIENT, async |shop| {
+        shop.lab.store_faults(json!({"latency_ms": [400, 400]})).await;
+        let path = format!("databases/{NAME}/warm");
+        for after_ms in [200, 600] {
+            let evict = async {
+                sleep_ms(after_ms).await;
+                shop.api.evict(NAME).await;
+            };
+            let (warmed, ()) = tokio::join!(shop.api.call("POST", &path, json!({})), evict);
+            assert_eq!(warmed.unwrap_err().code, "EVICTED");
+            sleep_ms(3000).await;
+            shop.until_no_disk_has_it().await;
+        }
+    });
+}

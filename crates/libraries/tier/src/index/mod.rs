@@ -72,6 +72,14 @@ impl Protected {
     pub fn has(&self, object: &Object) -> bool {
         self.users.contains_key(object)
     }
+
+    pub fn users_of(&self, objects: impl Iterator<Item = Object>) -> Vec<DatabaseId> {
+        let used: HashSet<_> = objects.filter(|object| self.has(object)).collect();
+        if used.is_empty() {
+            return Vec::new();
+        }
+        self.by_resident.iter().filter(|(_, own)| !own.is_disjoint(&used)).map(|(id, _)| *id).collect()
+    }
 }
 
 impl Index {

@@ -100,6 +100,12 @@ impl Residents {
         self.state.lock().forget(tier, id);
     }
 
+    /// These residents have lost some of their copies.
+    pub fn look_again(&self, ids: Vec<DatabaseId>) {
+        self.state.lock().news.extend(ids);
+        self.has_news.notify_one();
+    }
+
     /// Gives the room for one team's warmed databases.
     fn choose(&self, state: &mut State, tier: &Tier) -> u64 {
         // A tier that hasn't opened yet may still have the residents.

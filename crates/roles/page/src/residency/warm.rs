@@ -42,13 +42,22 @@ impl Allowances {
 pub async fn warm(server: Arc<Server>, Warm(id): Warm) -> Result<(), WarmError> {
     let Server { residents, tier, node, .. } = &*server;
     let _turn = server.unawaited_loads.acquire().await;
-    let row = node.catalog.row(id).await.map_err(|error| PageError::Unavailable(error.to_string()))?;
-    let row = row.filter(|row| !row.deleted).ok_or(PageError::NotHere)?;
+    let read_row = || async {
+        let row = node.catalog.row(id).await.map_err(|error| PageError::Unavailable(error.to_string()));
+        row.map(|row| row.filter(|row| !row.deleted))
+    };
+    let row = read_row().await?.ok_or(PageError::NotHere)?;
     let team = TeamId::of(row.team.as_deref());
     residents.state.lock().allowances.check(team)?;
     // First, so that an eviction reaches whatever the survey leaves here.
     become_home(&server, &row).await.map_err(chore_error)?;
-    let holdings = survey(&server, &row).await.map_err(chore_error)?;
+    let holdings = survey(&server, &row).await;
+    // The survey's reads go on after a purge.
+    if read_row().await?.is_none_or(|now| now.extras.evicted_at > row.extras.evicted_at) {
+        server.store.evict_unless_used(id);
+        return Err(PageError::NotHere.into());
+    }
+    let holdings = holdings.map_err(chore_error)?;
     let (bytes, lacking_bytes) = (holdings.bytes(), bytes_of(&holdings.lacking(tier)));
     {
         let state = &mut *residents.state.lock();
