@@ -380,13 +380,15 @@ async fn the_check_of_a_store_finds_that_its_ranges_lack_the_objects_length() {
 
 const CRC: &str = "x-amz-checksum-crc64nvme: ";
 
-/// Uploads 36 MiB to a store that refuses some of a trial's bodies, and then one object more, whose answer may lack its
-/// CRC. Gives the check that each try at that object carried.
-async fn checks_after_trial(refused: &'static [&str], repeats_last_crc: bool) -> Vec<&'static str> {
+/// Uploads 36 MiB to a store that refuses some of a trial's bodies, and then one object more, whose CRC may get
+/// another answer. Gives the check that each try at that object carried.
+async fn checks_after_trial(refused: &'static [&str], last: Option<Answer>) -> Vec<&'static str> {
     let (client, asked) = store_by(move |head, sent| match head.lines().find(|line| line.starts_with(CRC)) {
         _ if refused.iter().any(|body| body.as_bytes() == sent) => error(400, "BadDigest"),
-        Some(crc) if repeats_last_crc || !head.contains("/last") => (200, format!("{crc}\r\n\r\n")),
-        _ => tagged(200, &data_encoding::HEXLOWER.encode(&Md5::digest(&sent)), ""),
+        Some(crc) => {
+            last.clone().filter(|_| head.contains("/last")).unwrap_or((200, format!("{crc}\r\n\r\n")))
+        }
+        None => tagged(200, &data_encoding::HEXLOWER.encode(&Md5::digest(&sent)), ""),
     })
     .await;
     for key in ["a", "b", "c", "last"] {
@@ -402,9 +404,17 @@ async fn checks_after_trial(refused: &'static [&str], repeats_last_crc: bool) ->
 
 #[tokio::test]
 async fn large_uploads_carry_a_crc_only_to_a_store_that_is_shown_to_check_it() {
-    assert_eq!(checks_after_trial(&["wrong", ""], true).await, ["crc"]);
-    assert_eq!(checks_after_trial(&["wrong", ""], false).await, ["crc", "md5"]);
+    assert_eq!(checks_after_trial(&["wrong", ""], None).await, ["crc"]);
     for refused in [&[][..], &["wrong"], &[""], &["right", "wrong", ""]] {
-        assert_eq!(checks_after_trial(refused, true).await, ["md5"], "{refused:?}");
+        assert_eq!(checks_after_trial(refused, None).await, ["md5"], "{refused:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_store_that_stops_taking_crcs_gets_md5_again() {
+    for answer in
+        [tagged(200, &"0".repeat(32), ""), error(400, "InvalidRequest"), error(501, "NotImplemented")]
+    {
+        assert_eq!(checks_after_trial(&["wrong", ""], Some(answer)).await, ["crc", "md5"]);
     }
 }

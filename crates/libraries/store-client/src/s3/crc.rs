@@ -57,12 +57,14 @@ impl S3 {
     }
 
     pub(super) async fn put_with_crc(&self, key: &str, payload: &Payload, patience: Duration) -> Attempt<()> {
-        if self.send_with_crc(key, payload, &crc_of(payload), patience).await? {
-            return Ok(());
+        match self.send_with_crc(key, payload, &crc_of(payload), patience).await {
+            // Something else may be answering now.
+            Ok(false) | Err(Fault::Refused(_)) => {
+                *self.trust.verdict.lock() = None;
+                self.put_with_md5(key, payload, patience).await
+            }
+            outcome => outcome.map(drop),
         }
-        // Something else answers now.
-        *self.trust.verdict.lock() = None;
-        Err(Fault::Failed("it answered with success, but without the upload's checksum".into()))
     }
 
     /// The store must refuse bytes that have changed, and bytes that are missing, and must take the right ones.
