@@ -62,3 +62,15 @@ Not copied:
 
 - 128-bit `long double` (ARM under Linux) and the arithmetic before 3.43, for want of anything here to check them against.
 - The old SQLite's inexact *reading* of a real. It would change the values in a dump as it loads. So `quote()` chooses between its short and long forms by an exact reading.
+
+## Against SQLite's own releases
+
+SQLite 3.46.1, 3.47.0 and 3.51.2 on x86-64 each stored ten expressions of 60,000 reals, and a cluster imported the files and computed them again. Text, JSON, `concat_ws()`, `round(x, 2)` and three formats of `printf()` agreed for all, which confirms 3.47 as the border.
+
+| differences in 20,000 | 3.46.1 | 3.47.0 and 3.51.2 |
+| --- | --- | --- |
+| `quote()`, exponents from -300 to 300 | 2 | 514 |
+| `quote()`, from -5 to 18 | 1 | 0 |
+| `round(x, 6)`, from -5 to 18 | 9 | 3 |
+
+Both functions read their own text back. `round()` also prints without its connection, so it doesn't get the older arithmetic.

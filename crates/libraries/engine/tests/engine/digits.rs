@@ -57,6 +57,15 @@ fn a_file_from_libsql_on_arm_keeps_its_rounding() {
     assert_eq!(Digits::of_file(&header), Digits::FifteenPortable, "the last digit may differ");
 }
 
+/// An open bug. SQLite 3.46.1 on x86-64 gave these, since it read its own text inexactly.
+#[tokio::test]
+#[should_panic(expected = "the reading differs")]
+async fn quote_and_round_give_what_the_source_did() {
+    let mut stream = TestDb::on(file(Digits::Fifteen).await, |_| {}).stream();
+    let sql = "SELECT quote(63347766.564717904), round(958.4476985039689, 6) = 958.4476990000001";
+    assert_eq!(stream.ok(sql).await, "63347766.5647179|1", "the reading differs");
+}
+
 /// The hashes are of what libsql-ffi 0.9.30 gave on x86-64, with `SQLITE_TESTCTRL_USELONGDOUBLE` on and off.
 #[test]
 fn reals_of_every_size_have_libsqls_text() {

@@ -124,11 +124,11 @@ impl Judge {
         Err(match differs {
             Some(index) => Error::Invalid(format!(
                 "index {index:.100} disagrees with its table ({cause:.200}). The file is damaged, or was written by a \
-                 SQLite that computes the index differently. Import it with the other `--real-digits`, or import a dump"
+                 SQLite that computes the index differently. Import it with another `--real-digits`, or import a dump"
             )),
             None if STALE_TEXT.iter().any(|words| cause.contains(words)) => Error::Invalid(format!(
                 "the full-text table {:.100} fails its check ({cause:.200}). The file is damaged, or was written by a \
-                 SQLite that indexed other digits of a real number. In that case, import it with the other `--real-digits`, \
+                 SQLite that indexed other digits of a real number. In that case, import it with another `--real-digits`, \
                  or import a dump",
                 doubts.table
             )),
