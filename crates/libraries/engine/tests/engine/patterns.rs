@@ -206,3 +206,13 @@ async fn a_snippet_of_a_million_hits_ends() {
     let mut stream = TestDb::new(script).await.stream();
     assert_eq!(stream.ok("SELECT snippet(t, 0, '[', ']', '…', 2) FROM t ('a')").await, "[a]. [a]…");
 }
+
+/// SQLite can't replace `LIKE` while an R-tree's blob is open.
+#[tokio::test]
+async fn a_refused_case_sensitive_like_changes_no_other_databases_answers() {
+    let mut stream = TestDb::new("CREATE VIRTUAL TABLE boxes USING rtree (id, low, high)").await.stream();
+    stream.script("BEGIN; INSERT INTO boxes VALUES (1, 1, 2)").await;
+    _ = stream.run(Stmt::new("PRAGMA case_sensitive_like = ON")).await;
+    let other = TestDb::new("CREATE TABLE t (a TEXT UNIQUE); INSERT INTO t VALUES ('Xa'), ('xb')").await;
+    assert_eq!(other.stream().ok("SELECT count(*) FROM t WHERE a LIKE 'x%'").await, "2");
+}
