@@ -31,6 +31,11 @@ The simulator compared the two kinds, with each answer from the catalog delayed 
 A wake gains no round, but waits for the slower of two answers. For two such delays that should be 17 ms more, and it was 13.
 The scene took over a minute, and its margin was too thin for other seeds, so it is not among the tests.
 
+## Tokens that a named token makes
+
+At first they outlived it, so whoever held a leaked token for a minute could keep its databases for ever. Revoking every token within its reach would stop applications that never used it.
+So such a token carries its maker's serial, and expires no later. Gateways and computes check both serials against the same list. A database's token that was made so wakes as a named token does.
+
 ## The adapter
 
 Calling the handlers as functions would have skipped the audit log and the pacing, which are layers around them. So each of Turso's calls goes through the router as one of Tidewell's own.

@@ -55,13 +55,25 @@ pub enum Token {
         serial: Option<u64>,
         expires: Option<Timestamp>,
         mark: u64,
+        /// The named token that made it, with which it ends.
+        maker: Option<Box<Token>>,
     },
     /// It is revoked if its epoch is below the row's.
     Database {
         epoch: u32,
         expires: Option<Timestamp>,
         mark: u64,
+        maker: Option<Box<Token>>,
     },
+}
+
+impl Token {
+    pub fn maker(&self) -> Option<&Self> {
+        match self {
+            Self::Admin => None,
+            Self::Team { maker, .. } | Self::Database { maker, .. } => maker.as_deref(),
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -92,19 +92,24 @@ pub fn watch_parked(database: &Arc<Database>, stream: u64) {
 }
 
 async fn check_epoch(token: &Token, database: &Database) -> Result<(), ComputeError> {
-    let is_revoked = match token {
-        Token::Database { epoch, .. } => *epoch < database.claim().token_epoch(),
-        Token::Team { id, epoch, serial: Some(serial), .. }
-            if let Some(is_revoked) = database.team.has_revoked(*id, *epoch, *serial) =>
-        {
-            is_revoked
+    for token in [token].into_iter().chain(token.maker()) {
+        let is_revoked = match token {
+            Token::Database { epoch, .. } => *epoch < database.claim().token_epoch(),
+            Token::Team { id, epoch, serial: Some(serial), .. }
+                if let Some(is_revoked) = database.team.has_revoked(*id, *epoch, *serial) =>
+            {
+                is_revoked
+            }
+            Token::Team { name, id, epoch, good_until, serial, .. } if *good_until <= Timestamp::now() => {
+                Box::pin(team::has_revoked(database, name, *id, *epoch, *serial)).await?
+            }
+            _ => false,
+        };
+        if is_revoked {
+            return Err(revoked());
         }
-        Token::Team { name, id, epoch, good_until, serial, .. } if *good_until <= Timestamp::now() => {
-            Box::pin(team::has_revoked(database, name, *id, *epoch, *serial)).await?
-        }
-        _ => false,
-    };
-    if is_revoked { Err(revoked()) } else { Ok(()) }
+    }
+    Ok(())
 }
 
 async fn check(token: &Token, database: &Database) -> Result<(), ComputeError> {

@@ -56,7 +56,28 @@ pub enum Grant {
         expires: Option<Timestamp>,
         owner: Option<String>,
         mark: u64,
+        /// The named token that made it, with which it ends.
+        maker: Option<Standing>,
     },
+}
+
+/// What a team's [`Revocations`] know a token by.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    team_id: u64,
+    epoch: u32,
+    serial: Option<u64>,
+}
+
+impl Standing {
+    fn require_unrevoked(self, revoked: &Revocations) -> Result<()> {
+        require_epoch(self.epoch, revoked.epoch)?;
+        if revoked.cover(self.epoch, self.serial) {
+            Err(Failure::unauthorized(AUTH_JWT_INVALID, REVOKED))
+        } else {
+            Ok(())
+        }
+    }
 }
 
 /// What a token from a key of its team's keyring may do.
@@ -66,6 +87,8 @@ pub struct Scope {
     pub key: String,
     pub serial: u64,
     pub terms: Terms,
+    /// The named token that made it, with which it ends.
+    pub maker: Option<Standing>,
 }
 
 impl Format for Grant {
@@ -129,7 +152,20 @@ impl Grant {
             expires,
             owner: row.team.clone(),
             mark: rand::random(),
+            maker: None,
         }
+    }
+
+    /// Has a new token end no later than the caller's, if that is a named one.
+    pub fn made_by(mut self, caller: &Self) -> Self {
+        let (expires, maker) = match &mut self {
+            Self::Database { expires, maker, .. } => (expires, maker),
+            Self::Team { scope: Some(scope), .. } => (&mut scope.terms.expires, &mut scope.maker),
+            _ => return self,
+        };
+        *expires = expires.iter().copied().chain(caller.expires()).min();
+        *maker = caller.standing().filter(|standing| standing.serial.is_some());
+        self
     }
 
     /// Whether it opens the database that now has this name.
@@ -182,22 +218,31 @@ impl Grant {
         self.scope().map(|scope| scope.serial)
     }
 
+    fn standing(&self) -> Option<Standing> {
+        let Self::Team { id, epoch, .. } = *self else { return None };
+        Some(Standing { team_id: id, epoch, serial: self.serial() })
+    }
+
+    fn maker(&self) -> Option<Standing> {
+        if let Self::Database { maker, .. } = self { *maker } else { self.scope()?.maker }
+    }
+
+    /// Its own and its maker's, with the team's name.
+    fn standings(&self) -> impl Iterator<Item = (&str, Standing)> {
+        self.owner().zip(self.standing()).into_iter().chain(self.owner().zip(self.maker()))
+    }
+
+    /// Whether its team's revocations can end it.
+    pub fn rests_on_team(&self) -> bool {
+        self.standings().next().is_some()
+    }
+
     fn require_unexpired(&self) -> Result<()> {
         match self.expires() {
             Some(expires) if expires <= Timestamp::now() => {
                 Err(Failure::unauthorized(AUTH_JWT_EXPIRED, "the token has expired"))
             }
             _ => Ok(()),
-        }
-    }
-
-    /// For a team's token of that epoch.
-    fn require_unrevoked(&self, epoch: u32, revoked: &Revocations) -> Result<()> {
-        require_epoch(epoch, revoked.epoch)?;
-        if revoked.cover(epoch, self.serial()) {
-            Err(Failure::unauthorized(AUTH_JWT_INVALID, REVOKED))
-        } else {
-            Ok(())
         }
     }
 
@@ -289,11 +334,11 @@ impl Authority {
     pub async fn authenticate_sql(&self, token: &str) -> Result<Grant> {
         let grant = self.verify(token).await?;
         grant.require_unexpired()?;
-        if let Grant::Team { name, id, epoch, scope, .. } = &grant {
+        for (team, standing @ Standing { team_id, epoch, serial }) in grant.standings() {
             let seems_revoked =
-                || self.teams.last_heard(name, *id).is_some_and(|it| it.cover(*epoch, grant.serial()));
-            if scope.is_none() || seems_revoked() {
-                grant.require_unrevoked(*epoch, &self.teams.unless_silent(name, *id).await.revoked)?;
+                || self.teams.last_heard(team, team_id).is_some_and(|it| it.cover(epoch, serial));
+            if serial.is_none() || seems_revoked() {
+                standing.require_unrevoked(&self.teams.unless_silent(team, team_id).await.revoked)?;
             }
         }
         Ok(grant)
@@ -328,43 +373,44 @@ impl Authority {
     /// Whether the grant still stands, as far as that can be told without its database's row.
     pub async fn check(&self, grant: &Grant) -> Result<()> {
         grant.require_unexpired()?;
-        match grant {
-            Grant::Team { name, id, epoch, .. } => {
-                grant.require_unrevoked(*epoch, &*self.teams.leased(name, *id).await?)
-            }
-            _ => Ok(()),
+        for (team, standing) in grant.standings() {
+            standing.require_unrevoked(&*self.teams.leased(team, standing.team_id).await?)?;
         }
+        Ok(())
     }
 
     /// Checks a team's token against the catalog itself, for a call that needs the catalog anyway.
     pub async fn confirm(&self, grant: &Grant) -> Result<()> {
-        match grant {
-            Grant::Team { name, id, epoch, .. } => {
-                grant.require_unrevoked(*epoch, &self.teams.afresh(name, *id).await?)
-            }
-            _ => Ok(()),
+        for (team, standing) in grant.standings() {
+            standing.require_unrevoked(&self.teams.afresh(team, standing.team_id).await?)?;
         }
+        Ok(())
     }
 
     /// What a compute needs to go on checking the grant.
     pub fn token(&self, grant: &Grant) -> Token {
+        let of_team = |(team, Standing { team_id: id, epoch, serial }): (&str, Standing), mark, maker| {
+            let now = Timestamp::now().0.saturating_sub(CLOCK_MARGIN.as_millis() as u64);
+            let left = self.teams.time_left(id, epoch, serial);
+            // One that is unchecked must not pass, whatever the compute's clock says.
+            let good_until = Timestamp(if left.is_zero() { 0 } else { now + left.as_millis() as u64 });
+            Token::Team {
+                name: team.into(),
+                id,
+                epoch,
+                good_until,
+                serial,
+                expires: grant.expires(),
+                mark,
+                maker,
+            }
+        };
+        let maker = grant.owner().zip(grant.maker()).map(|maker| Box::new(of_team(maker, 0, None)));
         match *grant {
             Grant::Admin => Token::Admin,
-            Grant::Database { epoch, expires, mark, .. } => Token::Database { epoch, expires, mark },
+            Grant::Database { epoch, expires, mark, .. } => Token::Database { epoch, expires, mark, maker },
             Grant::Team { ref name, id, epoch, mark, .. } => {
-                let now = Timestamp::now().0.saturating_sub(CLOCK_MARGIN.as_millis() as u64);
-                let left = self.teams.time_left(id, epoch, grant.serial());
-                // One that is unchecked must not pass, whatever the compute's clock says.
-                let good_until = Timestamp(if left.is_zero() { 0 } else { now + left.as_millis() as u64 });
-                Token::Team {
-                    name: name.clone(),
-                    id,
-                    epoch,
-                    good_until,
-                    serial: grant.serial(),
-                    expires: grant.expires(),
-                    mark,
-                }
+                of_team((name, Standing { team_id: id, epoch, serial: grant.serial() }), mark, maker)
             }
         }
     }
@@ -386,6 +432,7 @@ mod tests {
             expires: None,
             owner: None,
             mark: 7,
+            maker: None,
         }
     }
 

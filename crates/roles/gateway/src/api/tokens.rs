@@ -70,7 +70,7 @@ pub async fn issue(
     let expires = expiry(expires_in_s)?;
     // The row was then read before any revocation of the team's tokens, which will therefore cover this one.
     gateway.authority.confirm(&grant).await?;
-    Ok(gateway.token_for(&Grant::for_database(&row, access == Access::ReadOnly, expires)))
+    Ok(gateway.token_for(&Grant::for_database(&row, access == Access::ReadOnly, expires).made_by(&grant)))
 }
 
 /// Revoke all of a database's tokens

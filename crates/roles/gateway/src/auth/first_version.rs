@@ -33,7 +33,7 @@ impl From<Grant> for super::Grant {
             Grant::Admin => Self::Admin,
             Grant::Team { name, id, epoch } => Self::Team { name, id, epoch, mark: 0, scope: None },
             Grant::Database { name, id, epoch, read_only, expires, owner } => {
-                Self::Database { name, id, epoch, read_only, expires, owner, mark: 0 }
+                Self::Database { name, id, epoch, read_only, expires, owner, mark: 0, maker: None }
             }
         }
     }

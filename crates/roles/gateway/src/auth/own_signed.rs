@@ -141,7 +141,8 @@ impl OwnSigned {
         let grant = |Reading { team_id, verifiers, .. }: &Reading| {
             let Key { name, serial, epoch, .. } =
                 &verifiers.iter().find(|it| it.has_signed(token, &unchecked.header))?.key;
-            let scope = Some(Scope { key: name.clone(), serial: *serial, terms: terms.clone() }.into());
+            let scope =
+                Some(Scope { key: name.clone(), serial: *serial, terms: terms.clone(), maker: None }.into());
             let mark =
                 token.bytes().rev().take(32).fold(1, |mark, byte| tidewell_core::mix(mark ^ u64::from(byte)));
             Some(Grant::Team { name: team.into(), id: *team_id, epoch: *epoch, mark, scope })

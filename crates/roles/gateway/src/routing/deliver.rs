@@ -146,7 +146,7 @@ impl Gateway {
             let find = async {
                 // A team's token may have come in unchecked, and must then wake nothing.
                 let check = async {
-                    if to.grant.team().is_some() { self.authority.check(to.grant).await } else { Ok(()) }
+                    if to.grant.rests_on_team() { self.authority.check(to.grant).await } else { Ok(()) }
                 };
                 let ask = async {
                     Ok(match errand.may_wake() {

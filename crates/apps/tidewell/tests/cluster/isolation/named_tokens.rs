@@ -99,6 +99,37 @@ async fn one_token_is_revoked_alone_and_stays_so_without_the_catalog() {
 }
 
 #[tokio::test]
+async fn the_tokens_that_a_named_token_makes_end_with_it() {
+    let cluster = start(&["--gateways", "2", "--idle-timeout-ms", "600000"]).await;
+    let red = team(&cluster, "red").await;
+    red.create("shop").await;
+    let leaked =
+        red.post("tokens", json!({"name": "leaked", "access": "manage", "expires_in_s": 3600})).await;
+    let (maker, other) =
+        (red.with_token(leaked["token"].as_str().unwrap()), named(&red, "other", "manage").await);
+    let mut made = Vec::new();
+    for path in ["databases/shop/tokens", "groups/default/tokens"] {
+        let answer = maker.post(path, json!({"access": "read_only"})).await;
+        assert_eq!(answer["expires_at"], leaked["expires_at"]);
+        let api = red.with_token(answer["token"].as_str().unwrap());
+        assert_eq!(status(&api, "shop").await, 200);
+        made.push((api, granted(&other, path, json!({"access": "read_only"})).await));
+    }
+    red.call("DELETE", "tokens/leaked", Value::Null).await.unwrap();
+    for (ended, kept) in &made {
+        assert_eq!(ended.export("shop").await.unwrap_err().status, 401);
+        assert_eq!(ended.database("shop").replica(None).script("SELECT 1").await.unwrap_err().status, 401);
+        kept.database("shop").replica(None).run("SELECT 1").await;
+    }
+    end_catalog(&cluster).await;
+    // This gateway hasn't heard of the team, so the primary must tell them apart.
+    let far = |api: &Api| Api::new(&cluster.manifest().gateways[1], &api.token);
+    for (ended, kept) in &made {
+        assert_eq!((status(&far(kept), "shop").await, status(&far(ended), "shop").await), (200, 401));
+    }
+}
+
+#[tokio::test]
 async fn a_lone_pragma_about_foreign_keys_concerns_only_its_own_token() {
     let cluster = start(&[]).await;
     let red = team(&cluster, "red").await;

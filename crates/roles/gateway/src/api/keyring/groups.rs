@@ -78,7 +78,8 @@ pub async fn issue_for_group(
     let serial = ring.find(Kind::Group, &name)?.serial;
     let access = if access == tokens::Access::ReadOnly { Access::ReadOnly } else { Access::ReadWrite };
     let terms = Terms { access, reach: Reach::Group(name.clone()), expires: expiry(expires_in_s)? };
-    Ok(gateway.token_for(&Grant::within(&ring.team, Scope { key: format!("group {name}"), serial, terms })))
+    let scope = Scope { key: format!("group {name}"), serial, terms, maker: None };
+    Ok(gateway.token_for(&Grant::within(&ring.team, scope).made_by(&ring.grant)))
 }
 
 /// Revoke a group's tokens, and those of its databases

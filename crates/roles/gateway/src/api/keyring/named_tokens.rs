@@ -104,14 +104,14 @@ pub async fn create_token(
     };
     let terms = Terms { access, reach, expires: expiry(expires_in_s)? };
     let Key { id, name, serial, .. } = gateway.add_key(&ring, name, Purpose::Token(terms.clone())).await?;
-    let Json(token) =
-        gateway.token_for(&Grant::within(&ring.team, Scope { key: name.clone(), serial, terms }));
+    let Json(token) = gateway
+        .token_for(&Grant::within(&ring.team, Scope { key: name.clone(), serial, terms, maker: None }));
     Ok((StatusCode::CREATED, Json(CreatedToken { name, id: format!("{id:016x}"), token })))
 }
 
 /// Revoke a named token
 ///
-/// It takes four seconds or more. The tokens that it has made for databases and groups aren't revoked.
+/// It takes four seconds or more. The tokens that it has made for databases and groups end with it.
 #[utoipa::path(delete, path = "/api/v1/tokens/{name}", params(("name" = String, Path), Whose), responses((status = 204)))]
 pub async fn revoke_token(State(gateway): Shared, ring: Ring, Name(name): Name) -> Result<StatusCode> {
     ring.require_unscoped()?;
