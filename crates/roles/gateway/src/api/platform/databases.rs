@@ -11,21 +11,53 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tidewell_core::Timestamp;
-use tidewell_wire::names::{host_label, join, split};
+use tidewell_wire::names::{Resolve, host_label, join, name_in_label, split};
 
 use super::{Answer, Call, LOCATION, groups, items};
 use crate::api::extract::{PAGE_LENGTH_MAX, Time, rfc3339};
 use crate::failure::{Failure, Result};
 use crate::names::check_name;
 
+fn name_of(own: &Value) -> &str {
+    split(own["name"].as_str().unwrap_or_default()).0
+}
+
+/// A host at which no token of the team's reaches another database. A *twin* is named as this database's usual label, and
+/// has had that host since 3674eee or before.
+fn hostname(name: &str, team: &str, domain: &str, has_twin: bool) -> String {
+    match (has_twin, name_in_label(name, team)) {
+        (false, _) => format!("{}.{domain}", host_label(name, team)),
+        (true, None) => format!("{name}.{domain}"),
+        // No label is left, so only its own tokens can name it.
+        (true, Some(_)) => domain.into(),
+    }
+}
+
 impl Call {
+    /// `listed` is a page that has the name. It saves a look-up, unless the twin would come after its end.
+    async fn has_twin(&self, name: &str, listed: &[&str]) -> Result<bool> {
+        let twin = host_label(name, &self.team);
+        match listed.binary_search(&&*twin) {
+            Err(place) if place == listed.len() => {
+                let lookup = Resolve(join(&twin, Some(&self.team)));
+                Ok(self.platform.gateway.node.catalog.call(&lookup).await?.is_some())
+            }
+            found => Ok(found.is_ok()),
+        }
+    }
+
+    async fn show(&self) -> Result<Value> {
+        let own = self.on_database(Method::GET, "", Value::Null).await?;
+        Ok(self.describe(&own, self.has_twin(&self.name, &[]).await?))
+    }
+
     /// From one of Tidewell's own answers.
-    fn describe(&self, own: &Value) -> Value {
-        let (name, _) = split(own["name"].as_str().unwrap_or_default());
+    fn describe(&self, own: &Value, has_twin: bool) -> Value {
+        let name = name_of(own);
         json!({
             "Name": name,
             "DbId": own["id"],
-            "Hostname": format!("{}.{}", host_label(name, &self.team), self.platform.gateway.options.domain),
+            "Hostname": hostname(name, &self.team, &self.platform.gateway.options.domain, has_twin),
             "group": own["group"],
             "regions": [LOCATION],
             "primaryRegion": LOCATION,
@@ -47,14 +79,16 @@ impl Call {
         let query =
             [("team", &*self.team), ("group", group), ("after", after), ("limit", &limit.to_string())];
         let own = self.own(Method::GET, "databases", &query, Value::Null).await?;
-        Ok((
-            items(&own["databases"]).map(|it| self.describe(it)).collect(),
-            own["next"].as_str().map(Into::into),
-        ))
+        let names = Vec::from_iter(items(&own["databases"]).map(name_of));
+        let mut described = Vec::new();
+        for database in items(&own["databases"]) {
+            described.push(self.describe(database, self.has_twin(name_of(database), &names).await?));
+        }
+        Ok((described, own["next"].as_str().map(Into::into)))
     }
 
     async fn primary(&self) -> Result<Value> {
-        let database = self.describe(&self.on_database(Method::GET, "", Value::Null).await?);
+        let database = self.show().await?;
         Ok(
             json!({"uuid": database["DbId"], "name": LOCATION, "type": "primary", "region": LOCATION, "hostname": database["Hostname"]}),
         )
@@ -162,11 +196,13 @@ pub async fn create(call: Call) -> Answer {
         }
         None => {}
     }
-    Ok(Json(json!({"database": call.describe(&call.own(Method::POST, "databases", &[], own).await?)})))
+    let created = call.own(Method::POST, "databases", &[], own).await?;
+    // The catalog refuses a name that would have a twin.
+    Ok(Json(json!({"database": call.describe(&created, false)})))
 }
 
 pub async fn show(call: Call) -> Answer {
-    Ok(Json(json!({"database": call.describe(&call.on_database(Method::GET, "", Value::Null).await?)})))
+    Ok(Json(json!({"database": call.show().await?})))
 }
 
 pub async fn delete(call: Call) -> Answer {
@@ -247,4 +283,24 @@ pub async fn usage(mut call: Call) -> Answer {
     Ok(Json(
         json!({"database": {"uuid": id, "instances": [{"uuid": id, "usage": total}], "total": total, "usage": total}}),
     ))
+}
+
+#[test]
+fn a_hostname_reaches_no_other_database() {
+    use tidewell_wire::keyring::{Access, Reach, Terms};
+
+    use crate::auth::{Grant, Scope};
+
+    let terms = Terms { access: Access::ReadWrite, reach: Reach::All, expires: None };
+    let names = ["bank", "shop", "shop-red", "shop-red-red"];
+    for scope in [None, Some(Scope { key: "app".into(), serial: 1, terms, maker: None }.into())] {
+        let grant = Grant::Team { name: "red".into(), id: 1, epoch: 0, mark: 0, scope };
+        let reached = names.map(|name| {
+            let host = hostname(name, "red", "localhost", names.contains(&&*host_label(name, "red")));
+            let asked = grant.full_name_of_host(host.strip_suffix(".localhost")?).unwrap();
+            let find = |wanted| names.into_iter().find(|name| *name == wanted);
+            find(split(&asked).0).or_else(|| find(asked.strip_suffix("-red@red")?))
+        });
+        assert_eq!(reached, [Some("bank"), Some("shop"), None, Some("shop-red-red")]);
+    }
 }
