@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::fmt::Write;
 
 use axum::response::Response;
-use tidewell_engine::quoted;
+use tidewell_engine::{quoted, tokens};
 use tidewell_hrana::{Batch, CursorEntry, CursorRequest, Stmt, Value};
 
 use super::http::{respond, streamed};
@@ -55,6 +55,13 @@ fn write_literal(text: &mut String, value: &Value) {
     .expect("a string can grow");
 }
 
+/// A definition may end in a comment that is still open, and would take in the semicolon.
+fn terminated(sql: &str) -> String {
+    let [bare, after_line, after_block] = ["", "\n", "*/"].map(|closer| format!("{sql}{closer};\n"));
+    let is_ended = |text: &String| tokens(text).last().is_some_and(|last| last.start >= sql.len());
+    [bare, after_line].into_iter().find(is_ended).unwrap_or(after_block)
+}
+
 /// The text for one of the cursor's steps.
 #[derive(Default)]
 struct Section {
@@ -69,9 +76,7 @@ fn plan(schema: &[Vec<Value>]) -> (Vec<Stmt>, VecDeque<Section>) {
     let (mut virtual_tables, mut rest) = (String::new(), String::new());
     for row in schema {
         let [name, sql, kind, columns] = [0, 1, 2, 3].map(|at| row[at].as_text().unwrap_or_default());
-        // A definition may end in a comment.
-        let (table, definition) =
-            (quoted(name), format!("{sql}{};\n", if sql.contains("--") { "\n" } else { "" }));
+        let (table, definition) = (quoted(name), terminated(sql));
         match kind {
             "table" => {
                 let heading = match name {

@@ -78,6 +78,10 @@ async fn a_dump_makes_the_same_database_in_sqlite_and_in_an_import() {
         assert!(plain_rows(&Connection::open(&file).unwrap(), sql) == rows, "{sql}");
         assert!(api.database("again").rows(sql).await == rows, "imported: {sql}");
     }
+    shop.run("CREATE VIEW unclosed AS SELECT 1 /* a comment").await;
+    let plain = Connection::open_in_memory().unwrap();
+    plain.execute_batch(&dump().await.unwrap()).unwrap();
+    assert!(plain.is_autocommit(), "a comment has taken in the dump's COMMIT");
     shop.run("INSERT INTO empty VALUES (CAST(x'ff' AS TEXT))").await;
     assert_eq!(dump().await, None, "a dump that fails must not end cleanly");
 }
