@@ -179,6 +179,13 @@ pub struct Limits {
     pub block_writes: bool,
 }
 
+impl Limits {
+    /// The setting that refuses commits, if one does.
+    pub fn block_on_writes(&self) -> Option<&'static str> {
+        self.block_writes.then_some("block_writes").or(self.block_reads.then_some("block_reads"))
+    }
+}
+
 impl Default for Settings {
     fn default() -> Self {
         Self {

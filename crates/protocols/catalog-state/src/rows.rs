@@ -83,6 +83,11 @@ impl<T: TableMut> Machine<'_, T> {
             {
                 return Err(Refusal::Conflict("the database's tokens were revoked during the upload".into()));
             }
+            if old.row.settings.limits != new.row.settings.limits {
+                return Err(Refusal::Conflict(
+                    "the database's blocks or size limit changed during the upload".into(),
+                ));
+            }
             if let Some(team) = old.row.team.as_ref().and_then(|team| read::team(machine.table, team)) {
                 crate::quota::admit(machine.table, &team, new)?;
             }

@@ -44,9 +44,8 @@ pub struct Permit {
 pub async fn allow_commit() -> Result<(), ComputeError> {
     let permit = RUNNING.with(Arc::clone);
     permit.check().await?;
-    let limits = permit.database.claim().limits();
-    if limits.block_writes || limits.block_reads {
-        return Err(blocked(if limits.block_writes { "block_writes" } else { "block_reads" }));
+    if let Some(setting) = permit.database.claim().limits().block_on_writes() {
+        return Err(blocked(setting));
     }
     // Noted now, since the request may be cut off at any moment after its record is queued.
     if let Some(lineage) = permit.lineage.get() {
@@ -153,16 +152,19 @@ impl Permit {
 
     /// The one check that the gateway may not have made before it sent the request.
     pub async fn check_epoch(&self) -> Result<(), ComputeError> {
-        if self.database.claim().limits().block_reads {
-            return Err(blocked("block_reads"));
-        }
+        self.require_unblocked()?;
         if matches!(self.token, Token::Team { serial: None, .. }) {
             team::until_known(&self.database).await;
         }
         check_epoch(&self.token, &self.database).await
     }
 
+    fn require_unblocked(&self) -> Result<(), ComputeError> {
+        if self.database.claim().limits().block_reads { Err(blocked("block_reads")) } else { Ok(()) }
+    }
+
     async fn check(&self) -> Result<(), ComputeError> {
+        self.require_unblocked()?;
         check(&self.token, &self.database).await
     }
 

@@ -88,10 +88,28 @@ pub async fn record(
     }
     let json: Value = serde_json::from_slice(json_in(&body)).unwrap_or_default();
     let kind = kind_of(&method, route, &uri, &json);
-    let mut entry = AuditEntry {
+    // A private key may have been sent by mistake.
+    let shown = match route {
+        "keys" => json!({"name": json["name"], "jwks_url": json["jwks_url"]}).to_string(),
+        _ => String::from_utf8_lossy(&body).trim().into(),
+    };
+    let mut entry = new_entry(&grant, &method, &uri, &shown);
+    let mut for_source = None;
+    if grant == Grant::Admin {
+        let named = parameters.ok().and_then(|all| Some(start_of(all.iter().next()?.1)));
+        for_source = gateway.attribute(&mut entry, (route, named), &uri, &json).await?;
+    }
+    // A call on a node may be what brings the catalog back.
+    let cost = Some(cost).filter(|_| !route.starts_with("nodes"));
+    let entries = [entry].into_iter().chain(for_source).collect();
+    gateway.recorded(&grant, entries, kind, cost, next.run(request)).await
+}
+
+pub(super) fn new_entry(grant: &Grant, method: &Method, uri: &Uri, body: &str) -> AuditEntry {
+    AuditEntry {
         id: (Timestamp::now(), rand::random()),
         by: match (grant.team(), grant.scope()) {
-            (None, _) if grant != Grant::Admin => Author::Database,
+            (None, _) if *grant != Grant::Admin => Author::Database,
             (None, _) => Author::Admin,
             (_, None) => Author::Team,
             (_, Some(scope)) => Author::NamedToken(scope.key.clone()),
@@ -100,36 +118,37 @@ pub async fn record(
         database: None,
         method: method.to_string(),
         path: start_of(uri.path_and_query().map_or("", |it| it.as_str())),
-        // A private key may have been sent by mistake.
-        body: start_of(&match route {
-            "keys" => json!({"name": json["name"], "jwks_url": json["jwks_url"]}).to_string(),
-            _ => String::from_utf8_lossy(&body).trim().into(),
-        }),
+        body: start_of(body),
         status: None,
-    };
-    let mut for_source = None;
-    if grant == Grant::Admin {
-        let named = parameters.ok().and_then(|all| Some(start_of(all.iter().next()?.1)));
-        for_source = gateway.attribute(&mut entry, (route, named), &uri, &json).await?;
     }
-    let mut entries = scopeguard::guard(Vec::new(), |entries| {
-        // Even if the client has gone, and this with it.
-        entries.into_iter().for_each(|entry| record_status(&gateway, entry, kind));
-    });
-    for entry in [entry].into_iter().chain(for_source) {
-        // A call on a node may be what brings the catalog back.
-        if !route.starts_with("nodes") {
-            let command = Command::RecordCall { entry: Box::new(entry.clone()), kind };
-            gateway.pace.run(&grant, cost, gateway.node.catalog.call(&command)).await??;
-        }
-        entries.push(entry);
-    }
-    let response = next.run(request).await;
-    entries.iter_mut().for_each(|entry| entry.status = Some(response.status().as_u16()));
-    Ok(response)
 }
 
 impl Gateway {
+    /// Runs a call between its record and its status. Without a [cost](pace::cost), it is recorded only afterwards.
+    pub(super) async fn recorded(
+        self: &Arc<Self>,
+        grant: &Grant,
+        entries: Vec<AuditEntry>,
+        kind: CallKind,
+        cost: Option<usize>,
+        call: impl Future<Output = Response>,
+    ) -> Result<Response> {
+        let mut begun = scopeguard::guard(Vec::new(), |entries| {
+            // Even if the client has gone, and this with it.
+            entries.into_iter().for_each(|entry| record_status(self, entry, kind));
+        });
+        for entry in entries {
+            if let Some(cost) = cost {
+                let command = Command::RecordCall { entry: Box::new(entry.clone()), kind };
+                self.pace.run(grant, cost, self.node.catalog.call(&command)).await??;
+            }
+            begun.push(entry);
+        }
+        let response = call.await;
+        begun.iter_mut().for_each(|entry| entry.status = Some(response.status().as_u16()));
+        Ok(response)
+    }
+
     /// Says whose log the admin's call belongs in. `named` is the name or id in its path. If it branches or copies a
     /// database for another team, this gives the entry for the source's log, which tells nothing of that team.
     async fn attribute(

@@ -5,18 +5,21 @@
 
 use axum::Json;
 use axum::extract::{Request, State};
-use serde_json::{Value, json};
+use axum::response::{IntoResponse, Response};
+use serde_json::json;
 use tidewell_core::{DatabaseId, Timestamp};
+use tidewell_hrana::code::BLOCKED;
+use tidewell_wire::audit::CallKind;
 use tidewell_wire::keyring::Access;
 use tidewell_wire::row::Row;
 
-use super::Shared;
+use super::{Shared, audit, pace};
 use crate::auth::bearer;
 use crate::body::Lingering;
 use crate::failure::{Failure, Result};
 use crate::sql::Address;
 
-pub async fn upload(State(gateway): Shared, request: Request) -> Result<Json<Value>> {
+pub async fn upload(State(gateway): Shared, request: Request) -> Result<Response> {
     let (head, body) = request.into_parts();
     let (body, address) = (Lingering::new(body), Address::of_head(&head, &gateway.options.domain));
     let grant = gateway.authority.authenticate(bearer(&head.headers)).await?;
@@ -28,11 +31,20 @@ pub async fn upload(State(gateway): Shared, request: Request) -> Result<Json<Val
             "CONFLICT",
             "the database awaits no upload: it needs a seed of type database_upload, and takes one file",
         ));
+    } else if let Some(setting) = waiting.settings.limits.block_on_writes() {
+        return Err(Failure::conflict(BLOCKED, format_args!("the database has {setting} set")));
     }
+    let about = json!({"database": waiting.own_name()}).to_string();
+    let mut entry = audit::new_entry(&grant, &head.method, &head.uri, &about);
+    entry.team.clone_from(&waiting.team);
     let Row { id, name, team, settings, token_epoch, extras, .. } = waiting;
     let mut row =
         Row { team, settings, token_epoch, ..Row::new(DatabaseId::drawn_at(Timestamp::now()), name) };
     (row.extras.group, row.extras.replaces) = (extras.group, Some(id));
-    let (_, notes) = gateway.to_the_end(gateway.clone().import(grant, row, body)).await?;
-    Ok(Json(json!({"notes": notes})))
+    let import = async {
+        let imported = gateway.to_the_end(gateway.clone().import(grant.clone(), row, body)).await;
+        imported.map(|(_, notes)| Json(json!({"notes": notes}))).into_response()
+    };
+    let cost = pace::cost(&head.method, head.uri.path(), None);
+    gateway.recorded(&grant, vec![entry], CallKind::Routine, Some(cost), import).await
 }

@@ -5,7 +5,7 @@ use serde_json::{Value, json};
 use tidewell_testkit::Api;
 
 use super::{refused, with_new_token};
-use crate::{plain_rows, start, succeeds};
+use crate::{plain_rows, sqlite_file, start, succeeds};
 
 #[tokio::test]
 async fn a_post_to_a_databases_url_is_one_transaction() {
@@ -105,4 +105,36 @@ async fn a_read_only_token_exports_only_the_present_and_only_until_it_is_revoked
     team.call("DELETE", "databases/shop/tokens", Value::Null).await.unwrap();
     assert!(unread.bytes().await.is_err());
     assert!(team.get("audit").await["calls"].as_array().unwrap().iter().any(|call| call["by"] == "database"));
+}
+
+#[tokio::test]
+async fn block_reads_cuts_a_dump_that_is_under_way() {
+    let cluster = start(&[]).await;
+    let api = cluster.api();
+    // Far more than the buffers between a compute and its client hold.
+    let fill = "CREATE TABLE t AS WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 2000) SELECT i FROM n";
+    api.create("shop")
+        .await
+        .run(&format!("{fill}; ALTER TABLE t ADD x DEFAULT '{}'", "x".repeat(100_000)))
+        .await;
+    let unread = Api::send(api.request("GET", "/db/shop/dump")).await.unwrap();
+    api.call("PATCH", "databases/shop", json!({"block_reads": true})).await.unwrap();
+    assert!(unread.bytes().await.is_err());
+}
+
+#[tokio::test]
+async fn an_upload_obeys_block_writes_and_is_audited() {
+    let cluster = start(&[]).await;
+    let team = with_new_token(&cluster.api(), "teams", json!({"name": "red"})).await;
+    team.post("databases", json!({"name": "shop", "awaits_upload": true})).await;
+    let own = with_new_token(&team, "databases/shop/tokens", json!({"access": "read_write"})).await;
+    let upload = async |block_writes: bool| {
+        team.call("PATCH", "databases/shop", json!({"block_writes": block_writes})).await.unwrap();
+        Api::send(own.request("POST", "/v1/upload").body(sqlite_file("CREATE TABLE t (x)"))).await
+    };
+    refused(upload(true).await, 409, "BLOCKED");
+    upload(false).await.unwrap();
+    let calls = team.get("audit").await["calls"].take();
+    let call = calls.as_array().unwrap().iter().find(|call| call["path"] == "/v1/upload").unwrap();
+    assert_eq!((&call["by"], &call["body"]), (&json!("database"), &json!(r#"{"database":"shop"}"#)));
 }
