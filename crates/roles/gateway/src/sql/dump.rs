@@ -70,7 +70,7 @@ struct Section {
     insert: String,
 }
 
-/// Gives the queries, and a section for each and for the `COMMIT`.
+/// Gives the queries, and a section for each.
 fn plan(schema: &[Vec<Value>]) -> (Vec<Stmt>, VecDeque<Section>) {
     let (mut queries, mut sections) = (Vec::new(), VecDeque::new());
     let (mut virtual_tables, mut rest) = (String::new(), String::new());
@@ -102,8 +102,20 @@ fn plan(schema: &[Vec<Value>]) -> (Vec<Stmt>, VecDeque<Section>) {
     if !virtual_tables.is_empty() {
         rest = format!("PRAGMA writable_schema=ON;\n{virtual_tables}{rest}PRAGMA writable_schema=OFF;\n");
     }
+    queries.push(Stmt::new("SELECT 1 WHERE 0"));
     sections.push_back(Section { heading: rest, ..Section::default() });
     (queries, sections)
+}
+
+/// Ends the cursor's transaction, however the dump ends.
+struct Closer(Option<Box<dyn FnOnce() + Send>>);
+
+impl Drop for Closer {
+    fn drop(&mut self) {
+        if let Some(close) = self.0.take() {
+            close();
+        }
+    }
 }
 
 struct Dump {
@@ -112,6 +124,7 @@ struct Dump {
     /// Its heading is written with its first row, or at its end.
     present: Section,
     _plan: Charge,
+    _closer: Closer,
 }
 
 impl Dump {
@@ -156,9 +169,13 @@ pub async fn dump(translator: Translator<'_>) -> Result<Response> {
         .whole_batch(Batch::transaction("BEGIN", [VERSION, SCHEMA].map(Stmt::new)), &mut charge)
         .await?;
     let (queries, sections) = plan(&read[2].rows);
-    let batch = Batch::transaction("BEGIN", [Stmt::new(VERSION)].into_iter().chain(queries));
-    let (_, mut cursor) =
+    let mut batch = Batch::transaction("BEGIN", [Stmt::new(VERSION)].into_iter().chain(queries));
+    // A cursor streams only once it has nothing but queries left, so this has no `COMMIT` and no `ROLLBACK`.
+    batch.steps.truncate(batch.steps.len() - 2);
+    let (opened, mut cursor) =
         translator.cursor(CursorRequest { baton: None, batch }, &mut Charge::default()).await?;
+    let Translator { gateway, to, .. } = translator;
+    let closer = Closer(opened.baton.and_then(|baton| gateway.closer(to, gateway.batons.read(&baton)?)));
     let mut steps_ended = 0;
     while steps_ended < 2 {
         match cursor.fetch(1, &mut charge).await?.pop() {
@@ -172,7 +189,7 @@ pub async fn dump(translator: Translator<'_>) -> Result<Response> {
         }
     }
     let position = cursor.position();
-    let dump = Dump { cursor, sections, present: Section::default(), _plan: charge };
+    let dump = Dump { cursor, sections, present: Section::default(), _plan: charge, _closer: closer };
     let start = String::from("PRAGMA foreign_keys=OFF;\nBEGIN TRANSACTION;\n");
     let parts = futures::stream::try_unfold((start, dump), |(start, mut dump)| async move {
         let mut charge = Charge::default();

@@ -108,16 +108,19 @@ async fn a_read_only_token_exports_only_the_present_and_only_until_it_is_revoked
 }
 
 #[tokio::test]
-async fn block_reads_cuts_a_dump_that_is_under_way() {
+async fn a_large_dump_streams_until_block_reads_cuts_it() {
     let cluster = start(&[]).await;
     let api = cluster.api();
-    // Far more than the buffers between a compute and its client hold.
+    // More than a compute would hold back, and far more than the buffers before its client hold.
     let fill = "CREATE TABLE t AS WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 2000) SELECT i FROM n";
     api.create("shop")
         .await
         .run(&format!("{fill}; ALTER TABLE t ADD x DEFAULT '{}'", "x".repeat(100_000)))
         .await;
-    let unread = Api::send(api.request("GET", "/db/shop/dump")).await.unwrap();
+    let dump = async || Api::send(api.request("GET", "/db/shop/dump")).await.unwrap();
+    let whole = dump().await.bytes().await.unwrap();
+    assert!(whole.len() > 200_000_000 && whole.ends_with(b"COMMIT;\n"));
+    let unread = dump().await;
     api.call("PATCH", "databases/shop", json!({"block_reads": true})).await.unwrap();
     assert!(unread.bytes().await.is_err());
 }
