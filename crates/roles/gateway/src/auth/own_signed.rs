@@ -101,6 +101,9 @@ fn read_claims(claims: &Value) -> Result<(&str, Terms)> {
             "the token has permissions in `{claim}`, which Tidewell can't enforce"
         )));
     }
+    if time("nbf").is_none() && !claims["nbf"].is_null() {
+        return Err(refused("the token's claim `nbf` must be a number of seconds"));
+    }
     // Its signer's clock may be a little ahead.
     if time("nbf").is_some_and(|start| start.0 > Timestamp::now().0 + 5000) {
         return Err(refused("the token is not valid yet"));

@@ -44,6 +44,7 @@ for (const claims of [
   { exp: null },
   { exp: now - 1 },
   { nbf: now + 3000 },
+  { nbf: `${now + 3000}` },
   { perm: [] },
 ]) {
   assert.equal(await run(token("EdDSA", claims), "/db/main"), 401, JSON.stringify(claims));
