@@ -144,16 +144,20 @@ pub async fn export(
     Query(at): Query<ExportPoint>,
 ) -> Result<Response> {
     let (point, row) = (Point::new(at.position, at.timestamp)?, gateway.lookup(&grant, &name, meant).await?);
-    if grant.access() != Access::Manage {
-        if !matches!(point, Point::Now) {
-            return Err(Failure::forbidden("a read-only token can't read history, which has deleted rows"));
-        }
-        if row.settings.limits.block_reads {
-            return Err(Failure::conflict(tidewell_hrana::code::BLOCKED, "the database has block_reads set"));
-        }
+    if grant.access() == Access::ReadOnly && !matches!(point, Point::Now) {
+        return Err(Failure::forbidden("a read-only token can't read history, which has deleted rows"));
     }
+    require_unblocked(&grant, &row)?;
     let turn = gateway.transfer_turn(&row).await?;
     gateway.at_point(row, point, |pinned| gateway.export(grant, pinned, turn)).await
+}
+
+/// A token that manages could lift the block, so it may export.
+fn require_unblocked(grant: &Grant, row: &Row) -> Result<()> {
+    if grant.access() == Access::ReadOnly && row.settings.limits.block_reads {
+        return Err(Failure::conflict(tidewell_hrana::code::BLOCKED, "the database has block_reads set"));
+    }
+    Ok(())
 }
 
 impl Gateway {
@@ -168,7 +172,7 @@ impl Gateway {
             (crate::sql::POSITION, pinned.position.to_string()),
         ];
         self.check_still(&grant).await?;
-        let chunks = self.while_granted(grant, export.stream.map_err(io::Error::other));
+        let chunks = self.while_granted(grant, row, export.stream.map_err(io::Error::other));
         Ok((headers, Body::from_stream(chunks.inspect(move |_| _ = &turn))).into_response())
     }
 
@@ -180,18 +184,27 @@ impl Gateway {
         self.authority.check(grant).await
     }
 
-    /// Breaks a transfer off once its token is revoked.
+    /// Breaks a transfer off once its token is revoked, or its reads are blocked.
     fn while_granted<T, S: Stream<Item = io::Result<T>>>(
         self: &Arc<Self>,
         grant: Grant,
+        row: &Row,
         chunks: S,
     ) -> impl Stream<Item = io::Result<T>> + use<T, S> {
-        let gateway = self.clone();
+        let (gateway, id) = (self.clone(), row.id);
         chunks.and_then(move |chunk| {
             let (gateway, grant) = (gateway.clone(), grant.clone());
             async move {
-                let checked = gateway.check_still(&grant).await;
-                checked.map(|()| chunk).map_err(|failure| io::Error::other(failure.message))
+                let check = async {
+                    gateway.check_still(&grant).await?;
+                    if grant.access() == Access::ReadOnly
+                        && let Some(row) = gateway.node.catalog.row(id).await?
+                    {
+                        return require_unblocked(&grant, &row);
+                    }
+                    Ok(())
+                };
+                check.await.map(|()| chunk).map_err(|failure| io::Error::other(failure.message))
             }
         })
     }
@@ -231,7 +244,7 @@ impl Gateway {
         });
         let (store, spool_dir) = (self.transfers.store(), &self.transfers.spool_dir);
         let intended = self.intend(row.id).await?;
-        let chunks = self.while_granted(grant.clone(), chunks);
+        let chunks = self.while_granted(grant.clone(), &row, chunks);
         let imported = transfer::import(&store, row.id, chunks, bytes_max, spool_dir).await;
         match imported {
             Err(transfer::Error::Body(_)) => self.authority.check(&grant).await?,

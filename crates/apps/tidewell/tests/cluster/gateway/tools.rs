@@ -102,6 +102,9 @@ async fn a_read_only_token_exports_only_the_present_and_only_until_it_is_revoked
     let unread = export(&reader, "").await.unwrap();
     team.call("PATCH", "databases/shop", json!({"block_reads": true})).await.unwrap();
     refused(export(&reader, "").await, 409, "BLOCKED");
+    assert!(unread.bytes().await.is_err());
+    team.call("PATCH", "databases/shop", json!({"block_reads": false})).await.unwrap();
+    let unread = export(&reader, "").await.unwrap();
     team.call("DELETE", "databases/shop/tokens", Value::Null).await.unwrap();
     assert!(unread.bytes().await.is_err());
     assert!(team.get("audit").await["calls"].as_array().unwrap().iter().any(|call| call["by"] == "database"));
