@@ -21,6 +21,7 @@ A host needs no alias, since every token but the admin's says its team. What is 
 would let a cached route and the catalog disagree once the second was created, so the catalog refuses the pair. For pairs that exist already, a team's own token takes the whole label first, as it did.
 A compute can't know of such a pair, so without the catalog it doesn't answer that token's question about `shop-red`.
 The Platform API at first gave `shop-red` as the host of such a `shop`, where the team's token wrote to the other database. It now gives `shop`, which every token reads alike. Refusing the shared host would have stopped programs that use it today.
+The admin's token has no team, so to it the label is still a whole name, in any team. Denying the plain form to a name that ends in another team's would miss teams made later, and would take the admin's URL from a database that is undeleted.
 
 ## Renaming
 

@@ -22,6 +22,7 @@ enum End {
     TeamRevoked,
     NamedRevoked,
     GroupExpired,
+    MakerRevoked,
 }
 
 /// A database of its own with one row, and a token for it that ends in one of the ways.
@@ -47,7 +48,13 @@ impl Tenant {
             End::GroupExpired => "groups/default/tokens".into(),
             _ => format!("databases/{name}/tokens"),
         };
-        let own = with_new_token(&team, &path, request).await;
+        let maker = match end {
+            End::MakerRevoked => {
+                &with_new_token(&team, "tokens", json!({"name": "app", "access": "manage"})).await
+            }
+            _ => &team,
+        };
+        let own = with_new_token(maker, &path, request).await;
         Self { api: if matches!(end, End::TeamRevoked) { team } else { own }, name, end, admin }
     }
 
@@ -55,7 +62,7 @@ impl Tenant {
         let path = match self.end {
             End::Revoked => format!("databases/{}/tokens", self.name),
             End::TeamRevoked => format!("teams/{}/tokens?keep_database_tokens=true", self.name),
-            End::NamedRevoked => format!("tokens/app?team={}", self.name),
+            End::NamedRevoked | End::MakerRevoked => format!("tokens/app?team={}", self.name),
             End::Expired | End::GroupExpired => return tokio::time::sleep(Duration::from_secs(LIFE_S)).await,
         };
         self.admin.call("DELETE", &path, Value::Null).await.unwrap();
@@ -68,8 +75,15 @@ impl Tenant {
 
 async fn in_every_way(test: impl AsyncFn(End)) {
     join_all(
-        [End::Revoked, End::Expired, End::TeamRevoked, End::NamedRevoked, End::GroupExpired]
-            .map(|end| test(end)),
+        [
+            End::Revoked,
+            End::Expired,
+            End::TeamRevoked,
+            End::NamedRevoked,
+            End::GroupExpired,
+            End::MakerRevoked,
+        ]
+        .map(|end| test(end)),
     )
     .await;
 }
