@@ -77,10 +77,20 @@ fn a_branch_or_restore_that_races_with_the_end_of_its_history_is_whole_or_refuse
     });
 }
 
-/// The position stays in the history, but under a newer checkpoint than the one whose packs the branch names.
 #[test]
 fn a_branch_whose_gateway_was_frozen_past_its_pin_is_whole() {
-    play_with(UNHURRIED, async |mut scene| {
+    freeze_the_gateway_of_branches(UNHURRIED);
+}
+
+/// The catalog doesn't give these branches up, so only their first pins hold their packs.
+#[test]
+fn a_branch_whose_gateway_was_frozen_briefly_is_whole() {
+    freeze_the_gateway_of_branches(&["page=--upload-age-ms=120000", "page=--grace-ms=3000"]);
+}
+
+/// The position stays in the history, but under a newer checkpoint than the one whose packs the branch names.
+fn freeze_the_gateway_of_branches(options: &'static [&str]) {
+    play_with(options, async |mut scene| {
         prepare_parents(&mut scene, 0).await;
         let (lab, gateway) = (&scene.lab, scene.near_gateway());
         lab.network.slow_links(&lab.role("catalog"), &[gateway], 100, None);
