@@ -65,4 +65,3 @@ If the cluster's clock is put back by over 12 hours, the span gives way, so that
 ## Left
 
 A branch's life is about 18 commands, and six of them are the audit log's. An erasure lists keys and versions separately, twice over, and one listing of versions could do for both.
-A rebuild without a backup places each branch's pins with requests of its own, one branch after another.

@@ -50,6 +50,11 @@ A database is passed over if no object's generation is above its row's. A copy's
 A copy's row now starts at its source's generation, and at the first term of that lineage. That is the state which a rebuild gave it anyway. Stored commands carry generation 0, so they replay as before.
 An older copy, and a copy of a branch whose ancestor has a higher generation, is still opened by its first rebuild.
 
+## Branches' pins
+
+A branch that the backup lacks needs its pins placed, as does every branch of a template whose recorded head is gone. Each took several rounds of the store, one branch after another.
+A rebuild with no backup, after 25 s of branching at 10 to 160 ms a request, had not ended after 100 s. Siblings with the same packs now share one look, and 64 looks run at once.
+
 ## Holding Raft's log
 
 The log was cut every 4 MiB. After a longer outage of the store, nothing could be saved until a whole base was written. If that took longer than the log lasted, another followed.

@@ -223,7 +223,7 @@ fn add_borrowed(borrowed: &mut BTreeMap<DatabaseId, Packs>, snapshot: &Manifest)
 }
 
 /// Some of one database's packs.
-#[derive(Default)]
+#[derive(Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Packs(BTreeSet<ObjectId>);
 
 impl Packs {

@@ -110,6 +110,22 @@ fn unwritten_siblings_outlive_a_rebuild_with_no_backup() {
 }
 
 #[test]
+fn a_rebuild_looks_at_a_template_once_for_all_its_branches() {
+    play_without_detours(&[], async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        lab.store_faults(json!({"latency_ms": [1, 1], "error_rate": 0.0})).await;
+        template(&api).await;
+        branch(&api, 0..60).await;
+        // Or their visits after the rebuild would count too.
+        lab.network.cut(&lab.role("page"), &lab.role("store"));
+        let before = lab.store_total("list").await.unwrap();
+        rebuild_from(lab, &[]).await;
+        let listings = lab.store_total("list").await.unwrap() - before;
+        assert!((60..90).contains(&listings), "{listings} listings");
+    });
+}
+
+#[test]
 fn branches_are_made_though_their_page_servers_die_meanwhile() {
     play_with(SHORT_GRACE, async |scene| {
         let (lab, api) = (&scene.lab, api(&scene.lab, 0));

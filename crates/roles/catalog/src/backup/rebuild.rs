@@ -455,15 +455,16 @@ impl Rebuild<'_> {
         for (ancestor, _) in salvaged.iter().filter(|(_, salvage)| salvage.may_break_pins) {
             pin_again(store, &mut self.table, self.now, *ancestor).await;
         }
+        let used = Vec::from_iter(salvaged.iter().flat_map(|(child, salvage)| {
+            salvage.borrowed.iter().map(|(ancestor, packs)| ([*child, *ancestor], packs))
+        }));
+        for child in pin_packs(store, &mut self.table, self.now, &used).await {
+            self.findings.push(format!(
+                "Database {} may lack pages: it is a branch, and its ancestor has given them up.",
+                self.name_of(child)
+            ));
+        }
         for (&child, salvage) in salvaged {
-            for (ancestor, packs) in &salvage.borrowed {
-                if !pin_packs(store, &mut self.table, self.now, [child, *ancestor], packs).await {
-                    self.findings.push(format!(
-                        "Database {} may lack pages: it is a branch, and its ancestor has given them up.",
-                        self.name_of(child)
-                    ));
-                }
-            }
             let is_orphan = (salvage.may_borrow_from_any
                 || salvage.lacks_head && hold::is_orphan(&self.table, child))
                 && read::row(&self.table, child).is_some_and(|row| !row.deleted);
