@@ -57,6 +57,11 @@ Taking every old id without a row for spent would let log nodes drop the records
 
 If the cluster's clock is put back by over 12 hours, the span gives way, so that databases can still be created. The ids that it gave up count as unknown until it has grown back.
 
+## A template that only a cache has
+
+With a sleeping template's objects removed from the bucket, a branch got 201, took a commit, and was `DAMAGED` after its eviction. The last release refused that branch, since it read the head from the store.
+A page server now asks for the head's length beside the branch's write. A request for each branch would have made 4.1 of 3.1, so siblings share one for a second. A lost pack under a head that is there still goes unseen, as it always has.
+
 ## Wrong guesses
 
 - Decompression was among the largest items in a catalog member's profile, so unpacked blocks are now kept until the next flush. It left the profile's top, but the catalog's CPU for each branch stayed within its noise: 5.0 and 5.4 ms before, 5.3 and 4.4 after.

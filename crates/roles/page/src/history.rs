@@ -1,15 +1,18 @@
 //! Work on a database's history for other nodes, which saves them fetching a head that this server has just written.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
+use quick_cache::sync::Cache;
 use tidewell_core::{HeadRef, Loans, Position, Timestamp};
 use tidewell_layer_format::{Point, Retention};
-use tidewell_layer_reader::Head;
+use tidewell_layer_reader::{Head, Store};
 use tidewell_layer_writer::{Depth, Upload};
 use tidewell_wire::page::{Branch, FindTime, PageError, RehearseRestore, Rehearsed};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::damage;
@@ -17,16 +20,50 @@ use crate::database::Database;
 use crate::reads::{PATIENCE, description, page_error};
 use crate::server::Server;
 
+/// A template's branches share one look at the store for this long.
+const LOOK_LASTS: Duration = Duration::from_secs(1);
+const LOOKS_REMEMBERED: usize = 4096;
+
 pub async fn find_time(server: Arc<Server>, request: FindTime) -> Result<Option<Position>, PageError> {
     let head = Head::open(&server.store, request.database, &request.head).await.map_err(page_error)?;
     head.find_time(request.time).await.map_err(page_error)
 }
 
+/// When the store was last asked for each template's head, and whether it had it.
+pub struct Templates(Cache<String, (Instant, bool)>);
+
+impl Default for Templates {
+    fn default() -> Self {
+        Self(Cache::new(LOOKS_REMEMBERED))
+    }
+}
+
+impl Templates {
+    async fn is_stored(&self, store: &Store, key: &str) -> bool {
+        self.0.remove_if(key, |(asked, _)| asked.elapsed() > LOOK_LASTS);
+        let look = async { Ok::<_, Infallible>((Instant::now(), store.length(key).await.is_ok())) };
+        let Ok((_, is_stored)) = self.0.get_or_insert_async(key, look).await;
+        is_stored
+    }
+}
+
+/// A cache can outlast the store's copy of a template by days, so the store is asked for it beside the write.
 pub async fn branch(server: Arc<Server>, request: Branch) -> Result<(HeadRef, Loans), PageError> {
     let store = server.store_for(request.team.as_deref());
     let head = Head::open(&store, request.database, &request.head).await.map_err(page_error)?;
     let _uploading = server.node.catalog.uploading(request.child);
-    tidewell_layer_writer::branch(&head, request.position, request.child).await.map_err(page_error)
+    let (made, is_stored) = tokio::join!(
+        tidewell_layer_writer::branch(&head, request.position, request.child),
+        server.templates.is_stored(&store, &request.head.object.key)
+    );
+    if !is_stored {
+        // No pin holds a head that a later one has replaced.
+        let newest = server.node.catalog.row(request.database).await.ok().and_then(|row| row?.head);
+        if newest.is_none_or(|newest| newest.object == request.head.object) {
+            return Err(PageError::Unavailable("the store doesn't give the template's head".to_owned()));
+        }
+    }
+    made.map_err(page_error)
 }
 
 /// It has a task of its own, so that one which outlasts its call goes on until the caller asks again.

@@ -24,6 +24,7 @@ use tokio::sync::Semaphore;
 
 use crate::absentees::Absentees;
 use crate::database::Database;
+use crate::history::Templates;
 use crate::keeper::RETRY_PAUSE;
 use crate::lessons::{self, Lessons};
 use crate::memory::Memory;
@@ -53,6 +54,7 @@ pub struct Server {
     pub metrics: Metrics,
     pub turns: Turns,
     pub absentees: Absentees,
+    pub templates: Templates,
     pub unawaited_loads: Semaphore,
     databases: RwLock<HashMap<DatabaseId, Arc<Database>>>,
     /// The row versions that lately took databases away, so that an older row that arrives late brings none back.
@@ -95,6 +97,7 @@ impl Server {
             metrics: Metrics::new(&node.metrics),
             turns: Turns::new(),
             absentees: Absentees::default(),
+            templates: Templates::default(),
             unawaited_loads: Semaphore::new(UNAWAITED_LOADS_AT_ONCE),
             databases: RwLock::default(),
             released: Cache::new(RELEASES_REMEMBERED),

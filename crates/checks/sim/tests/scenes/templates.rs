@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use futures::future::join_all;
+use object_store::ObjectStoreExt;
 use serde_json::{Value, json};
 use tidewell_faults::sleep_ms;
 use tidewell_testkit::{Api, eventually};
@@ -53,18 +54,36 @@ fn branches_share_one_read_of_their_template_until_it_is_evicted() {
         let reads = async || lab.store_total("get").await.unwrap();
         let before = reads().await;
         branch(&api, 0..40).await;
-        assert!((1..=lab.role("page").len() as u64).contains(&(reads().await - before)));
+        // One request reads the head, and one sees that the store still has it.
+        assert!((2..=2 * lab.role("page").len() as u64).contains(&(reads().await - before)));
 
+        sleep_ms(1000).await;
         api.evict("template").await;
         let before = reads().await;
         branch(&api, 40..41).await;
         assert_eq!(api.database("branch-40").value("SELECT count(*) FROM sqlite_schema").await, 1);
-        assert_eq!(reads().await - before, 1, "the template's head is read again, and the branch's isn't");
+        assert_eq!(reads().await - before, 2, "the template's head is read again, and the branch's isn't");
 
         api.evict("branch-0").await;
         let before = reads().await;
         api.database("branch-0").value("SELECT count(*) FROM sqlite_schema").await;
         assert!(reads().await > before, "its head has outlasted its eviction");
+    });
+}
+
+#[test]
+fn no_branch_is_made_of_a_template_that_only_caches_have() {
+    play_without_detours(&[], async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        lab.store_faults(json!({"error_rate": 0.0})).await;
+        let id = template(&api).await;
+        branch(&api, 0..20).await;
+        for key in keys(lab, &format!("db/{id}")).await {
+            lab.bucket().delete(&key).await.unwrap();
+        }
+        sleep_ms(1000).await;
+        let body = json!({"name": "late", "from": {"database": "template"}});
+        assert_eq!(api.call("POST", "databases", body).await.expect_err("it is made").code, "DAMAGED");
     });
 }
 
