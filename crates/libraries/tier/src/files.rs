@@ -15,6 +15,7 @@ use nix::fcntl::{FallocateFlags, OFlag, fallocate};
 
 use crate::entry::{Entry, PAYLOAD_BYTES, RECORD_BYTES, SECTOR_BYTES};
 use crate::index::Slot;
+use crate::size::Disk;
 
 /// The most that one call moves, and so the most of the tier's writes that a log's write can find ahead of it.
 const SECTORS_AT_ONCE: usize = 256;
@@ -127,6 +128,11 @@ impl Files {
             .filter(|&&slot| u64::from(slot) < count)
             .try_for_each(|&slot| self.record(slot, None))?;
         self.index.sync_data()
+    }
+
+    /// Asked of the open file, which holds its space even after its folder is deleted.
+    pub fn disk(&self) -> io::Result<Disk> {
+        Disk::of(&self.ranges)
     }
 
     pub fn allocated_bytes(&self) -> io::Result<u64> {

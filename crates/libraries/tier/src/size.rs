@@ -1,7 +1,7 @@
 //! How much of its disk a tier may take. It is worked out again every second, so a tier shrinks as others fill the disk.
 
+use std::fs::File;
 use std::io;
-use std::path::Path;
 
 const GIB: u64 = 1 << 30;
 
@@ -12,8 +12,8 @@ pub struct Disk {
 }
 
 impl Disk {
-    pub fn of(folder: &Path) -> io::Result<Self> {
-        let space = nix::sys::statvfs::statvfs(folder)?;
+    pub fn of(file: &File) -> io::Result<Self> {
+        let space = nix::sys::statvfs::fstatvfs(file)?;
         let (used, free) = (space.blocks().saturating_sub(space.blocks_free()), space.blocks_available());
         Ok(Self { bytes: (used + free) * space.fragment_size(), free_bytes: free * space.fragment_size() })
     }

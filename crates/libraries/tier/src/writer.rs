@@ -12,7 +12,6 @@ use std::time::{Duration, Instant};
 use crate::entry::Entry;
 use crate::files::Files;
 use crate::index::{Index, SLOTS_MAX, Slot};
-use crate::size::Disk;
 use crate::{Allowance, Shared, State};
 
 /// An idle tier looks at its disk's free space this often.
@@ -74,7 +73,7 @@ fn open(shared: &Shared) -> io::Result<&Files> {
 
 fn round(shared: &Shared, files: &Files, pace: &mut Allowance) -> io::Result<()> {
     let allocated = files.allocated_bytes()?;
-    let capacity = Disk::of(&shared.options.folder)?.capacity(allocated, shared.options.limit_bytes);
+    let capacity = files.disk()?.capacity(allocated, shared.options.limit_bytes);
     let mut state = shared.state.lock();
     state.index.resize(capacity);
     // The file system's own tables count as allocated.

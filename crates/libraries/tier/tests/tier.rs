@@ -223,3 +223,18 @@ async fn a_folder_that_cannot_be_used_makes_an_empty_tier() {
     let tier = Tier::start(options(file.path(), 16)).unwrap();
     assert!(!tier.scrub().await && !Object(1, 1).keep(&tier, 0..100).await && tier.capacity() == 0);
 }
+
+#[tokio::test]
+async fn a_tier_whose_folder_is_deleted_still_wipes_what_is_purged() {
+    let folder = tempfile::tempdir().unwrap();
+    let tier = open(folder.path(), 64).await;
+    assert!(Object(1, 1).keep(&tier, 0..4 * MB).await);
+    flush(&tier).await;
+    let ranges = fs::File::open(folder.path().join("ranges")).unwrap();
+    folder.close().unwrap();
+    tier.purge(DatabaseId(1));
+    while !tier.scrub().await {
+        assert_eq!(tier.counters().failures.load(Relaxed), 0);
+    }
+    assert!(ranges.metadata().unwrap().blocks() * 512 < MB);
+}
