@@ -90,3 +90,16 @@ Signposts stay. Roles that didn't change took 19% more CPU, which is the machine
 - Free sectors were wiped only after a purge. A database whose entries had all been evicted was never purged, so its bytes could outlast its erasure.
 - With a head from the tier, a sweep for strays could have deleted older objects after the store had lost that head. It now needs the head in its listing.
 - After a rebuild from an old bucket, a database whose head the store had lost took commits, since the tier still had that head. The fault run found it. Each entry now has the catalog's era, and a server uses none until it has heard the present one.
+
+## Open: the tier hides a pack that the store has lost
+
+One object of an idle 6 MB database was deleted from the store, and the page server and the computes were restarted.
+
+| deleted | 3674eee | with the tier |
+| --- | --- | --- |
+| the head | every statement gives `DAMAGED` | commits succeed, and the next head makes the present rows whole again |
+| the pack | a commit to its rows gives `DAMAGED`, unless a compute still has them | that commit and its checkpoint succeed. After an eviction the rows give `DAMAGED` |
+
+In both versions `tidewell check` names the object, and a copy is refused. No fix has been tried.
+Asking the store before a commit would put its wait back into each wake. Dropping what a listing lacks would destroy the last copy.
+The likeliest design lists a database's keys behind its wake, uploads a missing object again if the tier has all of it, and otherwise refuses commits.

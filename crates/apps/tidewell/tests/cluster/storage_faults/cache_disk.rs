@@ -3,10 +3,11 @@
 use std::path::PathBuf;
 
 use nix::sys::stat::Mode;
+use object_store::ObjectStoreExt;
 use serde_json::json;
 use tidewell_testkit::{Cluster, eventually};
 
-use super::random_file;
+use super::{id_of, objects, random_file};
 use crate::start;
 
 const PAGE: &str = "page-1";
@@ -92,4 +93,25 @@ async fn reads_go_to_the_store_while_the_cache_disk_hangs() {
     cluster.restart(PAGE).await;
     scan(&cluster, "shop").await;
     cluster.api().evict("shop").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "an acknowledged commit can't be read")]
+async fn no_commit_rests_on_a_pack_that_only_the_tier_has() {
+    let mut cluster = with_shop().await;
+    scan(&cluster, "shop").await;
+    settle(&cluster).await;
+    cluster.crash().await;
+    cluster.start_again().await;
+    let pack = objects(&cluster, &id_of(&cluster, "shop").await).await.remove(0);
+    cluster.store().bucket().delete(&pack.location).await.unwrap();
+
+    let shop = cluster.api().database("shop");
+    if shop.script("UPDATE t SET x = 1 WHERE rowid = 3000").await.is_ok() {
+        cluster.crash().await;
+        std::fs::remove_file(file(&cluster, "ranges")).unwrap();
+        cluster.start_again().await;
+        let read = cluster.api().database("shop").script("SELECT x FROM t WHERE rowid = 3000").await;
+        read.expect("an acknowledged commit can't be read");
+    }
 }
