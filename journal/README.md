@@ -280,6 +280,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A hung cache disk stopped reads](bug-hung-cache-disk-stops-reads.md)
 - [Hung uploads excused each other](bug-hung-uploads-excuse-each-other.md)
 - [A run of records on a slow link kept its writer rolling over](bug-a-run-of-records-outlasts-its-writers-patience.md)
+- [A take-over's dropped segments filled the log](bug-dropped-segments-fill-the-log.md)
 - [A writer's patience outlasted the slow spell that raised it](bug-patience-outlasts-a-slow-spell.md)
 - [A slow store behind deep buffers counted as stalled](bug-slow-store-behind-buffers-counts-as-stalled.md)
 - [A hung large upload outlasted its 20 s beside other transfers](bug-hung-large-upload-outlasts-its-limit.md)

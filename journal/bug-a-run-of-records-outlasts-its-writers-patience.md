@@ -16,4 +16,4 @@ The next segment's `Open` waited on the same links behind the run. So the old me
 | before | 7 of 40 |
 | after | 1 of 120 |
 
-**Left.** That one is another fault: a take-over's 32 tiny records find no room beside their first copies in a log of 24 KB. Our guess is that [the bound on a tail](bug-tail-outgrows-a-small-log.md) should count frames and padding too.
+That one was [another fault](bug-dropped-segments-fill-the-log.md).

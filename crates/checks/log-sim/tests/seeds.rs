@@ -23,6 +23,12 @@ fn writers_grow_patient_with_nodes_that_are_too_busy_to_take_their_records() {
     assert_eq!(run(HARSH_SEEDS_FROM + 25_810, false).runs, 1);
 }
 
+/// Two nodes miss the `Closed` of two segments that a take-over has filled, and have no room for a third.
+#[test]
+fn a_take_over_gets_back_the_room_of_segments_that_it_has_given_up() {
+    assert_eq!(run(HARSH_SEEDS_FROM + 39_138, false).runs, 1);
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     for seed in (0..20).chain(HARSH_SEEDS_FROM..HARSH_SEEDS_FROM + 10) {

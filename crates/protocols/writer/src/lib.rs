@@ -7,6 +7,7 @@
 //! and a deadline come out, so the simulator runs the code that ships. Time only decides when to try again.
 
 mod audit;
+mod dropped;
 mod follower;
 mod machine;
 mod opening;

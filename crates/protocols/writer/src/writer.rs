@@ -16,6 +16,7 @@ use tidewell_wire::log::Reply;
 use tidewell_wire::row::{Owner, Process, Row, Usage};
 
 use crate::audit::Audit;
+use crate::dropped::Dropped;
 use crate::machine::{Asking, Context, Input, Machine, earliest};
 use crate::opening::Opening;
 use crate::patience::Patience;
@@ -90,6 +91,7 @@ pub struct Writer {
     /// Openings that have failed in a row, and the nodes that held up the last.
     failures: u32,
     avoid: Vec<NodeName>,
+    dropped: Dropped,
     patience: Patience,
     /// The view of the fleet in which more zones were last out of reach, or were tried for.
     zones_tried: Option<FleetVersion>,
@@ -135,6 +137,7 @@ impl Writer {
             has_lost_patience: false,
             failures: 0,
             avoid: Vec::new(),
+            dropped: Dropped::default(),
             patience: Patience::default(),
             zones_tried: None,
             zones_retry_at: None,
@@ -297,6 +300,7 @@ impl Writer {
             && opening.id == segment
             && let Some(next) = opening.hear(from, reply, cx)
         {
+            self.dropped.close_again(&next.segment, cx);
             self.phase = Phase::Joint(next.into(), None);
         }
     }

@@ -13,6 +13,7 @@ use tidewell_wire::row::Row;
 
 use super::{End, Phase, Status, Writer};
 use crate::audit::{Audit, Finding};
+use crate::dropped::Dropped;
 use crate::machine::{Asking, Context, Output, backoff};
 use crate::opening::{Opening, Plan};
 use crate::placement::{candidates, could_span_more_zones};
@@ -137,7 +138,10 @@ impl Writer {
         self.audit = None;
         match std::mem::replace(&mut self.phase, Phase::Steady) {
             Phase::Opening(opening) => opening.release(&[], cx),
-            Phase::Joint(next, _) => next.close(None, cx),
+            Phase::Joint(next, _) => {
+                next.close(None, cx);
+                self.dropped.add(&next.segment);
+            }
             _ => {}
         }
     }
@@ -250,7 +254,7 @@ impl Writer {
                     }
                     old.close(Some(end), cx);
                 }
-                (self.failures, self.blind_end) = (0, None);
+                (self.failures, self.blind_end, self.dropped) = (0, None, Dropped::default());
                 if self.status == Status::Starting {
                     self.status = Status::Serving;
                 }
