@@ -26,6 +26,7 @@ A test runs two tables through the same years of work, and moves the hours of on
 **Found on the way.** An erased database's hours never left the table. The ledger returned early for a change that moves no total, and dropping a tombstone is one. Those that earlier releases left are still there.
 
 **Left.** An erased database can leave one piece of counters behind in two ways: a deposed leader's upload lands after the erasure, or a rebuild forgets its first move and it is erased before the next.
+Each has a test that is expected to fail. Listing the folder at every erasure would close the second, for two listings and a command for each short-lived branch. The first needs a later look, and so a key that outlives the row.
 
 ## The audit log
 

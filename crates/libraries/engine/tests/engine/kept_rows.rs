@@ -177,8 +177,28 @@ async fn a_reseed_with_the_same_values_is_refused_if_sqlite_would_run_an_action(
 #[should_panic(expected = "the children have stayed")]
 async fn a_reseed_from_a_table_with_the_same_values_gets_sqlites_rows_or_a_refusal() {
     let script = format!("{NEW}; {COPY}; COMMIT; BEGIN; {AFRESH}; INSERT INTO member SELECT * FROM new");
-    let rows = migrate("CASCADE", &script).await;
-    assert!(rows.is_err() || rows == Ok(in_sqlite(&script)), "the children have stayed");
+    reseed(&script).await;
+}
+
+/// An open bug. Only an `INSERT` into the dropped table's name is taken for a seed.
+#[tokio::test]
+#[should_panic(expected = "the children have stayed")]
+async fn a_reseed_of_a_new_table_that_is_then_renamed_gets_sqlites_rows_or_a_refusal() {
+    reseed(&format!("{NEW}; INSERT INTO new VALUES (1, 'Al', 'user'), (2, 'Bo', 'user'); {SWAP}")).await;
+}
+
+/// An open bug. Only the first parents to return are judged by where they come from.
+#[tokio::test]
+#[should_panic(expected = "the children have stayed")]
+async fn a_reseed_that_follows_a_partial_copy_gets_sqlites_rows_or_a_refusal() {
+    let fill =
+        "INSERT INTO member SELECT * FROM new WHERE id = 1; INSERT INTO member VALUES (2, 'Bo', 'user')";
+    reseed(&format!("{NEW}; {COPY}; COMMIT; BEGIN; {AFRESH}; {fill}")).await;
+}
+
+async fn reseed(script: &str) {
+    let rows = migrate("CASCADE", script).await;
+    assert!(rows.is_err() || rows == Ok(in_sqlite(script)), "the children have stayed");
 }
 
 const SAVE: &str =

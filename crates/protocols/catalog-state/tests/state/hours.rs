@@ -50,6 +50,10 @@ impl Store {
         hours::queued(&catalog.table, None, 10).into_iter().map(serve).collect()
     }
 
+    fn has_pieces(&self, scope: &Scope) -> bool {
+        self.0.keys().any(|key| key.starts_with(&folder(scope)))
+    }
+
     fn usage(&self, catalog: &Catalog, request: &ReadUsage) -> Result<Vec<HourlyUsage>, Timestamp> {
         let (recent, folder) = (read::usage(&catalog.table, catalog.now, request), folder(&request.scope));
         let keys = Vec::from_iter(self.0.keys().filter(|key| key.starts_with(&folder)).cloned());
@@ -127,9 +131,7 @@ fn the_table_and_the_store_level_off_and_the_last_day_needs_no_store() {
     assert_eq!(store.serve(&catalog), [], "an idle database costs no request");
 }
 
-#[test]
-fn an_erased_database_leaves_no_piece_and_its_team_keeps_its_own() {
-    let (mut catalog, mut store) = busy_until(200);
+fn erase(catalog: &mut Catalog, store: &mut Store) {
     catalog.ok(catalog.suspend(DB, 200, Usage::default()));
     catalog.ok(Command::Delete { database: DB });
     for _ in 0..2 {
@@ -141,9 +143,36 @@ fn an_erased_database_leaves_no_piece_and_its_team_keeps_its_own() {
         });
         catalog.ok(catalog.purge(DB));
     }
-    store.serve(&catalog).into_iter().for_each(|op| catalog.ok(op));
-    let has_pieces = scopes().map(|scope| store.0.keys().any(|key| key.starts_with(&folder(&scope))));
-    assert_eq!(has_pieces, [false, true, true]);
+    store.serve(catalog).into_iter().for_each(|op| catalog.ok(op));
+}
+
+/// An open bug. Nothing lists the folder again.
+#[test]
+#[should_panic(expected = "a piece is left")]
+fn a_deposed_leaders_late_upload_leaves_no_piece_of_an_erased_database() {
+    let (mut catalog, mut store) = busy_until(200);
+    let late = hours::plan(&catalog.table, catalog.now, Scope::Database(DB)).piece.unwrap();
+    erase(&mut catalog, &mut store);
+    store.0.insert(late.key.clone(), late);
+    catalog.now.0 += 24 * HOUR_MS;
+    store.serve(&catalog);
+    assert!(!store.has_pieces(&Scope::Database(DB)), "a piece is left");
+}
+
+/// An open bug. Only a database that is known to have pieces costs its erasure a listing.
+#[test]
+#[should_panic(expected = "a piece is left")]
+fn an_erased_database_leaves_no_piece_though_a_rebuild_forgot_its_first_move() {
+    let ((mut rebuilt, _), (_, mut store)) = (busy_until(135), busy_until(145));
+    erase(&mut rebuilt, &mut store);
+    assert!(!store.has_pieces(&Scope::Database(DB)), "a piece is left");
+}
+
+#[test]
+fn an_erased_database_leaves_no_piece_and_its_team_keeps_its_own() {
+    let (mut catalog, mut store) = busy_until(200);
+    erase(&mut catalog, &mut store);
+    assert_eq!(scopes().map(|scope| store.has_pieces(&scope)), [false, true, true]);
     assert!(
         !catalog
             .table
