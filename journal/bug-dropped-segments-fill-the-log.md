@@ -13,4 +13,6 @@ Only an upload or a later term would have freed those, and both waited for the t
 
 **Fix.** The writer remembers what it has dropped since its last `Switch`, and repeats those notices to the members of each new segment. A writer that has dropped nothing sends nothing more.
 
+**Test.** That seed. Afterwards 100,000 seeds passed: 20,000 plain ones, 70,000 harsh ones, and 10,000 with two old disks.
+
 **Left.** A node that has restarted ignores such a notice for a segment with records, since a restarted catalog may have listed it. So that copy still waits for an upload or a later term.
