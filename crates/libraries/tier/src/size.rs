@@ -27,6 +27,11 @@ impl Disk {
             None => beyond((self.bytes / 8).clamp(8 * GIB, 32 * GIB)) / 3 * 2,
         }
     }
+
+    /// The most that a tier writes before it looks again. Tiers that fill at once all count the same free space.
+    pub fn round_bytes_max(self) -> u64 {
+        (self.free_bytes / 64).max(1)
+    }
 }
 
 #[cfg(test)]
@@ -42,6 +47,16 @@ mod tests {
             sizes[own] = Disk { bytes, free_bytes }.capacity(sizes[own], limits[own]);
         }
         (sizes.into_iter().map(|size| size / GIB).collect(), least / GIB)
+    }
+
+    #[test]
+    fn tiers_that_fill_at_once_leave_most_of_the_reserve() {
+        let (mut disk, mut own) = (Disk { bytes: 16 * GIB, free_bytes: 16 * GIB }, 0);
+        for _ in 0..100 {
+            own += disk.capacity(own, Some(10 * GIB)).saturating_sub(own).min(disk.round_bytes_max());
+            disk.free_bytes = disk.bytes.saturating_sub(20 * own);
+        }
+        assert!((GIB / 2..=GIB).contains(&disk.free_bytes));
     }
 
     #[test]

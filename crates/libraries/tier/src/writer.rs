@@ -73,14 +73,15 @@ fn open(shared: &Shared) -> io::Result<&Files> {
 
 fn round(shared: &Shared, files: &Files, pace: &mut Allowance) -> io::Result<()> {
     let allocated = files.allocated_bytes()?;
-    let capacity = files.disk()?.capacity(allocated, shared.options.limit_bytes);
+    let disk = files.disk()?;
+    let capacity = disk.capacity(allocated, shared.options.limit_bytes);
     let mut state = shared.state.lock();
     state.index.resize(capacity);
     // The file system's own tables count as allocated.
     let wipes = std::mem::take(&mut state.is_soiled) || allocated > capacity + capacity / 128;
     let soiled = if wipes { state.index.space.take_soiled() } else { Vec::new() };
     let (stale, scrubs) = (std::mem::take(&mut state.index.stale), state.scrubs_asked);
-    let batch = state.index.take_queued(shared.round_bytes());
+    let batch = state.index.take_queued(shared.round_bytes().min(disk.round_bytes_max()));
     drop(state);
 
     let mut change = || {
