@@ -4,6 +4,8 @@ use std::fs::File;
 use std::io;
 
 const GIB: u64 = 1 << 30;
+/// A log node takes no append on a disk with much less than this free.
+const RESERVE_BYTES_MIN: u64 = 256 << 20;
 
 #[derive(Clone, Copy)]
 pub struct Disk {
@@ -23,7 +25,9 @@ impl Disk {
     pub fn capacity(self, own_bytes: u64, limit: Option<u64>) -> u64 {
         let beyond = |reserve| (own_bytes + self.free_bytes).saturating_sub(reserve);
         match limit {
-            Some(limit) => limit.min(beyond((self.bytes / 16).min(4 * limit.min(GIB)))),
+            Some(limit) => {
+                limit.min(beyond((self.bytes / 16).min(4 * limit.min(GIB)).max(RESERVE_BYTES_MIN)))
+            }
             None => beyond((self.bytes / 8).clamp(8 * GIB, 32 * GIB)) / 3 * 2,
         }
     }
@@ -47,6 +51,13 @@ mod tests {
             sizes[own] = Disk { bytes, free_bytes }.capacity(sizes[own], limits[own]);
         }
         (sizes.into_iter().map(|size| size / GIB).collect(), least / GIB)
+    }
+
+    #[test]
+    fn neither_a_small_disk_nor_a_small_limit_takes_a_log_nodes_room() {
+        for (bytes, limit) in [(GIB, GIB), (100 * GIB, GIB / 100)] {
+            assert_eq!(Disk { bytes, free_bytes: GIB / 5 }.capacity(0, Some(limit)), 0);
+        }
     }
 
     #[test]
