@@ -70,3 +70,14 @@ A page server now asks for the head's length beside the branch's write. A reques
 ## Left
 
 A branch's life is about 18 commands, and six of them are the audit log's. An erasure lists keys and versions separately, twice over, and one listing of versions could do for both.
+
+## On a quiet machine
+
+A release build of f641061 on 32 cores, three runs of `branches --seconds 15 --history 20`. No request failed. Each figure is a p99 in ms.
+
+| | to the verified first write | others' cold wakes | others' commits |
+| --- | --- | --- | --- |
+| 300 a second, one gateway | 643, 657, 740 | 496, 520, 518 | 7, 8, 16 |
+| 1,000 a second, four gateways, computes and page servers | 910, 994, 3,748 | 568, 523, 541 | 33, 38, 57 |
+
+In the third run the host withheld some of the cores' time. So 1,000 a second leaves one machine no slack, and it has not been held for five minutes.

@@ -103,3 +103,18 @@ One object of an idle 6 MB database was deleted from the store, and the page ser
 In both versions `tidewell check` names the object, and a copy is refused. No fix has been tried.
 Asking the store before a commit would put its wait back into each wake. Dropping what a listing lacks would destroy the last copy.
 The likeliest design lists a database's keys behind its wake, uploads a missing object again if the tier has all of it, and otherwise refuses commits.
+
+## A storm on a quiet machine
+
+Release builds on 32 idle cores, three runs each in turn, of `storm --streamed --sizes-mb 32 --population 1500 --wakes 900 --seconds 6 --writers 50`.
+
+| | 3674eee | 146dc80 |
+| --- | --- | --- |
+| p99 by key, ms | 499, 510, 521 | 503, 488, 502 |
+| through an index | 514, 488, 509 | 490, 502, 529 |
+| a transaction | 518, 515, 473 | 518, 514, 506 |
+| requests and MB for a wake | 8.3 and 1.92 | 8.3 and 1.92 |
+| ms of CPU for a wake | 6.8, 6.5, 6.1 | 7.8, 7.1, 7.2 |
+| the page server's part | 3.3, 3.1, 2.9 | 4.1, 3.7, 3.7 |
+
+Waits are the same, but a wake that reads one row costs a ninth more CPU.

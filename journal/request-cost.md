@@ -80,3 +80,17 @@ A benchmark of the engine alone would repeat, but most of the creep had been out
 Two runs of one build gave the same count for a commit, and differed by 19 instructions in 726 million for a megabyte.
 
 Valgrind has no instruction that sets a thread's register, so there the simulator asks the kernel. The count is of the test build, with the C library's allocator, since an optimized build would take CI minutes more.
+
+## On a quiet machine
+
+Release builds on 32 idle cores, three runs each in turn, of `versus --only tidewell --seconds 3` and `writers --databases 1000 --clients 1000 --seconds 3`.
+
+| | 3674eee | 146dc80 |
+| --- | --- | --- |
+| 1,000 databases: µs of CPU for a commit | 193, 175, 182 | 124, 127, 124 |
+| their commits a second | 63,900, 69,900, 67,400 | 124,700, 115,400, 121,300 |
+| one client's update, p50 in ms | 0.52, 0.46, 0.50 | 0.54, 0.54, 0.53 |
+| 256 clients' updates a second | 33,500, 38,600, 38,300 | 34,400, 39,400, 38,900 |
+| 16 clients' orders a second | 8,900, 9,300, 8,800 | 9,200, 9,400, 7,800 |
+
+Many databases gained a third. **One busy database gained nothing,** though the loaded machine had shown 9 to 21%, and the profile a shorter serial part. So on idle cores something else limits it, which has not been found.

@@ -21,8 +21,8 @@ use tokio::net::TcpStream;
 use crate::{Run, defaults, simulate_on, start_lab};
 
 /// For the build that `cargo test` makes, on x86-64. Each is about a tenth above its count.
-const COMMIT_INSTRUCTIONS_MAX: u64 = 225_000;
-const MEGABYTE_INSTRUCTIONS_MAX: u64 = 700_000_000;
+const COMMIT_INSTRUCTIONS_MAX: u64 = 198_000;
+const MEGABYTE_INSTRUCTIONS_MAX: u64 = 560_000_000;
 
 const CLIENTS: u64 = 50;
 const COMMITS_EACH: u64 = 100;

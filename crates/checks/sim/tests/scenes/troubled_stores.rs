@@ -48,3 +48,20 @@ fn a_wake_rides_out_a_short_outage_and_is_soon_refused_in_a_long_one() {
         assert_eq!(tokio::join!(database.value(READ), mend).0, 9);
     });
 }
+
+/// Each holds the write lock while it waits for the store.
+#[test]
+#[should_panic(expected = "the last write waited")]
+fn writes_to_one_database_are_all_soon_refused_in_an_outage() {
+    play_without_detours(&[], async |scene| {
+        let api = api(&scene.lab, 0);
+        let database = api.create("shop").await;
+        database.run("CREATE TABLE t AS SELECT randomblob(8000000) AS x").await;
+        api.evict("shop").await;
+        database.run("SELECT 1").await;
+        scene.lab.store_faults(json!({"error_rate": 1})).await;
+        let began = Instant::now();
+        join_all((0..5).map(|_| database.execute("UPDATE t SET x = hex(x)", &[]))).await;
+        assert!(began.elapsed() < Duration::from_secs(5), "the last write waited {:?}", began.elapsed());
+    });
+}
