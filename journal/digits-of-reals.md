@@ -74,3 +74,8 @@ SQLite 3.46.1, 3.47.0 and 3.51.2 on x86-64 each stored ten expressions of 60,000
 | `round(x, 6)`, from -5 to 18 | 9 | 3 |
 
 Both functions read their own text back. `round()` also prints without its connection, so it doesn't get the older arithmetic.
+
+## `quote()` and `round()`: a fix that was left out
+
+Both read their own text back with today's conversion. A patch that gave them the older one matched SQLite 3.46.1, 3.47.0 and 3.51.2 on 100,000 reals.
+But literals were still read today's way, so `round(x, 6) = 958.447699` became false for a rare value, which is as wrong. The patch needs numbers in SQL and in text to be read the older way too.
