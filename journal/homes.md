@@ -57,3 +57,8 @@ The next design to try is residency by band: an application with ordered keys ne
 - The time of the last look also timed the retry after a failure, so repeated offers put the retry off for ever. I first blamed the store's client, which counts as strained until some reads succeed. The copier now waits at most 2 s for that too.
 - A deletion was told only to the home and the last page server, and another kept the bytes.
 - `warm` answered at once for a database without a head, and did nothing for it.
+
+## Open: `warm` can report false damage
+
+Seed 771100835 of the simulator, at cc729ec, got `DAMAGED` from `warm` on a slow store with a grace of 100 ms. Every other promise held.
+A later head had probably replaced the missing object. Reads confirm a missing object against the catalog's present head before they call it damage, and `warm` should too.
