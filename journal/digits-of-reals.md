@@ -61,7 +61,6 @@ For 100,000 reals of every size, the text, the JSON and all 19 digits of `%!.20e
 Not copied:
 
 - 128-bit `long double` (ARM under Linux) and the arithmetic before 3.43, for want of anything here to check them against.
-- The old SQLite's inexact *reading* of a real. It would change the values in a dump as it loads. So `quote()` chooses between its short and long forms by an exact reading.
 
 ## Against SQLite's own releases
 
@@ -79,3 +78,14 @@ Both functions read their own text back. `round()` also prints without its conne
 
 Both read their own text back with today's conversion. A patch that gave them the older one matched SQLite 3.46.1, 3.47.0 and 3.51.2 on 100,000 reals.
 But literals were still read today's way, so `round(x, 6) = 958.447699` became false for a rare value, which is as wrong. The patch needs numbers in SQL and in text to be read the older way too.
+
+## Reading numbers the older way
+
+So a database with 15 digits now reads literals, text and JSON with its source's arithmetic too. That also closes a gap that nobody had reported: SQLite 3.46.1 stored the literal `958.447699` as 958.4476990000001, and the same literal missed that row here.
+
+Against 3.46.1 and 3.51.2 on x86-64, `quote()` and `round()` agree bit for bit on 100,000 reals, and four ways of reading agree on 40,000 texts. The first misreads 17 of those texts, and the second 2,634.
+
+The fear was that a dump's values would change as it loads. A literal is read when its statement is prepared, and `round()` and casts when it runs. So the loader prepares each `INSERT` with exact reading, and does all else the older way.
+A literal in a generated column's expression is then read exactly during the load, which matters only if the source misread that very literal.
+
+The price: a source whose arithmetic we guess wrongly, such as libSQL on ARM, can now differ in reading as well as in writing. libSQL quotes infinity as `Inf`, and 3.46.1 as `9.0e+999`. The two share a mark, so the second stays.

@@ -14,11 +14,14 @@ use libsqlite3_sys::{sqlite3, sqlite3_context, sqlite3_stmt};
 /// Takes a positive, finite real. Gives its first 18 or 19 digits, and the power of ten by which to multiply them.
 pub type Scale = extern "C" fn(real: f64, power: &mut c_int) -> u64;
 
+/// Takes positive digits, and the power of ten by which to multiply them. Gives the real, which may be infinite.
+pub type Read = extern "C" fn(digits: u64, power: c_int) -> f64;
+
 /// Takes the pattern's bytes times the text's. Gives 0 after it has given the call an error.
 pub type MayMatch = unsafe extern "C" fn(context: *mut sqlite3_context, work: u64) -> c_int;
 
 unsafe extern "C" {
-    pub fn tidewell_fifteen_digits(db: *mut sqlite3, scale: Scale);
+    pub fn tidewell_fifteen_digits(db: *mut sqlite3, scale: Scale, read: Option<Read>);
 
     pub fn tidewell_set_changes(db: *mut sqlite3, changes: i64, total_changes: i64);
     pub fn tidewell_defers_keys(db: *mut sqlite3) -> c_int;

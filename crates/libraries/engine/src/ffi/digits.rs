@@ -1,31 +1,48 @@
-//! Makes a connection turn reals into text with its database's [`Digits`].
+//! Makes a connection turn reals into text, and text into reals, with its database's [`Digits`].
 
-use std::ffi::c_int;
+use rusqlite::{Connection, Statement};
+use tidewell_sqlite::{Read, Scale, tidewell_fifteen_digits};
 
 use super::sys;
 use crate::Digits;
 use crate::sql::reals;
 
 /// Gives a local connection its digits. Due before it sees any of a user's SQL or schema.
-pub fn use_digits(connection: &rusqlite::Connection, digits: Digits) {
+pub fn use_digits(connection: &Connection, digits: Digits) {
     // SAFETY: the connection stays open for the call.
     unsafe { install(connection.handle(), digits) }
+}
+
+/// Prepares a statement whose literals stand for the nearest reals, which an older SQLite doesn't always find.
+///
+/// `digits` are those that the connection was given.
+pub fn prepare_exactly<'a>(
+    connection: &'a Connection,
+    digits: Digits,
+    sql: &str,
+) -> rusqlite::Result<Statement<'a>> {
+    if let Some((scale, _)) = arithmetic(digits) {
+        // SAFETY: the connection stays open for the call.
+        unsafe { tidewell_fifteen_digits(connection.handle(), scale, None) }
+    }
+    let statement = connection.prepare(sql);
+    use_digits(connection, digits);
+    statement
 }
 
 /// # Safety
 /// `db` is open, and runs no statement.
 pub(super) unsafe fn install(db: *mut sys::sqlite3, digits: Digits) {
-    extern "C" fn extended(real: f64, power: &mut c_int) -> u64 {
-        reals::scale_extended(real, power)
+    if let Some((scale, read)) = arithmetic(digits) {
+        // SAFETY: the caller's promise.
+        unsafe { tidewell_fifteen_digits(db, scale, Some(read)) }
     }
-    extern "C" fn paired(real: f64, power: &mut c_int) -> u64 {
-        reals::scale_paired(real, power)
+}
+
+fn arithmetic(digits: Digits) -> Option<(Scale, Read)> {
+    match digits {
+        Digits::Fifteen => Some((reals::scale_extended, reals::read_extended)),
+        Digits::FifteenPortable => Some((reals::scale_paired, reals::read_paired)),
+        Digits::Seventeen => None,
     }
-    let scale = match digits {
-        Digits::Fifteen => extended,
-        Digits::FifteenPortable => paired,
-        Digits::Seventeen => return,
-    };
-    // SAFETY: the caller's promise.
-    unsafe { tidewell_sqlite::tidewell_fifteen_digits(db, scale) }
 }

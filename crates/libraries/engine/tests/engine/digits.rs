@@ -57,13 +57,79 @@ fn a_file_from_libsql_on_arm_keeps_its_rounding() {
     assert_eq!(Digits::of_file(&header), Digits::FifteenPortable, "the last digit may differ");
 }
 
-/// An open bug. SQLite 3.46.1 on x86-64 gave these, since it read its own text inexactly.
+/// SQLite 3.46.1 on x86-64 gave these, since it read its own text inexactly.
 #[tokio::test]
-#[should_panic(expected = "the reading differs")]
 async fn quote_and_round_give_what_the_source_did() {
     let mut stream = TestDb::on(file(Digits::Fifteen).await, |_| {}).stream();
-    let sql = "SELECT quote(63347766.564717904), round(958.4476985039689, 6) = 958.4476990000001";
-    assert_eq!(stream.ok(sql).await, "63347766.5647179|1", "the reading differs");
+    let sql = "SELECT quote(63347766.564717904), round(958.4476985039689, 6) = 958.4476990000001,
+        round(958.4476985039689, 6) = 958.447699";
+    assert_eq!(stream.ok(sql).await, "63347766.5647179|1|1");
+}
+
+/// The hashes are of what SQLite 3.46.1 and 3.51.2 gave on x86-64.
+#[test]
+fn numbers_in_sql_text_and_json_are_read_as_by_the_source() {
+    for (digits, expected) in
+        [(Digits::Fifteen, 0x66f807118c279439), (Digits::FifteenPortable, 0x4ed4fafd49d9148a)]
+    {
+        let connection = rusqlite::Connection::open_in_memory().unwrap();
+        tidewell_engine::use_digits(&connection, digits);
+        let mut hash = Sha256::new();
+        for count in 1..=20_000u64 {
+            let (bits, power) = (count.wrapping_mul(0x9e37_79b9_7f4a_7c15), count as i64 % 700 - 370);
+            for text in [format!("{}e-6", bits >> 34), format!("{}.{count}e{power}", bits >> 8)] {
+                let sql = format!("SELECT {text}, CAST(?1 AS REAL), ?1 + 0.0, json_extract(?1, '$')");
+                let reals: (f64, f64, f64, f64) =
+                    connection.query_row(&sql, [text], |row| row.try_into()).unwrap();
+                hash.update(<[f64; 4]>::from(reals).map(f64::to_be_bytes).as_flattened());
+            }
+        }
+        assert_eq!(hash.finalize()[..8], u64::to_be_bytes(expected), "{digits:?}");
+    }
+}
+
+/// The hashes are of what SQLite 3.46.1 and 3.51.2 gave on x86-64.
+#[test]
+fn reals_of_every_size_are_quoted_and_rounded_as_by_the_source() {
+    let edges = [
+        0.0,
+        5e-324,
+        f64::MIN_POSITIVE,
+        0.5f64.next_down(),
+        2.5,
+        4503599627370495.5,
+        f64::MAX,
+        f64::INFINITY,
+    ];
+    for (digits, expected) in
+        [(Digits::Fifteen, 0x524a8eaef9bf6396), (Digits::FifteenPortable, 0x7e61ba7c5e2f7c8f)]
+    {
+        let connection = rusqlite::Connection::open_in_memory().unwrap();
+        tidewell_engine::use_digits(&connection, digits);
+        let mut query =
+            connection.prepare("SELECT quote(?1), round(?1), round(?1, 6), round(?1, ?2)").unwrap();
+        let spread =
+            (1..=20_000u64).map(|count| count.wrapping_mul(0x9e37_79b9_7f4a_7c15)).flat_map(|bits| {
+                let any = f64::from_bits(bits);
+                let short = format!("{any:.14e}").parse().unwrap();
+                [
+                    any,
+                    short,
+                    f64::from_bits(bits >> 14),
+                    (bits >> 11) as f64 / 1e12,
+                    (bits >> 40) as f64 / -1e3,
+                ]
+            });
+        let reals = edges.into_iter().flat_map(|it| [it, -it]).chain(spread).filter(|it| !it.is_nan());
+        let mut hash = Sha256::new();
+        for (real, places) in reals.zip((0..=30).cycle()) {
+            let (text, whole, six, other): (String, f64, f64, f64) =
+                query.query_row((real, places), |row| row.try_into()).unwrap();
+            hash.update(text);
+            hash.update([whole, six, other].map(f64::to_be_bytes).as_flattened());
+        }
+        assert_eq!(hash.finalize()[..8], u64::to_be_bytes(expected), "{digits:?}");
+    }
 }
 
 /// The hashes are of what libsql-ffi 0.9.30 gave on x86-64, with `SQLITE_TESTCTRL_USELONGDOUBLE` on and off.

@@ -50,7 +50,7 @@ pub fn load(text: impl Read, database: &mut Connection, digits: Digits) -> Resul
                     anyhow::bail!("line {line}: {why}");
                 }
                 filled.note(&sql);
-                let outcome = with_own_tables(&sql, async |sql| run(database, sql)).now_or_never();
+                let outcome = with_own_tables(&sql, async |sql| run(database, digits, sql)).now_or_never();
                 outcome.expect("nothing is awaited").with_context(|| format!("line {line}"))?;
             }
             Piece::Command(command) if command == RECOVERY_OPENING => {}
@@ -139,9 +139,13 @@ async fn making_own_tables<T: Default>(sql: &str, run: &mut impl AsyncFnMut(&str
     }
 }
 
-fn run(database: &Connection, sql: &str) -> Result<()> {
+fn run(database: &Connection, digits: Digits, sql: &str) -> Result<()> {
     let all_rows = || {
-        let mut statement = database.prepare(sql)?;
+        // A dump writes each stored real so that an exact reading gives it back.
+        let mut statement = match inserted_table(sql) {
+            Some(_) => tidewell_engine::prepare_exactly(database, digits, sql)?,
+            None => database.prepare(sql)?,
+        };
         let mut rows = statement.raw_query();
         while rows.next()?.is_some() {}
         Ok(())
