@@ -21,7 +21,21 @@ A host needs no alias, since every token but the admin's says its team. What is 
 would let a cached route and the catalog disagree once the second was created, so the catalog refuses the pair. For pairs that exist already, a team's own token takes the whole label first, as it did.
 A compute can't know of such a pair, so without the catalog it doesn't answer that token's question about `shop-red`.
 The Platform API at first gave `shop-red` as the host of such a `shop`, where the team's token wrote to the other database. It now gives `shop`, which every token reads alike. Refusing the shared host would have stopped programs that use it today.
-The admin's token has no team, so to it the label is still a whole name, in any team. Denying the plain form to a name that ends in another team's would miss teams made later, and would take the admin's URL from a database that is undeleted.
+
+## Hosts with two readings
+
+The admin's token has no team, so at `shop-red` it reached any team's database of that whole name, though that is the host of `red`'s `shop`.
+
+| option | why not |
+| --- | --- |
+| Deny the plain form to a name that ends in another team's | It misses teams made later, and takes the admin's URL from a database that is undeleted |
+| Prefer `red`'s `shop` | `red` could draw an old program's writes to itself by creating `shop` |
+| Prefer the older database | `blue` could wait at a host that `red` will get |
+| Refuse only while both exist | Either team could break a host that works, by creating a name |
+| **Refuse a label that ends in another team's name, whatever that team has** | Chosen. Only the admin names teams. It does stop an old URL whose name happens to end so |
+
+The gateway marks a name that it read from a host, and the catalog refuses it in the look-up that a wake makes anyway. A compute knows no teams, so it can't check a cached route for this.
+The admin's route to a hyphenated host therefore lasts 250 ms, and without the catalog it leads only to the database that the catalog last named. The same mark refuses an old pair's shared host to scoped tokens, which no release had.
 
 ## Renaming
 

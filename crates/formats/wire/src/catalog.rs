@@ -45,6 +45,9 @@ pub enum CatalogError {
     /// The database is stopped for a lost commit.
     #[error("{0}")]
     Damaged(String),
+    /// The name was read from a host that could mean another database.
+    #[error("{0}")]
+    AmbiguousHost(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

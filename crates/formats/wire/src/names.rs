@@ -7,6 +7,7 @@
 //! | `NAME.TEAM` | that team's database of that name |
 //! | `NAME` | the database that took the name while no other had it so. Only the admin's token asks for this |
 //! | `LABEL@TEAM` | the team's database that is named `LABEL`, or else the one whose [host](host_label) that is |
+//! | either of the first two, and `@` | the same, as it was read from a host. It is refused if that host could mean another database |
 
 use std::time::Duration;
 
@@ -23,6 +24,7 @@ pub fn join(name: &str, team: Option<&str>) -> String {
 
 /// The name within its team, and the team if it is given.
 pub fn split(name: &str) -> (&str, Option<&str>) {
+    let name = without_host_mark(name);
     name.split_once(['.', '@']).map_or((name, None), |(name, team)| (name, Some(team)))
 }
 
@@ -39,6 +41,20 @@ pub fn name_in_label<'a>(label: &'a str, team: &str) -> Option<&'a str> {
 /// `LABEL@TEAM`.
 pub fn name_or_label(label: &str, team: &str) -> String {
     [label, "@", team].concat()
+}
+
+/// Marks a name as one reading of a host.
+pub fn with_host_mark(name: &str) -> String {
+    [name, "@"].concat()
+}
+
+pub fn without_host_mark(name: &str) -> &str {
+    name.strip_suffix('@').unwrap_or(name)
+}
+
+/// Whether it is `NAME@`, which a new team can make ambiguous.
+pub fn is_admins_host(name: &str) -> bool {
+    name.ends_with('@') && !name.contains('.')
 }
 
 impl Row {

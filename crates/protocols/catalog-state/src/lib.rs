@@ -10,6 +10,7 @@ mod crashes;
 mod ends;
 mod entry;
 mod homes;
+mod hosts;
 pub mod hours;
 mod identity;
 mod keyring;

@@ -13,6 +13,7 @@ use tidewell_wire::team::{ListTeams, Team, Totals};
 pub use crate::audit::audit;
 pub use crate::crashes::{crashes, may_take_over};
 pub use crate::ends::ending;
+pub use crate::hosts::ambiguity;
 pub use crate::hours::usage;
 pub use crate::identity::{cluster, is_empty};
 pub use crate::keyring::{keyring, revocations};

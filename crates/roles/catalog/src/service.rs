@@ -104,7 +104,8 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
         })
         .call(|leader, request| async move { leader.leave_page_server(request).await })
         .call(|leader, Resolve(name)| async move {
-            leader.member.barrier.pass().await.map(|_| leader.resolve(&name))
+            leader.member.barrier.pass().await?;
+            leader.require_one_meaning(&name).map(|()| leader.resolve(&name))
         })
         .call(|leader, ReadOusted(id)| async move {
             leader.member.barrier.pass().await.map(|_| leader.ousted(&[id]))

@@ -165,6 +165,7 @@ impl From<CatalogError> for Failure {
         match error {
             CatalogError::Overloaded | CatalogError::Quota(_) => Self::overloaded(error, RETRY_AFTER_MS),
             CatalogError::Damaged(cause) => Self::damaged(cause),
+            CatalogError::AmbiguousHost(_) => Self::conflict("AMBIGUOUS_HOST", error),
             CatalogError::SetAside => Self::conflict("SET_ASIDE", error),
             CatalogError::NotLeader { .. }
             | CatalogError::Unavailable(_)

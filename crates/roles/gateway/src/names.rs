@@ -1,7 +1,7 @@
 //! The names of databases and teams.
 
 use tidewell_core::NAME_BYTES_MAX;
-use tidewell_wire::names::{join, name_in_label, name_or_label};
+use tidewell_wire::names::{join, name_in_label, name_or_label, with_host_mark};
 use tidewell_wire::row::Row;
 
 use crate::auth::Grant;
@@ -57,8 +57,11 @@ impl Grant {
     /// older program's hands, to which a name that ends in `-TEAM` is the whole label.
     pub fn full_name_of_host(&self, label: &str) -> Result<String> {
         match self.owner().and_then(|team| Some((name_in_label(label, team)?, team))) {
-            Some((name, _)) if self.scope().is_some() => self.full_name(name),
+            Some((name, _)) if self.scope().is_some() => Ok(with_host_mark(&self.full_name(name)?)),
             Some((name, team)) if check_name(name).is_ok() => Ok(name_or_label(label, team)),
+            None if *self == Self::Admin && label.contains('-') => {
+                Ok(with_host_mark(&self.full_name(label)?))
+            }
             _ => self.full_name(label),
         }
     }

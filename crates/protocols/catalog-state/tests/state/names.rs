@@ -58,6 +58,35 @@ fn a_stored_command_still_needs_its_name_to_be_free_in_the_cluster() {
 }
 
 #[test]
+fn a_host_that_could_mean_two_databases_is_refused_whatever_other_teams_create() {
+    let mut catalog = Catalog::with_two_mains();
+    for (id, name, team) in [(3, "shop-red.blue", "blue"), (4, "main-red", "red"), (5, "bank-red.red", "red")]
+    {
+        catalog.ok(create_in(DatabaseId(id), name, team));
+    }
+    let asked = [
+        "shop-red@",
+        "main-red@",
+        "main.red@",
+        "bank-red@",
+        "my-shop@",
+        "shop.red@",
+        "main.blue@",
+        "a-@",
+        "main-red",
+    ];
+    let refused = |catalog: &Catalog| {
+        Vec::from_iter(asked.into_iter().filter(|it| read::ambiguity(&catalog.table, it).is_some()))
+    };
+    assert_eq!(refused(&catalog), asked[..3]);
+    for (id, name, team) in [(6, "shop.red", "red"), (7, "bank.blue", "blue"), (8, "main-blue.red", "red")] {
+        catalog.ok(create_in(DatabaseId(id), name, team));
+    }
+    assert_eq!(refused(&catalog), asked[..3]);
+    assert!(read::ambiguity(&catalog.table, asked[0]).unwrap().ends_with("/db/shop.red/ or /db/shop-red/"));
+}
+
+#[test]
 fn two_of_a_teams_databases_get_no_host_in_common() {
     let mut catalog = Catalog::with_two_mains();
     catalog.ok(create_in(DatabaseId(3), "shop-red.red", "red"));

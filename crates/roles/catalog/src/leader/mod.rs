@@ -213,6 +213,7 @@ impl Leader {
         want: Want,
         gateway: Option<&NodeName>,
     ) -> Answer<Result<Option<Placement>, DatabaseId>> {
+        self.require_one_meaning(name)?;
         let mut desk = self.desk.lock();
         match self.member.state.read(|table| read::lookup(table, name)) {
             None => Ok(Ok(None)),
@@ -249,6 +250,11 @@ impl Leader {
         let page_server = page_server.ok_or_else(|| none("page server"))?;
         let naming = self.naming(desk, entry.row.id);
         Ok(Placement { row: entry.row, compute, page_server, storage_room, naming })
+    }
+
+    pub fn require_one_meaning(&self, name: &str) -> Answer<()> {
+        let reason = self.member.state.read(|table| read::ambiguity(table, name));
+        reason.map(CatalogError::AmbiguousHost).map_or(Ok(()), Err)
     }
 
     pub fn resolve(&self, name: &str) -> Option<(Row, Naming)> {

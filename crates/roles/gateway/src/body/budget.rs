@@ -124,7 +124,11 @@ impl Bodies {
     /// The token's team pays. A database that has none, or that the admin asks for, has a share of its own.
     pub fn payer(&self, to: Destination) -> Payer {
         let team = to.grant.owner();
-        Payer(Some(if team.is_some() { TeamId::of(team) } else { TeamId::alone_named(to.name) }))
+        Payer(Some(if team.is_some() {
+            TeamId::of(team)
+        } else {
+            TeamId::alone_named(tidewell_wire::names::without_host_mark(to.name))
+        }))
     }
 
     /// Pays for something large.

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use tidewell_core::{DatabaseId, Timestamp};
-use tidewell_wire::names::Naming;
+use tidewell_wire::names::{Naming, without_host_mark};
 
 use crate::auth::{Grant, Tenancy};
 use crate::failure::{Failure, Result};
@@ -86,7 +86,7 @@ impl Tenure {
 impl Destination<'_> {
     /// Whether the request may go to the database that now has its name.
     pub fn check(&self, tenancy: &Tenancy, tenure: &Tenure) -> Result<()> {
-        let name = self.name;
+        let name = without_host_mark(self.name);
         self.grant.check(name, tenancy)?;
         let is_another = match self.meant {
             Meant::Exactly(id) => Some(id != tenancy.database),

@@ -14,13 +14,13 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
-use tidewell_core::NodeName;
+use tidewell_core::{DatabaseId, NodeName};
 use tidewell_node::Node;
 use tidewell_wire::catalog::{self, Answer, CatalogError, Placement};
 use tidewell_wire::compute::Target;
 use tidewell_wire::fleet::Role;
 use tidewell_wire::fleet::UNSETTLED_ROUTE_LASTS;
-use tidewell_wire::names::{FindAwake, Resolve};
+use tidewell_wire::names::{FindAwake, Resolve, is_admins_host, with_host_mark, without_host_mark};
 use tidewell_wire::row::Row;
 use tokio::sync::OnceCell;
 use tokio::time::{sleep, timeout};
@@ -58,6 +58,7 @@ pub struct Routes {
     peeks: Peeks,
     primaries: Cache<String, Arc<Route>>,
     replicas: Cache<String, Arc<Route>>,
+    admins_hosts: Cache<String, DatabaseId>,
     flights: Mutex<HashMap<Key, Weak<Flight>>>,
 }
 
@@ -90,6 +91,7 @@ impl Routes {
             peeks: Peeks::start(node.clone()),
             primaries: Cache::new(PRIMARIES_CACHED_MAX),
             replicas: Cache::new(REPLICAS_CACHED_MAX),
+            admins_hosts: Cache::new(PRIMARIES_CACHED_MAX),
             flights: Mutex::default(),
             metrics,
             node,
@@ -109,7 +111,8 @@ impl Routes {
             view.has_slow_link_to(compute)
                 || view.fleet.nodes.get(compute).is_some_and(|node| !node.takes_work())
         };
-        (!route.computes.names().any(is_unsettled) || Instant::now() < route.fresh_until).then_some(route)
+        let may_change = is_admins_host(to.name) || route.computes.names().any(is_unsettled);
+        (!may_change || Instant::now() < route.fresh_until).then_some(route)
     }
 
     pub fn remember(&self, to: Destination, route: Arc<Route>) {
@@ -121,7 +124,7 @@ impl Routes {
     }
 
     pub fn forget_database(&self, row: &Row) {
-        for name in row.names() {
+        for name in row.names().into_iter().flat_map(|name| [with_host_mark(&name), name]) {
             self.primaries.remove(&name);
             self.replicas.remove(&name);
         }
@@ -185,8 +188,14 @@ impl Routes {
     }
 
     async fn ask_computes(&self, to: Destination<'_>) -> Option<Arc<Route>> {
-        let (fleet, question) =
-            (self.node.view().fleet.clone(), FindAwake { name: to.name.to_owned(), replica: to.replica });
+        let (fleet, question) = (
+            self.node.view().fleet.clone(),
+            FindAwake { name: without_host_mark(to.name).to_owned(), replica: to.replica },
+        );
+        // A compute knows no teams, so the admin's host goes on meaning only what the catalog last said.
+        let is_meant = |route: &Route| {
+            !is_admins_host(to.name) || self.admins_hosts.get(to.name) == Some(route.tenancy.database)
+        };
         // It learns the cluster's time from the catalog.
         let has_clock = !self.node.fleet().nodes.is_empty();
         let ask = |compute: &NodeName| {
@@ -200,7 +209,7 @@ impl Routes {
         let computes = fleet.nodes.values().filter(|node| node.alive && node.info.role == Role::Compute);
         let mut answers: FuturesUnordered<_> = computes.map(|node| ask(&node.info.name)).collect();
         loop {
-            if let Some(route) = answers.next().await?.filter(|route| route.admits(to)) {
+            if let Some(route) = answers.next().await?.filter(|route| route.admits(to) && is_meant(route)) {
                 return Some(route);
             }
         }
@@ -270,6 +279,9 @@ impl Routes {
         let asked = Instant::now();
         let placement = self.node.catalog.call(&route).await?;
         Ok(placement.map(|placement| {
+            if is_admins_host(to.name) {
+                self.admins_hosts.insert(to.name.to_owned(), placement.row.id);
+            }
             let route = self.route(&placement, to.replica, asked);
             (placement, route)
         }))

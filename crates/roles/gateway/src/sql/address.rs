@@ -182,7 +182,7 @@ impl Address {
                     "the token is for the database `{name}`, but the URL names {asked:?}"
                 )))
             }
-            (Some(name), Grant::Admin) => parse_name(name).map(|_| name),
+            (Some(name), Grant::Admin) if !self.is_host => parse_name(name).map(|_| name),
             (Some(_), _) if let Some(full) = self.full_name.get() => Ok(full),
             (Some(asked), _) => {
                 let full = self

@@ -7,6 +7,7 @@
 use bytes::Bytes;
 use tidewell_hrana::{Dialect, Mark, to_json};
 use tidewell_wire::baton::Baton;
+use tidewell_wire::names::without_host_mark;
 
 use super::address::Address;
 use super::forward::Answer;
@@ -55,7 +56,8 @@ pub fn direct(gateway: &Gateway, address: &Address, (root, name): (&str, &str), 
     }
     let Some(at) = start.windows(NO_BASE_URL.len()).position(|window| window == NO_BASE_URL) else { return };
     let mark = mark.map(segment);
-    let segments = [Some("db"), Some(name), address.replica.then_some("replica"), mark.as_deref()];
+    let segments =
+        [Some("db"), Some(without_host_mark(name)), address.replica.then_some("replica"), mark.as_deref()];
     let url = segments.into_iter().flatten().fold(format!("{root}/"), |url, segment| url + segment + "/");
     let (key, rest) = (&start[..at + NO_BASE_URL.len() - "null".len()], &start[at + NO_BASE_URL.len()..]);
     answer.replace_start(Bytes::from([key, &to_json(&url), rest].concat()));

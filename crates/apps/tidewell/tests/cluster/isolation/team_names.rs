@@ -67,13 +67,16 @@ async fn no_name_or_host_reaches_another_teams_database_even_after_a_rebuild() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the admin reached another team's database")]
 async fn the_admins_token_reaches_no_other_team_at_a_databases_hostname() {
     let cluster = start(&[]).await;
     let [_, blue] = two_mains(&cluster).await;
     blue.create("main-red").await.run("CREATE TABLE t AS SELECT 'blue' AS x").await;
-    let holder = at_host(&cluster.api(), "main-red").await;
-    assert_ne!(holder, Ok("blue".into()), "the admin reached another team's database");
+    blue.create("my-shop").await.run("CREATE TABLE t AS SELECT 'blue' AS x").await;
+    let admin = cluster.api();
+    assert_eq!(status(&admin, "main-red").await, 200);
+    assert_eq!(at_host(&admin, "main-red").await, Err(409), "the admin reached another team's database");
+    assert_eq!(at_host(&blue, "main-red").await.unwrap(), "blue");
+    assert_eq!(at_host(&admin, "my-shop").await.unwrap(), "blue");
 }
 
 #[tokio::test]
