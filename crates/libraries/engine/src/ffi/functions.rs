@@ -53,9 +53,10 @@ pub(super) fn register(handle: &Handle) -> Result<(), SqliteError> {
         // Only now, since this reads the schema, which may use the others.
         // SAFETY: the connection is open.
         unsafe { super::snippet::install(handle.db)? };
-        // After `snippet`, which needs a function that this takes away, and before our own module.
+        // After `snippet`, which needs a function that this takes away, and before our own modules.
         super::sandbox::apply(&to)?;
         super::vector::register_table(handle)?;
+        super::extras::register_series(&to)?;
         super::data_version::register(&to)
     };
     all().or_else(|code| handle.check(code))
@@ -124,6 +125,7 @@ pub fn add_functions(connection: &rusqlite::Connection) -> rusqlite::Result<()> 
     let to = Registry(unsafe { connection.handle() });
     register_additions(&to)
         .and_then(|()| super::sandbox::apply(&to))
+        .and_then(|()| super::extras::register_series(&to))
         .map_err(|code| rusqlite::Error::SqliteFailure(sys::Error::new(code), None))
 }
 
@@ -134,6 +136,7 @@ fn register_additions(to: &Registry) -> Result<(), c_int> {
         unsafe { to.create(name, 0, 0, &(), uuid)? };
     }
     super::math::register(to)?;
+    super::extras::register(to)?;
     super::vector::register_functions(to)?;
     super::regexp::register(to)
 }
@@ -244,7 +247,7 @@ unsafe extern "C" fn uuid(context: Context, _: c_int, _: Arguments) {
 
 /// # Safety
 /// `context` is live.
-unsafe fn fill_randomly(context: Context, bytes: &mut [u8]) {
+pub(super) unsafe fn fill_randomly(context: Context, bytes: &mut [u8]) {
     // SAFETY: the caller's promise.
     match unsafe { own_handle(context) } {
         Some(handle) => handle.hooks.random.borrow().fill(bytes),

@@ -5,10 +5,12 @@
 #![allow(unsafe_code)]
 
 mod allocator;
+mod call;
 mod codes;
 pub mod crash;
 mod data_version;
 mod digits;
+mod extras;
 pub mod fiber;
 mod functions;
 mod handle;

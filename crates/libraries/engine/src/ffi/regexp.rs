@@ -1,13 +1,18 @@
-//! `text REGEXP pattern`, by automata, so that no pattern takes exponential time.
+//! `text REGEXP pattern` and sqlean's functions of patterns, by automata, so that none takes exponential time.
 
-use std::ffi::{c_int, c_void};
+use std::ffi::{CStr, c_int};
 
-use regex_automata::Input;
 use regex_automata::meta::{Cache, Regex};
+use regex_automata::nfa::thompson::WhichCaptures;
+use regex_automata::util::interpolate;
+use regex_automata::util::iter::Searcher;
+use regex_automata::{Input, PatternID};
 
-use super::functions::{Arguments, Context, Registry, may_begin};
-use super::{fiber, lossy, slice_of, sys};
+use super::call::{Answer, Call, Scalar, create};
+use super::functions::Registry;
+use super::{SqliteError, fiber, lossy, sys};
 use crate::budget::Reservation;
+use crate::vector::refusal;
 
 const PATTERN_BYTES_MAX: usize = 8 << 10;
 const PROGRAM_BYTES_MAX: usize = 4 << 20;
@@ -15,91 +20,114 @@ const CACHE_BYTES: usize = 256 << 10;
 /// A search takes at worst the product of the program's size and the text's, and can't be interrupted.
 const WORK_MAX: u64 = 1 << 37;
 
+static FUNCTIONS: [(&CStr, c_int, Scalar); 4] = [
+    (c"regexp", 2, |call| finds(call, 1, 0)),
+    (c"regexp_like", 2, |call| finds(call, 0, 1)),
+    (c"regexp_substr", 2, first_match),
+    (c"regexp_replace", 3, replace),
+];
+
 /// SQLite keeps this beside a constant pattern for as long as the statement runs.
 struct Matcher {
     regex: Regex,
     cache: Cache,
+    /// That of its program, once for each group, since a search may keep every group's place in every state.
+    size: usize,
     _memory: Option<Reservation>,
 }
 
-enum Refusal {
-    NoMemory,
-    Message(String),
-}
-
 impl Matcher {
-    fn new(pattern: &[u8]) -> Result<Self, Refusal> {
+    fn new(pattern: &[u8], groups: WhichCaptures) -> Result<Self, SqliteError> {
         if pattern.len() > PATTERN_BYTES_MAX {
-            return Err(Refusal::Message(format!("a REGEXP pattern may have {PATTERN_BYTES_MAX} bytes")));
+            return Err(refusal(format!("a REGEXP pattern may have {PATTERN_BYTES_MAX} bytes")));
         }
         let config =
             Regex::config().nfa_size_limit(Some(PROGRAM_BYTES_MAX)).hybrid_cache_capacity(CACHE_BYTES);
-        // Groups capture nothing here, and would each cost memory in every state.
-        let config = config.which_captures(regex_automata::nfa::thompson::WhichCaptures::Implicit);
+        let config = config.which_captures(groups);
         let regex = Regex::builder().configure(config).build(&lossy(pattern)).map_err(|error| {
             let cause = error.syntax_error().map_or("it is too complex".to_owned(), ToString::to_string);
-            Refusal::Message(format!("the REGEXP pattern is not valid: {cause}"))
+            refusal(format!("the REGEXP pattern is not valid: {cause}"))
         })?;
-        let mut memory = fiber::budget().map(Reservation::new);
-        let bytes = 2 * (regex.memory_usage() + CACHE_BYTES);
-        if !memory.as_mut().is_none_or(|memory| memory.resize(bytes)) {
-            return Err(Refusal::NoMemory);
+        let (mut memory, size) =
+            (fiber::budget().map(Reservation::new), regex.memory_usage() * regex.captures_len());
+        if !memory.as_mut().is_none_or(|memory| memory.resize(2 * (size + CACHE_BYTES))) {
+            return Err(SqliteError::out_of_memory());
         }
-        Ok(Self { cache: regex.create_cache(), regex, _memory: memory })
-    }
-
-    fn finds(&mut self, text: &[u8]) -> Result<bool, Refusal> {
-        if self.regex.memory_usage() as u64 * text.len() as u64 > WORK_MAX {
-            return Err(Refusal::Message(
-                "the REGEXP pattern is too complex for a text this long".to_owned(),
-            ));
-        }
-        Ok(self.regex.search_half_with(&mut self.cache, &Input::new(text).earliest(true)).is_some())
+        Ok(Self { cache: regex.create_cache(), regex, size, _memory: memory })
     }
 }
 
 pub(super) fn register(to: &Registry) -> Result<(), c_int> {
-    // SAFETY: `call` takes two arguments, and no data.
-    unsafe { to.create(c"regexp", 2, sys::SQLITE_DETERMINISTIC, &(), call) }
+    FUNCTIONS
+        .iter()
+        .try_for_each(|(name, arity, function)| create(to, name, *arity, sys::SQLITE_DETERMINISTIC, function))
 }
 
-unsafe extern "C" fn call(context: Context, _: c_int, arguments: Arguments) {
-    // SAFETY: SQLite passes a live context and two arguments, each converted once. Only this function sets the first
-    // one's auxiliary data, and it doesn't touch a matcher after handing it over. SQLite copies the message.
-    unsafe {
-        let values = [*arguments, *arguments.add(1)];
-        if values.iter().any(|value| sys::sqlite3_value_type(*value) == sys::SQLITE_NULL) {
-            return;
+/// Lets `work` search `text` for the pattern that is the argument `at`.
+fn search<'a>(
+    call: &mut Call<'a>,
+    (text, at): (&[u8], usize),
+    groups: WhichCaptures,
+    work: impl FnOnce(&mut Call<'a>, &mut Matcher) -> Result<Answer<'a>, SqliteError>,
+) -> Result<Answer<'a>, SqliteError> {
+    let pattern = call.bytes(at)?;
+    // Any pattern can compile to the largest program, which takes a while in itself.
+    call.begin(PROGRAM_BYTES_MAX as u64 + text.len() as u64 * pattern.len() as u64)?;
+    let bounded = |call: &mut Call<'a>, matcher: &mut Matcher| {
+        if matcher.size as u64 * text.len() as u64 > WORK_MAX {
+            return Err(refusal("the REGEXP pattern is too complex for a text this long"));
         }
-        let [Some(pattern), Some(text)] = values.map(|value| {
-            let start = sys::sqlite3_value_text(value);
-            (!start.is_null()).then(|| slice_of(start.cast(), sys::sqlite3_value_bytes(value)))
-        }) else {
-            return sys::sqlite3_result_error_nomem(context);
-        };
-        // Any pattern can compile to the largest program, which takes a while in itself.
-        if !may_begin(context, PROGRAM_BYTES_MAX as u64 + text.len() as u64 * pattern.len() as u64) {
-            return;
-        }
-        let found = match sys::sqlite3_get_auxdata(context, 0).cast::<Matcher>().as_mut() {
-            Some(matcher) => matcher.finds(text),
-            None => Matcher::new(pattern).and_then(|mut matcher| {
-                let found = matcher.finds(text);
-                sys::sqlite3_set_auxdata(context, 0, Box::into_raw(Box::new(matcher)).cast(), Some(free));
-                found
-            }),
-        };
-        match found {
-            Ok(found) => sys::sqlite3_result_int(context, found.into()),
-            Err(Refusal::NoMemory) => sys::sqlite3_result_error_nomem(context),
-            Err(Refusal::Message(message)) => {
-                sys::sqlite3_result_error(context, message.as_ptr().cast(), message.len() as c_int)
-            }
-        }
+        work(call, matcher)
+    };
+    call.with_kept(at, || Matcher::new(pattern, groups), bounded)
+}
+
+fn finds<'a>(call: &mut Call<'a>, text: usize, pattern: usize) -> Result<Answer<'a>, SqliteError> {
+    let text = call.bytes(text)?;
+    search(call, (text, pattern), WhichCaptures::Implicit, |_, Matcher { regex, cache, .. }| {
+        Ok(Answer::Integer(regex.search_half_with(cache, &Input::new(text).earliest(true)).is_some().into()))
+    })
+}
+
+fn first_match<'a>(call: &mut Call<'a>) -> Result<Answer<'a>, SqliteError> {
+    let text = call.bytes(0)?;
+    search(call, (text, 1), WhichCaptures::Implicit, |_, Matcher { regex, cache, .. }| {
+        let found = regex.search_with(cache, &Input::new(text));
+        Ok(found.map_or(Answer::Null, |found| Answer::Text(text[found.range()].into())))
+    })
+}
+
+fn replace<'a>(call: &mut Call<'a>) -> Result<Answer<'a>, SqliteError> {
+    let (text, replacement) = (call.bytes(0)?, call.bytes(2)?);
+    if replacement.len() > PATTERN_BYTES_MAX {
+        return Err(refusal(format!("a replacement may have {PATTERN_BYTES_MAX} bytes")));
     }
-}
-
-unsafe extern "C" fn free(matcher: *mut c_void) {
-    // SAFETY: `call` made this pointer from a box, and SQLite frees it once.
-    drop(unsafe { Box::from_raw(matcher.cast::<Matcher>()) });
+    let groups = if replacement.contains(&b'$') { WhichCaptures::All } else { WhichCaptures::Implicit };
+    search(call, (text, 1), groups, |call, Matcher { regex, cache, .. }| {
+        let (mut searcher, mut groups) = (Searcher::new(Input::new(text)), regex.create_captures());
+        let (mut replaced, mut end) = (Vec::new(), 0);
+        while let Some(found) = searcher.advance(|input| {
+            regex.search_captures_with(cache, input, &mut groups);
+            Ok(groups.get_match())
+        }) {
+            // Each search may go through all that is left.
+            call.begin((text.len() + replacement.len()) as u64 * 1024)?;
+            replaced.extend(&text[end..found.start()]);
+            let mut room = Ok(());
+            let add_group = |group, replaced: &mut Vec<u8>| {
+                let group = groups.get_group(group).map_or(&[][..], |span| &text[span.range()]);
+                match call.make_room(replaced.len() + group.len()) {
+                    Ok(()) => replaced.extend(group),
+                    refused => room = refused,
+                }
+            };
+            let number_of = |name: &str| groups.group_info().to_index(PatternID::ZERO, name);
+            interpolate::bytes(replacement, add_group, number_of, &mut replaced);
+            room.and_then(|()| call.make_room(replaced.len()))?;
+            end = found.end();
+        }
+        call.make_room(replaced.len() + text.len() - end)?;
+        replaced.extend(&text[end..]);
+        Ok(Answer::Text(replaced.into()))
+    })
 }

@@ -140,11 +140,17 @@ unsafe extern "C" fn full_name(
 }
 
 unsafe extern "C" fn current_time(_: *mut sys::sqlite3_vfs, julian_ms: *mut i64) -> c_int {
-    const UNIX_EPOCH_JULIAN_MS: i64 = 210_866_760_000_000;
-    let since_epoch = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
     // SAFETY: the output is writable.
-    unsafe { julian_ms.write(fiber::read_time(UNIX_EPOCH_JULIAN_MS + since_epoch.as_millis() as i64)) };
+    unsafe { julian_ms.write(UNIX_EPOCH_JULIAN_MS + statement_unix_ms()) };
     sys::SQLITE_OK
+}
+
+const UNIX_EPOCH_JULIAN_MS: i64 = 210_866_760_000_000;
+
+/// The present time, or in a replay the one that the statement had at first.
+pub(super) fn statement_unix_ms() -> i64 {
+    let since_epoch = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+    fiber::read_time(UNIX_EPOCH_JULIAN_MS + since_epoch.as_millis() as i64) - UNIX_EPOCH_JULIAN_MS
 }
 
 /// # Safety

@@ -13,8 +13,8 @@ const FUNCTIONS: [&str; 6] = [
      soundex sqlite_compileoption_get sqlite_compileoption_used sqlite_source_id sqlite_version substr substring subtype
      total_changes trim typeof unhex unicode unistr unistr_quote unlikely upper zeroblob",
     // Aggregates and windows.
-    "avg count cume_dist dense_rank first_value group_concat lag last_value lead nth_value ntile percent_rank rank
-     row_number string_agg sum total",
+    "avg count cume_dist dense_rank first_value group_concat lag last_value lead median nth_value ntile percent_rank
+     percentile percentile_cont percentile_disc rank row_number string_agg sum total",
     // Dates.
     "current_date current_time current_timestamp date datetime julianday strftime time timediff unixepoch",
     // JSON.

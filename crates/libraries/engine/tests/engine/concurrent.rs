@@ -84,6 +84,7 @@ async fn concurrent_transactions_write_side_by_side_and_keep_what_they_were_told
             "WITH one AS (SELECT 1) INSERT INTO main.job AS j (v, id) VALUES ((SELECT * FROM one), NULL)",
         ),
         ("named", "INSERT INTO named VALUES (uuid4(), 4)"),
+        ("named", "INSERT INTO named VALUES (uuid7(), 7)"),
         ("named", "insert into \"NAMED\" (v) values (5) on conflict do nothing"),
     ];
     let (mut streams, mut told) = (Vec::new(), Vec::new());

@@ -9,6 +9,7 @@ mod crowds;
 mod data_version;
 mod differential;
 mod digits;
+mod extras;
 mod following;
 mod giving_way;
 mod host;

@@ -1,0 +1,128 @@
+//! The functions that Turso's users expect.
+
+use std::time::Duration;
+
+use tidewell_hrana::{Stmt, code};
+
+use crate::host::{Client, TestDb};
+
+#[tokio::test]
+async fn scalars_give_known_answers() {
+    let mut stream = TestDb::new("SELECT 1").await.stream();
+    for (call, expected) in [
+        ("encode(md5('abc'), 'hex')", "900150983cd24fb0d6963f7d28e17f72"),
+        ("hex(sha1(x''))", "DA39A3EE5E6B4B0D3255BFEF95601890AFD80709"),
+        ("hex(substr(sha256('abc'), 1, 8)), sha256(12) = sha256('12')", "BA7816BF8F01CFEA|1"),
+        ("hex(substr(sha384('abc'), 1, 4)), hex(substr(sha512('abc'), 1, 4))", "CB00753F|DDAF35A1"),
+        ("encode('hello', 'base64'), encode('hello', 'base32'), encode('a é/~', 'url')", "aGVsbG8=|NBSWY3DP|a%20%C3%A9%2F~"),
+        ("concat(decode('aGk=', 'base64'), decode('4a4B', 'hex'), decode('%C3%A9', 'url'))", "hiJKé"),
+        ("quote(encode('', 'hex')), quote(decode('', 'hex')), quote(md5(NULL))", "''|X''|NULL"),
+        ("levenshtein('kitten', 'sitting'), levenshtein('é', 'e'), levenshtein('', 'ab')", "3|1|2"),
+        ("text_split('a, b, c', ', ', 2), split_part('a,b,c', ',', -1), text_split('a', ',', 2)", "b|c|"),
+        ("text_split('ab', '', 1), text_split('a', ',', -9223372036854775808)", "ab|"),
+        ("uuid_str(uuid_blob('{A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11}'))", "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11"),
+        ("quote(uuid_str('sixteen letters!')), substr(uuid7(), 15, 1), uuid7() = uuid7()", "NULL|7|0"),
+        ("replace(substr(uuid7(), 1, 13), '-', '') BETWEEN printf('%012x', unixepoch('now', '-1 hour') * 1000)
+            AND printf('%012x', unixepoch('now', '+1 hour') * 1000)", "1"),
+        (r"regexp_replace('in 2021 and 2022', '\d\d(\d\d)', '''$1'), regexp_replace('éa', '', '-')", "in '21 and '22|-é-a-"),
+        (r"regexp_substr('a12b3', '\d+'), quote(regexp_substr('a', 'b')), regexp_like('abc', '^a')", "12|NULL|1"),
+    ] {
+        assert_eq!(stream.ok(&format!("SELECT {call}")).await, expected, "{call}");
+    }
+    for (call, cause) in [
+        ("encode('a', 'rot13')", "unknown encoding 'rot13'"),
+        ("decode('a!', 'hex')", "not hex"),
+        ("text_split('a', ',', 0)", "counted from 1"),
+        ("levenshtein(x'ff', 'a')", "UTF-8"),
+        ("levenshtein(hex(zeroblob(1e5)), hex(zeroblob(1e5)))", "too long"),
+        ("regexp_replace('a', '(', '')", "not valid"),
+        ("percentile(1, 101)", "not between"),
+        ("* FROM generate_series", "first argument"),
+    ] {
+        let message = stream.run(Stmt::new(format!("SELECT {call}"))).await.expect_err(call).message;
+        assert!(message.contains(cause), "{call}: {message}");
+    }
+}
+
+#[tokio::test]
+async fn series_and_their_statistics() {
+    let mut stream = TestDb::new("SELECT 1").await.stream();
+    for (from, expected) in [
+        ("(1, 3)", "1;2;3"),
+        ("(10, 1, -4)", "10;6;2"),
+        ("(1, 10, -1)", ""),
+        ("(3, 1)", ""),
+        ("(1, NULL)", ""),
+        ("(1.0, '2', 0)", "1;2"),
+        ("(5) LIMIT 2", "5;6"),
+        ("(1, 9, 4) ORDER BY value DESC", "9;5;1"),
+        ("(-7) WHERE step = 3 AND value > -4.5 AND value < 5", "-4;-1;2"),
+        ("(9, -9e18, -3) WHERE value BETWEEN -1 AND 7", "6;3;0"),
+        ("(0, 9e18, 2) WHERE value IN (7, 8000000000000)", "8000000000000"),
+        ("(9223372036854775806, 9223372036854775807)", "9223372036854775806;9223372036854775807"),
+        ("(9223372036854775807, -9223372036854775808, -9223372036854775808)", "9223372036854775807;-1"),
+        ("(1, a.value) AS b, generate_series(1, 2) AS a", "1|1;1|2;2|2"),
+    ] {
+        assert_eq!(stream.ok(&format!("SELECT * FROM generate_series{from}")).await, expected, "{from}");
+    }
+    let all = "SELECT median(v), percentile(v, 25), percentile_cont(v, 0.75), percentile_disc(v, 0.5) = 2,
+            var_pop(v + 1e9), round(variance(v), 3), round(stddev(v), 3), round(stddev_pop(v), 3)
+        FROM (SELECT nullif(value, 5) AS v FROM generate_series(5, 1, -1))";
+    assert_eq!(
+        stream.ok(all).await,
+        "Float(2.5)|Float(1.75)|Float(3.25)|1|Float(1.25)|Float(1.667)|Float(1.291)|Float(1.118)"
+    );
+    assert_eq!(stream.ok("SELECT coalesce(stddev(1), var_pop(NULL), median(NULL), 'none')").await, "none");
+    let moving = "SELECT median(-value) OVER (ROWS 1 PRECEDING) + 0.25 FROM generate_series(1, 3)";
+    assert_eq!(stream.ok(moving).await, "Float(-0.75);Float(-1.25);Float(-2.25)");
+}
+
+#[tokio::test]
+async fn a_schema_may_have_their_names_and_use_them() {
+    let db = TestDb::new(
+        "CREATE VIEW three AS SELECT value FROM generate_series(1, 3);
+         CREATE TABLE median (md5, sha256 AS (sha256(md5)), uuid7 DEFAULT (uuid7()));
+         CREATE INDEX encode ON median (md5(md5)); INSERT INTO median (md5) SELECT * FROM three; DROP VIEW three;
+         CREATE TABLE generate_series (stddev); INSERT INTO generate_series VALUES ('mine')",
+    )
+    .await;
+    let sql =
+        "SELECT stddev, median(md5) = 2, count(DISTINCT uuid7), count(sha256) FROM generate_series, median";
+    assert_eq!(db.stream().ok(sql).await, "mine|1|3|3");
+    assert_eq!(db.stream().ok("PRAGMA integrity_check").await, "ok");
+}
+
+/// An order in which SQLite's quicksort always takes the second lowest value for its pivot.
+fn worst_order(count: usize) -> Vec<usize> {
+    let (mut places, mut values): (Vec<_>, _) = ((0..count).collect(), vec![0; count]);
+    (0..count).step_by(2).for_each(|start| places.swap(start + 1, start.midpoint(count)));
+    places.into_iter().enumerate().for_each(|(value, place)| values[place] = value);
+    values
+}
+
+/// Each would take a hundred times as long at least.
+#[tokio::test]
+async fn they_end_at_the_time_limit() {
+    let db = TestDb::with("SELECT 1", |config| config.statement_time_max = Duration::from_millis(500)).await;
+    for sql in [
+        "SELECT count(*) FROM generate_series(1, 9e18)",
+        "SELECT regexp_replace(printf('%.*c', 2000000, 'A'), '.*[^A-Z]|[A-Z]', '')",
+        &format!("SELECT percentile(value, 100) FROM json_each('{:?}')", worst_order(800_000)),
+    ] {
+        assert_eq!(db.stream().fails(sql).await, code::SQLITE_INTERRUPT, "{sql:.80}");
+    }
+}
+
+#[tokio::test]
+async fn their_memory_is_charged() {
+    let db = TestDb::with("SELECT 1", |config| config.database_memory_bytes_max = 8 << 20).await;
+    for sql in [
+        "SELECT median(value) FROM generate_series(1, 9e18)",
+        "SELECT regexp_replace(hex(zeroblob(1e6)), '', hex(zeroblob(4000)))",
+        "SELECT regexp_replace(hex(zeroblob(1e6)), '.+', replace(hex(zeroblob(2000)), '0', '$0'))",
+        "SELECT regexp_replace('a', replace(hex(zeroblob(1000)), '0', '(a?)'), '$1')",
+    ] {
+        assert_eq!(db.stream().fails(sql).await, code::SQLITE_NOMEM, "{sql}");
+        assert!(db.database.memory_bytes() < 1 << 20);
+    }
+}
