@@ -235,12 +235,28 @@ async fn hot_writers_count_their_bytes_and_check_their_rows() {
     let hot = "hot --databases 1 --size-mb 1 --warm-up 0.1 --seconds 0.2 --flat-out 0.1 --wakes 0 --rows";
     for rows in ["inserts", "mixed", "blobs"] {
         let figures = load(&*Mock::start(Flaw::None).await, &format!("{hot} {rows}")).await.unwrap();
-        for line in ["\ncommit: n ", "\nbytes per byte of rows: ", "\none database flat out: MB/s "] {
+        for line in [
+            "\ncommit: n ",
+            "\nupload lag, first half: n 1 ",
+            "\nbytes per byte of rows: ",
+            "\none database flat out: MB/s ",
+        ] {
             assert!(figures.contains(line), "{line} is not in {figures}");
         }
     }
     let complaints = load(&*Mock::start(Flaw::WrongText).await, &format!("{hot} inserts")).await.unwrap_err();
     assert!(complaints.contains("wrong answer"), "{complaints}");
+}
+
+#[tokio::test]
+async fn hot_writers_are_shared_out_among_shards() {
+    let (mock, dir) = (Mock::start(Flaw::None).await, tempfile::tempdir().unwrap());
+    let files = [0, 1].map(|shard| dir.path().join(format!("{shard}.json")).display().to_string());
+    let hot = "hot --databases 2 --size-mb 1 --warm-up 0 --seconds 0.2 --flat-out 0 --run one";
+    let [first, second] = [0, 1].map(|shard| format!("{hot} --shard {shard}/2 --json {}", files[shard]));
+    tokio::try_join!(load(&mock, &first), load(&mock, &second)).unwrap();
+    let figures = load(&mock, &format!("merge {}", files.join(" "))).await.unwrap();
+    assert!(figures.contains("upload lag, first half: n 2 "), "{figures}");
 }
 
 #[tokio::test]

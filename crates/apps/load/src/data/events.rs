@@ -147,8 +147,8 @@ impl Events {
         Batch { inserted: end..state.live.end, revised, deleted: start..state.live.start, bytes }
     }
 
-    /// Commits about this many bytes of rows, and gives how many it was.
-    pub async fn write(&self, database: &Database, bytes_wanted: u64) -> Result<u64> {
+    /// Commits about this many bytes of rows, and gives the commit's position and how many it was.
+    pub async fn write(&self, database: &Database, bytes_wanted: u64) -> Result<(u64, u64)> {
         let Batch { inserted, revised, deleted, bytes } = self.next_batch(bytes_wanted);
         let mut work = Vec::new();
         for rows in inserted.clone().collect::<Vec<_>>().chunks(self.rows_a_statement) {
@@ -173,7 +173,7 @@ impl Events {
             let quarter = inserted.start..inserted.start + (inserted.end - inserted.start) / 4;
             self.state.lock().to_revise.push_back(quarter);
         }
-        Ok(bytes)
+        Ok((answer.position, bytes))
     }
 
     /// Reads a random row through its UUID, as likely a new one as an imported one. No write may be under way.

@@ -175,7 +175,9 @@ async fn list(mock: Shared, query: Query<HashMap<String, String>>) -> Json<Value
 
 async fn sizes(mock: Shared, Path(name): Path<String>) -> Json<Value> {
     let bytes = mock.path(&name).metadata().unwrap().len();
-    Json(json!({"size_bytes": bytes, "stored_bytes": bytes, "bytes_written": bytes, "term": 1}))
+    Json(
+        json!({"size_bytes": bytes, "stored_bytes": bytes, "bytes_written": bytes, "term": 1, "uploaded_position": 0}),
+    )
 }
 
 async fn set_faults(mock: Shared, Json(changes): Json<HashMap<String, Value>>) {

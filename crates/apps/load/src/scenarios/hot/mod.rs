@@ -3,6 +3,8 @@
 //! Costs are counted after a warm-up, so the uploads that a period puts off are balanced by those that it inherits. They are
 //! given again with the final suspend, which pays for both and for settling the database.
 
+mod lag;
+
 use std::{
     sync::{
         Arc,
@@ -12,8 +14,9 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 
+use self::lag::Unuploaded;
 use super::{Bench, churn::count_rounds, crowd::Crowd, fresh_name, positive, seconds};
 use crate::{
     client::hrana::Database,
@@ -29,6 +32,7 @@ const BYTES_PER_S: f64 = 2e6;
 const COLD_TIME: Duration = Duration::from_secs(15);
 /// How many commits one database's application has under way at most.
 const CONNECTIONS: usize = 32;
+const COPIES_AT_ONCE: usize = 8;
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 enum Rows {
@@ -72,6 +76,9 @@ pub struct Options {
     /// How many cold wakes of it are then timed
     #[arg(long, default_value_t = 10)]
     wakes: u32,
+    /// How many databases are read back at once, by each shard, at the end
+    #[arg(long, default_value_t = 4, value_parser = positive())]
+    checks_at_once: u64,
 }
 
 #[derive(Clone)]
@@ -85,6 +92,7 @@ struct Writer {
     database: Database,
     contents: Contents,
     written_bytes: Arc<AtomicU64>,
+    unuploaded: Arc<Unuploaded>,
 }
 
 impl Writer {
@@ -96,10 +104,11 @@ impl Writer {
     }
 
     async fn commit(&self, bytes: u64) -> Result<()> {
-        let bytes = match &self.contents {
+        let (position, bytes) = match &self.contents {
             Contents::Events(events) => events.write(&self.database, bytes).await?,
-            Contents::Blobs(ledger) => ledger.work(&mut self.database.clone()).await.map(|_| bytes)?,
+            Contents::Blobs(ledger) => (ledger.work(&mut self.database.clone()).await?.position, bytes),
         };
+        self.unuploaded.add(position, Instant::now());
         self.written_bytes.fetch_add(bytes, Relaxed);
         Ok(())
     }
@@ -134,9 +143,15 @@ impl Writer {
 }
 
 async fn create(options: &Options, bench: &Bench) -> Result<Vec<Writer>> {
-    let writer = |database, contents| Writer { database, contents, written_bytes: Arc::default() };
+    let writer = |database, contents| Writer {
+        database,
+        contents,
+        written_bytes: Arc::default(),
+        unuploaded: Arc::default(),
+    };
+    let count = bench.plan.shard.share(options.databases as usize);
     if options.rows == Rows::Blobs {
-        let crowd = Crowd::create(bench, options.databases as usize, 1000, Work::Bulk).await?;
+        let crowd = Crowd::create(bench, count, 1000, Work::Bulk).await?;
         let members = crowd.members.iter().cloned();
         return Ok(members.map(|(database, ledger)| writer(database, Contents::Blobs(ledger))).collect());
     }
@@ -147,19 +162,19 @@ async fn create(options: &Options, bench: &Bench) -> Result<Vec<Writer>> {
         has_feeds: options.rows == Rows::Feeds,
     };
     let template = format!("template-{}", table.name());
-    if !admin.names(&template).await?.contains(&template) {
+    if bench.plan.shard.index == 0 && !admin.names(&template).await?.contains(&template) {
         bench.say(format!("importing {template}"));
         let file = Arc::new(tokio::task::spawn_blocking(move || table.file()).await??);
         admin.import_body(&template, reqwest::Body::wrap_stream(file.clone().pieces()), file.bytes).await?;
     }
-    let mut writers = Vec::new();
-    for _ in 0..options.databases {
+    bench.meet().await?;
+    let copy = async |_| {
         let name = fresh_name("events");
         admin.copy(&name, &template).await?;
         let events = Events::new(table, options.rows == Rows::Mixed, options.rows_a_statement as usize);
-        writers.push(writer(bench.cluster.database(&name), Contents::Events(events.into())));
-    }
-    Ok(writers)
+        Ok(writer(bench.cluster.database(&name), Contents::Events(events.into())))
+    };
+    stream::iter(0..count).map(copy).buffered(COPIES_AT_ONCE).try_collect().await
 }
 
 /// The sum of some counters over the nodes of one role.
@@ -175,7 +190,8 @@ async fn counted(bench: &Bench, role: &str, names: &[&str]) -> Result<f64> {
 
 pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
     let (admin, store, report) = (&bench.cluster.admin, &bench.cluster.store, &bench.report);
-    ensure!(store.is_known(), "this benchmark needs the stand-in store: give --store-url");
+    let shard = bench.plan.shard;
+    ensure!(options.databases >= shard.count as u64, "each shard needs a database: raise --databases");
     let writers = &create(options, bench).await?;
     let suspend = async |evict| {
         for_each(writers, 512, async |writer| admin.suspend(&writer.database.name, evict).await).await
@@ -193,25 +209,45 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
 
     bench.say("starting from cold");
     suspend(true).await?;
+    bench.meet().await?;
     steady(options.warm_up, ["cold commit, first 15 s", "cold commit, from 15 s"]).await?;
 
     bench.say("measuring");
     take_bytes();
-    let before = counters().await?;
-    steady(options.seconds, ["commit"; 2]).await?;
-    let (after, bytes) = (counters().await?, take_bytes());
+    let (before, start) = (counters().await?, Instant::now());
+    let writing = bench.watching_logs(steady(options.seconds, ["commit"; 2]));
+    tokio::join!(writing, lag::watch(bench, writers, options.seconds)).0?;
+    let own_bytes = take_bytes();
+    report.total("throughput", "row MB/s", own_bytes / 1e6 / start.elapsed().as_secs_f64());
+    // The counters are the whole cluster's.
+    let (after, bytes) = (counters().await?, own_bytes / writers.len() as f64 * options.databases as f64);
     let (used, mb) = (after.1.since(before.1), bytes / 1e6);
-    after.0.since(&before.0).scaled(1e3 / mb).report(report, "CPU ms per MB of rows");
-    report.figure("bytes per byte of rows", "on log disks", (after.2 - before.2) / bytes);
-    report.figure("bytes per byte of rows", "uploaded", used.bytes_in / bytes);
-    report.figure("bytes per byte of rows", "downloaded", used.bytes_out / bytes);
-    report.figure("per MB of rows", "PUTs", used.put / mb);
-    report.figure("per MB of rows", "pages that computes fetched", (after.3 - before.3) / mb);
-
+    bench.meet().await?;
+    let start = Instant::now();
     suspend(false).await?;
+    report.figure("with the final suspend", "seconds that it took", start.elapsed().as_secs_f64());
+    bench.meet().await?;
     let settled = counters().await?;
-    report.figure("with the final suspend", "CPU ms per MB", settled.0.since(&before.0).total() * 1e3 / mb);
-    report.figure("with the final suspend", "uploaded per byte", settled.1.since(before.1).bytes_in / bytes);
+    if !bench.cluster.nodes()?.is_empty() {
+        after.0.since(&before.0).scaled(1e3 / mb).report(report, "CPU ms per MB of rows");
+        report.figure("bytes per byte of rows", "on log disks", (after.2 - before.2) / bytes);
+        report.figure("per MB of rows", "pages that computes fetched", (after.3 - before.3) / mb);
+        report.figure(
+            "with the final suspend",
+            "CPU ms per MB",
+            settled.0.since(&before.0).total() * 1e3 / mb,
+        );
+    }
+    if store.is_known() {
+        report.figure("bytes per byte of rows", "uploaded", used.bytes_in / bytes);
+        report.figure("bytes per byte of rows", "downloaded", used.bytes_out / bytes);
+        report.figure("per MB of rows", "PUTs", used.put / mb);
+        report.figure(
+            "with the final suspend",
+            "uploaded per byte",
+            settled.1.since(before.1).bytes_in / bytes,
+        );
+    }
 
     let first = &writers[0];
     for (figure, path, field) in
@@ -220,7 +256,7 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
         let bytes = admin.number(&format!("databases/{}{path}", first.database.name), field).await?;
         report.figure("one database afterwards, MB", figure, bytes / 1e6);
     }
-    if !options.flat_out.is_zero() {
+    if shard.index == 0 && !options.flat_out.is_zero() {
         bench.say("writing flat out");
         let start = Instant::now();
         let client = |_| tokio::spawn(first.clone().flat_out(start + options.flat_out));
@@ -229,15 +265,19 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
     }
     bench.report_peak_memory()?;
 
-    if let (Contents::Events(events), 1..) = (&first.contents, options.wakes) {
+    if let (Contents::Events(events), 1..) = (&first.contents, options.wakes)
+        && shard.count == 1
+        && store.is_known()
+    {
         bench.say("waking it");
         let read = async || events.read_any(&first.database).await;
         count_rounds(bench, &first.database, ("cold wake afterwards", "index"), options.wakes, read).await?;
     }
+    bench.meet().await?;
     bench.say("checking every commit from cold");
     let _fast = bench.fast_store().await?;
     suspend(true).await?;
-    for_each(writers, 4, async |Writer { database, contents, .. }| {
+    for_each(writers, options.checks_at_once as usize, async |Writer { database, contents, .. }| {
         match contents {
             Contents::Events(events) => events.audit(database).await?,
             Contents::Blobs(ledger) => ledger.audit(&mut database.clone()).await?,
