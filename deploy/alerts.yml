@@ -27,7 +27,12 @@ groups:
         expr: tidewell_page_stopped_databases > 0
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.instance }} has a database that is stopped, since no log node has one of its commits. Its log names it."
+          summary: "{{ $labels.instance }} has a database that is stopped, since one of its commits or objects is lost. Its log names it."
+      - alert: TidewellStoreLostAnObject
+        expr: tidewell_page_objects_put_back_total > 0
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} has put back an object that the store lost. Run tidewell check to find any others."
       - alert: TidewellUploadsFailing
         expr: sum(rate(tidewell_page_upload_failures_total[5m])) > 0.1 or max(tidewell_page_failing_databases) > 0
         for: 10m

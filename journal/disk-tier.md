@@ -91,7 +91,7 @@ Signposts stay. Roles that didn't change took 19% more CPU, which is the machine
 - With a head from the tier, a sweep for strays could have deleted older objects after the store had lost that head. It now needs the head in its listing.
 - After a rebuild from an old bucket, a database whose head the store had lost took commits, since the tier still had that head. The fault run found it. Each entry now has the catalog's era, and a server uses none until it has heard the present one.
 
-## Open: the tier hides a pack that the store has lost
+## The tier hid a pack that the store has lost
 
 One object of an idle 6 MB database was deleted from the store, and the page server and the computes were restarted.
 
@@ -100,9 +100,19 @@ One object of an idle 6 MB database was deleted from the store, and the page ser
 | the head | every statement gives `DAMAGED` | commits succeed, and the next head makes the present rows whole again |
 | the pack | a commit to its rows gives `DAMAGED`, unless a compute still has them | that commit and its checkpoint succeed. After an eviction the rows give `DAMAGED` |
 
-In both versions `tidewell check` names the object, and a copy is refused. No fix has been tried.
+In both versions `tidewell check` names the object, and a copy is refused.
 Asking the store before a commit would put its wait back into each wake. Dropping what a listing lacks would destroy the last copy.
-The likeliest design lists a database's keys behind its wake, uploads a missing object again if the tier has all of it, and otherwise refuses commits.
+So a wake that finds old entries lists its keys beside its reads, uploads a missing object again if the tier has all of it, and otherwise refuses commits.
+
+| question | chosen | not chosen, and why |
+| --- | --- | --- |
+| what is asked | one listing for each owner of packs | A `HEAD` at each object's first hit is cheaper, but every write that reached a new pack would wait for the store |
+| how the compute hears | a flag on each reply of pages, which stays with its cached pages | A call before every first commit would make a new database's commit need its page server. A flag that ended with the wake let the next wake commit from the compute's cache |
+| a commit in the wake's first moments | waits for the listing | Acknowledging it leaves the first test's loss, if the tier goes before the upload ends |
+| a template's branches | share a listing for 5 s, which is renewed at half of that | One each would add a round to every branch's first write |
+
+The price is that a plain suspend's next wake, if it writes at once, commits after one round of the store. 3674eee took two once its memory had turned over, and none before.
+A loss within 5 s of a fetch, or during a wake, is found at the next listing. Memory hid as much in 3674eee.
 
 ## A storm on a quiet machine
 

@@ -58,7 +58,7 @@ The next design to try is residency by band: an application with ordered keys ne
 - A deletion was told only to the home and the last page server, and another kept the bytes.
 - `warm` answered at once for a database without a head, and did nothing for it.
 
-## Open: `warm` can report false damage
+## `warm` reported false damage
 
 Seed 771100835 of the simulator, at cc729ec, got `DAMAGED` from `warm` on a slow store with a grace of 100 ms. Every other promise held.
-A later head had probably replaced the missing object. Reads confirm a missing object against the catalog's present head before they call it damage, and `warm` should too.
+A later head had probably replaced the missing object. Reads confirm a missing object against the catalog's present head before they call it damage, and now `warm` and the copier do too.

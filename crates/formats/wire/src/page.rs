@@ -122,7 +122,13 @@ pub struct Pages {
     pub pages: Vec<(PageNo, Position, Bytes)>,
     /// Pages that weren't asked for, each with the committed position at which it was read.
     pub onward: Vec<(PageNo, Position, Bytes)>,
+    /// The server's disk may have the only copy of some of the database's pages, so ask [`Vouch`] before a commit.
+    pub is_in_doubt: bool,
 }
+
+/// Answers once the store is known to have the objects that the server's disk has of a database.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Vouch(pub DatabaseId);
 
 /// The page count at a position, which a take-over and a replica start from.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -226,6 +232,7 @@ pub struct WakeRoom {
 
 crate::calls! {
     0x0330: RoomForWakes => WakeRoom;
+    0x032c: Vouch => Result<(), PageError>;
     0x0322: EndWake => ();
     0x032a: ReadPlaybook => Bytes;
     0x0300: Prepare => ();

@@ -32,6 +32,7 @@ pub use fork::{Import, branch, copy_to};
 pub use large::LargeWriter;
 pub use lesson::Lesson;
 pub use loans::loans;
+pub use multipart::put_back;
 pub use scan::to_spool;
 pub use signposts::SignpostWriter;
 pub use spool::Spool;

@@ -50,6 +50,30 @@ pub(crate) async fn end_parts(store: &Store, key: &str, upload: &str, parts: Vec
     store.delete(vec![marker(key)]).await
 }
 
+/// Uploads an object that the store has lost from the tier. Gives false if the tier lacks any of it.
+pub async fn put_back(store: &Store, key: &str, length: u64) -> Result<bool> {
+    let Some(tier) = store.tier().filter(|tier| tier.has(key, 0..length)) else { return Ok(false) };
+    let read = async |start: u64| {
+        let part = tier.get(key, start..length.min(start + PART_BYTES as u64)).await;
+        part.ok_or_else(|| Error::Unavailable("the page server's disk has failed a read".into()))
+    };
+    if length <= PART_BYTES as u64 {
+        return store.put(key, read(0).await?).await.map(|()| true);
+    }
+    let (upload, mut parts) = (begin_parts(store, key).await?, Vec::new());
+    let send = async {
+        for start in (0..length).step_by(PART_BYTES) {
+            parts.push(put_part(store, key, &upload, parts.len(), vec![read(start).await?]).await?);
+        }
+        end_parts(store, key, &upload, parts).await
+    };
+    let sent = send.await;
+    if sent.is_err() {
+        delete_listed(store, vec![marker(key)]).await.ok();
+    }
+    sent.map(|()| true)
+}
+
 /// Deletes keys that a listing gave, and aborts the multipart uploads that any of them mark.
 pub(crate) async fn delete_listed(store: &Store, keys: Vec<String>) -> Result<()> {
     for marker in &keys {

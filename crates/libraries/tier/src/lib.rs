@@ -341,6 +341,18 @@ impl Tier {
         index.protected.users_of(index.of_database(database).map(|(_, entry)| entry.object))
     }
 
+    /// When it last took any of the bytes that it has of an object. The store had the object just before.
+    pub fn last_kept_at(&self, key: &str) -> Option<Timestamp> {
+        let object = Object::of(key)?;
+        self.shared.state.lock().index.last_kept_at(object)
+    }
+
+    /// Says whether the store has lost an object. Room is never made by evicting what is left of such a one.
+    pub fn set_last_copy(&self, key: &str, is_last: bool) {
+        let copies = &mut self.shared.state.lock().index.last_copies;
+        Object::of(key).map(|object| if is_last { copies.insert(object) } else { copies.remove(&object) });
+    }
+
     /// Drops an object that has been deleted.
     pub fn forget(&self, key: &str) {
         self.forget_range(key, 0..u32::MAX.into());

@@ -23,6 +23,7 @@ use crate::memory::Share;
 use crate::schedule::Demands;
 use crate::server::Server;
 use crate::station::Station;
+use crate::vouching::{self, Verdict};
 use crate::{ingest, keeper::RETRY_PAUSE};
 
 /// A read of an old position holds it for at least this long, and at most twice as long.
@@ -55,6 +56,7 @@ pub struct Database {
     load_is_awaited: Notify,
     pub share: Share,
     pub pupil: Pupil,
+    pub verdict: Verdict,
     /// Those that have outlasted a call, by their restores' pins.
     pub rehearsals: Mutex<HashMap<PinId, Rehearsal>>,
     notes: Mutex<Notes>,
@@ -94,6 +96,7 @@ impl Database {
             load_is_awaited: Notify::new(),
             share: server.memory.share(),
             pupil: server.lessons.pupil(),
+            verdict: Verdict::default(),
             rehearsals: Default::default(),
             notes: Mutex::new(Notes { demands, wanted, holds, period_began: Instant::now(), upload_failure }),
         });
@@ -135,6 +138,7 @@ impl Database {
                     // Each of these ends only if the row has a head that this copy wasn't made from.
                     tokio::select! {
                         _ = &mut ingest => {}
+                        never = vouching::watch(&server, &self, &loaded.timeline) => never,
                         () = keep => {
                             ingest.abort();
                             ingest.await.ok();

@@ -26,6 +26,7 @@ mod server;
 mod station;
 mod survey;
 mod turns;
+mod vouching;
 
 use tidewell_core::{Guide, TreeShape};
 use tidewell_node::{Node, NodeArgs};

@@ -27,6 +27,7 @@ pub struct Metrics {
     pub failing_databases: Gauge,
     pub stopped_databases: Gauge,
     pub objects_deleted: Counter,
+    pub objects_put_back: Counter,
     pub loads: RecentTimes,
     window_bytes: Gauge,
     in_flight_bytes: Gauge,
@@ -69,13 +70,17 @@ impl Metrics {
             uploads_waiting: registry
                 .gauge("page_uploads_waiting", "Uploads and deletions that wait for a turn at the store"),
             stopped_databases: registry
-                .gauge("page_stopped_databases", "Databases that are stopped for a lost commit"),
+                .gauge("page_stopped_databases", "Databases that are stopped for a lost commit or object"),
             failing_databases: registry.gauge(
                 "page_failing_databases",
                 "Databases with commits to upload, whose last try failed for want of an answer",
             ),
             objects_deleted: registry
                 .counter("page_objects_deleted", "Garbage and strays deleted from the store"),
+            objects_put_back: registry.counter(
+                "page_objects_put_back",
+                "Objects that the store lost, and got back from the disk tier",
+            ),
             loads: RecentTimes::new(
                 registry
                     .seconds("page_load_seconds", "Time from a database's assignment until it can be read"),

@@ -99,7 +99,8 @@ async fn serve(
             continue;
         }
         unsent -= pages.len();
-        replies.send(&Ok(Pages { database: database.id, pages, onward: Vec::new() }));
+        let is_in_doubt = database.verdict.is_in_doubt();
+        replies.send(&Ok(Pages { database: database.id, pages, onward: Vec::new(), is_in_doubt }));
         if unsent > 0 {
             tokio::task::yield_now().await;
         }

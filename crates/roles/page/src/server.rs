@@ -31,6 +31,7 @@ use crate::memory::Memory;
 use crate::metrics::Metrics;
 use crate::residency::{self, Residents};
 use crate::turns::Turns;
+use crate::vouching::Listings;
 use crate::{Options, pages, reads, schedule};
 
 const RELEASES_REMEMBERED: usize = 8192;
@@ -49,6 +50,7 @@ pub struct Server {
     pub store: Store,
     pub tier: Arc<Tier>,
     pub lessons: Lessons,
+    pub listings: Listings,
     pub residents: Residents,
     pub memory: Memory,
     pub metrics: Metrics,
@@ -92,6 +94,7 @@ impl Server {
             store: Store::new(client, limits).with_tier(tier.clone()),
             tier,
             lessons: Lessons::default(),
+            listings: Listings::new(),
             residents: Residents::new(&node.metrics),
             memory: Memory::new(ingest_bytes as usize),
             metrics: Metrics::new(&node.metrics),
@@ -123,6 +126,7 @@ impl Server {
             .call(self.handler(crate::history::rehearse_restore))
             .call(self.handler(lessons::end_wake))
             .call(self.handler(crate::purges::evict))
+            .call(self.handler(crate::vouching::vouch))
             .call(self.handler(crate::playbooks::read))
             .notice({
                 let server = self.clone();
@@ -192,7 +196,7 @@ impl Server {
         loop {
             let all = self.all_attached();
             self.metrics.failing_databases.set(all.iter().filter(is_failing).count() as i64);
-            let stopped = all.into_iter().filter(|database| database.row().extras.lost.is_some());
+            let stopped = all.into_iter().filter(|it| it.row().extras.lost.is_some() || it.verdict.is_loss());
             self.metrics.stopped_databases.set(stopped.count() as i64);
             tokio::time::sleep(COUNT_FAILING_EVERY).await;
         }

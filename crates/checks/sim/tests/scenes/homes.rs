@@ -1,11 +1,13 @@
 //! Residents and their homes, through restarts, drains and deaths.
 
+use object_store::ObjectStoreExt;
+use object_store::path::Path as Key;
 use serde_json::{Value, json};
 use tidewell_faults::lab::{Lab, NodeId};
 use tidewell_faults::{patiently, sleep_ms};
 use tidewell_testkit::Api;
 
-use crate::{api, stage};
+use crate::{api, keys, stage};
 
 const NAME: &str = "shop";
 const USED: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
@@ -70,6 +72,16 @@ impl Shop<'_> {
 
     async fn warm(&self) -> NodeId {
         self.node(&self.api.post(&format!("databases/{NAME}/warm"), json!({})).await["home"])
+    }
+
+    async fn objects(&self) -> Vec<(Key, Vec<u8>)> {
+        let mut objects = Vec::new();
+        for key in keys(self.lab, &format!("db/{}", self.api.show(NAME).await["id"].as_str().unwrap())).await
+        {
+            let bytes = self.lab.bucket().get(&key).await.unwrap().bytes().await.unwrap();
+            objects.push((key, bytes.into()));
+        }
+        objects
     }
 
     fn node(&self, name: &Value) -> NodeId {
@@ -249,5 +261,41 @@ fn a_warming_that_an_eviction_cuts_short_leaves_nothing_on_a_disk() {
             sleep_ms(3000).await;
             shop.until_no_disk_has_it().await;
         }
+    });
+}
+
+#[test]
+fn a_warming_whose_head_is_replaced_and_deleted_under_it_reports_no_damage() {
+    play(PATIENT, async |shop| {
+        let (lab, path) = (shop.lab, format!("databases/{NAME}/warm"));
+        let has_root = |(_, bytes): &(Key, Vec<u8>)| bytes.windows(4).any(|it| it == b"TWhd");
+        let heads: Vec<_> = shop.objects().await.into_iter().filter(has_root).collect();
+        lab.store_faults(json!({"latency_ms": [900, 900], "error_rate": 0.0})).await;
+        let replace = async {
+            let home = shop.node(&shop.until(|it| it["home"].is_string()).await["home"]);
+            shop.api.post(&format!("nodes/{}/drain", lab.names(&[home])), json!({})).await;
+            lab.store_faults(json!({"latency_ms": [0, 0]})).await;
+            shop.api.database(NAME).run("UPDATE a SET pad = 0 WHERE id = 1").await;
+            shop.api.suspend(NAME).await;
+            for (head, _) in heads {
+                lab.bucket().delete(&head).await.unwrap();
+            }
+        };
+        tokio::join!(shop.api.post(&path, json!({})), replace);
+    });
+}
+
+#[test]
+fn a_resident_puts_back_what_the_store_has_lost_without_holding_up_a_read() {
+    play(PATIENT, async |shop| {
+        let (lab, home) = (shop.lab, shop.warm().await);
+        let (pack, _) = shop.objects().await.into_iter().max_by_key(|(_, bytes)| bytes.len()).unwrap();
+        lab.bucket().delete(&pack).await.unwrap();
+        sleep_ms(6000).await;
+        shop.needs_no_store(&[200]).await;
+        shop.api.database(NAME).run("UPDATE a SET pad = 0 WHERE id = 200").await;
+        assert_eq!(lab.metric(home, "tidewell_page_objects_put_back_total").await, Some(1.0));
+        shop.api.evict(NAME).await;
+        shop.read(200).await;
     });
 }

@@ -43,6 +43,8 @@ pub struct Index {
     queue: VecDeque<(Slot, Entry)>,
     pub unwritten_bytes: u64,
     pub protected: Protected,
+    /// Objects that the store has lost. The hand passes over these too.
+    pub last_copies: HashSet<Object>,
     pub era: Option<u64>,
 }
 
@@ -252,6 +254,7 @@ impl Index {
             passed_over += 1;
             if let Some((entry, credit)) = &mut self.slots[self.hand]
                 && !(spares_protected && self.protected.has(&entry.object))
+                && !(spares_protected && self.last_copies.contains(&entry.object))
             {
                 passed_over = 0;
                 match credit {
@@ -276,6 +279,10 @@ impl Index {
     pub fn remove_range(&mut self, object: Object, range: Range<u32>) {
         let slots: Vec<_> = self.overlapping(object, range).collect();
         slots.into_iter().for_each(|slot| self.remove(slot));
+    }
+
+    pub fn last_kept_at(&self, object: Object) -> Option<Timestamp> {
+        self.overlapping(object, 0..u32::MAX).map(|slot| self.entry(slot).kept_at).max()
     }
 
     pub fn of_database(&self, database: DatabaseId) -> impl Iterator<Item = (Slot, &Entry)> {

@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 use tidewell_core::{PageNo, Position, ReadClass};
 use tidewell_net::{CallError, Link};
 use tidewell_wire::compute::ComputeError;
-use tidewell_wire::page::{self, PageError, ReadPages};
+use tidewell_wire::page::{self, PageError, ReadPages, Vouch};
 use tokio::sync::SetOnce;
 use tokio::time::timeout;
 
@@ -110,6 +110,16 @@ impl Pages {
         }
     }
 
+    /// Waits until the pages that a commit builds on are known to be in the store, and not just on a page server's disk.
+    pub async fn require_stored(&self) -> Result<(), ComputeError> {
+        if self.versions().is_in_doubt() {
+            let request = Vouch(self.claim.database());
+            Box::pin(server::ask(&self.claim, &request)).await.map_err(server::refusal)?;
+            self.versions().set_doubt(false);
+        }
+        Ok(())
+    }
+
     /// Makes one call, and takes in its replies.
     async fn receive(
         &self,
@@ -155,6 +165,7 @@ impl Pages {
         unasked.extend(reply.onward.iter().map(|&(page, ..)| page).take(room));
         drop(unasked);
         let (mut fetching, mut versions) = (self.fetching.lock(), self.versions());
+        versions.set_doubt(reply.is_in_doubt);
         for (page, at, image) in
             reply.onward.iter().filter(|(.., image)| image.len() == self.page_size.bytes())
         {

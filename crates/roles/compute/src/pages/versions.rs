@@ -119,6 +119,14 @@ impl Versions {
         self.recent_bytes
     }
 
+    pub fn is_in_doubt(&self) -> bool {
+        self.resident.is_in_doubt
+    }
+
+    pub fn set_doubt(&mut self, is_in_doubt: bool) {
+        self.resident.is_in_doubt = is_in_doubt;
+    }
+
     /// Takes a snapshot at the tip, until [`Versions::close`].
     pub fn open(&mut self) -> Snapshot {
         match self.snapshots.back_mut() {

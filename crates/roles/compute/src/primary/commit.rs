@@ -43,6 +43,7 @@ impl Turn {
         let pages = &self.primary.pages;
         let base = pages.versions().tip();
         assert_eq!(commit.base, base.position, "a transaction commits on the tip");
+        pages.require_stored().await?;
         self.resize(base.page_count, commit.page_count).await?;
         let blank = self.blank_record(commit.page_count);
         let encoded = match commit.bytes() {

@@ -10,12 +10,14 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt};
 use tidewell_core::{DatabaseId, ReadClass};
 use tidewell_layer_reader::{Head, Holdings, Store};
+use tidewell_wire::page::PageError;
 use tidewell_wire::row::Row;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::{Copying, moves};
-use crate::keeper::{RETRY_PAUSE, chore_error};
+use crate::damage::judge_by_row;
+use crate::keeper::RETRY_PAUSE;
 use crate::server::Server;
 
 const HELPING_BYTES: u64 = 512 << 20;
@@ -109,29 +111,37 @@ async fn attend(server: &Server, id: DatabaseId, task: Task) {
             residents.metrics.copy_failures.inc();
             let copy = state.copies.entry(id).or_insert(Copying::new(bytes));
             copy.retry_at = Instant::now() + RETRY_PAUSE * (1 << copy.failures.min(DOUBLINGS_MAX));
-            (copy.failure, copy.failures) = (Some(chore_error(error)), copy.failures.saturating_add(1));
+            (copy.failure, copy.failures) = (Some(error), copy.failures.saturating_add(1));
         }
     }
 }
 
-async fn visit(server: &Server, id: DatabaseId, task: Task) -> anyhow::Result<()> {
-    let Server { residents, tier, .. } = server;
-    let Some(row) = server.node.catalog.row(id).await? else {
-        residents.forget(tier, id);
+async fn visit(server: &Server, id: DatabaseId, task: Task) -> Result<(), PageError> {
+    let row = server.node.catalog.row(id).await;
+    let Some(row) = row.map_err(|error| PageError::Unavailable(error.to_string()))? else {
+        server.residents.forget(&server.tier, id);
         return Ok(());
     };
+    match visit_row(server, &row, task).await {
+        Ok(()) => Ok(()),
+        Err(error) => Err(judge_by_row(server, &row, error).await),
+    }
+}
+
+async fn visit_row(server: &Server, row: &Row, task: Task) -> anyhow::Result<()> {
+    let (Server { residents, tier, .. }, id) = (server, row.id);
     let (is_candidate, is_arriving) = {
         let state = &mut *residents.state.lock();
-        state.check(server, &row);
+        state.check(server, row);
         let Some(standing) = state.ranking.databases.get(&id) else { return Ok(()) };
         (standing.is_candidate() && tier.capacity() > 0, state.arriving.contains_key(&id))
     };
     if !is_arriving {
-        moves::become_home(server, &row).await?;
+        moves::become_home(server, row).await?;
     }
     let mut lacking = Vec::new();
     if is_candidate {
-        let holdings = survey(server, &row).await?;
+        let holdings = survey(server, row).await?;
         lacking = reckon(server, id, &holdings);
         if task == Task::Copying {
             let before = bytes_of(&lacking);
@@ -145,7 +155,7 @@ async fn visit(server: &Server, id: DatabaseId, task: Task) -> anyhow::Result<()
         }
     }
     if is_arriving && lacking.is_empty() {
-        moves::become_home(server, &row).await?;
+        moves::become_home(server, row).await?;
     }
     Ok(())
 }

@@ -12,6 +12,7 @@ use tokio::time::Instant;
 use super::copier::{bytes_of, reckon, survey};
 use super::moves::become_home;
 use super::ranking::Standing;
+use crate::damage::judge_by_row;
 use crate::keeper::chore_error;
 use crate::server::Server;
 
@@ -57,7 +58,10 @@ pub async fn warm(server: Arc<Server>, Warm(id): Warm) -> Result<(), WarmError> 
         server.store.evict_unless_used(id);
         return Err(PageError::NotHere.into());
     }
-    let holdings = holdings.map_err(chore_error)?;
+    let holdings = match holdings {
+        Ok(holdings) => holdings,
+        Err(error) => return Err(judge_by_row(&server, &row, error).await.into()),
+    };
     let (bytes, lacking_bytes) = (holdings.bytes(), bytes_of(&holdings.lacking(tier)));
     {
         let state = &mut *residents.state.lock();

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use nix::sys::stat::Mode;
 use object_store::ObjectStoreExt;
+use object_store::path::Path;
 use serde_json::json;
 use tidewell_testkit::{Cluster, eventually};
 
@@ -14,8 +15,13 @@ const PAGE: &str = "page-1";
 const ROWS: u64 = 6000;
 
 async fn with_shop() -> Cluster {
-    let cluster = start(&["--page-servers", "1", "--node-option", "page=--disk-cache-mb=100"]).await;
-    cluster.api().import("shop", random_file(ROWS)).await.unwrap();
+    with_rows(ROWS, &[]).await
+}
+
+async fn with_rows(rows: u64, flags: &[&str]) -> Cluster {
+    let cluster =
+        start(&[&["--page-servers", "1", "--node-option", "page=--disk-cache-mb=100"], flags].concat()).await;
+    cluster.api().import("shop", random_file(rows)).await.unwrap();
     cluster
 }
 
@@ -33,12 +39,15 @@ async fn scan(cluster: &Cluster, name: &str) -> u64 {
 
 /// Waits until the index on disk lists all that the tier holds.
 async fn settle(cluster: &Cluster) {
+    settle_over(cluster, ROWS * 1000).await;
+}
+
+async fn settle_over(cluster: &Cluster, bytes: u64) {
     eventually("the tier is written", async || {
         let index = std::fs::read(file(cluster, "index")).unwrap();
         let lengths = index.chunks(64).map(|record| u32::from_le_bytes(record[32..36].try_into().unwrap()));
         let listed: u64 = lengths.map(|length| u64::from(length).div_ceil(4088) * 4096).sum();
-        listed > ROWS * 1000
-            && cluster.metric(PAGE, "tidewell_page_disk_cache_bytes").await == Some(listed as f64)
+        listed > bytes && cluster.metric(PAGE, "tidewell_page_disk_cache_bytes").await == Some(listed as f64)
     })
     .await;
 }
@@ -96,22 +105,51 @@ async fn reads_go_to_the_store_while_the_cache_disk_hangs() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "an acknowledged commit can't be read")]
 async fn no_commit_rests_on_a_pack_that_only_the_tier_has() {
-    let mut cluster = with_shop().await;
-    scan(&cluster, "shop").await;
-    settle(&cluster).await;
-    cluster.crash().await;
-    cluster.start_again().await;
-    let pack = objects(&cluster, &id_of(&cluster, "shop").await).await.remove(0);
-    cluster.store().bucket().delete(&pack.location).await.unwrap();
+    // The larger pack goes back in parts.
+    for rows in [ROWS, 2 * ROWS] {
+        let mut cluster = with_rows(rows, &[]).await;
+        cluster.api().post("databases/shop/warm", json!({})).await;
+        settle(&cluster).await;
+        let (pack, bytes) = restart_and_lose_pack(&mut cluster).await;
+        cluster.api().database("shop").run("UPDATE t SET x = 1 WHERE rowid = 3000").await;
+        assert_eq!(cluster.metric(PAGE, "tidewell_page_objects_put_back_total").await, Some(1.0));
 
-    let shop = cluster.api().database("shop");
-    if shop.script("UPDATE t SET x = 1 WHERE rowid = 3000").await.is_ok() {
         cluster.crash().await;
         std::fs::remove_file(file(&cluster, "ranges")).unwrap();
         cluster.start_again().await;
-        let read = cluster.api().database("shop").script("SELECT x FROM t WHERE rowid = 3000").await;
-        read.expect("an acknowledged commit can't be read");
+        assert_eq!(cluster.api().database("shop").value("SELECT x FROM t WHERE rowid = 3000").await, 1);
+        assert!(cluster.store().bucket().get(&pack).await.unwrap().bytes().await.unwrap() == bytes);
     }
+}
+
+#[tokio::test]
+async fn commits_are_refused_while_the_tier_has_the_last_parts_of_a_pack() {
+    let mut cluster = with_rows(2 * ROWS, &["--computes", "1", "--node-option", "page=--warm-mb=0"]).await;
+    let (read, write) =
+        ("SELECT length(x) FROM t WHERE rowid = 3000", "UPDATE t SET x = 1 WHERE rowid = 3000");
+    cluster.api().database("shop").run(read).await;
+    cluster.api().suspend("shop").await;
+    settle_over(&cluster, 0).await;
+    let (pack, bytes) = restart_and_lose_pack(&mut cluster).await;
+    // The second wake finds its pages on the compute.
+    for _ in 0..2 {
+        let shop = cluster.api().database("shop");
+        assert_eq!(shop.value(read).await, 1000);
+        assert_eq!(shop.script(write).await.unwrap_err().code, "DAMAGED");
+        cluster.api().suspend("shop").await;
+    }
+    cluster.store().bucket().put(&pack, bytes.into()).await.unwrap();
+    cluster.api().database("shop").run(write).await;
+    cluster.api().evict("shop").await;
+    assert_eq!(cluster.api().database("shop").value(read).await, 1);
+}
+
+async fn restart_and_lose_pack(cluster: &mut Cluster) -> (Path, Vec<u8>) {
+    cluster.crash().await;
+    cluster.start_again().await;
+    let pack = objects(cluster, &id_of(cluster, "shop").await).await.remove(0).location;
+    let bytes = cluster.store().bucket().get(&pack).await.unwrap().bytes().await.unwrap();
+    cluster.store().bucket().delete(&pack).await.unwrap();
+    (pack, bytes.into())
 }

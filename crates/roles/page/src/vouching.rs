@@ -1,0 +1,191 @@
+//! Keeps commits from resting on an object that the store has lost, and that the tier goes on serving.
+//!
+//! If the tier has any of a waking database's objects from earlier, the store's keys are listed beside the wake. Reads
+//! never wait for that, and a commit waits only if it comes before the answer. A lost object is uploaded again if the tier
+//! has all of it. Otherwise commits are refused, and the tier keeps what is left.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use quick_cache::sync::Cache;
+use tidewell_core::{DatabaseId, Timestamp};
+use tidewell_layer_format::{Error, ObjectId, ObjectName, Result, prefix};
+use tidewell_layer_reader::Head;
+use tidewell_layer_writer::{Timeline, put_back};
+use tidewell_wire::page::{PageError, Vouch};
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, timeout};
+
+use crate::damage;
+use crate::database::Database;
+use crate::reads::{page_error, within};
+use crate::server::Server;
+
+/// The store's word counts for so long. It covers a wake's own fetches, and lets a template's branches share a listing.
+const FRESH_TIME: Duration = Duration::from_secs(5);
+/// While a database stays awake. After a failure the store is asked sooner, and at once for a commit.
+const ASK_EVERY: Duration = Duration::from_secs(15 * 60);
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(30);
+/// Short, so that a compute soon looks into whether the store is down.
+const PATIENCE: Duration = Duration::from_millis(2500);
+const LISTINGS_KEPT: usize = 256;
+
+/// The latest listings, by the database that owns the keys.
+pub struct Listings {
+    by_owner: Cache<DatabaseId, Arc<Lister>>,
+    started_at: Timestamp,
+}
+
+#[derive(Default)]
+struct Lister {
+    /// With the time at which it was asked for.
+    latest: Mutex<Option<(Instant, Arc<BTreeSet<ObjectId>>)>>,
+    turn: tokio::sync::Mutex<()>,
+}
+
+/// What came of the last look at one database's objects.
+#[derive(Default)]
+pub struct Verdict {
+    latest: watch::Sender<Option<Result<(), PageError>>>,
+    is_awaited: Notify,
+}
+
+/// An object that the tier has some of.
+struct Kept {
+    owner: DatabaseId,
+    id: ObjectId,
+    /// An earlier head's isn't known.
+    length: Option<u64>,
+}
+
+impl Listings {
+    pub fn new() -> Self {
+        Self { by_owner: Cache::new(LISTINGS_KEPT), started_at: Timestamp::now() }
+    }
+}
+
+impl Verdict {
+    pub fn is_in_doubt(&self) -> bool {
+        !matches!(*self.latest.borrow(), Some(Ok(())))
+    }
+
+    pub fn is_loss(&self) -> bool {
+        matches!(*self.latest.borrow(), Some(Err(PageError::Damaged(_))))
+    }
+}
+
+pub async fn vouch(server: Arc<Server>, Vouch(id): Vouch) -> Result<(), PageError> {
+    let work = async {
+        let database = server.find(id).await?;
+        let mut latest = database.verdict.latest.subscribe();
+        if !database.verdict.is_in_doubt() {
+            return Ok(());
+        }
+        database.applied(Default::default()).await?;
+        database.verdict.is_awaited.notify_waiters();
+        database.detached.run_until_cancelled(latest.changed()).await.ok_or(PageError::NotHere)?.ok();
+        latest.borrow().clone().expect("only a verdict changes it")
+    };
+    within(PATIENCE, &server, work).await
+}
+
+/// Runs for as long as the database is loaded.
+pub async fn watch(server: &Arc<Server>, database: &Database, timeline: &Timeline) -> ! {
+    loop {
+        let verdict = match timeline.head() {
+            Some(head) => Box::pin(look(server, database, head)).await,
+            None => Ok(()),
+        };
+        let pause = if verdict.is_ok() { ASK_EVERY } else { ASK_AGAIN_AFTER };
+        let awaited = database.verdict.is_awaited.notified();
+        database.verdict.latest.send_replace(Some(verdict));
+        timeout(pause, awaited).await.ok();
+    }
+}
+
+async fn look(server: &Arc<Server>, database: &Database, head: Head) -> Result<(), PageError> {
+    let object = Some(head.reference.object.clone());
+    let find = async {
+        let suspects = unlisted(server, kept_earlier(server, &head).await?, database.id, FRESH_TIME).await?;
+        unlisted(server, suspects, database.id, Duration::ZERO).await
+    };
+    let lost = match find.await {
+        Ok(lost) => lost,
+        Err(error) => return Err(damage::judge(server, database, object, error).await),
+    };
+    let mut verdict = Ok(());
+    for Kept { owner, id, length } in lost {
+        let key = id.key(owner);
+        let loss =
+            damage::judge(server, database, object.clone(), Error::Missing(ObjectName::of(&key))).await;
+        let PageError::Damaged(_) = loss else { return Err(loss) };
+        server.tier.set_last_copy(&key, true);
+        if let Some(length) = length
+            && put_back(&server.store, &key, length).await.map_err(page_error)?
+        {
+            tracing::error!(database = %database.id, key, "the store lost an object, which is back from the disk tier");
+            server.metrics.objects_put_back.inc();
+            server.tier.set_last_copy(&key, false);
+        } else {
+            if !database.verdict.is_loss() {
+                tracing::error!(database = %database.id, key, "the store has lost an object, of which the disk tier has the last parts");
+            }
+            verdict = Err(loss);
+        }
+    }
+    verdict
+}
+
+/// The objects that hold a head's present pages, and that the tier hasn't just had from the store.
+async fn kept_earlier(server: &Server, head: &Head) -> Result<Vec<Kept>> {
+    let (own, epoch) = (head.shelf.database, &head.root.epoch);
+    let reader = head.shelf.lazy_reader(epoch.snapshot).await?;
+    let heads = epoch.extents().map(|extent| (extent.owner, extent.object, None));
+    let packs = reader.snapshot.outline.packs.iter().map(|pack| (pack.owner, pack.id, Some(pack.length)));
+    let all = heads.chain(packs).chain([(None, head.root.id, Some(head.object_bytes()))]);
+    let all: BTreeMap<_, _> = all.map(|(owner, id, length)| ((owner.unwrap_or(own), id), length)).collect();
+    let is_old = |it: &Kept| {
+        let (kept_at, now) = (server.tier.last_kept_at(&it.id.key(it.owner)), Timestamp::now());
+        let since = server.listings.started_at.max(Timestamp(now.0 - FRESH_TIME.as_millis() as u64));
+        kept_at.is_some_and(|at| !(since..=now).contains(&at))
+    };
+    Ok(all.into_iter().map(|((owner, id), length)| Kept { owner, id, length }).filter(is_old).collect())
+}
+
+/// Those of a database's objects that are missing from listings no older than `age_max`.
+async fn unlisted(
+    server: &Arc<Server>,
+    mut objects: Vec<Kept>,
+    database: DatabaseId,
+    age_max: Duration,
+) -> Result<Vec<Kept>> {
+    let owners: BTreeSet<_> = objects.iter().map(|it| it.owner).collect();
+    let listings = try_join_all(owners.iter().map(|&owner| list(server.clone(), owner, age_max))).await?;
+    for (owner, listed) in owners.into_iter().zip(listings) {
+        objects.retain(|it| it.owner != owner || !listed.contains(&it.id));
+        // So that the next branch doesn't have to wait.
+        if owner != database && !age_max.is_zero() {
+            tokio::spawn(list(server.clone(), owner, age_max / 2));
+        }
+    }
+    Ok(objects)
+}
+
+async fn list(server: Arc<Server>, owner: DatabaseId, age_max: Duration) -> Result<Arc<BTreeSet<ObjectId>>> {
+    let lister = server.listings.by_owner.get_or_insert_with(&owner, || Ok::<_, Error>(Arc::default()))?;
+    let now = Instant::now();
+    let fresh = || lister.latest.lock().clone().filter(|(asked, _)| *asked + age_max > now).map(|it| it.1);
+    if let Some(listed) = fresh() {
+        return Ok(listed);
+    }
+    let _turn = lister.turn.lock().await;
+    if let Some(listed) = fresh() {
+        return Ok(listed);
+    }
+    let (asked, keys) = (Instant::now(), server.store.list(&prefix(owner)).await?);
+    let listed = Arc::new(keys.iter().filter_map(|key| ObjectId::parse(owner, key)).collect());
+    Ok(lister.latest.lock().insert((asked, listed)).1.clone())
+}
