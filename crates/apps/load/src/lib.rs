@@ -81,6 +81,8 @@ enum Command {
     Count(count::Options),
     /// Time branches, copies, restores and the other management calls
     Calls(calls::Options),
+    /// Poll sleeping databases, follow a busy one and copy a large one, as local copies do
+    Sync(scenarios::sync::Options),
     /// Combine the --json files of a run's shards
     Merge {
         #[arg(required = true)]
@@ -141,6 +143,7 @@ impl Cli {
             Command::Branches(options) => branches::run(options, &bench().await?).await,
             Command::Count(options) => count::run(options, &bench().await?).await,
             Command::Calls(options) => calls::run(options, &bench().await?).await,
+            Command::Sync(options) => scenarios::sync::run(options, &bench().await?).await,
             Command::Merge { files, plot, of } => {
                 for path in files {
                     report.merge(path).with_context(|| format!("reading {}", path.display()))?;

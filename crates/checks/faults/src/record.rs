@@ -150,6 +150,8 @@ impl What {
     pub const LATE: &str = "write after ";
     /// Begins the `how` of a request whose token has expired.
     pub const EXPIRED: &str = "expired";
+    /// The `how` of a read of a local copy that has just pulled.
+    pub const PULL: &str = "pull";
     /// The `call` that cancels a statement.
     pub const CANCEL: &str = "cancel";
     /// The `call`s that suspend a database.

@@ -16,7 +16,7 @@ use crate::defaults;
 /// How many times smaller than the fault run's the surges are.
 const SHRINK: u64 = 8;
 /// Each with the share of seeds that have it. The dear ones are rare.
-const SURGES: [(Surge, f64); 10] = [
+const SURGES: [(Surge, f64); 11] = [
     (Surge::Overwrites, 0.08),
     (Surge::Crowds, 0.08),
     (Surge::Floods, 0.03),
@@ -27,6 +27,7 @@ const SURGES: [(Surge, f64); 10] = [
     (Surge::ColdJoins, 0.005),
     (Surge::Stampedes, 0.08),
     (Surge::Broods, 0.1),
+    (Surge::Copies, 0.15),
 ];
 /// Each seed takes one of each list, so that short runs reach what takes hours with the usual settings.
 const NODE_OPTIONS: [(&str, &[&str]); 8] = [

@@ -196,6 +196,17 @@ impl Records {
         Position(self.after.position.0 + 1 + u64::from(version.record))
     }
 
+    /// Adds the pages that the records after `after` wrote, up to `last`.
+    pub fn written_between(&self, after: Position, last: Position, pages: &mut impl Extend<PageNo>) {
+        let [start, end] = [after, last].map(|position| (position.0 - self.after.position.0) as usize);
+        for record in &self.index.read().records[start..end] {
+            match record {
+                Held::Loose(entries) => pages.extend(entries.iter().map(|(page, _)| *page)),
+                Held::Packed(block) => pages.extend(block.entries().map(|(page, _)| page)),
+            }
+        }
+    }
+
     /// The pages that exist at `at` and have changed by then, in no order.
     pub fn pages(&self, at: Point) -> Vec<PageNo> {
         let index = self.index.read();

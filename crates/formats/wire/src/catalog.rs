@@ -331,6 +331,12 @@ pub enum Command {
         team: String,
         change: crate::keyring::KeyChange,
     },
+    /// Sets the row's `first_sync`, unless it has one for this history. Superseded if the row has another history.
+    NoteFirstSync {
+        database: DatabaseId,
+        history: crate::row::History,
+        position: Position,
+    },
 }
 
 /// What keeps a database stopped until its disks are back, or an operator accepts it.

@@ -25,6 +25,7 @@ pub mod rebuild;
 pub mod ring;
 pub mod row;
 pub mod signed;
+pub mod sync;
 pub mod team;
 pub mod trash;
 pub mod version;

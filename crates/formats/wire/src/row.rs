@@ -67,11 +67,19 @@ stored::extras! {
     20 => awaits_upload: bool,
     /// The database that awaited this one's file. Its tokens open this one.
     21 => replaces: Option<DatabaseId>,
+    /// Where a local copy was first made of this history. No copy is given an earlier position, which has deleted rows.
+    36 => first_sync: Option<(History, Position)>,
 }
 
 /// A position names one state within a history. Each rewind and each rebuild begins a greater one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct History(Term);
+
+impl History {
+    pub fn number(self) -> u64 {
+        self.0.0
+    }
+}
 
 /// From `term` and `generation` on, the positions after `end` may name other states than they did before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,6 +5,7 @@
 
 mod budget;
 mod cache;
+mod changes;
 mod habits;
 mod head;
 mod head_bytes;
@@ -25,6 +26,7 @@ mod warm;
 
 pub use budget::Share;
 pub use cache::{Cache, Cached, Key};
+pub use changes::changed_pages;
 pub use head::{Head, Shelf, StoredChunk};
 pub use holdings::Holdings;
 pub use pieces::{CacheKey, fetch_many};

@@ -7,6 +7,7 @@
 mod export;
 mod file;
 mod import;
+mod local_copy;
 mod survey;
 
 use std::path::Path;
@@ -22,6 +23,7 @@ pub use export::{Export, check, export};
 use file::Doubts;
 pub use file::{VECTOR_INDEX_MARK, Verified, content_option};
 pub use import::{Imported, import};
+pub use local_copy::LocalCopy;
 pub use survey::survey;
 
 /// Spools are compressed and checked on this many threads at most, however many transfers are under way.

@@ -99,6 +99,7 @@ fn lane(op: &Op) -> Lane {
         | Command::Configure { .. }
         | Command::Meter { .. }
         | Command::NoteKeysOff { .. }
+        | Command::NoteFirstSync { .. }
         | Command::MoveHome { .. }
         | Command::NoteCopier { .. }
         | Command::Audit(_)

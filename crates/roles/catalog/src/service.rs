@@ -118,6 +118,7 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
             leader.member.barrier.pass().await.map(|_| leader.all_ousted())
         })
         .call(poll_rows)
+        .call(|leader, request| async move { leader.await_row(request).await })
         .call(|leader, ReadVersion| async move { leader.confirmed_version().await })
         .call(|leader, Finalize| async move { leader.finalize().await })
         .call(|leader, RecordStamp { disk, stamp }| async move {

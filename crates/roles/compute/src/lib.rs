@@ -15,6 +15,7 @@ mod hog;
 mod host;
 mod insight;
 mod lease;
+mod news;
 mod options;
 mod ownership;
 mod pages;
@@ -123,6 +124,7 @@ fn routes(host: &Arc<Host>) -> Router {
         }))
         .call(on(host, |host, name| async move { host.find_awake(name).await }))
         .call(on(host, |host, Inspect(target)| requests::inspect(host, target)))
+        .call(on(host, news::await_commit))
         .call(on(host, |host, Vouch(database)| requests::vouch(host, database)))
         .call(on(host, |host, Suspend(target)| async move { host.suspend(target).await }))
         .call(on(host, |host, HandOn(target)| departure::hand_on(host, target)))

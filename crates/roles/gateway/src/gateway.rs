@@ -27,6 +27,7 @@ pub struct Gateway {
     pub routes: Arc<Routes>,
     pub peers: Arc<Peers>,
     pub transfers: Transfers,
+    pub copies: crate::api::sync::Copies,
     pub pace: Pace,
     /// Turns at visiting all of a team's databases, to tell them of a revocation.
     pub revocations: Shares,
@@ -51,6 +52,7 @@ impl Gateway {
             routes: Routes::new(node.clone(), &options, metrics.clone()),
             peers: Peers::new(node.clone(), metrics.clone()),
             transfers: Transfers::new(&node)?,
+            copies: Default::default(),
             pace: Pace::default(),
             revocations: Shares::new(16, 2),
             leaving: CancellationToken::new(),

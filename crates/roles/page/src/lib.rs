@@ -5,6 +5,7 @@
 //! releases the database, only cache entries remain.
 
 mod absentees;
+mod changes;
 mod damage;
 mod database;
 mod footprint;

@@ -117,6 +117,8 @@ impl Server {
             .routes(Router::new())
             .stream(move |request, replies| pages::read_pages(read.clone(), request, replies))
             .call(self.handler(reads::describe))
+            .call(self.handler(crate::changes::list))
+            .call(self.handler(crate::changes::copy))
             .call(self.handler(reads::newest))
             .call(self.handler(reads::flush))
             .call(self.handler(reads::is_lost))

@@ -22,6 +22,7 @@ mod population;
 pub mod sessions;
 pub mod storm;
 pub mod strain;
+pub mod sync;
 mod tenant;
 pub mod upload_lag;
 pub mod versus;

@@ -8,6 +8,7 @@ mod install;
 mod lost_gateway;
 mod overlapping;
 mod platform;
+mod sync;
 mod vectors;
 
 use std::path::{Path, PathBuf};

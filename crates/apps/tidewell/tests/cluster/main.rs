@@ -28,6 +28,7 @@ mod known_failures;
 mod large_answers;
 mod leaks;
 mod loading;
+mod local_copies;
 mod log_disks;
 mod log_faults;
 mod main_job;

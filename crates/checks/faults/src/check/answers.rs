@@ -59,7 +59,9 @@ pub fn check(events: &[Event], report: &mut Report) {
             What::Write { result, .. } => ("write", result.as_ref().err()),
             What::Grow { failure, .. } => ("write under a quota", failure.as_ref()),
             What::Window { failure, .. } => ("history window", failure.as_ref()),
-            What::Read { how, failure, .. } if ["export", "slow cursor", "join"].contains(&&**how) => {
+            What::Read { how, failure, .. }
+                if ["export", "slow cursor", "join", What::PULL].contains(&&**how) =>
+            {
                 (&**how, failure.as_ref())
             }
             What::Read { source: Source::Primary, failure, .. } => ("read", failure.as_ref()),

@@ -1,5 +1,6 @@
 //! A client of the outer interface that never retries and never panics: each call gives what came back.
 
+pub mod local_copy;
 mod protobuf;
 mod stream;
 
@@ -128,7 +129,10 @@ impl Client {
 }
 
 async fn send(request: RequestBuilder) -> Result<Response, Failure> {
-    let response = request.send().await?;
+    accept(request.send().await?).await
+}
+
+async fn accept(response: Response) -> Result<Response, Failure> {
     if response.status().is_success() {
         return Ok(response);
     }

@@ -6,6 +6,7 @@
 mod accounts;
 mod applications;
 mod broods;
+mod copies;
 mod errands;
 mod fleet;
 mod namesakes;

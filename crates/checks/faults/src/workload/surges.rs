@@ -35,6 +35,7 @@ pub enum Surge {
     ColdJoins,
     Stampedes,
     Broods,
+    Copies,
 }
 
 impl Workload {
@@ -69,6 +70,7 @@ impl Workload {
                 Surge::ColdJoins => self.add_libraries(options, rng),
                 Surge::Stampedes => self.add_herd(options, rng),
                 Surge::Broods => self.add_broods(options, rng),
+                Surge::Copies => self.add_copies(rng),
             }
         }
         self

@@ -20,6 +20,7 @@ mod hot_writers;
 mod lagging_survivor;
 mod large_catalogs;
 mod links;
+mod local_copies;
 mod long_waits;
 mod lost_copies;
 mod lost_uploads;

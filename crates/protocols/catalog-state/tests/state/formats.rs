@@ -39,6 +39,9 @@ fn commands_keep_their_numbers_and_fields() {
     is_stored_as(hand_on, &[&[0, 37], DB_BYTES, &[3, 1, 1, 7, 2, 5]]);
     let note = Command::NoteKeysOff { database, version: 7, token: 300, is_off: true };
     is_stored_as(note, &[&[0, 41], DB_BYTES, &[7, 0xac, 2, 1]]);
+    let first =
+        Command::NoteFirstSync { database, history: Row::new(DB, name()).history(), position: Position(7) };
+    is_stored_as(first, &[&[0, 49], DB_BYTES, &[0, 7]]);
     let move_home = Command::MoveHome { database, from: Some("a".into()), to: "b".into() };
     is_stored_as(move_home, &[&[0, 43], DB_BYTES, b"\x01\x01a\x01b"]);
     is_stored_as(Command::NoteCopier { database, node: "b".into() }, &[&[0, 44], DB_BYTES, b"\x01b"]);

@@ -14,6 +14,7 @@ mod health;
 mod homes;
 mod late_reads;
 mod moves;
+mod news;
 mod notify;
 mod recent;
 mod set_aside;
@@ -57,6 +58,7 @@ pub struct Leader {
     turns: [Semaphore; Chore::ALL.len()],
     /// Seals that wait for their answers, by nonce.
     seals: Mutex<HashMap<u64, oneshot::Sender<()>>>,
+    awaited: news::Awaited,
     ended: CancellationToken,
 }
 
@@ -150,6 +152,7 @@ async fn lead(member: &Arc<Member>, term: u64) -> anyhow::Result<()> {
             scan_wanted: watch::Sender::new(()),
             turns: Chore::ALL.map(|chore| Semaphore::new(chores::at_once(chore))),
             seals: Mutex::default(),
+            awaited: news::Awaited::default(),
             ended: CancellationToken::new(),
         })
     });
@@ -294,6 +297,7 @@ impl Leader {
 
 impl Watcher for Leader {
     fn applied(self: Arc<Self>, outcomes: &[Outcome]) {
+        self.awaited.tell(outcomes);
         let desk = &mut *self.desk.lock();
         for outcome in outcomes {
             if let Some(record) = outcome.node.as_ref().filter(|record| desk.fleet.recorded(record)) {

@@ -185,7 +185,7 @@ impl Gateway {
     }
 
     /// Breaks a transfer off once its token is revoked, or its reads are blocked.
-    fn while_granted<T, S: Stream<Item = io::Result<T>>>(
+    pub(super) fn while_granted<T, S: Stream<Item = io::Result<T>>>(
         self: &Arc<Self>,
         grant: Grant,
         row: &Row,
@@ -209,7 +209,7 @@ impl Gateway {
         })
     }
 
-    async fn transfer_turn(&self, row: &Row) -> Result<Permit> {
+    pub(super) async fn transfer_turn(&self, row: &Row) -> Result<Permit> {
         let (files, team) = (&self.transfers.files, row.team.as_deref());
         let share = if team.is_some() { files.of(TeamId::of(team)) } else { files.exempt() };
         self.turn(share, "imports and exports").await

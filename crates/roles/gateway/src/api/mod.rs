@@ -22,6 +22,7 @@ mod slow;
 mod state;
 mod strays;
 mod suspend;
+pub mod sync;
 mod teams;
 mod tokens;
 mod upgrade;

@@ -11,6 +11,7 @@ use tidewell_wire::names::{join, name_in_label, split};
 
 use super::caller::Caller;
 use super::mark;
+use crate::api::sync;
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
 use crate::names::{is_protocol_version, parse_name};
@@ -25,6 +26,7 @@ pub enum Endpoint {
     V1Execute,
     V1Batch,
     Dump,
+    Sync(sync::Endpoint),
     Health,
     Version,
     /// Asks whether a version is spoken.
@@ -102,6 +104,7 @@ impl Address {
             mark,
             ..Manner::of_version(matches!(segments.peek(), None | Some(&("v1" | "v2" | "dump"))))
         };
+        let rest = segments.clone();
         let endpoint = match (segments.next(), segments.next(), segments.next()) {
             _ if name.is_some_and(is_protocol_version) => Endpoint::MissingSlash,
             (Some("v2" | "v3"), Some("pipeline"), None) => Endpoint::Pipeline,
@@ -115,7 +118,7 @@ impl Address {
             (Some("health"), None, _) => Endpoint::Health,
             (Some("version"), None, _) => Endpoint::Version,
             (None, ..) => Endpoint::Base,
-            _ => Endpoint::Unknown,
+            _ => sync::Endpoint::parse(rest).map_or(Endpoint::Unknown, Endpoint::Sync),
         };
         Self {
             name: name.map(str::to_owned),

@@ -57,6 +57,9 @@ pub async fn answer(
         Endpoint::Base if head.headers.contains_key(header::UPGRADE) => {
             Box::pin(socket::upgrade(gateway, place.clone(), address, head)).await
         }
+        Endpoint::Sync(endpoint) => {
+            Box::pin(crate::api::sync::answer(gateway, place, (&address, endpoint), &head, body)).await
+        }
         Endpoint::Probe => Ok("Tidewell speaks this version of the libSQL protocol.\n".into_response()),
         Endpoint::Health if gateway.is_draining() => {
             return Failure::unavailable("the gateway is draining").into_response();

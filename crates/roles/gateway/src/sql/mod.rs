@@ -19,5 +19,5 @@ mod translate;
 
 pub use address::Address;
 pub use forward::trivial_query;
-pub use http::{MIN_POSITION, POSITION, admit, answer, identified, pass_through, relay};
+pub use http::{MIN_POSITION, POSITION, admit, answer, identified, pass_through, relay, respond, streamed};
 pub use slow::TRACES_AT_ONCE;

@@ -22,6 +22,11 @@ pub async fn install(language: &str) -> PathBuf {
             "env CHECKPOINT_DISABLE=1 PRISMA_SCHEMA_ENGINE_BINARY=/bin/false node_modules/.bin/prisma generate",
         ],
         "vectors" => &["sh node22.sh", "npm ci --ignore-scripts --no-audit --no-fund --prefer-offline"],
+        "sync" => &[
+            "npm install --ignore-scripts --no-audit --no-fund --prefer-offline",
+            "python3 -m venv .venv",
+            ".venv/bin/pip install --quiet -r requirements.txt",
+        ],
         "python" => &[
             "python3 -m venv .venv",
             ".venv/bin/pip install --quiet -r requirements.txt \"$CLIENTS/tidewell-py\"",

@@ -1,0 +1,182 @@
+//! Embedded replicas and Turso's sync, under the published clients.
+
+use std::path::PathBuf;
+
+use futures::future::join_all;
+use rusqlite::Connection;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use tidewell_testkit::{Api, eventually};
+use tokio::sync::OnceCell;
+
+use super::{Application, install};
+use crate::{plain_rows, start};
+
+const SCHEMA: &str =
+    "CREATE TABLE notes (id INTEGER PRIMARY KEY, text TEXT); CREATE INDEX by_text ON notes (text)";
+const NOTES: &str = "SELECT id, length(text), substr(text, -20) FROM notes ORDER BY id";
+
+struct Replica {
+    line: String,
+    application: Application,
+    folder: TempDir,
+}
+
+impl Replica {
+    /// One for each client, with libSQL's first.
+    async fn all(api: &Api, name: &'static str) -> Vec<Self> {
+        static INSTALLED: OnceCell<PathBuf> = OnceCell::const_new();
+        let clients = INSTALLED.get_or_init(|| install("sync")).await.display();
+        let programs = [
+            format!("node {clients}/replica.js"),
+            format!("{clients}/.venv/bin/python {clients}/replica.py"),
+        ];
+        let lines =
+            ["libsql", "turso"].map(|package| programs.each_ref().map(|it| format!("{it} {package}")));
+        join_all(lines.concat().into_iter().map(async |line| {
+            let folder = TempDir::new().unwrap();
+            let application = Application::on_existing(api, name, "http", folder.path(), &line).await;
+            Self { line, application, folder }
+        }))
+        .await
+    }
+
+    /// Gives the rows, or an error's message.
+    async fn ask(&mut self, line: &str) -> Value {
+        self.application.say(line).await;
+        let answer = self.application.hear().await.unwrap_or_else(|| panic!("{} ended at {line}", self.line));
+        serde_json::from_str(&answer).unwrap()
+    }
+
+    async fn answers(&mut self, line: &str, rows: &Value) {
+        assert_eq!(self.ask(line).await, *rows, "{}: {line}", self.line);
+    }
+
+    async fn fails(&mut self, line: &str, cause: &str) {
+        let answer = self.ask(line).await;
+        assert!(answer.as_str().is_some_and(|text| text.contains(cause)), "{}: {line}: {answer}", self.line);
+    }
+
+    /// Syncs, and holds both the client's answer and its file against the server's rows.
+    async fn catches_up(&mut self, sql: &str, rows: &Value) {
+        self.answers("sync", &json!([])).await;
+        self.answers(sql, rows).await;
+        let twin = TempDir::new().unwrap();
+        for name in ["local.db", "local.db-wal"] {
+            std::fs::copy(self.folder.path().join(name), twin.path().join(name)).unwrap();
+        }
+        let file = Connection::open(twin.path().join("local.db")).unwrap();
+        assert_eq!(plain_rows(&file, "PRAGMA integrity_check"), json!([["ok"]]), "{}", self.line);
+        assert_eq!(plain_rows(&file, sql), *rows, "{}", self.line);
+    }
+}
+
+async fn all_catch_up(replicas: &mut [Replica], api: &Api, sql: &str) {
+    let rows = api.database("shop").rows(sql).await;
+    join_all(replicas.iter_mut().map(|replica| replica.catches_up(sql, &rows))).await;
+}
+
+fn add_notes(count: u32, bytes: u32) -> String {
+    format!(
+        "INSERT INTO notes (text) WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT {count}) \
+         SELECT hex(randomblob({bytes} / 2)) FROM n"
+    )
+}
+
+#[tokio::test]
+async fn every_client_keeps_its_copy_through_kills_pauses_and_restores() {
+    let mut cluster = start(&[]).await;
+    let api = cluster.api();
+    let shop = api.create("shop").await;
+    let mut replicas = Replica::all(&api, "shop").await;
+    all_catch_up(&mut replicas, &api, "SELECT 1").await;
+    shop.run(SCHEMA).await;
+    let early = shop.run(&add_notes(50, 3000)).await;
+    all_catch_up(&mut replicas, &api, NOTES).await;
+
+    for (id, replica) in (1000..).zip(&mut replicas) {
+        replica.answers(&format!("INSERT INTO notes VALUES ({id}, 'mine')"), &json!([])).await;
+        replica.catches_up(&format!("SELECT text FROM notes WHERE id = {id}"), &json!([["mine"]])).await;
+    }
+    assert_eq!(shop.value("SELECT count(*) FROM notes WHERE text = 'mine'").await, 4);
+
+    for (role, is_killed) in
+        [("compute", true), ("page_server", false), ("compute", false), ("page_server", true)]
+    {
+        for _ in 0..40 {
+            eventually("a commit", async || shop.script(&add_notes(1, 200)).await.is_ok()).await;
+        }
+        let (rows, node) =
+            (shop.rows(NOTES).await, api.show("shop").await[role].as_str().unwrap().to_owned());
+        if is_killed {
+            cluster.kill(&node).await
+        } else {
+            cluster.pause(&node)
+        }
+        join_all(replicas.iter_mut().map(|replica| replica.catches_up(NOTES, &rows))).await;
+        if is_killed {
+            cluster.restart(&node).await
+        } else {
+            cluster.resume(&node)
+        }
+        api.wait_until_healthy().await;
+    }
+
+    for sql in [&*add_notes(1500, 4000), "DELETE FROM notes WHERE id % 7 > 0", "VACUUM"] {
+        shop.run(sql).await;
+        let rows = shop.rows(NOTES).await;
+        api.evict("shop").await;
+        join_all(replicas.iter_mut().map(|replica| replica.catches_up(NOTES, &rows))).await;
+    }
+    api.post("databases/shop/restore", json!({"position": early})).await;
+    let rows = shop.rows(NOTES).await;
+    cluster.restart("gateway-1").await;
+    api.wait_until_healthy().await;
+    join_all(replicas.iter_mut().map(|replica| replica.catches_up(NOTES, &rows))).await;
+}
+
+#[tokio::test]
+async fn an_open_connection_sees_a_schema_whose_version_has_come_again() {
+    let cluster = start(&[]).await;
+    let api = cluster.api();
+    let shop = api.create("shop").await;
+    let before = shop.run(SCHEMA).await;
+    shop.run("CREATE TABLE pair (a, b); INSERT INTO pair (a, b) VALUES (1, 2)").await;
+    let mut replicas = Replica::all(&api, "shop").await;
+    all_catch_up(&mut replicas, &api, "SELECT a, b FROM pair").await;
+    api.post("databases/shop/restore", json!({"position": before})).await;
+    shop.run("CREATE TABLE pair (b, a); INSERT INTO pair (a, b) VALUES (1, 2)").await;
+    all_catch_up(&mut replicas, &api, "SELECT a, b FROM pair").await;
+}
+
+#[tokio::test]
+async fn what_a_local_engine_cannot_run_fails_and_so_does_a_revoked_token() {
+    let cluster = start(&[]).await;
+    let api = cluster.api();
+    let shop = api.create("shop").await;
+    shop.run("CREATE TABLE docs (id INTEGER PRIMARY KEY, v F32_BLOB(2), text)").await;
+    shop.run("INSERT INTO docs (v) VALUES (vector('[1,2]')), (NULL), (vector('[2,1]'))").await;
+    let mut replicas = Replica::all(&api, "shop").await;
+    all_catch_up(&mut replicas, &api, "SELECT count(*) FROM docs").await;
+    for replica in &mut replicas {
+        replica.fails("SELECT tidewell_position()", "no such function").await;
+    }
+    shop.run("CREATE INDEX near ON docs (libsql_vector_idx(v))").await;
+    for replica in &mut replicas {
+        for line in [
+            "sync",
+            "SELECT count(*) FROM docs",
+            "SELECT id FROM docs",
+            "SELECT id FROM vector_top_k('near', vector('[1,2]'), 1)",
+            "SELECT id FROM docs WHERE v NOT NULL ORDER BY vector_distance_cos(v, vector('[2,1]'))",
+            "sync",
+        ] {
+            let answer = replica.ask(line).await;
+            println!("{} {line} {answer}", &replica.line[replica.line.len() - 10..]);
+        }
+    }
+    api.call("DELETE", "databases/shop/tokens", Value::Null).await.unwrap();
+    for replica in &mut replicas[..2] {
+        replica.fails("sync", "revoked").await;
+    }
+}

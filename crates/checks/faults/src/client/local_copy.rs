@@ -1,0 +1,142 @@
+//! A local copy of a database, kept as the published clients keep theirs, but in memory.
+
+use prost::Message;
+use reqwest::Response;
+
+use super::{Client, accept, malformed, parse, position, send};
+use crate::record::Failure;
+
+pub const PAGE_BYTES: usize = 4096;
+const FRAME_BYTES: usize = 24 + PAGE_BYTES;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Protocol {
+    Frames,
+    PullUpdates,
+}
+
+#[derive(Clone)]
+pub struct LocalCopy {
+    pub protocol: Protocol,
+    pub file: Vec<u8>,
+    /// As the server named it, with the last pages that were applied.
+    pub position: u64,
+    pub generation: u64,
+    pub frames: usize,
+    pub request: PullRequest,
+    /// How many it has been sent in all, without padding.
+    pub pages_received: usize,
+}
+
+#[derive(Clone, Message)]
+pub struct PullRequest {
+    #[prost(string, tag = 2)]
+    pub wanted_revision: String,
+    #[prost(string, tag = 3)]
+    pub held_revision: String,
+    #[prost(uint32, tag = 4)]
+    pub wait_ms: u32,
+    #[prost(bytes, tag = 5)]
+    pub only: Vec<u8>,
+}
+
+#[derive(Message)]
+struct Header {
+    #[prost(string, tag = 1)]
+    revision: String,
+    #[prost(uint32, tag = 2)]
+    page_count: u32,
+}
+
+#[derive(Message)]
+struct Page {
+    #[prost(uint32, tag = 1)]
+    index: u32,
+    #[prost(bytes, tag = 2)]
+    bytes: Vec<u8>,
+}
+
+impl LocalCopy {
+    pub fn both() -> [Self; 2] {
+        [Protocol::Frames, Protocol::PullUpdates].map(Self::new)
+    }
+
+    pub fn new(protocol: Protocol) -> Self {
+        let (file, request) = Default::default();
+        Self { protocol, file, position: 0, generation: 0, frames: 0, request, pages_received: 0 }
+    }
+
+    /// One that fails may have applied some commits.
+    pub async fn pull(&mut self, client: &Client, name: &str) -> Result<(), Failure> {
+        match self.protocol {
+            Protocol::Frames => {
+                while self.ask_for_frames(client, name).await? {}
+                Ok(())
+            }
+            Protocol::PullUpdates => self.pull_updates(client, name).await,
+        }
+    }
+
+    /// One step of a pull. Says whether another must follow.
+    pub async fn ask_for_frames(&mut self, client: &Client, name: &str) -> Result<bool, Failure> {
+        let get = |path: &str| client.request("GET", &format!("/db/{name}/{path}"));
+        if self.generation == 0 {
+            let generation = number(send(get("info")).await?, "current_generation").await?;
+            let response = send(get(&format!("export/{generation}"))).await?;
+            let position = position(&response).unwrap_or(0);
+            self.file = response.bytes().await?.into();
+            (self.generation, self.position) = (generation, position);
+            self.pages_received += self.file.len() / PAGE_BYTES;
+        }
+        let first = self.frames + 1;
+        let response = get(&format!("sync/{}/{first}/{}", self.generation, first + 128)).send().await?;
+        if response.status() == 400 {
+            let has_next = number(response, "generation").await? > self.generation;
+            if has_next {
+                (self.generation, self.frames) = (self.generation + 1, 0);
+            }
+            return Ok(has_next);
+        }
+        let response = accept(response).await?;
+        let (position, body) = (position(&response)?, response.bytes().await?);
+        let word = |frame: &[u8], at: usize| u32::from_be_bytes(frame.as_chunks().0[at]);
+        let (frames @ [others @ .., last], []) = body.as_chunks::<FRAME_BYTES>() else {
+            return Err(malformed("an answer is not whole frames"));
+        };
+        if word(last, 1) == 0 || others.iter().any(|frame| word(frame, 1) != 0) {
+            return Err(malformed("an answer is not one commit"));
+        }
+        let pages = frames.iter().map(|frame| Page { index: word(frame, 0) - 1, bytes: frame[24..].into() });
+        self.apply(position, word(last, 1), pages);
+        self.frames += frames.len();
+        Ok(true)
+    }
+
+    async fn pull_updates(&mut self, client: &Client, name: &str) -> Result<(), Failure> {
+        let request = client.request("POST", &format!("/db/{name}/pull-updates"));
+        let response = send(request.body(self.request.encode_to_vec())).await?;
+        let (position, mut body) = (position(&response)?, response.bytes().await?);
+        let (header, mut pages) =
+            (Header::decode_length_delimited(&mut body).map_err(malformed)?, Vec::new());
+        while !body.is_empty() {
+            pages.push(Page::decode_length_delimited(&mut body).map_err(malformed)?);
+        }
+        self.apply(position, header.page_count, pages.into_iter());
+        self.request.held_revision = header.revision;
+        Ok(())
+    }
+
+    fn apply(&mut self, position: u64, page_count: u32, pages: impl Iterator<Item = Page>) {
+        self.file.resize(page_count as usize * PAGE_BYTES, 0);
+        for Page { index, bytes } in pages.filter(|page| page.index < page_count) {
+            self.file[index as usize * PAGE_BYTES..][..PAGE_BYTES].copy_from_slice(&bytes);
+            self.pages_received += 1;
+        }
+        self.position = position;
+    }
+}
+
+async fn number(response: Response, field: &str) -> Result<u64, Failure> {
+    let body = parse(&response.bytes().await?)?;
+    body[field].as_u64().ok_or_else(|| malformed(body))
+}

@@ -1,0 +1,51 @@
+//! What a gateway asks of other nodes to keep clients' local copies up to date. None of it counts as activity.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidewell_core::{DatabaseId, PageNo, Position};
+
+use crate::catalog::Answer;
+use crate::compute::ComputeError;
+use crate::page::PageError;
+use crate::row::History;
+
+/// A call that waits for news is answered after this long without any.
+pub const WAIT_MAX: Duration = Duration::from_secs(3);
+
+/// Asks a page server which pages the commits after `from` wrote, up to `to`. `None` means that any may have changed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChangedPages {
+    pub database: DatabaseId,
+    pub history: History,
+    pub from: Position,
+    pub to: Position,
+}
+
+/// Asks a page server for these pages at a committed position, in this order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CopyPages {
+    pub database: DatabaseId,
+    pub history: History,
+    pub position: Position,
+    pub pages: Vec<PageNo>,
+}
+
+/// A primary answers once this position is committed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AwaitCommit(pub DatabaseId, pub Position);
+
+/// The catalog's leader answers once the row has another version than this.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AwaitRow {
+    pub database: DatabaseId,
+    pub version: u64,
+}
+
+crate::calls! {
+    0x01a8: AwaitRow => Answer<()>;
+    0x03a8: ChangedPages => Result<Option<Vec<PageNo>>, PageError>;
+    0x03a9: CopyPages => Result<Vec<Bytes>, PageError>;
+    0x04a8: AwaitCommit => Result<(), ComputeError>;
+}

@@ -1,0 +1,92 @@
+//! How a database's pages look in a client's local copy.
+//!
+//! The copy is in WAL mode, and its free space is zeroed. A page is sent again only when it must be, so its look depends on
+//! nothing but its own bytes and on whether it is free.
+
+use bytes::Bytes;
+use roaring::RoaringBitmap;
+use tidewell_core::{PageNo, Position};
+use tidewell_engine::Digits;
+
+use crate::Error;
+use crate::file::{Header, TreePage, empty_database, normalize};
+
+/// From this many pages on, an overflow page can begin with the same byte as an index's interior page.
+const AMBIGUOUS_FROM_PAGES: u32 = 2 << 24;
+
+/// A copy at one position.
+pub struct LocalCopy {
+    header: Header,
+    position: Position,
+    page_count: u32,
+    trunks: RoaringBitmap,
+    free: RoaringBitmap,
+}
+
+impl LocalCopy {
+    /// The only page of a copy that has nothing in it.
+    pub fn empty() -> Bytes {
+        let mut page = empty_database();
+        mark_as_wal(&mut page);
+        page.into()
+    }
+
+    /// Reads the list of free pages, of a database that has some pages.
+    pub async fn at<E: From<Error>, F: Future<Output = Result<Bytes, E>>>(
+        position: Position,
+        page_count: u32,
+        read: impl Fn(PageNo) -> F,
+    ) -> Result<Self, E> {
+        let header = Header::parse(&read(PageNo(1)).await?)?;
+        let (mut trunks, mut free) = (RoaringBitmap::new(), RoaringBitmap::new());
+        let mut trunk = header.first_free_trunk;
+        while (2..=page_count).contains(&trunk) && trunks.insert(trunk) {
+            let page = read(PageNo(trunk)).await?;
+            let mut words = used_words(&page).iter().copied().map(u32::from_be_bytes);
+            trunk = words.next().unwrap_or_default();
+            free.extend(words.skip(1));
+        }
+        Ok(Self { header, position, page_count, free: free | &trunks, trunks })
+    }
+
+    /// The pages that have come into use or gone out of it since `earlier`, or have become or ceased to be trunks.
+    /// Their bytes may be the same as before.
+    pub fn repurposed_since(&self, earlier: &Self) -> RoaringBitmap {
+        (&self.free ^ &earlier.free) | (&self.trunks ^ &earlier.trunks)
+    }
+
+    /// Turns a stored page into the copy's.
+    pub fn present(&self, number: u32, page: &mut [u8]) {
+        let page = &mut page[..self.header.usable_bytes];
+        if self.free.contains(number) {
+            let used = if self.trunks.contains(number) { 4 * used_words(page).len() } else { 0 };
+            page[used..].fill(0);
+        } else if !self.is_pointer_map(number) && (page[0] != 2 || self.page_count < AMBIGUOUS_FROM_PAGES) {
+            TreePage::wipe(number, page);
+        }
+        if number == 1 {
+            normalize(page, self.page_count);
+            mark_as_wal(page);
+            Digits::of_stored(page).mark_file(page);
+            // After a restore, the stored schema version can come again with another schema. An open connection
+            // would go on with the one that it has parsed.
+            page[40..44].copy_from_slice(&((self.position.0 % (1 << 30)) as u32 + 1).to_be_bytes());
+        }
+    }
+
+    fn is_pointer_map(&self, number: u32) -> bool {
+        let is_due = |number: u32| number % (self.header.usable_bytes as u32 / 5 + 1) == 2;
+        let is_displaced = number - 1 == self.header.lock_page() && is_due(number - 1);
+        self.header.largest_root != 0 && (is_due(number) || is_displaced)
+    }
+}
+
+fn mark_as_wal(first_page: &mut [u8]) {
+    first_page[18..20].fill(2);
+}
+
+/// A trunk's successor, its count of leaves, and the leaves.
+fn used_words(trunk: &[u8]) -> &[[u8; 4]] {
+    let words = trunk.as_chunks().0;
+    &words[..words.len().min(2 + u32::from_be_bytes(words[1]) as usize)]
+}

@@ -1,0 +1,192 @@
+//! Keeps clients' local copies up to date, and never wakes a database for that.
+//!
+//! `frames` and `pull` speak the two protocols. Each turns what a client says about its copy into a position, and asks
+//! `update` for the pages that lead from there to a later one. Those come from a `source`. `waiting` holds long polls.
+//! No node stores anything about any one copy.
+
+mod frames;
+mod numbering;
+mod pull;
+mod sharing;
+mod source;
+mod update;
+mod waiting;
+
+use std::sync::Arc;
+
+use axum::http::request::Parts;
+use axum::http::{Method, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use tidewell_core::Position;
+use tidewell_hrana::code;
+use tidewell_wire::catalog::Command;
+use tidewell_wire::row::Row;
+
+pub use self::frames::Pulling;
+use super::state::Present;
+use crate::auth::{Grant, bearer};
+use crate::body::Lingering;
+use crate::failure::{Failure, Result};
+use crate::gateway::Gateway;
+use crate::server::Place;
+use crate::sql::{Address, admit};
+
+/// Both protocols know only this size.
+const PAGE_BYTES: usize = 4096;
+const REQUEST_BYTES_MAX: usize = 1 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Endpoint {
+    Info,
+    Export {
+        generation: u32,
+    },
+    Frames {
+        generation: u32,
+        first: u32,
+        end: u32,
+    },
+    PullUpdates,
+    /// libSQL's older protocol, which a client tries if `/info` fails.
+    Grpc,
+}
+
+impl Endpoint {
+    pub fn parse<'a>(mut segments: impl Iterator<Item = &'a str>) -> Option<Self> {
+        let name = segments.next()?;
+        let mut number = || segments.next()?.parse().ok();
+        let endpoint = match name {
+            "info" => Self::Info,
+            "export" => Self::Export { generation: number()? },
+            "pull-updates" => Self::PullUpdates,
+            // A push may go on with a baton.
+            "sync" => return Some(Self::Frames { generation: number()?, first: number()?, end: number()? }),
+            "wal_log.ReplicationLog" | "proxy.Proxy" => return Some(Self::Grpc),
+            _ => return None,
+        };
+        segments.next().is_none().then_some(endpoint)
+    }
+}
+
+/// What the requests of local copies share.
+#[derive(Default)]
+pub struct Copies {
+    updates: update::Updates,
+    stores: source::Stores,
+    watches: waiting::Watches,
+}
+
+pub async fn answer(
+    gateway: &Arc<Gateway>,
+    place: &Place,
+    (address, endpoint): (&Address, Endpoint),
+    head: &Parts,
+    body: Lingering,
+) -> Result<Response> {
+    let method = if endpoint == Endpoint::PullUpdates { Method::POST } else { Method::GET };
+    match endpoint {
+        Endpoint::Grpc => return Ok(no_grpc()),
+        Endpoint::Frames { .. } if head.method == Method::POST => return Err(frames::no_pushes()),
+        _ if head.method != method => {
+            let why = format_args!("this endpoint takes {method}");
+            return Err(Failure::new(StatusCode::METHOD_NOT_ALLOWED, "METHOD_NOT_ALLOWED", why));
+        }
+        _ => {}
+    }
+    let grant = &admit(gateway, place, bearer(&head.headers)).await??;
+    let to = address.destination(grant)?;
+    let body = gateway.bodies.read(gateway.bodies.payer(to), body, REQUEST_BYTES_MAX).await;
+    let body = body.map_err(|unread| unread.failure)?;
+    let row = gateway.routes.row(to).await?;
+    let puller = Puller { gateway, grant };
+    match endpoint {
+        Endpoint::Info => puller.info(row).await,
+        Endpoint::Export { generation } => puller.export(row, generation).await,
+        Endpoint::Frames { generation, first, end } => {
+            puller.frames(place, row, generation, first..end).await
+        }
+        _ => puller.pull_updates(row, body).await,
+    }
+}
+
+fn no_grpc() -> Response {
+    let why = "Tidewell serves embedded replicas only over HTTP. A client tries gRPC if it is too old, or if GET \
+        /info has failed: check the name of the database, and open it again";
+    [(header::CONTENT_TYPE.as_str(), "application/grpc-web"), ("grpc-status", "12"), ("grpc-message", why)]
+        .into_response()
+}
+
+fn start_afresh(why: &str) -> Failure {
+    Failure::new(StatusCode::GONE, "START_AFRESH", format_args!("{why}: delete its files, and sync again"))
+}
+
+fn foreign_copy() -> Failure {
+    start_afresh("the local copy is of another database, or of a history that this one no longer has")
+}
+
+/// The positions that a copy may be brought to.
+#[derive(Clone)]
+struct Tip {
+    row: Row,
+    /// Never falls within a history.
+    oldest: Position,
+    /// Covers every commit that was acknowledged before the row was read.
+    newest: Position,
+    page_count: u32,
+}
+
+impl Gateway {
+    async fn tip(&self, mut row: Row) -> Result<Tip> {
+        loop {
+            if let Some(damage) = row.damage() {
+                return Err(Failure::damaged(damage));
+            }
+            let Present { row: present, inspection, .. } = self.confirm(row).await?;
+            let (database, history, position) = (present.id, present.history(), inspection.position);
+            if let Some((_, first)) = present.extras.first_sync.filter(|first| first.0 == history) {
+                return Ok(Tip {
+                    oldest: first.max(present.floor()),
+                    newest: position,
+                    page_count: inspection.page_count,
+                    row: present,
+                });
+            }
+            self.node.catalog.call(&Command::NoteFirstSync { database, history, position }).await?;
+            row = self.reread(&present).await?;
+        }
+    }
+}
+
+/// One request.
+#[derive(Clone, Copy)]
+struct Puller<'a> {
+    gateway: &'a Arc<Gateway>,
+    grant: &'a Grant,
+}
+
+impl Puller<'_> {
+    /// No compute sees a pull, so this checks what one would.
+    async fn require_readable(self, row: &Row) -> Result<()> {
+        self.grant.check(&row.name, &row.into())?;
+        self.gateway.authority.check(self.grant).await?;
+        if row.settings.limits.block_reads {
+            Err(Failure::conflict(code::BLOCKED, "the database has block_reads set"))
+        } else if row.extras.awaits_upload {
+            Err(Failure::conflict("CONFLICT", "the database awaits its file, at POST /v1/upload"))
+        } else if row.page_size.bytes() != PAGE_BYTES {
+            let has = row.page_size.bytes();
+            let why = format_args!(
+                "clients can sync only pages of {PAGE_BYTES} bytes, and this database's have {has}: export it, run \
+                 `PRAGMA page_size = {PAGE_BYTES}; VACUUM` on the file, and import that"
+            );
+            Err(Failure::conflict("CONFLICT", why))
+        } else {
+            Ok(())
+        }
+    }
+
+    async fn tip(self, row: Row) -> Result<Tip> {
+        self.require_readable(&row).await?;
+        self.gateway.tip(row).await
+    }
+}

@@ -1,0 +1,137 @@
+//! Reads a database's pages without waking it: from its page server if it has one, and otherwise from the store.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidewell_core::{DatabaseId, NodeName, PageNo, Position, TeamId, Timestamp};
+use tidewell_layer_reader::{Head, Store, changed_pages};
+use tidewell_wire::Call;
+use tidewell_wire::page::{Describe, PageError};
+use tidewell_wire::row::Row;
+use tidewell_wire::sync::{ChangedPages, CopyPages};
+use tokio::sync::Semaphore;
+
+use super::sharing::{Shared, Sharing};
+use crate::failure::{Failure, Result};
+use crate::gateway::Gateway;
+
+/// A pull is several requests, so a cache outlasts its request by this much.
+const CACHE_LINGERS: Duration = Duration::from_secs(2);
+const LINGERING_MAX: usize = 16;
+
+/// An eviction ends the use of what was cached before it.
+type Key = (DatabaseId, Option<Timestamp>);
+
+pub struct Stores {
+    shared: Sharing<Key, Store>,
+    lingering: Arc<Semaphore>,
+}
+
+impl Default for Stores {
+    fn default() -> Self {
+        Self { shared: Sharing::default(), lingering: Semaphore::new(LINGERING_MAX).into() }
+    }
+}
+
+pub struct Source<'a> {
+    gateway: &'a Gateway,
+    row: &'a Row,
+    origin: Origin<'a>,
+}
+
+enum Origin<'a> {
+    Server(&'a NodeName),
+    Stored {
+        head: Box<Head>,
+        _cache: Arc<Shared<Key, Store>>,
+    },
+    /// The database has never been written.
+    Nothing,
+}
+
+impl Gateway {
+    pub(super) async fn source<'a>(&'a self, row: &'a Row) -> Result<Source<'a>> {
+        let origin = match (&row.page_server, &row.head) {
+            (Some(server), _) => Origin::Server(server),
+            _ if !row.segments.is_empty() => {
+                return Err(Failure::unavailable("the database has no page server"));
+            }
+            (None, Some(head)) => {
+                let store = self.store_of(row);
+                let head = self.read_stored(row, Head::open(&store, row.id, head)).await?;
+                Origin::Stored { head: head.into(), _cache: store }
+            }
+            (None, None) => Origin::Nothing,
+        };
+        Ok(Source { gateway: self, row, origin })
+    }
+
+    fn store_of(&self, row: &Row) -> Arc<Shared<Key, Store>> {
+        let Stores { shared, lingering } = &self.copies.stores;
+        let new = || self.transfers.store().for_tenant(TeamId::of(row.team.as_deref()));
+        let (store, is_new) = shared.join((row.id, row.extras.evicted_at), new);
+        if is_new && let Ok(turn) = lingering.clone().try_acquire_owned() {
+            let held = (store.clone(), turn);
+            tokio::spawn(async move {
+                tokio::time::sleep(CACHE_LINGERS).await;
+                drop(held);
+            });
+        }
+        store
+    }
+}
+
+impl Source<'_> {
+    pub async fn page_count(&self, position: Position) -> Result<u32> {
+        let Self { gateway, row, .. } = *self;
+        match &self.origin {
+            Origin::Server(server) => {
+                let describe = Describe { database: row.id, history: row.history(), position };
+                Ok(self.ask(server, describe).await?.page_count)
+            }
+            Origin::Stored { head, .. } => {
+                Ok(gateway.read_stored(row, head.view(position)).await?.page_count())
+            }
+            Origin::Nothing => Ok(0),
+        }
+    }
+
+    /// `None` if any page may have changed.
+    pub async fn changed(&self, from: Position, to: Position) -> Result<Option<Vec<PageNo>>> {
+        let Self { gateway, row, .. } = *self;
+        match &self.origin {
+            Origin::Server(server) => {
+                self.ask(server, ChangedPages { database: row.id, history: row.history(), from, to }).await
+            }
+            Origin::Stored { head, .. } => {
+                gateway.read_stored(row, changed_pages(|position| head.view(position), from, to)).await
+            }
+            Origin::Nothing => Ok(None),
+        }
+    }
+
+    pub async fn read(&self, position: Position, pages: Vec<PageNo>) -> Result<Vec<Bytes>> {
+        let Self { gateway, row, .. } = *self;
+        match &self.origin {
+            Origin::Server(server) => {
+                self.ask(server, CopyPages { database: row.id, history: row.history(), position, pages })
+                    .await
+            }
+            Origin::Stored { head, .. } => {
+                gateway.read_stored(row, async { head.view(position).await?.read_all(pages).await }).await
+            }
+            Origin::Nothing => unreachable!("it has no pages"),
+        }
+    }
+
+    async fn ask<T, C: Call<Reply = Result<T, PageError>>>(&self, server: &NodeName, call: C) -> Result<T> {
+        let reply = self.gateway.peers.call(server, &call).await;
+        let reply = reply.map_err(|_| Failure::unavailable(format_args!("{server} doesn't answer")))?;
+        reply.map_err(|error| match error {
+            PageError::TooOld { .. } => Failure::outside_history(error),
+            PageError::Damaged(cause) => Failure::damaged(cause),
+            _ => Failure::unavailable(error),
+        })
+    }
+}

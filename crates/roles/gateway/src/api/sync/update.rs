@@ -1,0 +1,258 @@
+//! The pages that take a local copy from one position to another, and the answer that carries them.
+//!
+//! A small update is held in memory. A large one goes through a spool, as an export does. Either is whole before its answer
+//! begins, and that states its length, so no cut answer can pass for a whole one.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::http::header;
+use axum::response::Response;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use roaring::RoaringBitmap;
+use tidewell_core::{DatabaseId, PageNo, Position, TeamId};
+use tidewell_layer_format::Error;
+use tidewell_layer_reader::{Head, blocking};
+use tidewell_layer_writer::{Spool, to_spool};
+use tidewell_shares::{Permit, Shares};
+use tidewell_transfer::LocalCopy;
+use tidewell_wire::compute::OUTSIDE_HISTORY;
+use tidewell_wire::row::{History, Row};
+use tokio::sync::OnceCell;
+use tokio::time::timeout;
+
+use super::pull::selection;
+use super::sharing::{Shared, Sharing};
+use super::source::Source;
+use super::{PAGE_BYTES, Puller};
+use crate::api::history::{Pinned, Point};
+use crate::failure::{Failure, Result};
+use crate::gateway::Gateway;
+use crate::routing::Backoff;
+use crate::sql::{respond, streamed};
+
+pub const BYTES: &str = "application/octet-stream";
+/// A larger update is spooled.
+const HELD_PAGES_MAX: u64 = 2048;
+const ALL_HELD_PAGES_MAX: usize = (512 << 20) / PAGE_BYTES;
+/// Each may have a cache of its own.
+const READS_AT_ONCE_MAX: usize = 256;
+const TEAMS_SERVED_MIN: usize = 4;
+const HELD_CHUNK_PAGES: usize = 16;
+const SPOOLED_CHUNK_PAGES: usize = 256;
+const CHUNKS_AHEAD: usize = 4;
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct Wanted {
+    /// Absent if the copy may hold anything.
+    pub from: Option<Position>,
+    pub to: Position,
+    /// A [`selection`], as it was sent.
+    pub only: Bytes,
+}
+
+type Key = (DatabaseId, History, Wanted);
+
+pub struct Updates {
+    shared: Sharing<Key, OnceCell<Result<Contents>>>,
+    reads: Shares,
+    held_pages: Shares,
+}
+
+impl Default for Updates {
+    fn default() -> Self {
+        let [reads, held_pages] =
+            [READS_AT_ONCE_MAX, ALL_HELD_PAGES_MAX].map(|all| Shares::new(all, all / TEAMS_SERVED_MIN));
+        Self { shared: Sharing::default(), reads, held_pages }
+    }
+}
+
+#[derive(Clone)]
+pub struct Update(Arc<Shared<Key, OnceCell<Result<Contents>>>>);
+
+struct Contents {
+    position: Position,
+    page_count: u32,
+    pages: RoaringBitmap,
+    images: Images,
+    _room: Option<Permit>,
+}
+
+enum Images {
+    Held(HashMap<u32, Vec<u8>>),
+    Spooled(Arc<Spool>, LocalCopy),
+}
+
+impl Update {
+    fn contents(&self) -> &Contents {
+        self.0.get().and_then(|made| made.as_ref().ok()).expect("only one that was made is given out")
+    }
+
+    pub fn pages(&self) -> &RoaringBitmap {
+        &self.contents().pages
+    }
+
+    pub fn page_count(&self) -> u32 {
+        self.contents().page_count
+    }
+
+    fn chunk(&self, pages: &[u32], write_start: impl Fn(&mut Vec<u8>, u32)) -> Result<Bytes, Error> {
+        let mut bytes = Vec::with_capacity(pages.len() * (PAGE_BYTES + 24));
+        for &page in pages {
+            write_start(&mut bytes, page);
+            match &self.contents().images {
+                Images::Held(images) => bytes.extend_from_slice(&images[&page]),
+                Images::Spooled(spool, copy) => {
+                    let (start, number) = (bytes.len(), PageNo(page));
+                    bytes
+                        .extend_from_slice(&spool.read(number)?.ok_or_else(|| Error::never_written(number))?);
+                    copy.present(page, &mut bytes[start..]);
+                }
+            }
+        }
+        Ok(bytes.into())
+    }
+
+    fn in_chunks(&self, count: usize) -> impl Iterator<Item = (Self, Vec<u32>)> + use<> {
+        let (update, mut pages) = (self.clone(), self.pages().clone().into_iter());
+        std::iter::repeat_with(move || (update.clone(), Vec::from_iter(pages.by_ref().take(count))))
+            .take_while(|(_, pages)| !pages.is_empty())
+    }
+}
+
+impl Gateway {
+    pub(super) async fn update(&self, row: &Row, wanted: Wanted) -> Result<Update> {
+        let (shared, _) =
+            self.copies.updates.shared.join((row.id, row.history(), wanted.clone()), OnceCell::new);
+        shared
+            .get_or_init(|| Box::pin(self.make_patiently(row, &wanted)))
+            .await
+            .as_ref()
+            .map_err(Failure::clone)?;
+        Ok(Update(shared))
+    }
+
+    async fn make_patiently(&self, first: &Row, wanted: &Wanted) -> Result<Contents> {
+        let (backoff, mut row) = (Backoff::new(self.hold_time()), first.clone());
+        loop {
+            match self.make(&row, wanted).await {
+                Err(failure) if failure.code == OUTSIDE_HISTORY => return Err(overtaken()),
+                Err(failure) if failure.is_transient() && backoff.pause().await => {}
+                outcome => return outcome,
+            }
+            row = Some(self.reread(&row).await?)
+                .filter(|it| it.history() == first.history())
+                .ok_or_else(overtaken)?;
+        }
+    }
+
+    async fn make(&self, row: &Row, wanted: &Wanted) -> Result<Contents> {
+        let (Updates { reads, held_pages, .. }, team) =
+            (&self.copies.updates, TeamId::of(row.team.as_deref()));
+        let (position, selection) = (wanted.to, selection(&wanted.only)?);
+        let turn = self.turn(reads.of(team), "pulls").await?;
+        let source = self.source(row).await?;
+        let (now, earlier) = tokio::try_join!(copy_at(&source, position), changes(&source, wanted))?;
+        let Some((copy, page_count)) = now else {
+            let images = Images::Held([(1, LocalCopy::empty().into())].into());
+            return Ok(Contents { position, page_count: 1, pages: [1].into(), images, _room: None });
+        };
+        let mut pages = RoaringBitmap::new();
+        pages.insert_range(1..=page_count);
+        if let Some((earlier, written)) = earlier {
+            pages &= written | copy.repurposed_since(&earlier);
+            // A commit needs a frame to stand on.
+            pages.extend(pages.is_empty().then_some(1));
+        }
+        if let Some(selection) = selection {
+            pages &= RoaringBitmap::from_iter(selection.range(..page_count).map(|page| page + 1));
+        }
+        if pages.len() > HELD_PAGES_MAX {
+            drop((source, turn));
+            let room = self.transfer_turn(row).await?;
+            let spool =
+                self.at_point(row.clone(), Point::Position(position), |it| self.spool(row, it)).await?;
+            return Ok(Contents {
+                position,
+                page_count,
+                pages,
+                images: Images::Spooled(spool, copy),
+                _room: Some(room),
+            });
+        }
+        let room = timeout(self.hold_time(), held_pages.of(team).take(pages.len() as usize)).await;
+        let room = room.map_err(|_| Failure::overloaded("too many pulls are being read slowly", 5000))?;
+        let images = source.read(position, pages.iter().map(PageNo).collect()).await?;
+        let present = |(page, image): (u32, Bytes)| {
+            let mut image = image.to_vec();
+            copy.present(page, &mut image);
+            (page, image)
+        };
+        let images = Images::Held(pages.iter().zip(images).map(present).collect());
+        Ok(Contents { position, page_count, pages, images, _room: Some(room) })
+    }
+
+    async fn spool(&self, meant: &Row, pinned: Pinned) -> Result<Arc<Spool>> {
+        let Pinned { row, position, store, .. } = &pinned;
+        let head = row.head.as_ref().filter(|_| row.history() == meant.history()).ok_or_else(overtaken)?;
+        let scan = async {
+            let view = Head::open(store, row.id, head).await?.view(*position).await?;
+            to_spool(&view, &self.node.args.data_dir).await
+        };
+        self.read_stored(row, scan).await
+    }
+}
+
+fn overtaken() -> Failure {
+    Failure::unavailable("the database's history changed during the pull")
+}
+
+/// With its page count. Absent if that is 0.
+async fn copy_at(source: &Source<'_>, position: Position) -> Result<Option<(LocalCopy, u32)>> {
+    let read = |page| async move { source.read(position, vec![page]).await.map(|mut pages| pages.remove(0)) };
+    match source.page_count(position).await? {
+        0 => Ok(None),
+        page_count => Ok(Some((LocalCopy::at(position, page_count, read).await?, page_count))),
+    }
+}
+
+/// The copy that the client has, and the pages that were written since. Absent if it needs them all.
+async fn changes(source: &Source<'_>, wanted: &Wanted) -> Result<Option<(LocalCopy, RoaringBitmap)>> {
+    let Some(from) = wanted.from else { return Ok(None) };
+    match tokio::try_join!(copy_at(source, from), source.changed(from, wanted.to)) {
+        Ok((Some((copy, _)), Some(written))) => Ok(Some((copy, written.iter().map(|page| page.0).collect()))),
+        Err(failure) if failure.code != OUTSIDE_HISTORY => Err(failure),
+        _ => Ok(None),
+    }
+}
+
+impl Puller<'_> {
+    /// Answers with `opening`, and then each page after what `write_start` puts before it: `length` bytes in all.
+    pub(super) async fn send(
+        self,
+        row: &Row,
+        update: Update,
+        (opening, length): (Vec<u8>, u64),
+        write_start: impl Fn(&mut Vec<u8>, u32) + Copy + Send + 'static,
+    ) -> Result<Response> {
+        let opening = stream::iter((!opening.is_empty()).then(|| Ok(Bytes::from(opening))));
+        let body: Body = if let Images::Held(_) = update.contents().images {
+            let chunks =
+                update.in_chunks(HELD_CHUNK_PAGES).map(move |(it, pages)| Ok(it.chunk(&pages, write_start)?));
+            streamed(opening.chain(stream::iter(chunks)))
+        } else {
+            self.gateway.check_still(self.grant).await?;
+            let read = move |(it, pages): (Update, Vec<u32>)| blocking(move || it.chunk(&pages, write_start));
+            let chunks = stream::iter(update.in_chunks(SPOOLED_CHUNK_PAGES)).map(read).buffered(CHUNKS_AHEAD);
+            let chunks =
+                self.gateway.while_granted(self.grant.clone(), row, chunks.map_err(io::Error::other));
+            streamed(opening.chain(chunks.map_err(Failure::unavailable)))
+        };
+        let mut response = respond(update.contents().position, BYTES, body);
+        response.headers_mut().insert(header::CONTENT_LENGTH, length.into());
+        Ok(response)
+    }
+}

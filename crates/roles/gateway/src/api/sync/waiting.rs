@@ -1,0 +1,114 @@
+//! Long polls. All that wait for one database on a gateway share a watch, which finds its tip for them.
+//!
+//! Between two looks the watch waits for a word from the primary or, while the database sleeps, from the catalog. That
+//! word is only a hint, so a lost one costs seconds and nothing else.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{Fuse, FusedFuture};
+use tidewell_core::DatabaseId;
+use tidewell_wire::row::Row;
+use tidewell_wire::sync::{AwaitCommit, AwaitRow, WAIT_MAX};
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use super::sharing::{Shared, Sharing};
+use super::{Puller, Tip};
+use crate::failure::Result;
+use crate::gateway::Gateway;
+
+/// After it has told of a commit, a watch rests this long for each poll that it told. So a busy database's copies take
+/// a fixed share of the gateway, and get more commits in each answer as they grow in number.
+const REST_A_POLL: Duration = Duration::from_micros(500);
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
+
+pub type Watches = Sharing<DatabaseId, Watch>;
+
+#[derive(Default)]
+pub struct Watch {
+    /// The latest look, and its number.
+    seen: watch::Sender<Option<(u64, Result<Arc<Tip>>)>>,
+    looks_begun: parking_lot::Mutex<u64>,
+    look_wanted: Notify,
+}
+
+impl Puller<'_> {
+    /// A tip from after this call: the first that `is_news`, or the last within `patience`.
+    pub(super) async fn await_tip(
+        self,
+        row: Row,
+        patience: Duration,
+        is_news: impl Fn(&Tip) -> bool,
+    ) -> Result<Arc<Tip>> {
+        self.require_readable(&row).await?;
+        let (gateway, deadline) = (self.gateway, Instant::now() + patience);
+        let (watch, is_new) = gateway.copies.watches.join(row.id, Watch::default);
+        let (mut looks, earlier) = (watch.seen.subscribe(), *watch.looks_begun.lock());
+        match is_new {
+            true => gateway.node.network.executor().spawn(keep(gateway.clone(), watch.clone(), row)),
+            false => watch.look_wanted.notify_one(),
+        }
+        drop(looks.wait_for(|look| look.as_ref().is_some_and(|(number, _)| *number > earlier)).await);
+        loop {
+            let tip = looks.borrow_and_update().clone().expect("there has been a look").1?;
+            self.require_readable(&tip.row).await?;
+            let next = timeout_at(deadline, gateway.leaving.run_until_cancelled(looks.changed()));
+            if is_news(&tip) || !matches!(next.await, Ok(Some(_))) {
+                return Ok(tip);
+            }
+        }
+    }
+}
+
+/// Runs until no poll is left.
+async fn keep(gateway: Arc<Gateway>, mut watch: Arc<Shared<DatabaseId, Watch>>, row: Row) {
+    let mut word = std::pin::pin!(Fuse::terminated());
+    let (mut version, mut told) = (0, None);
+    loop {
+        let number = {
+            let mut begun = watch.looks_begun.lock();
+            *begun += 1;
+            *begun
+        };
+        let tip = async { gateway.tip(gateway.reread(&row).await?).await.map(Arc::new) }.await;
+        let others = watch.seen.receiver_count().saturating_sub(1) as u32;
+        watch.seen.send_replace(Some((number, tip.clone())));
+        if let Ok(tip) = tip {
+            let has_moved = told.replace(tip.newest) != Some(tip.newest);
+            if std::mem::replace(&mut version, tip.row.version) != version
+                || has_moved
+                || word.is_terminated()
+            {
+                word.set(await_word(&gateway, tip).fuse());
+            }
+            if has_moved && others > 0 {
+                sleep(REST_A_POLL * others).await;
+            }
+            tokio::select! {
+                biased;
+                () = &mut word => {}
+                () = watch.look_wanted.notified() => {}
+            }
+        }
+        let Err(wanted) = Arc::try_unwrap(watch) else { return };
+        watch = wanted;
+    }
+}
+
+async fn await_word(gateway: &Gateway, tip: Arc<Tip>) {
+    let Row { id: database, version, ref owner, .. } = tip.row;
+    let asked = async {
+        match owner {
+            Some(owner) => {
+                let next = AwaitCommit(database, tip.newest.next());
+                matches!(gateway.peers.call(&owner.process.node, &next).await, Ok(Ok(())))
+            }
+            None => gateway.node.catalog.call(&AwaitRow { database, version }).await.is_ok(),
+        }
+    };
+    if timeout(WAIT_MAX + Duration::from_secs(1), asked).await == Ok(false) {
+        sleep(RETRY_PAUSE).await;
+    }
+}

@@ -1,0 +1,34 @@
+//! Serves the pages that bring a client's local copy up to date.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidewell_core::{PageNo, ReadClass};
+use tidewell_layer_reader::{View, changed_pages};
+use tidewell_wire::page::PageError;
+use tidewell_wire::sync::{ChangedPages, CopyPages};
+
+use crate::reads::{PATIENCE, with_view, within};
+use crate::server::Server;
+
+pub async fn list(server: Arc<Server>, request: ChangedPages) -> Result<Option<Vec<PageNo>>, PageError> {
+    let ChangedPages { database, history, from, to } = request;
+    let work = async {
+        let database = server.find_in(database, history).await?;
+        let timeline = &database.applied(to).await?;
+        let list = |_| changed_pages(|position| timeline.view(position..=position), from, to);
+        with_view(&server, &database, to..=to, list).await
+    };
+    within(PATIENCE, &server, work).await
+}
+
+pub async fn copy(server: Arc<Server>, request: CopyPages) -> Result<Vec<Bytes>, PageError> {
+    let CopyPages { database, history, position, ref pages } = request;
+    let work = async {
+        let database = server.find_in(database, history).await?;
+        let read =
+            |view: View| async move { view.in_class(ReadClass::Prefetch).read_all(pages.clone()).await };
+        with_view(&server, &database, position..=position, read).await
+    };
+    within(PATIENCE, &server, work).await
+}
