@@ -69,6 +69,8 @@ stored::extras! {
     21 => replaces: Option<DatabaseId>,
     /// Where a local copy was first made of this history. No copy is given an earlier position, which has deleted rows.
     36 => first_sync: Option<(History, Position)>,
+    /// The number of the last change to its name, position or history, among those of all databases.
+    37 => change: u64,
 }
 
 /// A position names one state within a history. Each rewind and each rebuild begins a greater one.

@@ -43,7 +43,12 @@ pub struct AwaitRow {
     pub version: u64,
 }
 
+/// Asks for the catalog's era, and the highest `change` of any row.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadLastChange;
+
 crate::calls! {
+    0x01a9: ReadLastChange => Answer<(u64, u64)>;
     0x01a8: AwaitRow => Answer<()>;
     0x03a8: ChangedPages => Result<Option<Vec<PageNo>>, PageError>;
     0x03a9: CopyPages => Result<Vec<Bytes>, PageError>;

@@ -42,6 +42,7 @@
 //! | `R` | the latest rebuild's report |
 //! | `H` database or team | the epoch that its tokens had before a rebuild [suspended](crate::backup::hold) them |
 //! | `O` database | nothing: it may be a branch, and no rebuild has found of what |
+//! | `I` | the number of the last [change](crate::changes) to a database |
 //! | `C` | the cluster's id |
 //! | `Y` | the cluster's version |
 
@@ -66,6 +67,7 @@ pub const MUSTS: &[u8] = b"M";
 pub const REBUILD: &[u8] = b"R";
 pub const SUSPENSIONS: &[u8] = b"H";
 pub const ORPHANS: &[u8] = b"O";
+pub const LAST_CHANGE: &[u8] = b"I";
 pub const CLUSTER: &[u8] = b"C";
 pub const VERSION: &[u8] = b"Y";
 

@@ -6,6 +6,7 @@
 
 mod audit;
 pub mod backup;
+pub mod changes;
 mod crashes;
 mod ends;
 mod entry;

@@ -393,7 +393,10 @@ impl<'a, T: TableMut> Machine<'a, T> {
         verdict
     }
 
-    pub fn save(&mut self, before: Option<Entry>, after: Option<Entry>) {
+    pub fn save(&mut self, before: Option<Entry>, mut after: Option<Entry>) {
+        if let Some(after) = &mut after {
+            crate::changes::number(self.table, self.now, before.as_ref(), after);
+        }
         entry::store(self.table, before.as_ref(), after.as_ref());
         ledger::account(self.table, self.now, before.as_ref(), after.as_ref());
         self.row = after.as_ref().map(|entry| entry.row.clone());

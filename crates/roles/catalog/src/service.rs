@@ -118,6 +118,10 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
             leader.member.barrier.pass().await.map(|_| leader.all_ousted())
         })
         .call(poll_rows)
+        .call(|leader, tidewell_wire::sync::ReadLastChange| async move {
+            leader.member.barrier.pass().await?;
+            Ok((leader.era, leader.member.state.read(tidewell_catalog_state::changes::last_change)))
+        })
         .call(|leader, request| async move { leader.await_row(request).await })
         .call(|leader, ReadVersion| async move { leader.confirmed_version().await })
         .call(|leader, Finalize| async move { leader.finalize().await })

@@ -4,6 +4,7 @@ mod activity;
 mod audit;
 mod backup;
 mod branch;
+mod changes;
 mod create;
 mod databases;
 mod deletion;
@@ -70,6 +71,7 @@ pub fn router(gateway: Arc<Gateway>) -> anyhow::Result<Router> {
         .routes(routes!(deletion::undelete))
         .routes(routes!(deletion::erase))
         .routes(routes!(audit::list_calls))
+        .routes(routes!(changes::list_changes))
         .routes(routes!(files::import, files::export))
         .routes(routes!(suspend::suspend))
         .routes(routes!(rename::rename))
