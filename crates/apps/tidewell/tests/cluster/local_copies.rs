@@ -127,6 +127,16 @@ async fn a_copy_gets_only_what_changed_and_its_polls_cost_a_sleeping_database_no
 }
 
 #[tokio::test]
+async fn an_update_that_is_too_large_for_memory_is_whole() {
+    let shop = Shop::open().await;
+    let mut copies = shop.copies().await;
+    for rows in [7000, 2100] {
+        shop.add(rows, "format('%.3000c%d', 'x', random())").await;
+        assert!(shop.catch_up(&mut copies).await < rows as usize + 100);
+    }
+}
+
+#[tokio::test]
 async fn a_copy_whose_history_has_expired_gets_every_page() {
     let shop = Shop::open().await;
     shop.add(20, "hex(randomblob(1500))").await;

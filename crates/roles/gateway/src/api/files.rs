@@ -209,7 +209,7 @@ impl Gateway {
         })
     }
 
-    pub(super) async fn transfer_turn(&self, row: &Row) -> Result<Permit> {
+    async fn transfer_turn(&self, row: &Row) -> Result<Permit> {
         let (files, team) = (&self.transfers.files, row.team.as_deref());
         let share = if team.is_some() { files.of(TeamId::of(team)) } else { files.exempt() };
         self.turn(share, "imports and exports").await

@@ -162,21 +162,20 @@ async fn what_a_local_engine_cannot_run_fails_and_so_does_a_revoked_token() {
         replica.fails("SELECT tidewell_position()", "no such function").await;
     }
     shop.run("CREATE INDEX near ON docs (libsql_vector_idx(v))").await;
+    let nearest = "SELECT id FROM docs WHERE v NOT NULL ORDER BY vector_distance_cos(v, vector('[2,1]'))";
     for replica in &mut replicas {
-        for line in [
-            "sync",
-            "SELECT count(*) FROM docs",
-            "SELECT id FROM docs",
-            "SELECT id FROM vector_top_k('near', vector('[1,2]'), 1)",
-            "SELECT id FROM docs WHERE v NOT NULL ORDER BY vector_distance_cos(v, vector('[2,1]'))",
-            "sync",
-        ] {
-            let answer = replica.ask(line).await;
-            println!("{} {line} {answer}", &replica.line[replica.line.len() - 10..]);
+        match replica.line.ends_with("libsql") {
+            true => replica.answers("sync", &json!([])).await,
+            false => replica.fails("sync", "libsql_vector_idx").await,
         }
+        replica.answers("SELECT count(*) FROM docs", &json!([[3]])).await;
+        replica.answers(nearest, &json!([[3], [1]])).await;
+        replica.fails("SELECT id FROM vector_top_k('near', vector('[1,2]'), 1)", "vector").await;
     }
+    shop.run("INSERT INTO docs (v) VALUES (NULL); DROP INDEX near").await;
+    all_catch_up(&mut replicas, &api, "SELECT count(*) FROM docs").await;
     api.call("DELETE", "databases/shop/tokens", Value::Null).await.unwrap();
-    for replica in &mut replicas[..2] {
+    for replica in &mut replicas {
         replica.fails("sync", "revoked").await;
     }
 }

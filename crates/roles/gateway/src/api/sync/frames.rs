@@ -4,7 +4,7 @@
 //! If that names a later generation, it checkpoints, and goes on with the next.
 //!
 //! A copy from before the oldest position counts as holding anything at all. It is led through the generations without
-//! frames, and then gets every page. A first copy begins so too, empty, if its generation's start is too old.
+//! frames, and then gets every page. So does a first copy, if its generation's start is too old.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -30,6 +30,8 @@ const FRAME_BYTES: usize = 24 + PAGE_BYTES;
 /// Padding is pages from this number on, which are far past any database's end. SQLite never reads or checkpoints them.
 /// A repeated page would overwrite its earlier frame, and the client's count would be wrong.
 const FIRST_PADDING_PAGE: u32 = 1 << 30;
+/// Where a first pull will bring every page anyway, a larger database's file is empty. A smaller one's can be read at once.
+const SENT_TWICE_PAGES_MAX: u32 = (64 << 20) / PAGE_BYTES as u32;
 /// A pull that has had this many answers may be chasing a writer.
 const CHASING_FROM_ANSWERS: u32 = 3;
 /// A request that comes later than this after the last begins another pull.
@@ -69,11 +71,13 @@ impl Puller<'_> {
         let tip = self.tip(row).await?;
         let bounds = Numbering::of(&tip.row).bounds(generation);
         let (start, _) = bounds.filter(|(start, _)| *start <= tip.newest).ok_or_else(foreign_copy)?;
-        if start < tip.oldest {
+        if start < tip.oldest && tip.page_count > SENT_TWICE_PAGES_MAX {
             return Ok(LocalCopy::empty().into_response());
         }
-        let update =
-            self.gateway.update(&tip.row, Wanted { from: None, to: start, only: Bytes::new() }).await?;
+        let update = self
+            .gateway
+            .update(&tip.row, Wanted { from: None, to: start.max(tip.oldest), only: Bytes::new() })
+            .await?;
         let length = update.pages().len() * PAGE_BYTES as u64;
         self.send(&tip.row, update, (Vec::new(), length), |_, _| {}).await
     }

@@ -13,7 +13,7 @@ use axum::response::Response;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use roaring::RoaringBitmap;
-use tidewell_core::{DatabaseId, PageNo, Position, TeamId};
+use tidewell_core::{DatabaseId, PageNo, PageSize, Position, TeamId};
 use tidewell_layer_format::Error;
 use tidewell_layer_reader::{Head, blocking};
 use tidewell_layer_writer::{Spool, to_spool};
@@ -39,7 +39,11 @@ pub const BYTES: &str = "application/octet-stream";
 const HELD_PAGES_MAX: u64 = 2048;
 const ALL_HELD_PAGES_MAX: usize = (512 << 20) / PAGE_BYTES;
 /// Each may have a cache of its own.
-const READS_AT_ONCE_MAX: usize = 256;
+const READS_AT_ONCE_MAX: usize = 128;
+/// These are apart from the turns at exports, which an application's token must not be able to take.
+const SPOOLS_MAX: usize = 32;
+/// A spooled update with over this share of the pages reads the whole database, in its stored order.
+const SCAN_FROM_ONE_IN: u64 = 4;
 const TEAMS_SERVED_MIN: usize = 4;
 const HELD_CHUNK_PAGES: usize = 16;
 const SPOOLED_CHUNK_PAGES: usize = 256;
@@ -59,14 +63,15 @@ type Key = (DatabaseId, History, Wanted);
 pub struct Updates {
     shared: Sharing<Key, OnceCell<Result<Contents>>>,
     reads: Shares,
+    spools: Shares,
     held_pages: Shares,
 }
 
 impl Default for Updates {
     fn default() -> Self {
-        let [reads, held_pages] =
-            [READS_AT_ONCE_MAX, ALL_HELD_PAGES_MAX].map(|all| Shares::new(all, all / TEAMS_SERVED_MIN));
-        Self { shared: Sharing::default(), reads, held_pages }
+        let [reads, spools, held_pages] = [READS_AT_ONCE_MAX, SPOOLS_MAX, ALL_HELD_PAGES_MAX]
+            .map(|all| Shares::new(all, all / TEAMS_SERVED_MIN));
+        Self { shared: Sharing::default(), reads, spools, held_pages }
     }
 }
 
@@ -150,7 +155,7 @@ impl Gateway {
     }
 
     async fn make(&self, row: &Row, wanted: &Wanted) -> Result<Contents> {
-        let (Updates { reads, held_pages, .. }, team) =
+        let (Updates { reads, spools, held_pages, .. }, team) =
             (&self.copies.updates, TeamId::of(row.team.as_deref()));
         let (position, selection) = (wanted.to, selection(&wanted.only)?);
         let turn = self.turn(reads.of(team), "pulls").await?;
@@ -171,10 +176,13 @@ impl Gateway {
             pages &= RoaringBitmap::from_iter(selection.range(..page_count).map(|page| page + 1));
         }
         if pages.len() > HELD_PAGES_MAX {
-            drop((source, turn));
-            let room = self.transfer_turn(row).await?;
-            let spool =
-                self.at_point(row.clone(), Point::Position(position), |it| self.spool(row, it)).await?;
+            drop(turn);
+            let room = self.turn(spools.of(team), "large pulls").await?;
+            let spool = if pages.len() * SCAN_FROM_ONE_IN > page_count.into() {
+                self.at_point(row.clone(), Point::Position(position), |it| self.spool_all(row, it)).await?
+            } else {
+                self.spool_some(&source, position, &pages).await?
+            };
             return Ok(Contents {
                 position,
                 page_count,
@@ -195,7 +203,22 @@ impl Gateway {
         Ok(Contents { position, page_count, pages, images, _room: Some(room) })
     }
 
-    async fn spool(&self, meant: &Row, pinned: Pinned) -> Result<Arc<Spool>> {
+    async fn spool_some(
+        &self,
+        source: &Source<'_>,
+        at: Position,
+        pages: &RoaringBitmap,
+    ) -> Result<Arc<Spool>> {
+        let spool = Arc::new(Spool::new(&self.node.args.data_dir, PageSize::DEFAULT, None));
+        for batch in Vec::from_iter(pages.iter().map(PageNo)).chunks(SPOOLED_CHUNK_PAGES) {
+            let (spool, images) = (spool.clone(), source.read(at, batch.into()).await?);
+            let mut images = Vec::from(batch).into_iter().zip(images);
+            blocking(move || images.try_for_each(|(page, image)| spool.write(page, &image))).await?;
+        }
+        Ok(spool)
+    }
+
+    async fn spool_all(&self, meant: &Row, pinned: Pinned) -> Result<Arc<Spool>> {
         let Pinned { row, position, store, .. } = &pinned;
         let head = row.head.as_ref().filter(|_| row.history() == meant.history()).ok_or_else(overtaken)?;
         let scan = async {
