@@ -71,17 +71,16 @@ pub async fn list_changes(
     Manager(grant): Manager,
     Query(ChangesQuery { cursor, team }): Query<ChangesQuery>,
 ) -> Result<Json<Changes>> {
+    if *grant.reach() != Reach::All {
+        return Err(Failure::forbidden("this call needs a token for all of its team's databases"));
+    }
     let cursor = cursor.as_deref().map_or(Some(Cursor::default()), Cursor::parse);
     let cursor = cursor.ok_or_else(|| Failure::bad_request("the cursor is not one that this call gave"))?;
     let (era, last) = gateway.node.catalog.call(&ReadLastChange).await?;
     let Cursor { from, pass, .. } = if cursor.era == era { cursor } else { Cursor::default() };
     let (next, after) = pass.map_or((last + 1, None), |(next, name)| (next, Some(name)));
-    let (prefix, group) = match grant.reach() {
-        Reach::Prefix(prefix) => (prefix.clone(), None),
-        Reach::Group(group) => (String::new(), Some(group.clone())),
-        _ => Default::default(),
-    };
-    let list = List { team: grant.acting_for(team)?, group, prefix, after, limit: ROWS_A_CALL };
+    let list =
+        List { team: grant.acting_for(team)?, group: None, prefix: String::new(), after, limit: ROWS_A_CALL };
     let rows = gateway.node.catalog.call(&list).await?;
     let name_in_list =
         |row: &Row| if list.team.is_some() { row.own_name().to_owned() } else { row.name.clone() };
