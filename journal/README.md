@@ -11,6 +11,7 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [What each predictor gains, and long statements](predictors.md)
 - [A cold join](joins.md)
 - [Placing wakes, and refusing them](hot-spots.md)
+- [Moving load without being asked](balance.md)
 - [Where a commit waits during a storm](commits-beside-wakes.md)
 - [One scheduler for the store's reads](read-scheduler.md)
 - [One store client](store-client.md)

@@ -71,6 +71,8 @@ enum Command {
     Interfaces(interfaces::Options),
     /// Kill and pause each role under load, and measure the gaps that clients see
     Failover(failover::Options),
+    /// Crowd busy databases onto a few nodes, and time their spreading over all
+    Balance(balance::Options),
     /// Throttle, stop and restore uploads under load
     UploadLag(upload_lag::Options),
     /// Update a large database at random, then measure its stored bytes and its wake
@@ -138,6 +140,7 @@ impl Cli {
             Command::Interactive(options) => interactive::run(options, &self.target, bench, report).await,
             Command::Interfaces(options) => interfaces::run(options, &bench().await?).await,
             Command::Failover(options) => failover::run(options, &bench().await?).await,
+            Command::Balance(options) => balance::run(options, &bench().await?).await,
             Command::UploadLag(options) => upload_lag::run(options, &bench().await?).await,
             Command::Churn(options) => churn::run(options, &bench().await?).await,
             Command::Branches(options) => branches::run(options, &bench().await?).await,

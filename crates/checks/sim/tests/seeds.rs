@@ -32,6 +32,12 @@ fn damaged_old_and_full_tiers_keep_the_promises() {
 }
 
 #[test]
+fn moves_for_balance_keep_the_promises() {
+    let output = simulate(&["--seeds=4", "--jobs=4", "--episodes=moves", "--rate=60"]);
+    assert!(output.starts_with("4 seeds kept every promise"));
+}
+
+#[test]
 fn two_old_log_disks_lose_no_commit_unseen() {
     let output = simulate(&["--seeds=2", "--jobs=2", "--episodes=two-old-log-disks"]);
     assert!(output.starts_with("2 seeds kept every promise"));

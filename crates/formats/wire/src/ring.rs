@@ -74,6 +74,11 @@ impl<N> Ring<N> {
         self.from(beside.start + self.0.len() - (width - beside.len()) / 2).take(width)
     }
 
+    /// Widths for [`Ring::around`], which double until one takes in every node.
+    pub fn widths_from(&self, first: usize) -> impl Iterator<Item = usize> {
+        std::iter::successors(Some(first), |width| (*width < self.0.len()).then_some(2 * width))
+    }
+
     /// Every node, from the one at a point within `stretch`. Even draws give each node an even share.
     pub fn from_point(&self, Stretch { index, count }: Stretch, draw: u64) -> impl Iterator<Item = &N> {
         let len = self.0.len().max(1);

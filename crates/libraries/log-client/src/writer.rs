@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewell_core::{Position, Term};
+use tidewell_core::{NodeName, Position, Term};
 use tidewell_wire::row::{Row, Usage};
 use tidewell_writer::{End, Input, Machine, Status, Writer as State};
 
@@ -151,6 +151,11 @@ impl Writer {
     /// Moves the open segment off any log node that has restarted.
     pub fn probe(&self) {
         self.0.with(State::probe);
+    }
+
+    /// See [`State::replace_member`].
+    pub fn replace_member(&self, from: &NodeName, to: &NodeName) -> bool {
+        self.0.with(|state, cx| state.replace_member(from, to, cx))
     }
 
     pub fn commit_point(&self) -> Position {

@@ -91,6 +91,8 @@ pub struct Writer {
     /// Openings that have failed in a row, and the nodes that held up the last.
     failures: u32,
     avoid: Vec<NodeName>,
+    /// The nodes that it last left for lagging, and when.
+    left_behind: (Vec<NodeName>, Duration),
     dropped: Dropped,
     patience: Patience,
     /// The view of the fleet in which more zones were last out of reach, or were tried for.
@@ -137,6 +139,7 @@ impl Writer {
             has_lost_patience: false,
             failures: 0,
             avoid: Vec::new(),
+            left_behind: Default::default(),
             dropped: Dropped::default(),
             patience: Patience::default(),
             zones_tried: None,

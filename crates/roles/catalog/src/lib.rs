@@ -38,6 +38,12 @@ pub struct Options {
     /// Memory for cached rows
     #[arg(long, default_value_t = 64, value_name = "MB")]
     pub cache_mb: usize,
+    /// How often the leader measures the nodes' loads, and moves a few busy databases
+    #[arg(long, default_value_t = 4000, value_name = "MS", value_parser = clap::value_parser!(u64).range(50..=3_600_000))]
+    pub balance_every_ms: u64,
+    /// No database is moved off a node with less load than this many small requests a second
+    #[arg(long, default_value_t = 200, value_name = "N")]
+    pub balance_above: u32,
     /// If every member is empty, rebuild the catalog from its backup in the store. Give this to the first member
     #[arg(long)]
     pub rebuild: bool,

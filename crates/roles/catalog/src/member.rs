@@ -54,6 +54,7 @@ pub struct Metrics {
     pub rebuild_holds: Gauge,
     pub deaths: Counter,
     pub placements: Family<[(&'static str, &'static str); 2], Counter>,
+    pub moves: Family<[(&'static str, &'static str); 2], Counter>,
     pub segments_copied: Counter,
 }
 
@@ -78,6 +79,11 @@ impl Member {
             placements: registry.register(
                 "catalog_placements",
                 "Databases placed: at home with their cache, moved from it, on a neighbour or further",
+                Family::default(),
+            ),
+            moves: registry.register(
+                "catalog_moves",
+                "Busy databases that were asked to leave a node with more than its share of load",
                 Family::default(),
             ),
             deaths: registry.counter("catalog_deaths", "Nodes that this member has declared dead"),

@@ -20,6 +20,7 @@ const BUFFERED_BYTES_SMALL: usize = 1 << 20;
 
 pub struct Activity {
     requests: u32,
+    admitted: u64,
     /// Each request holds the one that was here when it entered.
     cohort: Arc<()>,
     earlier_cohort: Weak<()>,
@@ -34,6 +35,7 @@ impl Activity {
     pub fn new() -> Self {
         Self {
             requests: 0,
+            admitted: 0,
             cohort: Arc::default(),
             earlier_cohort: Weak::new(),
             since: Instant::now(),
@@ -65,6 +67,7 @@ impl Activity {
             self.since = Instant::now();
         }
         self.requests += 1;
+        self.admitted += 1;
         if std::mem::replace(&mut self.usage.wakes, 1) == 0 {
             claim.ownership.note(Event::Requested);
         }
@@ -95,6 +98,11 @@ impl Activity {
     /// When the last request ended, unless one is in progress.
     pub fn idle_since(&self) -> Option<Instant> {
         (self.requests == 0).then_some(self.since)
+    }
+
+    /// How many requests have entered since the wake.
+    pub fn admitted(&self) -> u64 {
+        self.admitted
     }
 
     pub fn usage(&self) -> Usage {

@@ -22,6 +22,7 @@ use crate::primary::Primary;
 use crate::replica::Replica;
 use crate::streams::Streams;
 use crate::team::KnownTeam;
+use crate::weighing::Scales;
 
 pub enum Side {
     Primary(Arc<Primary>),
@@ -37,6 +38,7 @@ pub struct Database {
     pub group: Option<TeamId>,
     pub team: KnownTeam,
     pub activity: Mutex<Activity>,
+    pub scales: Mutex<Scales>,
     named: Mutex<Named>,
 }
 
@@ -66,6 +68,7 @@ impl Database {
             streams: Streams::new(context, group, position),
             team: KnownTeam::default(),
             activity: Mutex::new(Activity::new()),
+            scales: Mutex::new(Scales::new(tokio::time::Instant::now())),
             named: Mutex::new(Named { at: Timestamp::default(), version: 0, known_since: Instant::now() }),
         })
     }

@@ -1,8 +1,9 @@
-//! How databases leave a compute that is drained or told to end, without failing the requests that they have in hand.
+//! How databases leave a compute that is drained, overloaded or told to end, without failing the requests that they have in hand.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewell_wire::balance::MoveLog;
 use tidewell_wire::catalog::Command;
 use tidewell_wire::compute::{ComputeError, Target};
 use tidewell_wire::fleet::{NodeState, Role, UNSETTLED_ROUTE_LASTS};
@@ -15,10 +16,6 @@ use crate::ownership::Event;
 use crate::supervisor::TRANSACTION_GRACE;
 
 const POLL_EVERY: Duration = Duration::from_millis(10);
-/// The longest that new requests are held back while those in progress end.
-const PAUSE_MAX: Duration = Duration::from_secs(5);
-/// The longest that one try waits for a long request, after which the catalog asks again.
-const LONG_REQUEST_WAIT: Duration = Duration::from_secs(4);
 const STEP: Duration = Duration::from_millis(250);
 const ELECTION_TIME_MAX: Duration = Duration::from_secs(3);
 /// More than a suspend gives the requests in progress.
@@ -34,27 +31,62 @@ fn is_idle(database: &Database) -> bool {
     database.activity.lock().idle_since().is_some()
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub enum Cause {
+    /// The database must go, even if that ends its kept streams.
+    Drain,
+    /// Another could go instead, so it stays unless it can go quickly and lose nothing.
+    Balance,
+}
+
+impl Cause {
+    /// The longest that one try waits for what is under way, and then the longest that it holds new requests back.
+    fn patience(self) -> [Duration; 2] {
+        match self {
+            Self::Drain => [4000, 5000],
+            Self::Balance => [1000, 500],
+        }
+        .map(Duration::from_millis)
+    }
+}
+
 /// Suspends a database at a moment when it has no request in progress. It fails, and leaves the database serving,
 /// if there is no such moment soon.
-pub async fn hand_on(host: Arc<Host>, target: Target) -> Result<(), ComputeError> {
-    let database = host.find(&target).await?;
-    let busy = |_| failure::unavailable("the database has a long request in progress");
-    // New requests aren't held back for as long as an old one runs.
+pub async fn hand_on(host: Arc<Host>, target: Target, cause: Cause) -> Result<(), ComputeError> {
+    let (database, [wait_max, pause_max]) = (host.find(&target).await?, cause.patience());
+    let busy = |_| failure::unavailable("the database has a long request or a kept stream");
+    // New requests aren't held back for as long as an old one runs, or a stream that must be spared lasts.
     let earlier = database.activity.lock().present_requests();
-    timeout(LONG_REQUEST_WAIT, until(|| earlier.strong_count() == 0)).await.map_err(busy)?;
+    let mut spared = if cause == Cause::Balance { database.streams.held() } else { Vec::new() };
+    let have_ended = || {
+        spared.retain(|stream| database.streams.holds(*stream));
+        earlier.strong_count() == 0 && spared.is_empty()
+    };
+    timeout(wait_max, until(have_ended)).await.map_err(busy)?;
     database.ownership().note(Event::PauseAsked);
     let started = Instant::now();
-    let is_quiet = || {
-        // The move ends kept streams anyway, and their requests could keep it busy for ever.
-        if started.elapsed() > TRANSACTION_GRACE {
-            database.streams.discard_all();
+    let idle_since = || database.activity.lock().idle_since();
+    let is_quiet = || match cause {
+        Cause::Drain => {
+            // The move ends kept streams anyway, and their requests could keep it busy for ever.
+            if started.elapsed() > TRANSACTION_GRACE {
+                database.streams.discard_all();
+            }
+            is_idle(&database)
         }
-        is_idle(&database)
+        // A request that came in between may have ended one transaction, and be about to begin the next.
+        Cause::Balance => idle_since()
+            .is_some_and(|since| database.streams.held().is_empty() && idle_since() == Some(since)),
     };
-    let paused = timeout(PAUSE_MAX, until(is_quiet)).await;
+    let paused = timeout(pause_max, until(is_quiet)).await;
     database.ownership().note(if paused.is_ok() { Event::SuspendAsked } else { Event::Resumed });
     paused.map_err(busy)?;
     host.suspend(target).await
+}
+
+pub fn move_log(host: &Host, MoveLog { database, from, to }: MoveLog) -> bool {
+    host.awake(database)
+        .any(|it| it.primary().is_some_and(|primary| primary.writer.replace_member(&from, &to)))
 }
 
 /// Hands every database on, so that a planned restart leaves no commit's outcome unknown. If that makes no progress, as

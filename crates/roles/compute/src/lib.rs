@@ -30,6 +30,7 @@ mod supervisor;
 mod survey;
 mod team;
 mod wake;
+mod weighing;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -41,6 +42,7 @@ use tidewell_net::{Link, Router};
 use tidewell_node::{Node, NodeArgs};
 use tidewell_wire::Call;
 use tidewell_wire::activity::{KeepSlowRequest, ReadRunning, ReadSlowRequests, ReadStatements};
+use tidewell_wire::balance::MovePrimary;
 use tidewell_wire::catalog::{Command, RowsChanged};
 use tidewell_wire::compute::{
     Abandon, ComputeError, Halt, Inspect, PingWakes, Recover, Restore, Survey, Suspend, Target, Vouch,
@@ -51,6 +53,7 @@ use tidewell_wire::rebuild::EndEra;
 use tidewell_wire::team::{QuotaSet, TeamRevoked, VouchForTeam};
 
 use crate::context::Context;
+use crate::departure::Cause;
 use crate::host::Host;
 pub use crate::options::Options;
 use crate::permit::Permit;
@@ -127,7 +130,12 @@ fn routes(host: &Arc<Host>) -> Router {
         .call(on(host, news::await_commit))
         .call(on(host, |host, Vouch(database)| requests::vouch(host, database)))
         .call(on(host, |host, Suspend(target)| async move { host.suspend(target).await }))
-        .call(on(host, |host, HandOn(target)| departure::hand_on(host, target)))
+        .call(on(host, |host, HandOn(target)| departure::hand_on(host, target, Cause::Drain)))
+        .call(on(host, |host, MovePrimary(database)| {
+            departure::hand_on(host, Target::awake(database, false), Cause::Balance)
+        }))
+        .call(on(host, |host, call| async move { departure::move_log(&host, call) }))
+        .call(on(host, |host, call| async { tokio::spawn(weighing::weigh(host, call)).await.ok() }))
         .call(on(host, |host, Halt(target)| async move {
             host.awake(target.database).for_each(|database| database.engine.expect_halt());
             host.suspend(target).await

@@ -1,5 +1,6 @@
 //! One module for each command, and what they share.
 
+pub mod balance;
 pub mod branches;
 mod bulk;
 pub mod calls;

@@ -290,9 +290,11 @@ impl Lab {
         let direct =
             if self.options.detours_everywhere { &[][..] } else { &["page", "gateway-2", "compute-3"] };
         let direct: Vec<_> = direct.iter().map(|whose| format!("{whose}=--no-detours")).collect();
+        let eager = ["catalog=--balance-every-ms=200", "catalog=--balance-above=0"].map(String::from);
         let options = usual
             .iter()
             .chain(&direct)
+            .chain(eager.iter().filter(|_| self.options.episodes.contains(&Episode::Moves)))
             .chain(&self.options.node_option)
             .filter_map(|option| option.split_once('='));
         let options =

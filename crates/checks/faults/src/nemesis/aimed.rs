@@ -42,6 +42,8 @@ pub enum Episode {
     EndingTokens,
     /// Page servers' disk tiers are damaged, put back from copies, filled and stalled
     BadTiers,
+    /// Databases are crowded onto a few nodes, and nodes fail while the catalog spreads them out again
+    Moves,
 }
 
 /// The `kinds` take turns without end. The mixed episodes are those of `plan`, whatever comes between them.
@@ -61,6 +63,7 @@ pub fn schedule(kinds: &[Episode], mut plan: Plan, seed: u64) -> impl Iterator<I
         }
         Episode::OldBucket => Some(vec![wait(500..3000, &mut rng)]),
         Episode::BadTiers => Some(bad_tiers(&mut rng)),
+        Episode::Moves => Some(moves(&mut rng)),
         Episode::Gray => Some(gray(&mut rng)),
         Episode::Undeletions => Some(errand(Errand::Undelete, &mut rng)),
         Episode::Cancellations => Some(errand(Errand::Cancel, &mut rng)),
@@ -81,6 +84,15 @@ fn bad_tiers(rng: &mut Rng) -> Vec<Step> {
         steps.extend([wait(0..2000, rng), Step::Harm(Victims::Nodes(servers.clone()), harm)]);
         steps.extend([wait(0..3000, rng), Step::Heal]);
     }
+    steps
+}
+
+fn moves(rng: &mut Rng) -> Vec<Step> {
+    let away = ["compute", "compute", "page", "log"].map(|role| rng.choice(nodes_of(&[role])).unwrap());
+    let mut steps = vec![wait(500..1500, rng), Step::Harm(Victims::Nodes(away.into()), Harm::Kill)];
+    steps.extend([wait(1000..2000, rng), Step::Heal, wait(1000..3000, rng)]);
+    steps.extend(mishaps(rng));
+    steps.push(wait(2000..4000, rng));
     steps
 }
 
@@ -199,6 +211,12 @@ fn gray(rng: &mut Rng) -> Vec<Step> {
 
 /// The store is spared, so that an object which is put back stays so.
 fn errand(errand: Errand, rng: &mut Rng) -> Vec<Step> {
+    let meanwhile = mishaps(rng);
+    vec![Step::Errand { errand, seed: rng.u64(..), meanwhile }]
+}
+
+/// Up to four nodes fail, and then all is healed.
+fn mishaps(rng: &mut Rng) -> Vec<Step> {
     let nodes = nodes_of(&["catalog", "log", "page", "compute", "gateway"]);
     let mut meanwhile = Vec::new();
     for _ in 0..rng.u8(..5) {
@@ -213,7 +231,7 @@ fn errand(errand: Errand, rng: &mut Rng) -> Vec<Step> {
         meanwhile.extend([wait(0..700, rng), harm]);
     }
     meanwhile.extend([wait(0..2500, rng), Step::Heal]);
-    vec![Step::Errand { errand, seed: rng.u64(..), meanwhile }]
+    meanwhile
 }
 
 /// Commits, wakes and revocations that the disks which remain won't know of, nor perhaps the backup.

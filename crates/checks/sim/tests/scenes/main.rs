@@ -1,5 +1,6 @@
 //! Faults that are lined up by hand, on simulated machines. So waiting is cheap, and a failure repeats.
 
+mod balance;
 mod busy_database;
 mod cold_pages;
 mod cut_off;

@@ -232,9 +232,7 @@ pub fn choose(fleet: &Liveness, loads: &Loads, survey: &Survey, wish: &Wish) -> 
         return Some(chosen(one, Reason::Home));
     }
 
-    let widths =
-        std::iter::successors(Some(window), |width| (*width < ring.nodes().len()).then_some(2 * width));
-    for width in widths {
+    for width in ring.widths_from(window) {
         let pool: Vec<_> =
             ring.around(near, width).filter_map(|name| fit(name, SLOW_MARGIN_S, 1.0)).collect();
         let mean = pool.iter().map(|one| one.recent).sum::<f64>() / pool.len() as f64;

@@ -2,13 +2,16 @@
 //!
 //! [`Liveness`] says who is dead or has bad links, [`Placer`] where work goes, and [`chores`] what a row needs given those two.
 //! Chores follow from the row as it is, not from the event that made it so, so a new leader needs no hand-over.
+//! [`Balancer`] says which busy databases should move.
 
+mod balancer;
 mod blame;
 mod choice;
 mod chores;
 mod liveness;
 mod placer;
 
+pub use balancer::{Balancer, Move, Workers};
 pub use choice::Reason;
 pub use chores::{Chore, chores, copy_target, has_last_copy, lost_by, short_segment, still_commits};
 pub use liveness::{Liveness, Peer, Probe, Standing, Tick};

@@ -21,6 +21,7 @@ use crate::{Entry, RowChange, duties};
 
 /// How long a placement that no row shows yet is remembered and counted.
 const FLIGHT_TIME: Duration = Duration::from_secs(2);
+const STEERING_LASTS: Duration = Duration::from_secs(30);
 const HEAT_HALF_LIFE: Duration = Duration::from_millis(500);
 /// A node that gives no news is forgiven by degrees.
 const LAG_HALF_LIFE: Duration = Duration::from_secs(2);
@@ -49,6 +50,8 @@ pub struct Placer {
     /// Each placement in flight, and when it lapses.
     flights: BTreeMap<(DatabaseId, Slot), (NodeName, Duration)>,
     lapses: VecDeque<(Duration, (DatabaseId, Slot))>,
+    /// Where each primary that is being moved should wake, and until when.
+    steered: BTreeMap<DatabaseId, (NodeName, Duration)>,
     now: Duration,
     /// From then on no node has any heat or lag left to lose.
     cold_at: Duration,
@@ -76,6 +79,7 @@ impl Placer {
     pub fn tick(&mut self, elapsed: Duration) {
         self.now += elapsed;
         self.surveys.clear();
+        self.steered.retain(|_, (_, until)| *until > self.now);
         let [cooling, forgiving] =
             [HEAT_HALF_LIFE, LAG_HALF_LIFE].map(|half| 0.5f64.powf(elapsed.div_duration_f64(half)));
         if self.now < self.cold_at {
@@ -137,6 +141,9 @@ impl Placer {
             self.loads.entry((*node).clone()).and_modify(|load| load.held = load.held.saturating_sub(1));
         }
         let (Some(before), Some(after)) = (before, after) else { return };
+        if before.term != after.term {
+            self.steer(after.id, None);
+        }
         let landed = [
             (Slot::Primary, before.term != after.term),
             (Slot::Replica, after.replicas.iter().any(|replica| !before.replicas.contains(replica))),
@@ -176,14 +183,16 @@ impl Placer {
         let [cut, ill_linked] = &badly_linked(fleet, gateway, Role::Compute);
         let wish = Wish { cut, ill_linked, ..Wish::any(Role::Compute) };
         if want == Want::Primary {
-            return primary.or_else(|| {
-                let wish = Wish { near: near(), avoid: &taken, ..wish };
-                // A home stays where it is, so the compute follows it.
-                let is_near =
-                    |last: &&NodeName| row.extras.home.is_none() || is_within_reach(fleet, &wish, last);
-                let last = entry.last_compute.as_ref().filter(is_near);
-                self.place(fleet, (row.id, Slot::Primary), Wish { last, ..wish })
-            });
+            if primary.is_some() {
+                return primary;
+            }
+            let steered = self.steered.get(&row.id).map(|(to, _)| to.clone());
+            taken.extend(entry.last_compute.clone().filter(|_| steered.is_some()));
+            let wish = Wish { home: steered.as_ref(), near: near(), avoid: &taken, ..wish };
+            // A home stays where it is, so the compute follows it.
+            let is_near = |last: &&NodeName| row.extras.home.is_none() || is_within_reach(fleet, &wish, last);
+            let last = entry.last_compute.as_ref().filter(is_near);
+            return self.place(fleet, (row.id, Slot::Primary), Wish { last, ..wish });
         }
         // With no primary, stay off the compute where it would wake.
         let waking = self.flights.get(&(row.id, Slot::Primary)).map(|flight| flight.0.clone());
@@ -226,14 +235,12 @@ impl Placer {
         self.place(fleet, (row.id, Slot::Pages), wish)
     }
 
-    /// A page server that holds so much more than the others that moving a database is worth a cold cache.
-    pub fn hot_spot(&self, fleet: &Liveness) -> Option<NodeName> {
-        let names = || fleet.ring(Role::Page).nodes().iter();
-        let mean = names().map(|node| self.held(node)).sum::<u64>() as f64 / names().count() as f64;
-        names()
-            .max_by_key(|node| self.held(node))
-            .filter(|node| self.held(node) as f64 > 1.4 * mean + 32.0)
-            .cloned()
+    /// Has a database's next wake go to this compute, if that comes soon.
+    pub fn steer(&mut self, database: DatabaseId, to: Option<NodeName>) {
+        match to {
+            Some(to) => self.steered.insert(database, (to, self.now + STEERING_LASTS)),
+            None => self.steered.remove(&database),
+        };
     }
 
     fn place(&mut self, fleet: &Liveness, key: (DatabaseId, Slot), wish: Wish) -> Option<NodeName> {

@@ -47,7 +47,7 @@ pub fn kill(fleet: &mut Liveness, name: &str) {
 }
 
 impl Catalog {
-    fn record(&mut self, fleet: &mut Liveness) {
+    pub fn record(&mut self, fleet: &mut Liveness) {
         for op in fleet.peers().filter_map(|peer| fleet.to_record(peer)).collect::<Vec<_>>() {
             fleet.recorded(&apply(&mut self.table, self.now, op).node.unwrap());
         }

@@ -1,6 +1,7 @@
 //! The state machine and the leader's decisions, on a table in memory.
 
 mod audit;
+mod balance;
 mod chain;
 mod crashes;
 mod forgotten;

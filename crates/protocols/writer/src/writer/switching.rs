@@ -6,9 +6,9 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use tidewell_core::{SegmentId, Term};
+use tidewell_core::{NodeName, SegmentId, Term};
 use tidewell_wire::catalog::{Answer, Applied, CatalogError, Change, Command, Refusal, Switch};
-use tidewell_wire::fleet::{Role, roll_over_spread};
+use tidewell_wire::fleet::{NodeInfo, Role, roll_over_spread};
 use tidewell_wire::row::Row;
 
 use super::{End, Phase, Status, Writer};
@@ -23,6 +23,8 @@ use crate::replication::Trouble;
 const SLOW_SPREAD: Duration = Duration::from_secs(10);
 /// A segment that has left a zone, or failed to return to it, tries again after this long and a spread.
 const ZONES_RETRY_AFTER: Duration = Duration::from_secs(4);
+/// Writers leave a slow node, which then looks as if it had room for them.
+const RETURN_AFTER: Duration = Duration::from_secs(600);
 
 const FAILURES_PER_LOOK: u32 = 8;
 
@@ -97,9 +99,39 @@ impl Writer {
         }
     }
 
+    /// Begins a roll-over that takes load off one log node, and gives whether it has. If that fails, the segment stays.
+    pub fn replace_member(&mut self, from: &NodeName, to: &NodeName, cx: &mut Context<'_>) -> bool {
+        let (Status::Serving, Phase::Steady, Some(current)) = (&self.status, &self.phase, &self.current)
+        else {
+            return false;
+        };
+        let staying = current.segment.members.iter().map(|member| &member.node).filter(|node| *node != from);
+        let working = |name| Some(cx.fleet.nodes.get(name).filter(|node| node.takes_work())?.info.clone());
+        let members: Option<Vec<_>> = staying.chain([to]).map(working).collect();
+        let (laggards, left_at) = &self.left_behind;
+        let has_lagged = laggards.contains(to) && cx.now < *left_at + RETURN_AFTER;
+        let Some(members) = members.filter(|members| members.len() == 3 && !has_lagged) else { return false };
+        self.open_on(members, true, cx);
+        self.advance(cx);
+        matches!(self.phase, Phase::Opening(_))
+    }
+
     fn open(&mut self, trouble: Trouble, cx: &mut Context<'_>) {
-        let mut avoid = std::mem::take(&mut self.avoid);
-        avoid.extend(self.current.iter().flat_map(|current| current.laggards(cx)));
+        let laggards = self.current.as_ref().map(|current| current.laggards(cx)).unwrap_or_default();
+        let avoid = [std::mem::take(&mut self.avoid), laggards.clone()].concat();
+        if trouble == Trouble::Slow {
+            self.left_behind = (laggards, cx.now);
+        }
+        self.zones_tried = (trouble <= Trouble::Slow).then_some(cx.fleet.version);
+        self.zones_retry_at = self.zones_tried.map(|_| cx.now + ZONES_RETRY_AFTER);
+        // Nothing waits for a roll-over that only adds a zone, so it takes the best three or none.
+        let (avoid, most) = if trouble == Trouble::Crowded { (Vec::new(), 3) } else { (avoid, usize::MAX) };
+        let mut candidates = candidates(cx.fleet, &self.owner.process.node, self.row.id, &avoid);
+        candidates.truncate(most);
+        self.open_on(candidates, trouble == Trouble::Crowded, cx);
+    }
+
+    fn open_on(&mut self, candidates: Vec<NodeInfo>, is_optional: bool, cx: &mut Context<'_>) {
         // On a slow link the opening waits behind the records, so they may have been answered by its end.
         self.has_lost_patience = self.current.as_ref().is_some_and(|current| current.is_overdue(cx));
         let plan = Plan {
@@ -108,14 +140,8 @@ impl Writer {
             term: self.term,
             first: self.commit.next(),
             recovering_to: (self.tail.end() > self.commit).then_some(self.tail.end()),
-            is_optional: trouble == Trouble::Crowded,
+            is_optional,
         };
-        self.zones_tried = (trouble <= Trouble::Slow).then_some(cx.fleet.version);
-        self.zones_retry_at = self.zones_tried.map(|_| cx.now + ZONES_RETRY_AFTER);
-        // Nothing waits for a roll-over that only adds a zone, so it takes the best three or none.
-        let (avoid, most) = if trouble == Trouble::Crowded { (Vec::new(), 3) } else { (avoid, usize::MAX) };
-        let mut candidates = candidates(cx.fleet, &self.owner.process.node, self.row.id, &avoid);
-        candidates.truncate(most);
         match Opening::start(plan, candidates, cx) {
             Some(opening) => self.phase = Phase::Opening(opening.into()),
             None => self.start_again(cx),

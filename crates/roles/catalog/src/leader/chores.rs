@@ -7,8 +7,9 @@ use anyhow::Context;
 use tidewell_catalog_state::leader::{Chore, Standing, Want, copy_target, has_last_copy, short_segment};
 use tidewell_catalog_state::{Entry, Op, read};
 use tidewell_core::{DatabaseId, NodeName};
+use tidewell_wire::Call;
 use tidewell_wire::catalog::{Answer, Applied, Command, PlaceBranch};
-use tidewell_wire::compute::{Recover, Suspend, Target};
+use tidewell_wire::compute::{ComputeError, Recover, Suspend, Target};
 use tidewell_wire::fleet::{HandOn, Role, roll_over_spread};
 use tidewell_wire::log::CopySegment;
 use tidewell_wire::page::Flush;
@@ -174,15 +175,26 @@ impl Leader {
                 // An operator's drain can wait for long requests. Bad links and deletions can't.
                 let is_drained =
                     self.desk.lock().fleet.peer(&process.node).is_some_and(|peer| peer.state.draining);
-                self.keep_place(entry, CALL_TIME + RETURN_TIME);
                 if is_drained && !entry.is_stopped() {
-                    self.call(&process.node, CALL_TIME, HandOn(target)).await??;
+                    self.move_off(entry, &process.node, HandOn(target)).await?;
                 } else {
-                    self.call(&process.node, CALL_TIME, Suspend(target)).await??;
+                    self.move_off(entry, &process.node, Suspend(target)).await?;
                 }
-                self.keep_place(entry, RETURN_TIME);
             }
         }
+        Ok(())
+    }
+
+    /// Has a compute suspend a database that is expected to wake again.
+    pub(super) async fn move_off(
+        &self,
+        entry: &Entry,
+        compute: &NodeName,
+        suspend: impl Call<Reply = Result<(), ComputeError>>,
+    ) -> anyhow::Result<()> {
+        self.keep_place(entry, CALL_TIME + RETURN_TIME);
+        self.call(compute, CALL_TIME, suspend).await??;
+        self.keep_place(entry, RETURN_TIME);
         Ok(())
     }
 

@@ -32,7 +32,6 @@ const LOG_SCAN_REST: u32 = 3;
 const TEND_EVERY: Duration = Duration::from_millis(500);
 /// For how many rounds a compute must hold fewer databases than the rows give it before it is sent them again.
 const AUDIT_AFTER_ROUNDS: u32 = 10;
-const MOVES_PER_ROUND: usize = 8;
 
 /// Each has a task of its own.
 #[derive(Clone, Copy, PartialEq)]
@@ -220,7 +219,6 @@ impl Leader {
             }
             self.tend_outboxes(&mut self.desk.lock());
             self.audit_computes(&mut short_rounds);
-            self.cool_hot_spot().await;
             self.settle_version().await;
         }
     }
@@ -256,20 +254,5 @@ impl Leader {
         }
         desk.to_scan.extend(behind);
         self.scan_wanted.send_replace(());
-    }
-
-    async fn cool_hot_spot(&self) {
-        let moves: Vec<_> = {
-            let Desk { placer, fleet, .. } = &mut *self.desk.lock();
-            let Some(hot) = placer.hot_spot(fleet) else { return };
-            let from = Some(DatabaseId::random());
-            let entries =
-                self.member.state.read(|table| read::entries_on(table, &hot, from, MOVES_PER_ROUND));
-            // Only awake databases: the others will leave by themselves.
-            let awake = entries.into_iter().filter(|entry| entry.is_awake());
-            let placed = awake.filter_map(|entry| Some((placer.page_server(fleet, &entry)?, entry.row)));
-            placed.filter(|(to, _)| *to != hot).collect()
-        };
-        join_all(moves.into_iter().map(|(to, row)| self.assign(&row, to))).await;
     }
 }

@@ -3,8 +3,9 @@
 //!
 //! A row is *reviewed* when it changes, when a node that it names changes, and when its time comes. A review starts
 //! a task for each chore that the row needs (`chores`). `health` watches the nodes, and `notify` tells them of
-//! changed rows.
+//! changed rows. `balance` moves busy databases.
 
+mod balance;
 mod bury;
 mod chores;
 mod closings;
@@ -163,6 +164,7 @@ async fn lead(member: &Arc<Member>, term: u64) -> anyhow::Result<()> {
     leader.spawn(leader.clone().scan_nodes(fleet::Scan::LogNodes));
     leader.spawn(leader.clone().scan_nodes(fleet::Scan::OtherNodes));
     leader.spawn(leader.clone().tend_fleet());
+    leader.spawn(leader.clone().balance());
     leader.spawn(crate::hours::keep(member.clone()));
     tokio::select! {
         failed = backup::keep(&leader) => failed,

@@ -5,6 +5,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -159,7 +160,9 @@ impl Pages {
             tracing::error!(database = %self.claim.database(), "a page server answered with other pages than those asked for");
             return Err(PageError::Unavailable("the page server answered with the wrong pages".to_owned()));
         }
-        self.claim.context.metrics.fetched_pages.inc_by((reply.pages.len() + reply.onward.len()) as u64);
+        let count = (reply.pages.len() + reply.onward.len()) as u64;
+        self.claim.context.metrics.fetched_pages.inc_by(count);
+        self.fetched.fetch_add(count, Relaxed);
         let mut unasked = self.unasked.lock();
         let room = UNASKED_MAX.saturating_sub(unasked.len());
         unasked.extend(reply.onward.iter().map(|&(page, ..)| page).take(room));

@@ -1,6 +1,7 @@
 //! Snapshots as the engine reads them.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -29,6 +30,8 @@ pub struct Pages {
     pub(super) trail: Trail,
     /// Pages that came with others, until the engine has counted them.
     pub(super) unasked: Mutex<Vec<PageNo>>,
+    /// How many pages have come from page servers.
+    pub fetched: AtomicU64,
 }
 
 impl Pages {
@@ -41,6 +44,7 @@ impl Pages {
             fetching: Mutex::default(),
             trail: Trail::default(),
             unasked: Mutex::default(),
+            fetched: AtomicU64::new(0),
         })
     }
 

@@ -125,6 +125,10 @@ impl Streams {
         }
     }
 
+    pub fn held(&self) -> Vec<u64> {
+        self.table.lock().held.keys().copied().collect()
+    }
+
     pub fn holds(&self, stream: u64) -> bool {
         self.table.lock().held.contains_key(&stream)
     }

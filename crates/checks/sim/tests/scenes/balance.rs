@@ -1,0 +1,139 @@
+//! Busy databases leave the nodes that have more than their share, and their clients notice nothing.
+
+use std::collections::BTreeMap;
+
+use futures::future::join_all;
+use serde_json::{Value, json};
+use tidewell_faults::sleep_ms;
+use tidewell_testkit::Api;
+
+use crate::{Scene, api, stage};
+
+/// Eight times the usual pace, and a tenth of the usual least load.
+const OPTIONS: &[&str] = &["catalog=--balance-every-ms=500", "catalog=--balance-above=20"];
+const TWO_MINUTES_MS: u64 = 15_000;
+const NEWCOMERS: [&str; 4] = ["compute-2", "compute-3", "page-2", "log-4"];
+
+fn play(script: impl AsyncFnOnce(Scene) + Send + 'static) {
+    stage(0..2, |seed| seed % 2 == 1, OPTIONS, script)
+}
+
+async fn set_drains(api: &Api, method: &str) {
+    for node in NEWCOMERS {
+        api.call(method, &format!("nodes/{node}/drain"), Value::Null).await.unwrap();
+    }
+}
+
+/// Databases that all have the same compute, page server and log nodes.
+async fn crowd(api: &Api, count: usize) -> Vec<String> {
+    set_drains(api, "POST").await;
+    sleep_ms(500).await;
+    let names: Vec<_> = (0..count).map(|number| format!("db-{number}")).collect();
+    join_all(
+        names.iter().map(async |name| api.create(name).await.run("CREATE TABLE t AS SELECT 0 AS n").await),
+    )
+    .await;
+    names
+}
+
+/// Commits for ever. The client never tries again, so any failure is the test's.
+async fn count_up(api: &Api, name: &str, is_stepwise: bool) {
+    let mut stream = api.database(name).stream();
+    for n in 1.. {
+        if is_stepwise {
+            stream.rows("BEGIN").await;
+        }
+        assert_eq!(stream.rows("UPDATE t SET n = n + 1 RETURNING n").await, json!([[n]]));
+        if is_stepwise {
+            sleep_ms(100).await;
+            stream.rows("COMMIT").await;
+        }
+        sleep_ms(fastrand::u64(80..120)).await;
+    }
+}
+
+async fn beside_load(api: &Api, names: &[String], is_stepwise: bool, work: impl Future<Output = ()>) {
+    tokio::select! {
+        _ = join_all(names.iter().map(|name| count_up(api, name, is_stepwise))) => {}
+        () = work => {}
+    }
+}
+
+/// How many of the databases each node serves.
+async fn shares(api: &Api, names: &[String]) -> BTreeMap<String, usize> {
+    let mut shares = BTreeMap::new();
+    for shown in join_all(names.iter().map(|name| api.show(name))).await {
+        let logs = shown["log_nodes"].as_array().into_iter().flatten();
+        for node in logs.chain([&shown["compute"], &shown["page_server"]]).filter_map(Value::as_str) {
+            *shares.entry(node.to_owned()).or_default() += 1;
+        }
+    }
+    shares
+}
+
+#[test]
+fn a_crowd_spreads_over_every_role_with_no_transaction_aborted_and_then_stays() {
+    play(async |scene| {
+        let api = &api(&scene.lab, 0);
+        let names = &crowd(api, 24).await;
+        let watch = async {
+            set_drains(api, "DELETE").await;
+            sleep_ms(TWO_MINUTES_MS).await;
+            let spread = shares(api, names).await;
+            for (role, mean) in [("compute", 8), ("page", 12), ("log", 18)] {
+                for node in scene.lab.role(role) {
+                    let share = spread.get(&scene.lab.nodes[node].name).unwrap_or(&0);
+                    assert!((mean / 3..=mean * 13 / 10).contains(share), "{spread:?}");
+                }
+            }
+            sleep_ms(TWO_MINUTES_MS / 2).await;
+            assert_eq!(shares(api, names).await, spread);
+        };
+        beside_load(api, names, true, watch).await;
+    });
+}
+
+#[test]
+fn a_database_keeps_its_compute_while_a_stream_has_a_transaction_or_a_temporary_table() {
+    play(async |scene| {
+        let api = &api(&scene.lab, 0);
+        let names = &crowd(api, 8).await;
+        let watch = async {
+            let kept = ["CREATE TEMP TABLE kept (x)", "BEGIN"].into_iter().cycle().zip(names);
+            let mut streams = join_all(kept.map(async |(sql, name)| {
+                let mut stream = api.database(name).stream();
+                stream.rows(sql).await;
+                stream.rows("SELECT count(*) FROM t").await;
+                (stream, if sql == "BEGIN" { "COMMIT" } else { "SELECT * FROM kept" })
+            }))
+            .await;
+            set_drains(api, "DELETE").await;
+            sleep_ms(TWO_MINUTES_MS / 2).await;
+            assert_eq!(shares(api, names).await["compute-1"], 8);
+            for (stream, last) in &mut streams {
+                stream.rows(last).await;
+                stream.send(vec![json!({"type": "close"})]).await.unwrap();
+            }
+            sleep_ms(TWO_MINUTES_MS).await;
+            assert!(shares(api, names).await["compute-1"] <= 4);
+        };
+        beside_load(api, names, false, watch).await;
+    });
+}
+
+#[test]
+fn databases_stay_with_their_caches_while_the_store_is_down() {
+    play(async |scene| {
+        let api = &api(&scene.lab, 0);
+        let names = &crowd(api, 8).await;
+        let watch = async {
+            sleep_ms(4000).await;
+            assert!(scene.lab.store_faults(json!({"error_rate": 1})).await);
+            set_drains(api, "DELETE").await;
+            sleep_ms(TWO_MINUTES_MS / 2).await;
+            let shares = shares(api, names).await;
+            assert_eq!([shares["compute-1"], shares["page-1"]], [8, 8]);
+        };
+        beside_load(api, names, false, watch).await;
+    });
+}

@@ -1,0 +1,98 @@
+//! How the catalog's leader learns where the load of awake databases falls, and moves some of it.
+//!
+//! Computes measure it for every role, since they cause all of it. A load is counted in small requests a second.
+
+use std::cmp::Ordering;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidewell_core::{DatabaseId, NodeName};
+
+use crate::compute::ComputeError;
+
+/// A database this small fills a new cache in a moment.
+pub const SMALL_DATABASE_BYTES: u64 = 64 << 20;
+
+/// To each compute, once in each `round`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Weigh {
+    pub round: Duration,
+    /// The nodes for which the leader wants candidates.
+    pub strained: Vec<NodeName>,
+}
+
+/// What one compute's databases put on each node, the compute included.
+pub type Burdens = BTreeMap<NodeName, Burden>;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Burden {
+    pub total: Total,
+    pub candidates: Vec<Candidate>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Total {
+    pub load: f64,
+    pub databases: u64,
+    /// The load of the busiest of them.
+    pub heaviest: f64,
+}
+
+impl Total {
+    pub fn of_one(load: f64) -> Self {
+        Self { load, databases: 1, heaviest: load }
+    }
+}
+
+impl std::ops::AddAssign for Total {
+    fn add_assign(&mut self, other: Self) {
+        self.load += other.load;
+        self.databases += other.databases;
+        self.heaviest = self.heaviest.max(other.heaviest);
+    }
+}
+
+/// A steadily busy database that could leave a node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Candidate {
+    pub database: DatabaseId,
+    pub load: f64,
+    /// The most that its next node would have to fetch.
+    pub bytes: u64,
+    /// Its other nodes of that role: its replicas' computes, or the rest of its open segment.
+    pub beside: Vec<NodeName>,
+    /// Only where it would leave a page server.
+    pub home: Option<NodeName>,
+    /// It is large, and its compute keeps fetching pages.
+    pub reads_from_disk: bool,
+}
+
+impl Candidate {
+    /// Those that are away from home go first, and those that are at home last. Among equals, the first gives most
+    /// relief for the cache that it loses.
+    pub fn cmp_for_leaving(&self, other: &Self, node: &NodeName) -> Ordering {
+        let attachment = |it: &Self| it.home.as_ref().map_or(1, |home| if home == node { 2 } else { 0 });
+        let worth = |it: &Self| it.load / (SMALL_DATABASE_BYTES + it.bytes) as f64;
+        attachment(self).cmp(&attachment(other)).then(worth(other).total_cmp(&worth(self)))
+    }
+}
+
+/// Has a compute suspend a primary, as [`crate::fleet::HandOn`] does. It is refused unless that loses nothing: no
+/// transaction, and no stream's temporary objects.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MovePrimary(pub DatabaseId);
+
+/// Has a primary roll over to a segment with one other member. The answer says whether it has begun to.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MoveLog {
+    pub database: DatabaseId,
+    pub from: NodeName,
+    pub to: NodeName,
+}
+
+crate::calls! {
+    0x04d1: Weigh => Option<Burdens>;
+    0x04d2: MovePrimary => Result<(), ComputeError>;
+    0x04d3: MoveLog => bool;
+}

@@ -1,0 +1,210 @@
+//! Which busy databases should move, so that no compute, page server or log node has much more load than its peers.
+//!
+//! Each round takes in the computes' measurements, and gives out a few moves. Time is counted in rounds. Four things keep
+//! work from going back and forth:
+//!
+//! - a node is relieved only once it has been well above the mean for some rounds, and then down to nearly the mean;
+//! - a move must narrow the gap between its two nodes, so none invites its own reversal;
+//! - a database rests after a move, and twice as long after each further one;
+//! - a node gets work only once it has been steady for some rounds, and twice as many after each lapse.
+
+mod workers;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidewell_core::{DatabaseId, NodeName};
+use tidewell_wire::balance::{Burdens, Candidate, Total};
+use tidewell_wire::fleet::Role;
+
+pub use self::workers::Workers;
+
+/// In times the mean.
+const STRAINED_ABOVE: f64 = 1.2;
+const RELIEVED_BELOW: f64 = 1.08;
+const AIM: f64 = 1.04;
+/// As for a wake.
+const LEAVES_HOME_ABOVE: f64 = 2.4;
+const STRAINED_ROUNDS_MIN: u32 = 3;
+/// Of a node's load, in one round.
+const SHED_SHARE_MAX: f64 = 0.125;
+/// For the whole fleet, since each costs the catalog a command or two.
+const MOVES_MAX: usize = 1024;
+/// Of the gap between the two nodes. A load of half the gap levels them.
+const GAP_SHARE_MAX: f64 = 0.75;
+/// Databases with less than this share of their node's mean can't amount to more than this share of its load.
+const TRIFLING_SHARE: f64 = 0.1;
+const REST_ROUNDS: u64 = 8;
+const STEADY_ROUNDS: u64 = 2;
+const DOUBLINGS_MAX: u32 = 6;
+/// A wait that ended this long ago is forgotten.
+const MEMORY_ROUNDS: u64 = 150;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Move {
+    pub database: DatabaseId,
+    pub role: Role,
+    pub from: NodeName,
+    pub to: NodeName,
+}
+
+/// A wait that doubles each time that it is needed again.
+#[derive(Clone, Copy, Default)]
+struct Wait {
+    until: u64,
+    doublings: u32,
+}
+
+impl Wait {
+    fn begin(&mut self, now: u64, rounds: u64) {
+        self.until = now + (rounds << self.doublings);
+        self.doublings = DOUBLINGS_MAX.min(self.doublings + 1);
+    }
+
+    fn is_forgotten(&self, now: u64) -> bool {
+        self.until + MEMORY_ROUNDS < now
+    }
+}
+
+#[derive(Default)]
+pub struct Balancer {
+    /// A node with no more load than this, apart from its busiest database, is left alone.
+    light_load: f64,
+    round: u64,
+    /// Each compute's latest. Its candidates last for one round.
+    reports: BTreeMap<NodeName, Burdens>,
+    /// For how many rounds each has been so.
+    strained: BTreeMap<NodeName, u32>,
+    /// Each node's last change, and its wait since then.
+    trials: BTreeMap<NodeName, (Option<u64>, Wait)>,
+    rests: BTreeMap<(DatabaseId, Role), Wait>,
+}
+
+/// One role's loads, as they will be after the moves that are planned so far.
+struct Plan<'a> {
+    role: Role,
+    workers: &'a Workers,
+    loads: BTreeMap<&'a NodeName, f64>,
+    mean: f64,
+    receivers: BTreeSet<&'a NodeName>,
+}
+
+impl Balancer {
+    pub fn new(light_load: f64) -> Self {
+        Self { light_load, ..Self::default() }
+    }
+
+    /// The nodes for which the next round needs candidates.
+    pub fn strained(&self) -> Vec<NodeName> {
+        let due = self.strained.iter().filter(|(_, rounds)| **rounds + 1 >= STRAINED_ROUNDS_MIN);
+        due.map(|(name, _)| name.clone()).collect()
+    }
+
+    /// A compute that is missing from `reports` is taken to be as it last was, and gets nothing.
+    pub fn round(&mut self, workers: &Workers, reports: BTreeMap<NodeName, Burdens>) -> Vec<Move> {
+        self.round += 1;
+        self.rests.retain(|_, rest| !rest.is_forgotten(self.round));
+        let mut receivers = self.steady(workers);
+        receivers.retain(|name| workers.role(name) != Some(Role::Compute) || reports.contains_key(name));
+        self.reports.extend(reports);
+        self.reports.retain(|compute, _| workers.role(compute).is_some());
+        let mut totals = BTreeMap::<NodeName, Total>::new();
+        let mut candidates = BTreeMap::<NodeName, Vec<_>>::new();
+        for (compute, burdens) in &mut self.reports {
+            for (node, burden) in burdens {
+                *totals.entry(node.clone()).or_default() += burden.total;
+                let offered = burden.candidates.drain(..).map(|candidate| (compute.clone(), candidate));
+                candidates.entry(node.clone()).or_default().extend(offered);
+            }
+        }
+
+        let total = |name: &NodeName| totals.get(name).copied().unwrap_or_default();
+        let moves_max = MOVES_MAX.div_ceil(self.strained().len().max(1));
+        let (before, mut moves) = (std::mem::take(&mut self.strained), Vec::new());
+        for role in [Role::Compute, Role::Page, Role::Log] {
+            let names = workers.of(role);
+            let loads: BTreeMap<_, _> = names.iter().map(|name| (name, total(name).load)).collect();
+            let mean = loads.values().sum::<f64>() / names.len() as f64;
+            let mut plan = Plan { role, workers, loads, mean, receivers: receivers.clone() };
+            for name in names {
+                let (total, rounds) = (total(name), before.get(name).map_or(1, |rounds| rounds + 1));
+                let limit = if rounds > STRAINED_ROUNDS_MIN { RELIEVED_BELOW } else { STRAINED_ABOVE };
+                if total.load > limit * mean && total.load - total.heaviest > self.light_load {
+                    self.strained.insert(name.clone(), rounds.min(STRAINED_ROUNDS_MIN));
+                    let offered = candidates.remove(name).filter(|_| rounds >= STRAINED_ROUNDS_MIN);
+                    self.relieve(&mut plan, name, total, offered.unwrap_or_default(), moves_max, &mut moves);
+                }
+            }
+        }
+        moves
+    }
+
+    /// The nodes that have room, and haven't changed lately.
+    fn steady<'a>(&mut self, workers: &'a Workers) -> BTreeSet<&'a NodeName> {
+        let mut steady = BTreeSet::new();
+        for (name, worker) in workers.all() {
+            let (changed, wait) = self.trials.entry(name.clone()).or_default();
+            if changed.replace(worker.changed) != Some(worker.changed) {
+                *wait = if wait.is_forgotten(self.round) { Wait::default() } else { *wait };
+                wait.begin(self.round, STEADY_ROUNDS);
+            }
+            steady.extend((worker.has_room && wait.until <= self.round).then_some(name));
+        }
+        steady
+    }
+
+    /// Each candidate comes with its compute.
+    fn relieve(
+        &mut self,
+        plan: &mut Plan,
+        from: &NodeName,
+        total: Total,
+        mut candidates: Vec<(NodeName, Candidate)>,
+        moves_max: usize,
+        moves: &mut Vec<Move>,
+    ) {
+        let (role, moving) = (plan.role, BTreeSet::from_iter(moves.iter().map(|it| it.database)));
+        candidates.retain(|(_, it)| {
+            it.load > TRIFLING_SHARE * total.load / total.databases as f64
+                && !moving.contains(&it.database)
+                && self.rests.get(&(it.database, role)).is_none_or(|rest| rest.until <= self.round)
+        });
+        candidates.sort_by(|(_, a), (_, b)| a.cmp_for_leaving(b, from));
+        let floor = (AIM * plan.mean).max((1.0 - SHED_SHARE_MAX) * total.load);
+        let moves_max = moves.len() + moves_max;
+        for (compute, candidate) in candidates {
+            if plan.loads[from] <= floor || moves.len() == moves_max {
+                break;
+            }
+            if let Some(to) = plan.shift(from, &compute, &candidate) {
+                self.rests.entry((candidate.database, role)).or_default().begin(self.round, REST_ROUNDS);
+                moves.push(Move { database: candidate.database, role, from: from.clone(), to });
+            }
+        }
+    }
+}
+
+impl Plan<'_> {
+    /// Finds a node for a database's load, and counts it there.
+    fn shift(&mut self, from: &NodeName, compute: &NodeName, candidate: &Candidate) -> Option<NodeName> {
+        let Candidate { load, ref beside, ref home, reads_from_disk, .. } = *candidate;
+        let suits = |to: &&NodeName| {
+            self.receivers.contains(to)
+                && self.loads.get(to).is_some_and(|&there| {
+                    there < self.mean && load <= GAP_SHARE_MAX * (self.loads[from] - there)
+                })
+                && self.workers.may_replace(from, to, beside)
+        };
+        let may_roam = !reads_from_disk
+            || home.as_ref() != Some(from)
+            || self.loads[from] > LEAVES_HOME_ABOVE * self.mean;
+        let emptiest_neighbour = || {
+            self.workers
+                .neighbourhoods(self.role, compute)
+                .find_map(|nodes| nodes.filter(suits).min_by(|a, b| self.loads[a].total_cmp(&self.loads[b])))
+        };
+        let to = home.as_ref().filter(suits).or_else(|| may_roam.then(emptiest_neighbour)?)?.clone();
+        *self.loads.get_mut(from)? -= load;
+        *self.loads.get_mut(&to)? += load;
+        Some(to)
+    }
+}

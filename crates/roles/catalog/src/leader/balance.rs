@@ -1,0 +1,101 @@
+//! Gives the [`Balancer`] its measurements, and carries out its moves with the hand-overs that drains use.
+//!
+//! No move is tried twice. One that fails leaves its database where it was, and a later round sees that.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use futures::future::join_all;
+use rand::seq::SliceRandom;
+use tidewell_catalog_state::leader::{Balancer, Move, Workers, chores};
+use tidewell_catalog_state::{Entry, read};
+use tidewell_core::{NodeName, Timestamp};
+use tidewell_node::probe_key;
+use tidewell_store_client::Error::Missing;
+use tidewell_wire::balance::{Burdens, MoveLog, MovePrimary, Weigh};
+use tidewell_wire::fleet::Role;
+use tokio::time::{sleep, timeout};
+
+use super::Leader;
+
+const CALL_TIME: Duration = Duration::from_secs(2);
+const STORE_TIME: Duration = Duration::from_secs(1);
+
+impl Leader {
+    pub(super) async fn balance(self: Arc<Self>) {
+        let round = Duration::from_millis(self.member.options.balance_every_ms);
+        let mut balancer = Balancer::new(self.member.options.balance_above.into());
+        loop {
+            // So that each database that has moved is measured in its new place.
+            sleep(round / 2).await;
+            let reports = self.weigh(Weigh { round, strained: balancer.strained() }).await;
+            let workers = Workers::new(&self.desk.lock().fleet);
+            let mut moves = balancer.round(&workers, reports);
+            // A database that lives on its caches outlasts an outage of the store only where it is.
+            if moves.iter().any(|it| it.role != Role::Log) && !self.store_answers().await {
+                moves.retain(|it| it.role == Role::Log);
+            }
+            moves.shuffle(&mut rand::rng());
+            let gap = round / 2 / moves.len().max(1) as u32;
+            let paced = (0..).zip(moves).map(|(turn, it)| self.move_after(turn * gap, it));
+            tokio::join!(join_all(paced), sleep(round / 2));
+        }
+    }
+
+    async fn weigh(&self, question: Weigh) -> BTreeMap<NodeName, Burdens> {
+        let computes = self.desk.lock().fleet.ring(Role::Compute).nodes().to_vec();
+        let answers = computes.into_iter().map(async |compute| {
+            let is_empty = self.desk.lock().placer.held(&compute) == 0;
+            let burdens = match is_empty {
+                true => Burdens::new(),
+                false => self.call(&compute, CALL_TIME, question.clone()).await.ok()??,
+            };
+            Some((compute, burdens))
+        });
+        join_all(answers).await.into_iter().flatten().collect()
+    }
+
+    async fn store_answers(&self) -> bool {
+        timeout(STORE_TIME, self.member.gate.store.head(&probe_key(rand::random()))).await == Ok(Err(Missing))
+    }
+
+    async fn move_after(&self, wait: Duration, it: Move) {
+        sleep(wait).await;
+        let outcome = Box::pin(self.make_move(&it)).await;
+        let labels =
+            [("role", it.role.as_str()), ("outcome", if outcome.is_ok() { "moved" } else { "stayed" })];
+        self.member.metrics.moves.get_or_create(&labels).inc();
+        let error = outcome.err().map(|error| format!("{error:#}"));
+        tracing::debug!(database = %it.database, from = %it.from, to = %it.to, error, "a move for balance");
+    }
+
+    async fn make_move(&self, &Move { database, role, ref from, ref to }: &Move) -> anyhow::Result<()> {
+        let entry = self.member.state.read(|table| read::entry(table, database)).context("it is gone")?;
+        let owner = &entry.row.owner.as_ref().context("it is idle")?.process.node;
+        let is_calm = chores(&entry, &self.desk.lock().fleet, Timestamp::now()).is_empty();
+        ensure!(is_calm && self.has_quorum(), "something more pressing is under way");
+        match role {
+            Role::Compute => {
+                ensure!(owner == from && self.could_wake_again(&entry), "it has moved, or couldn't wake");
+                self.desk.lock().placer.steer(database, Some(to.clone()));
+                let moved = self.move_off(&entry, from, MovePrimary(database)).await;
+                moved.inspect_err(|_| self.desk.lock().placer.steer(database, None))
+            }
+            Role::Page => {
+                ensure!(entry.row.page_server.as_ref() == Some(from), "it has moved");
+                Ok(self.assign(&entry.row, to.clone()).await?.verdict?)
+            }
+            _ => {
+                let call = MoveLog { database, from: from.clone(), to: to.clone() };
+                self.call(owner, CALL_TIME, call).await?.then_some(()).context("its writer declines")
+            }
+        }
+    }
+
+    fn could_wake_again(&self, Entry { row, .. }: &Entry) -> bool {
+        let team = self.member.state.read(|table| read::team(table, row.team.as_ref()?));
+        team.is_none_or(|team| team.quota.awake.is_none_or(|most| team.totals.awake <= most))
+    }
+}

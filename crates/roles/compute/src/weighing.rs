@@ -1,0 +1,125 @@
+//! Measures the load that each awake database puts on this compute, its page server and its log nodes.
+//!
+//! Requests pay nothing for it. When the catalog's leader asks, this reads the counts that each database keeps anyway.
+//! A load is in small requests a second: on each role, a commit of one row counts as about one.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use tidewell_core::NodeName;
+use tidewell_wire::balance::{Burdens, Candidate, SMALL_DATABASE_BYTES, Total, Weigh};
+use tidewell_wire::fleet::Role;
+use tokio::time::Instant;
+
+use crate::database::Database;
+use crate::host::Host;
+
+/// Each of these counts as one request.
+const SQL_US: f64 = 200.0;
+const WRITTEN_BYTES: f64 = 16_384.0;
+const FETCHED_PAGES: f64 = 8.0;
+/// For a log node, which confirms reads.
+const CONFIRMATIONS: f64 = 4.0;
+/// For one node, in one answer.
+const CANDIDATES_MAX: usize = 512;
+/// A database that has been awake for fewer may be about to leave by itself.
+const STAY_ROUNDS_MIN: u32 = 2;
+/// In pages a second.
+const STEADY_FETCHING: f64 = 1.0;
+
+/// The loads on a compute, a page server and each log node, and the pages fetched.
+type Counts = [f64; 4];
+
+fn counts(database: &Database) -> Counts {
+    let (usage, requests) = (database.usage(), database.activity.lock().admitted() as f64);
+    let fetched = database.pages.fetched.load(Relaxed) as f64;
+    let (commits, writing) = (usage.commits as f64, usage.bytes_written as f64 / WRITTEN_BYTES);
+    let fetching = fetched / FETCHED_PAGES;
+    [
+        (requests + commits) / 2.0 + usage.cpu_us as f64 / SQL_US + writing + fetching,
+        commits + writing + fetching,
+        commits + writing + (requests - commits).max(0.0) / CONFIRMATIONS,
+        fetched,
+    ]
+}
+
+/// One database's recent rates. What it did a round ago counts half.
+pub struct Scales {
+    woke: Instant,
+    read: Instant,
+    counts: Counts,
+    recent: Counts,
+    recent_s: f64,
+}
+
+impl Scales {
+    pub fn new(now: Instant) -> Self {
+        Self { woke: now, read: now, counts: Counts::default(), recent: Counts::default(), recent_s: 0.0 }
+    }
+
+    /// Also gives whether the database has been at work for some time, and still is.
+    fn read(&mut self, now: Instant, counts: Counts, round: Duration) -> (Counts, bool) {
+        let elapsed = now - std::mem::replace(&mut self.read, now);
+        let before = std::mem::replace(&mut self.counts, counts);
+        let fading = 0.5f64.powf(elapsed.div_duration_f64(round));
+        self.recent = std::array::from_fn(|at| fading * self.recent[at] + (counts[at] - before[at]).max(0.0));
+        self.recent_s = fading * self.recent_s + elapsed.as_secs_f64();
+        // A wake's first moments are no rate.
+        let rates = self.recent.map(|count| count / self.recent_s.max(round.as_secs_f64() / 2.0));
+        let goes_on = counts[0] - before[0] > rates[0] * elapsed.as_secs_f64() / 2.0;
+        (rates, goes_on && now - self.woke >= STAY_ROUNDS_MIN * round)
+    }
+}
+
+pub async fn weigh(host: Arc<Host>, Weigh { round, strained }: Weigh) -> Burdens {
+    let mut burdens = Burdens::new();
+    for database in host.all_awake() {
+        tokio::task::coop::consume_budget().await;
+        let (row, counts) = (database.claim().row(), counts(&database));
+        let ([on_compute, on_pages, on_log, fetched], is_steady) =
+            database.scales.lock().read(Instant::now(), counts, round);
+        let is_primary = database.primary().is_some();
+        let segment = row.open_segment().filter(|_| is_primary);
+        let members = || segment.into_iter().flat_map(|open| &open.members).map(|member| &member.node);
+        let candidate = |role, node: &NodeName, load| {
+            let pages = database.pages.versions().tip().page_count;
+            let bytes = if role == Role::Log { 0 } else { u64::from(pages) * row.page_size.bytes() as u64 };
+            let beside = match role {
+                Role::Compute => row.replicas.iter().map(|replica| replica.process.node.clone()).collect(),
+                Role::Log => members().filter(|member| *member != node).cloned().collect(),
+                _ => Vec::new(),
+            };
+            let home = row.extras.home.clone().filter(|_| role == Role::Page);
+            let reads_from_disk = bytes > SMALL_DATABASE_BYTES && fetched > STEADY_FETCHING;
+            Candidate { database: row.id, load, bytes, beside, home, reads_from_disk }
+        };
+        let duties = [(Role::Compute, &host.context.node.info.name, on_compute)]
+            .into_iter()
+            .chain(row.page_server.iter().map(|server| (Role::Page, server, on_pages)))
+            .chain(members().map(|member| (Role::Log, member, on_log)));
+        for (role, node, load) in duties {
+            let burden = burdens.entry(node.clone()).or_default();
+            burden.total += Total::of_one(load);
+            if is_primary && is_steady && strained.contains(node) {
+                burden.candidates.push(candidate(role, node, load));
+            }
+        }
+    }
+    for (node, burden) in &mut burdens {
+        burden.candidates.sort_by(|a, b| a.cmp_for_leaving(b, node));
+        burden.candidates.truncate(CANDIDATES_MAX);
+    }
+    burdens
+}
+
+#[test]
+fn only_work_that_has_lasted_and_goes_on_is_steady() {
+    let (start, round) = (Instant::now(), Duration::from_secs(4));
+    let mut scales = Scales::new(start);
+    let readings = [(1, 40.0), (2, 80.0), (3, 120.0), (4, 120.0)].map(|(rounds, count)| {
+        let (rates, is_steady) = scales.read(start + rounds * round, [count; 4], round);
+        (rates[0].round(), is_steady)
+    });
+    assert_eq!(readings, [(10.0, false), (10.0, true), (10.0, true), (5.0, false)]);
+}
