@@ -108,6 +108,7 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [Restarting one member while another is away](absent-members.md)
 - [Knowing that the catalog is behind](catalog-behind.md)
 - [Fencing what a restarted catalog has forgotten](catalog-fence.md)
+- [Going on without nodes after a power cut](going-on-without-nodes.md)
 - [Tying nodes to their cluster and its store](cluster-identity.md)
 - [One clock for the cluster](cluster-clock.md)
 - [Revoking a team, and sharing its quota](leases-and-reservations.md)
@@ -145,8 +146,8 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [Python's first write can commit alone, and its PRAGMAs don't hold (open)](bug-python-first-write-commits-alone.md)
 - [Python's retry joined a transaction that a proxy had cut](bug-python-retry-joins-a-transaction-that-a-proxy-cut.md)
 - [After a power cut, a take-over waits for a log node that doesn't return](bug-take-over-waits-for-a-dead-log-node.md)
-- [A restart beside a new death stops wakes (open)](bug-restart-beside-a-new-death-stops-wakes.md)
-- [Two members that restart together beside a dead one stop wakes (open)](bug-restart-of-two-members-beside-a-dead-one-stops-wakes.md)
+- [A restart beside a new death stops wakes](bug-restart-beside-a-new-death-stops-wakes.md)
+- [Two members that restart together beside a dead one stop wakes](bug-restart-of-two-members-beside-a-dead-one-stops-wakes.md)
 - [One commit after a failed checkpoint kept a restore from getting past the damage](bug-write-after-damage-wedges-a-restore.md)
 - [Python's threads abort each other (open)](bug-sqlalchemy-threads-abort-each-other.md)
 - [Writes that had timed out kept the lock behind HAProxy (open in part)](bug-timed-out-writes-keep-the-lock-behind-haproxy.md)

@@ -1,4 +1,6 @@
-# A restart beside a new death stops wakes (open)
+# A restart beside a new death stops wakes
+
+Waiting stays the default. [A command and a timer](going-on-without-nodes.md) now end the wait, and the script and expected failure below have become ordinary tests.
 
 It is a limit in the manual, and `known-issues/restart_beside_a_new_death_stops_wakes.py` shows it.
 

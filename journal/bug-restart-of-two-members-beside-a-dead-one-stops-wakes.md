@@ -1,4 +1,6 @@
-# Two members that restart together beside a dead one stop wakes (open)
+# Two members that restart together beside a dead one stop wakes
+
+Waiting stays the default. [A command and a timer](going-on-without-nodes.md) now end the wait, and the script and expected failure below have become ordinary tests.
 
 It was found by comparing the promises with the code. They except only a member that dies in the same few seconds as the others restart.
 

@@ -1,6 +1,8 @@
 # After a power cut, a take-over waits for a log node that doesn't return
 
-Open: two fixes were built and run, and each broke a promise. Found by an independent test of the log and the catalog.
+Waiting stays the default. [A command and a timer](going-on-without-nodes.md) now end the wait, and the script and expected failure below have become ordinary tests.
+
+Two fixes were built and run, and each broke a promise. Found by an independent test of the log and the catalog.
 
 **How it shows.** Every machine loses power, and one log node stays dead. Databases that were awake on it give 503 until it is back or retired. The error names the node, and the command `tidewell nodes retire NAME`.
 

@@ -55,6 +55,7 @@ fn simulate_on(config: Config, main: impl AsyncFnOnce() -> bool + Send + 'static
 
 /// Starts a cluster in the empty folder `dir`, inside [`simulate`].
 pub async fn start_lab(dir: &Path, options: &lab::Options, skews_clocks: bool) -> Result<Arc<Lab>> {
+    options.fix_shape();
     let machines = Simulated::new(skews_clocks);
     Lab::start_on(Box::new(machines.clone()), Box::new(machines), dir, options).await
 }

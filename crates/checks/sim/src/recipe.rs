@@ -60,6 +60,9 @@ pub struct Overrides {
     /// Let every node take detours, as it does by default
     #[arg(long)]
     pub detours_everywhere: bool,
+    /// Give the catalog five members, as half of the seeds do if all their episodes are power cuts
+    #[arg(long, requires = "episodes")]
+    pub five_members: bool,
     /// An option of `tidewell node` for one role or node, as in page=--threads=4. May be repeated
     #[arg(long, value_name = "ROLE=OPTION")]
     pub node_option: Vec<String>,
@@ -81,18 +84,21 @@ impl Recipe {
             0 => Episode::LostCatalogDisks,
             1 => Episode::TroubledRebuild,
             2..8 => Episode::Gray,
+            29 => Episode::PowerCuts,
             30 => Episode::OldBucket,
             31 => Episode::ForgetfulCatalog,
             _ => Episode::Mixed,
         };
         let drawn = NODE_OPTIONS.map(|(option, values)| format!("{option}={}", rng.choice(values).unwrap()));
+        let episodes = or(&overrides.episodes, vec![episode]);
         let lab = lab::Options {
             log_disk_limit_mb: rng.choice([4, 4, 32]).unwrap(),
             power_loss: true,
             detours_everywhere: overrides.detours_everywhere,
             torn_writes: rng.u8(..16) == 0,
             rebuild_catalog: rng.u8(..32) == 0,
-            episodes: or(&overrides.episodes, vec![episode]),
+            five_members: overrides.five_members || episodes == [Episode::PowerCuts] && seed % 2 == 1,
+            episodes,
             node_option: [&drawn[..], &overrides.node_option].concat(),
             ..defaults()
         };

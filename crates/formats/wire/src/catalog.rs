@@ -48,6 +48,9 @@ pub enum CatalogError {
     /// The name was read from a host that could mean another database.
     #[error("{0}")]
     AmbiguousHost(String),
+    /// Nothing was done, and nothing can be until a silent node is back or given up.
+    #[error("{0}")]
+    Awaits(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -200,6 +200,10 @@ pub struct NodeReport {
     pub healthy: bool,
     /// Something that it lost is still short of copies, or the leader can't tell yet.
     pub is_unrepaired: bool,
+    /// It is silent, and the catalog or a take-over waits for it.
+    pub is_awaited: bool,
+    /// It is silent, and the cluster goes on without it wherever that can be done.
+    pub is_given_up: bool,
     /// Whichever end has found them.
     pub links: BadLinks,
     pub measure: Option<Measure>,
@@ -274,21 +278,12 @@ pub struct ClockReading {
     pub backing: u32,
 }
 
-/// Asks a catalog member why the catalog can't go on by itself. The answer tells an operator what to do.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Unstall {
-    /// A member whose disk is lost for good. Restarted members stop waiting for it.
-    pub give_up: Option<String>,
-    pub is_relayed: bool,
-}
-
 /// Has a drained compute suspend a database, in a way that fails no request. It is refused while a long one is in progress.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct HandOn(pub Target);
 
 crate::calls! {
     0x04d0: HandOn => Result<(), ComputeError>;
-    0x01ce: Unstall => Option<String>;
     0x018c: Greet => Option<ClusterId>;
     0x018d: FindProbe => Answer<bool>;
     0x018e: ReadProgress => Option<Progress>;

@@ -26,6 +26,7 @@ pub mod rebuild;
 pub mod ring;
 pub mod row;
 pub mod signed;
+pub mod standstill;
 pub mod sync;
 pub mod team;
 pub mod trash;

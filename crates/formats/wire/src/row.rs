@@ -71,6 +71,8 @@ stored::extras! {
     36 => first_sync: Option<(History, Position)>,
     /// The number of the last change to its name, position or history, among those of all databases.
     37 => change: u64,
+    /// The take-over of this open segment may do without this member, which is silent and has been given up.
+    40 => given_up: Option<(SegmentId, NodeName)>,
 }
 
 /// A position names one state within a history. Each rewind and each rebuild begins a greater one.

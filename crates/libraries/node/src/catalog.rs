@@ -1,25 +1,28 @@
 //! The catalog's client. It finds the leader, and sends a request again, unchanged, until that leader answers.
 
+mod standstill;
+
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
 use parking_lot::Mutex;
 use tidewell_core::DatabaseId;
 use tidewell_net::{CallError, Network};
 use tidewell_wire::Call;
 use tidewell_wire::catalog::{Answer, Applied, CatalogError, Command, Commands, ReadRows};
-use tidewell_wire::fleet::Unstall;
+use tidewell_wire::fleet::Role;
 use tidewell_wire::row::Row;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
+use self::standstill::{Inquiry, UNSTALL_TIME};
 use crate::identity::Allegiance;
 
 const PATIENCE: Duration = Duration::from_secs(15);
 /// Long, since heartbeats notice a silent leader sooner, and a resend only adds to a slow one's load.
 const ATTEMPT_TIME: Duration = Duration::from_secs(5);
-const UNSTALL_TIME: Duration = Duration::from_millis(500);
+/// A member that takes longer to connect is passed over for one turn, and the dial goes on meanwhile.
+const CONNECT_TIME: Duration = Duration::from_millis(100);
 const PAUSE_MAX: Duration = Duration::from_millis(100);
 
 pub struct Delivered<T> {
@@ -39,6 +42,9 @@ pub struct Catalog {
     attempt_time: Duration,
     /// Absent in a tool, which belongs to no cluster.
     allegiance: Option<Arc<Allegiance>>,
+    inquiry: Arc<Inquiry>,
+    /// It fails at once during a lasting standstill, since a client waits for each of its answers.
+    is_impatient: bool,
 }
 
 impl Catalog {
@@ -50,17 +56,19 @@ impl Catalog {
             leader: watch::Sender::new(None),
             attempt_time: ATTEMPT_TIME,
             allegiance: None,
+            inquiry: Arc::default(),
+            is_impatient: false,
         }
     }
 
     /// A client that talks only to members of this node's own cluster.
     pub(crate) fn bound_by(self, allegiance: Arc<Allegiance>) -> Self {
-        Self { allegiance: Some(allegiance), ..self }
+        Self { is_impatient: allegiance.info().role == Role::Gateway, allegiance: Some(allegiance), ..self }
     }
 
     /// A client on another network, which shares what it learns of the leader with this one.
     pub(crate) fn on(&self, network: Network, attempt_time: Duration) -> Self {
-        Self { network, attempt_time, ..self.clone() }
+        Self { network, attempt_time, is_impatient: false, ..self.clone() }
     }
 
     /// Has it try these members as well, in place of any that were given before.
@@ -104,30 +112,34 @@ impl Catalog {
         if self.listed.is_empty() {
             return Err(no_leader);
         }
+        if self.is_impatient && self.last_standstill().is_some_and(|it| it.is_lasting) {
+            Box::pin(self.require_hope()).await?;
+        }
+        // A command may have run, which only `NotLeader` says.
+        let is_read = ![Command::METHOD, Commands::METHOD].contains(&C::METHOD);
         let explained = async {
-            let mut advice = None;
-            // A command may have run, which only `NotLeader` says.
-            if patience >= 4 * UNSTALL_TIME && ![Command::METHOD, Commands::METHOD].contains(&C::METHOD) {
-                sleep(patience - UNSTALL_TIME).await;
-                (advice, ()) = tokio::join!(Box::pin(self.unstall(None)), sleep(UNSTALL_TIME));
+            let mut standstill = None;
+            if patience >= 4 * UNSTALL_TIME && is_read {
+                let watch = async {
+                    match self.is_impatient {
+                        true => self.until_hopeless().await,
+                        false => std::future::pending().await,
+                    }
+                };
+                if let Ok(refusal) = timeout(patience - UNSTALL_TIME, watch).await {
+                    return Err(refusal);
+                }
+                (standstill, ()) = tokio::join!(Box::pin(self.standstill()), sleep(UNSTALL_TIME));
             } else {
                 sleep(patience).await;
             }
-            Err(advice.map_or(no_leader, CatalogError::Unavailable))
+            Err(standstill.map_or(no_leader, |it| CatalogError::Unavailable(it.advice)))
         };
         tokio::select! {
             biased;
             answer = self.find_leader(request) => answer,
             refusal = explained => refusal,
         }
-    }
-
-    /// Sends every member an [`Unstall`].
-    pub async fn unstall(&self, give_up: Option<String>) -> Option<String> {
-        let request = Unstall { give_up, is_relayed: false };
-        let answers =
-            self.members().into_iter().map(|at| timeout(UNSTALL_TIME, self.network.link(&at).call(&request)));
-        join_all(answers).await.into_iter().find_map(|answer| answer.ok()?.ok()?)
     }
 
     /// Reads one row linearizably.
@@ -137,10 +149,15 @@ impl Catalog {
 
     async fn attempt<C: Call>(&self, address: &str, request: &C) -> Result<C::Reply, CallError> {
         let link = self.network.link(address);
-        if let Some(allegiance) = &self.allegiance
-            && !allegiance.admits(&link).await
-        {
-            return Err(CallError::NotSent);
+        if let Some(allegiance) = &self.allegiance {
+            let mut admits = std::pin::pin!(allegiance.admits(&link));
+            let is_admitted = match timeout(CONNECT_TIME, &mut admits).await {
+                Ok(is_admitted) => is_admitted,
+                Err(_) => link.peer().is_some() && admits.await,
+            };
+            if !is_admitted {
+                return Err(CallError::NotSent);
+            }
         }
         link.call(request).await
     }
@@ -173,6 +190,7 @@ impl Catalog {
             match reply {
                 Some(Ok(Ok(answer))) => {
                     self.leader.send_if_modified(|leader| leader.replace(address.clone()) != Some(address));
+                    self.inquiry.forget();
                     return Ok(Delivered { answer, may_be_repeat: may_have_run });
                 }
                 Some(Ok(Err(CatalogError::NotLeader { leader_address }))) => {

@@ -77,6 +77,12 @@ pub enum Op {
     Evicting(DatabaseId),
     /// The store has taken some old hours of usage, or has erased them.
     UsageMoved(crate::hours::Moved),
+    /// Lets the take-over of this open segment do without a member that has been given up.
+    GiveUp {
+        database: DatabaseId,
+        segment: SegmentId,
+        node: NodeName,
+    },
 }
 
 impl From<Command> for Op {
@@ -154,6 +160,11 @@ impl<'a, T: TableMut> Machine<'a, T> {
                 }
                 Ok(())
             }
+            Op::GiveUp { database, segment, node } => self.edit(database, |_, entry| {
+                require(entry.row.open_segment().is_some_and(|open| open.id == segment))?;
+                entry.row.extras.given_up = Some((segment, node));
+                Ok(())
+            }),
             Op::Copied { database, segment, holder } => {
                 self.edit(database, |_, entry| entry.add_copy(segment, holder))
             }

@@ -14,6 +14,7 @@ use tidewell_core::{Generation, NodeName, Position, Term};
 use tidewell_wire::catalog::Command;
 use tidewell_wire::log::{ReadFollowed, Reply, Request, SealAnswer, Until};
 use tidewell_wire::row::{Member, Owner, Row, Segment};
+use tidewell_wire::standstill::awaited_log_nodes;
 
 use crate::machine::{Asking, Context, Input, Output, backoff};
 use crate::tail::Tail;
@@ -233,10 +234,9 @@ impl Recovery {
         let committed = synced_on_two(open(&self.row), &answers, known, cx);
         let end = run_after(committed, ranges());
         let gap = ranges().any(|range| *range.start() > end);
-        // A retired disk can show nothing but the gap, as an empty one would.
-        let mut members = open(&self.row).members.iter().zip(&answers);
-        if gap && members.any(|(member, answer)| answer.is_none() && !is_retired(member, cx)) {
-            return self.seal(true, cx);
+        let needs_all = gap || is_blind(open(&self.row), &answers);
+        if needs_all && !awaited(&self.row, &answers, cx).is_empty() {
+            return self.seal(gap, cx);
         }
         let doubted = self.row.segments.iter().find(|it| it.end.is_some() && !is_vouched_for(it, cx));
         let held = doubted.map_or(held, |doubted| doubted.first.previous().max(self.row.uploaded()));
@@ -362,6 +362,27 @@ fn is_gone(member: &Member, answer: Option<&SealAnswer>, cx: &Context<'_>) -> bo
     answer.map_or(is_retired(member, cx), |answer| answer.disk != member.disk)
 }
 
+/// Whether two members have answered from their own disks, so that a silent third can count as the one bad disk.
+fn can_spare_one(segment: &Segment, answers: &Answers, cx: &Context<'_>) -> bool {
+    let is_sound = |(member, answer): &(&Member, &Option<SealAnswer>)| {
+        answer.as_ref().is_some_and(|it| it.disk == member.disk) && !is_retired(member, cx)
+    };
+    segment.members.iter().zip(answers).filter(is_sound).count() >= 2
+}
+
+/// The silent members that are neither retired nor given up. Either kind can show no more than an empty disk would.
+fn awaited<'a>(row: &'a Row, answers: &Answers, cx: &Context<'_>) -> Vec<&'a str> {
+    let segment = open(row);
+    let is_given_up = |member: &Member| {
+        row.extras.given_up.as_ref().is_some_and(|(id, node)| *id == segment.id && *node == member.node)
+            && !cx.fleet.nodes.get(&member.node).is_some_and(|node| node.alive)
+            && can_spare_one(segment, answers, cx)
+    };
+    let silent = segment.members.iter().zip(answers).filter(|(_, answer)| answer.is_none());
+    let awaited = silent.filter(|(member, _)| !is_retired(member, cx) && !is_given_up(member));
+    awaited.map(|(member, _)| member.node.as_str()).collect()
+}
+
 /// The end of the unbroken run after `known` whose records two members have each synced to their own disks. Those are
 /// as safe as any commit, so they needn't be written again, for which there may be no room.
 fn synced_on_two(segment: &Segment, answers: &Answers, known: Position, cx: &Context<'_>) -> Position {
@@ -391,7 +412,8 @@ fn may_have_lost(
     let (mut nodes, mut has_evidence) = (Vec::new(), false);
     for (member, answer) in segment.members.iter().zip(answers.each_ref().map(Option::as_ref)) {
         let lost = is_gone(member, answer, cx) || answer.is_some_and(|it| it.unreadable.contains(&position));
-        if lost || answer.is_some_and(|answer| answer.has_nameless_damage) {
+        // A blind take-over lacks an answer only from a member that is retired or given up.
+        if lost || answer.map_or(is_blind(segment, answers), |answer| answer.has_nameless_damage) {
             nodes.push(member.node.clone());
         }
         has_evidence |= lost;
@@ -424,7 +446,6 @@ impl Sealing {
         let names = |which: &dyn Fn(&Member, Option<&SealAnswer>) -> bool| -> Vec<&str> {
             members().filter(|(m, answer)| which(m, answer.as_ref())).map(|(m, _)| m.node.as_str()).collect()
         };
-        let retired = |member: &Member| is_retired(member, cx);
         if !self.needs_all && names(&|_, answer| answer.is_some_and(|answer| answer.trusted)).len() >= 2 {
             return None;
         }
@@ -436,13 +457,10 @@ impl Sealing {
                  with what is left, run `tidewell db accept-loss {name}`"
             ));
         }
-        let missing = names(&|member, answer| answer.is_none() && !retired(member));
-        let (first, all) = (missing.first()?, missing.join(" and "));
+        let missing = Some(awaited(row, &self.answers, cx)).filter(|missing| !missing.is_empty())?;
         let why = if self.needs_all { "a record is torn or damaged, so " } else { "" };
-        Some(format!(
-            "{why}the take-over waits for {all}: start it again or, if its disk is lost for good, \
-             run `tidewell nodes retire {first}`"
-        ))
+        let whom = awaited_log_nodes(&missing, can_spare_one(open(row), &self.answers, cx));
+        Some(format!("{why}the take-over waits for {whom}"))
     }
 }
 

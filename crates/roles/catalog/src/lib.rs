@@ -54,6 +54,10 @@ pub struct Options {
     /// Let a start or a rebuild go ahead without these log nodes or page servers, and give up any commit that only they hold. Give this to every member
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     pub rebuild_without: Vec<NodeName>,
+    /// Go on without a log node or member that is silent for this long. That can lose commits if another node's disk has
+    /// been restored from a copy. Give this to every member [default: wait for `tidewell nodes go-on`]
+    #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u64).range(1000..))]
+    pub give_up_after_ms: Option<u64>,
 }
 
 pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
@@ -70,15 +74,17 @@ pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
     raft::history::set_aside(folder)?;
     let log = LogStore::open(folder).with_context(damaged)?;
     let state = State::open(folder, options.cache_mb << 20).with_context(damaged)?;
-    let gate =
-        Gate::new(node.clone(), log, state, options.rebuild_without.clone()).await.with_context(damaged)?;
+    let gate = Gate::new(node.clone(), log, state, &options).await.with_context(damaged)?;
 
     let slot = member::Slot::default();
     let router = service::routes(raft::peers::routes(Router::new(), &gate), &slot);
+    let router = raft::stall::routes(router, &gate, &slot);
     let succession = Succession::new(gate.clone());
     let router = succession.routes(slot.attendants.routes(router));
     node.serve(identity::check_store(gate.callers.routes(router, &gate), &gate, &slot))?;
 
+    let caller = gate.clone();
+    tokio::spawn(async move { raft::roll::keep(&caller).await });
     let raft = gate.start_raft(identity::may_found(&gate, &options)).await?;
     let member = Member::start(&gate, raft, options, &slot)?;
     slot.fill(member.clone());

@@ -36,6 +36,9 @@ use crate::{Key, failure, wake};
 
 /// How long a request waits for a wake, a take-over or a suspend. They go on without it.
 const WAIT_MAX: Duration = Duration::from_secs(20);
+/// After a start has taken this long, a gateway that comes by a cached route is sent to the catalog, which may know
+/// that the wait is in vain.
+const SLOW_START: Duration = Duration::from_secs(5);
 /// By then the catalog already sends wakes to any compute that has more room.
 const KEPT_PLACES_ONE_IN: usize = 16;
 const TIDY_AFTER: Duration = Duration::from_millis(500);
@@ -52,6 +55,7 @@ struct Start {
     /// The newest row that has arrived meanwhile.
     news: Mutex<Option<Row>>,
     ownership: Arc<Ownership>,
+    began: tokio::time::Instant,
 }
 
 pub struct Host {
@@ -164,7 +168,9 @@ impl Host {
         match (slot, target.placement.as_deref()) {
             (Some(Slot::Awake(database)), None) => Ok((database, false)),
             (None, None) => Err(ComputeError::NotHere),
-            (_, placement) => Box::pin(self.unless_ending(self.bring(key, placement))).await,
+            (_, placement) => {
+                Box::pin(self.unless_ending(self.bring(key, placement, target.name.is_some()))).await
+            }
         }
     }
 
@@ -172,6 +178,7 @@ impl Host {
         self: &Arc<Self>,
         key: Key,
         placement: Option<&Placement>,
+        is_routed: bool,
     ) -> Result<(Arc<Database>, bool), ComputeError> {
         if let Some(placement) = placement {
             assert_eq!(placement.row.id, key.database, "a placement is for its target");
@@ -197,11 +204,17 @@ impl Host {
                     let writer = start.writer.as_ref();
                     confirming = writer.filter(|writer| writer.start_will_confirm()).map(Writer::claim);
                     let is_wake = writer.is_some() && placement.is_some_and(|it| it.row.owner.is_none());
+                    let wait = match placement {
+                        None if is_routed => {
+                            SLOW_START.saturating_sub(start.began.elapsed()).max(SLOW_START / 10)
+                        }
+                        _ => WAIT_MAX,
+                    };
                     tokio::select! {
                         biased;
                         started = start.ownership.started() => started?,
                         () = wake::hopeless(&self.context), if is_wake => return Err(wake::held_up(writer)),
-                        () = sleep(WAIT_MAX) => return Err(wake::held_up(writer)),
+                        () = sleep(wait) => return Err(wake::held_up(writer)),
                     }
                 }
             }
@@ -231,7 +244,12 @@ impl Host {
         }
         let counted = share.map(|share| share.count(1));
         let writer = (!key.replica).then(|| wake::begin(&self.context, placement));
-        let start = Arc::new(Start { writer, news: Mutex::default(), ownership: Ownership::new().into() });
+        let start = Arc::new(Start {
+            writer,
+            news: Mutex::default(),
+            ownership: Ownership::new().into(),
+            began: tokio::time::Instant::now(),
+        });
         vacant.insert(Slot::Starting(start.clone()));
         self.listed.fetch_add(1, Relaxed);
         self.waking.fetch_add(1, Relaxed);
@@ -348,7 +366,7 @@ impl Host {
     pub async fn recover(self: &Arc<Self>, placement: Placement) -> Result<(), ComputeError> {
         if placement.row.open_segment().is_some() {
             let key = Key { database: placement.row.id, replica: false };
-            let (database, _) = self.bring(key, Some(&placement)).await?;
+            let (database, _) = self.bring(key, Some(&placement), false).await?;
             database.primary().inspect(|primary| primary.writer.probe());
         }
         Ok(())

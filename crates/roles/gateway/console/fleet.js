@@ -9,6 +9,7 @@ const databases = (node) => count(node.databases);
 const backlog = (node) => bytes(node.backlog_bytes);
 const waking = (node) => count(node.waking);
 const version = (node) => (node.version ? `${node.version} (${node.newest_version})` : "–");
+const sentence = (text) => `${text[0].toUpperCase()}${text.slice(1)}.`;
 const latency = (ms) => (ms ? duration(ms) : "–");
 
 /** Each role's title, and the columns that it has beyond those of every node. */
@@ -21,9 +22,9 @@ const ROLES = {
   store: ["Store", {}],
 };
 
-function health({ retired, alive, draining, healthy, measure }) {
+function health({ retired, alive, awaited, draining, healthy, measure }) {
   if (retired) return "retired";
-  if (!alive) return "down";
+  if (!alive) return awaited ? "awaited" : "down";
   if (draining) return "draining";
   if (measure) return "impaired";
   return healthy ? "healthy" : "recovering";
@@ -46,7 +47,7 @@ function linksCard(nodes) {
 
 export function fleetPage({ signal }) {
   const fleet = live(signal, async () => {
-    const { nodes } = await call("GET", "nodes");
+    const { nodes, waiting, zone_risks: risks } = await call("GET", "nodes");
     const of = (role) => nodes.filter((node) => node.role === role);
     const values = (role, name) => of(role).filter((node) => node.alive).map((node) => node[name]);
     const sum = (role, name) => values(role, name).reduce((a, b) => a + b, 0);
@@ -57,7 +58,10 @@ export function fleetPage({ signal }) {
       "Wakes queued or under way": count(sum("gateway", "waking")),
       "Wake p99, last minute": latency(Math.max(0, ...values("gateway", "wake_p99_ms"))),
     });
-    return [summary, linksCard(nodes), ...Object.entries(ROLES).map(([role, layout]) => roleCard(of(role), layout))];
+    const down = nodes.filter((node) => !node.alive).map((node) => node.name);
+    const waits = waiting && card("Waiting", h("p.note.failed", sentence(waiting)), down.length > 0 && h("p", `Down: ${down.join(", ")}`));
+    const zones = risks.length > 0 && card("Zones", ...risks.map((risk) => h("p", sentence(risk.message))));
+    return [waits, summary, zones, linksCard(nodes), ...Object.entries(ROLES).map(([role, layout]) => roleCard(of(role), layout))];
   }, 2);
   return [h("h1", "Fleet"), fleet];
 }

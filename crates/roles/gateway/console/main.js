@@ -30,11 +30,14 @@ async function show() {
   visit.abort();
   const { signal } = (visit = new AbortController());
   if (!token.get()) return signIn();
-  const account = await call("GET", "account").catch((error) => error);
+  const answer = await call("GET", "account").catch((error) => error);
+  // While the catalog waits for missing nodes, the admin still gets the fleet.
+  const isStalled = answer.status === 503 && (await call("GET", "nodes").then(() => true, () => false));
+  const account = isStalled ? {} : answer;
   if (signal.aborted) return;
   if (account instanceof Error) return signIn(account.message);
 
-  const [, section, name] = location.hash.split("/");
+  const [, section, name] = (isStalled ? "#/fleet" : location.hash).split("/");
   const sections = { busiest: busiestPage, deleted: deletedPage, audit: auditPage, ...(!account.name && { teams: teamsPage, fleet: fleetPage }) };
   const current = Object.hasOwn(sections, section) ? section : "databases";
   const links = ["databases", ...Object.keys(sections)].map((to) =>

@@ -22,6 +22,8 @@ pub struct Failure {
     pub code: Cow<'static, str>,
     pub message: String,
     retry_after_ms: Option<u32>,
+    /// It lasts until a silent node is back or given up, so holding the request is of no use.
+    pub awaits_node: bool,
 }
 
 /// The body of every failed request.
@@ -36,7 +38,13 @@ pub struct ErrorBody {
 
 impl Failure {
     pub fn new(status: StatusCode, code: &'static str, message: impl Display) -> Self {
-        Self { status, code: code.into(), message: Error::shortened(message), retry_after_ms: None }
+        Self {
+            status,
+            code: code.into(),
+            message: Error::shortened(message),
+            retry_after_ms: None,
+            awaits_node: false,
+        }
     }
 
     /// A statement's error, which a compute has worded for the client, as that of its whole request.
@@ -47,7 +55,7 @@ impl Failure {
             code::OUTCOME_UNKNOWN | code::DAMAGED => (StatusCode::INTERNAL_SERVER_ERROR, None),
             _ => (StatusCode::BAD_REQUEST, None),
         };
-        Self { status, code: error.code.into(), message: error.message, retry_after_ms }
+        Self { status, code: error.code.into(), message: error.message, retry_after_ms, awaits_node: false }
     }
 
     pub fn bad_request(message: impl Display) -> Self {
@@ -124,12 +132,12 @@ impl Failure {
 
     fn refusal_for(status: StatusCode, code: &'static str, reason: impl Display, ms: u32) -> Self {
         let message = Error::refusal(code, Error::shortened(reason), ms).text().into_owned();
-        Self { status, code: code.into(), message, retry_after_ms: Some(ms) }
+        Self { status, code: code.into(), message, retry_after_ms: Some(ms), awaits_node: false }
     }
 
     /// Whether the same request may succeed if it is held for a while.
     pub fn is_transient(&self) -> bool {
-        self.status == StatusCode::SERVICE_UNAVAILABLE
+        self.status == StatusCode::SERVICE_UNAVAILABLE && !self.awaits_node
     }
 }
 
@@ -166,6 +174,7 @@ impl From<CatalogError> for Failure {
             CatalogError::Overloaded | CatalogError::Quota(_) => Self::overloaded(error, RETRY_AFTER_MS),
             CatalogError::Damaged(cause) => Self::damaged(cause),
             CatalogError::AmbiguousHost(_) => Self::conflict("AMBIGUOUS_HOST", error),
+            CatalogError::Awaits(_) => Self { awaits_node: true, ..Self::unavailable(error) },
             CatalogError::SetAside => Self::conflict("SET_ASIDE", error),
             CatalogError::NotLeader { .. }
             | CatalogError::Unavailable(_)
@@ -200,7 +209,7 @@ impl From<ComputeError> for Failure {
             ComputeError::Damaged(cause) => Self::damaged(cause),
             ComputeError::Invalid { status, code, message } => {
                 let status = StatusCode::from_u16(status).unwrap_or(StatusCode::BAD_REQUEST);
-                Self { status, code: code.into(), message, retry_after_ms: None }
+                Self { status, code: code.into(), message, retry_after_ms: None, awaits_node: false }
             }
         }
     }

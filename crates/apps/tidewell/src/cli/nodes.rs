@@ -15,6 +15,9 @@ pub enum Command {
     Drain { name: String },
     /// Let a drained node take work again
     Undrain { name: String },
+    /// Go on without the silent log nodes and catalog members, until they return. This can lose commits if another
+    /// node's disk has been restored from a copy
+    GoOn,
     /// Declare a node's disk lost for good
     Retire {
         name: String,
@@ -41,8 +44,20 @@ pub async fn run(command: Command, client: &Client) -> Result<Report> {
             ];
             let list = client.get(&["nodes"]).await?;
             let nodes = list["nodes"].as_array().into_iter().flatten();
-            let troubles: Vec<_> = nodes.flat_map(|node| [idleness(node), trouble(node)]).flatten().collect();
-            return Ok(Report::list(list, "nodes", &columns).with_notes(&troubles));
+            let mut notes: Vec<_> =
+                nodes.flat_map(|node| [idleness(node), trouble(node)]).flatten().collect();
+            let risks = list["zone_risks"].as_array().into_iter().flatten().map(|risk| &risk["message"]);
+            notes.extend(risks.chain([&list["waiting"]]).filter_map(Value::as_str).map(String::from));
+            return Ok(Report::list(list, "nodes", &columns).with_notes(&notes));
+        }
+        Command::GoOn => {
+            let answer = client.call(Method::POST, &["nodes", "go-on"], json!({})).await?;
+            let names = answer["without"].as_array().into_iter().flatten().filter_map(Value::as_str);
+            let text = match names.collect::<Vec<_>>().join(", ") {
+                names if names.is_empty() => "no log node or catalog member is silent".into(),
+                names => format!("the cluster goes on without {names}. Each rejoins when it is started"),
+            };
+            return Ok(Report::new(answer, text));
         }
         Command::Drain { name } => {
             (Method::POST, name, "drain", "takes no new work, and is handing over what it has")
@@ -50,7 +65,7 @@ pub async fn run(command: Command, client: &Client) -> Result<Report> {
         Command::Undrain { name } => (Method::DELETE, name, "drain", "takes work again"),
         Command::Retire { name, force } => {
             if !force {
-                refuse_running_log_node(client, &name).await?;
+                refuse_a_slip(client, &name).await?;
             }
             (Method::POST, name, "retire", "has had its disk retired")
         }
@@ -61,13 +76,16 @@ pub async fn run(command: Command, client: &Client) -> Result<Report> {
     ))
 }
 
-/// Why a node takes no work, if an operator is the cause.
+/// Why a node takes no work.
 fn idleness(node: &Value) -> Option<String> {
     let reason = match ["retired", "alive", "draining"].map(|field| node[field] == true) {
         [true, true, _] => "is retired, and takes no work until it starts on an empty folder",
         [true, false, _] => "is retired, and its copies have yet to be made again",
+        [false, false, _] if node["awaited"] == true => "is down, and is waited for",
+        [false, false, _] if node["given_up"] == true => "is down, and the cluster goes on without it",
         [false, _, true] => "is draining",
-        [false, _, false] => return None,
+        [false, false, false] => "is down",
+        [false, true, false] => return None,
     };
     Some(format!("{} {reason}", node["name"].as_str()?))
 }
@@ -84,8 +102,13 @@ fn trouble(node: &Value) -> Option<String> {
 }
 
 /// A slip of one digit, when one node is dead already, would give up two of some commits' three copies.
-async fn refuse_running_log_node(client: &Client, name: &str) -> Result<()> {
+async fn refuse_a_slip(client: &Client, name: &str) -> Result<()> {
     let list = client.get(&["nodes"]).await?;
+    ensure!(
+        list["catalog_serves"] != false,
+        "{}. To declare {name}'s disk lost for good now, give --force",
+        list["waiting"].as_str().unwrap_or_default()
+    );
     let mut nodes = list["nodes"].as_array().into_iter().flatten();
     ensure!(
         !nodes.any(|node| node["name"] == name && node["role"] == "log" && node["alive"] == true),

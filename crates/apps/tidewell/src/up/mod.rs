@@ -77,6 +77,10 @@ pub struct Options {
     /// The most that each log node's folder may hold
     #[arg(long, value_name = "MB", default_value_t = 2048)]
     log_disk_limit_mb: u64,
+    /// Go on without a log node or catalog member that is silent for this long. That can lose commits if another
+    /// node's disk has been restored from a copy [default: wait for `tidewell nodes go-on`]
+    #[arg(long, value_name = "MS", value_parser = value_parser!(u64).range(1000..))]
+    give_up_after_ms: Option<u64>,
     /// Leave a node that dies dead
     #[arg(long)]
     no_restart: bool,

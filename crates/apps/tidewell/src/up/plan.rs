@@ -102,7 +102,10 @@ fn role_flags(role: Role, options: &Options) -> Vec<(&'static str, String)> {
         ],
         Role::Compute => vec![("--idle-timeout-ms", options.idle_timeout_ms.to_string())],
         Role::Log => vec![("--log-disk-limit-mb", options.log_disk_limit_mb.to_string())],
-        Role::Gateway | Role::Page | Role::Catalog => Vec::new(),
+        Role::Catalog => {
+            Vec::from_iter(options.give_up_after_ms.map(|ms| ("--give-up-after-ms", ms.to_string())))
+        }
+        Role::Gateway | Role::Page => Vec::new(),
     }
 }
 

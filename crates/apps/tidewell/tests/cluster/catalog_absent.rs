@@ -39,11 +39,10 @@ async fn until_both_have_pledged(cluster: &Cluster, one: &str, other: &str) {
     until_pledged(cluster, other, one).await;
 }
 
-/// An open bug. Their pledges die with them.
+/// Their pledges die with them.
 #[tokio::test]
-#[should_panic(expected = "the two wait for the dead member")]
 async fn the_others_restart_together_while_one_is_dead() {
-    let mut cluster = start(&[]).await;
+    let mut cluster = start(&["--give-up-after-ms", "3000"]).await;
     let (api, [dead, one, other]) = (cluster.api(), members(&cluster).await);
     api.create("kept").await.run("CREATE TABLE t AS SELECT 7 AS x").await;
     api.evict("kept").await;
@@ -53,11 +52,7 @@ async fn the_others_restart_together_while_one_is_dead() {
     cluster.kill(&other).await;
     cluster.restart(&one).await;
     cluster.restart(&other).await;
-    let advice = format!("`tidewell nodes retire {dead} --force`");
-    let serves = async || match api.call("GET", "databases", Value::Null).await {
-        Err(error) if error.message.contains(&advice) => panic!("the two wait for the dead member"),
-        answer => answer.is_ok(),
-    };
+    let serves = async || api.call("GET", "databases", Value::Null).await.is_ok();
     eventually("the catalog serves", serves).await;
     assert_eq!(api.database("kept").value("SELECT x FROM t").await, 7);
 }
@@ -151,7 +146,7 @@ async fn when_nothing_speaks_for_a_dead_member_the_error_names_a_command_that_wo
     eventually("the gateway listens", async || api.request("GET", "/nothing").send().await.is_ok()).await;
     let message = database.execute("SELECT x FROM t", &[]).await.unwrap_err().message;
     let command = message.split('`').nth(1).unwrap_or_else(|| panic!("no command in {message}"));
-    assert_eq!(command, format!("tidewell nodes retire {dead} --force"));
+    assert!(message.contains(&dead) && command == "tidewell nodes go-on", "{message}");
     succeeds(&mut cluster.command(&command.split(' ').skip(1).collect::<Vec<_>>())).await;
     assert_eq!(database.value("SELECT x FROM t").await, 7);
 }

@@ -35,6 +35,7 @@ mod log_faults;
 mod main_job;
 mod names;
 mod operations;
+mod power_cuts;
 mod rebalancing;
 mod rebuilds;
 mod repair;

@@ -47,6 +47,11 @@ async fn store_errors_during_a_rebuild_cost_no_commit_and_no_revocation() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn going_on_after_a_power_cut_costs_no_commit() {
+    run_of(Episode::PowerCuts, short_load(5)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_rebuild_from_an_old_bucket_fails_closed() {
     let report = run_of(Episode::OldBucket, short_load(3)).await;
     assert!(report.counts.contains_key("losses of the catalog"), "{report}");

@@ -30,6 +30,7 @@ fn lab_options() -> lab::Options {
         rebuild_catalog: false,
         faketime: None,
         episodes: vec![Episode::Mixed],
+        five_members: false,
         first_episode: 0,
         detours_everywhere: false,
         node_option: Vec::new(),

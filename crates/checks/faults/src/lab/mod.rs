@@ -25,8 +25,8 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -44,8 +44,8 @@ use crate::record::{Micros, Recorder};
 use crate::workload::Session;
 use crate::{PATIENCE, patiently, sleep_ms};
 
-const ROLES: [(&str, usize); 6] =
-    [("store", 1), ("catalog", 3), ("log", 4), ("page", 2), ("compute", 3), ("gateway", 2)];
+/// Plans name nodes by number, so all the labs of one process have the same nodes.
+static HAS_FIVE_MEMBERS: OnceLock<bool> = OnceLock::new();
 /// About how long a page server keeps a commit before it uploads it.
 pub const UPLOAD_AGE_MS: u64 = 2000;
 const ANSWER_WAIT: Duration = Duration::from_secs(6);
@@ -79,6 +79,9 @@ pub struct Options {
     /// The kinds of episode, which take turns
     #[arg(long, value_name = "KIND,...", value_delimiter = ',', default_value = "mixed")]
     pub episodes: Vec<Episode>,
+    /// Give the catalog five members. The episodes that lose most of its disks need three
+    #[arg(long)]
+    pub five_members: bool,
     /// Leave out the seed's earlier episodes, to get to a failure sooner
     #[arg(long, value_name = "NUMBER", default_value_t = 0)]
     pub first_episode: usize,
@@ -90,14 +93,26 @@ pub struct Options {
     pub node_option: Vec<String>,
 }
 
+impl Options {
+    /// Due before any node is numbered.
+    pub fn fix_shape(&self) {
+        assert_eq!(*HAS_FIVE_MEMBERS.get_or_init(|| self.five_members), self.five_members);
+    }
+}
+
+fn shape() -> [(&'static str, usize); 6] {
+    let members = if HAS_FIVE_MEMBERS.get() == Some(&true) { 5 } else { 3 };
+    [("store", 1), ("catalog", members), ("log", 4), ("page", 2), ("compute", 3), ("gateway", 2)]
+}
+
 /// The nodes that have any of the roles.
 pub fn nodes_of(roles: &[&str]) -> Vec<NodeId> {
-    let all = ROLES.into_iter().flat_map(|(role, count)| std::iter::repeat_n(role, count));
+    let all = shape().into_iter().flat_map(|(role, count)| std::iter::repeat_n(role, count));
     all.enumerate().filter(|(_, role)| roles.contains(role)).map(|(id, _)| id).collect()
 }
 
 pub fn every_node() -> Vec<NodeId> {
-    nodes_of(&ROLES.map(|(role, _)| role))
+    nodes_of(&shape().map(|(role, _)| role))
 }
 
 pub struct Node {
@@ -170,6 +185,7 @@ pub struct Lab {
 impl Lab {
     /// Starts every node in the empty folder `dir`, and waits until all are healthy.
     pub async fn start(dir: &Path, options: &Options) -> Result<Arc<Self>> {
+        options.fix_shape();
         let local = Local::new(options).await?;
         Self::start_on(Box::new(local.proxies.clone()), Box::new(local), dir, options).await
     }
@@ -190,7 +206,8 @@ impl Lab {
         write!(file, "{credentials}")?;
 
         let mut nodes = Vec::new();
-        for (role, number) in ROLES.into_iter().flat_map(|(role, count)| (1..=count).map(move |n| (role, n)))
+        for (role, number) in
+            shape().into_iter().flat_map(|(role, count)| (1..=count).map(move |n| (role, n)))
         {
             let (name, id) = (format!("{role}-{number}"), nodes.len());
             let tears = options.torn_writes && ["log", "catalog"].contains(&role);

@@ -44,6 +44,8 @@ pub enum Episode {
     BadTiers,
     /// Databases are crowded onto a few nodes, and nodes fail while the catalog spreads them out again
     Moves,
+    /// Some machines don't return from a power cut, and the cluster goes on without them
+    PowerCuts,
 }
 
 /// The `kinds` take turns without end. The mixed episodes are those of `plan`, whatever comes between them.
@@ -64,6 +66,7 @@ pub fn schedule(kinds: &[Episode], mut plan: Plan, seed: u64) -> impl Iterator<I
         Episode::OldBucket => Some(vec![wait(500..3000, &mut rng)]),
         Episode::BadTiers => Some(bad_tiers(&mut rng)),
         Episode::Moves => Some(moves(&mut rng)),
+        Episode::PowerCuts => Some(super::power_cuts::plan(round, &mut rng)),
         Episode::Gray => Some(gray(&mut rng)),
         Episode::Undeletions => Some(errand(Errand::Undelete, &mut rng)),
         Episode::Cancellations => Some(errand(Errand::Cancel, &mut rng)),
@@ -248,7 +251,7 @@ fn ending() -> [Step; 3] {
     [Step::Heal, Step::FindTraces, Step::Wait { ms: HEALTH_LAG_MS }]
 }
 
-fn wait(ms: std::ops::Range<u64>, rng: &mut Rng) -> Step {
+pub(super) fn wait(ms: std::ops::Range<u64>, rng: &mut Rng) -> Step {
     Step::Wait { ms: rng.u64(ms) }
 }
 

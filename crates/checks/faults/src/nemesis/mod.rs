@@ -6,6 +6,7 @@ mod catalog;
 mod errands;
 mod old_disks;
 mod plan;
+mod power_cuts;
 mod zombie;
 
 use std::sync::Arc;
@@ -121,6 +122,18 @@ impl<'a> Nemesis<'a> {
             Step::LoseCatalog { emptied, put_back } => self.lose_catalog(&emptied, &put_back)?,
             Step::FindTraces => self.find_traces().await?,
             Step::PutBackTwoLogDisks => self.put_back_two_log_disks().await?,
+            Step::PutBackDisk(node) => {
+                self.note(format!("give {} an old disk", lab.nodes[node].name));
+                lab.put_back_disk(node)
+            }
+            Step::GoOn => {
+                self.note("go on without the silent nodes".into());
+                patiently(|| async {
+                    lab.session.client.call("POST", "nodes/go-on", Value::Null).await.ok()
+                })
+                .await?;
+            }
+            Step::AwaitCommits => self.workload.require_progress().await.then_some(())?,
             Step::Errand { errand, seed, meanwhile } => {
                 self.note(format!("errand {errand:?}"));
                 let errand = errand.run(lab, self.workload, Rng::with_seed(seed));

@@ -65,6 +65,11 @@ pub enum Step {
     },
     FindTraces,
     PutBackTwoLogDisks,
+    PutBackDisk(NodeId),
+    /// An operator gives up the silent nodes.
+    GoOn,
+    /// Each database commits once more.
+    AwaitCommits,
     /// The other steps go on beside it.
     Errand {
         errand: Errand,

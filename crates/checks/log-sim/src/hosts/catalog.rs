@@ -192,6 +192,11 @@ impl CatalogHost {
                 }
             }
             Chore::TakeOver | Chore::RollOver => self.recover(io, entry, None),
+            Chore::GiveUp => {
+                if let Some(op) = leader::giving_up(row, &self.liveness) {
+                    self.apply(io, op);
+                }
+            }
             Chore::Repair => {
                 row.page_server
                     .iter()

@@ -23,7 +23,7 @@ pub async fn shop(lab: &Lab) -> Database {
 }
 
 /// Keeps the members' next commands from the backup, the log nodes' heartbeats and one follower, which it gives.
-async fn blind_the_witnesses(lab: &Lab) -> NodeId {
+pub async fn blind_the_witnesses(lab: &Lab) -> NodeId {
     let catalog = lab.role("catalog");
     let leader = patiently(|| lab.leader_among(&catalog)).await.unwrap();
     let lagging = *catalog.iter().find(|member| **member != leader).unwrap();
@@ -54,7 +54,7 @@ pub async fn start(lab: &Lab, role: &str) {
     }
 }
 
-async fn serves(lab: &Lab) -> bool {
+pub async fn serves(lab: &Lab) -> bool {
     let answer = timeout(Duration::from_secs(10), api(lab, 0).call("GET", "databases", Value::Null)).await;
     matches!(answer, Ok(Ok(_)))
 }
@@ -152,7 +152,7 @@ fn a_catalog_that_waits_for_log_nodes_goes_on_once_one_is_retired() {
         start(lab, "catalog").await;
         sleep_ms(5000).await;
         let refusal = api(lab, 0).call("GET", "databases", Value::Null).await.unwrap_err();
-        assert!(refusal.message.contains("waits for the log nodes log-1, log-2"), "{refusal:?}");
+        assert!(refusal.message.contains("waits for log-1 and log-2"), "{refusal:?}");
         retire(lab, lost[0]).await;
         assert!(serves(lab).await);
     });

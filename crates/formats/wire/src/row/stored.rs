@@ -175,6 +175,8 @@ mod tests {
         let extras =
             read(b"\x02\x02\x02\x02\x01\x09\x03\x11\x01\x05\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0").unwrap().extras;
         assert_eq!((extras.lost, extras.forsaken), (Some(Position(9)), Some(tidewell_core::SegmentId(5))));
+        let extras = read(b"\x02\x01\x28\x13\x01\x05\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\x01x").unwrap().extras;
+        assert_eq!(extras.given_up, Some((tidewell_core::SegmentId(5), "x".into())));
     }
 
     #[test]

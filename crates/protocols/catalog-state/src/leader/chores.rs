@@ -21,6 +21,8 @@ pub enum Chore {
     AssignPageServer,
     /// Have a live compute take the database over from its dead owner.
     TakeOver,
+    /// Let a take-over do without a log node that has been given up.
+    GiveUp,
     /// Have the owner move its open segment off a log node that is gone or leaving.
     RollOver,
     /// Upload a closed segment that is short of copies, or else copy it.
@@ -34,10 +36,11 @@ pub enum Chore {
 }
 
 impl Chore {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Bury,
         Self::AssignPageServer,
         Self::TakeOver,
+        Self::GiveUp,
         Self::RollOver,
         Self::Repair,
         Self::DropReplica,
@@ -63,6 +66,7 @@ pub fn chores(entry: &Entry, fleet: &Liveness, now: Timestamp) -> Vec<Chore> {
             Some(Standing::Gone) => true,
         },
         Chore::TakeOver => owner == Some(Standing::Gone),
+        Chore::GiveUp => !entry.deleting && super::giving_up(row, fleet).is_some(),
         Chore::RollOver => {
             owner.is_some_and(|owner| owner != Standing::Gone)
                 && row.open_segment().is_some_and(|open| sound_holders(open, fleet).len() < COPIES)

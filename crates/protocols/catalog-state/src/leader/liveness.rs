@@ -55,6 +55,8 @@ pub struct Peer {
     pub vitals: Vitals,
     /// This leader has heard from it or given up on it. Until then `state` is the last leader's view.
     pub judged: bool,
+    /// It is dead, and take-overs needn't wait for it.
+    pub is_given_up: bool,
     /// As it reports them.
     pub links: BadLinks,
     pub measure: Option<Measure>,
@@ -159,6 +161,7 @@ impl Liveness {
             state,
             vitals,
             judged: false,
+            is_given_up: false,
             links,
             measure: None,
             due,
@@ -229,6 +232,7 @@ impl Liveness {
             self.lateness = self.lateness.max(late.unwrap_or_default());
         }
         (peer.due, peer.missed, peer.next_probe) = (due, None, Duration::ZERO);
+        peer.is_given_up = false;
         if restarted {
             peer.previous = Some(peer.state.info.incarnation);
             peer.state.draining = false;
@@ -251,6 +255,12 @@ impl Liveness {
         if let Some(peer) = self.peers.get_mut(name) {
             peer.stall = stall;
         }
+    }
+
+    /// Gives true if the node's rows need another look.
+    pub fn set_given_up(&mut self, name: &NodeName, is_given_up: bool) -> bool {
+        let peer = self.peers.get_mut(name).filter(|peer| peer.judged && !peer.state.alive);
+        peer.is_some_and(|peer| std::mem::replace(&mut peer.is_given_up, is_given_up) != is_given_up)
     }
 
     /// Makes a node owe a heartbeat now. Gives whether it has to be told so.
@@ -287,8 +297,8 @@ impl Liveness {
             return false;
         };
         match probe {
-            Probe::Refused => self.give_up(name),
-            Probe::Answered(other) if other != expected && peer.judged => self.give_up(name),
+            Probe::Refused => self.find_dead(name),
+            Probe::Answered(other) if other != expected && peer.judged => self.find_dead(name),
             Probe::Answered(_) if !peer.judged && self.age < FINDING_TIME_MAX => {
                 peer.due = self.age + HEARTBEAT_INTERVAL;
                 false
@@ -301,7 +311,7 @@ impl Liveness {
         }
     }
 
-    fn give_up(&mut self, name: &NodeName) -> bool {
+    fn find_dead(&mut self, name: &NodeName) -> bool {
         let peer = self.peers.get_mut(name).expect("the node is known");
         let news = peer.state.alive || !peer.judged;
         (peer.state.alive, peer.judged, peer.vitals.ready) = (false, true, false);
@@ -326,7 +336,7 @@ impl Liveness {
         self.lateness = self.lateness.mul_f64(0.5f64.powf(elapsed.div_duration_f64(LATENESS_HALF_LIFE)));
         let mut tick = if self.next_look <= self.age { self.look() } else { Tick::default() };
         for name in &tick.dead {
-            self.give_up(name);
+            self.find_dead(name);
         }
         if std::mem::take(&mut self.must_blame) {
             self.blame();

@@ -4,6 +4,7 @@
 //! Chores follow from the row as it is, not from the event that made it so, so a new leader needs no hand-over.
 //! [`Balancer`] says which busy databases should move.
 
+mod awaited;
 mod balancer;
 mod blame;
 mod choice;
@@ -11,6 +12,7 @@ mod chores;
 mod liveness;
 mod placer;
 
+pub use awaited::{Awaited, awaited, giving_up};
 pub use balancer::{Balancer, Move, Workers};
 pub use choice::Reason;
 pub use chores::{Chore, chores, copy_target, has_last_copy, lost_by, short_segment, still_commits};

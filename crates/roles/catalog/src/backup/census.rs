@@ -153,11 +153,13 @@ impl Census {
             }
             if complained.elapsed() >= COMPLAIN_EVERY {
                 complained = Instant::now();
-                tracing::warn!(
-                    ?awaited,
+                let names = awaited.iter().map(|name| name.as_str()).collect::<Vec<_>>().join(",");
+                let complaint = format!(
                     "the rebuild waits for log nodes. Start them or, if their disks are lost for good, \
-                     start every catalog member with --rebuild-without and their names"
+                     start every catalog member with --rebuild-without {names}"
                 );
+                tracing::warn!(?awaited, "{complaint}");
+                member.gate.stall.note_rebuild(complaint);
             }
             sleep(PAUSE).await;
         };

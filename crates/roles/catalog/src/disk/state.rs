@@ -114,7 +114,11 @@ impl State {
     }
 
     pub fn applied_index(&self) -> u64 {
-        self.0.current.read().applied.last_log_id.map_or(0, |applied| applied.index)
+        self.applied_id().map_or(0, |applied| applied.index)
+    }
+
+    pub fn applied_id(&self) -> Option<LogId> {
+        self.0.current.read().applied.last_log_id
     }
 
     pub async fn flush(&self) -> io::Result<()> {

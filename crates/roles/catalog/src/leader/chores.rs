@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use tidewell_catalog_state::leader::{Chore, Standing, Want, copy_target, has_last_copy, short_segment};
+use tidewell_catalog_state::leader::{
+    Chore, Standing, Want, copy_target, giving_up, has_last_copy, short_segment,
+};
 use tidewell_catalog_state::{Entry, Op, read};
 use tidewell_core::{DatabaseId, NodeName};
 use tidewell_wire::Call;
@@ -34,7 +36,7 @@ const COMPLAIN_AT_ATTEMPT: u32 = 10;
 /// How many chores of a kind may be under way.
 pub fn at_once(chore: Chore) -> usize {
     match chore {
-        Chore::Repair => 1024,
+        Chore::Repair | Chore::GiveUp => 1024,
         Chore::AssignPageServer | Chore::TakeOver | Chore::Vacate | Chore::Bury | Chore::ExpirePins => 256,
         Chore::RollOver | Chore::DropReplica => 64,
     }
@@ -111,6 +113,10 @@ impl Leader {
                 let may = self.member.state.read(|table| read::may_take_over(table, database));
                 anyhow::ensure!(may, "it is set aside, and even its take-overs crash computes");
                 self.recover(entry).await
+            }
+            Chore::GiveUp => {
+                let op = giving_up(&entry.row, &self.desk.lock().fleet);
+                self.propose(op.context("its log node is back")?).await
             }
             Chore::RollOver => {
                 let log_nodes = self.desk.lock().fleet.workers(Role::Log).count();

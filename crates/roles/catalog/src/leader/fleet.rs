@@ -142,6 +142,7 @@ impl Leader {
             if !has_quorum {
                 continue;
             }
+            self.heed_roll(desk);
             self.judge(desk, elapsed);
             self.spread_news(desk, &mut told);
             self.repeat_closings(desk);

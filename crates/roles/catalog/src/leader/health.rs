@@ -70,7 +70,7 @@ impl Leader {
         }
     }
 
-    fn died(&self, desk: &mut Desk, name: &NodeName) {
+    pub(super) fn died(&self, desk: &mut Desk, name: &NodeName) {
         self.member.metrics.deaths.inc();
         self.node_changed(desk, name);
     }
@@ -89,6 +89,7 @@ impl Leader {
         let (name, role) = (info.name.clone(), info.role);
         let process = |desk: &Desk| desk.fleet.peer(&name).map(|peer| peer.state.info.incarnation);
         let before = process(desk);
+        self.member.gate.roll.heard(&name);
         let is_news = desk.fleet.heard(info, vitals);
         if is_news {
             if before.is_some() && before != process(desk) {
@@ -191,7 +192,9 @@ impl Leader {
         let mut unrepaired: HashSet<_> = desk.short.values().flatten().collect();
         let is_log =
             |name: &&NodeName| desk.fleet.peer(name).is_some_and(|peer| peer.state.info.role == Role::Log);
-        unrepaired.extend(desk.to_scan.iter().chain(&desk.scanning).filter(is_log));
+        let unreviewed: HashSet<_> = desk.to_scan.iter().chain(&desk.scanning).filter(is_log).collect();
+        unrepaired.extend(&unreviewed);
+        let awaited: HashSet<_> = desk.awaited.values().flatten().collect();
         let mut links = desk.fleet.links_at_both_ends();
         let reports = desk.fleet.peers().filter(is_wanted).map(|peer| {
             let NodeInfo { name, incarnation, role, .. } = &peer.state.info;
@@ -210,6 +213,8 @@ impl Leader {
                 changed: peer.changed,
                 healthy: present && !is_unrepaired && !is_hampered && !peer.vitals.is_unsound,
                 is_unrepaired,
+                is_awaited: awaited.contains(name) && !peer.state.alive,
+                is_given_up: peer.is_given_up && !unreviewed.contains(name),
                 links: links.remove(name).unwrap_or_default(),
                 measure: peer.measure,
             }

@@ -5,6 +5,7 @@
 //! a task for each chore that the row needs (`chores`). `health` watches the nodes, and `notify` tells them of
 //! changed rows. `balance` moves busy databases.
 
+mod absences;
 mod balance;
 mod bury;
 mod chores;
@@ -30,7 +31,7 @@ use openraft::ServerState;
 use openraft::async_runtime::WatchReceiver;
 use openraft::metrics::RaftServerMetrics;
 use parking_lot::Mutex;
-use tidewell_catalog_state::leader::{Chore, Liveness, Placer, Want, lost_by, still_commits};
+use tidewell_catalog_state::leader::{Chore, Liveness, Placer, Want, awaited, lost_by, still_commits};
 use tidewell_catalog_state::{Entry, Op, Outcome, read};
 use tidewell_core::{DatabaseId, NodeName, Timestamp};
 use tidewell_wire::catalog::{Answer, CatalogError, Change, Command, Placement};
@@ -72,6 +73,8 @@ struct Desk {
     running: HashSet<(DatabaseId, Chore)>,
     /// The rows that are short of copies, and the nodes that lost them.
     short: HashMap<DatabaseId, Vec<NodeName>>,
+    /// The rows whose take-overs wait, and the dead log nodes that they wait for.
+    awaited: HashMap<DatabaseId, Vec<NodeName>>,
     /// The nodes whose rows wait for a review, and the log node whose rows are having it.
     to_scan: BTreeSet<NodeName>,
     scanning: Option<NodeName>,
@@ -135,6 +138,7 @@ async fn lead(member: &Arc<Member>, term: u64) -> anyhow::Result<()> {
             moves: moves::Moves::default(),
             running: HashSet::new(),
             short: HashMap::new(),
+            awaited: HashMap::new(),
             to_scan: BTreeSet::new(),
             scanning: None,
             probing: HashSet::new(),
@@ -194,6 +198,10 @@ impl Leader {
             lost if lost.is_empty() => desk.short.remove(&id),
             lost => desk.short.insert(id, lost),
         };
+        match awaited(&entry.row, &desk.fleet) {
+            None => desk.awaited.remove(&id),
+            Some(awaited) => desk.awaited.insert(id, awaited.nodes),
+        };
         let chores = tidewell_catalog_state::leader::chores(entry, &desk.fleet, Timestamp::now());
         for &chore in &chores {
             if desk.running.insert((id, chore)) {
@@ -243,6 +251,9 @@ impl Leader {
         want: Want,
         gateway: Option<&NodeName>,
     ) -> Answer<Placement> {
+        if want == Want::Primary && gateway.is_some() {
+            self.require_log_nodes(desk, &entry.row)?;
+        }
         let (admitted, storage_room) = self.member.state.read(|table| {
             let kept = desk.moves.kept_from(table, &entry);
             (read::admit_wake_beside(table, &entry, kept), read::storage_room(table, &entry.row))

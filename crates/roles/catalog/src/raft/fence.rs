@@ -14,6 +14,7 @@ use futures::future::join_all;
 use tidewell_catalog_state::backup::Holdings;
 use tidewell_catalog_state::{Op, read};
 use tidewell_core::{DatabaseId, NodeName, SegmentId};
+use tidewell_wire::Call;
 use tidewell_wire::fleet::{NodeInfo, Role};
 use tidewell_wire::rebuild::{HeldSegment, ListVersions, ListWritten, Uploaded, Written};
 use tidewell_wire::row::Row;
@@ -81,7 +82,8 @@ fn unlisted<'a>(member: &'a Member, logs: &'a [Written]) -> impl Iterator<Item =
 
 /// Gives what the log nodes hold once those segments are sealed. A commit needs two machines, so one may be silent.
 async fn seal_unlisted(member: &Member) -> Vec<Written> {
-    let gate = &member.gate;
+    // This member may be deposed as it waits.
+    let gate = &*scopeguard::guard(&member.gate, |gate| gate.stall.note_witnesses(Vec::new()));
     loop {
         let nodes: Vec<_> = present(gate, Role::Log).into_iter().map(|(node, _)| node).collect();
         let mut logs = list(member, &nodes, &[], &[]).await;
@@ -122,11 +124,16 @@ async fn seal_unlisted(member: &Member) -> Vec<Written> {
     }
 }
 
+async fn ask<C: Call>(member: &Member, node: &NodeInfo, request: C) -> Option<C::Reply> {
+    let ask = async { census::ask(member, node, request).await.ok() };
+    member.gate.roll.unless_missing(node.name.as_str(), ask).await
+}
+
 /// Gives the answers of those that answer.
 async fn list(member: &Member, nodes: &[NodeInfo], seal: &[SegmentId], stamp: &[SegmentId]) -> Vec<Written> {
     let answers = join_all(nodes.iter().map(async |node| {
-        let log = census::ask(member, node, ListWritten { seal: seal.to_vec(), stamp: stamp.to_vec() }).await;
-        log.ok().filter(|log| log.node.name == node.name)
+        let log = ask(member, node, ListWritten { seal: seal.to_vec(), stamp: stamp.to_vec() }).await;
+        log.filter(|log| log.node.name == node.name)
     }));
     answers.await.into_iter().flatten().collect()
 }
@@ -134,7 +141,7 @@ async fn list(member: &Member, nodes: &[NodeInfo], seal: &[SegmentId], stamp: &[
 /// The versions of the rows that page servers have seen. A silent one isn't waited for, since it holds no commit.
 async fn served_versions(member: &Member) -> Vec<(DatabaseId, u64)> {
     let servers = present(&member.gate, Role::Page);
-    let answers = join_all(servers.iter().map(|(node, _)| census::ask(member, node, ListVersions))).await;
+    let answers = join_all(servers.iter().map(|(node, _)| ask(member, node, ListVersions))).await;
     answers.into_iter().flatten().flatten().collect()
 }
 

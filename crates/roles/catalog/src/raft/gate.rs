@@ -7,7 +7,7 @@
 //! at its top turn out never to have committed.
 //!
 //! That suffices while most disks are sound. [`super::behind`] covers the rest. A [pledge](super::pledges) can speak
-//! for a voter that is silent.
+//! for a voter that is silent, and [`super::round`] says when one can be passed over.
 
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -28,9 +28,11 @@ use super::holdings::Holdings;
 use super::members::{self, Directory, Join};
 use super::peers::{Ask, Peers, Reply, Told};
 use super::pledges::Pledges;
+use super::roll::Roll;
 use super::round::Round;
-use super::stall::Stall;
-use super::{LogId, Membership, Raft, Seat, Types, Vote, absence, history};
+use super::stall::{Absentees, Stall};
+use super::{LogId, Membership, Raft, Seat, Types, absence, history};
+use crate::Options;
 use crate::backup::marker;
 use crate::disk::{LogStore, State};
 use crate::identity::Callers;
@@ -41,8 +43,6 @@ const PAUSE: Duration = Duration::from_millis(25);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
 /// Long enough for a leader to miss a member, and to introduce itself.
 const INTRODUCTION_TIME: Duration = Duration::from_secs(4);
-/// Far more terms than a member that is given up for lost can have been through unheard.
-const TERM_LEAP: u64 = 1 << 12;
 
 pub struct Gate {
     pub node: Arc<Node>,
@@ -51,16 +51,21 @@ pub struct Gate {
     pub directory: Directory,
     pub behind: Behind,
     pub callers: Callers,
-    /// The log nodes that the operator has said to go on without.
-    pub(super) given_up: Vec<NodeName>,
+    /// The log nodes whose commits the operator has said to do without.
+    pub(super) rebuild_without: Vec<NodeName>,
     pub(super) pledges: Arc<Mutex<Pledges>>,
-    pub(super) stall: Stall,
+    pub stall: Stall,
+    pub roll: Roll,
     /// Has no guard, since it serves to check the store.
     pub store: Client,
     /// How long a round waits for the store. It grows whenever that wasn't enough.
     store_patience: Mutex<Duration>,
-    on_disk: Holdings,
-    raft: OnceLock<Raft>,
+    pub(super) on_disk: Mutex<Holdings>,
+    /// Held while Raft takes the vote over from the gate.
+    pub(super) starting: tokio::sync::Mutex<()>,
+    pub(super) raft: OnceLock<Raft>,
+    /// The term that this process has the others [leap](super::leap) to.
+    pub(super) leap: OnceLock<u64>,
     /// Absent once the gate is open.
     floor: Mutex<Option<Option<LogId>>>,
     /// How far the weakest majority's logs went in the last round that found them behind.
@@ -72,7 +77,7 @@ impl Gate {
         node: Arc<Node>,
         mut log: LogStore,
         mut state: State,
-        given_up: Vec<NodeName>,
+        options: &Options,
     ) -> anyhow::Result<Arc<Self>> {
         let members = StorageHelper::<Types, _, _>::new(&mut log, &mut state).get_membership().await?;
         let on_disk = Holdings {
@@ -85,7 +90,8 @@ impl Gate {
             behind: Behind::load(&node.args.data_dir)?,
             store: node.args.store.connect(&node.credentials)?,
             callers: Callers::default(),
-            given_up,
+            rebuild_without: options.rebuild_without.clone(),
+            roll: Roll::new(options.give_up_after_ms.map(Duration::from_millis)),
             store_patience: Mutex::new(2 * ANSWER_TIME),
             suspected: Mutex::default(),
             pledges: Arc::default(),
@@ -94,7 +100,9 @@ impl Gate {
             log,
             state,
             directory: Directory::default(),
-            on_disk,
+            on_disk: Mutex::new(on_disk),
+            starting: Default::default(),
+            leap: OnceLock::new(),
             raft: OnceLock::new(),
             floor: Mutex::new(Some(None)),
         }))
@@ -115,7 +123,7 @@ impl Gate {
 
     pub async fn holdings(&self) -> Option<Holdings> {
         let held = match self.raft.get() {
-            None => self.on_disk.clone(),
+            None => self.on_disk.lock().clone(),
             Some(raft) => {
                 let held = raft.with_raft_state(|state| Holdings {
                     vote: Some(*state.vote_ref()),
@@ -129,7 +137,7 @@ impl Gate {
         let is_refilled = || held.last_log.is_some() && self.admits_candidate(held.last_log);
         let memory = if self.is_open() {
             Memory::Whole
-        } else if self.on_disk.last_log.is_some() || is_refilled() {
+        } else if self.on_disk.lock().last_log.is_some() || is_refilled() {
             Memory::Unproven
         } else {
             Memory::Lost
@@ -173,8 +181,13 @@ impl Gate {
     }
 
     /// Whether a round may set the floor: it is whole, and the members either lack nothing or all know that they do.
-    async fn is_conclusive(&self, Round { all, missing, told, .. }: &Round) -> anyhow::Result<bool> {
+    async fn is_conclusive(&self, round: &Round) -> anyhow::Result<bool> {
+        let Round { all, missing, told, .. } = round;
         if !missing.is_empty() {
+            return Ok(false);
+        }
+        if let Some(highest) = all.vote.filter(|_| round.passes_over && told.leap.is_none()) {
+            self.leap_to(self.leap_past(highest)).await?;
             return Ok(false);
         }
         let Some(era) = all.era.filter(|era| told.behind < Some(*era)) else { return Ok(true) };
@@ -207,7 +220,7 @@ impl Gate {
 
     /// Finds this member's id, and waits for a whole round of answers unless the id is new.
     async fn enter(&self) -> anyhow::Result<(u64, Round)> {
-        let (me, empty) = (self.seat(), self.on_disk.last_log.is_none());
+        let (me, empty) = (self.seat(), self.on_disk.lock().last_log.is_none());
         let place = self.node.args.catalog.iter().position(|member| *member == me.address);
         let new_id = rand::random_range(1 << 16..1 << 48);
         let (began, mut complained) = (Instant::now(), Instant::now());
@@ -241,7 +254,7 @@ impl Gate {
             if complained.elapsed() > COMPLAIN_EVERY {
                 complained = Instant::now();
                 let (listed, silent) = (place.is_some(), &round.missing);
-                let advice = self.stall.advice();
+                let advice = self.standstill().map(|it| it.advice);
                 tracing::warn!(
                     ?silent,
                     listed,
@@ -263,11 +276,8 @@ impl Gate {
             let seats = self.node.args.catalog.iter().map(seat);
             history::begin(&mut self.log.clone(), may_found.await, seats).await?;
         } else if let Some(highest) = round.all.vote {
-            let vote =
-                if round.has_given_up { Vote::new(highest.leader_id.term + TERM_LEAP, id) } else { highest };
-            if Some(vote) > self.on_disk.vote {
-                self.log.clone().save_vote(&vote).await?;
-            }
+            let _starting = self.starting.lock().await;
+            self.adopt(highest).await?;
         }
         // No pledge is made until the cluster has an id.
         if round.all.membership.get_node(&id).is_some() && round.all.cluster.is_some() {
@@ -284,6 +294,7 @@ impl Gate {
         self.directory.learn(&self.seat());
         *self.floor.lock() = Some(round.floor());
         let (config, peers) = (Arc::new(super::config().validate()?), Peers::of(self));
+        let _starting = self.starting.lock().await;
         let raft = Raft::new(id, config, peers, self.log.clone(), self.state.clone()).await?;
         Ok(self.raft.get_or_init(|| raft).clone())
     }
@@ -308,7 +319,7 @@ impl Gate {
             sleep(PAUSE).await;
         }
         *self.floor.lock() = None;
-        self.stall.note_awaited(Vec::new());
+        self.stall.note_absentees(Absentees::default());
         self.stall.note_witnesses(Vec::new());
         self.stall.note_store(false);
         self.raft.get().expect("Raft has started").runtime_config().elect(true);

@@ -22,7 +22,11 @@ const MOVING: &str = "moving-aside";
 const TERM_BITS: u32 = 32;
 
 pub fn of(entry: LogId) -> u64 {
-    entry.leader_id.term >> TERM_BITS
+    of_term(entry.leader_id.term)
+}
+
+pub fn of_term(term: u64) -> u64 {
+    term >> TERM_BITS
 }
 
 /// Takes the next number, by an empty object. A cluster's first history is 0, and has none.
@@ -40,7 +44,7 @@ pub async fn begin(log: &mut LogStore, number: u64, seats: impl Iterator<Item = 
 
 /// Starts the process again, to [`set_aside`] its files and go on with an empty disk.
 pub fn start_afresh(folder: &Path) -> anyhow::Result<std::convert::Infallible> {
-    tracing::warn!("this folder is from before the catalog was rebuilt; moving its files to before-rebuild/");
+    tracing::warn!("the catalog has gone another way than this folder; moving its files to before-rebuild/");
     fs::create_dir_all(folder.join(MOVING))?;
     fs::File::open(folder)?.sync_all()?;
     tidewell_node::start_again()

@@ -8,11 +8,13 @@ pub mod fence;
 pub mod gate;
 pub mod history;
 mod holdings;
+mod leap;
 pub mod members;
 pub mod peers;
 mod pledges;
+pub mod roll;
 mod round;
-mod stall;
+pub mod stall;
 pub mod succession;
 mod witnesses;
 

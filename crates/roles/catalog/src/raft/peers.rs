@@ -26,7 +26,7 @@ use super::gate::Gate;
 use super::holdings::Holdings;
 use super::members::{self, Directory};
 use super::pledges::{Pledge, Pledges, unless_shunned};
-use super::{LogId, Seat, SnapshotMeta, Types, Vote, stall};
+use super::{LogId, Seat, SnapshotMeta, Types, Vote};
 use crate::disk::{Image, LogStore, Pairs, Transfer};
 
 /// Far above Raft's own deadlines, so that a slow disk slows replication and doesn't stop it.
@@ -44,11 +44,12 @@ pub struct Ask {
     pub told: Told,
 }
 
-/// What the asker knows of [`super::behind::Behind`]. The answer says that this is recorded.
+/// What the asker knows of [`super::behind::Behind`], and its [leap](super::leap). The answer says that this is recorded.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Told {
     pub behind: Option<u64>,
     pub restarted_at: Option<u64>,
+    pub leap: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -128,6 +129,9 @@ pub fn routes(router: Router, gate: &Arc<Gate>) -> Router {
             }
             gate.behind.note_restart(told.restarted_at);
             gate.behind.record(told.behind).await.inspect_err(|error| tracing::warn!(%error)).ok()?;
+            if let Some(term) = told.leap {
+                gate.leap_to(term).await.inspect_err(|error| tracing::warn!(%error)).ok()?;
+            }
             let holdings = gate.holdings().await?;
             gate.directory.learn(&from);
             let mut pledges = gate.pledges.lock();
@@ -140,7 +144,6 @@ pub fn routes(router: Router, gate: &Arc<Gate>) -> Router {
             gate.pledges.lock().forget(maker);
             Some(gate.seat().name)
         }))
-        .call(with(gate, stall::answer))
         .call(with(gate, append))
         .call(with(gate, vote))
         .call(with(gate, |gate, To(id, request): To<TransferLeaderRequest<Types>>| async move {
@@ -159,7 +162,9 @@ pub fn routes(router: Router, gate: &Arc<Gate>) -> Router {
 }
 
 async fn append(gate: Arc<Gate>, To(id, request): To<AppendEntriesRequest<Types>>) -> Option<Appended> {
-    let (from, append) = (request.vote.leader_id.node_id, gate.raft_for(id)?.append_entries(request));
+    let raft = gate.raft_for(id)?;
+    gate.check_applied(&request).await.inspect_err(|error| tracing::warn!(%error)).ok()?;
+    let (from, append) = (request.vote.leader_id.node_id, raft.append_entries(request));
     Some(match unless_shunned(&gate.pledges, from, append).await?.ok()? {
         Ok(matched) => Appended::Matched(matched),
         Err(AppendError::Conflict { log_id, hint }) => {

@@ -1,4 +1,8 @@
 //! One round of the restart gate's questions, which must account for every voter.
+//!
+//! An entry is on a majority of the disks. So the gate can pass over silent voters, as long as they and the bad disks
+//! are no majority. It allows for one disk that is old unnoticed: five members can spare one, and three can spare none.
+//! A voter that is [given up](super::roll) counts as that bad disk itself.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,6 +13,7 @@ use super::gate::Gate;
 use super::holdings::Holdings;
 use super::peers::Told;
 use super::pledges::Pledge;
+use super::stall::Absentees;
 use super::{LogId, Seat, absence};
 
 #[derive(Default)]
@@ -24,8 +29,8 @@ pub(super) struct Round {
     /// The addresses of the voters that didn't, and that nothing else accounts for.
     pub missing: Vec<String>,
     pub told: Told,
-    /// Whether a voter counts as lost on the operator's word.
-    pub has_given_up: bool,
+    /// A voter is excused with no pledge, which calls for a [leap](super::leap).
+    pub passes_over: bool,
 }
 
 impl Round {
@@ -33,7 +38,11 @@ impl Round {
     pub async fn ask(gate: &Gate, own: Holdings) -> Self {
         let me = gate.seat();
         let listed: Vec<_> = gate.node.args.catalog.iter().filter(|at| **at != me.address).cloned().collect();
-        let told = Told { behind: gate.behind.era(), restarted_at: gate.behind.restarted_at() };
+        let told = Told {
+            behind: gate.behind.era(),
+            restarted_at: gate.behind.restarted_at(),
+            leap: gate.leap.get().copied(),
+        };
         let mut round = Self { told, ..Self::default() };
         let (mut asked, mut excused, mut pledges) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
         loop {
@@ -61,7 +70,14 @@ impl Round {
                 .filter(|address| asked.insert((*address).clone()));
             let to_ask: Vec<_> = to_ask.cloned().collect();
             if !to_ask.is_empty() {
-                let replies = join_all(to_ask.iter().map(|address| gate.ask(address, round.told))).await;
+                let ask = async |address: &String| {
+                    let ask = gate.ask(address, round.told);
+                    match silent.iter().find(|(_, voter)| gate.directory.address(voter) == *address) {
+                        Some((_, voter)) => gate.roll.unless_missing(&voter.name, ask).await,
+                        None => ask.await,
+                    }
+                };
+                let replies = join_all(to_ask.iter().map(ask)).await;
                 for (address, reply) in to_ask.into_iter().zip(replies).filter_map(|(at, it)| Some((at, it?)))
                 {
                     // An empty member gets answers from any cluster, and must not mix them.
@@ -79,16 +95,22 @@ impl Round {
                 continue;
             }
             let has_majority = 2 * (silent.len() + excused.len()) < round.all.voters().count();
+            let absent: BTreeSet<_> = silent.iter().map(|(id, _)| *id).chain(excused.clone()).collect();
             let before = excused.len();
             for (id, voter) in silent.iter().filter(|_| has_majority) {
-                if round.excuse(gate, *id, voter, &pledges).await {
+                if round.excuse(gate, *id, voter, &absent, &pledges).await {
                     excused.insert(*id);
                 }
             }
             if excused.len() == before {
                 let names: Vec<_> = silent.into_iter().map(|(_, voter)| voter.name).collect();
                 gate.stall.note_silence((!has_majority && !names.is_empty()).then(|| names.clone()));
-                gate.stall.note_awaited(if has_majority { names } else { Vec::new() });
+                let seats = absent.iter().filter_map(|id| round.all.membership.get_node(id));
+                gate.stall.note_absentees(Absentees {
+                    silent: seats.cloned().collect(),
+                    awaited: if has_majority { names } else { Vec::new() },
+                    can_give_up: round.can_spare(&absent, 0),
+                });
                 return round;
             }
         }
@@ -104,10 +126,33 @@ impl Round {
         self.all.floor_among(&self.parts)
     }
 
-    /// Accounts for a silent voter, if pledges or the operator speak for it.
-    async fn excuse(&mut self, gate: &Gate, id: u64, voter: &Seat, pledges: &[Pledge]) -> bool {
+    /// Whether every majority has a member that answers from a sound disk, if at least `bad_disks` are not.
+    fn can_spare(&self, absent: &BTreeSet<u64>, bad_disks: usize) -> bool {
+        let Holdings { membership, recalls, .. } = &self.all;
+        let is_empty = |id: &&u64| {
+            let recall = membership.get_node(id).and_then(|seat| recalls.get(&seat.name));
+            recall.is_some_and(|it| it.memory == Memory::Lost)
+        };
+        membership.get_joint_config().iter().all(|voters| {
+            let empty = voters.difference(absent).filter(is_empty).count();
+            voters.intersection(absent).count() + empty.max(bad_disks) <= voters.len() / 2
+        })
+    }
+
+    /// Accounts for one of the `absent` voters, if pledges speak for it, its disk is declared lost, or it can be spared.
+    async fn excuse(
+        &mut self,
+        gate: &Gate,
+        id: u64,
+        Seat { name, .. }: &Seat,
+        absent: &BTreeSet<u64>,
+        pledges: &[Pledge],
+    ) -> bool {
+        let bad_disks = usize::from(!gate.roll.is_given_up(name));
+        let is_due = gate.roll.is_given_up(name) || gate.roll.is_missing(name);
         let memory = match self.pledges_for(gate, id, pledges).await {
-            _ if gate.stall.is_given_up(&voter.name) => Memory::Lost,
+            _ if gate.stall.is_member_lost(name) => Memory::Lost,
+            None if is_due && self.can_spare(absent, bad_disks) => Memory::Unproven,
             None => return false,
             Some(pledges) => {
                 let spoken =
@@ -116,8 +161,10 @@ impl Round {
                 Memory::Whole
             }
         };
-        self.has_given_up |= memory == Memory::Lost;
-        self.others.recalls.insert(voter.name.clone(), Recall { memory, index: 0 });
+        self.passes_over |= memory != Memory::Whole;
+        // Whatever a member that lagged lacks, this one may have helped to commit.
+        let index = self.all.last_log.map_or(0, |last| last.index);
+        self.others.recalls.insert(name.clone(), Recall { memory, index });
         true
     }
 

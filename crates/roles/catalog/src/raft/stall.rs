@@ -1,4 +1,4 @@
-//! Why the catalog can't go on by itself, and the operator's way out.
+//! Why the catalog can't go on by itself, and the operator's ways out.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -6,38 +6,48 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tidewell_core::DiskId;
-use tidewell_wire::fleet::{NodeInfo, Unstall};
+use tidewell_core::{DiskId, NodeName};
+use tidewell_net::Router;
+use tidewell_wire::fleet::NodeInfo;
+use tidewell_wire::standstill::{CallRoll, Outlook, Standstill, Unstall, Word, ways_out};
 use tokio::time::timeout;
 
 use super::gate::{ANSWER_TIME, Gate};
+use super::{Seat, roll};
+use crate::member::Slot;
 
-/// Members that start together don't all answer at once.
-const PATIENCE: Duration = Duration::from_secs(2);
+const STORE_PATIENCE: Duration = Duration::from_secs(2);
+/// A rebuild that waits says so more often than this.
+const COMPLAINT_LASTS: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Stall(Mutex<Causes>);
+
+/// The voters that didn't answer the restart gate's last round.
+#[derive(Default)]
+pub(super) struct Absentees {
+    pub silent: Vec<Seat>,
+    /// Those of them that nothing excuses, if the rest are a majority.
+    pub awaited: Vec<String>,
+    /// Giving those up would end the wait.
+    pub can_give_up: bool,
+}
 
 #[derive(Default)]
 struct Causes {
     /// The names of the silent members, if the rest are no majority.
     silent_majority: Option<Vec<String>>,
-    /// The minority that the restart gate waits for, and since when.
-    awaited: Option<(Vec<String>, Instant)>,
-    /// The log nodes that it waits for, and since when.
-    witnesses: Option<(Vec<NodeInfo>, Instant)>,
-    /// Since when it has waited for the store.
+    absentees: Absentees,
+    /// The log nodes that the restart gate or the fence waits for.
+    witnesses: Vec<NodeInfo>,
+    /// Since when the gate has waited for the store.
     store: Option<Instant>,
-    /// Those whose disks the operator has declared lost.
-    given_up: BTreeSet<String>,
+    /// What a rebuild last said that it waits for, and when.
+    rebuild: Option<(String, Instant)>,
+    /// The members whose disks the operator has declared lost.
+    lost_members: BTreeSet<String>,
     /// The same for log nodes, which may come back under their names.
     lost_log_disks: Vec<DiskId>,
-}
-
-fn note<T: PartialEq>(wait: &mut Option<(Vec<T>, Instant)>, names: Vec<T>) {
-    if wait.as_ref().is_none_or(|(known, _)| *known != names) {
-        *wait = (!names.is_empty()).then(|| (names, Instant::now()));
-    }
 }
 
 impl Stall {
@@ -45,12 +55,12 @@ impl Stall {
         self.0.lock().silent_majority = majority;
     }
 
-    pub(super) fn note_awaited(&self, names: Vec<String>) {
-        note(&mut self.0.lock().awaited, names);
+    pub(super) fn note_absentees(&self, absentees: Absentees) {
+        self.0.lock().absentees = absentees;
     }
 
     pub(super) fn note_witnesses(&self, nodes: Vec<NodeInfo>) {
-        note(&mut self.0.lock().witnesses, nodes);
+        self.0.lock().witnesses = nodes;
     }
 
     pub(super) fn note_store(&self, is_silent: bool) {
@@ -58,72 +68,117 @@ impl Stall {
         *since = is_silent.then(|| since.unwrap_or_else(Instant::now));
     }
 
-    pub(super) fn is_given_up(&self, name: &str) -> bool {
-        self.0.lock().given_up.contains(name)
+    pub fn note_rebuild(&self, complaint: String) {
+        self.0.lock().rebuild = Some((complaint, Instant::now()));
+    }
+
+    pub(super) fn silent_members(&self) -> Vec<Seat> {
+        self.0.lock().absentees.silent.clone()
+    }
+
+    pub(super) fn witnesses(&self) -> Vec<NodeInfo> {
+        self.0.lock().witnesses.clone()
+    }
+
+    pub(super) fn awaited(&self) -> Vec<NodeName> {
+        let causes = self.0.lock();
+        let members = causes.silent_majority.iter().flatten().chain(&causes.absentees.awaited);
+        members
+            .map(|it| it.as_str().into())
+            .chain(causes.witnesses.iter().map(|it| it.name.clone()))
+            .collect()
+    }
+
+    pub(super) fn is_member_lost(&self, name: &str) -> bool {
+        self.0.lock().lost_members.contains(name)
     }
 
     pub(super) fn is_lost(&self, log_node: &NodeInfo) -> bool {
         self.0.lock().lost_log_disks.contains(&log_node.disk)
     }
 
-    fn give_up(&self, name: &str) {
+    fn lose(&self, name: &NodeName) {
         let causes = &mut *self.0.lock();
-        let mut log_nodes = causes.witnesses.iter().flat_map(|(nodes, _)| nodes);
-        if causes.awaited.as_ref().is_some_and(|(names, _)| names.iter().any(|it| it == name)) {
-            causes.given_up.insert(name.to_owned());
-        } else if let Some(node) = log_nodes.find(|node| node.name.as_str() == name) {
-            causes.lost_log_disks.push(node.disk);
+        if causes.absentees.awaited.iter().any(|it| it == name.as_str()) {
+            causes.absentees.awaited.retain(|it| it != name.as_str());
+            causes.lost_members.insert(name.to_string());
+        } else if let Some(at) = causes.witnesses.iter().position(|node| node.name == *name) {
+            causes.lost_log_disks.push(causes.witnesses[at].disk);
         } else {
             return;
         }
-        tracing::warn!(name, "taking this node's disk for lost, as the operator says");
-    }
-
-    pub(super) fn advice(&self) -> Option<String> {
-        let causes = self.0.lock();
-        if let Some(names) = &causes.silent_majority {
-            let names = names.join(" and ");
-            return Some(format!(
-                "the catalog has no majority without {names}. Start them again, on empty folders if their disks are lost"
-            ));
-        }
-        if let (None, Some((nodes, since))) = (&causes.awaited, &causes.witnesses) {
-            let names = nodes.iter().map(|node| node.name.as_str()).collect::<Vec<_>>().join(", ");
-            return (since.elapsed() > PATIENCE).then(|| {
-                format!(
-                    "the catalog waits for the log nodes {names}, which may know of changes that its restarted members \
-                     lack. It can do without one machine. Start them or, for each disk that is lost for good, run \
-                     `tidewell nodes retire NAME --force`"
-                )
-            });
-        }
-        if causes.awaited.is_none() && causes.store.is_some_and(|since| since.elapsed() > PATIENCE) {
-            return Some(
-                "the catalog waits for the store, whose backup may have changes that its restarted members lack".into(),
-            );
-        }
-        let (names, _) = causes.awaited.as_ref().filter(|(_, since)| since.elapsed() > PATIENCE)?;
-        let name = &names[0];
-        Some(format!(
-            "the catalog waits for {name}, which may know of changes that a restarted member lacks. Start {name} \
-             again or, if its disk is lost for good, run `tidewell nodes retire {name} --force`"
-        ))
+        tracing::warn!(%name, "taking this node's disk for lost, as the operator says");
     }
 }
 
+impl Gate {
+    pub(super) fn standstill(&self) -> Option<Standstill> {
+        let (causes, roll) = (self.stall.0.lock(), &self.roll);
+        let lasts = |names: &[String]| names.iter().all(|name| roll.is_lasting(name));
+        if let Some(names) = &causes.silent_majority {
+            let advice = format!(
+                "the catalog has no majority without {}. Start them again, on empty folders if their disks are lost",
+                names.join(" and ")
+            );
+            // A member that has been serving may only be cut off from the rest.
+            return Some(Standstill { is_lasting: !self.is_open() && lasts(names), advice });
+        }
+        let waits_for = |names: &[String], can_give_up: bool| {
+            let is_ending = can_give_up && names.iter().any(|name| roll.is_given_up(name));
+            names.iter().any(|name| roll.is_missing(name)).then(|| Standstill {
+                is_lasting: lasts(names) && !is_ending,
+                advice: format!(
+                    "the catalog waits for {}, which may know of changes that its restarted members lack. {}",
+                    names.join(" and "),
+                    ways_out(names, can_give_up, false)
+                ),
+            })
+        };
+        if !causes.absentees.awaited.is_empty() {
+            return waits_for(&causes.absentees.awaited, causes.absentees.can_give_up);
+        }
+        if !causes.witnesses.is_empty() {
+            let is_ending = causes.witnesses.iter().any(|node| causes.lost_log_disks.contains(&node.disk));
+            let names: Vec<_> = causes.witnesses.iter().map(|node| node.name.to_string()).collect();
+            return waits_for(&names, true).filter(|_| !is_ending);
+        }
+        let store = causes.store.filter(|since| since.elapsed() > STORE_PATIENCE).map(|_| {
+            "the catalog waits for the store, whose backup may have changes that its restarted members lack"
+        });
+        let rebuild = causes.rebuild.as_ref().filter(|(_, at)| at.elapsed() < COMPLAINT_LASTS);
+        let advice = store.or(rebuild.map(|(complaint, _)| complaint.as_str()))?.into();
+        Some(Standstill { is_lasting: false, advice })
+    }
+}
+
+pub fn routes(router: Router, gate: &Arc<Gate>, slot: &Slot) -> Router {
+    let (asked, listed) = ((gate.clone(), slot.clone()), (gate.clone(), slot.attendants.clone()));
+    router.call(move |request| answer(asked.0.clone(), asked.1.clone(), request)).call(move |CallRoll| {
+        let (gate, attendants) = listed.clone();
+        async move { roll::list(&gate, &attendants).await }
+    })
+}
+
 /// The asker may not know every member, so the question is passed on once.
-pub(super) async fn answer(gate: Arc<Gate>, request: Unstall) -> Option<String> {
-    if let Some(name) = &request.give_up {
-        gate.stall.give_up(name);
+async fn answer(gate: Arc<Gate>, slot: Slot, request: Unstall) -> Outlook {
+    match &request.word {
+        Some(Word::Lost(name)) => gate.stall.lose(name),
+        Some(Word::GiveUp(names)) => names.iter().for_each(|name| gate.roll.give_up(name)),
+        None => {}
     }
-    let advice = gate.stall.advice();
-    if request.is_relayed || (advice.is_some() && request.give_up.is_none()) {
-        return advice;
+    let outlook = match slot.leader() {
+        Ok(_) => Outlook::Serves,
+        Err(_) => gate.standstill().map_or(Outlook::Unknown, Outlook::Waits),
+    };
+    if request.is_relayed || (outlook != Outlook::Unknown && request.word.is_none()) {
+        return outlook;
     }
-    let (own, relayed) = (gate.holdings().await?, Unstall { is_relayed: true, ..request });
-    let answers = own.voters().map(|(_, seat)| {
+    let Some(own) = gate.holdings().await else { return outlook };
+    let relayed = Unstall { is_relayed: true, ..request };
+    let answers = own.voters().filter(|(_, seat)| !gate.roll.is_missing(&seat.name)).map(|(_, seat)| {
         let link = gate.node.network.link(&gate.directory.address(seat));
         timeout(ANSWER_TIME / 4, link.call(&relayed))
     });
-    join_all(answers).await.into_iter().find_map(|answer| answer.ok()?.ok()?).or(advice)
+    let answers: Vec<_> = answers.collect();
+    join_all(answers).await.into_iter().flatten().flatten().fold(outlook, Ord::max)
 }

@@ -40,7 +40,11 @@ pub(super) fn present(gate: &Gate, role: Role) -> Vec<(NodeInfo, bool)> {
 
 /// Whether the log nodes that have answered can speak for the rest. Every commit and every note is on two machines.
 pub(super) fn are_enough<'a>(gate: &Gate, silent: impl Iterator<Item = &'a NodeInfo>) -> bool {
-    let is_given_up = |node: &NodeInfo| gate.given_up.contains(&node.name) || gate.stall.is_lost(node);
+    let is_given_up = |node: &NodeInfo| {
+        gate.rebuild_without.contains(&node.name)
+            || gate.stall.is_lost(node)
+            || gate.roll.is_given_up(node.name.as_str())
+    };
     let mut silent: Vec<_> = silent.filter(|node| !is_given_up(node)).cloned().collect();
     silent.sort_by(|one, other| one.name.cmp(&other.name));
     let are_enough = silent.iter().map(|node| &node.machine).collect::<BTreeSet<_>>().len() <= 1;
@@ -87,7 +91,8 @@ async fn ask_log_nodes(gate: &Gate, cluster: Option<ClusterId>) -> (Option<Progr
     let Some(id) = cluster else { return (None, true) };
     let nodes = present(gate, Role::Log);
     let answers = join_all(nodes.iter().map(async |(node, has_called)| {
-        let answer = timeout(LOG_NODE_TIME, heard_by(gate, node, id)).await.ok()??;
+        let ask = async { timeout(LOG_NODE_TIME, heard_by(gate, node, id)).await.ok()? };
+        let answer = gate.roll.unless_missing(node.name.as_str(), ask).await?;
         // Knowing nothing is an answer too, but any other node that now has the address would give it.
         (answer.is_some() || *has_called).then_some(answer)
     }));

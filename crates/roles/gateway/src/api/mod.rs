@@ -103,6 +103,7 @@ pub fn router(gateway: Arc<Gateway>) -> anyhow::Result<Router> {
         .routes(routes!(nodes::list_nodes))
         .routes(routes!(nodes::drain, nodes::undrain))
         .routes(routes!(nodes::retire))
+        .routes(routes!(nodes::missing::go_on))
         .routes(routes!(rebuild::show_rebuild))
         .routes(routes!(rebuild::accept_rebuild))
         .routes(routes!(upgrade::upgrade_status))

@@ -1,5 +1,8 @@
 //! The fleet, for operators.
 
+pub(super) mod missing;
+mod zones;
+
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
@@ -8,8 +11,10 @@ use tidewell_hrana::code;
 use tidewell_wire::catalog::Command;
 use tidewell_wire::fleet::{ListNodes, NodeInfo, NodeReport, NodeState};
 use tidewell_wire::links::{Condition, Far, Measure};
+use tidewell_wire::standstill::Word;
 use utoipa::ToSchema;
 
+use self::zones::ZoneRisk;
 use super::Shared;
 use super::extract::Admin;
 use super::upgrade::restarts_safely;
@@ -19,6 +24,12 @@ use crate::gateway::Gateway;
 #[derive(Serialize, ToSchema)]
 pub struct NodeList {
     nodes: Vec<Node>,
+    /// If not, the list shows only which nodes answer, and none is `healthy`.
+    catalog_serves: bool,
+    /// Whom the catalog or some databases wait for, and what an operator can do.
+    waiting: Option<String>,
+    /// Why the cluster would stop if a zone were lost now. Empty if it would go on.
+    zone_risks: Vec<ZoneRisk>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -34,6 +45,10 @@ pub struct Node {
     alive: bool,
     draining: bool,
     retired: bool,
+    /// It is silent, and the catalog or a database waits for it.
+    awaited: bool,
+    /// It is silent, and the cluster goes on without it until it answers.
+    given_up: bool,
     /// How many it works for. On a draining node this is at least 1 until the node can be stopped.
     databases: u64,
     /// How full its tightest budget is, from 0 to 1: a log node's disk, or a gateway's wake queue.
@@ -70,7 +85,7 @@ pub struct BadLink {
 impl Node {
     fn new(report: NodeReport, restarts_safely: impl Fn(&NodeReport) -> bool) -> Self {
         let safe_to_restart = restarts_safely(&report);
-        let NodeReport { state, vitals, healthy, links, measure, .. } = report;
+        let NodeReport { state, vitals, healthy, links, measure, is_awaited, is_given_up, .. } = report;
         let NodeState { info, alive, draining, retired_disks } = state;
         let link = |(far, it): (Far, Condition)| BadLink { peer: far.to_string(), condition: it.as_str() };
         Self {
@@ -85,6 +100,8 @@ impl Node {
             alive,
             draining,
             retired: retired_disks.contains(&info.disk),
+            awaited: is_awaited,
+            given_up: is_given_up,
             databases: vitals.databases,
             pressure: f64::from(vitals.pressure) / 1000.0,
             backlog_bytes: vitals.backlog_bytes,
@@ -141,9 +158,13 @@ impl Gateway {
 /// List the nodes
 ///
 /// One that has been retired and has stopped is left out, once the copies that it held have been made again.
+/// It answers while the catalog waits for missing nodes too.
 #[utoipa::path(get, path = "/api/v1/nodes", responses((status = 200, body = NodeList)))]
 pub async fn list_nodes(State(gateway): Shared, _: Admin) -> Result<Json<NodeList>> {
-    Ok(Json(NodeList { nodes: listed(gateway.node.catalog.call(&ListNodes).await?) }))
+    let roll = gateway.roll().await?;
+    let (catalog_serves, waiting) = (roll.standstill.is_none(), roll.waiting());
+    let zone_risks = zones::risks(roll.nodes.iter().map(|node| &node.state));
+    Ok(Json(NodeList { nodes: listed(roll.nodes), catalog_serves, waiting, zone_risks }))
 }
 
 /// Start moving a node's work away
@@ -173,6 +194,6 @@ pub async fn undrain(State(gateway): Shared, _: Admin, Path(name): Path<String>)
     responses((status = 200, body = Node)))]
 pub async fn retire(State(gateway): Shared, _: Admin, Path(name): Path<String>) -> Result<Json<Node>> {
     // The catalog may be waiting for this very node.
-    gateway.node.catalog.unstall(Some(name.clone())).await;
+    gateway.node.catalog.unstall(Some(Word::Lost(name.as_str().into()))).await;
     gateway.command_node(&name, |node, _| Command::Retire { node: node.name, disk: node.disk }).await
 }

@@ -159,7 +159,12 @@ impl Gateway {
             let found = async {
                 tokio::select! {
                     biased;
-                    found = find => found,
+                    found = find => match found {
+                        Err(failure @ Failure { awaits_node: true, .. }) => {
+                            Box::pin(self.routes.find_in_standstill(to)).await.map(Either::Right).ok_or(failure)
+                        }
+                        found => found,
+                    },
                     route = Box::pin(self.routes.find_without_catalog(to)) => {
                         self.routes.remember(to, route.clone());
                         Ok(Either::Right(route))
@@ -174,7 +179,9 @@ impl Gateway {
                 Err(_) => {
                     // The last try was cut short, so the one before it says more.
                     let late = || Failure::unavailable("the database couldn't be reached in time");
-                    Err(Miss::Unsent(earlier.unwrap_or_else(late)))
+                    let standstill =
+                        self.node.catalog.last_standstill().map(|it| Failure::unavailable(it.advice));
+                    Err(Miss::Unsent(standstill.or(earlier).unwrap_or_else(late)))
                 }
             };
             match attempt {

@@ -187,6 +187,14 @@ impl Routes {
         }
     }
 
+    /// The same, for a request that a standstill of the catalog is about to fail.
+    pub async fn find_in_standstill(&self, to: Destination<'_>) -> Option<Arc<Route>> {
+        self.node.catalog.last_standstill()?;
+        let route = timeout(CATALOG_SILENT_AFTER, self.ask_computes(to)).await.ok()??;
+        self.remember(to, route.clone());
+        Some(route)
+    }
+
     async fn ask_computes(&self, to: Destination<'_>) -> Option<Arc<Route>> {
         let (fleet, question) = (
             self.node.view().fleet.clone(),
@@ -249,7 +257,12 @@ impl Routes {
         let (placement, route) = match self.ask(to).await {
             Ok(placed) => placed.ok_or_else(|| Failure::no_database(to.name))?,
             // It may tell of the database or its team, so only a request that may reach them hears it.
-            Err(refusal @ (CatalogError::Quota(_) | CatalogError::SetAside | CatalogError::Damaged(_))) => {
+            Err(
+                refusal @ (CatalogError::Quota(_)
+                | CatalogError::SetAside
+                | CatalogError::Damaged(_)
+                | CatalogError::Awaits(_)),
+            ) => {
                 return self.row(to).await.and(Err(refusal.into()));
             }
             Err(refusal @ CatalogError::Unavailable(_)) => {

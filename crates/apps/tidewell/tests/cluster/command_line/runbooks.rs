@@ -1,4 +1,4 @@
-//! The commands and files of docs/deploy.md work as written.
+//! The commands and files of docs/deploy.md and docs/recovery.md work as written.
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
@@ -17,7 +17,7 @@ fn word_after<'a>(text: &'a str, start: &str) -> &'a str {
 
 #[tokio::test]
 async fn the_drills_credentials_are_made_in_a_private_folder_and_never_replaced() {
-    let (here, guide) = (tempfile::tempdir().unwrap(), text_of("docs/deploy.md"));
+    let (here, guide) = (tempfile::tempdir().unwrap(), text_of("docs/recovery.md"));
     let line = guide.lines().find(|line| line.ends_with("drill/credentials.json")).unwrap();
     let mut command = Command::new(TIDEWELL);
     command.args(line.split(' ').skip(1)).current_dir(&here);

@@ -1,0 +1,41 @@
+//! What the leader makes of the [roll call](crate::raft::roll).
+
+use tidewell_catalog_state::leader::{Awaited, Probe, awaited};
+use tidewell_core::NodeName;
+use tidewell_wire::catalog::{Answer, CatalogError};
+use tidewell_wire::fleet::Role;
+use tidewell_wire::row::Row;
+use tidewell_wire::standstill::awaited_log_nodes;
+
+use super::{Desk, Leader};
+
+impl Leader {
+    pub(super) fn heed_roll(&self, desk: &mut Desk) {
+        let roll = &self.member.gate.roll;
+        let doubted = desk.fleet.peers().filter(|peer| !peer.judged || !peer.state.alive);
+        for (info, is_judged) in doubted.map(|it| (it.state.info.clone(), it.judged)).collect::<Vec<_>>() {
+            let name = &info.name;
+            // A new leader needn't sit out the silence that it has already counted as a member.
+            if !is_judged
+                && roll.is_missing(name.as_str())
+                && desk.fleet.probed(name, info.incarnation, Probe::Refused)
+            {
+                self.died(desk, name);
+            }
+            if info.role == Role::Log && desk.fleet.set_given_up(name, roll.is_given_up(name.as_str())) {
+                self.review_node(desk, name);
+            }
+        }
+    }
+
+    /// Refuses a request that would only be held in vain.
+    pub(super) fn require_log_nodes(&self, desk: &Desk, row: &Row) -> Answer<()> {
+        let Some(Awaited { nodes, can_give_up }) = awaited(row, &desk.fleet) else { return Ok(()) };
+        let names: Vec<_> = nodes.iter().map(NodeName::as_str).collect();
+        if !names.iter().all(|name| self.member.gate.roll.is_lasting(name)) {
+            return Ok(());
+        }
+        let whom = awaited_log_nodes(&names, can_give_up);
+        Err(CatalogError::Awaits(format!("the database can't start yet: the take-over waits for {whom}")))
+    }
+}

@@ -1,0 +1,130 @@
+//! Which nodes the cluster waits for, and the call that goes on without them.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use serde::Serialize;
+use tidewell_core::NodeName;
+use tidewell_hrana::code;
+use tidewell_wire::catalog::CatalogError;
+use tidewell_wire::fleet::{ListNodes, NodeReport, Role};
+use tidewell_wire::standstill::{Standstill, Word, awaited_log_nodes};
+use tokio::time::{Instant, sleep, timeout};
+use utoipa::ToSchema;
+
+use crate::api::Shared;
+use crate::api::extract::Admin;
+use crate::failure::{Failure, Result};
+use crate::gateway::Gateway;
+
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// A member takes the word only for a node that it has found silent itself, which it does within this time.
+const WORD_TIME: Duration = Duration::from_secs(4);
+const GO_ON_TIME_MAX: Duration = Duration::from_secs(30);
+
+pub(super) struct Roll {
+    pub nodes: Vec<NodeReport>,
+    /// Absent if the list is a leader's.
+    pub standstill: Option<Standstill>,
+}
+
+impl Roll {
+    pub fn waiting(&self) -> Option<String> {
+        if let Some(standstill) = &self.standstill {
+            return Some(standstill.advice.clone());
+        }
+        let awaited = || self.nodes.iter().filter(|node| node.is_awaited);
+        let names: Vec<_> = awaited().map(|node| node.state.info.name.as_str()).collect();
+        let whom = awaited_log_nodes(&names, awaited().any(|node| !node.is_given_up));
+        (!names.is_empty()).then(|| format!("some databases wait for {whom}"))
+    }
+
+    /// The nodes that keep data, and that the cluster may therefore wait for.
+    fn keepers(&self) -> impl Iterator<Item = &NodeReport> {
+        let keeps = |node: &&NodeReport| matches!(node.state.info.role, Role::Log | Role::Catalog);
+        self.nodes.iter().filter(keeps).filter(|node| !node.state.is_retired())
+    }
+
+    fn silent(&self) -> BTreeSet<NodeName> {
+        self.keepers().filter(|node| !node.state.alive).map(|node| node.state.info.name.clone()).collect()
+    }
+
+    /// Whether the leader has heard from each log node, or has given it up.
+    fn is_settled(&self) -> bool {
+        let mut logs = self.keepers().filter(|node| node.state.info.role == Role::Log);
+        logs.all(|node| node.is_given_up || node.state.alive && node.vitals.versions.is_some())
+    }
+}
+
+impl Gateway {
+    /// The leader's list or, while the catalog waits, a member's.
+    pub(super) async fn roll(&self) -> Result<Roll> {
+        let catalog = &self.node.catalog;
+        let from_leader = async {
+            loop {
+                match catalog.call(&ListNodes).await {
+                    Err(CatalogError::Awaits(_)) => sleep(LOOK_EVERY).await,
+                    answer => return Ok(Roll { nodes: answer?, standstill: None }),
+                }
+            }
+        };
+        let from_member = async {
+            loop {
+                sleep(LOOK_EVERY).await;
+                let Some(standstill) = catalog.standstill().await else { continue };
+                return match catalog.call_roll().await {
+                    nodes if nodes.is_empty() => Err(Failure::unavailable(standstill.advice)),
+                    nodes => Ok(Roll { nodes, standstill: Some(standstill) }),
+                };
+            }
+        };
+        tokio::select! {
+            biased;
+            roll = from_leader => roll,
+            roll = from_member => roll,
+        }
+    }
+
+    /// Repeats the word until it has had its effect, and gives the list as it is then.
+    async fn go_on(&self, mut roll: Roll) -> Roll {
+        let (mut waiting, mut since) = (roll.waiting(), Instant::now());
+        loop {
+            self.node.catalog.unstall(Some(Word::GiveUp(roll.silent().into_iter().collect()))).await;
+            sleep(LOOK_EVERY).await;
+            let Ok(next) = self.roll().await else { continue };
+            roll = next;
+            if waiting != roll.waiting() {
+                (waiting, since) = (roll.waiting(), Instant::now());
+            }
+            if waiting.is_none() && roll.is_settled() || since.elapsed() >= WORD_TIME {
+                return roll;
+            }
+        }
+    }
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct GoneOn {
+    /// The silent log nodes and catalog members.
+    without: Vec<String>,
+}
+
+/// Go on without the silent log nodes and catalog members
+///
+/// Each counts as the one bad disk until it answers again, so this can lose commits if another node's disk has been
+/// restored from a copy or is damaged. It returns once the catalog serves. If something must still wait, it gives 409,
+/// and the rest goes on.
+#[utoipa::path(post, path = "/api/v1/nodes/go-on", responses((status = 200, body = GoneOn)))]
+pub async fn go_on(State(gateway): Shared, _: Admin) -> Result<Json<GoneOn>> {
+    let roll = timeout(GO_ON_TIME_MAX, gateway.go_on(gateway.roll().await?)).await.map_err(|_| {
+        let message = "the silent nodes are given up, but the catalog doesn't answer yet";
+        Failure::new(StatusCode::INTERNAL_SERVER_ERROR, code::OUTCOME_UNKNOWN, message)
+    })?;
+    match roll.waiting() {
+        Some(waiting) => Err(Failure::conflict("CONFLICT", format_args!("even so, {waiting}"))),
+        None => Ok(Json(GoneOn { without: roll.silent().iter().map(ToString::to_string).collect() })),
+    }
+}
