@@ -15,6 +15,8 @@ use super::translate::{Cursor, Translator};
 use crate::body::Charge;
 use crate::failure::{Failure, Result};
 
+/// The most that SQLite lets a query have.
+const COLUMNS_MAX: usize = 2000;
 const VERSION: &str = "PRAGMA schema_version";
 /// SQLite's own tables come after the others, whose rows change them.
 const SCHEMA: &str = r#"
@@ -68,12 +70,34 @@ struct Section {
     heading: String,
     /// What comes before each row's values.
     insert: String,
+    /// If there is no room for a rowid beside the columns, every second row holds one, which goes between these.
+    renumber: Option<[String; 2]>,
+    is_rowid_next: bool,
+}
+
+/// The query for a table's rows, and how to write them. `columns` begins with the rowid, if that needs keeping.
+fn read_table(table: &str, columns: &str) -> (String, Section) {
+    let insert = |columns: &str| format!("INSERT INTO {table}({columns}) VALUES(");
+    let names = Vec::from_iter(tokens(columns).step_by(2).map(|name| name.text));
+    let Some((rowid, names)) = names.split_first().filter(|_| names.len() > COLUMNS_MAX) else {
+        return (
+            format!("SELECT {columns} FROM {table}"),
+            Section { insert: insert(columns), ..Section::default() },
+        );
+    };
+    let values =
+        Vec::from_iter(names.iter().map(|name| format!("iif(half.column1, t.{rowid}, t.{name})"))).join(",");
+    let renumber =
+        Some([format!("UPDATE {table} SET {rowid}="), format!(" WHERE {rowid}=last_insert_rowid();\n")]);
+    let query = format!("SELECT {values} FROM {table} AS t NOT INDEXED CROSS JOIN (VALUES (0), (1)) AS half");
+    (query, Section { insert: insert(&names.join(",")), renumber, ..Section::default() })
 }
 
 /// Gives the queries, and a section for each.
 fn plan(schema: &[Vec<Value>]) -> (Vec<Stmt>, VecDeque<Section>) {
     let (mut queries, mut sections) = (Vec::new(), VecDeque::new());
     let (mut virtual_tables, mut rest) = (String::new(), String::new());
+    let mut has_checks = false;
     for row in schema {
         let [name, sql, kind, columns] = [0, 1, 2, 3].map(|at| row[at].as_text().unwrap_or_default());
         let (table, definition) = (quoted(name), terminated(sql));
@@ -84,11 +108,10 @@ fn plan(schema: &[Vec<Value>]) -> (Vec<Stmt>, VecDeque<Section>) {
                     "sqlite_stat1" => "ANALYZE sqlite_schema;\n".into(),
                     _ => definition,
                 };
-                queries.push(Stmt::new(format!("SELECT {columns} FROM {table}")));
-                sections.push_back(Section {
-                    heading,
-                    insert: format!("INSERT INTO {table}({columns}) VALUES("),
-                });
+                let (query, section) = read_table(&table, columns);
+                queries.push(Stmt::new(query));
+                sections.push_back(Section { heading, ..section });
+                has_checks |= tokens(sql).any(|word| word.is("CHECK"));
             }
             "virtual" => {
                 let [name, sql] = [name, sql].map(|text| text.replace('\'', "''"));
@@ -101,6 +124,11 @@ fn plan(schema: &[Vec<Value>]) -> (Vec<Stmt>, VecDeque<Section>) {
     }
     if !virtual_tables.is_empty() {
         rest = format!("PRAGMA writable_schema=ON;\n{virtual_tables}{rest}PRAGMA writable_schema=OFF;\n");
+    }
+    // A table may hold rows that its checks would refuse.
+    if has_checks {
+        sections[0].heading.insert_str(0, "PRAGMA ignore_check_constraints=ON;\n");
+        rest += "PRAGMA ignore_check_constraints=OFF;\n";
     }
     queries.push(Stmt::new("SELECT 1 WHERE 0"));
     sections.push_back(Section { heading: rest, ..Section::default() });
@@ -142,7 +170,17 @@ impl Dump {
     fn write(&mut self, text: &mut String, entry: CursorEntry) -> Result<()> {
         match entry {
             CursorEntry::StepBegin { .. } => self.present = self.sections.pop_front().unwrap_or_default(),
+            CursorEntry::Row { row }
+                if self.present.is_rowid_next
+                    && let Some([before, after]) = &self.present.renumber =>
+            {
+                text.push_str(before);
+                write_literal(text, &row[0]);
+                text.push_str(after);
+                self.present.is_rowid_next = false;
+            }
             CursorEntry::Row { row } => {
+                self.present.is_rowid_next = true;
                 text.extend([&*std::mem::take(&mut self.present.heading), &self.present.insert]);
                 for (at, value) in row.iter().enumerate() {
                     text.push_str(if at == 0 { "" } else { "," });

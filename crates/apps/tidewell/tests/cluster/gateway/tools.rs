@@ -64,6 +64,11 @@ async fn a_dump_makes_the_same_database_in_sqlite_and_in_an_import() {
     let dump = async || Api::send(reader.request("GET", "/dump")).await.ok()?.text().await.ok();
     assert_eq!(dump().await.unwrap(), "PRAGMA foreign_keys=OFF;\nBEGIN TRANSACTION;\nCOMMIT;\n");
     shop.run(ODDITIES).await;
+    let columns = Vec::from_iter((1..=2000).map(|number| format!("column{number}"))).join(",");
+    shop.run(&format!(
+        "CREATE TABLE wide ({columns}); INSERT INTO wide (rowid, column1, column2000) VALUES (-3, 'a', 1), (7, 'b', 2);
+        CREATE TABLE checked (x CHECK (x > 0)); PRAGMA ignore_check_constraints = ON; INSERT INTO checked VALUES (0)"
+    )).await;
     let (text, file, script) = (dump().await.unwrap(), folder.path().join("db"), folder.path().join("sql"));
     Connection::open(&file).unwrap().execute_batch(&text).unwrap();
     std::fs::write(&script, text).unwrap();
@@ -71,6 +76,7 @@ async fn a_dump_makes_the_same_database_in_sqlite_and_in_an_import() {
     for sql in [
         "SELECT type, name, trim(sql, char(10)) FROM sqlite_schema ORDER BY name",
         "SELECT * FROM odd",
+        "SELECT wide.rowid, column1, column2000, x FROM wide, checked",
         "SELECT gaps.oid, * FROM gaps, keyed, sqlite_sequence",
         "SELECT rowid FROM words('tide')",
     ] {
