@@ -340,6 +340,16 @@ pub enum Command {
         history: crate::row::History,
         position: Position,
     },
+    ChangeMigration {
+        team: Option<String>,
+        change: Box<crate::migrations::MigrationChange>,
+    },
+    /// Superseded if it has been configured since the row's `version`.
+    SetExpiry {
+        database: DatabaseId,
+        version: u64,
+        at: Option<Timestamp>,
+    },
 }
 
 /// What keeps a database stopped until its disks are back, or an operator accepts it.
@@ -438,6 +448,11 @@ pub enum Refusal {
     /// Something else must be done first, which the text names.
     #[error("{0}")]
     Conflict(String),
+    #[error("a migration has changed the source meanwhile")]
+    SourceMigrated,
+    /// The command has had them told to stop, and is to be sent again.
+    #[error("the database's computes have yet to stop")]
+    StillAwake,
 }
 
 /// Reads rows by id, tombstones too.

@@ -19,6 +19,7 @@ pub mod hours;
 pub mod keyring;
 pub mod links;
 pub mod log;
+pub mod migrations;
 pub mod names;
 pub mod notes;
 pub mod page;

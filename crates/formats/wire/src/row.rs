@@ -65,7 +65,7 @@ stored::extras! {
     19 => group: Option<String>,
     /// It runs no SQL, and only keeps a name for a file that is to come.
     20 => awaits_upload: bool,
-    /// The database that awaited this one's file. Its tokens open this one.
+    /// The first of the databases whose place it has taken, by an upload or by resets. Its tokens are made for that id.
     21 => replaces: Option<DatabaseId>,
     /// Where a local copy was first made of this history. No copy is given an earlier position, which has deleted rows.
     36 => first_sync: Option<(History, Position)>,
@@ -73,6 +73,16 @@ stored::extras! {
     37 => change: u64,
     /// The take-over of this open segment may do without this member, which is silent and has been given up.
     40 => given_up: Option<(SegmentId, NodeName)>,
+    /// The database that it was branched from, and where.
+    42 => parent: Option<(DatabaseId, Position)>,
+    /// When it goes to the trash.
+    43 => expires_at: Option<Timestamp>,
+    /// Its computes are stopped until then, for a reset.
+    44 => halted_until: Option<Timestamp>,
+    /// Only in the command that creates it: the [round](crate::migrations::ReadRound) in which its source was read.
+    45 => round: Option<u64>,
+    /// Only in the command that creates it: the branch whose place it takes.
+    46 => resets: Option<DatabaseId>,
 }
 
 /// A position names one state within a history. Each rewind and each rebuild begins a greater one.

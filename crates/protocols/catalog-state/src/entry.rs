@@ -98,7 +98,10 @@ impl Entry {
 
     /// Whether its primary and its replicas must leave.
     pub fn is_stopped(&self) -> bool {
-        self.is_trashed() || self.row.extras.lost.is_some() || self.row.extras.next_name.is_some()
+        self.is_trashed()
+            || self.row.extras.lost.is_some()
+            || self.row.extras.next_name.is_some()
+            || self.row.extras.halted_until.is_some()
     }
 
     /// The nodes that may have it cached, or `None` if any may.
@@ -147,9 +150,12 @@ impl Entry {
         unserved.into_iter().chain(self.expires()).min()
     }
 
-    /// When a pin lapses, or its time in the trash is up.
+    /// When a pin or a halt lapses, it expires, or its time in the trash is up.
     pub(crate) fn expires(&self) -> Option<Timestamp> {
-        self.pins_expire.into_iter().chain(self.trashed_until()).min()
+        [self.pins_expire, self.trashed_until(), self.expiry(), self.row.extras.halted_until]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     fn index_keys(&self) -> BTreeSet<Vec<u8>> {
@@ -163,6 +169,12 @@ impl Entry {
         let has_name =
             !self.row.deleted && !matches!(self.grave, Some(Grave::Trashed { has_name: false, .. }));
         has_name.then_some(&self.row.name)
+    }
+
+    pub(crate) fn has_come_to_its_name_since(&self, before: Option<&Self>) -> bool {
+        self.name().is_some()
+            && !self.is_trashed()
+            && before.is_none_or(|it| it.is_trashed() || it.name() != self.name())
     }
 
     fn name_keys(&self) -> BTreeSet<Vec<u8>> {

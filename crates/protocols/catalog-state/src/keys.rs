@@ -30,6 +30,10 @@
 //! | `J` team | its keyring, unless that has only ever had the default group |
 //! | `K` team | the serials that have left its keyring |
 //! | `g` team, group, name | database. The default group has no such keys |
+//! | `j` team or none | the overview of its [migrations](crate::migrations) |
+//! | `j` team or none, `m` name | a migration |
+//! | `j` team or none, `n` number | a database that the running one must visit |
+//! | `j` 255, team or none | nothing: it has a running migration |
 //! | `Q` | nothing: the totals count databases' sizes |
 //! | `u` team or all, hour | usage |
 //! | `U` database, team or all | nothing: some of its hours are to move to the store, or to be erased there |
@@ -60,6 +64,7 @@ pub const SPENT_SPANS: &[u8] = b"X";
 pub const TEAMS: &[u8] = b"T";
 pub const COUNTS_SIZES: &[u8] = b"Q";
 pub const MOVING_USAGE: &[u8] = b"U";
+pub const MIGRATING: &[u8] = b"j\xff";
 pub const NODES: &[u8] = b"N";
 pub const NODE_CHANGES: &[u8] = b"V";
 pub const BACKUP: &[u8] = b"B";
@@ -225,6 +230,22 @@ pub fn keyring(team: &str) -> Vec<u8> {
 
 pub fn revoked(team: &str) -> Vec<u8> {
     of_team(b'K', team)
+}
+
+pub fn migrations(team: &str) -> Vec<u8> {
+    of_team(b'j', team)
+}
+
+pub fn migration(team: &str, name: &str) -> Vec<u8> {
+    [&migrations(team)[..], b"m", name.as_bytes()].concat()
+}
+
+pub fn newcomer(team: &str, number: Option<u64>) -> Vec<u8> {
+    migrations(team).into_iter().chain(*b"n").chain(number.into_iter().flat_map(u64::to_be_bytes)).collect()
+}
+
+pub fn migrating(team: &str) -> Vec<u8> {
+    [MIGRATING, team.as_bytes()].concat()
 }
 
 pub fn in_group(team: &str, group: &str, name: &str) -> Vec<u8> {

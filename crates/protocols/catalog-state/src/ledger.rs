@@ -76,6 +76,7 @@ pub(crate) fn delete_team(table: &mut impl TableMut, name: &str) -> Verdict {
             return Err(Refusal::Conflict(format!("the team still has {kind}: erase them first")));
         }
     }
+    crate::migrations::forget_team(table, name);
     save_team(table, Team { token_epoch: DELETED, ..team });
     Ok(())
 }

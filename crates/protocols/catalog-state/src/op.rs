@@ -5,10 +5,12 @@ use tidewell_core::{ClusterId, DatabaseId, DiskId, Format, Generation, NodeName,
 use tidewell_wire::catalog::{Applied, Command, Refusal};
 use tidewell_wire::fleet::NodeInfo;
 use tidewell_wire::log::BlindEnd;
-use tidewell_wire::row::{Process, Row, Segment};
+use tidewell_wire::row::{PinPurpose, Process, Row, Segment};
 use tidewell_wire::version::ClusterVersion;
 
-use crate::{Backup, Entry, TableMut, audit, crashes, entry, identity, keys, ledger, quota, read};
+use crate::{
+    Backup, Entry, TableMut, audit, crashes, entry, identity, keys, ledger, migrations, quota, read,
+};
 
 /// A node's command, or one of the leader's own.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,7 +33,7 @@ pub enum Op {
         segment: SegmentId,
         holder: Process,
     },
-    /// Also deletes a row whose time in the trash is up.
+    /// Also deletes a row whose time in the trash is up, trashes one that has expired, and ends a halt.
     ExpirePins {
         database: DatabaseId,
     },
@@ -173,10 +175,7 @@ impl<'a, T: TableMut> Machine<'a, T> {
             {
                 self.expire_trash(database)
             }
-            Op::ExpirePins { database } => self.edit(database, |machine, entry| {
-                machine.drop_spent_pins(entry);
-                Ok(())
-            }),
+            Op::ExpirePins { database } => self.lapse(database),
             Op::Evicted { database, version } => self.edit(database, |_, entry| {
                 require(entry.row.version == version && !entry.is_awake())?;
                 entry.visited.clear();
@@ -352,6 +351,13 @@ impl<'a, T: TableMut> Machine<'a, T> {
             Command::Pin(pin) => self.edit(pin.database, |machine, entry| machine.pin(entry, pin)),
             Command::Unpin { database, pin } => self.edit(database, |machine, entry| {
                 machine.unpin(entry, pin);
+                // A gateway lets go of its pin once its restore has committed.
+                if read::pins(machine.table, database)
+                    .iter()
+                    .any(|pin| matches!(pin.purpose, PinPurpose::Restore { .. }))
+                {
+                    migrations::note_newcomer(machine.table, &entry.row);
+                }
                 Ok(())
             }),
             Command::BorrowOnly { branch, loans } => self.borrow_only(branch, loans),
@@ -365,6 +371,10 @@ impl<'a, T: TableMut> Machine<'a, T> {
             }
             Command::ChangeKeyring { team, change } => {
                 crate::keyring::change(self.table, self.now, &team, change)
+            }
+            Command::ChangeMigration { team, change } => migrations::change(self.table, &team, *change),
+            Command::SetExpiry { database, version, at } => {
+                self.edit(database, |_, entry| entry.set_expiry(version, at))
             }
             Command::DeleteTeam { name } => ledger::delete_team(self.table, &name),
             Command::CreateTeam { name, id, quota } => ledger::create_team(self.table, name, id, quota),
@@ -410,6 +420,10 @@ impl<'a, T: TableMut> Machine<'a, T> {
         }
         entry::store(self.table, before.as_ref(), after.as_ref());
         ledger::account(self.table, self.now, before.as_ref(), after.as_ref());
+        if let Some(after) = after.as_ref().filter(|after| after.has_come_to_its_name_since(before.as_ref()))
+        {
+            migrations::note_newcomer(self.table, &after.row);
+        }
         self.row = after.as_ref().map(|entry| entry.row.clone());
         self.rows.push(RowChange { before, after });
     }

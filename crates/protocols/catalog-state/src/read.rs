@@ -20,6 +20,7 @@ pub use crate::keyring::{keyring, revocations};
 use crate::ledger::StoredTeam;
 pub use crate::ledger::admit_wake_beside;
 pub use crate::loans::{borrowed, remains};
+pub use crate::migrations::{migrations, newcomers, round, running_migrations};
 use crate::pins::StoredPin;
 pub use crate::quota::{counts_sizes, storage_room};
 pub use crate::siblings::branches;

@@ -28,6 +28,7 @@ impl<T: TableMut> Machine<'_, T> {
         }
         let version = intended.as_ref().map_or(1, |intended| intended.row.version + 1);
         require(spent::admit(self.table, self.now, row.id))?;
+        crate::migrations::require_round(self.table, &row)?;
         let Row {
             id,
             name,
@@ -46,11 +47,20 @@ impl<T: TableMut> Machine<'_, T> {
         (row.generation, row.term) = (generation, Term(lineage(generation.0) * LEAP));
         row.extras.group = extras.group.filter(|group| group != DEFAULT_GROUP);
         (row.extras.awaits_upload, row.extras.replaces) = (extras.awaits_upload, extras.replaces);
+        (row.extras.parent, row.extras.expires_at) = (extras.parent, extras.expires_at);
         row.position = row.uploaded();
         row.page_count = row.head.as_ref().map_or(row.page_count, |head| head.page_count);
         let last_page_server = intended.as_ref().and_then(|it| it.last_page_server.clone());
         let mut entry = Entry { last_page_server, ..Entry::new(row) };
 
+        if let Some(old) = extras.resets {
+            // The old branch must not go unless the new one can follow. The pins go with its tombstone otherwise.
+            let pinned =
+                branch_of.map_or(Ok(()), |(parent, position)| self.pin_ancestors(id, parent, position));
+            pinned.and_then(|()| self.reset(old, &mut entry)).inspect_err(|_| self.row = None)?;
+            self.save(intended, Some(entry));
+            return Ok(());
+        }
         let admitted = if let Some(awaiting) = extras.replaces {
             self.take_place_of(awaiting, token_epoch, &mut entry)
         } else {

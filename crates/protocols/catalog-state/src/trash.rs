@@ -123,6 +123,7 @@ impl<T: TableMut> Machine<'_, T> {
                 entry.row.name = names::available(machine.table, &entry.row, &name)?;
             }
             entry.grave = None;
+            entry.row.extras.expires_at = None;
             entry.row.version += 1;
             // So that a late copy of the deletion is refused.
             entry.configured = entry.row.version;

@@ -107,6 +107,8 @@ fn lane(op: &Op) -> Lane {
         | Command::Reinstate { .. }
         | Command::AcceptRebuild(_)
         | Command::Rename { .. }
+        | Command::ChangeMigration { .. }
+        | Command::SetExpiry { .. }
         | Command::DeleteTeam { .. }
         | Command::CreateTeam { .. } => Lane::Rest,
     }

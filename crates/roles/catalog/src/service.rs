@@ -20,6 +20,7 @@ use tidewell_wire::fleet::{FindProbe, Heartbeat, ListNodes, ReadNode, Role, Susp
 use tidewell_wire::homes::FindHome;
 use tidewell_wire::keyring::{ReadKeyring, ReadRevocations};
 use tidewell_wire::log::{PollRows, ReadEndings, ReadStamp, RecordEnds, RecordStamp};
+use tidewell_wire::migrations::{ListRunning, ReadRound};
 use tidewell_wire::names::{ListOwned, ReadAllOusted, ReadOusted, ReadUnnamed, Resolve};
 use tidewell_wire::rebuild::{AwaitBackup, ReadBackup, ReadEra, ReadRebuild, first_token_epoch};
 use tidewell_wire::row::Row;
@@ -152,6 +153,10 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
         .read(|table, Lookup(name)| read::lookup(table, &name).map(|entry| entry.row))
         .read(|table, list: List| read::list(table, &list))
         .read(|table, ListOwned(team)| read::owned(table, &team))
+        .read(|table, request| read::migrations(table, &request))
+        .read(|table, request| read::newcomers(table, &request))
+        .read(|table, ReadRound(team)| read::round(table, &team))
+        .call(|leader, ListRunning| async move { Ok(leader.member.state.read(read::running_migrations)) })
         .read(|table, ReadTeam(name)| read::team(table, &name))
         .read(|table, ReadKeyring(team)| read::keyring(table, Timestamp::now(), &team))
         .read(|table, ReadRevocations(team)| read::revocations(table, &team))

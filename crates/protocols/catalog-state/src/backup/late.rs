@@ -28,6 +28,7 @@ pub fn is_replayed(command: &Command) -> bool {
                 | Delete { .. }
                 | Erase { .. }
                 | Command::Rename { .. }
+                | Command::SetExpiry { .. }
                 | Command::DeleteTeam { .. }
         )
 }

@@ -159,6 +159,7 @@ impl<T: TableMut> Machine<'_, T> {
         let mut row = Row { team, settings, version: found.row.version + 1, ..found.row.clone() };
         row.name = names::available(self.table, &row, &name)?;
         row.extras.group = extras.group;
+        (row.extras.parent, row.extras.expires_at) = (extras.parent, extras.expires_at);
         let named = Entry { row, ..found.clone() };
         if named.row.team != found.row.team {
             ledger::admit_database(self.table, &named)?;

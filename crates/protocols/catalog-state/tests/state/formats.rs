@@ -156,3 +156,58 @@ fn a_piece_of_usage_and_its_move_are_read() {
         &[&[19], b"\x01\x03red\x01\x03\x05\x01\x02"],
     );
 }
+
+#[test]
+fn migrations_and_previews_keep_their_bytes() {
+    use tidewell_wire::migrations::*;
+
+    const PROGRESS: &[u8] = b"\x01\x01a\x01\x09\x03\x02\x01\x01\x01d\x01c\x01m";
+    let failures = vec![Failed { database: "d".into(), code: "c".into(), message: "m".into() }];
+    let progress = Progress {
+        cursor: Cursor::AfterName("a".into()),
+        total: Some(9),
+        migrated: 3,
+        migrated_ahead: 2,
+        failed: 1,
+        failures,
+    };
+    let migration = Box::new(Migration {
+        name: "n".into(),
+        selection: Selection { team: None, group: Some("g".into()), prefix: "p".into() },
+        sql: "s".into(),
+        failures_max: 4,
+        grant: vec![5],
+        started: Timestamp(6),
+        mark: 7,
+        state: State::Running,
+        progress: progress.clone(),
+    });
+    let bytes = [b"\x01n\0\x01\x01g\x01p\x01s\x04\x01\x05\x06\x07\0", PROGRESS].concat();
+    let command = |change: MigrationChange| Command::ChangeMigration { team: None, change: change.into() };
+    let (start, mut catalog) = (command(MigrationChange::Start { round: 0, migration }), Catalog::default());
+    is_stored_as(start.clone(), &[&[0, 50, 0, 0, 0], &bytes]);
+    catalog.ok(start);
+    assert!(
+        catalog.table[&b"j\0"[..]].starts_with(b"TWmo\x01\0\x0d\0\0\0\x01\x01\x01n\x01\0\x01\x01g\x01p\0\0")
+    );
+    assert!(catalog.table[&b"j\0mn"[..]].starts_with(&[b"TWmi\x01\0\x1f\0\0\0", &bytes[..]].concat()));
+    let stop = MigrationChange::Advance {
+        seen: 7,
+        mark: 8,
+        state: State::Stopped("r".into()),
+        progress,
+        ends_round: true,
+    };
+    is_stored_as(command(stop), &[&[0, 49], b"\0\x01\x07\x08\x01\x01r", PROGRESS, &[1]]);
+    is_stored_as(
+        Command::SetExpiry { database: DB, version: 7, at: Some(Timestamp(9)) },
+        &[&[0, 51], DB_BYTES, &[7, 1, 9]],
+    );
+
+    let mut row = Row::new(DB, "db".into());
+    (row.extras.parent, row.extras.expires_at) = (Some((DB, Position(2))), Some(Timestamp(3)));
+    (row.extras.halted_until, row.extras.round, row.extras.resets) = (Some(Timestamp(4)), Some(5), Some(DB));
+    let tagged =
+        [&[2, 5, 42, 18, 1], DB_BYTES, &[2, 43, 2, 1, 3, 44, 2, 1, 4, 45, 2, 1, 5, 46, 17, 1], DB_BYTES];
+    assert!(append_postcard(&row, Vec::new()).ends_with(&tagged.concat()));
+}

@@ -237,6 +237,9 @@ impl Leader {
                 Err(CatalogError::SetAside)
             }
             Some(entry) if let Some(damage) = entry.row.damage() => Err(CatalogError::Damaged(damage)),
+            Some(entry) if entry.row.extras.halted_until.is_some() && gateway.is_some() => {
+                Err(CatalogError::Unavailable("the database is being reset".into()))
+            }
             Some(entry) if entry.row.extras.next_name.is_some() && gateway.is_some() => {
                 Err(CatalogError::Unavailable("the database is being renamed".into()))
             }

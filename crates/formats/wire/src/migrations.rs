@@ -1,0 +1,129 @@
+//! Migrations: one script for each of many databases. The catalog holds their progress, and gateways do the work.
+
+use serde::{Deserialize, Serialize};
+use tidewell_core::Timestamp;
+
+use crate::catalog::Answer;
+use crate::keyring::DEFAULT_GROUP;
+use crate::row::Row;
+
+/// Some of one team's databases, or of those that have no team.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Selection {
+    pub team: Option<String>,
+    pub group: Option<String>,
+    pub prefix: String,
+}
+
+impl Selection {
+    pub fn covers(&self, row: &Row) -> bool {
+        let group = row.extras.group.as_deref().unwrap_or(DEFAULT_GROUP);
+        row.team == self.team
+            && row.own_name().starts_with(&self.prefix)
+            && self.group.as_ref().is_none_or(|own| own == group)
+            && !row.extras.awaits_upload
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Migration {
+    pub name: String,
+    pub selection: Selection,
+    pub sql: String,
+    pub failures_max: u64,
+    /// What the token that started it grants, in the gateway's format. It has no signature, and so is no token.
+    pub grant: Vec<u8>,
+    pub started: Timestamp,
+    /// Drawn anew for each change, which names the one that it replaces.
+    pub mark: u64,
+    pub state: State,
+    pub progress: Progress,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum State {
+    #[default]
+    Running,
+    /// For this reason.
+    Stopped(String),
+    Done,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    pub cursor: Cursor,
+    /// How many databases there were, once they have been counted.
+    pub total: Option<u64>,
+    /// Of those before the cursor.
+    pub migrated: u64,
+    /// Of those after it, which a gateway that takes over counts again.
+    pub migrated_ahead: u64,
+    pub failed: u64,
+    /// The first of them.
+    pub failures: Vec<Failed>,
+}
+
+/// Every database before it has been visited.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cursor {
+    #[default]
+    Start,
+    AfterName(String),
+    /// All the names are done, and the [newcomers](ReadNewcomers) before this one.
+    Newcomer(u64),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Failed {
+    pub database: String,
+    pub code: String,
+    pub message: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MigrationChange {
+    /// Replaces any of its name. Superseded unless this is still the team's [round](ReadRound), which it ends.
+    Start { round: u64, migration: Box<Migration> },
+    /// Changes the team's running migration, if its mark is still `seen`.
+    Advance { seen: u64, mark: u64, state: State, progress: Progress, ends_round: bool },
+}
+
+/// Reads a team's round and its migrations, the oldest first.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadMigrations {
+    pub team: Option<String>,
+    /// Only this one.
+    pub name: Option<String>,
+}
+
+/// A branch or a copy of the present is refused unless it is recorded in the round in which it began. It could otherwise
+/// bring back, after a migration's end, the state from before.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadRound(pub Option<String>);
+
+/// Lists the teams, names and marks of running migrations. The answer may be out of date.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListRunning;
+
+/// Reads some of the selected databases that have been made, named or restored while a team's migration ran. Each such
+/// event has the next number.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadNewcomers {
+    pub team: Option<String>,
+    pub from: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Newcomers {
+    /// The row is absent if it has left the selection again.
+    pub page: Vec<(u64, Option<Row>)>,
+    /// The number that the next one will get.
+    pub end: u64,
+}
+
+crate::calls! {
+    0x01e8: ReadMigrations => Answer<(u64, Vec<Migration>)>;
+    0x01e9: ReadRound => Answer<u64>;
+    0x01ea: ListRunning => Answer<Vec<(Option<String>, String, u64)>>;
+    0x01eb: ReadNewcomers => Answer<Newcomers>;
+}

@@ -1,0 +1,164 @@
+//! Teams' [migrations](tidewell_wire::migrations). A team runs one at a time, and keeps its latest few.
+
+use serde::{Deserialize, Serialize};
+use tidewell_core::Format;
+use tidewell_wire::catalog::Refusal;
+use tidewell_wire::migrations::{
+    Migration, MigrationChange, Newcomers, ReadMigrations, ReadNewcomers, Selection, State,
+};
+use tidewell_wire::row::Row;
+
+use crate::op::{Verdict, require};
+use crate::table::{collect, collect_from, keys_between, load};
+use crate::{Table, TableMut, keys, read};
+
+const KEPT_MAX: usize = 20;
+const NEWCOMERS_A_PAGE: usize = 1000;
+/// Later commands delete any that are left.
+const NEWCOMERS_DELETED_MAX: usize = 4096;
+
+/// What each creation reads, and so is stored apart from the scripts.
+#[derive(Default, Serialize, Deserialize)]
+struct Overview {
+    round: u64,
+    /// The oldest first. Only the last can be running.
+    names: Vec<String>,
+    running: Option<Selection>,
+    newcomers: std::ops::Range<u64>,
+}
+
+impl Format for Overview {
+    const NAME: &'static str = "overview of a team's migrations";
+    const MAGIC: [u8; 4] = *b"TWmo";
+    const VERSION: u16 = 1;
+}
+
+#[derive(Serialize, Deserialize)]
+struct Stored(Migration);
+
+impl Format for Stored {
+    const NAME: &'static str = "migration";
+    const MAGIC: [u8; 4] = *b"TWmi";
+    const VERSION: u16 = 1;
+}
+
+fn key_of(team: &Option<String>) -> &str {
+    team.as_deref().unwrap_or_default()
+}
+
+fn overview(table: &impl Table, team: &str) -> Overview {
+    load(table, &keys::migrations(team)).unwrap_or_default()
+}
+
+fn migration(table: &impl Table, team: &str, name: &str) -> Option<Migration> {
+    load(table, &keys::migration(team, name)).map(|Stored(migration)| migration)
+}
+
+fn latest(table: &impl Table, team: &str) -> Option<Migration> {
+    migration(table, team, overview(table, team).names.last()?)
+}
+
+pub fn round(table: &impl Table, team: &Option<String>) -> u64 {
+    overview(table, key_of(team)).round
+}
+
+pub fn migrations(
+    table: &impl Table,
+    ReadMigrations { team, name }: &ReadMigrations,
+) -> (u64, Vec<Migration>) {
+    let Overview { round, names, .. } = overview(table, key_of(team));
+    let wanted = names.iter().filter(|known| name.as_ref().is_none_or(|name| name == *known));
+    (round, wanted.filter_map(|name| migration(table, key_of(team), name)).collect())
+}
+
+pub fn running_migrations(table: &impl Table) -> Vec<(Option<String>, String, u64)> {
+    let teams = collect(table, keys::MIGRATING, |key, _| {
+        String::from_utf8_lossy(&key[keys::MIGRATING.len()..]).into_owned()
+    });
+    teams
+        .iter()
+        .filter_map(|team| latest(table, team))
+        .map(|it| (it.selection.team, it.name, it.mark))
+        .collect()
+}
+
+pub fn newcomers(table: &impl Table, ReadNewcomers { team, from }: &ReadNewcomers) -> Newcomers {
+    let Overview { running, newcomers, .. } = overview(table, key_of(team));
+    let from = keys::newcomer(key_of(team), Some(newcomers.start.max(*from)));
+    let found =
+        collect_from(table, &keys::newcomer(key_of(team), None), &from, NEWCOMERS_A_PAGE, |key, id| {
+            (u64::from_be_bytes(*key.last_chunk().expect("it ends with a number")), keys::last_id(id))
+        });
+    let selected = |id| {
+        let entry = read::entry(table, id).filter(|entry| entry.name().is_some())?;
+        running.as_ref()?.covers(&entry.row).then_some(entry.row)
+    };
+    Newcomers {
+        page: found.into_iter().map(|(number, id)| (number, selected(id))).collect(),
+        end: newcomers.end,
+    }
+}
+
+/// Has a running migration visit the database, even if it has passed its name.
+pub(crate) fn note_newcomer(table: &mut impl TableMut, row: &Row) {
+    let team = key_of(&row.team);
+    let mut overview = overview(table, team);
+    if overview.running.as_ref().is_some_and(|selection| selection.covers(row)) {
+        table.put(&keys::newcomer(team, Some(overview.newcomers.end)), &row.id.0.to_be_bytes());
+        overview.newcomers.end += 1;
+        table.put(&keys::migrations(team), &overview.encode());
+    }
+}
+
+pub(crate) fn require_round(table: &impl Table, new: &Row) -> Verdict {
+    let is_current = new.extras.round.is_none_or(|began| began == round(table, &new.team));
+    is_current.then_some(()).ok_or(Refusal::SourceMigrated)
+}
+
+pub(crate) fn change(table: &mut impl TableMut, team: &Option<String>, change: MigrationChange) -> Verdict {
+    if team.as_ref().is_some_and(|team| read::team(table, team).is_none()) {
+        return Err(Refusal::NotFound);
+    }
+    let team = key_of(team);
+    let (mut overview, latest) = (overview(table, team), latest(table, team));
+    let has_mark = |mark| latest.as_ref().is_some_and(|latest| latest.mark == mark);
+    let changed = match change {
+        MigrationChange::Start { migration, .. } if has_mark(migration.mark) => return Ok(()),
+        MigrationChange::Advance { mark, .. } if has_mark(mark) => return Ok(()),
+        MigrationChange::Start { round, migration } => {
+            require(round == overview.round)?;
+            if let Some(Migration { name, state: State::Running, .. }) = latest {
+                return Err(Refusal::Conflict(format!(
+                    "the migration `{name}` is still running, and a team runs one at a time"
+                )));
+            }
+            overview.names.retain(|name| *name != migration.name);
+            overview.names.push(migration.name.clone());
+            if overview.names.len() > KEPT_MAX {
+                table.delete(&keys::migration(team, &overview.names.remove(0)));
+            }
+            (overview.round, overview.running) = (round + 1, Some(migration.selection.clone()));
+            table.put(&keys::migrating(team), &[]);
+            *migration
+        }
+        MigrationChange::Advance { seen, mark, state, progress, ends_round } => {
+            let running = latest.filter(|it| it.mark == seen && it.state == State::Running);
+            overview.round += u64::from(ends_round);
+            Migration { mark, state, progress, ..running.ok_or(Refusal::Superseded)? }
+        }
+    };
+    if changed.state != State::Running {
+        (overview.running, overview.newcomers.start) = (None, overview.newcomers.end);
+        table.delete(&keys::migrating(team));
+    }
+    let [first, kept] = [0, overview.newcomers.start].map(|number| keys::newcomer(team, Some(number)));
+    keys_between(table, &first, &kept, NEWCOMERS_DELETED_MAX).iter().for_each(|key| table.delete(key));
+    table.put(&keys::migrations(team), &overview.encode());
+    table.put(&keys::migration(team, &changed.name), &Stored(changed).encode());
+    Ok(())
+}
+
+pub(crate) fn forget_team(table: &mut impl TableMut, team: &str) {
+    collect(table, &keys::migrations(team), |key, _| key.to_vec()).iter().for_each(|key| table.delete(key));
+    table.delete(&keys::migrating(team));
+}

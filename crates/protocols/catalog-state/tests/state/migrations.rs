@@ -1,0 +1,59 @@
+//! Migrations' records, and the databases that come while one runs.
+
+use tidewell_wire::migrations::*;
+
+use super::*;
+
+fn start(round: u64, name: &str, mark: u64) -> Command {
+    let selection = Selection { prefix: "t-".into(), ..Selection::default() };
+    let migration = Migration { name: name.into(), selection, mark, ..Migration::default() }.into();
+    Command::ChangeMigration { team: None, change: MigrationChange::Start { round, migration }.into() }
+}
+
+fn advance(seen: u64, mark: u64, state: State) -> Command {
+    let change =
+        MigrationChange::Advance { seen, mark, state, progress: Progress::default(), ends_round: true };
+    Command::ChangeMigration { team: None, change: change.into() }
+}
+
+#[test]
+fn a_replaced_gateway_and_a_late_start_change_nothing() {
+    let mut catalog = Catalog::default();
+    for command in [start(0, "one", 1), advance(1, 2, State::Running)] {
+        catalog.ok(command.clone());
+        catalog.ok(command);
+    }
+    assert_eq!(read::running_migrations(&catalog.table), [(None, "one".into(), 2)]);
+    assert!(matches!(catalog.run(start(2, "two", 9)), Err(Refusal::Conflict(_))));
+    assert_eq!(catalog.run(advance(1, 3, State::Done)), Err(Refusal::Superseded));
+    catalog.ok(advance(2, 4, State::Stopped("asked".into())));
+    for late in [start(0, "one", 1), advance(4, 5, State::Running)] {
+        assert_eq!(catalog.run(late), Err(Refusal::Superseded));
+    }
+    assert_eq!(read::running_migrations(&catalog.table), []);
+}
+
+#[test]
+fn a_database_that_gets_a_selected_name_is_noted_and_a_branch_of_an_earlier_round_is_refused() {
+    let mut catalog = Catalog::at(3);
+    let noted = |catalog: &Catalog| {
+        let page = read::newcomers(&catalog.table, &ReadNewcomers { team: None, from: 0 }).page;
+        Vec::from_iter(page.into_iter().map(|(_, row)| row.map_or(0, |row| row.id.0)))
+    };
+    catalog.ok(start(0, "one", 1));
+    catalog.ok(create(DatabaseId(2), "t-a"));
+    catalog.ok(create(DatabaseId(3), "other"));
+    catalog.ok(Command::Rename { database: DB, version: 1, name: "t-b".into() });
+    catalog.ok(Command::Trash { database: DatabaseId(2), version: 1 });
+    assert_eq!(noted(&catalog), [0, 1]);
+    catalog.ok(Command::Undelete { database: DatabaseId(2), trashed_at: catalog.now, name: "t-a".into() });
+    assert_eq!(noted(&catalog), [2, 1, 2]);
+
+    let mut row = Row::new(DatabaseId(4), "t-c".into());
+    row.extras.round = Some(read::round(&catalog.table, &None));
+    let branch = Command::Create { row: row.into(), branch_of: None };
+    catalog.clone().ok(branch.clone());
+    catalog.ok(advance(1, 2, State::Done));
+    assert_eq!(catalog.run(branch), Err(Refusal::SourceMigrated));
+    assert_eq!(catalog.table.keys().filter(|key| key.starts_with(b"j")).count(), 2);
+}
