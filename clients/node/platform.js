@@ -61,9 +61,22 @@ assert.deepEqual(await names({ group: "tenants" }), [...tenants, "template"]);
 assert.deepEqual(await names({ group: "default" }), ["billing"]);
 const page = await call("GET", "databases?limit=2");
 assert.equal((await call("GET", `databases?limit=9&cursor=${page.pagination.next}`)).databases.length, 3);
-await pause();
 
-// A migration, and what a group's token can't do.
+// One migration for every tenant, which the first fail-over meets.
+const each = (method, path, body) => send(method, `${GATEWAY}/api/v1/${path}`, JSON.stringify(body));
+const script = "CREATE TABLE IF NOT EXISTS plans (name); INSERT INTO plans VALUES ('free')";
+await open("bob", jwt)
+  .transaction("write")
+  .then((inTheWay) => inTheWay.execute("DELETE FROM notes"));
+await each("POST", "migrations", { name: "plans", group: "tenants", sql: script });
+await pause();
+let status;
+do status = await (await each("GET", "migrations/plans")).json();
+while (status.state === "running");
+assert.deepEqual([status.state, status.migrated], ["done", 4]);
+for (const name of tenants) assert.equal((await open(name, jwt).execute("SELECT * FROM plans")).rows.length, 1);
+
+// A client's own migration, and what a group's token can't do.
 await Promise.all(tenants.map((name) => open(name, jwt).migrate(["ALTER TABLE notes ADD done"])));
 const serverless = connect({ url: urlOf("bob"), authToken: jwt });
 for (const sql of ["BEGIN", "INSERT INTO notes VALUES ('more', 1)", "COMMIT"]) await serverless.exec(sql);

@@ -79,6 +79,8 @@ enum Command {
     Churn(churn::Options),
     /// Make, use and delete one team's branches at a steady rate, beside other teams
     Branches(branches::Options),
+    /// Migrate and query each of one team's cold databases, beside other teams
+    Migrate(migrate::Options),
     /// Make very many small databases, list them, and wake a sample from cold
     Count(count::Options),
     /// Time branches, copies, restores and the other management calls
@@ -144,6 +146,7 @@ impl Cli {
             Command::UploadLag(options) => upload_lag::run(options, &bench().await?).await,
             Command::Churn(options) => churn::run(options, &bench().await?).await,
             Command::Branches(options) => branches::run(options, &bench().await?).await,
+            Command::Migrate(options) => migrate::run(options, &bench().await?).await,
             Command::Count(options) => count::run(options, &bench().await?).await,
             Command::Calls(options) => calls::run(options, &bench().await?).await,
             Command::Sync(options) => scenarios::sync::run(options, &bench().await?).await,

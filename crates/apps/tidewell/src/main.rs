@@ -30,6 +30,8 @@ enum Command {
     Db(cli::Manage<cli::db::Command>),
     /// Run SQL on a database, or open a shell on it
     Sql(cli::shell::Options),
+    /// Migrate or query each database of a group or a prefix
+    Each(cli::Manage<cli::each::Command>),
     /// Manage teams, their quotas and their tokens
     Teams(cli::Manage<cli::teams::Command>),
     /// Manage a team's groups of databases, and their tokens
@@ -86,6 +88,7 @@ fn run(command: Command) -> Result<()> {
                 tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
             runtime.block_on(cli::shell::run(options))
         }
+        Command::Each(manage) => block_on(cli::each::run(manage)),
         Command::Teams(manage) => block_on(manage.run(cli::teams::run)),
         Command::Groups(manage) => block_on(manage.run(cli::keyring::groups)),
         Command::Tokens(manage) => block_on(manage.run(cli::keyring::tokens)),

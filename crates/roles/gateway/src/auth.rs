@@ -146,7 +146,7 @@ impl Grant {
     pub fn for_database(row: &Row, read_only: bool, expires: Option<Timestamp>) -> Self {
         Self::Database {
             name: row.own_name().into(),
-            id: row.id,
+            id: row.extras.replaces.unwrap_or(row.id),
             epoch: row.token_epoch,
             read_only,
             expires,

@@ -31,6 +31,7 @@ pub struct Gateway {
     pub pace: Pace,
     /// Turns at visiting all of a team's databases, to tell them of a revocation.
     pub revocations: Shares,
+    pub queries_on_each: Shares,
     pub metrics: Arc<Metrics>,
     /// Turns at tracing a slow request.
     pub traces: Arc<Semaphore>,
@@ -55,6 +56,7 @@ impl Gateway {
             copies: Default::default(),
             pace: Pace::default(),
             revocations: Shares::new(16, 2),
+            queries_on_each: Shares::new(32, 2),
             leaving: CancellationToken::new(),
             stopping: CancellationToken::new(),
             tasks: TaskTracker::new(),

@@ -112,6 +112,7 @@ pub async fn run(
     let server = server::Server::bind(gateway.clone())?;
     let leaving = gateway.leaving.clone();
     node.join(Router::new().call(move |IsServing| std::future::ready(!leaving.is_cancelled())))?;
+    tokio::spawn(api::take_over_migrations(gateway.clone()));
     node.report(move || gateway.vitals());
     server.run(node.drained_after(terminated)).await
 }

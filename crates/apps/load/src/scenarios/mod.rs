@@ -17,6 +17,7 @@ pub mod idle;
 pub mod interactive;
 pub mod interfaces;
 mod meeting;
+pub mod migrate;
 mod overload;
 mod platform;
 mod population;

@@ -111,6 +111,22 @@ pub enum Command {
         #[command(flatten)]
         point: Point,
     },
+    /// Make a branch what its parent is now. It keeps its URL and tokens, and what it was can be undeleted under another name
+    Reset { name: String },
+    /// Show how a database's schema differs from its parent's
+    Diff {
+        name: String,
+        /// Compare it with this database instead
+        #[arg(long, value_name = "NAME")]
+        against: Option<String>,
+    },
+    /// Set when a database is deleted by itself
+    Expire {
+        name: String,
+        /// From now, or `none`
+        #[arg(value_parser = teams::limit)]
+        seconds: teams::Limit,
+    },
     /// Make a token that reaches only this database's SQL
     Token {
         name: String,
@@ -185,6 +201,9 @@ pub struct Settings {
 
 #[derive(clap::Args, serde::Serialize)]
 pub struct NewSettings {
+    /// Delete it after so long [default: never]
+    #[arg(long, value_name = "SECONDS")]
+    expires_in_s: Option<u64>,
     /// Its group [default: its source's, or `default`]
     #[arg(long, value_name = "NAME")]
     group: Option<String>,
@@ -226,6 +245,8 @@ impl Command {
             | Self::Rename { name, .. }
             | Self::Warm { name }
             | Self::Restore { name, .. }
+            | Self::Reset { name }
+            | Self::Expire { name, .. }
             | Self::RevokeTokens { name }
             | Self::AcceptLoss { name: Some(name), .. }
             | Self::Delete { name, .. }
@@ -338,6 +359,14 @@ pub async fn run(command: Command, client: &Client) -> Result<Report> {
             let answer = client.post(&["databases", &name, "restore"], json!(point)).await?;
             let text = format!("Restored {name}, as position {}", answer["position"]);
             Report::new(answer, text)
+        }
+        Command::Reset { name } => {
+            located(client, &name, "Reset", client.post(&["databases", &name, "reset"], json!({})).await?)?
+        }
+        Command::Diff { name, against } => super::diff::diff(client, &name, against).await?,
+        Command::Expire { name, seconds } => {
+            let request = client.api(Method::PUT, &["databases", &name, "expiry"])?;
+            Report::fields(client.json(request.json(&json!({"expires_in_s": seconds}))).await?)
         }
         Command::Token { name, read_only, expires_in_s } => {
             let access = if read_only { "read_only" } else { "read_write" };

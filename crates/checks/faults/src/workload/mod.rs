@@ -9,6 +9,7 @@ mod broods;
 mod copies;
 mod errands;
 mod fleet;
+mod migrations;
 mod namesakes;
 mod operator;
 mod overlaps;

@@ -126,6 +126,9 @@ impl Workload {
             let team = team.clone();
             async move { _ = session.revoke(&team).await }
         });
+        self.repeat(every(), 0..12_000, Rng::with_seed(1), move |session, _, _| async move {
+            _ = session.migrate_tenants().await
+        });
         let pair = format!("n{:x}", fastrand::u32(..));
         self.repeat(every(), 0..2000, Rng::with_seed(0), move |session, _, _| {
             let pair = pair.clone();

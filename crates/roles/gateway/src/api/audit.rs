@@ -40,8 +40,8 @@ fn kind_of(method: &Method, route: &str, uri: &Uri, json: &Value) -> CallKind {
         ("DELETE", "databases/{name}" | "deleted/{id}") => CallKind::Erasure,
         ("DELETE", "databases/{name}/tokens" | "teams/{name}/tokens" | "groups/{name}/tokens")
         | ("DELETE", "groups/{name}" | "tokens/{name}" | "keys/{name}") => CallKind::Revocation,
-        ("POST", "databases/{name}/restore") => CallKind::Restore,
-        ("GET" | "HEAD", "databases/{name}/file") => CallKind::Export,
+        ("POST", "databases/{name}/restore" | "databases/{name}/reset") => CallKind::Restore,
+        ("GET" | "HEAD", "databases/{name}/file") | ("POST", "queries") => CallKind::Export,
         ("PATCH", "databases/{name}") if !has("history_ms") && !has("delete_protection") => CallKind::Routine,
         (
             "POST",
@@ -184,6 +184,9 @@ impl Gateway {
             }
             (_, Some("groups" | "tokens" | "keys")) => {
                 entry.team = in_query(uri, "team").map(|team| start_of(&team))
+            }
+            (_, Some("migrations" | "queries")) => {
+                entry.team = in_query(uri, "team").map(|team| start_of(&team)).or_else(|| text(&json["team"]))
             }
             (_, Some("databases")) => entry.database = named,
             _ => {}

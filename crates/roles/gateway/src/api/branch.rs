@@ -22,6 +22,9 @@ impl Gateway {
         let (intended, position, page_server) = loop {
             let position;
             (parent, position) = self.locate_in_turn(grant, parent, point).await?;
+            // A team learns nothing of another's database.
+            let may_know = row.team.is_none() || row.team == parent.team;
+            row.extras.parent = may_know.then_some((parent.id, position));
             if parent.head.is_none() {
                 drop(turn);
                 return self.record(grant, row, None).await;

@@ -13,7 +13,8 @@ use tidewell_core::{DatabaseId, HeadRef, Loans, Position, Timestamp};
 use tidewell_layer_reader::Head;
 use tidewell_layer_writer::copy_to;
 use tidewell_node::{Catalog, Delivered, Uploading};
-use tidewell_wire::catalog::{CatalogError, Command, Lookup, Refusal};
+use tidewell_wire::catalog::{Applied, CatalogError, Command, Lookup, Refusal};
+use tidewell_wire::migrations::ReadRound;
 use tidewell_wire::names;
 use tidewell_wire::rebuild::ReadEra;
 use tidewell_wire::row::{Limits, Row, Settings};
@@ -29,7 +30,7 @@ use crate::auth::Grant;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
 use crate::names::parse_name;
-use crate::routing::Meant;
+use crate::routing::{Backoff, Meant};
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -49,6 +50,8 @@ pub struct NewDatabase {
     size_limit_bytes: Option<Option<u64>>,
     /// It runs no SQL until `POST /v1/upload` has brought its file.
     awaits_upload: Option<bool>,
+    /// It is deleted after so long, unless it is protected.
+    expires_in_s: Option<u64>,
 }
 
 /// What a branch or a copy starts from: the source as it is now, or at a position or a time. It takes each of the
@@ -84,6 +87,7 @@ pub async fn create(
         group,
         size_limit_bytes,
         awaits_upload,
+        expires_in_s,
     } = new;
     let settings = SettingsChange {
         idle_timeout_ms,
@@ -96,6 +100,7 @@ pub async fn create(
     let row = gateway.new_row(&grant, name, team, settings).await?;
     let mut row = gateway.in_group(&grant, row, group).await?;
     row.extras.awaits_upload = awaits_upload == Some(true);
+    row.extras.expires_at = super::previews::expiry(expires_in_s)?;
     let row = match from {
         Some(_) if row.extras.awaits_upload => {
             return Err(Failure::bad_request("a database with a source can't await an upload"));
@@ -193,11 +198,37 @@ impl Gateway {
         row.settings =
             named.applied_to(&Settings { delete_protection: false, limits, ..parent.settings.clone() })?;
         self.check_name_is_free(&row.name).await?;
-        if !copy {
-            return self.in_window(&parent, point, self.branch(&grant, parent.clone(), point, row)).await;
+        self.derive_from(&grant, parent, point, row, copy).await
+    }
+
+    /// Begins again if a migration of the team has ended a round meanwhile, since that may have been its last.
+    pub(super) async fn derive_from(
+        &self,
+        grant: &Grant,
+        mut parent: Row,
+        point: Point,
+        mut row: Row,
+        copy: bool,
+    ) -> Result<Row> {
+        loop {
+            if let Point::Now = point {
+                row.extras.round = Some(self.node.catalog.call(&ReadRound(row.team.clone())).await?);
+                // The source must be as it was in that round. A team that has never migrated has had only one.
+                if row.extras.round != Some(0) {
+                    parent = self.reread(&parent).await?;
+                }
+            }
+            let made = if copy {
+                let _turn = self.history_turn(grant).await?;
+                self.at_point(parent.clone(), point, |pinned| self.copy(grant, pinned, row.clone())).await
+            } else {
+                self.in_window(&parent, point, self.branch(grant, parent.clone(), point, row.clone())).await
+            };
+            if made.as_ref().err() != Some(&Refusal::SourceMigrated.into()) {
+                return made;
+            }
+            row.id = DatabaseId::drawn_at(Timestamp::now());
         }
-        let _turn = self.history_turn(&grant).await?;
-        self.at_point(parent, point, |pinned| self.copy(&grant, pinned, row)).await
     }
 
     async fn copy(&self, grant: &Grant, pinned: Pinned, row: Row) -> Result<Row> {
@@ -248,6 +279,19 @@ impl Gateway {
         Ok(Ok((intention, row)))
     }
 
+    /// A reset's is refused until the branch that it replaces has stopped.
+    async fn send_creation(&self, command: &Command) -> Result<Delivered<Applied>> {
+        let backoff = Backoff::new(self.hold_time());
+        loop {
+            let delivered = self.send_command(command).await?;
+            if delivered.answer.verdict != Err(Refusal::StillAwake) {
+                return Ok(delivered);
+            } else if !backoff.pause().await {
+                return Err(Failure::outcome_unknown(Refusal::StillAwake));
+            }
+        }
+    }
+
     /// Adds the row.
     pub(super) async fn record(
         &self,
@@ -258,15 +302,16 @@ impl Gateway {
         let (id, name) = (row.id, row.name.clone());
         self.authority.check(grant).await?;
         // A rebuild from the store alone gives a database that the backup lacks the default settings, under which this one could lose data.
-        let keeps_more =
-            row.settings.delete_protection || row.settings.history_ms > Settings::default().history_ms;
+        let keeps_more = row.extras.resets.is_some()
+            || row.settings.delete_protection
+            || row.settings.history_ms > Settings::default().history_ms;
         let row = Box::new(row);
         let command = match branch_of {
             Some((parent, position, loans)) => Command::CreateBranch { row, parent, position, loans },
             None => Command::Create { row, branch_of: None },
         };
         let era = self.node.catalog.call(&ReadEra).await?;
-        let Delivered { answer: applied, may_be_repeat } = self.send_command(&command).await?;
+        let Delivered { answer: applied, may_be_repeat } = self.send_creation(&command).await?;
         // A client that repeats an unanswered creation may take a taken name for its success, so a refusal waits too.
         let saved = self.await_backup(era, if keeps_more { IDLE_WAITS_MAX } else { 1 }).await;
         // Whatever the verdict: a copy sent again finds the row that the first one made.

@@ -51,6 +51,8 @@ pub struct DatabaseSummary {
     id: String,
     #[serde(flatten)]
     rules: Rules,
+    #[serde(flatten)]
+    life: Life,
     state: Activity,
     /// As of its last suspend or upload, if its compute is slow to say.
     size_bytes: u64,
@@ -97,10 +99,39 @@ pub struct DatabaseDetail {
     concurrent_transactions: bool,
     #[serde(flatten)]
     rules: Rules,
+    #[serde(flatten)]
+    life: Life,
     /// For the admin: where its layers are listed in the store.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
     head: Option<HeadRef>,
+}
+
+/// Where a database came from, and when it goes.
+#[derive(Serialize, ToSchema)]
+pub struct Life {
+    /// Null unless it is a branch.
+    parent: Option<Parent>,
+    #[schema(format = DateTime)]
+    expires_at: Option<String>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Parent {
+    id: String,
+    /// Where it was branched, or last reset.
+    position: u64,
+    /// Absent if it is deleted, or outside the token's reach. Only a `GET` of the database looks this up.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    name: Option<String>,
+}
+
+impl Life {
+    fn of(row: &Row) -> Self {
+        let parent =
+            row.extras.parent.map(|(id, at)| Parent { id: id.to_string(), position: at.0, name: None });
+        Self { parent, expires_at: row.extras.expires_at.map(rfc3339) }
+    }
 }
 
 /// Who may do what with a database.
@@ -188,6 +219,7 @@ impl DatabaseDetail {
             id: row.id.to_string(),
             state: activity,
             rules: Rules::of(&row),
+            life: Life::of(&row),
             set_aside_at: None,
             loss: None,
             term: row.term.0,
@@ -246,6 +278,7 @@ pub async fn list(
         state: Activity::of(&row),
         id: row.id.to_string(),
         rules: Rules::of(&row),
+        life: Life::of(&row),
         size_bytes: size_bytes(&row, gateway.page_count(&row).await),
         loss: gateway.kind_of_loss(&row),
         name: grant.name_of(&row),
@@ -259,12 +292,16 @@ pub async fn list(
     responses((status = 200, body = DatabaseDetail)))]
 pub async fn show(State(gateway): Shared, Database { grant, row }: Database) -> Result<Json<DatabaseDetail>> {
     let (crashes, loss) = (ReadCrashes(row.id), gateway.kind_of_loss(&row));
-    let (present, crashes, resident) = tokio::join!(
+    let (present, crashes, resident, parent) = tokio::join!(
         gateway.glance(row.clone()),
         gateway.node.catalog.call(&crashes),
-        gateway.resident(&row)
+        gateway.resident(&row),
+        gateway.parent_of(&grant, &row)
     );
-    let Json(detail) = DatabaseDetail::new(present?, &grant);
+    let Json(mut detail) = DatabaseDetail::new(present?, &grant);
+    if let Some(shown) = &mut detail.life.parent {
+        shown.name = parent?.map(|parent| grant.name_of(&parent));
+    }
     Ok(Json(DatabaseDetail { set_aside_at: crashes?.set_aside.map(rfc3339), loss, resident, ..detail }))
 }
 

@@ -130,7 +130,7 @@ impl Gateway {
     }
 
     /// Returns once no compute answers reads of a database that has been deleted.
-    async fn silence(&self, id: DatabaseId, row: Option<Row>) -> Result<()> {
+    pub(super) async fn silence(&self, id: DatabaseId, row: Option<Row>) -> Result<()> {
         let told = self.tell_readers(row.unwrap_or_else(|| Row::tombstone(id, Timestamp::now()))).await;
         told.map_err(|_| {
             Failure::outcome_unknown("the database is deleted, but a replica may not have heard")

@@ -8,6 +8,7 @@ mod changes;
 mod create;
 mod databases;
 mod deletion;
+mod each;
 mod extract;
 mod files;
 mod history;
@@ -16,6 +17,7 @@ mod losses;
 mod nodes;
 mod pace;
 mod platform;
+mod previews;
 mod rebuild;
 mod rename;
 mod set_aside;
@@ -47,6 +49,8 @@ use utoipa::openapi::{self, Content, Object, Ref, ResponseBuilder, Type};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+pub use self::each::take_over_migrations;
+use self::each::{migrations, query};
 pub use self::files::Transfers;
 use self::keyring::{groups, named_tokens, signing_keys};
 pub use self::pace::Pace;
@@ -85,6 +89,14 @@ pub fn router(gateway: Arc<Gateway>) -> anyhow::Result<Router> {
         .routes(routes!(activity::busiest))
         .routes(routes!(history::commit))
         .routes(routes!(history::restore))
+        .routes(routes!(previews::reset))
+        .routes(routes!(previews::set_expiry))
+        .routes(routes!(previews::diff))
+        .routes(routes!(migrations::list_migrations, migrations::start_migration))
+        .routes(routes!(migrations::show_migration))
+        .routes(routes!(migrations::stop_migration))
+        .routes(routes!(migrations::resume_migration))
+        .routes(routes!(query::query_each))
         .routes(routes!(tokens::issue, tokens::revoke))
         .routes(routes!(usage::totals))
         .routes(routes!(usage::hours))

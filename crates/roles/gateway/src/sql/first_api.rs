@@ -56,7 +56,8 @@ fn statement(json: Json) -> Result<Stmt> {
     })
 }
 
-struct Plain(Value);
+/// A value as plain JSON.
+pub struct Plain(pub Value);
 
 impl Serialize for Plain {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {

@@ -11,6 +11,7 @@ mod forward;
 mod http;
 mod mark;
 mod outline;
+mod own;
 mod protobuf;
 mod slow;
 mod socket;
@@ -18,6 +19,7 @@ mod stranded;
 mod translate;
 
 pub use address::Address;
+pub use first_api::Plain;
 pub use forward::trivial_query;
 pub use http::{MIN_POSITION, POSITION, admit, answer, identified, pass_through, relay, respond, streamed};
 pub use slow::TRACES_AT_ONCE;

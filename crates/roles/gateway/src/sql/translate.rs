@@ -12,9 +12,9 @@ use serde::{Deserialize, Serialize};
 use tidewell_core::Position;
 use tidewell_core::activity::RequestId;
 use tidewell_hrana::{
-    Batch, Compact, CursorEntry, CursorRequest, CursorResponse, Manner, PART_BYTES, PipelineRequest,
-    PipelineResponse, Stmt, StmtResult, StreamRequest, StreamResponse, WriteCompact, from_json, json_parts,
-    to_json,
+    Batch, BatchResult, Compact, CursorEntry, CursorRequest, CursorResponse, Manner, PART_BYTES,
+    PipelineRequest, PipelineResponse, Stmt, StmtResult, StreamRequest, StreamResponse, WriteCompact,
+    from_json, json_parts, to_json,
 };
 use tidewell_wire::compute::Endpoint;
 
@@ -177,18 +177,21 @@ impl Translator<'_> {
 
     /// Runs a batch on a stream of its own. Gives the results of the steps that ran, unless any failed.
     pub async fn whole_batch(self, batch: Batch, charge: &mut Charge) -> Result<(Position, Vec<StmtResult>)> {
+        let (position, result) = self.batch(batch, charge).await?;
+        match result.step_errors.into_iter().flatten().next() {
+            Some(error) => Err(Failure::of_statement(error)),
+            None => Ok((position, result.step_results.into_iter().flatten().collect())),
+        }
+    }
+
+    pub async fn batch(self, batch: Batch, charge: &mut Charge) -> Result<(Position, BatchResult)> {
         let pipeline = PipelineRequest {
             baton: None,
             requests: vec![StreamRequest::Batch { batch }, StreamRequest::Close],
         };
         let (position, response) = self.pipeline(pipeline, charge).await?;
         match response.results.into_iter().next().map(|result| result.into_result()) {
-            Some(Ok(StreamResponse::Batch { result })) => {
-                match result.step_errors.into_iter().flatten().next() {
-                    Some(error) => Err(Failure::of_statement(error)),
-                    None => Ok((position, result.step_results.into_iter().flatten().collect())),
-                }
-            }
+            Some(Ok(StreamResponse::Batch { result })) => Ok((position, result)),
             Some(Err(error)) => Err(Failure::of_statement(error)),
             _ => Err(Failure::outcome_unknown("the answer doesn't match the request")),
         }

@@ -31,12 +31,12 @@ async fn a_scoped_token_makes_no_call_beyond_its_scope() {
     );
     for (path, methods) in red.get("openapi.json").await["paths"].as_object().unwrap() {
         let path = path.replace("{name}", "red").replace("{id}", "1");
+        // These name their databases in their bodies. The tests in `each` try the last two.
+        let is_open_to_scopes = path == "/api/v1/databases"
+            || path == "/api/v1/queries"
+            || path.starts_with("/api/v1/migrations");
         for method in methods.as_object().unwrap().keys().map(|method| method.to_uppercase()) {
-            for api in [&sql, &by_prefix, &by_group].into_iter().take(if path == "/api/v1/databases" {
-                1
-            } else {
-                3
-            }) {
+            for api in [&sql, &by_prefix, &by_group].into_iter().take(if is_open_to_scopes { 1 } else { 3 }) {
                 let failure = Api::send(api.request(&method, &path)).await.expect_err(&path);
                 // A group shares its team's names, so its token can find one taken.
                 let is_refused = ["FORBIDDEN", "NAME_TAKEN"].contains(&&*failure.code);

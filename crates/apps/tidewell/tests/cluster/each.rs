@@ -1,0 +1,108 @@
+//! Migrations and queries on each database, from the command line and under scoped tokens.
+
+use serde_json::{Value, json};
+use tidewell_testkit::{Api, Cluster, eventually};
+
+use crate::{fails, start, succeeds};
+
+const TABLES: &str = "CREATE TABLE users (id INTEGER PRIMARY KEY, name); INSERT INTO users VALUES (1, 'ann');
+    CREATE TABLE posts (user REFERENCES users ON DELETE CASCADE); INSERT INTO posts VALUES (1)";
+/// As drizzle-kit writes it, and an editor on Windows saves it.
+const REBUILD: &str = "\u{feff}PRAGMA foreign_keys=OFF;--> statement-breakpoint\r
+CREATE TABLE `__new_users` (id INTEGER PRIMARY KEY, name NOT NULL);--> statement-breakpoint\r
+INSERT INTO `__new_users` SELECT id, name || '!' FROM `users`;--> statement-breakpoint\r
+DROP TABLE `users`;--> statement-breakpoint\r
+ALTER TABLE `__new_users` RENAME TO `users`;--> statement-breakpoint\r
+PRAGMA foreign_keys=ON;";
+
+async fn granted(api: &Api, path: &str, body: Value) -> Api {
+    api.with_token(api.post(path, body).await["token"].as_str().unwrap())
+}
+
+async fn team(cluster: &Cluster, name: &str) -> Api {
+    let team = granted(&cluster.api(), "teams", json!({"name": name})).await;
+    for name in ["t-1", "t-2", "t-3", "other"] {
+        team.post("databases", json!({"name": name, "concurrent_transactions": name == "t-3"})).await;
+        team.database(name).run(TABLES).await;
+    }
+    team
+}
+
+#[tokio::test]
+async fn a_migration_stops_at_a_failure_and_is_resumed() {
+    let (cluster, folder) = (start(&[]).await, tempfile::tempdir().unwrap());
+    let (red, blue) = tokio::join!(team(&cluster, "red"), team(&cluster, "blue"));
+    let each = |words: &[&str]| cluster.command(&[&["each", "--team", "red"], words].concat());
+    let names = async || {
+        let printed = succeeds(&mut each(&["query", "--prefix=", "SELECT name FROM users JOIN posts"])).await;
+        let mut lines = Vec::from_iter(printed.lines());
+        lines.sort_unstable();
+        lines.join(" ").replace('\t', "=")
+    };
+    let file = folder.path().join("0001_names.sql");
+    let migrate = ["migrate", file.to_str().unwrap(), "--prefix", "t-"];
+    std::fs::write(&file, "DROP TABLE posts; DROP TABLE absent").unwrap();
+    fails(&mut each(&migrate), "has stopped").await;
+    assert!(
+        succeeds(&mut each(&["show", "0001_names"]))
+            .await
+            .ends_with("t-1: statement 2: no such table: absent\n")
+    );
+
+    std::fs::write(&file, REBUILD).unwrap();
+    red.database("t-1").run("UPDATE users SET name = NULL").await;
+    fails(each(&migrate).args(["--failures-max", "2"]), "has stopped").await;
+    assert_eq!(names().await, "database=name other=ann t-1=null t-2=ann! t-3=ann!");
+    red.database("t-1").run("UPDATE users SET name = 'bob'").await;
+    succeeds(&mut each(&["resume", "0001_names"])).await;
+    succeeds(&mut each(&migrate)).await;
+    assert_eq!(names().await, "database=name other=ann t-1=bob! t-2=ann! t-3=ann!");
+    assert_eq!(blue.database("t-2").value("SELECT name FROM users").await, "ann");
+
+    std::fs::write(&file, "DROP TABLE posts").unwrap();
+    fails(&mut each(&migrate), "another script").await;
+    fails(&mut each(&["query", "--group=default", "DELETE FROM posts"]), "must be one query").await;
+    fails(&mut each(&["query", "--group=default", "SELECT absent"]), "failed on 4 of").await;
+    fails(&mut each(&["query", "--group=absent", "SELECT 1"]), "no database has").await;
+    let log = red.get("audit").await.to_string();
+    assert!(["/migrations\"", "/resume", "/queries"].iter().all(|path| log.contains(path)), "{log}");
+}
+
+#[tokio::test]
+async fn a_migration_keeps_to_its_tokens_reach_and_ends_with_it() {
+    let cluster = start(&[]).await;
+    let (red, blue) = tokio::join!(team(&cluster, "red"), team(&cluster, "blue"));
+    let scoped = async |prefix| {
+        granted(&red, "tokens", json!({"name": prefix, "access": "manage", "prefix": prefix})).await
+    };
+    let (own, other) = (scoped("t-").await, scoped("other").await);
+    for (api, selection) in [
+        (&own, json!({"prefix": "t"})),
+        (&own, json!({"group": "default"})),
+        (&blue, json!({"prefix": "t-", "team": "red"})),
+    ] {
+        let mut body = selection;
+        body["sql"] = "SELECT 1".into();
+        assert_eq!(api.call("POST", "queries", body.clone()).await.unwrap_err().status, 403);
+        body["name"] = "one".into();
+        assert_eq!(api.call("POST", "migrations", body).await.unwrap_err().status, 403);
+    }
+    // The quota holds up the first database for as long as the test needs.
+    let quota = async |body| cluster.api().call("PUT", "teams/red/quota", body).await.unwrap();
+    red.suspend("t-1").await;
+    quota(json!({"awake": 0})).await;
+    own.post("migrations", json!({"name": "one", "prefix": "t-", "sql": "DELETE FROM posts"})).await;
+    for api in [&other, &blue] {
+        assert_eq!(api.get("migrations").await["migrations"], json!([]));
+        assert_eq!(api.call("POST", "migrations/one/stop", Value::Null).await.unwrap_err().status, 404);
+    }
+    assert_eq!(red.post("migrations/one/stop", Value::Null).await["state"], "stopped");
+    own.post("migrations/one/resume", Value::Null).await;
+    red.call("DELETE", "tokens/t-", Value::Null).await.unwrap();
+    quota(json!({"awake": null})).await;
+    eventually("it stops", async || {
+        red.get("migrations/one").await["reason"] == "the token has been revoked"
+    })
+    .await;
+    assert_eq!(red.database("t-1").value("SELECT count(*) FROM posts").await, 1);
+}

@@ -1,0 +1,177 @@
+//! What a branch for a preview needs: an expiry, a comparison of its schema, and a reset from its parent.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use serde::{Deserialize, Serialize};
+use tidewell_core::{DatabaseId, Timestamp};
+use tidewell_wire::catalog::{Command, Lookup, Refusal};
+use tidewell_wire::row::Row;
+use utoipa::{IntoParams, ToSchema};
+
+use super::Shared;
+use super::databases::DatabaseDetail;
+use super::extract::{Database, Input, Query};
+use super::history::Point;
+use crate::auth::Grant;
+use crate::failure::{Failure, Result};
+use crate::gateway::Gateway;
+use crate::routing::Meant;
+
+const EXPIRES_IN_S_MAX: u64 = 3660 * 24 * 60 * 60;
+const SCHEMA: &str = "SELECT tbl_name, type, name, sql FROM sqlite_schema
+    WHERE sql NOT NULL AND name NOT GLOB 'sqlite_*' AND name != '_tidewell_migrations'";
+
+pub(super) fn expiry(expires_in_s: Option<u64>) -> Result<Option<Timestamp>> {
+    match expires_in_s {
+        None => Ok(None),
+        Some(seconds @ 1..=EXPIRES_IN_S_MAX) => Ok(Some(Timestamp(Timestamp::now().0 + seconds * 1000))),
+        Some(_) => {
+            Err(Failure::bad_request(format_args!("expires_in_s must be from 1 to {EXPIRES_IN_S_MAX}")))
+        }
+    }
+}
+
+impl Gateway {
+    /// The database that a row was branched from, unless that is deleted or out of the caller's reach.
+    pub(super) async fn parent_of(&self, grant: &Grant, row: &Row) -> Result<Option<Row>> {
+        let Some((id, _)) = row.extras.parent else { return Ok(None) };
+        let Some(parent) = self.node.catalog.row(id).await? else { return Ok(None) };
+        // One that is in the trash has lost its name, perhaps to its own reset.
+        let first = |row: &Row| row.extras.replaces.unwrap_or(row.id);
+        let named = self.node.catalog.call(&Lookup(parent.name.clone())).await?;
+        Ok(named.filter(|it| first(it) == first(&parent) && grant.check(&it.name, &it.into()).is_ok()))
+    }
+
+    async fn require_parent(&self, grant: &Grant, row: &Row) -> Result<Row> {
+        let why = match row.extras.parent {
+            Some(_) => "its parent is deleted, or is outside this token's reach",
+            None => "it is no branch, or was made before branches recorded their parents",
+        };
+        let absent = || {
+            Failure::conflict(
+                "NO_PARENT",
+                format_args!("`{}` has no parent to go by: {why}", grant.name_of(row)),
+            )
+        };
+        self.parent_of(grant, row).await?.ok_or_else(absent)
+    }
+
+    async fn reset(self: Arc<Self>, grant: Grant, old: Row) -> Result<Row> {
+        let parent = self.require_parent(&grant, &old).await?;
+        let Row { id, name, team, settings, token_epoch, extras, .. } = old;
+        let mut new =
+            Row { team, settings, token_epoch, ..Row::new(DatabaseId::drawn_at(Timestamp::now()), name) };
+        (new.extras.resets, new.extras.group) = (Some(id), extras.group);
+        self.derive_from(&grant, parent, Point::Now, new, false).await
+    }
+}
+
+/// Make a branch what its parent is now
+///
+/// It keeps its name, tokens, settings and expiry, and gets a new `id`. What it was can be undeleted under another name.
+#[utoipa::path(post, path = "/api/v1/databases/{name}/reset", params(("name" = String, Path)),
+    responses((status = 200, body = DatabaseDetail)))]
+pub async fn reset(
+    State(gateway): Shared,
+    Database { grant, row }: Database,
+) -> Result<Json<DatabaseDetail>> {
+    if row.settings.delete_protection {
+        return Err(Refusal::Protected.into());
+    }
+    let new = gateway.to_the_end(gateway.clone().reset(grant.clone(), row.clone())).await?;
+    gateway.routes.forget_database(&row);
+    let unheard = |_| Failure::outcome_unknown("the branch is reset, but a replica may not have heard");
+    async { gateway.silence(row.id, gateway.node.catalog.row(row.id).await?).await }
+        .await
+        .map_err(unheard)?;
+    Ok(DatabaseDetail::new(new.into(), &grant))
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Expiry {
+    /// From now. Null means never.
+    #[serde(deserialize_with = "Option::deserialize")]
+    #[schema(required)]
+    expires_in_s: Option<u64>,
+}
+
+/// Set when a database is deleted by itself
+#[utoipa::path(put, path = "/api/v1/databases/{name}/expiry", params(("name" = String, Path)),
+    request_body = Expiry, responses((status = 200, body = DatabaseDetail)))]
+pub async fn set_expiry(
+    State(gateway): Shared,
+    Database { grant, row }: Database,
+    Input(Expiry { expires_in_s }): Input<Expiry>,
+) -> Result<Json<DatabaseDetail>> {
+    let command = Command::SetExpiry { database: row.id, version: row.version, at: expiry(expires_in_s)? };
+    let after = gateway.durably(gateway.command(&command)).await?.unwrap_or(row);
+    let present = gateway.glance(after.clone()).await.unwrap_or_else(|_| after.into());
+    Ok(DatabaseDetail::new(present, &grant))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Comparison {
+    /// The database to compare it with. Its parent by default.
+    against: Option<String>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct SchemaDiff {
+    against: String,
+    /// In order of table.
+    changes: Vec<SchemaChange>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct SchemaChange {
+    /// `table`, `index`, `view` or `trigger`.
+    #[serde(rename = "type")]
+    kind: String,
+    name: String,
+    table: String,
+    /// Its SQL in the other database, if that has it.
+    before: Option<String>,
+    /// Its SQL in this one, if this has it.
+    after: Option<String>,
+}
+
+/// List how a database's schema differs from its parent's, or another's
+///
+/// This wakes both.
+#[utoipa::path(get, path = "/api/v1/databases/{name}/diff", params(("name" = String, Path), Comparison),
+    responses((status = 200, body = SchemaDiff)))]
+pub async fn diff(
+    State(gateway): Shared,
+    Database { grant, row }: Database,
+    Query(Comparison { against }): Query<Comparison>,
+) -> Result<Json<SchemaDiff>> {
+    let other = match against {
+        Some(name) => gateway.lookup(&grant, &name, Meant::now()).await?,
+        None => gateway.require_parent(&grant, &row).await?,
+    };
+    let against = grant.name_of(&other);
+    let (before, after) =
+        tokio::try_join!(gateway.read(&grant, other, SCHEMA), gateway.read(&grant, row, SCHEMA))?;
+    let mut objects = BTreeMap::<_, [Option<String>; 2]>::new();
+    for (side, (_, schema, _)) in [&before, &after].into_iter().enumerate() {
+        for object in &schema.rows {
+            let [table, kind, name, sql] =
+                [0, 1, 2, 3].map(|at| object[at].as_text().unwrap_or_default().to_owned());
+            objects.entry((table, kind != "table", kind, name)).or_default()[side] = Some(sql);
+        }
+    }
+    objects.retain(|_, [before, after]| before != after);
+    let describe = |((table, _, kind, name), [before, after]): (_, [_; 2])| SchemaChange {
+        kind,
+        name,
+        table,
+        before,
+        after,
+    };
+    Ok(Json(SchemaDiff { against, changes: objects.into_iter().map(describe).collect() }))
+}
