@@ -91,6 +91,8 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [What one request can make a node hold](what-one-request-can-hold.md)
 - [Holding and resending requests at the gateway](gateway-retries.md)
 - [Vector search](vector-search.md)
+- [Vector clusters, and the slowest cold searches](vector-clusters.md)
+- [The functions that Turso preloads](added-functions.md)
 
 ## The catalog
 

@@ -71,7 +71,7 @@ A search's own statements first ran on rusqlite, which panics on a column's name
 
 ## Clusters were modelled, and not built
 
-Of the true ten nearest, this share lies in the clusters that are read, out of 256, in a NumPy model on 117,000 rows:
+They were [built later](vector-clusters.md). Of the true ten nearest, this share lies in the clusters that are read, out of 256, in a NumPy model on 117,000 rows:
 
 | clusters read | trained centres (share of rows read) | random directions, which need no training |
 | --- | --- | --- |

@@ -22,12 +22,11 @@ VECTOR_BYTES = 384 * 4
 QUERIES = 200
 TABLE = "CREATE TABLE t (id INTEGER PRIMARY KEY, v F32_BLOB(384))"
 INDEX = "CREATE INDEX i ON t (libsql_vector_idx(v))"
+INDEX_WITHOUT_CLUSTERS = "CREATE INDEX i ON t (libsql_vector_idx(v, 'tidewell=1 F32_BLOB(384) cosine'))"
 PUT = "REPLACE INTO t VALUES (?, ?)"
 SEARCH = "SELECT id FROM vector_top_k('i', ?, 10)"
 SCAN = "SELECT id FROM t ORDER BY vector_distance_cos(v, ?) LIMIT 10"
 ROWS_A_COMMIT = 100
-# libSQL's index takes 80 KB a row, and only gets slower as it grows. So it is measured small.
-GRAPH_ROWS = 3000
 
 
 class Vectors:
@@ -114,7 +113,7 @@ def fill(local: Any, vectors: Vectors, rows: int) -> None:
         local.commit()
 
 
-def measure_libsql(folder: Path, vectors: Vectors, table: Any) -> None:
+def measure_libsql(folder: Path, vectors: Vectors, table: Any, graph_rows: int) -> None:
     def ask(local: Any, sql: str, query: bytes) -> None:
         local.execute(sql, (query,)).fetchall()
 
@@ -124,10 +123,10 @@ def measure_libsql(folder: Path, vectors: Vectors, table: Any) -> None:
     graph = libsql.connect(str(folder / "graph.db"))
     graph.executescript(f"PRAGMA synchronous = OFF; PRAGMA cache_size = -4000000; {TABLE}; {INDEX}")
     print(
-        f"libSQL's inserts a second, up to {GRAPH_ROWS} rows: {GRAPH_ROWS / seconds(fill, graph, vectors, GRAPH_ROWS):.0f}"
+        f"libSQL's inserts a second, up to {graph_rows} rows: {graph_rows / seconds(fill, graph, vectors, graph_rows):.0f}"
     )
     report(
-        f"libSQL's index at {GRAPH_ROWS} rows",
+        f"libSQL's index at {graph_rows} rows",
         (seconds(ask, graph, SEARCH, query) for query in vectors.queries),
     )
 
@@ -150,6 +149,8 @@ def main() -> None:
     parser.add_argument("vectors", type=Path)
     parser.add_argument("--rows", type=int, default=100_000)
     parser.add_argument("--cold", type=int, default=QUERIES, help="how many cold queries")
+    parser.add_argument("--graph-rows", type=int, default=3000, help="in libSQL's index, at 84 KB each")
+    parser.add_argument("--no-clusters", action="store_true", help="as if the index had grown from empty")
     steps = ["libsql", "warm", "cold", "recall", "replace"]
     parser.add_argument("--steps", nargs="+", choices=steps, default=steps)
     options = parser.parse_args()
@@ -162,11 +163,12 @@ def main() -> None:
         table.executescript(f"PRAGMA synchronous = OFF; {TABLE}")
         fill(table, vectors, rows)
         if "libsql" in options.steps:
-            measure_libsql(Path(scratch), vectors, table)
+            measure_libsql(Path(scratch), vectors, table, options.graph_rows)
         table.close()
         with path.open("rb") as file:
             database.call("PUT", f"/api/v1/databases/{database.name}/file", file)
-    print(f"{rows} rows in {database.name}, indexed in {seconds(database.run, (INDEX,)):.1f} s", flush=True)
+    index = INDEX_WITHOUT_CLUSTERS if options.no_clusters else INDEX
+    print(f"{rows} rows in {database.name}, indexed in {seconds(database.run, (index,)):.1f} s", flush=True)
 
     if "warm" in options.steps:
         for name in ["a query's first time", "warm"]:

@@ -5,7 +5,7 @@
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
-use tidewell_vector::{Layout, Rows, Search, Vector};
+use tidewell_vector::{Error, Layout, Rows, Sample, Search, Vector};
 
 const QUERIES: usize = 200;
 const NEAREST: usize = 10;
@@ -42,11 +42,21 @@ fn main() {
     let (rows, queries) = all.split_at(all.len() - QUERIES);
 
     let started = Instant::now();
-    let codes: Vec<u8> = rows.iter().flat_map(|row| layout.code(row).expect("it fits")).collect();
-    println!("a code: {} bytes, {:.1?}", codes.len() / rows.len(), started.elapsed() / rows.len() as u32);
+    let format = Sample::new(layout).map_or(layout.into(), |mut sample| {
+        rows.iter().try_for_each(|row| sample.offer(|| Ok::<_, Error>(row.clone()))).expect("they fit");
+        let Ok(format) = sample.choose(|| Ok::<_, Infallible>(()));
+        format
+    });
+    println!("'{:.40}' was chosen in {:.1?}", format.to_option(), started.elapsed());
+    let started = Instant::now();
+    let mut entries: Vec<_> = rows.iter().map(|row| format.entry(row).expect("it fits")).zip(0..).collect();
+    println!("an entry: {} bytes, {:.1?}", entries[0].0.len(), started.elapsed() / rows.len() as u32);
+    entries.sort();
+    let codes: Vec<u8> = entries.iter().flat_map(|entry| &entry.0).copied().collect();
+    let codes: Vec<_> = codes.chunks(entries[0].0.len()).collect();
 
     let (mut exact_time, mut search_time, mut found) = (Duration::MAX, Duration::MAX, 0);
-    let mut counts = [const { Vec::new() }; 3];
+    let mut counts = [const { Vec::new() }; 4];
     for query in queries {
         let started = Instant::now();
         let mut distances: Vec<_> =
@@ -54,9 +64,11 @@ fn main() {
         exact_time = exact_time.min(started.elapsed());
 
         let started = Instant::now();
-        let mut search = Search::new(layout, query, NEAREST).expect("it fits");
-        for (key, code) in codes.chunks(codes.len() / rows.len()).enumerate() {
-            search.offer(code, || Some(key)).expect("it is a code");
+        let mut search = Search::new(&format, query, NEAREST).expect("it fits");
+        let mut passes = 0;
+        while passes == 0 || search.go_on() {
+            passes += 1;
+            search.offer(&codes, |at| Some(entries[at].1)).expect("they are entries");
         }
         let mut known = Known { distances: &distances, batches: 0, fetched: 0, read: 0 };
         let Ok(nearest) = search.shortlist().nearest(&mut known);
@@ -64,7 +76,7 @@ fn main() {
 
         counts
             .iter_mut()
-            .zip([known.batches, known.fetched, known.read])
+            .zip([known.batches, known.fetched, known.read, passes])
             .for_each(|(all, one)| all.push(one));
         let given: Vec<_> = nearest.iter().map(|key| distances[*key]).collect();
         let bar = *distances.select_nth_unstable_by(NEAREST - 1, f32::total_cmp).1;
@@ -73,7 +85,7 @@ fn main() {
     println!("recall of {NEAREST} in {} rows: {:.4}", rows.len(), found as f64 / (QUERIES * NEAREST) as f64);
     println!("the quickest exact scan: {exact_time:.1?}; the quickest search: {search_time:.1?}");
     println!("searches of more than one batch: {}", counts[0].iter().filter(|batches| **batches > 1).count());
-    for (name, mut all) in ["batches", "rows fetched", "rows read"].into_iter().zip(counts) {
+    for (name, mut all) in ["batches", "rows fetched", "rows read", "passes"].into_iter().zip(counts) {
         all.sort();
         println!(
             "{name}: p50 {}, p90 {}, p99 {}",

@@ -1,4 +1,4 @@
-//! An index's entry for one vector: its rotated coordinates, in a bit or two each. This is a stored format.
+//! The code of one vector: its rotated coordinates, in a bit or two each. This is a stored format.
 //!
 //! ```text
 //! | format: u8 = 1 | signs | refinements, up to 1,024 dimensions | stretch: u16 | length: f32, only for L2 |
@@ -10,10 +10,10 @@
 //! without its centres, since a code may depend on nothing but its own row.
 
 use crate::encoding::bits;
-use crate::layout::FORMAT;
 use crate::rotation::{Rotated, WORD_BITS, rotate};
 use crate::{Error, Layout, Metric, Vector};
 
+const FORMAT: u8 = 1;
 const STRETCH_UNIT: f32 = 4096.0;
 /// With more, the signs alone estimate about as well as both bits do at 384.
 const REFINED_DIMENSIONS_MAX: usize = 1024;
@@ -28,7 +28,7 @@ pub(crate) struct Code<'a> {
 }
 
 impl Layout {
-    pub fn code(self, vector: &Vector<'_>) -> Result<Vec<u8>, Error> {
+    pub(crate) fn code(self, vector: &Vector<'_>) -> Result<Vec<u8>, Error> {
         self.check(vector, "insert")?;
         let Rotated { direction, length } = rotate(vector);
         let mut code = vec![FORMAT];
@@ -65,7 +65,7 @@ impl Layout {
     }
 
     /// `None` if it isn't one of this layout's.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn read(self, code: &[u8]) -> Option<Code<'_>> {
         let (planes, rest) =
             code.strip_prefix(&[FORMAT])?.split_at_checked(8 * self.planes() * self.words())?;
@@ -83,12 +83,12 @@ impl Layout {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Kind;
+    use crate::{Format, Kind};
 
     fn hex(option: &str, values: &[f64]) -> String {
-        let layout = Layout::from_option(option).unwrap();
-        assert_eq!(layout.to_option(), option);
-        let code = layout.code(&Vector::encode(layout.kind, values, false)).unwrap();
+        let format = Format::from_option(option).unwrap();
+        assert_eq!(format.to_option(), option);
+        let code = format.entry(&Vector::encode(format.layout.kind, values, false)).unwrap();
         code.iter().map(|byte| format!("{byte:02x}")).collect()
     }
 
@@ -125,8 +125,8 @@ mod tests {
 
     #[test]
     fn a_later_format_is_refused_by_name() {
-        let Error(message) = Layout::from_option("tidewell=2 F32_BLOB(3) cosine").unwrap_err();
-        assert!(message.contains("doesn't know the format 'tidewell=2"), "{message}");
+        let Error(message) = Format::from_option("tidewell=3 F32_BLOB(3) cosine").err().unwrap();
+        assert!(message.contains("doesn't know the format 'tidewell=3"), "{message}");
         let layout = Layout { kind: Kind::F32, dimensions: 3, metric: Metric::Cosine };
         assert!(layout.read(&[1; 19]).is_some() && layout.read(&[2; 19]).is_none());
     }

@@ -4,6 +4,8 @@
 //! as a code is of one or two, so their product takes a few counts of differing bits. The cosine that follows is right on
 //! average, and its error is close to normal, with a deviation that the code gives: about 0.02 at 384 dimensions.
 
+use std::array::from_fn;
+
 use multiversion::multiversion;
 
 use crate::code::Code;
@@ -19,10 +21,29 @@ const SIGNS_STRETCH: f32 = 1.2533;
 /// Signs alone rule a row out only if it would take an error of this many deviations to bring it in.
 const SIGNS_DOUBT: f32 = 3.5;
 
+/// The words in the widest register.
+const LANES: usize = 8;
+
+/// Some words of each of the four corners.
+type Block = [[u64; LANES]; PLANES];
+
+/// Calls a function with the remainder of a count of words for its constant.
+macro_rules! with_tail {
+    ($words:expr, $function:ident $arguments:tt) => {
+        with_tail!($words, $function $arguments, 0 1 2 3 4 5 6 7)
+    };
+    ($words:expr, $function:ident $arguments:tt, $($tail:literal)*) => {
+        match $words % LANES {
+            $($tail => $function::<$tail> $arguments,)*
+            _ => unreachable!(),
+        }
+    };
+}
+
 pub(crate) struct Estimator {
     layout: Layout,
-    /// For each word of a code, that word of each of the four corners.
-    planes: Vec<[u64; PLANES]>,
+    /// The last is filled up with zeros.
+    planes: Vec<Block>,
     /// Its product with a corner that agrees with all four, and what each weighted difference takes from that.
     product_max: f32,
     product_step: f32,
@@ -55,12 +76,13 @@ impl Estimator {
         let step = 1.0 / direction.iter().fold(f32::MIN_POSITIVE, |sum, it| sum + steps(it) * it);
         let step = if has_direction { step } else { 0.0 };
         let rounding = |value: &f32| steps(value) * step - value;
-        let planes = |word: &[f32]| {
-            std::array::from_fn(|plane| bits(word.iter().map(|it| level(*it) >> plane & 1 == 1)))
+        let planes = |block: &[f32]| {
+            let word = |lane| block.chunks(WORD_BITS).nth(lane).unwrap_or_default();
+            from_fn(|plane| from_fn(|lane| bits(word(lane).iter().map(|it| level(*it) >> plane & 1 == 1))))
         };
         Self {
             layout,
-            planes: direction.chunks(WORD_BITS).map(planes).collect(),
+            planes: direction.chunks(LANES * WORD_BITS).map(planes).collect(),
             product_max: 7.5 * step * count.sqrt(),
             product_step: step / count.sqrt(),
             variance_a_stretch: 1.0 / (count - 1.0),
@@ -71,18 +93,25 @@ impl Estimator {
         }
     }
 
-    #[inline]
+    #[inline(always)]
+    fn product_for(&self, differences: u32) -> f32 {
+        self.product_max - self.product_step * differences as f32
+    }
+
     fn product(&self, corner: &[[u8; 8]]) -> f32 {
-        self.product_max - self.product_step * weighted_differences(corner, &self.planes) as f32
+        self.product_for(weighted_differences(corner, &self.planes))
     }
 
     /// The lowest rank that a row could have, by its signs alone. That rules out most rows at half the cost.
-    #[inline]
-    pub fn rough_rank(&self, Code { signs, stretch, length, .. }: Code<'_>) -> f64 {
-        self.rank_with(
-            Estimate { cosine: self.product(signs) * SIGNS_STRETCH, stretch, length },
-            self.signs_error,
-        )
+    #[inline(always)]
+    fn rough_rank(&self, Code { stretch, length, .. }: Code<'_>, differences: u32) -> f64 {
+        let cosine = self.product_for(differences) * SIGNS_STRETCH;
+        self.rank_with(Estimate { cosine, stretch, length }, self.signs_error)
+    }
+
+    /// How many entries in a row have this prefix and then a code that can't beat the bar. That is most of a search's work.
+    pub fn ruled_out(&self, entries: &[&[u8]], prefix: Option<[u8; 2]>, bar: f64) -> usize {
+        ruled_out(self, entries, prefix, bar)
     }
 
     pub fn estimate(&self, Code { signs, refinements, stretch, length }: Code<'_>) -> Estimate {
@@ -111,7 +140,7 @@ impl Estimator {
             .sqrt()
     }
 
-    #[inline]
+    #[inline(always)]
     fn rank_with(&self, Estimate { cosine, stretch, length }: Estimate, error: f32) -> f64 {
         let cosine = f64::from(cosine + error);
         match self.layout.metric {
@@ -138,15 +167,54 @@ impl Estimator {
 }
 
 #[multiversion(targets("x86_64+avx512f+avx512vl+avx512vpopcntdq", "x86_64+avx2+popcnt", "x86_64+popcnt"))]
-fn weighted_differences(words: &[[u8; 8]], planes: &[[u64; PLANES]]) -> u32 {
-    let mut counts = [0; PLANES];
-    for (word, planes) in words.iter().zip(planes) {
-        let word = u64::from_le_bytes(*word);
-        for (count, plane) in counts.iter_mut().zip(planes) {
-            *count += u64::from((word ^ plane).count_ones());
+fn weighted_differences(words: &[[u8; 8]], planes: &[Block]) -> u32 {
+    with_tail!(words.len(), differences_with_tail(words, planes))
+}
+
+#[multiversion(targets("x86_64+avx512f+avx512vl+avx512vpopcntdq", "x86_64+avx2+popcnt", "x86_64+popcnt"))]
+fn ruled_out(estimator: &Estimator, entries: &[&[u8]], prefix: Option<[u8; 2]>, bar: f64) -> usize {
+    #[inline(always)]
+    fn count<const TAIL: usize>(
+        estimator: &Estimator,
+        entries: &[&[u8]],
+        prefix: Option<[u8; 2]>,
+        bar: f64,
+    ) -> usize {
+        for (at, entry) in entries.iter().enumerate() {
+            let code = prefix.map_or(Some(*entry), |prefix| entry.strip_prefix(&prefix));
+            let Some(code) = code.and_then(|code| estimator.layout.read(code)) else { return at };
+            if estimator.rough_rank(code, differences_with_tail::<TAIL>(code.signs, &estimator.planes)) < bar
+            {
+                return at;
+            }
+        }
+        entries.len()
+    }
+    with_tail!(estimator.layout.words(), count(estimator, entries, prefix, bar))
+}
+
+/// `TAIL` is how many words follow the whole blocks. With that known, no loop is left in a block's work.
+#[inline(always)]
+fn differences_with_tail<const TAIL: usize>(words: &[[u8; 8]], planes: &[Block]) -> u32 {
+    #[inline(always)]
+    fn add(sums: &mut [u64; LANES], words: &[[u8; 8]; LANES], planes: &Block) {
+        for (weight, plane) in planes.iter().enumerate() {
+            for lane in 0..LANES {
+                sums[lane] +=
+                    u64::from((u64::from_le_bytes(words[lane]) ^ plane[lane]).count_ones()) << weight;
+            }
         }
     }
-    (counts[0] + 2 * counts[1] + 4 * counts[2] + 8 * counts[3]) as u32
+    let ((blocks, tail), mut sums) = (words.as_chunks(), [0; LANES]);
+    for (words, planes) in blocks.iter().zip(planes) {
+        add(&mut sums, words, planes);
+    }
+    if TAIL > 0 {
+        let mut words = [[0; 8]; LANES];
+        words[..TAIL].copy_from_slice(tail);
+        add(&mut sums, &words, &planes[blocks.len()]);
+    }
+    sums.iter().sum::<u64>() as u32
 }
 
 #[cfg(test)]

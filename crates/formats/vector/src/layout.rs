@@ -1,14 +1,7 @@
-//! What an index's entries depend on, and the option that records it in the index's definition.
-//!
-//! SQLite computes an entry again in order to delete it, and hands the function nothing but its arguments. So the
-//! definition must name the format, the column's type and the metric: `'tidewell=1 F32_BLOB(384) cosine'`. A later
-//! format takes another number and may add words of its own, while indexes that say 1 keep these codes for good.
+//! The type and the metric of an index's vectors, from its column and libSQL's options.
 
 use crate::text::number;
 use crate::{DIMENSIONS_MAX, Error, Kind, Metric, Vector, refuse};
-
-const OPTION_START: &str = "tidewell=";
-pub(crate) const FORMAT: u8 = 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Layout {
@@ -35,26 +28,6 @@ impl Layout {
         Ok(Self { kind, dimensions, metric })
     }
 
-    pub fn is_own_option(option: &str) -> bool {
-        option.starts_with(OPTION_START)
-    }
-
-    pub fn to_option(self) -> String {
-        format!("{OPTION_START}{FORMAT} {}({}) {}", self.kind.names()[0], self.dimensions, self.metric.name())
-    }
-
-    pub fn from_option(option: &str) -> Result<Self, Error> {
-        let read = || {
-            let (format, rest) = option.strip_prefix(OPTION_START)?.split_once(' ')?;
-            let (declared, metric) = rest.split_once(' ').filter(|_| format.parse() == Ok(FORMAT))?;
-            let (kind, dimensions) = column_type(declared).ok()?;
-            Some(Self { kind, dimensions, metric: metric_named(metric)? })
-        };
-        read().ok_or_else(|| {
-            Error(format!("vector index: this release doesn't know the format '{option:.100}'"))
-        })
-    }
-
     /// `action` is for the message.
     pub(crate) fn check(self, vector: &Vector<'_>, action: &str) -> Result<(), Error> {
         if vector.dimensions != self.dimensions {
@@ -72,7 +45,7 @@ impl Layout {
     }
 }
 
-fn column_type(declared: &str) -> Result<(Kind, usize), &'static str> {
+pub(crate) fn column_type(declared: &str) -> Result<(Kind, usize), &'static str> {
     const UNEXPECTED: &str = "unexpected vector column type";
     let (name, rest) = declared.split_once('(').ok_or(UNEXPECTED)?;
     let is_named = |kind: &Kind| kind.names().iter().any(|known| known.eq_ignore_ascii_case(name.trim()));
@@ -89,7 +62,7 @@ fn column_type(declared: &str) -> Result<(Kind, usize), &'static str> {
 }
 
 /// libSQL takes any start of a word, so that `cos` is in use.
-fn metric_named(start: &str) -> Option<Metric> {
+pub(crate) fn metric_named(start: &str) -> Option<Metric> {
     [Metric::Cosine, Metric::L2].into_iter().find(|metric| metric.name().starts_with(start))
 }
 

@@ -40,13 +40,17 @@ pub fn rotate(vector: &Vector<'_>) -> Rotated {
     Rotated { direction: Some(now), length: length as f32 }
 }
 
-/// By the bits of SplitMix64.
+/// SplitMix64.
+pub fn split_mix(seed: &mut u64) -> u64 {
+    *seed = seed.wrapping_add(0x9e37_79b9_7f4a_7c15);
+    let mixed = (*seed ^ *seed >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let mixed = (mixed ^ mixed >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    mixed ^ mixed >> 31
+}
+
 fn flip_signs(values: &mut [f32], seed: &mut u64) {
     for word in values.as_chunks_mut::<WORD_BITS>().0 {
-        *seed = seed.wrapping_add(0x9e37_79b9_7f4a_7c15);
-        let mixed = (*seed ^ *seed >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-        let mixed = (mixed ^ mixed >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
-        let signs = mixed ^ mixed >> 31;
+        let signs = split_mix(seed);
         for (at, value) in word.iter_mut().enumerate() {
             *value = f32::from_bits(value.to_bits() ^ ((signs >> at) as u32) << 31);
         }

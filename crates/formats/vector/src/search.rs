@@ -1,4 +1,4 @@
-//! Finds the rows nearest to a query: ranks every code, then reads rows until no other is likely to be nearer.
+//! Finds the rows nearest to a query: ranks the codes, in one pass or two, then reads rows until no other is likely to be nearer.
 //!
 //! How many rows that takes depends on the data. Where codes tell rows apart badly, as when all lie in one small cap, a
 //! search reads more of them, and stays as right. Its answer depends only on the entries and their order.
@@ -6,16 +6,18 @@
 use std::cmp::{Ordering, Reverse};
 use std::collections::BinaryHeap;
 
-use crate::code::Code;
 use crate::estimate::{Estimate, Estimator};
-use crate::{Error, Layout, Vector};
+use crate::passes::Passes;
+use crate::{Error, Format, Layout, Vector};
 
 /// A row is read if an error of this many deviations would put it among the nearest. See journal/vector-search.md.
 const DOUBT: f32 = 1.8;
 /// No estimate is taken to flatter its row by more. It is wide because the best of a million are mostly the luckiest.
 const LUCK: f32 = 5.0;
 /// The luck that the first batch of rows allows for. A second batch would cost a cold search another trip to the store.
-const USUAL_LUCK: f32 = 1.6;
+const USUAL_LUCK: f32 = 0.6;
+/// This many rows may be left out to save a batch. Each has about one chance in twenty of being among the nearest.
+const LONG_SHOTS_MAX: usize = 10;
 /// An index of no more entries has all its rows read, and so is exact.
 const EXACT_ENTRIES_MAX: usize = 256;
 const BATCH_ROWS_MAX: usize = 1024;
@@ -46,6 +48,8 @@ struct Lowest<T> {
 pub struct Search<K> {
     layout: Layout,
     estimator: Estimator,
+    /// Absent if the index has no clusters.
+    passes: Option<Passes>,
     entries: usize,
     /// The ranks that the best rows have at worst, and so the one that a candidate must be able to beat.
     worst: Lowest<Estimate>,
@@ -58,36 +62,73 @@ pub struct Shortlist<K> {
     estimator: Estimator,
     count: usize,
     candidates: BinaryHeap<Reverse<Ranked<K>>>,
-    /// The rank that the last of the nearest is expected to have.
     expected_bar: f64,
 }
 
 impl<K> Search<K> {
-    pub fn new(layout: Layout, query: &Vector<'_>, count: usize) -> Result<Self, Error> {
+    pub fn new(format: &Format, query: &Vector<'_>, count: usize) -> Result<Self, Error> {
+        let layout = format.layout;
         layout.check(query, "search")?;
+        let passes = match &format.clusters {
+            Some(clusters) => {
+                Some(Passes::new(clusters, layout.read(&layout.code(query)?).expect("it was just made")))
+            }
+            None => None,
+        };
         let (estimator, worst) = (Estimator::new(layout, query), Lowest::new(count));
-        Ok(Self { layout, estimator, entries: 0, bar: worst.bar(), worst, candidates: Vec::new() })
+        Ok(Self { layout, estimator, passes, entries: 0, bar: worst.bar(), worst, candidates: Vec::new() })
     }
 
-    /// Takes the index's next entry. `None` if that is no code of this layout, or if `key` gives none.
+    /// The first cluster from this one on that the pass reads. Without clusters, it reads whatever entries begin with.
     #[inline]
-    pub fn offer(&mut self, code: &[u8], key: impl FnOnce() -> Option<K>) -> Option<()> {
-        let code = self.layout.read(code)?;
-        self.entries += 1;
-        if self.is_worth_keeping(self.estimator.rough_rank(code)) {
-            return self.consider(code, key);
+    pub fn next_wanted(&self, cluster: u16) -> Option<u16> {
+        self.passes.as_ref().map_or(Some(cluster), |passes| passes.next_wanted(cluster))
+    }
+
+    /// Ends a pass, and gives whether another has begun.
+    pub fn go_on(&mut self) -> bool {
+        let cosine = 1.0 - if self.worst.bar().is_finite() { self.expected_bar() } else { f64::INFINITY };
+        self.passes.as_mut().is_some_and(|passes| passes.go_on(self.entries, cosine))
+    }
+
+    /// The rank that the last of the nearest is expected to have.
+    fn expected_bar(&self) -> f64 {
+        let likely = self.worst.kept.iter().map(|best| self.estimator.rank(best.item, -USUAL_LUCK));
+        likely.fold(f64::NEG_INFINITY, f64::max)
+    }
+
+    /// Takes the index's next entries, but for those that are no part of this pass. `key` takes a place among them.
+    /// `None` if one is no entry of this format, or has no key.
+    pub fn offer(&mut self, entries: &[&[u8]], mut key: impl FnMut(usize) -> Option<K>) -> Option<()> {
+        let mut at = 0;
+        while let Some(entry) = entries.get(at) {
+            let start = *entry.first_chunk()?;
+            let (cluster, prefix) = (u16::from_be_bytes(start), self.passes.is_some().then_some(start));
+            if self.next_wanted(cluster) != Some(cluster) {
+                at += 1;
+                continue;
+            }
+            if self.entries >= self.worst.count.max(EXACT_ENTRIES_MAX) {
+                let passed = self.estimator.ruled_out(&entries[at..], prefix, self.bar);
+                (at, self.entries) = (at + passed, self.entries + passed);
+            }
+            if let Some(code) =
+                entries.get(at).and_then(|it| it.strip_prefix(prefix.as_slice().as_flattened()))
+            {
+                self.entries += 1;
+                self.consider(code, || key(at))?;
+                at += 1;
+            }
         }
         Some(())
     }
 
-    #[inline]
     fn is_worth_keeping(&self, rank: f64) -> bool {
         rank < self.bar || self.entries <= self.worst.count.max(EXACT_ENTRIES_MAX)
     }
 
-    #[inline(never)]
-    fn consider(&mut self, code: Code<'_>, key: impl FnOnce() -> Option<K>) -> Option<()> {
-        let estimate = self.estimator.estimate(code);
+    fn consider(&mut self, code: &[u8], key: impl FnOnce() -> Option<K>) -> Option<()> {
+        let estimate = self.estimator.estimate(self.layout.read(code)?);
         let (rank, place) = (self.estimator.rank(estimate, DOUBT), self.entries);
         if self.is_worth_keeping(rank) {
             self.candidates.push(Reverse(Ranked { rank, place, item: key()? }));
@@ -103,22 +144,34 @@ impl<K> Search<K> {
         self.candidates.capacity() * size_of::<Ranked<K>>() + self.worst.kept.len() * for_each_wanted
     }
 
+    pub fn keys(&self) -> impl Iterator<Item = &K> {
+        self.candidates.iter().map(|candidate| &candidate.0.item)
+    }
+
     pub fn shortlist(self) -> Shortlist<K> {
+        let expected_bar = self.expected_bar();
         let Self { estimator, worst, mut candidates, .. } = self;
         if self.entries <= EXACT_ENTRIES_MAX {
             candidates.iter_mut().for_each(|candidate| candidate.0.rank = f64::NEG_INFINITY);
         }
-        let likely = worst.kept.iter().map(|best| estimator.rank(best.item, -USUAL_LUCK));
-        let expected_bar = likely.fold(f64::NEG_INFINITY, f64::max);
         Shortlist { estimator, count: worst.count, candidates: candidates.into(), expected_bar }
     }
 }
 
 impl<K> Shortlist<K> {
+    fn is_worth_a_batch(&self, nearest: &Lowest<K>) -> bool {
+        let Some(Reverse(next)) = self.candidates.peek().filter(|next| nearest.may_take(next.0.rank)) else {
+            return false;
+        };
+        let mut hopeful = self.candidates.iter().filter(|other| nearest.may_take(other.0.rank));
+        let is_needed = nearest.bar() == f64::INFINITY || next.rank < self.expected_bar;
+        is_needed || hopeful.nth(LONG_SHOTS_MAX.min(self.count)).is_some()
+    }
+
     /// Nearest first.
     pub fn nearest<R: Rows<K>>(mut self, rows: &mut R) -> Result<Vec<K>, R::Error> {
         let (mut nearest, mut bar) = (Lowest::new(self.count), self.expected_bar);
-        while self.candidates.peek().is_some_and(|next| nearest.may_take(next.0.rank)) {
+        while self.is_worth_a_batch(&nearest) {
             let mut batch = Vec::new();
             while batch.len() < BATCH_ROWS_MAX
                 && let Some(next) = self.candidates.peek()

@@ -13,8 +13,7 @@ use crate::{api, play};
 const DIMENSIONS: usize = 16;
 /// An index of no more is exact.
 const ROWS: usize = 256;
-const SCHEMA: &str = "CREATE TABLE t (id INTEGER PRIMARY KEY, pad DEFAULT (zeroblob(2000)), v F32_BLOB(16));
-    CREATE INDEX near ON t (libsql_vector_idx(v))";
+const TABLE: &str = "CREATE TABLE t (id INTEGER PRIMARY KEY, pad DEFAULT (zeroblob(2000)), v F32_BLOB(16))";
 
 fn draw(random: &mut Rng) -> String {
     format!("vector('{:.3?}')", [(); DIMENSIONS].map(|()| random.f32() - 0.5))
@@ -44,12 +43,29 @@ async fn search(database: &Database, query: &str) -> Option<Value> {
 
 #[test]
 fn a_search_agrees_with_a_scan_through_faults() {
-    play(async |scene| {
+    search_through_faults(|| "v".into());
+}
+
+/// So few rows get clusters only from a statement that has its own.
+#[test]
+fn so_does_a_search_of_clusters() {
+    search_through_faults(|| {
+        let mut random = Rng::with_seed(2);
+        let centres: String = (0..5466).map(|_| random.alphanumeric()).collect();
+        format!("v, 'tidewell=2 F32_BLOB(16) cosine {centres}A'")
+    });
+}
+
+fn search_through_faults(arguments: fn() -> String) {
+    play(async move |scene| {
+        let index = format!("CREATE INDEX near ON t (libsql_vector_idx({}))", arguments());
         let random = &mut Rng::with_seed(1);
         let api = api(&scene.lab, 1);
         let (lab, notes, query) = (&scene.lab, api.create("notes").await, draw(random));
         let rows: Vec<_> = (0..ROWS).map(|id| format!("({id}, {})", draw(random))).collect();
-        notes.run(&format!("{SCHEMA}; INSERT INTO t (id, v) VALUES {}", rows.join(", "))).await;
+        notes.run(&format!("{TABLE}; {index}; INSERT INTO t (id, v) VALUES {}", rows.join(", "))).await;
+        let stored = notes.value("SELECT sql FROM sqlite_schema WHERE name = 'near'").await;
+        assert!(stored.as_str().unwrap().contains(&arguments()));
         let at_first = search(&notes, &query).await.unwrap();
         api.post("databases", json!({"name": "then", "from": {"database": "notes"}, "history_ms": 3600000}))
             .await;

@@ -8,13 +8,13 @@ use super::cursor::{CHUNK_BYTES, Cursor};
 use super::replay::stale;
 use super::room::{Room, too_large};
 use super::transcript::Answer;
-use super::{alter, forgotten, rebuild};
-use crate::Database;
+use super::{alter, forgotten, rebuild, schema};
 use crate::connection::{Connection, Prepared};
 use crate::ffi::{SqliteError, fiber, sys};
 use crate::rowids::{Draw, Lease, Numbering, Plan, Reserved};
 use crate::sql::{self, Kind, Mode, only_statement};
 use crate::state::Counters;
+use crate::{Database, vector};
 
 /// One try at a statement, on one snapshot.
 pub(super) struct Run<'a, 'b> {
@@ -72,6 +72,13 @@ impl Run<'_, '_> {
         }
         let was_autocommit = connection.handle().is_autocommit();
         let mut prepared = connection.prepared(text, kind)?;
+        if kind == Kind::Other
+            && let sql = only_statement(text)?
+            && let Some(sql) =
+                vector::fit_to_rows(connection, sql, || schema::may_read_for_new_tree(connection, sql))?
+        {
+            prepared = connection.prepared(&sql, kind)?;
+        }
         let has_keys = matches!(kind, Kind::Query | Kind::Insert | Kind::UpdateOrDelete);
         if has_keys && connection.file().expects_misses() {
             let routes = connection.aside(|| Ok(prepared.routes(connection, text, stmt)));

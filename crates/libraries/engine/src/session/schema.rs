@@ -63,6 +63,16 @@ pub(super) fn lock(connection: &Connection) -> Result<(), Error> {
     edit(connection, "UPDATE main.sqlite_schema SET sql = sql WHERE 0", &[])
 }
 
+/// Whether the statement would create a tree in the main schema. If so, reading first won't make it fail as busy.
+pub(super) fn may_read_for_new_tree(connection: &Connection, sql: &str) -> Result<bool, Error> {
+    let creates =
+        connection.has_instruction(sql, |name, [schema, _]| name == "CreateBtree" && schema == 0)?;
+    if creates && !connection.handle().is_autocommit() {
+        lock(connection)?;
+    }
+    Ok(creates)
+}
+
 /// Replaces the `CREATE` statement in one row of `sqlite_schema`, and nothing else.
 pub(super) fn replace(connection: &Connection, rowid: &Value, sql: &str) -> Result<(), Error> {
     let next = version(connection)?.wrapping_add(1);

@@ -3,12 +3,14 @@
 use std::borrow::Cow;
 use std::ops::Range;
 
-use tidewell_vector::Layout;
+use tidewell_hrana::Error;
+use tidewell_vector::{Format, Layout, Sample};
 
-use super::refusal;
-use crate::ffi::vector::Nested;
+use super::{go_on, refusal};
+use crate::connection::Connection;
+use crate::ffi::vector::{Charge, Nested, vector_of};
 use crate::ffi::{Handle, SqliteError};
-use crate::sql::{TableName, Token, tokens};
+use crate::sql::{TableName, Token, quoted, tokens};
 
 pub const FUNCTION: &str = "libsql_vector_idx";
 
@@ -65,7 +67,7 @@ impl<'a> VectorIndex<'a> {
     }
 
     pub(super) fn own_option(&self) -> Option<String> {
-        self.options.last().map(Token::name).filter(|option| Layout::is_own_option(option))
+        self.options.last().map(Token::name).filter(|option| Format::is_option(option))
     }
 
     /// The statement without that option, as libSQL takes it.
@@ -77,13 +79,22 @@ impl<'a> VectorIndex<'a> {
         &self.sql[self.term.clone()]
     }
 
-    /// The `WHERE` clause, or nothing. It may end in a comment.
-    pub(super) fn condition(&self) -> &str {
-        &self.sql[self.term.end + 1..]
+    /// What a row must meet to be in it.
+    pub(super) fn condition(&self) -> String {
+        let rest = &self.sql[self.term.end + 1..];
+        let mut words = tokens(rest).take_while(|token| !token.is(";"));
+        words
+            .next()
+            .zip(words.last())
+            .map_or("1".into(), |(first, last)| format!("({})", &rest[first.end()..last.end()]))
+    }
+
+    fn in_format(&self, format: &Format) -> String {
+        self.ending_with(Some(&format!("'{}'", format.to_option())))
     }
 
     fn libsqls_options(&self) -> impl Iterator<Item = &Token<'a>> {
-        self.options.iter().filter(|option| !Layout::is_own_option(&option.name()))
+        self.options.iter().filter(|option| !Format::is_option(&option.name()))
     }
 
     fn ending_with(&self, last: Option<&str>) -> String {
@@ -129,19 +140,52 @@ fn arguments<'a>(mut terms: &[Token<'a>]) -> Result<(Token<'a>, Vec<Token<'a>>),
     Ok((*column, arguments.map(option).collect::<Result<_, _>>()?))
 }
 
-/// Checks a statement that creates a vector index, and adds the option with its [`Layout`]. Others stay as they are.
+/// Checks a statement that creates a vector index, and adds the option with its [`Format`], unless it has one that fits. Others stay as they are.
 ///
 /// It runs no statement, since a transaction that has read can't wait its turn to write.
 pub fn complete<'a>(handle: &Handle, sql: &'a str) -> Result<Cow<'a, str>, SqliteError> {
     let Some(index) = VectorIndex::parse(sql) else { return Ok(sql.into()) };
     let index = index.map_err(|cause| refusal(format!("vector index: {cause}")))?;
-    let completed =
-        layout(handle, &index).map(|it| index.ending_with(Some(&format!("'{}'", it.to_option()))));
+    let completed = layout(handle, &index).map(|layout| {
+        let given = index.own_option().and_then(|option| Format::from_option(&option).ok());
+        index.in_format(&given.filter(|format| format.layout == layout).unwrap_or(layout.into()))
+    });
     completed.map(Cow::from).or_else(|error| {
         // With `IF NOT EXISTS`, SQLite doesn't look at the terms of an index that exists. Only then does it take this one.
         let idle = format!("{}(SELECT 1){}", &sql[..index.term.start], &sql[index.term.end..]);
         Nested::prepare(handle, &idle).map(|_| idle.into()).map_err(|_| error)
     })
+}
+
+/// The statement with the format that suits its table's rows, if it creates a vector index that could have clusters.
+///
+/// SQLite must have accepted the statement, since its condition is run. Nothing is read unless `may_read` allows it.
+pub fn fit_to_rows(
+    connection: &Connection,
+    sql: &str,
+    may_read: impl FnOnce() -> Result<bool, Error>,
+) -> Result<Option<String>, Error> {
+    let Some(Ok(index)) = VectorIndex::parse(sql) else { return Ok(None) };
+    let handle = connection.handle();
+    let sample = layout(handle, &index).ok().and_then(Sample::new).filter(|_| !index.is_own());
+    let Some(mut sample) = sample else { return Ok(None) };
+    let choose = || {
+        let (column, table, mut charge) = (index.column.text, quoted(&index.table), Charge::default());
+        let all = format!(
+            "SELECT {column} FROM main.{table} NOT INDEXED WHERE {column} NOTNULL AND {}",
+            index.condition()
+        );
+        if !Nested::prepare(handle, &format!("{all} LIMIT 1 OFFSET {}", Sample::ROWS_MIN - 1))?.step()? {
+            return Ok(None);
+        }
+        charge.set(sample.bytes())?;
+        let mut rows = Nested::prepare(handle, &all)?;
+        while rows.step()? {
+            sample.offer(|| vector_of(rows.value(0)?))?;
+        }
+        Ok(Some(index.in_format(&sample.choose(|| go_on(handle))?)))
+    };
+    if may_read()? { connection.aside(choose).map_err(|error| connection.explain(error)) } else { Ok(None) }
 }
 
 fn layout(handle: &Handle, index: &VectorIndex<'_>) -> Result<Layout, SqliteError> {

@@ -33,28 +33,50 @@ impl Scan<'_> {
         let count = usize::from(u16::from_be_bytes([leaf[3], leaf[4]]));
         let mut parts =
             next_leaf.chunks((leaf.len() / count.max(1)).max(1).next_multiple_of(CACHE_LINE_BYTES));
-        for pointer in leaf.get(8..8 + 2 * count).filter(|_| leaf[0] == INDEX_LEAF)?.as_chunks().0 {
+        let pointers = leaf.get(8..8 + 2 * count).filter(|_| leaf[0] == INDEX_LEAF)?.as_chunks().0;
+        let (mut entries, mut records) = (Vec::with_capacity(count + 1), Vec::with_capacity(count + 1));
+        for at in 0..count + usize::from(next.is_some()) {
             preload(parts.next().unwrap_or_default());
-            self.offer_cell(leaf.get(usize::from(u16::from_be_bytes(*pointer))..)?, local_bytes_max)?;
+            let cell = match pointers.get(at) {
+                Some(pointer) => leaf.get(usize::from(u16::from_be_bytes(*pointer))..)?,
+                None => next?,
+            };
+            let (length, rest) = split_varint(cell).filter(|(length, _)| *length <= local_bytes_max)?;
+            let record = rest.get(..length)?;
+            let (header_bytes, types) = record.split_first()?;
+            let body = record.get(usize::from(*header_bytes)..)?;
+            entries.push(match split_varint(types)?.0 {
+                0 => continue,
+                kind @ 12.. if kind % 2 == 0 => body.get(..(kind - 12) / 2)?,
+                _ => return None,
+            });
+            records.push(record);
         }
-        next.map_or(Some(()), |cell| self.offer_cell(cell, local_bytes_max))
+        let key =
+            |at: usize| key_of(records[at], self.is_utf8).inspect(|key| self.key_bytes += key.heap_bytes());
+        self.search.offer(&entries, key)
     }
+}
 
-    #[inline(always)]
-    fn offer_cell(&mut self, cell: &[u8], local_bytes_max: usize) -> Option<()> {
-        let (length, length_bytes) = read_varint(cell)?;
-        let length = usize::try_from(length).ok().filter(|length| *length <= local_bytes_max)?;
-        let record = cell[length_bytes..].get(..length)?;
-        let (header_bytes, types) = record.split_first()?;
-        let body = record.get(usize::from(*header_bytes)..)?;
-        let code = match read_varint(types)?.0 {
-            0 => return Some(()),
-            kind @ 12.. if kind % 2 == 0 => body.get(..(kind as usize - 12) / 2)?,
-            _ => return None,
-        };
-        self.search
-            .offer(code, || key_of(record, self.is_utf8).inspect(|key| self.key_bytes += key.heap_bytes()))
+/// The short forms are spelled out, since each entry has two.
+#[inline(always)]
+fn split_varint(bytes: &[u8]) -> Option<(usize, &[u8])> {
+    match bytes {
+        [low @ ..0x80, rest @ ..] => Some((usize::from(*low), rest)),
+        [high, low @ ..0x80, rest @ ..] => Some((usize::from(high & 0x7f) << 7 | usize::from(*low), rest)),
+        _ => read_varint(bytes).and_then(|(value, length)| Some((value.try_into().ok()?, &bytes[length..]))),
     }
+}
+
+/// The first two bytes of a cell's entry, which are on its page even if it overflows. NULLs come first.
+pub fn cluster_in(cell: &[u8]) -> Option<u16> {
+    let record = split_varint(cell)?.1;
+    let (header_bytes, types) = record.split_first()?;
+    if *types.first()? == 0 { Some(0) } else { cluster_of(record.get(usize::from(*header_bytes)..)?) }
+}
+
+pub fn cluster_of(entry: &[u8]) -> Option<u16> {
+    entry.first_chunk().copied().map(u16::from_be_bytes)
 }
 
 fn key_of(record: &[u8], is_utf8: bool) -> Option<Key> {

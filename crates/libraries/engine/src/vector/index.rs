@@ -1,7 +1,7 @@
 //! What a search must know of an index, from the schema that its statement sees.
 
 use rusqlite::types::ValueRef;
-use tidewell_vector::Layout;
+use tidewell_vector::Format;
 
 use super::{VectorIndex, damage, refusal};
 use crate::ffi::vector::Nested;
@@ -9,16 +9,27 @@ use crate::ffi::{Handle, SqliteError, sys};
 use crate::prefetch::Order;
 use crate::sql::quoted;
 
+/// Takes the way through the table, and whether to start from a parameter.
+type EntriesSql = dyn Fn(&str, bool) -> String;
+
 pub struct Index {
-    pub layout: Layout,
-    /// Each entry's code and key, in the index's order: through a tree that has them so, and by sorting.
-    entries_sql: [String; 2],
+    pub format: Format,
+    /// Selects each entry and its key in the index's order.
+    entries_sql: Box<EntriesSql>,
+    /// An index that has the entries, or the rows.
+    through: String,
     /// A row's vector and key, by its key.
     pub vector_sql: String,
     pub has_rowids: bool,
     pub key_order: Order,
     /// Absent in the temporary schema, whose pages are in another file.
     pub roots: Option<Roots>,
+}
+
+pub struct Entries<'a> {
+    pub rows: Nested<'a>,
+    /// Whether binding a value starts it again from there.
+    pub can_seek: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -79,7 +90,7 @@ impl Index {
             None => rowid_name(handle, &table)?.into(),
         };
         let (vector, code, condition) =
-            (definition.column.text, definition.expression(), definition.condition());
+            (definition.column.text, definition.expression().to_owned(), definition.condition());
         let (collate, direction) =
             (format!("COLLATE {}", quoted(&collation)), if is_descending { "DESC" } else { "" });
         // Without rowids, SQLite looks up the row of each entry that it passes. Coding the rows again, in their own
@@ -89,13 +100,15 @@ impl Index {
         } else {
             primary_index(handle, schema, &definition.table)?
         };
+        let (from, order) = (format!("{key} FROM {table}"), format!("ORDER BY 1, 2 {collate} {direction}"));
+        let entries_sql = Box::new(move |way: &str, can_seek: bool| {
+            let start = if can_seek { format!("AND {code} >= ?1") } else { String::new() };
+            format!("SELECT {code}, {from} {way} WHERE {condition} {start} {order}")
+        });
         Ok(Self {
-            layout: Layout::from_option(&option)?,
-            entries_sql: [format!("INDEXED BY {}", quoted(&through)), "NOT INDEXED".into()].map(|way| {
-                format!(
-                    "SELECT {code}, {key} FROM {table} {way} {condition}\nORDER BY 1, 2 {collate} {direction}"
-                )
-            }),
+            entries_sql,
+            format: Format::from_option(&option)?,
+            through,
             vector_sql: format!("SELECT {vector}, {key} FROM {table} WHERE {key} = ? {collate}"),
             has_rowids: column.is_none(),
             key_order: Order { is_descending, folds_case: collation.eq_ignore_ascii_case("nocase") },
@@ -104,10 +117,15 @@ impl Index {
     }
 
     /// SQLite can't be made to use a partial index if it simplifies the condition in a query, as it does `id IS NOT NULL`.
-    pub fn entries<'a>(&self, handle: &'a Handle) -> Result<Nested<'a>, SqliteError> {
-        let [ordered, sorted] = &self.entries_sql;
-        Nested::prepare(handle, ordered).or_else(|error| match error.extended_code {
-            sys::SQLITE_ERROR => Nested::prepare(handle, sorted),
+    pub fn entries<'a>(&self, handle: &'a Handle) -> Result<Entries<'a>, SqliteError> {
+        let prepare = |way: &str, can_seek| {
+            let mut rows = Nested::prepare(handle, &(self.entries_sql)(way, can_seek))?;
+            can_seek.then(|| rows.bind(ValueRef::Blob(&[]))).transpose()?;
+            Ok(Entries { rows, can_seek })
+        };
+        let ordered = prepare(&format!("INDEXED BY {}", quoted(&self.through)), self.has_rowids);
+        ordered.or_else(|error: SqliteError| match error.extended_code {
+            sys::SQLITE_ERROR => prepare("NOT INDEXED", false),
             _ => Err(error),
         })
     }

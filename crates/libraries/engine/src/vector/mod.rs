@@ -2,21 +2,23 @@
 //!
 //! A vector index is an ordinary index on an expression, whose values are [`tidewell_vector`]'s codes. So SQLite keeps
 //! it, within each transaction, and nothing here writes. `definition` completes a `CREATE INDEX`, `search` answers
-//! `vector_top_k`, and `pages` reads an index, and fetches rows, in bulk. SQLite reaches them through `ffi::vector`.
+//! `vector_top_k`, and `outline` and `pages` read an index, and fetch rows, in bulk.
+//! SQLite reaches them through `ffi::vector`.
 
 mod definition;
 mod entries;
 mod index;
 mod key;
+mod outline;
 mod pages;
 mod search;
 
 pub use definition::VectorIndex;
-pub(crate) use definition::{FUNCTION, complete};
+pub(crate) use definition::{FUNCTION, complete, fit_to_rows};
 pub(crate) use key::Key;
 pub(crate) use search::top_k;
 
-use crate::ffi::{SqliteError, sys};
+use crate::ffi::{Handle, SqliteError, sys};
 
 fn failure(extended_code: i32, message: impl Into<String>) -> SqliteError {
     SqliteError { extended_code, message: message.into(), has_offset: false }
@@ -24,6 +26,11 @@ fn failure(extended_code: i32, message: impl Into<String>) -> SqliteError {
 
 pub(crate) fn refusal(message: impl Into<String>) -> SqliteError {
     failure(sys::SQLITE_ERROR, message)
+}
+
+/// Shares the thread, and fails if the statement must stop.
+fn go_on(handle: &Handle) -> Result<(), SqliteError> {
+    handle.hooks.may_go_on().then_some(()).ok_or_else(|| failure(sys::SQLITE_INTERRUPT, "interrupted"))
 }
 
 fn damage() -> SqliteError {

@@ -1,4 +1,4 @@
-//! `vector_top_k`: offers every entry of an index to a search, and then reads the rows that it asks for.
+//! `vector_top_k`: offers a search the entries that it wants, and then reads the rows that it asks for.
 //!
 //! Entries come straight from the snapshot's pages where those tell the whole story, which is several times as fast as
 //! from SQLite. Either way they come in the index's order, so the answer is the same.
@@ -6,7 +6,9 @@
 use rusqlite::types::ValueRef;
 use tidewell_vector::{Rows, Search, Vector};
 
-use super::index::Index;
+use super::entries::cluster_of;
+use super::index::{Entries, Index};
+use super::outline::Outline;
 use super::pages::Pages;
 use super::{Key, damage};
 use crate::ffi::vector::{Charge, Nested, vector_of};
@@ -21,18 +23,22 @@ pub fn top_k(
     charge: &mut Charge,
 ) -> Result<Vec<Key>, SqliteError> {
     let index = Index::find(handle, name)?;
-    let mut search = Search::new(index.layout, query, count)?;
+    let mut search = Search::new(&index.format, query, count)?;
     // A scout would find nothing that the search doesn't fetch by itself, and sooner.
     let Some(pages) = Pages::of(handle).filter(|_| count > 0) else { return Ok(Vec::new()) };
-    let mut is_scanned = false;
-    if let Some(roots) = index.roots {
+    let mut is_direct = !handle.hooks.file.borrow().is_writing();
+    loop {
         // Within a write this only fetches what SQLite is about to read.
-        let outline = pages.outline(roots.index)?;
-        is_scanned = !handle.hooks.file.borrow().is_writing() && pages.scan(&outline, &mut search, charge)?;
-    }
-    if !is_scanned {
-        search = Search::new(index.layout, query, count)?;
-        scan(index.entries(handle)?, &mut search, charge)?;
+        let outline = index.roots.map_or(Ok(None), |roots| Outline::read(&pages, roots.index, &search))?;
+        if !is_direct {
+            scan(index.entries(handle)?, &mut search, charge)?;
+        } else if !outline.map_or(Ok(false), |outline| pages.scan(&outline, &mut search, charge))? {
+            (search, is_direct) = (Search::new(&index.format, query, count)?, false);
+            continue;
+        }
+        if !search.go_on() {
+            break;
+        }
     }
     let mut table =
         Table { pages, index: &index, query, vector: Nested::prepare(handle, &index.vector_sql)? };
@@ -45,16 +51,25 @@ pub fn top_k(
     Ok(nearest)
 }
 
-fn scan(mut entries: Nested<'_>, search: &mut Search<Key>, charge: &mut Charge) -> Result<(), SqliteError> {
-    let mut key_bytes = 0;
-    while entries.step()? {
-        let key = entries.value(1)?;
-        let key = || Key::of(key).inspect(|key| key_bytes += key.heap_bytes());
-        match entries.value(0)? {
-            ValueRef::Null => {}
-            ValueRef::Blob(code) => search.offer(code, key).ok_or_else(damage)?,
+fn scan(entries: Entries<'_>, search: &mut Search<Key>, charge: &mut Charge) -> Result<(), SqliteError> {
+    let (Entries { mut rows, can_seek }, mut key_bytes) =
+        (entries, search.keys().map(Key::heap_bytes).sum::<usize>());
+    while rows.step()? {
+        let entry = match rows.value(0)? {
+            ValueRef::Null => continue,
+            ValueRef::Blob(entry) => entry,
             _ => return Err(damage()),
+        };
+        let cluster = cluster_of(entry).ok_or_else(damage)?;
+        let Some(wanted) = search.next_wanted(cluster) else { break };
+        if wanted > cluster && can_seek {
+            rows.bind(ValueRef::Blob(&wanted.to_be_bytes()))?;
+            continue;
         }
+        let key = rows.value(1)?;
+        search
+            .offer(&[entry], |_| Key::of(key).inspect(|key| key_bytes += key.heap_bytes()))
+            .ok_or_else(damage)?;
         charge.set(search.bytes() + key_bytes)?;
     }
     Ok(())
@@ -78,7 +93,7 @@ impl Rows<Key> for Table<'_> {
     }
 
     fn distance(&mut self, key: &Key) -> Result<f32, SqliteError> {
-        let (metric, query) = (self.index.layout.metric, self.query);
+        let (metric, query) = (self.index.format.layout.metric, self.query);
         Ok(metric.distance(&vector_of(self.row(key)?.value(0)?)?, query)?)
     }
 }

@@ -34,4 +34,5 @@ mod storage;
 mod streams;
 mod twins;
 mod urgency;
+mod vector_clusters;
 mod vectors;

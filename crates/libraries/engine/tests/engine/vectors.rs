@@ -277,6 +277,18 @@ async fn a_cold_search_waits_once_for_each_level_of_each_tree() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn rows_that_lie_side_by_side_are_not_taken_for_a_scan() {
+    let (db, query) = large("INTEGER", "").await;
+    let random = &mut StdRng::seed_from_u64(4);
+    fill(&mut db.stream(), "5000 + 3 * column1", "vector", 12, || draw(random, 128, 3.0)).await;
+    let pages = async |query| {
+        cold(&db, true, &execute(&format!("SELECT * FROM vector_top_k('i', {query}, 10)"))).await.1
+    };
+    let (scattered, together) = (pages(query).await, pages(draw(random, 128, 3.0)).await);
+    assert!(together <= scattered, "{together} pages against {scattered}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_search_is_cancelled_and_limited_like_any_statement() {
     let (db, query) = large("INTEGER", "").await;
     let search = format!("SELECT count(*) FROM vector_top_k('i', {query}, 10)");

@@ -4,9 +4,10 @@ use std::ffi::{CStr, CString, c_int};
 use std::ptr;
 
 use rusqlite::types::ValueRef;
-use tidewell_vector::{Kind, Layout, Metric, Vector};
+use tidewell_vector::{Format, Kind, Metric, Vector};
 
-use super::{value_of, vector_of};
+use super::{Charge, value_of, vector_of};
+use crate::ffi::call::with_kept;
 use crate::ffi::functions::{Arguments, Context, Registry, may_begin};
 use crate::ffi::{SqliteError, sys};
 use crate::vector::{FUNCTION, refusal};
@@ -15,7 +16,7 @@ enum Function {
     Make(Kind),
     Extract,
     Distance(Metric),
-    /// Gives an index's entry if its last argument is a layout, and otherwise, like libSQL's, its first argument.
+    /// Gives an index's entry if its last argument is a format, and otherwise, like libSQL's, its first argument.
     Index,
 }
 
@@ -112,8 +113,17 @@ unsafe fn answer(
             }
             (Index, ValueRef::Null) => sys::sqlite3_result_null(context),
             (Index, _) => {
-                match last.as_str().ok().filter(|it| arguments.len() > 1 && Layout::is_own_option(it)) {
-                    Some(option) => give(Layout::from_option(option)?.code(&vector_of(value)?)?),
+                match last.as_str().ok().filter(|it| arguments.len() > 1 && Format::is_option(it)) {
+                    Some(option) => {
+                        let read = || {
+                            let mut charge = Charge::default();
+                            charge.set(option.len())?;
+                            Ok((Format::from_option(option)?, charge))
+                        };
+                        give(with_kept(context, arguments.len() - 1, read, |(format, _)| {
+                            Ok(format.entry(&vector_of(value)?)?)
+                        })?)
+                    }
                     None => sys::sqlite3_result_value(context, first),
                 }
             }

@@ -25,7 +25,21 @@ impl DatabaseFile {
         }
     }
 
+    /// Whether this statement or a recent one has missed a page.
+    pub fn is_cold(&self) -> bool {
+        self.cold_statements_left > 0
+    }
+
+    /// For a reader that fetches ahead by itself. Read-ahead would take neighbours among its pages for a scan.
+    pub fn planned_page(&mut self, page: u32) -> Result<Option<Bytes>, Error> {
+        (page <= self.snapshot().page_count()).then(|| self.read_page(page, false)).transpose()
+    }
+
     pub(super) fn stored_page(&mut self, page: u32) -> Result<Bytes, Error> {
+        self.read_page(page, true)
+    }
+
+    fn read_page(&mut self, page: u32, may_read_ahead: bool) -> Result<Bytes, Error> {
         self.leave_trail(page);
         let snapshot = &**self.snapshot.as_ref().expect("a running statement has a snapshot");
         let cached = snapshot.cached(PageNo(page));
@@ -97,12 +111,10 @@ impl DatabaseFile {
             }
             usage.note_read(page);
             self.budget.guesses.note_read(PageNo(page), &self.budget.config);
-            self.read_ahead.note(
-                Prefetcher { snapshot, usage, page_bytes: image.len() },
-                page,
-                &image,
-                was_missed,
-            );
+            if may_read_ahead {
+                let prefetcher = Prefetcher { snapshot, usage, page_bytes: image.len() };
+                self.read_ahead.note(prefetcher, page, &image, was_missed);
+            }
         }
         Ok(image)
     }
