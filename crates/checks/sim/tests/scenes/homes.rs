@@ -270,11 +270,11 @@ fn a_warming_whose_head_is_replaced_and_deleted_under_it_reports_no_damage() {
         let (lab, path) = (shop.lab, format!("databases/{NAME}/warm"));
         let has_root = |(_, bytes): &(Key, Vec<u8>)| bytes.windows(4).any(|it| it == b"TWhd");
         let heads: Vec<_> = shop.objects().await.into_iter().filter(has_root).collect();
-        lab.store_faults(json!({"latency_ms": [900, 900], "error_rate": 0.0})).await;
+        lab.store_faults(json!({"latency_ms": [900, 900], "error_rate": 1.0})).await;
         let replace = async {
             let home = shop.node(&shop.until(|it| it["home"].is_string()).await["home"]);
             shop.api.post(&format!("nodes/{}/drain", lab.names(&[home])), json!({})).await;
-            lab.store_faults(json!({"latency_ms": [0, 0]})).await;
+            lab.store_faults(json!({"latency_ms": [0, 0], "error_rate": 0.0})).await;
             shop.api.database(NAME).run("UPDATE a SET pad = 0 WHERE id = 1").await;
             shop.api.suspend(NAME).await;
             for (head, _) in heads {
