@@ -3,6 +3,7 @@
 //! The caller's own task drives the connection, since a task for each would cost a wake-up for every piece of a body.
 //! Only silence ends an exchange.
 
+mod body;
 mod pool;
 #[cfg(test)]
 mod tests;
@@ -14,12 +15,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
-use http_body_util::{BodyExt, StreamBody};
-use hyper::body::{Body as _, Frame, Incoming};
+use http_body_util::StreamBody;
+use hyper::body::{Frame, Incoming};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
@@ -27,10 +27,6 @@ use self::pool::Connection;
 pub(crate) use self::pool::Pool;
 use crate::backend::{Attempt, Body, Fault, Payload};
 
-/// No object is nearly so long.
-const BODY_BYTES_MAX: usize = 4 << 30;
-/// An unwanted body up to this length is received, to keep its connection.
-const DISCARD_BYTES_MAX: usize = 2 << 20;
 /// An upload shows that it is moving each time that it takes this much.
 const PIECE_BYTES_MAX: usize = 256 << 10;
 
@@ -51,6 +47,8 @@ pub(crate) struct Answer {
     /// The whole object's length, as a `Content-Range` gives it.
     pub range_of: Option<u64>,
     is_chunked: bool,
+    /// The request has been sent whole, and the server will take another on the connection.
+    is_reusable: bool,
     body: Incoming,
     pool: Arc<Pool>,
     connection: Connection,
@@ -74,7 +72,7 @@ impl Connection {
             if let ready @ std::task::Poll::Ready(_) = work.poll_unpin(task) {
                 return ready;
             }
-            _ = self.driver.poll_unpin(task);
+            self.move_bytes(task);
             work.poll_unpin(task)
         })
         .await
@@ -125,6 +123,9 @@ pub(crate) async fn send(
             .and_then(|range| range.strip_prefix("bytes ")?.split_once('-')?.0.parse().ok()),
         range_of: header("content-range").and_then(|range| range.rsplit_once('/')?.1.parse().ok()),
         is_chunked,
+        is_reusable: payload.is_none()
+            && head.version == http::Version::HTTP_11
+            && header("connection").is_none_or(|it| it.eq_ignore_ascii_case("keep-alive")),
         body,
         pool: pool.clone(),
         connection,
@@ -147,37 +148,5 @@ impl Answer {
         let mut bytes = Vec::new();
         Box::new(self).append_to(&mut bytes).await?;
         Ok(bytes)
-    }
-
-    async fn receive(mut self, bytes_max: usize, mut take: impl FnMut(&[u8])) -> Attempt<()> {
-        let mut received = 0;
-        while !self.body.is_end_stream()
-            && let Some(frame) = timeout(self.patience, self.connection.drive(self.body.frame()))
-                .await
-                .or(Err(Fault::Silent))?
-        {
-            let piece = frame?.into_data().unwrap_or_default();
-            received += piece.len();
-            if received > bytes_max {
-                return Err(Fault::Failed("its answer is too long".into()));
-            }
-            take(&piece);
-        }
-        self.end();
-        Ok(())
-    }
-}
-
-#[async_trait]
-impl Body for Answer {
-    async fn append_to(self: Box<Self>, bytes: &mut Vec<u8>) -> Attempt<()> {
-        bytes.reserve(self.content_length.filter(|&length| length <= BODY_BYTES_MAX).unwrap_or(0));
-        self.receive(BODY_BYTES_MAX, |piece| bytes.extend_from_slice(piece)).await
-    }
-
-    async fn discard(self: Box<Self>) {
-        if self.content_length.is_some_and(|length| length <= DISCARD_BYTES_MAX) {
-            self.receive(DISCARD_BYTES_MAX, |_| {}).await.ok();
-        }
     }
 }

@@ -3,11 +3,12 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
+use std::task::{Context, Waker};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{BoxFuture, Fuse};
-use hyper::client::conn::http1::{Builder, SendRequest};
+use hyper::client::conn::http1::{self, Builder, SendRequest};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
@@ -35,12 +36,30 @@ const UNSENT_BYTES_MAX: u32 = 512 << 10;
 /// Each connection keeps a buffer of up to this size, and a storm has thousands.
 const BUFFER_BYTES_MAX: usize = 64 << 10;
 
-type Socket = Either<TcpStream, Box<TlsStream<BufReader<TcpStream>>>>;
+pub(super) type Socket = Either<TcpStream, Box<TlsStream<BufReader<TcpStream>>>>;
 
 pub(super) struct Connection {
     pub sender: SendRequest<Outgoing>,
-    /// Moves its bytes while it is polled, and ends when it closes.
-    pub driver: Fuse<BoxFuture<'static, ()>>,
+    /// Moves its bytes while it is polled. Nothing once it has closed.
+    driver: Option<Box<http1::Connection<TokioIo<Socket>, Outgoing>>>,
+}
+
+impl Connection {
+    pub async fn over(socket: Socket) -> Attempt<Self> {
+        let (sender, driver) =
+            Builder::new().max_buf_size(BUFFER_BYTES_MAX).handshake(TokioIo::new(socket)).await?;
+        Ok(Self { sender, driver: Some(Box::new(driver)) })
+    }
+
+    pub fn move_bytes(&mut self, task: &mut Context) {
+        self.driver.take_if(|driver| driver.poll_unpin(task).is_ready());
+    }
+
+    /// Ends hyper's part. Gives the socket if it is open, with what was read from it and not yet passed on.
+    pub fn take_socket(&mut self) -> Option<(Socket, Bytes)> {
+        let parts = self.driver.take()?.into_parts();
+        Some((parts.io.into_inner(), parts.read_buf))
+    }
 }
 
 pub(crate) struct Pool {
@@ -65,7 +84,7 @@ struct Addresses {
 }
 
 fn is_alive(connection: &mut Connection) -> bool {
-    (&mut connection.driver).now_or_never();
+    connection.move_bytes(&mut Context::from_waker(Waker::noop()));
     connection.sender.is_ready()
 }
 
@@ -117,9 +136,7 @@ impl Pool {
     }
 
     async fn dial(self: &Arc<Self>, patience: Duration) -> Attempt<Connection> {
-        let socket = TokioIo::new(self.open(patience).await?);
-        let (sender, driver) = Builder::new().max_buf_size(BUFFER_BYTES_MAX).handshake(socket).await?;
-        Ok(Connection { sender, driver: driver.map(drop).boxed().fuse() })
+        Connection::over(self.open(patience).await?).await
     }
 
     async fn open(self: &Arc<Self>, patience: Duration) -> Attempt<Socket> {

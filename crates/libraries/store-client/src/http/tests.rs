@@ -96,3 +96,33 @@ async fn a_discarded_body_leaves_its_connection_fit_for_the_next_request() {
     };
     assert_eq!(tokio::join!(ask, serve).0, b"next");
 }
+
+#[tokio::test]
+async fn a_long_body_comes_whole_however_it_is_split_and_a_broken_one_gives_what_came() {
+    let body: Vec<_> = (0..25_000u32).flat_map(u32::to_le_bytes).collect();
+    let text = [b"HTTP/1.1 200 OK\r\ncontent-length: 100000\r\n\r\n", &body[..]].concat();
+    let (listener, pool) = listen().await;
+    let splits = [text.len() - body.len() + 1000, 9000, text.len()];
+    let serve = async {
+        let mut socket = listener.accept().await.unwrap().0;
+        for split in splits {
+            answer(&mut socket, text.chunks(split), Duration::from_millis(1)).await;
+        }
+        answer(&mut socket, [&text[..text.len() - 7]], Duration::ZERO).await;
+        drop(socket);
+        let mut socket = listener.accept().await.unwrap().0;
+        answer(&mut socket, [&text[..text.len() - 7]], Duration::ZERO).await;
+        socket
+    };
+    let ask = async {
+        for _ in splits {
+            assert!(fetch(&pool).await.unwrap() == body);
+        }
+        let (cut, mut bytes) =
+            (send(&pool, http::Request::default(), None, PATIENCE).await.unwrap(), Vec::new());
+        assert!(matches!(Box::new(cut).append_to(&mut bytes).await, Err(Fault::Failed(_))));
+        assert!(bytes == body[..body.len() - 7]);
+        assert!(matches!(fetch(&pool).await, Err(Fault::Silent)));
+    };
+    tokio::join!(ask, serve);
+}
