@@ -11,6 +11,7 @@ use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use nix::fcntl::{FallocateFlags, OFlag, fallocate};
 
 use crate::entry::{Entry, PAYLOAD_BYTES, RECORD_BYTES, SECTOR_BYTES};
@@ -18,7 +19,7 @@ use crate::index::Slot;
 use crate::size::Disk;
 
 /// The most that one call moves, and so the most of the tier's writes that a log's write can find ahead of it.
-const SECTORS_AT_ONCE: usize = 256;
+pub const SECTORS_AT_ONCE: usize = 256;
 
 thread_local! {
     static BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; (SECTORS_AT_ONCE + 1) * SECTOR_BYTES]);
@@ -85,11 +86,14 @@ impl Files {
         })
     }
 
-    /// After each write, `pace` is told its length and how long it took.
-    pub fn write(&self, entry: &Entry, bytes: &[u8], mut pace: impl FnMut(u64, Duration)) -> io::Result<()> {
-        let mut payloads = bytes.chunks(PAYLOAD_BYTES as usize);
-        in_steps(entry.sectors(), |first, buffer| {
-            for ((number, sector), payload) in
+    /// Writes entries that lie end to end. After each write, `pace` is told its length and how long it took.
+    pub fn write(&self, run: &[(Entry, Bytes)], mut pace: impl FnMut(u64, Duration)) -> io::Result<()> {
+        let (Some((first, _)), Some((last, _))) = (run.first(), run.last()) else { return Ok(()) };
+        let mut payloads = run
+            .iter()
+            .flat_map(|(entry, bytes)| std::iter::repeat(entry).zip(bytes.chunks(PAYLOAD_BYTES as usize)));
+        in_steps(first.sector..last.sectors().end, |first, buffer| {
+            for ((number, sector), (entry, payload)) in
                 (first..).zip(buffer.chunks_mut(SECTOR_BYTES)).zip(&mut payloads)
             {
                 entry.fill_sector(number, sector, payload);
@@ -115,9 +119,9 @@ impl Files {
         self.ranges.sync_data()
     }
 
-    pub fn record(&self, slot: Slot, entry: Option<&Entry>) -> io::Result<()> {
-        let record = entry.map_or([0; RECORD_BYTES], Entry::record);
-        self.index.write_all_at(&record, u64::from(slot) * RECORD_BYTES as u64)
+    /// Writes the records of consecutive slots.
+    pub fn record(&self, first: Slot, records: &[[u8; RECORD_BYTES]]) -> io::Result<()> {
+        self.index.write_all_at(records.as_flattened(), u64::from(first) * RECORD_BYTES as u64)
     }
 
     /// Durably, and without needing room on the disk.
@@ -126,7 +130,7 @@ impl Files {
         slots
             .iter()
             .filter(|&&slot| u64::from(slot) < count)
-            .try_for_each(|&slot| self.record(slot, None))?;
+            .try_for_each(|&slot| self.record(slot, &[[0; RECORD_BYTES]]))?;
         self.index.sync_data()
     }
 

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use crate::entry::Entry;
-use crate::files::Files;
+use crate::files::{Files, SECTORS_AT_ONCE};
 use crate::index::{Index, SLOTS_MAX, Slot};
 use crate::{Allowance, Shared, State};
 
@@ -81,20 +81,26 @@ fn round(shared: &Shared, files: &Files, pace: &mut Allowance) -> io::Result<()>
     let wipes = std::mem::take(&mut state.is_soiled) || allocated > capacity + capacity / 128;
     let soiled = if wipes { state.index.space.take_soiled() } else { Vec::new() };
     let (stale, scrubs) = (std::mem::take(&mut state.index.stale), state.scrubs_asked);
-    let batch = state.index.take_queued(shared.round_bytes().min(disk.round_bytes_max()));
+    let mut batch = state.index.take_queued(shared.round_bytes().min(disk.round_bytes_max()));
     drop(state);
+    batch.sort_unstable_by_key(|(_, entry)| entry.sector);
 
     let mut change = || {
         if !stale.is_empty() {
             files.clear(&stale)?;
         }
         soiled.iter().try_for_each(|sectors| files.wipe(sectors.clone()))?;
-        batch.iter().try_for_each(|(slot, entry)| write(shared, files, pace, *slot, entry))?;
+        batch
+            .chunk_by(|a, b| share_writes(&a.1, &b.1))
+            .try_for_each(|run| write(shared, files, pace, run))?;
         if !(soiled.is_empty() && batch.is_empty()) {
             files.sync_ranges()?;
         }
-        let mut held = batch.iter().filter(|(slot, entry)| shared.state.lock().index.holds(*slot, entry));
-        held.try_for_each(|(slot, entry)| files.record(*slot, Some(entry)))
+        let mut held = batch.clone();
+        held.retain(|(slot, entry)| shared.state.lock().index.holds(*slot, entry));
+        held.sort_unstable_by_key(|&(slot, _)| slot);
+        held.chunk_by(|a, b| a.0 + 1 == b.0)
+            .try_for_each(|run| files.record(run[0].0, &Vec::from_iter(run.iter().map(|it| it.1.record()))))
     };
     let outcome = change();
     let State { index, is_soiled, .. } = &mut *shared.state.lock();
@@ -113,18 +119,30 @@ fn round(shared: &Shared, files: &Files, pace: &mut Allowance) -> io::Result<()>
     outcome
 }
 
-fn write(shared: &Shared, files: &Files, pace: &mut Allowance, slot: Slot, entry: &Entry) -> io::Result<()> {
-    let Some(bytes) = shared.state.lock().index.unwritten(slot, entry) else { return Ok(()) };
-    files.write(entry, &bytes, |length, took| {
+/// A call costs as much CPU as several hundred KiB. A long entry ends a run, so that its memory is freed soon.
+fn share_writes(entry: &Entry, next: &Entry) -> bool {
+    entry.sectors().end == next.sector && entry.sectors().len() < SECTORS_AT_ONCE
+}
+
+fn write(shared: &Shared, files: &Files, pace: &mut Allowance, run: &[(Slot, Entry)]) -> io::Result<()> {
+    let with_bytes =
+        |(slot, entry): &(Slot, Entry)| Some((*entry, shared.state.lock().index.unwritten(*slot, entry)?));
+    let unwritten: Vec<_> = run.iter().filter_map(with_bytes).collect();
+    let mut keep_pace = |length, took: Duration| {
         pace.spend(length);
         // A disk that is slower than the cap is left alone for half of the time.
         let rest = if took > pace.time_for(length) { took.min(ADVANCE_MAX) } else { Duration::ZERO };
         std::thread::sleep(rest.max(pace.overdraft().saturating_sub(ADVANCE_MAX)));
         shared.counters.written_bytes.fetch_add(length, Relaxed);
-    })?;
+    };
+    unwritten
+        .chunk_by(|a, b| share_writes(&a.0, &b.0))
+        .try_for_each(|run| files.write(run, &mut keep_pace))?;
     let index = &mut shared.state.lock().index;
-    if index.holds(slot, entry) {
-        index.note_written(slot);
+    for (slot, entry) in run {
+        if index.holds(*slot, entry) {
+            index.note_written(*slot);
+        }
     }
     Ok(())
 }
