@@ -15,11 +15,11 @@ pub const BANDS: usize = 14;
 const FADE: f32 = 0.9;
 /// The guess that stands for a database without sessions weighs as much as this many.
 const PRIOR_SESSIONS: f32 = 0.3;
-const PRIOR_WAITS: f32 = 0.5;
+const PRIOR_WAITS: f32 = 0.1;
 /// The next session may reach a little farther than this one: the share of a wait that goes to each band from its own on.
-const SPREAD: [f32; 3] = [0.45, 0.25, 0.15];
-/// What is left of one wait of a first page after about 40 sessions.
-const USED_WAITS_MIN: f32 = 0.015;
+const SPREAD: [f32; 3] = [0.6, 0.27, 0.1];
+/// What is left of one wait of a first page after about 55 sessions.
+const USED_WAITS_MIN: f32 = 0.003;
 const TREES_MAX: usize = 512;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -17,6 +17,10 @@ const SESSION_STATEMENTS: usize = 5;
 const FIRST_STATEMENTS: usize = 16;
 const LATER_WEIGHT: f32 = 0.25;
 const WRITE_WEIGHT: f32 = 0.1;
+/// Groups take far more room than pages, so their heat favours the first page more. That has at least so many statements,
+/// and each further one is less likely to belong to it.
+const SURE_STATEMENTS: usize = 8;
+const LATER_HEAT: f32 = 0.2;
 /// The slowest of several requests takes about twice as long as one.
 const SEVERAL_GROUPS_WEIGHT: f32 = 2.0;
 /// A write of more pages is taken for a bulk job, which will land on others next time.
@@ -100,7 +104,10 @@ impl Lesson {
     /// A statement waits once for each tree, if it lacks any of that tree's groups.
     fn warm(&self, heat: &mut Heat, forest: &Forest) {
         let places = forest.places(&self.groups);
-        heat.add_session(self.statements.iter().flat_map(|&(weight, ref groups)| {
+        heat.add_session(self.statements.iter().enumerate().flat_map(|(number, &(weight, ref groups))| {
+            let is_first =
+                FIRST_STATEMENTS.saturating_sub(number) as f32 / (FIRST_STATEMENTS - SURE_STATEMENTS) as f32;
+            let weight = weight * is_first.clamp(LATER_HEAT, 1.0);
             let mut farthest = BTreeMap::new();
             for &(tree, band) in groups.iter().filter_map(|group| places.get(group)) {
                 let reach_to = |reach: &mut (_, usize, _)| {

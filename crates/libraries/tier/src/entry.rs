@@ -62,6 +62,18 @@ impl Entry {
         self.sector..self.sector + self.length.div_ceil(PAYLOAD_BYTES)
     }
 
+    /// An entry for some of its sectors, counted from its first.
+    pub fn part(&self, sectors: Range<u32>) -> Self {
+        let (start, end) =
+            (sectors.start * PAYLOAD_BYTES, self.length.min(sectors.end.saturating_mul(PAYLOAD_BYTES)));
+        Self {
+            offset: self.offset + start,
+            length: end - start,
+            sector: self.sector + sectors.start,
+            ..*self
+        }
+    }
+
     pub fn record(&self) -> [u8; RECORD_BYTES] {
         let mut record = [0; RECORD_BYTES];
         let mut rest = &mut record[..];

@@ -325,9 +325,17 @@ impl Tier {
         has_all.then_some(()).ok_or(Refusal::Other)
     }
 
-    /// Replaces the list of objects that a resident uses. Room is never made by evicting their ranges.
-    pub fn protect(&self, resident: DatabaseId, keys: impl IntoIterator<Item = impl AsRef<str>>) {
-        let objects = keys.into_iter().filter_map(|key| Object::of(key.as_ref())).collect();
+    /// Replaces the ranges that a resident uses, which are in order for each key. Room is never made by evicting them.
+    pub fn protect<K: AsRef<str>>(
+        &self,
+        resident: DatabaseId,
+        ranges: impl IntoIterator<Item = (K, Vec<Range<u64>>)>,
+    ) {
+        let located = |(key, ranges): (K, Vec<Range<u64>>)| {
+            let narrow = |it: Range<u64>| Some(it.start.try_into().ok()?..it.end.try_into().ok()?);
+            Some((Object::of(key.as_ref())?, ranges.into_iter().filter_map(narrow).collect()))
+        };
+        let objects = ranges.into_iter().filter_map(located).collect();
         self.shared.state.lock().index.protected.set(resident, objects);
     }
 

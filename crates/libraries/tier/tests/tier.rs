@@ -103,7 +103,7 @@ async fn a_flood_evicts_neither_residents_nor_what_is_being_read_and_stays_withi
     let (folder, resident, busy) = (tempfile::tempdir().unwrap(), Object(1, 1), Object(2, 1));
     let tier = open(folder.path(), 16).await;
     resident.keep(&tier, 0..10 * MB).await;
-    tier.protect(DatabaseId(9), [resident.key()]);
+    tier.protect(DatabaseId(9), [(resident.key(), Vec::from_iter(Some(0..1 << 30)))]);
     let flood = async |database| {
         let mut losses = 0;
         for number in 0..200 {
@@ -237,4 +237,26 @@ async fn a_tier_whose_folder_is_deleted_still_wipes_what_is_purged() {
         assert_eq!(tier.counters().failures.load(Relaxed), 0);
     }
     assert!(ranges.metadata().unwrap().blocks() * 512 < MB);
+}
+
+#[tokio::test]
+async fn room_is_made_around_a_residents_ranges_and_they_outlast_a_restart() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut tier, pack) = (open(folder.path(), 16).await, Object(1, 0));
+    let used = [1001..300_000, MB + 7..2 * MB, 3 * MB..4 * MB - 5];
+    assert!(pack.keep(&tier, 1001..4 * MB - 5).await);
+    tier.protect(DatabaseId(1), [(pack.key(), used[..2].to_vec())]);
+    tier.protect(DatabaseId(2), [(pack.key(), used[1..].to_vec())]);
+    for other in 0..60 {
+        assert!(Object(3, other).keep(&tier, 0..MB).await);
+        flush(&tier).await;
+    }
+    for _ in 0..2 {
+        for range in &used {
+            assert!(pack.is_in(&tier, range.clone()).await);
+        }
+        assert!(tier.bytes_of(DatabaseId(1)) < 2 * MB + 320_000);
+        close(tier).await;
+        tier = open(folder.path(), 16).await;
+    }
 }

@@ -92,7 +92,7 @@ impl Drop for Pupil {
     }
 }
 
-/// Begins a database's warm-up, unless it has begun or the head holds all of it.
+/// Begins a database's warm-up, unless it has begun, or the head or the disk holds what it would fetch.
 pub fn warm_up(
     server: &Server,
     (database, size): (DatabaseId, PageSize),
@@ -100,7 +100,11 @@ pub fn warm_up(
     head: &HeadRef,
 ) {
     let store = server.store_for(team);
-    if head.page_count as usize * size.bytes() > HeadRef::SMALL_BYTES_MAX && store.warm_up(database, head) {
+    if server.residents.has_first_pages(database) {
+        store.recall_pages(database, head);
+    } else if head.page_count as usize * size.bytes() > HeadRef::SMALL_BYTES_MAX
+        && store.warm_up(database, head)
+    {
         let head = head.clone();
         tokio::spawn(async move {
             let head = Head::open(&store, database, &head).await.ok()?;
@@ -121,14 +125,14 @@ pub fn prepare(server: &Server, row: &Row, head: &HeadRef) {
 
 pub async fn follow_trail(server: Arc<Server>, Trail { database, statements }: Trail) -> Option<()> {
     let database = server.attached(database)?;
-    let (is_session, row) = (note(&database, &statements).await?, database.row());
+    let (is_session, row) = (note(&server, &database, &statements).await?, database.row());
     let head = row.head.as_ref().filter(|head| is_session || head.habit() != Habit::Light)?;
     warm_up(&server, (row.id, row.page_size), row.team.as_deref(), head);
     Some(())
 }
 
 /// Adds statements to the lesson, and gives whether that is a session's.
-async fn note(database: &Database, statements: &[Reads]) -> Option<bool> {
+async fn note(server: &Server, database: &Database, statements: &[Reads]) -> Option<bool> {
     let timeline = database.progress.borrow().loaded.clone()?.timeline;
     let applied = timeline.applied().position;
     let reader = timeline.view(applied..=applied).await.ok()?.reader;
@@ -147,7 +151,9 @@ async fn note(database: &Database, statements: &[Reads]) -> Option<bool> {
         let mut is_first = false;
         database.amend(|demands| is_first = demands.learn_at.replace(learn_at).is_none());
         is_first.then(|| database.keeper_has_news.notify_one());
-        tokio::spawn(reader.copy_rest());
+        if !server.residents.has_first_pages(database.id) {
+            tokio::spawn(reader.copy_rest());
+        }
     }
     Some(is_session)
 }
@@ -155,7 +161,7 @@ async fn note(database: &Database, statements: &[Reads]) -> Option<bool> {
 /// Answers once the wake's lesson is recorded, or will be with the head that settles its writes.
 pub async fn end_wake(server: Arc<Server>, EndWake { trail, position }: EndWake) {
     let Some(database) = server.attached(trail.database) else { return };
-    note(&database, &trail.statements).await;
+    note(&server, &database, &trail.statements).await;
     database.pupil.notes.lock().has_ended = true;
     let Some(loaded) = database.progress.borrow().loaded.clone() else { return };
     let backlog = loaded.timeline.backlog();

@@ -9,7 +9,7 @@ use tidewell_layer_format::{BANDS, Extent, GroupKey, Heat, Layer, Manifest, Obje
 /// A database that is stored in no more than this is fetched whole.
 const WHOLE_BYTES_MAX: u64 = 64 << 20;
 /// What isn't expected to spare a session this many waits for each MB is left.
-const WORTH_MIN: f32 = 1.0 / 400.0;
+const WORTH_MIN: f32 = 1.0 / 2000.0;
 /// The directory is small, and any leaf may need it.
 const SHEETS_WORTH: f32 = 0.05;
 /// A request costs about as much CPU as this many bytes, so a smaller gap is fetched too.
@@ -134,10 +134,12 @@ impl<'a> Forest<'a> {
         pieces
     }
 
-    /// The sheets, and the blocks of each tree that sessions use or that is small beside the rest, the best first.
-    pub(crate) fn used(&self, heat: &Heat) -> impl Iterator<Item = Extent> + use<> {
+    /// The sheets, and the blocks of each tree that sessions use or that is small beside the rest, the best first. Each has
+    /// a figure in proportion to the waits that it spares.
+    pub(crate) fn used(&self, heat: &Heat) -> Vec<(Extent, f32)> {
         let small = self.stacks.values().map(|stack| bytes_of(stack)).sum::<u64>() / SMALL_TREES_IN_ALL;
-        self.ranked(heat, |tree, bytes| bytes <= small || heat.may_use(tree)).into_iter().map(|it| it.1)
+        let pieces = self.ranked(heat, |tree, bytes| bytes <= small || heat.may_use(tree));
+        pieces.into_iter().map(|(worth, extent, _)| (extent, worth * extent.length as f32)).collect()
     }
 
     /// Chooses up to `bytes` of pieces, and gives the ranges that hold those which are wanted.

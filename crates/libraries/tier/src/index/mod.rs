@@ -2,7 +2,9 @@
 //!
 //! Entries lie in numbered slots, and those of one object never overlap. Room is made by a hand that goes round the
 //! slots: it takes a credit from each entry that it passes, and evicts one that has none. A read gives an entry new
-//! credit. The hand passes over the entries of protected objects.
+//! credit. The hand passes over protected bytes, and cuts an entry down to those that it has.
+
+mod protected;
 
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::ops::Range;
@@ -10,6 +12,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use tidewell_core::{DatabaseId, Timestamp};
 
+use self::protected::Protected;
 use crate::entry::{Entry, Object, PAYLOAD_BYTES, SECTOR_BYTES};
 use crate::space::Space;
 
@@ -48,40 +51,10 @@ pub struct Index {
     pub era: Option<u64>,
 }
 
-/// The objects that residents use.
-#[derive(Default)]
-pub struct Protected {
-    by_resident: HashMap<DatabaseId, HashSet<Object>>,
-    users: HashMap<Object, u32>,
-}
-
 /// Where a part of a range is to be had.
 pub enum Source {
     Queue(Bytes),
     Disk(Slot, Entry, Range<u32>),
-}
-
-impl Protected {
-    pub fn set(&mut self, resident: DatabaseId, objects: HashSet<Object>) {
-        objects.iter().for_each(|&object| *self.users.entry(object).or_default() += 1);
-        for object in self.by_resident.remove(&resident).into_iter().flatten() {
-            let others = self.users.remove(&object).expect("it was counted") - 1;
-            self.users.extend((others > 0).then_some((object, others)));
-        }
-        self.by_resident.extend((!objects.is_empty()).then_some((resident, objects)));
-    }
-
-    pub fn has(&self, object: &Object) -> bool {
-        self.users.contains_key(object)
-    }
-
-    pub fn users_of(&self, objects: impl Iterator<Item = Object>) -> Vec<DatabaseId> {
-        let used: HashSet<_> = objects.filter(|object| self.has(object)).collect();
-        if used.is_empty() {
-            return Vec::new();
-        }
-        self.by_resident.iter().filter(|(_, own)| !own.is_disjoint(&used)).map(|(id, _)| *id).collect()
-    }
 }
 
 impl Index {
@@ -209,14 +182,15 @@ impl Index {
                     kept_at,
                     era: self.era.unwrap_or(0),
                 };
-                self.insert(entry, bytes.slice((start - offset) as usize..).slice(..length as usize));
+                self.insert(entry, Some(bytes.slice((start - offset) as usize..).slice(..length as usize)));
                 start += length;
             }
         }
         true
     }
 
-    fn insert(&mut self, entry: Entry, bytes: Bytes) {
+    /// Without bytes, only its record is still to be written.
+    fn insert(&mut self, entry: Entry, bytes: Option<Bytes>) {
         let slot = self.vacant.pop().unwrap_or_else(|| {
             self.slots.push(None);
             self.slots.len() as Slot - 1
@@ -224,8 +198,10 @@ impl Index {
         self.slots[slot as usize] = Some((entry, CREDIT_WHEN_KEPT));
         self.by_offset.insert((entry.object, entry.offset), slot);
         self.used_sectors += entry.sectors().len() as u32;
-        self.unwritten_bytes += bytes.len() as u64;
-        self.unwritten.insert(slot, bytes);
+        if let Some(bytes) = bytes {
+            self.unwritten_bytes += bytes.len() as u64;
+            self.unwritten.insert(slot, bytes);
+        }
         self.queue.push_back((slot, entry));
     }
 
@@ -252,27 +228,38 @@ impl Index {
         while passed_over < self.slots.len() && !is_done(self) {
             self.hand = (self.hand + 1) % self.slots.len();
             passed_over += 1;
-            if let Some((entry, credit)) = &mut self.slots[self.hand]
-                && !(spares_protected && self.protected.has(&entry.object))
-                && !(spares_protected && self.last_copies.contains(&entry.object))
-            {
-                passed_over = 0;
-                match credit {
-                    0 => self.remove(self.hand as Slot),
-                    _ => *credit -= 1,
-                }
+            let Some((entry, credit)) = &mut self.slots[self.hand] else { continue };
+            let parts = if spares_protected { self.protected.parts_of(entry) } else { Vec::new() };
+            if parts == [*entry] || spares_protected && self.last_copies.contains(&entry.object) {
+                continue;
+            }
+            passed_over = 0;
+            match credit {
+                0 => self.cut_down(self.hand as Slot, &parts),
+                _ => *credit -= 1,
             }
         }
     }
 
     pub fn remove(&mut self, slot: Slot) {
+        self.cut_down(slot, &[]);
+    }
+
+    /// Replaces an entry with these parts of it, which are in order.
+    fn cut_down(&mut self, slot: Slot, parts: &[Entry]) {
         let (entry, _) = self.slots[slot as usize].take().expect("the slot is full");
+        let (unwritten, mut reached) = (self.unwritten.get(&slot).cloned(), entry.sector);
         self.by_offset.remove(&(entry.object, entry.offset));
         self.used_sectors -= entry.sectors().len() as u32;
-        self.space.give_back(entry.sectors());
         self.vacant.push(slot);
         self.stale.push(slot);
         self.note_written(slot);
+        for part in parts {
+            self.space.give_back(std::mem::replace(&mut reached, part.sectors().end)..part.sector);
+            let within = (part.offset - entry.offset) as usize..(part.end() - entry.offset) as usize;
+            self.insert(*part, unwritten.as_ref().map(|bytes| bytes.slice(within)));
+        }
+        self.space.give_back(reached..entry.sectors().end);
     }
 
     /// Removes the entries that have any of these bytes.
@@ -301,7 +288,7 @@ impl Index {
             && let Some((slot, entry)) = self.queue.pop_front()
         {
             if self.holds(slot, &entry) {
-                bytes = bytes.saturating_sub(entry.length.into());
+                bytes = bytes.saturating_sub(self.unwritten.get(&slot).map_or(0, |it| it.len() as u64));
                 batch.push((slot, entry));
             }
         }

@@ -9,7 +9,10 @@ fn two_terabytes_stay_nearly_full_and_unfragmented_as_they_turn_over_and_are_loa
         (Index::default(), StdRng::seed_from_u64(1), Bytes::from(vec![0; 8 << 20]));
     index.resize(CAPACITY);
     let packs: Vec<_> = (0..1500).map(|pack| Object::new(DatabaseId(pack), 0)).collect();
-    index.protected.set(DatabaseId(0), packs.iter().copied().collect());
+    index.protected.set(
+        DatabaseId(0),
+        packs.iter().map(|&pack| (pack, std::iter::once(0..u32::MAX).collect())).collect(),
+    );
     let mut keep = |object, offset, length: u32| {
         assert!(index.add(object, offset, &zeros.slice(..length as usize), Timestamp(0)));
         index.take_queued(u64::MAX).into_iter().for_each(|(slot, _)| index.note_written(slot));

@@ -103,8 +103,8 @@ async fn attend(server: &Server, id: DatabaseId, task: Task) {
         outcome = Box::pin(visit(server, id, task)) => outcome,
     };
     let state = &mut *residents.state.lock();
-    let standing = state.ranking.databases.get(&id).filter(|it| it.is_resident);
-    match (outcome, standing.and_then(|it| it.bytes)) {
+    let standing = state.ranking.databases.get(&id).filter(|it| it.is_resident());
+    match (outcome, standing.and_then(|it| it.bytes(it.levels))) {
         (Ok(()), _) => {}
         (Err(_), None) => _ = state.arriving.remove(&id),
         (Err(error), Some(bytes)) => {
@@ -172,15 +172,20 @@ pub(super) fn bytes_of(requests: &[(String, Range<u64>)]) -> u64 {
 
 /// Notes a database's size. If it is a resident, this protects what the tier has of it, and gives the requests for the rest.
 pub(super) fn reckon(server: &Server, id: DatabaseId, holdings: &Holdings) -> Vec<(String, Range<u64>)> {
-    let (Server { residents, tier, .. }, bytes) = (server, Some(holdings.bytes()));
-    let lacking = holdings.lacking(tier);
-    let state = &mut *residents.state.lock();
+    let (Server { residents, tier, .. }, sizes) = (server, Some(holdings.sizes()));
+    let levels = residents.state.lock().ranking.databases.get(&id).map_or(0, |it| it.levels);
+    let (lacking, ranges) = (holdings.lacking(tier, levels), holdings.ranges(levels));
+    let mut state = residents.state.lock();
     let Some(standing) = state.ranking.databases.get_mut(&id) else { return Vec::new() };
-    state.changes += u64::from(std::mem::replace(&mut standing.bytes, bytes) != bytes);
-    if !standing.is_resident {
+    if standing.levels != levels {
+        drop(state);
+        return reckon(server, id, holdings);
+    }
+    state.changes += u64::from(std::mem::replace(&mut standing.sizes, sizes) != sizes);
+    if levels == 0 {
         return Vec::new();
     }
-    tier.protect(id, holdings.keys());
+    tier.protect(id, ranges);
     let copy = state.copies.entry(id).or_insert(Copying::new(0));
     (copy.lacking_bytes, copy.looked_at) = (bytes_of(&lacking), Instant::now());
     if lacking.is_empty() {

@@ -25,7 +25,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
-use self::ranking::{Ranking, Standing};
+use self::ranking::{FIRST_PAGE_LEVELS, Ranking, Standing};
 use crate::server::Server;
 
 const CHOOSE_EVERY: Duration = Duration::from_secs(1);
@@ -85,7 +85,7 @@ impl Residents {
             homes: registry
                 .gauge("page_homes", "Databases that are at home here, and whose wakes are counted"),
             residents: registry.gauge("page_residents", "Those that have room on the disk"),
-            resident_bytes: registry.gauge("page_resident_bytes", "Bytes of residents' used trees"),
+            resident_bytes: registry.gauge("page_resident_bytes", "Bytes for which residents have room"),
             lacking_bytes: registry.gauge("page_resident_lacking_bytes", "Those that are still to be copied"),
             copied_bytes: registry.counter("page_copied_bytes", "Bytes copied from the store for residents"),
             copy_failures: registry.counter("page_copy_failures", "Tries to copy a resident that failed"),
@@ -98,6 +98,14 @@ impl Residents {
     /// Its wakes so far no longer count, and its bytes may be evicted like any others.
     pub fn forget(&self, tier: &Tier, id: DatabaseId) {
         self.state.lock().forget(tier, id);
+    }
+
+    /// Whether the disk has what the database's first pages need. A warm-up would then fetch only what it has no room for.
+    pub fn has_first_pages(&self, id: DatabaseId) -> bool {
+        let state = self.state.lock();
+        let standing = state.ranking.databases.get(&id).filter(|it| it.levels >= FIRST_PAGE_LEVELS);
+        let bytes = standing.and_then(|it| it.bytes(FIRST_PAGE_LEVELS));
+        bytes.zip(state.copies.get(&id)).is_some_and(|(bytes, copy)| copy.lacking_bytes < bytes / 8)
     }
 
     /// These residents have lost some of their copies.
@@ -123,10 +131,10 @@ impl Residents {
     }
 
     fn sample(&self, State { ranking, copies, .. }: &State) {
-        let residents = || ranking.databases.values().filter(|it| it.is_resident);
+        let residents = || ranking.databases.values().filter(|it| it.is_resident());
         self.metrics.homes.set(ranking.databases.len() as i64);
         self.metrics.residents.set(copies.len() as i64);
-        self.metrics.resident_bytes.set(residents().filter_map(|it| it.bytes).sum::<u64>() as i64);
+        self.metrics.resident_bytes.set(residents().filter_map(|it| it.bytes(it.levels)).sum::<u64>() as i64);
         self.metrics.lacking_bytes.set(copies.values().map(|it| it.lacking_bytes).sum::<u64>() as i64);
     }
 }
@@ -183,7 +191,7 @@ pub fn note(server: &Server, row: &Row) {
     let is_due = match state.copies.get(&row.id) {
         _ if row.page_server.is_none() => true,
         Some(copy) => is_awake && copy.looked_at.elapsed() > LOOK_AT_AWAKE_EVERY,
-        None => standing.bytes.is_none(),
+        None => standing.sizes.is_none(),
     };
     if is_due && standing.is_candidate() || row.extras.home.as_ref() != Some(&server.node.info.name) {
         state.news.insert(row.id);
@@ -223,7 +231,7 @@ async fn keep_file(Server { residents, node, .. }: &Server) -> ! {
     let read = path.clone();
     if let Ok(Ok(Some(stored))) = spawn_blocking(move || read_label::<Ranking>(&read)).await {
         let state = &mut *residents.state.lock();
-        state.news.extend(stored.databases.iter().filter(|(_, it)| it.is_resident).map(|(id, _)| id));
+        state.news.extend(stored.databases.iter().filter(|(_, it)| it.is_resident()).map(|(id, _)| id));
         state.ranking.take_in(stored);
         state.changes += 1;
         residents.has_news.notify_one();

@@ -17,7 +17,7 @@ use tidewell_wire::ring::Ring;
 use tidewell_wire::row::Row;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::ranking::{Ranking, Standing};
+use super::ranking::{FIRST_PAGE_LEVELS, LEVELS, Ranking, Standing};
 use crate::server::Server;
 
 /// How many offers a server makes in each `--rehome-after-ms`. One that is leaving makes several at a time.
@@ -104,13 +104,15 @@ fn choose(
     is_leaving: bool,
     may_go: impl Fn(&DatabaseId) -> bool,
 ) -> Option<(DatabaseId, Terms)> {
-    let free = |is_resident| {
+    let free = |has_room| {
         let (all, may_go) = (ranking.databases.iter(), &may_go);
-        all.filter(move |(id, it)| it.is_resident == is_resident && it.merit().is_some() && may_go(id))
+        all.filter(move |(id, it)| {
+            (it.levels >= FIRST_PAGE_LEVELS) == has_room && it.may_earn() && may_go(id)
+        })
     };
-    let best = |is_resident| free(is_resident).max_by(|a, b| a.1.wakes.total_cmp(&b.1.wakes));
+    let best = |has_room| free(has_room).max_by(|a, b| a.1.wakes.total_cmp(&b.1.wakes));
     let ((id, standing), motive) = if is_leaving {
-        let residents = ranking.databases.iter().filter(|(id, it)| it.is_resident && may_go(id));
+        let residents = ranking.databases.iter().filter(|(id, it)| it.is_resident() && may_go(id));
         (residents.max_by(|a, b| a.1.wakes.total_cmp(&b.1.wakes))?, Motive::Leaving)
     } else {
         let rng = &mut rand::rng();
@@ -123,7 +125,7 @@ fn choose(
             motive,
             wakes: standing.wakes,
             all_wakes: ranking.all_wakes(),
-            bytes: standing.bytes?,
+            bytes: standing.bytes(standing.levels.max(FIRST_PAGE_LEVELS))?,
             warmed_at: standing.warmed_at,
         },
     ))
@@ -156,7 +158,7 @@ pub async fn consider(server: Arc<Server>, Offer { row, terms }: Offer) -> bool 
     let (Server { residents, tier, node, .. }, id) = (&*server, row.id);
     let Some(home) = row.extras.home.clone() else { return false };
     let mut standing = Standing::new(&row, terms.wakes);
-    (standing.bytes, standing.warmed_at) = (Some(terms.bytes), terms.warmed_at);
+    (standing.sizes, standing.warmed_at) = (Some([terms.bytes; LEVELS]), terms.warmed_at);
     let mut trial = {
         let state = residents.state.lock();
         if state.arriving.len() >= ARRIVALS_AT_ONCE || !is_fair(terms, state.ranking.all_wakes()) {

@@ -1,13 +1,16 @@
 //! Which of the databases that are at home here get room on the disk. No I/O.
 //!
-//! Most of the room is *earned*, by recent wakes for each byte. What is left of it, and a little more, goes to databases that
-//! were *warmed* on request, evenly between their teams. The rest of the disk keeps whatever other wakes fetch.
+//! Most of the room is *earned*, a level of [`Holdings`] at a time, by the waits that each byte has lately been worth. So a
+//! database that seldom wakes may have its first page's groups before a busy one has all of its trees. Some room goes first
+//! to databases that were *warmed* on request, evenly between their teams. The rest keeps whatever other wakes fetch.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tidewell_core::{DatabaseId, Format, TeamId, Timestamp};
+use tidewell_layer_reader::Holdings;
 use tidewell_wire::row::Row;
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
@@ -19,7 +22,12 @@ const ACTIVE_US_A_WAKE: u64 = 15 * 60 * 1_000_000;
 const WAKES_MIN: f64 = 1.5;
 /// A newcomer must be this much better than the resident whose room it takes.
 const RESIDENTS_ADVANTAGE: f64 = 1.5;
-/// In hundredths of the disk: for those that have earned it, for all residents, and for one team's warmed databases.
+pub const LEVELS: usize = Holdings::LEVELS;
+/// With so many, a new user's first page seldom waits for the store.
+pub const FIRST_PAGE_LEVELS: usize = 2;
+/// What each level is worth to a wake.
+const WORTH: [f64; LEVELS] = [0.15, 1.0, 0.2, 0.1];
+/// In hundredths of the disk: what no warming can take, for all residents, and for one team's warmed databases.
 const EARNED_PERCENT: u64 = 75;
 const RESIDENT_PERCENT: u64 = 90;
 const TEAM_PERCENT: u64 = 50;
@@ -35,7 +43,7 @@ pub struct Ranking {
 impl Format for Ranking {
     const NAME: &'static str = "ranking of residents";
     const MAGIC: [u8; 4] = *b"TWrk";
-    const VERSION: u16 = 1;
+    const VERSION: u16 = 2;
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -47,10 +55,11 @@ pub struct Standing {
     counted: u64,
     /// Each fades with time.
     pub wakes: f64,
-    /// What it would take on disk, once that is known.
-    pub bytes: Option<u64>,
+    /// What each level would take on disk with those before it, once that is known.
+    pub sizes: Option<[u64; LEVELS]>,
     pub warmed_at: Option<Timestamp>,
-    pub is_resident: bool,
+    /// How many have room.
+    pub levels: usize,
 }
 
 fn wakes_of(row: &Row) -> u64 {
@@ -61,15 +70,7 @@ impl Standing {
     /// The row's wakes so far count as `wakes`.
     pub fn new(row: &Row, wakes: f64) -> Self {
         let (team, evicted_at) = (row.team.clone(), row.extras.evicted_at);
-        Self {
-            team,
-            evicted_at,
-            counted: wakes_of(row),
-            wakes,
-            bytes: None,
-            warmed_at: None,
-            is_resident: false,
-        }
+        Self { team, evicted_at, counted: wakes_of(row), wakes, sizes: None, warmed_at: None, levels: 0 }
     }
 
     pub fn team(&self) -> TeamId {
@@ -83,20 +84,86 @@ impl Standing {
     }
 
     pub fn is_candidate(&self) -> bool {
-        self.wakes >= WAKES_MIN || self.is_resident || self.warmed_at.is_some()
+        self.wakes >= WAKES_MIN || self.is_resident() || self.warmed_at.is_some()
     }
 
-    /// Its wakes for each byte, if it may earn room.
-    pub fn merit(&self) -> Option<f64> {
-        let has_earned = self.is_resident && self.warmed_at.is_none();
-        let bytes = self.bytes.filter(|_| has_earned || self.wakes >= WAKES_MIN)?;
-        Some(self.wakes / bytes.max(1) as f64 * if has_earned { RESIDENTS_ADVANTAGE } else { 1.0 })
+    pub fn is_resident(&self) -> bool {
+        self.levels > 0
+    }
+
+    /// What the first so many levels take.
+    pub fn bytes(&self, levels: usize) -> Option<u64> {
+        self.sizes.map(|sizes| sizes[..levels].last().copied().unwrap_or(0))
+    }
+
+    fn earned_levels(&self) -> usize {
+        if self.warmed_at.is_none() { self.levels } else { 0 }
+    }
+
+    pub fn may_earn(&self) -> bool {
+        self.sizes.is_some() && (self.earned_levels() > 0 || self.wakes >= WAKES_MIN)
+    }
+
+    /// In order, each with less merit than the one before. A level that has more goes together with that one.
+    fn bids(&self, id: DatabaseId) -> Vec<Bid> {
+        let mut bids = Vec::<Bid>::new();
+        for (level, size) in self.sizes.filter(|_| self.may_earn()).into_iter().flatten().enumerate() {
+            let advantage = if level < self.earned_levels() { RESIDENTS_ADVANTAGE } else { 1.0 };
+            let bytes = size - self.bytes(level).unwrap_or(0);
+            let mut bid =
+                Bid { id, levels: level..level + 1, worth: self.wakes * WORTH[level] * advantage, bytes };
+            while let Some(last) = bids.pop_if(|last| last.merit() <= bid.merit()) {
+                (bid.levels.start, bid.worth, bid.bytes) =
+                    (last.levels.start, last.worth + bid.worth, last.bytes + bid.bytes);
+            }
+            bids.push(bid);
+        }
+        bids
+    }
+}
+
+/// A database's claim to room for some of its levels.
+struct Bid {
+    id: DatabaseId,
+    levels: Range<usize>,
+    worth: f64,
+    bytes: u64,
+}
+
+impl Bid {
+    fn merit(&self) -> f64 {
+        self.worth / self.bytes.max(1) as f64
+    }
+}
+
+/// How many levels each database has been given so far.
+#[derive(Default)]
+struct Grants(BTreeMap<DatabaseId, usize>);
+
+impl Grants {
+    fn of(&self, id: &DatabaseId) -> usize {
+        self.0.get(id).copied().unwrap_or(0)
+    }
+
+    /// Grants each that fits in turn, and gives the room that is left.
+    fn fill(&mut self, mut room: u64, bids: &[Bid]) -> u64 {
+        for Bid { id, levels, bytes, .. } in bids {
+            if *bytes <= room
+                && self.of(id) == levels.start
+                && (levels.start > 0 || self.0.len() < RESIDENTS_MAX)
+            {
+                room -= bytes;
+                self.0.insert(*id, levels.end);
+            }
+        }
+        room
     }
 }
 
 /// What has come of a choice.
 #[derive(Default)]
 pub struct Choice {
+    /// The residents that are new, or have more or fewer levels than before.
     pub admitted: Vec<DatabaseId>,
     pub dismissed: Vec<DatabaseId>,
     /// The most that one team's warmed databases could take.
@@ -111,7 +178,7 @@ impl Ranking {
     /// When it is full, the eighth that wake least make way.
     pub fn enter(&mut self, id: DatabaseId, new: Standing) -> &mut Standing {
         if self.databases.len() >= DATABASES_MAX {
-            let others = self.databases.iter().filter(|(_, it)| !it.is_resident);
+            let others = self.databases.iter().filter(|(_, it)| !it.is_resident());
             let mut others: Vec<_> = others.map(|(id, it)| (it.wakes, *id)).collect();
             others.sort_by(|a, b| a.0.total_cmp(&b.0));
             others.iter().take(DATABASES_MAX / 8).for_each(|(_, id)| _ = self.databases.remove(id));
@@ -123,7 +190,7 @@ impl Ranking {
     pub fn take_in(&mut self, stored: Self) {
         for (id, new) in std::mem::replace(self, stored).databases {
             let standing = self.enter(id, new.clone());
-            if new.is_resident {
+            if new.is_resident() {
                 *standing = new;
             }
         }
@@ -133,39 +200,38 @@ impl Ranking {
     pub fn choose(&mut self, capacity: u64, now: Timestamp) -> Choice {
         self.fade(now);
         let share = |percent| capacity / 100 * percent;
-        let mut earning: Vec<_> =
-            self.databases.iter().filter_map(|(id, it)| Some((it.merit()?, (*id, it.bytes?)))).collect();
-        earning.sort_by(|a, b| b.0.total_cmp(&a.0));
-        let mut chosen = Vec::new();
-        let unearned = fill(&mut chosen, share(EARNED_PERCENT), earning);
-        let room = unearned + share(RESIDENT_PERCENT - EARNED_PERCENT);
+        let mut earning: Vec<_> = self.databases.iter().flat_map(|(id, it)| it.bids(*id)).collect();
+        earning.sort_by(|a, b| b.merit().total_cmp(&a.merit()));
+        let mut grants = Grants::default();
+        let room = grants.fill(share(EARNED_PERCENT), &earning) + share(RESIDENT_PERCENT - EARNED_PERCENT);
         let mut choice = Choice { team_room: room.min(share(TEAM_PERCENT)), ..Choice::default() };
-        let warmed = self.warmed_in_turn(&chosen, choice.team_room);
-        fill(&mut chosen, room, warmed);
+        let warmed = self.warmed_in_turn(&grants, choice.team_room);
+        let unwarmed = grants.fill(room, &warmed);
+        grants.fill(unwarmed, &earning);
         for (id, standing) in &mut self.databases {
-            let is_chosen = chosen.binary_search(id).is_ok();
-            if std::mem::replace(&mut standing.is_resident, is_chosen) != is_chosen {
-                if is_chosen { &mut choice.admitted } else { &mut choice.dismissed }.push(*id);
+            let levels = grants.of(id);
+            if std::mem::replace(&mut standing.levels, levels) != levels {
+                if levels > 0 { &mut choice.admitted } else { &mut choice.dismissed }.push(*id);
             }
         }
         choice
     }
 
-    /// Each team's newest first, and in order of what the team would then have.
-    fn warmed_in_turn(&self, chosen: &[DatabaseId], team_room: u64) -> Vec<(u64, (DatabaseId, u64))> {
-        let is_waiting = |id, it: &Standing| it.warmed_at.is_some() && chosen.binary_search(id).is_err();
-        let mut warmed: Vec<_> = self.databases.iter().filter(|(id, it)| is_waiting(*id, it)).collect();
+    /// Bids for all that they haven't earned: each team's newest first, and in order of what the team would then have.
+    fn warmed_in_turn(&self, grants: &Grants, team_room: u64) -> Vec<Bid> {
+        let mut warmed: Vec<_> = self.databases.iter().filter(|(_, it)| it.warmed_at.is_some()).collect();
         warmed.sort_by_key(|(_, it)| Reverse(it.warmed_at));
         let mut taken = BTreeMap::<_, u64>::new();
-        let turn = |(id, it): (&DatabaseId, &Standing)| {
-            let taken = taken.entry(it.team()).or_default();
-            let bytes = it.bytes.filter(|bytes| *taken + bytes <= team_room)?;
+        let turn = |(&id, it): (&DatabaseId, &Standing)| {
+            let (taken, levels) = (taken.entry(it.team()).or_default(), grants.of(&id)..LEVELS);
+            let bytes = Some(it.bytes(LEVELS)? - it.bytes(levels.start)?)
+                .filter(|bytes| *taken + bytes <= team_room)?;
             *taken += bytes;
-            Some((*taken, (*id, bytes)))
+            Some((*taken, Bid { id, levels, worth: 0.0, bytes }))
         };
         let mut turns: Vec<_> = warmed.into_iter().filter_map(turn).collect();
-        turns.sort_unstable();
-        turns
+        turns.sort_unstable_by_key(|(taken, bid)| (*taken, bid.id));
+        turns.into_iter().map(|(_, bid)| bid).collect()
     }
 
     fn fade(&mut self, now: Timestamp) {
@@ -178,18 +244,6 @@ impl Ranking {
             standing.warmed_at.take_if(|at| at.0 + WARMED_FOR_MS <= now.0);
         }
     }
-}
-
-/// Adds each that fits in turn, leaves the list sorted, and gives the room that is left.
-fn fill<K>(chosen: &mut Vec<DatabaseId>, mut room: u64, turns: Vec<(K, (DatabaseId, u64))>) -> u64 {
-    for (_, (id, bytes)) in turns {
-        if bytes <= room && chosen.len() < RESIDENTS_MAX {
-            room -= bytes;
-            chosen.push(id);
-        }
-    }
-    chosen.sort_unstable();
-    room
 }
 
 #[cfg(test)]

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use super::copier::{bytes_of, reckon, survey};
 use super::moves::become_home;
-use super::ranking::Standing;
+use super::ranking::{LEVELS, Standing};
 use crate::damage::judge_by_row;
 use crate::keeper::chore_error;
 use crate::server::Server;
@@ -62,21 +62,21 @@ pub async fn warm(server: Arc<Server>, Warm(id): Warm) -> Result<(), WarmError> 
         Ok(holdings) => holdings,
         Err(error) => return Err(judge_by_row(&server, &row, error).await.into()),
     };
-    let (bytes, lacking_bytes) = (holdings.bytes(), bytes_of(&holdings.lacking(tier)));
+    let (sizes, lacking_bytes) = (holdings.sizes(), bytes_of(&holdings.lacking(tier, LEVELS)));
     {
         let state = &mut *residents.state.lock();
         state.heed_eviction(tier, &row);
         let standing = state.ranking.enter(id, Standing::new(&row, 0.0));
-        let was_resident = standing.is_resident;
-        (standing.bytes, standing.warmed_at) = (Some(bytes), Some(Timestamp::now()));
+        let was_whole = standing.levels == LEVELS;
+        (standing.sizes, standing.warmed_at) = (Some(sizes), Some(Timestamp::now()));
         state.changes += 1;
         let room = residents.choose(state, tier);
         let standing = state.ranking.databases.get_mut(&id).expect("it was just entered");
-        if !standing.is_resident || room == 0 {
+        if standing.levels < LEVELS || room == 0 {
             standing.warmed_at = None;
-            return Err(WarmError::NoRoom { bytes, room });
+            return Err(WarmError::NoRoom { bytes: sizes[LEVELS - 1], room });
         }
-        if !was_resident {
+        if !was_whole {
             state.allowances.spend(team, lacking_bytes, tier.capacity());
         }
         // An earlier failure mustn't hold up this copy.
@@ -88,7 +88,10 @@ pub async fn warm(server: Arc<Server>, Warm(id): Warm) -> Result<(), WarmError> 
 
 pub async fn read(server: Arc<Server>, ReadResidency(id): ReadResidency) -> Option<Residency> {
     let state = server.residents.state.lock();
-    let bytes = state.ranking.databases.get(&id).filter(|it| it.is_resident)?.bytes?;
+    // A warmed one that has lost some of its room is no longer what was asked for.
+    let is_resident =
+        |it: &&Standing| if it.warmed_at.is_some() { it.levels == LEVELS } else { it.is_resident() };
+    let bytes = state.ranking.databases.get(&id).filter(is_resident).and_then(|it| it.bytes(it.levels))?;
     let copy = state.copies.get(&id);
     let failure = copy.and_then(|it| it.failure.clone());
     Some(Residency { bytes, lacking_bytes: copy.map_or(bytes, |it| it.lacking_bytes.min(bytes)), failure })

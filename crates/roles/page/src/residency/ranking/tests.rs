@@ -5,7 +5,7 @@ const DISK: u64 = 1000;
 impl Ranking {
     fn add(&mut self, id: u128, wakes: f64, bytes: u64) -> &mut Standing {
         let standing = self.enter(DatabaseId(id), Standing::new(&Row::new(DatabaseId(id), "a".into()), 0.0));
-        (standing.wakes, standing.bytes) = (wakes, Some(bytes));
+        (standing.wakes, standing.sizes) = (wakes, Some([bytes; LEVELS]));
         standing
     }
 
@@ -16,14 +16,14 @@ impl Ranking {
 
     fn residents(&mut self, day: u64) -> Vec<u128> {
         self.choose(DISK, Timestamp(1000 + day * DAY_MS));
-        self.databases.iter().filter(|(_, it)| it.is_resident).map(|(id, _)| id.0).collect()
+        self.databases.iter().filter(|(_, it)| it.is_resident()).map(|(id, _)| id.0).collect()
     }
 }
 
 #[test]
 fn room_goes_by_wakes_for_each_byte_and_a_newcomer_must_be_clearly_better() {
     let mut ranking = Ranking::default();
-    for (id, wakes, bytes) in [(1, 1.0, 1), (2, 4.0, 100), (3, 10.0, 600), (4, 11.0, 700), (5, 900.0, 800)] {
+    for (id, wakes, bytes) in [(1, 1.0, 1), (2, 4.0, 100), (3, 10.0, 600), (4, 11.0, 700), (5, 900.0, 901)] {
         ranking.add(id, wakes, bytes);
     }
     assert_eq!(ranking.residents(0), [2, 3]);
@@ -35,6 +35,22 @@ fn room_goes_by_wakes_for_each_byte_and_a_newcomer_must_be_clearly_better() {
     (1..=14).for_each(|day| assert_eq!(ranking.residents(day), [2, 6]));
     ranking.add(3, 7.0, 600);
     assert_eq!(ranking.residents(14), [2, 3]);
+}
+
+#[test]
+fn first_pages_of_several_go_before_all_trees_of_one_until_there_is_room_or_it_is_warmed() {
+    let mut ranking = Ranking::default();
+    for (id, wakes) in [(1, 20.0), (2, 8.0), (3, 6.0), (4, 5.0), (5, 2.0)] {
+        ranking.add(id, wakes, 0).sizes = Some([5, 220, 400, 600]);
+    }
+    let levels = |ranking: &mut Ranking, disk| {
+        ranking.choose(disk, Timestamp(1000));
+        Vec::from_iter(ranking.databases.values().map(|it| it.levels))
+    };
+    assert_eq!(levels(&mut ranking, DISK), [2, 2, 2, 2, 1]);
+    ranking.databases.get_mut(&DatabaseId(5)).unwrap().warmed_at = Some(Timestamp(1000));
+    assert_eq!(levels(&mut ranking, 3 * DISK), [4, 4, 3, 3, 4]);
+    assert_eq!(levels(&mut ranking, 4 * DISK), [LEVELS; 5]);
 }
 
 #[test]
@@ -78,9 +94,9 @@ fn it_has_its_fixed_bytes() {
     ranking.add(1, 2.0, 300).warmed_at = Some(Timestamp(5));
     ranking.residents(0);
     let stored = [
-        &b"TWrk\x01\0\x24\0\0\0\xe8\x07\x01\x01"[..],
+        &b"TWrk\x02\0\x2a\0\0\0\xe8\x07\x01\x01"[..],
         &[0; 25],
-        b"\x40\x01\xac\x02\x01\x05\x01\xe7\x2f\x50\xc7",
+        b"\x40\x01\xac\x02\xac\x02\xac\x02\xac\x02\x01\x05\x04\x2b\xb2\x90\x84",
     ]
     .concat();
     assert_eq!(ranking.encode(), stored);
