@@ -15,7 +15,9 @@ pub const BANDS: usize = 14;
 const FADE: f32 = 0.9;
 /// The guess that stands for a database without sessions weighs as much as this many.
 const PRIOR_SESSIONS: f32 = 0.3;
-const PRIOR_WAITS: f32 = 0.1;
+/// Its waits for a table, and for an index. A query that reads a table uses only one of that table's indexes.
+const PRIOR_TABLE_WAITS: f32 = 0.14;
+const PRIOR_INDEX_WAITS: f32 = 0.07;
 /// The next session may reach a little farther than this one: the share of a wait that goes to each band from its own on.
 const SPREAD: [f32; 3] = [0.6, 0.27, 0.1];
 /// What is left of one wait of a first page after about 55 sessions.
@@ -45,7 +47,7 @@ impl Tree {
 
     /// The share of waits in a band, if nothing else is known.
     fn prior(&self, band: usize) -> f32 {
-        let within = |share: f32| if self.grows_right { share.powf(0.35) } else { share };
+        let within = |share: f32| if self.grows_right { share.powf(0.6) } else { share };
         within(BAND_ENDS[band]) - band.checked_sub(1).map_or(0.0, |before| within(BAND_ENDS[before]))
     }
 }
@@ -83,10 +85,11 @@ impl Heat {
     /// since a band is no use without those nearer the edge.
     pub fn worth(&self, tree: Tree, bytes: [u64; BANDS]) -> [f32; BANDS] {
         let seen = self.trees.iter().find(|&&(root, _)| root == tree.root).map_or([0.0; BANDS], |it| it.1);
+        let prior = if tree.grows_right { PRIOR_TABLE_WAITS } else { PRIOR_INDEX_WAITS };
         // Each pool is some neighbouring bands: their count, waits and MB.
         let mut pools = Vec::<(usize, f32, f32)>::new();
         for band in 0..BANDS {
-            let waits = seen[band] + PRIOR_SESSIONS * PRIOR_WAITS * tree.prior(band);
+            let waits = seen[band] + PRIOR_SESSIONS * prior * tree.prior(band);
             let mut pool = (1, waits / (self.sessions + PRIOR_SESSIONS), bytes[band] as f32 / 1e6);
             while let Some(nearer) = pools.pop_if(|nearer| nearer.1 * pool.2 <= pool.1 * nearer.2) {
                 pool = (pool.0 + nearer.0, pool.1 + nearer.1, pool.2 + nearer.2);
