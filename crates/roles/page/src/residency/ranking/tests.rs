@@ -63,7 +63,7 @@ fn warming_takes_nothing_that_was_earned_nor_another_teams_even_share() {
     assert_eq!(ranking.residents(0), [1, 2, 28, 29]);
     ranking.warm(30, "greedy", 201);
     assert_eq!(ranking.residents(0), [1, 2, 28, 29]);
-    ranking.add(3, 2.0, 50);
+    ranking.add(3, 2.0, 200);
     assert_eq!(ranking.residents(1), [1, 3]);
 }
 
