@@ -206,8 +206,11 @@ impl Ranking {
         let room = grants.fill(share(EARNED_PERCENT), &earning) + share(RESIDENT_PERCENT - EARNED_PERCENT);
         let mut choice = Choice { team_room: room.min(share(TEAM_PERCENT)), ..Choice::default() };
         let warmed = self.warmed_in_turn(&grants, choice.team_room);
-        let unwarmed = grants.fill(room, &warmed);
-        grants.fill(unwarmed, &earning);
+        grants.fill(room, &warmed);
+        // The others bid afresh for all that the warmed ones leave.
+        grants.0.retain(|id, levels| *levels == LEVELS && self.databases[id].warmed_at.is_some());
+        let taken: u64 = grants.0.keys().filter_map(|id| self.databases[id].bytes(LEVELS)).sum();
+        grants.fill(share(RESIDENT_PERCENT) - taken, &earning);
         for (id, standing) in &mut self.databases {
             let levels = grants.of(id);
             if std::mem::replace(&mut standing.levels, levels) != levels {
