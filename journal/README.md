@@ -15,6 +15,7 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [Where a commit waits during a storm](commits-beside-wakes.md)
 - [One scheduler for the store's reads](read-scheduler.md)
 - [One store client](store-client.md)
+- [Keys to the store from a provider](store-keys.md)
 - [Admitting wakes in one place](admission.md)
 - [Wakes share their messages](batched-wakes.md)
 - [How large a head and a group should be](head-and-group-sizes.md)

@@ -6,6 +6,8 @@ credentialsSecret: ""
 publicUrl: ""
 # A Secret of type kubernetes.io/tls. Without one the gateways serve plain HTTP, for an ingress that ends TLS.
 tlsSecret: ""
+# The pods' ServiceAccount, for keys to the store that come from a role.
+serviceAccountName: default
 serviceType: ClusterIP
 storageClassName: ""
 
@@ -14,6 +16,8 @@ store:
   url: ""
   bucket: tidewell
   region: us-east-1
+  # For every role, such as --store-keys=web-identity or --store-encryption=kms.
+  options: []
 
 # drainSeconds bounds how long a stopping pod moves its work away. A gateway serves on for all of that time.
 roles:

@@ -42,6 +42,7 @@ spec:
               labelSelector:
                 matchLabels: {{ toJson $labels }}
       {{- end }}
+      serviceAccountName: {{ quote $.Values.serviceAccountName }}
       topologySpreadConstraints:
         - topologyKey: topology.kubernetes.io/zone
           maxSkew: 1
@@ -73,6 +74,9 @@ spec:
             - {{ printf "--store-url=%s" (required "set store.url" $.Values.store.url) | quote }}
             - {{ printf "--store-bucket=%v" $.Values.store.bucket | quote }}
             - {{ printf "--store-region=%s" $.Values.store.region | quote }}
+            {{- range $.Values.store.options }}
+            - {{ quote . }}
+            {{- end }}
             - --drain-ms={{ mul $values.drainSeconds 1000 }}
             {{- if eq $role "gateway" }}
             - {{ printf "--public-url=%s" (required "set publicUrl" $.Values.publicUrl) | quote }}

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use clap::{Args, FromArgMatches};
 use serde::{Deserialize, Serialize};
 use tidewell_node::StoreArgs;
 
@@ -47,13 +48,15 @@ impl Manifest {
     /// The store as the page servers reach it.
     pub fn store(&self) -> Option<StoreArgs> {
         let command = &self.nodes.iter().find(|node| node.role == "page")?.command;
-        let value = |option| command.iter().skip_while(|word| *word != option).nth(1).cloned();
-        Some(StoreArgs {
-            store_url: value("--store-url")?.split(',').map(Into::into).collect(),
-            store_bucket: value("--store-bucket")?,
-            store_region: value("--store-region")?,
-            store_plain_http: command.iter().any(|word| word == "--store-plain-http"),
-        })
+        let value = |option| command.iter().skip_while(|word| *word != option).nth(1);
+        let apart = ["--store-url", "--store-bucket", "--store-region"];
+        let joined = apart.iter().filter_map(|option| Some(format!("{option}={}", value(option)?)));
+        let whole =
+            command.iter().filter(|word| word.starts_with("--store-") && !apart.contains(&word.as_str()));
+        let parser = clap::Command::new("store").no_binary_name(true).args_override_self(true);
+        let options =
+            StoreArgs::augment_args(parser).try_get_matches_from(joined.chain(whole.cloned())).ok()?;
+        StoreArgs::from_arg_matches(&options).ok()
     }
 
     pub fn save(&self, dir: &Path) -> anyhow::Result<()> {

@@ -103,8 +103,8 @@ async fn summary(api: &Api, name: &str) -> Value {
     api.database(name).rows("SELECT count(*), sum(length(x)), sum(unicode(hex(substr(x, 999)))) FROM t").await
 }
 
-async fn every_use_works(store: Server) {
-    let mut cluster = cluster_on(&store.url, &["--node-option", "page=--grace-ms=250"]).await;
+async fn every_use_works(store: &Server, url: &str, options: &[&str]) {
+    let mut cluster = cluster_on(url, &[&["--node-option", "page=--grace-ms=250"], options].concat()).await;
     cluster.start_again().await;
     let api = cluster.api();
 
@@ -159,13 +159,33 @@ async fn start_minio() -> Server {
     minio.args(["server", "--address", &format!("127.0.0.1:{port}"), "data"]);
     minio.envs([("MINIO_ROOT_USER", ACCESS_KEY), ("MINIO_ROOT_PASSWORD", SECRET_KEY)]);
     minio.envs(["MINIO_UPDATE", "MINIO_BROWSER", "MINIO_CALLHOME_ENABLE"].map(|name| (name, "off")));
+    minio.env("MINIO_DOMAIN", "localhost").env("MINIO_KMS_SECRET_KEY", format!("pages:{}=", "A".repeat(43)));
     Server::start(&mut minio, port).await
 }
 
 #[tokio::test]
 #[ignore = "needs minio"]
 async fn minio() {
-    every_use_works(start_minio().await).await;
+    let store = start_minio().await;
+    every_use_works(&store, &store.url, &[]).await;
+}
+
+#[tokio::test]
+#[ignore = "needs minio"]
+async fn minio_at_a_virtual_host_encrypts_every_object() {
+    let store = start_minio().await;
+    let options = ["--store-virtual-hosted", "--store-encryption", "kms", "--store-kms-key", "pages"];
+    every_use_works(&store, &store.url.replace("127.0.0.1", "localhost"), &options).await;
+    let keys = [store.keys("db").await, store.keys("catalog/backup").await].concat();
+    assert!(!keys.is_empty());
+    for key in keys {
+        let url = format!("{}/tidewell/{key}", store.url);
+        let answer = call(reqwest::Method::HEAD, &url, String::new()).await.unwrap();
+        let is_encrypted =
+            answer.headers().get("x-amz-server-side-encryption").is_some_and(|it| it == "aws:kms");
+        // A deletion may have been on its way as the cluster ended.
+        assert!(is_encrypted || answer.status() == 404, "{key}: {answer:?}");
+    }
 }
 
 #[tokio::test]
@@ -217,7 +237,8 @@ async fn seaweedfs() {
     weed.args(["-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock"]);
     weed.args(["-master.volumeSizeLimitMB=256", "-volume.max=32"]);
     weed.envs([("AWS_ACCESS_KEY_ID", ACCESS_KEY), ("AWS_SECRET_ACCESS_KEY", SECRET_KEY)]);
-    every_use_works(Server::start(&mut weed, ports[0]).await).await;
+    let store = Server::start(&mut weed, ports[0]).await;
+    every_use_works(&store, &store.url, &[]).await;
 }
 
 async fn stand_in(faults: Faults) -> (SocketAddr, TempDir) {
@@ -304,6 +325,44 @@ async fn a_new_cluster_refuses_a_store_that_lacks_a_call_and_names_it() {
         let said = String::from_utf8_lossy(&up.stderr);
         assert!(!up.status.success() && said.contains(&format!("lacks {call}")), "{said}");
     }
+}
+
+#[tokio::test]
+async fn an_archived_object_is_named_until_it_is_restored() {
+    let (store, _dir) = stand_in(Faults::default()).await;
+    let (listener, is_archived) =
+        (TcpListener::bind("127.0.0.1:0").await.unwrap(), Arc::<AtomicBool>::default());
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let (http, archived) = (reqwest::Client::builder().no_proxy().build().unwrap(), is_archived.clone());
+    let refused = tokio::sync::watch::Sender::new(String::new());
+    let object = refused.subscribe();
+    let proxy = async move |request: axum::http::request::Parts, body: axum::body::Bytes| {
+        use axum::response::IntoResponse;
+        if archived.load(Relaxed) && request.method == "GET" && request.uri.path().contains("/db/") {
+            refused.send_replace(request.uri.path().rsplit('/').next().unwrap().into());
+            let error = "<Error><Code>InvalidObjectState</Code></Error>";
+            return (reqwest::StatusCode::FORBIDDEN, error).into_response();
+        }
+        let passed = http.request(request.method, format!("http://{store}{}", request.uri));
+        let answer = passed.headers(request.headers).body(body).send().await.unwrap();
+        (answer.status(), answer.headers().clone(), answer.bytes().await.unwrap()).into_response()
+    };
+    tokio::spawn(async { axum::serve(listener, axum::Router::new().fallback(proxy)).await });
+
+    let mut cluster = cluster_on(&url, &[]).await;
+    cluster.start_again().await;
+    let (api, shop) = (cluster.api(), cluster.api().create("shop").await);
+    shop.run("CREATE TABLE t AS SELECT 7 AS x").await;
+    api.evict("shop").await;
+    is_archived.store(true, Relaxed);
+    let (query, export) = tokio::join!(shop.execute("SELECT x FROM t", &[]), api.export("shop"));
+    for said in [query.unwrap_err(), export.unwrap_err()] {
+        let names_it = said.message.contains(&format!("{} is archived", *object.borrow()));
+        assert!(said.code == "UNAVAILABLE" && names_it, "{said:?}");
+    }
+    is_archived.store(false, Relaxed);
+    eventually("it is read", async || shop.execute("SELECT x FROM t", &[]).await.is_ok()).await;
+    assert_eq!(shop.value("SELECT x FROM t").await, 7);
 }
 
 #[tokio::test]

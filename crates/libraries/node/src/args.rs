@@ -3,6 +3,8 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
+use crate::StoreArgs;
+
 #[derive(Clone, Debug, clap::Args)]
 pub struct NodeArgs {
     /// The node's name, unique in the cluster
@@ -74,27 +76,5 @@ impl NodeArgs {
         std::time::Duration::from_micros(
             self.spin_us.unwrap_or(if has_cores_to_spare { 500 } else { 0 }).into(),
         )
-    }
-}
-
-#[derive(Clone, Debug, clap::Args)]
-pub struct StoreArgs {
-    /// The S3 endpoint. Several stand-in stores, in the same order on every node, share the databases out
-    #[arg(long, value_name = "URL,...", value_delimiter = ',')]
-    pub store_url: Vec<String>,
-    /// The bucket, which must exist and serve only this cluster
-    #[arg(long, value_name = "NAME", default_value = "tidewell")]
-    pub store_bucket: String,
-    /// The region that requests are signed for
-    #[arg(long, value_name = "NAME", default_value = "us-east-1")]
-    pub store_region: String,
-    /// Allow an http:// endpoint beyond loopback, on a network that you trust. A node's --plaintext allows it too
-    #[arg(long)]
-    pub store_plain_http: bool,
-}
-
-impl std::fmt::Display for StoreArgs {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "--store-url {} --store-bucket {}", self.store_url.join(","), self.store_bucket)
     }
 }

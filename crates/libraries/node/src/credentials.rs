@@ -1,12 +1,13 @@
 //! The cluster's secrets. They live in one file, so that none appears in a process's arguments.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Context;
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewell_store_client::{KeyProvider, Keys};
@@ -32,6 +33,9 @@ pub struct Credentials {
     pub(crate) rotation: Rotation,
     #[serde(skip)]
     loaded_from: Option<PathBuf>,
+    /// All of a process's clients of the store share one provider's renewals.
+    #[serde(skip)]
+    pub(crate) provided_keys: Arc<OnceLock<KeyProvider>>,
 }
 
 impl Credentials {
@@ -45,6 +49,7 @@ impl Credentials {
             store_session_token: None,
             rotation: Rotation::default(),
             loaded_from: None,
+            provided_keys: Arc::default(),
         }
     }
 
@@ -83,7 +88,7 @@ impl Credentials {
                     }
                 }
             }
-            known.clone()
+            futures::future::ok(known.clone()).boxed()
         })
     }
 
@@ -106,7 +111,8 @@ mod tests {
         let keys = Credentials::load(&path).unwrap().store_keys();
         let later = async || {
             tokio::time::sleep(STORE_KEYS_LAST).await;
-            (keys().key_id.clone(), keys().token.clone())
+            let keys = keys().await.unwrap();
+            (keys.key_id.clone(), keys.token.clone())
         };
         std::fs::write(&path, "{").unwrap();
         assert_eq!(later().await, ("tidewell".into(), None));

@@ -282,7 +282,7 @@ impl Node {
 
     /// A new client of the store. It only reads until the store is known to be the cluster's.
     pub fn store(&self) -> anyhow::Result<Client> {
-        Client::connect_guarded(&self.args.store.bucket(&self.credentials), self.store_check.guard.clone())
+        Client::connect_guarded(&self.args.store.bucket(&self.credentials)?, self.store_check.guard.clone())
     }
 }
 

@@ -23,4 +23,4 @@ pub use client::{Client, Fetched, Urgency};
 pub use error::{Error, Result};
 pub use guard::Guard;
 pub use pace::{Counters, Line};
-pub use s3::{Bucket, KeyProvider, Keys, fixed_keys};
+pub use s3::{Bucket, Encryption, KeyProvider, Keys, Style, fixed_keys};

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use md5::{Digest, Md5};
 use parking_lot::Mutex;
-use tidewell_store_client::{Bucket, Client, Error, Urgency};
+use tidewell_store_client::{Bucket, Client, Encryption, Error, Style, Urgency};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpListener;
 
@@ -22,10 +22,18 @@ async fn store(answers: impl IntoIterator<Item = Answer>) -> (Client, Arc<Mutex<
 
 /// The same, with each answer made from the request's head and body.
 async fn store_by(
+    answer: impl FnMut(&str, Vec<u8>) -> Answer + Send + 'static,
+) -> (Client, Arc<Mutex<Vec<String>>>) {
+    store_in(Style::default(), answer).await
+}
+
+async fn store_in(
+    style: Style,
     mut answer: impl FnMut(&str, Vec<u8>) -> Answer + Send + 'static,
 ) -> (Client, Arc<Mutex<Vec<String>>>) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let urls = &[format!("http://{}", listener.local_addr().unwrap())];
+    let host = if style.is_virtual_hosted { "localhost" } else { "127.0.0.1" };
+    let urls = &[format!("http://{host}:{}", listener.local_addr().unwrap().port())];
     let asked = Arc::new(Mutex::new(Vec::new()));
     let lines = asked.clone();
     tokio::spawn(async move {
@@ -50,6 +58,7 @@ async fn store_by(
         name: "b",
         region: "r",
         allows_plain_http: false,
+        style,
         keys: tidewell_store_client::fixed_keys("id", "secret"),
     };
     (Client::connect(&bucket).unwrap(), asked)
@@ -417,4 +426,55 @@ async fn a_store_that_stops_taking_crcs_gets_md5_again() {
     {
         assert_eq!(checks_after_trial(&["wrong", ""], Some(answer)).await, ["crc", "md5"]);
     }
+}
+
+/// The head of one request of each kind.
+async fn each_call(style: Style) -> Vec<String> {
+    let (client, asked) = store_in(style, |head, body| match head.split(' ').next().unwrap() {
+        "POST" => (
+            200,
+            "<InitiateMultipartUploadResult><UploadId>u</UploadId></InitiateMultipartUploadResult>".into(),
+        ),
+        "PUT" if head.contains("x-amz-copy-source: b/a") => {
+            (200, "<CopyObjectResult></CopyObjectResult>".into())
+        }
+        "PUT" => (200, format!("etag: {}\r\n\r\n", data_encoding::HEXLOWER.encode(&Md5::digest(body)))),
+        _ if head.contains("list-type") => {
+            (200, "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>".into())
+        }
+        _ => error(404, "NoSuchKey"),
+    })
+    .await;
+    client.put("a", vec!["bytes".into()]).await.unwrap();
+    client.copy("a", "c").await.unwrap();
+    let upload = client.create_multipart("a").await.unwrap();
+    client.put_part("a", &upload, 0, vec!["bytes".into()]).await.unwrap();
+    assert_eq!(client.get("a", Urgency::Background).await, Err(Error::Missing));
+    client.list("").await.unwrap();
+    asked.lock().clone()
+}
+
+#[tokio::test]
+async fn encryption_is_asked_for_and_signed_in_just_the_calls_that_make_an_object() {
+    let kinds = [
+        (Encryption::StoresKey, "encryption: AES256\r"),
+        (Encryption::KeyService(None), "encryption: aws:kms\r"),
+        (Encryption::KeyService(Some("alias/k".into())), "encryption-aws-kms-key-id: alias/k\r"),
+    ];
+    for (encryption, header) in kinds {
+        let heads = each_call(Style { encryption: Some(encryption), ..Style::default() }).await;
+        for text in [&format!("\nx-amz-server-side-{header}"), ";x-amz-server-side-encryption"] {
+            let has_it: Vec<_> = heads.iter().map(|head| head.contains(text)).collect();
+            assert_eq!(has_it, [true, true, true, false, false, false], "{heads:?}");
+        }
+    }
+    assert!(!each_call(Style::default()).await.concat().contains("encryption"));
+}
+
+#[tokio::test]
+async fn a_virtual_hosted_bucket_is_in_the_host_and_not_in_the_path() {
+    let heads = each_call(Style { is_virtual_hosted: true, ..Style::default() }).await;
+    assert!(heads.iter().all(|head| head.contains("\nhost: b.localhost:")), "{heads:?}");
+    let paths: Vec<_> = heads.iter().map(|head| head.split([' ', '?']).nth(1).unwrap()).collect();
+    assert_eq!(paths, ["/a", "/c", "/a", "/a", "/a", "/"]);
 }

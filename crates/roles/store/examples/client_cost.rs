@@ -34,6 +34,7 @@ async fn main() -> anyhow::Result<()> {
             .map(|field| field.as_str().unwrap_or_default());
     let bucket = Bucket {
         allows_plain_http: false,
+        style: Default::default(),
         urls: &[url.into()],
         name: "bench",
         region: "us-east-1",

@@ -27,6 +27,7 @@ impl Fixture {
             name: "b",
             region: "r",
             allows_plain_http: false,
+            style: Default::default(),
             keys: tidewell_store_client::fixed_keys("id", "secret"),
         };
         Self { client: Client::connect(&bucket).unwrap(), url, _dir: dir }

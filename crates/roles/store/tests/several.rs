@@ -18,7 +18,7 @@ async fn copies_reach_every_store_and_each_fetches_the_source_once() {
         store_url: urls.clone(),
         store_bucket: "b".into(),
         store_region: "r".into(),
-        store_plain_http: false,
+        ..StoreArgs::default()
     };
     let s3 = args.connect(&credentials).unwrap();
     for (n, listener) in listeners.into_iter().enumerate() {

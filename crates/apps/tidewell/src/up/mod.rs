@@ -68,7 +68,7 @@ pub struct Options {
     catalog_nodes: Option<u16>,
     #[command(flatten)]
     store: tidewell_store::Options,
-    // With --store-url there is no stand-in, and the keys come from the folder's credentials.json.
+    // With --store-url there is no stand-in.
     #[command(flatten)]
     s3: StoreArgs,
     /// A database with no requests for this long is suspended
@@ -116,7 +116,10 @@ async fn supervise(options: &Options, dir: &Path) -> Result<()> {
     let credentials = credentials_path(dir);
     if !credentials.exists() {
         let hint = format!("tidewell credentials --store-keys-from-env {}", credentials.display());
-        ensure!(options.s3.store_url.is_empty(), "--store-url needs the store's keys: first run `{hint}`");
+        ensure!(
+            options.s3.store_url.is_empty() || !options.s3.has_keys_in_file(),
+            "--store-url needs the store's keys: first run `{hint}`"
+        );
         Credentials::generate().save(&credentials)?;
     }
     let mut ports = Ports::load(dir);

@@ -76,6 +76,7 @@ pub fn plan(options: &Options, dir: &Path, ports: &mut Ports, admin_token: Strin
         command.extend(flags.into_iter().flat_map(|(flag, value)| [flag.into(), value]));
         // The stand-in speaks nothing else, wherever it is moved to.
         command.extend((options.s3.store_plain_http || stand_ins > 0).then(|| "--store-plain-http".into()));
+        command.extend(options.s3.further_options());
         let extra =
             options.node_option.iter().filter(|(target, _)| target == name || target == role.as_str());
         command.extend(extra.map(|(_, option)| option.clone()));

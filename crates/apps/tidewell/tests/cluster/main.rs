@@ -46,6 +46,7 @@ mod routes;
 mod sleep;
 mod storage;
 mod storage_faults;
+mod store_keys;
 mod streams;
 mod supervised;
 mod tenants;

@@ -1,4 +1,4 @@
-//! S3's calls, in path style.
+//! S3's calls.
 //!
 //! A proxy in front of the store may answer anything with a page of its own, so no status is believed by itself. Each
 //! answer needs something that only the store would know or say.
@@ -6,6 +6,7 @@
 //! Databases can be spread over several stand-in stores, since one process can't play S3 for a large fleet. A request
 //! then goes to the endpoint that its database's id picks.
 
+mod bucket;
 mod crc;
 mod deletion;
 mod endpoint;
@@ -13,21 +14,21 @@ mod xml;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use data_encoding::{BASE64, HEXLOWER};
+use futures::FutureExt;
 use futures::future::{OptionFuture, try_join_all};
 use md5::Md5;
 use object_store::aws::AwsAuthorizer;
-pub use object_store::aws::AwsCredential as Keys;
 use object_store::client::HttpRequestBody;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode as encode};
 use sha2::{Digest, Sha256};
 use tidewell_core::{DatabaseId, checksum};
 use tokio::sync::OnceCell;
 
+pub use self::bucket::{Bucket, Encryption, KeyProvider, Keys, Style, fixed_keys};
 pub(crate) use self::crc::CRC_HEADER;
 use self::crc::Trust;
 use self::deletion::Versioning;
@@ -47,30 +48,12 @@ const HASH_IN_PLACE_BYTES_MAX: u64 = 128 << 10;
 /// A store may move a gigabyte before it answers a copy or a completion.
 const MOVE_TIME_MAX: Duration = Duration::from_secs(600);
 
-/// Where a bucket is, and the keys to it. They are always explicit: no cloud's metadata service is ever asked.
-pub struct Bucket<'a> {
-    /// One endpoint, or several stand-in stores that share the databases out.
-    pub urls: &'a [String],
-    pub name: &'a str,
-    pub region: &'a str,
-    pub keys: KeyProvider,
-    /// Whether an endpoint beyond loopback may be `http://`.
-    pub allows_plain_http: bool,
-}
-
-/// Asked for each signature, so temporary keys can be replaced at any time. It must be quick.
-pub type KeyProvider = Arc<dyn Fn() -> Arc<Keys> + Send + Sync>;
-
-pub fn fixed_keys(access_key: &str, secret_key: &str) -> KeyProvider {
-    let keys = Arc::new(Keys { key_id: access_key.into(), secret_key: secret_key.into(), token: None });
-    Arc::new(move || keys.clone())
-}
-
 pub(crate) struct S3 {
     endpoints: Vec<Endpoint>,
     bucket: String,
     keys: KeyProvider,
     region: String,
+    encryption: Option<Encryption>,
     guard: Guard,
     trust: Trust,
     versioning: Versioning,
@@ -117,19 +100,24 @@ impl S3 {
         anyhow::ensure!(!bucket.urls.is_empty(), "--store-url is needed");
         let in_header = |text: &str| text.bytes().all(|byte| byte.is_ascii_graphic());
         anyhow::ensure!(
-            in_header(&(bucket.keys)().key_id),
+            (bucket.keys)().now_or_never().and_then(Result::ok).is_none_or(|keys| in_header(&keys.key_id)),
             "the store's access key has a space or an unusual character"
         );
         anyhow::ensure!(in_header(bucket.region), "--store-region has a space or an unusual character");
+        anyhow::ensure!(
+            bucket.style.encryption.iter().flat_map(Encryption::headers).all(|(_, value)| in_header(value)),
+            "--store-kms-key has a space or an unusual character"
+        );
         Ok(Self {
             endpoints: bucket
                 .urls
                 .iter()
-                .map(|url| Endpoint::new(url, bucket.allows_plain_http))
+                .map(|url| Endpoint::new(url, bucket))
                 .collect::<anyhow::Result<_>>()?,
             bucket: encode(bucket.name, IN_PATH).to_string(),
             keys: bucket.keys.clone(),
             region: bucket.region.into(),
+            encryption: bucket.style.encryption.clone(),
             guard,
             trust: Trust::default(),
             versioning: Versioning::default(),
@@ -144,8 +132,8 @@ impl S3 {
 
     async fn signed(&self, endpoint: &Endpoint, request: &Request<'_>) -> Attempt<::http::Request<()>> {
         let Request { method, key, query, header, payload, .. } = *request;
-        let slash = if key.is_empty() { "" } else { "/" };
-        let mut url = format!("{}/{}{slash}{}", endpoint.url, self.bucket, encode(key, IN_PATH));
+        let slash = if key.is_empty() || endpoint.url.ends_with('/') { "" } else { "/" };
+        let mut url = format!("{}{slash}{}", endpoint.url, encode(key, IN_PATH));
         for (index, (name, value)) in query.iter().enumerate() {
             url.extend(
                 [if index == 0 { "?" } else { "&" }, name, "="].into_iter().chain(encode(value, IN_QUERY)),
@@ -158,15 +146,20 @@ impl S3 {
         let sha256 = payload.filter(|_| endpoint.signs_uploads).map(|it| hash::<Sha256>(it, &it.sha256));
         let (md5, sha256) = tokio::join!(OptionFuture::from(md5), OptionFuture::from(sha256));
         let (md5, sha256) = (md5.transpose()?, sha256.transpose()?);
+        let keys = (self.keys)().await.map_err(Fault::Failed)?;
         let md5 = md5.map(|md5| BASE64.encode(md5));
         let headers = [("host", &*endpoint.host), ("user-agent", USER_AGENT)].into_iter().chain(header);
         let headers = headers.chain(md5.as_deref().map(|md5| ("content-md5", md5)));
         let headers = headers.chain(length.as_deref().map(|length| ("content-length", length)));
+        // S3 refuses these on a read, and on a part.
+        let makes_object = matches!((method, query), ("PUT", []) | ("POST", [("uploads", _)]));
+        let headers =
+            headers.chain(self.encryption.iter().filter(|_| makes_object).flat_map(Encryption::headers));
         let blank = ::http::Request::builder().method(method).uri(url);
         let unsigned = headers.fold(blank, |request, (name, value)| request.header(name, value));
         let mut request = unsigned.body(HttpRequestBody::empty()).map_err(unsendable)?;
         let host = request.headers()["host"].clone();
-        AwsAuthorizer::new(&(self.keys)(), "s3", &self.region)
+        AwsAuthorizer::new(&keys, "s3", &self.region)
             .with_sign_payload(payload.is_none() || endpoint.signs_uploads)
             .try_authorize(&mut request, sha256)
             .map_err(unsendable)?;
@@ -396,6 +389,8 @@ impl Backend for S3 {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use parking_lot::Mutex;
     use tokio::io::AsyncReadExt;
     use tokio::time::{Instant, pause};
@@ -412,7 +407,8 @@ mod tests {
             name: "b",
             region: "r",
             allows_plain_http: false,
-            keys: Arc::new(move || read.lock().clone()),
+            style: Default::default(),
+            keys: Arc::new(move || futures::future::ok(read.lock().clone()).boxed()),
         };
         let s3 = S3::new(&bucket, Guard::lifted()).unwrap();
         let sign = async || {
@@ -430,8 +426,14 @@ mod tests {
     async fn a_silent_copy_is_given_minutes() {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let urls = &[format!("http://{}", listener.local_addr().unwrap())];
-        let bucket =
-            Bucket { urls, name: "b", region: "r", allows_plain_http: false, keys: fixed_keys("a", "s") };
+        let bucket = Bucket {
+            urls,
+            name: "b",
+            region: "r",
+            allows_plain_http: false,
+            style: Default::default(),
+            keys: fixed_keys("a", "s"),
+        };
         let (s3, began) = (S3::new(&bucket, Guard::lifted()).unwrap(), Instant::now());
         let listen = async {
             let mut socket = listener.accept().await.unwrap().0;

@@ -1,0 +1,162 @@
+//! Keys to the store from a provider. Every provider's address is a mock's, on loopback.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex};
+
+use axum::http::{HeaderMap, Method, StatusCode, Uri};
+use serde_json::{Value, json};
+use tidewell_testkit::{Cluster, eventually};
+use tokio::net::TcpListener;
+use tokio::process::Command;
+
+use crate::{TIDEWELL, start, succeeds};
+
+#[derive(Default)]
+struct State {
+    /// The access key and the secret key, unless the providers are to fail.
+    keys: Option<[Value; 2]>,
+    refusals: usize,
+    asked: BTreeSet<&'static str>,
+    /// The `Authorization` of each request that it has got as a store.
+    signatures: Vec<String>,
+}
+
+struct Mock {
+    url: String,
+    state: Arc<Mutex<State>>,
+    folder: tempfile::TempDir,
+}
+
+fn answer(state: &mut State, method: &Method, path: &str, headers: &HeaderMap, body: &str) -> Option<String> {
+    let header = |name| headers.get(name).and_then(|value| value.to_str().ok());
+    if path.starts_with("/tidewell") {
+        assert_eq!(header("x-amz-security-token"), Some("session"));
+        state.signatures.push(header("authorization")?.into());
+        return None;
+    }
+    state.refusals += usize::from(state.keys.is_none());
+    let ([id, secret], expiry) =
+        (state.keys.clone()?, jiff::Timestamp::now() + std::time::Duration::from_secs(2));
+    let keys = json!({"Code": "Success", "AccessKeyId": id, "SecretAccessKey": secret, "Token": "session", "Expiration": expiry.to_string()});
+    let has_ticket = header("x-aws-ec2-metadata-token") == Some("ticket");
+    let (source, answer) = match (method.as_str(), path) {
+        ("PUT", "/latest/api/token") => ("instance-role", "ticket".into()),
+        ("GET", "/latest/meta-data/iam/security-credentials/") if has_ticket => ("instance-role", "r".into()),
+        ("GET", "/latest/meta-data/iam/security-credentials/r") if has_ticket => {
+            ("instance-role", keys.to_string())
+        }
+        ("GET", "/container") if header("authorization") == Some("identity") => {
+            ("container", keys.to_string())
+        }
+        ("POST", "/") if body.contains("WebIdentityToken=identity") => {
+            let (id, secret, call) = (id.as_str()?, secret.as_str()?, "AssumeRoleWithWebIdentity");
+            let document = format!(
+                "<{call}Response><{call}Result><Credentials><AccessKeyId>{id}</AccessKeyId>\
+                 <SecretAccessKey>{secret}</SecretAccessKey><SessionToken>session</SessionToken>\
+                 <Expiration>{expiry}</Expiration></Credentials></{call}Result></{call}Response>"
+            );
+            ("web-identity", document)
+        }
+        _ => return None,
+    };
+    state.asked.insert(source);
+    Some(answer)
+}
+
+impl Mock {
+    async fn start(id: Value, secret: Value) -> Self {
+        let (folder, listener) =
+            (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+        let write = |name, text: String| std::fs::write(folder.path().join(name), text).unwrap();
+        succeeds(Command::new(TIDEWELL).arg("credentials").arg(folder.path().join("other.json"))).await;
+        write("token", "identity".into());
+        write("the keys", json!({"Version": 1, "AccessKeyId": id, "SecretAccessKey": secret}).to_string());
+        write(
+            "config",
+            format!("[default]\ncredential_process = /bin/cat \"{}/the keys\"\n", folder.path().display()),
+        );
+        let state = Arc::new(Mutex::new(State { keys: Some([id, secret]), ..State::default() }));
+        let (url, shared) = (format!("http://{}", listener.local_addr().unwrap()), state.clone());
+        let serve = move |method: Method, uri: Uri, headers: HeaderMap, body: String| {
+            let answer = answer(&mut shared.lock().unwrap(), &method, uri.path(), &headers, &body);
+            std::future::ready(answer.ok_or(StatusCode::INTERNAL_SERVER_ERROR))
+        };
+        tokio::spawn(async { axum::serve(listener, axum::Router::new().fallback(serve)).await });
+        Self { url, state, folder }
+    }
+
+    /// Replaces the command's whole environment, so that it can reach no real provider.
+    fn provide_for<'a>(&self, command: &'a mut Command) -> &'a mut Command {
+        let file = |name| self.folder.path().join(name);
+        (command.env_clear().kill_on_drop(true))
+            .env("HOME", self.folder.path())
+            .env("AWS_EC2_METADATA_SERVICE_ENDPOINT", &self.url)
+            .env("AWS_ENDPOINT_URL_STS", &self.url)
+            .env("AWS_ROLE_ARN", "arn:aws:iam::1:role/r")
+            .env("AWS_WEB_IDENTITY_TOKEN_FILE", file("token"))
+            .env("AWS_CONTAINER_CREDENTIALS_FULL_URI", format!("{}/container", self.url))
+            .env("AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE", file("token"))
+            .env("AWS_CONFIG_FILE", file("config"))
+    }
+
+    /// `tidewell check`, with a credentials file whose keys to the store are wrong.
+    fn check(&self, cluster: &Cluster, options: &[&str]) -> Command {
+        let mut command = Command::new(TIDEWELL);
+        self.provide_for(&mut command)
+            .env("TIDEWELL_DIR", cluster.dir())
+            .args(["check", "shop"])
+            .args(options);
+        command.args(["--store-url", &cluster.manifest().store_url]);
+        command.arg("--credentials").arg(self.folder.path().join("other.json"));
+        command
+    }
+}
+
+#[tokio::test]
+async fn each_provider_gives_keys_that_the_store_takes_and_only_when_it_is_named() {
+    let cluster = start(&[]).await;
+    cluster.api().create("shop").await.run("CREATE TABLE t AS SELECT 7 AS x").await;
+    cluster.api().evict("shop").await;
+    let file = std::fs::read(cluster.dir().join("credentials.json")).unwrap();
+    let file: Value = serde_json::from_slice(&file).unwrap();
+    let mock = Mock::start(file["store_access_key"].clone(), file["store_secret_key"].clone()).await;
+    let asked = || Vec::from_iter(std::mem::take(&mut mock.state.lock().unwrap().asked));
+
+    assert!(!mock.check(&cluster, &[]).output().await.unwrap().status.success());
+    succeeds(&mut mock.check(&cluster, &["--store-keys", "process"])).await;
+    assert!(asked().is_empty());
+    for source in ["instance-role", "web-identity", "container"] {
+        succeeds(&mut mock.check(&cluster, &["--store-keys", source])).await;
+        assert_eq!(asked(), [source]);
+    }
+}
+
+/// The mock is the store too, and fails every request, so the node keeps signing new ones.
+#[tokio::test]
+async fn a_node_renews_its_keys_and_keeps_the_last_while_the_provider_fails() {
+    let mock = Mock::start("first".into(), "secret".into()).await;
+    let mut node = Command::new(TIDEWELL);
+    mock.provide_for(&mut node).current_dir(&mock.folder).stderr(std::process::Stdio::null());
+    node.args([
+        "node",
+        "catalog",
+        "--name=c",
+        "--listen=127.0.0.1:0",
+        "--data-dir=c",
+        "--credentials=other.json",
+    ]);
+    node.args(["--catalog", mock.url.trim_start_matches("http://")]);
+    let mut node = node.args(["--store-keys=instance-role", "--store-url", &mock.url]).spawn().unwrap();
+    let until_signed_by = async |key: &str| {
+        mock.state.lock().unwrap().signatures.clear();
+        let is_signed = async || mock.state.lock().unwrap().signatures.iter().any(|it| it.contains(key));
+        eventually("a request is signed with that key", is_signed).await;
+    };
+    until_signed_by("=first/").await;
+    mock.state.lock().unwrap().keys = None;
+    eventually("the node asks again", async || mock.state.lock().unwrap().refusals >= 2).await;
+    until_signed_by("=first/").await;
+    mock.state.lock().unwrap().keys = Some(["second".into(), "secret".into()]);
+    until_signed_by("=second/").await;
+    node.kill().await.unwrap();
+}

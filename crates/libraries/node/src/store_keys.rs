@@ -1,0 +1,121 @@
+//! Temporary keys to the store, from the one provider that `--store-keys` names. No other is ever asked.
+//!
+//! A task renews them long before they expire, so only a process's first request waits for the provider.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use anyhow::Context as _;
+use futures::FutureExt;
+use reqsign_aws_core::{
+    AssumeRoleWithWebIdentityCredentialProvider as WebIdentity, Credential, ECSCredentialProvider,
+    IMDSv2CredentialProvider, ProcessCredentialProvider,
+};
+use reqsign_command_execute_tokio::TokioCommandExecute;
+use reqsign_core::{Context, OsEnv, ProvideCredential};
+use reqsign_file_read_tokio::TokioFileRead;
+use reqsign_http_send_reqwest::ReqwestHttpSend;
+use tidewell_store_client::{KeyProvider, Keys};
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+const ANSWER_TIME: Duration = Duration::from_secs(5);
+const PROCESS_TIME: Duration = Duration::from_secs(30);
+const PAUSE_MIN: Duration = Duration::from_secs(1);
+const RETRY_AFTER_MAX: Duration = Duration::from_secs(8);
+const RENEW_AFTER_MAX: Duration = Duration::from_secs(15 * 60);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, clap::ValueEnum)]
+pub enum KeySource {
+    /// The credentials file
+    #[default]
+    File,
+    /// The EC2 instance's role, from its metadata service
+    InstanceRole,
+    /// The role in AWS_ROLE_ARN, for the token in AWS_WEB_IDENTITY_TOKEN_FILE
+    WebIdentity,
+    /// The role of an ECS task, or of an EKS pod identity
+    Container,
+    /// The credential_process of the AWS profile
+    Process,
+}
+
+impl KeySource {
+    async fn fetch(self, region: &str) -> anyhow::Result<Credential> {
+        let http =
+            reqwest::Client::builder().redirect(reqwest::redirect::Policy::none()).timeout(ANSWER_TIME);
+        let context = &Context::new()
+            .with_env(OsEnv)
+            .with_file_read(TokioFileRead)
+            .with_http_send(ReqwestHttpSend::new(http.no_proxy().build()?))
+            .with_command_execute(TokioCommandExecute.with_timeout(PROCESS_TIME));
+        let (found, lack) = match self {
+            Self::File => unreachable!("the credentials file has no provider"),
+            Self::InstanceRole => (
+                IMDSv2CredentialProvider::new().provide_credential(context).await?,
+                "AWS_EC2_METADATA_DISABLED is set",
+            ),
+            Self::WebIdentity => {
+                let provider = WebIdentity::new().with_region(region.into()).with_regional_sts_endpoint();
+                (
+                    provider.provide_credential(context).await?,
+                    "set AWS_ROLE_ARN and AWS_WEB_IDENTITY_TOKEN_FILE",
+                )
+            }
+            Self::Container => (
+                ECSCredentialProvider::new().provide_credential(context).await?,
+                "set AWS_CONTAINER_CREDENTIALS_FULL_URI or AWS_CONTAINER_CREDENTIALS_RELATIVE_URI",
+            ),
+            Self::Process => (
+                ProcessCredentialProvider::new().provide_credential(context).await?,
+                "the profile that AWS_CONFIG_FILE and AWS_PROFILE name has no credential_process",
+            ),
+        };
+        found.context(lack)
+    }
+
+    /// The renewals end once the provider is dropped.
+    pub(crate) fn start(self, region: String) -> KeyProvider {
+        let (sender, latest) = watch::channel(None);
+        tokio::spawn(async move { self.renew(&region, &sender).await });
+        Arc::new(move || {
+            let mut latest = latest.clone();
+            async move {
+                let keys = latest.wait_for(Option::is_some).await.ok().and_then(|keys| keys.clone());
+                keys.unwrap_or_else(|| Err("the process is ending".into()))
+            }
+            .boxed()
+        })
+    }
+
+    /// While the provider fails, the last keys serve.
+    async fn renew(self, region: &str, latest: &watch::Sender<Option<Result<Arc<Keys>, String>>>) {
+        let mut retry_after = PAUSE_MIN;
+        loop {
+            let pause = match self.fetch(region).await {
+                Ok(Credential {
+                    access_key_id,
+                    secret_access_key,
+                    session_token: token,
+                    expires_in: expiry,
+                }) => {
+                    let keys = Keys { key_id: access_key_id, secret_key: secret_access_key, token };
+                    latest.send_replace(Some(Ok(keys.into())));
+                    retry_after = PAUSE_MIN;
+                    let left = expiry.map(|at| at.as_system_time().duration_since(SystemTime::now()));
+                    left.map_or(Duration::MAX, |left| left.unwrap_or_default() / 2)
+                }
+                Err(error) => {
+                    let error = format!("the provider of --store-keys gives no keys: {error:#}");
+                    tracing::warn!("{error}");
+                    latest.send_modify(|keys| *keys = keys.take().filter(Result::is_ok).or(Some(Err(error))));
+                    retry_after = RETRY_AFTER_MAX.min(2 * retry_after);
+                    retry_after / 2
+                }
+            };
+            if timeout(pause.clamp(PAUSE_MIN, RENEW_AFTER_MAX), latest.closed()).await.is_ok() {
+                return;
+            }
+        }
+    }
+}
