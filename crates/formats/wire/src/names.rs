@@ -68,6 +68,10 @@ impl Row {
         join(self.own_name(), self.team.as_deref())
     }
 
+    pub fn token_id(&self) -> DatabaseId {
+        self.extras.replaces.unwrap_or(self.id)
+    }
+
     /// The forms that are sure to mean this database, for as long as it has its name.
     pub fn names(&self) -> Vec<String> {
         let team = self.team.as_deref().filter(|team| name_in_label(self.own_name(), team).is_some());

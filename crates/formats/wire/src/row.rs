@@ -65,7 +65,7 @@ stored::extras! {
     19 => group: Option<String>,
     /// It runs no SQL, and only keeps a name for a file that is to come.
     20 => awaits_upload: bool,
-    /// The first of the databases whose place it has taken, by an upload or by resets. Its tokens are made for that id.
+    /// The id that its tokens are made for, if not its own. An upload or a reset passes that on.
     21 => replaces: Option<DatabaseId>,
     /// Where a local copy was first made of this history. No copy is given an earlier position, which has deleted rows.
     36 => first_sync: Option<(History, Position)>,
@@ -83,6 +83,8 @@ stored::extras! {
     45 => round: Option<u64>,
     /// Only in the command that creates it: the branch whose place it takes.
     46 => resets: Option<DatabaseId>,
+    /// The id that its tokens were made for, until a reset gave those to another.
+    47 => former_token_id: Option<DatabaseId>,
 }
 
 /// A position names one state within a history. Each rewind and each rebuild begins a greater one.

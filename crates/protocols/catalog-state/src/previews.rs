@@ -28,11 +28,16 @@ impl<T: TableMut> Machine<'_, T> {
             return Err(Refusal::StillAwake);
         }
         self.trash(old, u64::MAX)?;
+        // If it were undeleted with those tokens, it would lack their later revocations. No token has the new id.
+        let token_id = Some(entry.row.token_id());
+        self.edit(old, |_, Entry { row, .. }| {
+            (row.extras.former_token_id, row.extras.replaces) = (token_id, Some(new.row.id));
+            Ok(())
+        })?;
         let (old, new) = (entry.row, &mut new.row);
         (new.name, new.settings, new.token_epoch) = (old.name, old.settings, old.token_epoch);
         (new.extras.group, new.extras.expires_at) = (old.extras.group, old.extras.expires_at);
-        (new.extras.replaces, new.extras.keys_off) =
-            (old.extras.replaces.or(Some(old.id)), old.extras.keys_off);
+        (new.extras.replaces, new.extras.keys_off) = (token_id, old.extras.keys_off);
         self.table.put(&keys::named(new.id), &self.now.0.to_be_bytes());
         if let Some(suspension) = self.table.get(&keys::suspended_database(old.id)) {
             self.table.put(&keys::suspended_database(new.id), &suspension);

@@ -111,7 +111,7 @@ pub struct Tenancy {
     pub name: String,
     pub team: Option<String>,
     group: Option<String>,
-    replaces: Option<DatabaseId>,
+    token_id: DatabaseId,
     token_epoch: u32,
 }
 
@@ -122,7 +122,7 @@ impl From<&Row> for Tenancy {
             name: row.name.clone(),
             team: row.team.clone(),
             group: row.extras.group.clone(),
-            replaces: row.extras.replaces,
+            token_id: row.token_id(),
             token_epoch: row.token_epoch,
         }
     }
@@ -146,7 +146,7 @@ impl Grant {
     pub fn for_database(row: &Row, read_only: bool, expires: Option<Timestamp>) -> Self {
         Self::Database {
             name: row.own_name().into(),
-            id: row.extras.replaces.unwrap_or(row.id),
+            id: row.token_id(),
             epoch: row.token_epoch,
             read_only,
             expires,
@@ -179,12 +179,10 @@ impl Grant {
                 Ok(())
             }
             Self::Team { .. } => Err(Failure::no_database(name)),
-            Self::Database { id, .. } if *id != tenancy.database && Some(*id) != tenancy.replaces => {
-                Err(Failure::unauthorized(
-                    AUTH_JWT_INVALID,
-                    "the token was made for an earlier database of this name",
-                ))
-            }
+            Self::Database { id, .. } if *id != tenancy.token_id => Err(Failure::unauthorized(
+                AUTH_JWT_INVALID,
+                "the token was made for an earlier database of this name",
+            )),
             Self::Database { epoch, .. } => require_epoch(*epoch, tenancy.token_epoch),
         }
     }
@@ -444,7 +442,7 @@ mod tests {
                 name: "a".into(),
                 team: team.map(Into::into),
                 group: None,
-                replaces: None,
+                token_id: DatabaseId(id),
                 token_epoch,
             };
             grant.check("a", &tenancy).map_or_else(|failure| failure.status.as_u16(), |()| 200)

@@ -48,3 +48,18 @@ async fn a_preview_is_compared_and_reset_and_stays_so_after_a_rebuild() {
     api.create("main").await;
     fails(&mut db("reset preview"), "parent is deleted").await;
 }
+
+#[tokio::test]
+async fn undoing_a_reset_brings_back_no_revoked_token() {
+    let cluster = start(&[]).await;
+    let api = cluster.api();
+    api.create("main").await;
+    let old = api.post("databases", json!({"name": "preview", "from": {"database": "main"}})).await;
+    let token = api.post("databases/preview/tokens", json!({"access": "read_write"})).await;
+    api.post("databases/preview/reset", Value::Null).await;
+    api.call("DELETE", "databases/preview/tokens", Value::Null).await.unwrap();
+    api.delete("preview").await;
+    api.post(&format!("deleted/{}/undelete", old["id"].as_str().unwrap()), Value::Null).await;
+    let revoked = api.with_token(token["token"].as_str().unwrap()).database("preview");
+    assert_eq!(revoked.script("SELECT 1").await.unwrap_err().status, 401);
+}

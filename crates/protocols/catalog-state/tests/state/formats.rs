@@ -210,4 +210,6 @@ fn migrations_and_previews_keep_their_bytes() {
     let tagged =
         [&[2, 5, 42, 18, 1], DB_BYTES, &[2, 43, 2, 1, 3, 44, 2, 1, 4, 45, 2, 1, 5, 46, 17, 1], DB_BYTES];
     assert!(append_postcard(&row, Vec::new()).ends_with(&tagged.concat()));
+    row.extras.former_token_id = Some(DB);
+    assert!(append_postcard(&row, Vec::new()).ends_with(&[&[47, 17, 1], DB_BYTES].concat()));
 }

@@ -40,7 +40,7 @@ impl Gateway {
         let Some((id, _)) = row.extras.parent else { return Ok(None) };
         let Some(parent) = self.node.catalog.row(id).await? else { return Ok(None) };
         // One that is in the trash has lost its name, perhaps to its own reset.
-        let first = |row: &Row| row.extras.replaces.unwrap_or(row.id);
+        let first = |row: &Row| row.extras.former_token_id.unwrap_or(row.token_id());
         let named = self.node.catalog.call(&Lookup(parent.name.clone())).await?;
         Ok(named.filter(|it| first(it) == first(&parent) && grant.check(&it.name, &it.into()).is_ok()))
     }
