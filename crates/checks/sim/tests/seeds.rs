@@ -38,6 +38,13 @@ fn moves_for_balance_keep_the_promises() {
 }
 
 #[test]
+fn tenants_tokens_migrations_and_resets_keep_the_promises() {
+    assert!(
+        simulate(&["--seeds=4", "--jobs=4", "--surges=tokens"]).starts_with("4 seeds kept every promise")
+    );
+}
+
+#[test]
 fn two_old_log_disks_lose_no_commit_unseen() {
     let output = simulate(&["--seeds=2", "--jobs=2", "--episodes=two-old-log-disks"]);
     assert!(output.starts_with("2 seeds kept every promise"));

@@ -26,6 +26,8 @@ use crate::gateway::Gateway;
 
 /// Their wakes also wait for their team's turns, like any others.
 const AT_ONCE_MAX: usize = 512;
+/// Each database that has answered lets so many more be visited at once.
+const GROWTH: usize = 3;
 const ATTEMPTS_MAX: u32 = 8;
 /// Enough to outwait the idle timeout of the databases that fill a team's quota.
 const ATTEMPTS_UNDER_OVERLOAD_MAX: u32 = 80;

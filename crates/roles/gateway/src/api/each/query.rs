@@ -7,17 +7,19 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tidewell_core::Position;
 use tidewell_engine::verb;
 use tidewell_hrana::{Batch, Stmt, StmtResult, Verb};
+use tidewell_shares::Permit;
 use tidewell_wire::row::Row;
-use tokio_util::task::AbortOnDropHandle;
+use tokio::task::JoinSet;
 use utoipa::ToSchema;
 
-use super::AT_ONCE_MAX;
+use super::{AT_ONCE_MAX, GROWTH};
 use crate::api::Shared;
 use crate::api::extract::{Input, Manager};
 use crate::auth::Grant;
@@ -25,6 +27,9 @@ use crate::body::Charge;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
 use crate::sql::Plain;
+
+/// About how much the answers under way may add up to, which leaves most of the team's share to its applications.
+const HELD_BYTES: usize = 16 << 20;
 
 /// Give a group, a prefix or both.
 #[derive(Deserialize, ToSchema)]
@@ -87,6 +92,36 @@ impl Gateway {
     }
 }
 
+/// Each has a task, so that a slow reader holds no turn for a wake.
+struct Visits {
+    gateway: Arc<Gateway>,
+    asked: Arc<(Grant, String)>,
+    rows: BoxStream<'static, Result<Row>>,
+    running: JoinSet<Result<Bytes>>,
+    answers: usize,
+    bytes: usize,
+    _turn: Permit,
+}
+
+/// How many may run at once, after so many answers of so many bytes in all.
+fn width(answers: usize, bytes: usize) -> usize {
+    (HELD_BYTES * answers / bytes.max(1)).min(1 + GROWTH * answers).clamp(1, AT_ONCE_MAX)
+}
+
+impl Visits {
+    async fn next(&mut self) -> Result<Option<Bytes>> {
+        while self.running.len() < width(self.answers, self.bytes)
+            && let Some(row) = self.rows.try_next().await?
+        {
+            self.running.spawn(self.gateway.clone().line_of(self.asked.clone(), row));
+        }
+        let Some(ended) = self.running.join_next().await else { return Ok(None) };
+        let line = ended.map_err(Failure::unavailable)??;
+        (self.answers, self.bytes) = (self.answers + 1, self.bytes + line.len());
+        Ok(Some(line))
+    }
+}
+
 /// Run a query on each database of a group or a prefix
 ///
 /// Each database has a line, in no order: its `database`, and either its `position`, `columns` and `rows`, or a `code`
@@ -107,16 +142,20 @@ pub async fn query_each(
     let share = gateway.queries_on_each.of(tidewell_core::TeamId::of(grant.team()));
     let turn = gateway.turn(share, "queries on each database").await?;
     let asked = Arc::new((grant, sql));
-    // Each has a task, so that a slow reader holds no turn for a wake.
-    let visits = gateway.clone().selected(selection, None).map_ok(move |row| {
-        let _turn = &turn;
-        let visit = AbortOnDropHandle::new(tokio::spawn(gateway.clone().line_of(asked.clone(), row)));
-        async { visit.await.map_err(Failure::unavailable)? }
+    let rows = gateway.clone().selected(selection, None).fuse().boxed();
+    let visits = Visits { gateway, asked, rows, running: JoinSet::new(), answers: 0, bytes: 0, _turn: turn };
+    let visits = stream::try_unfold(visits, async |mut visits| {
+        Ok::<_, Failure>(visits.next().await?.map(|line| (line, visits)))
     });
     let end = stream::iter([Ok(line(&json!({"done": true})).into())]);
-    let lines = visits
-        .try_buffer_unordered(AT_ONCE_MAX)
-        .chain(end)
-        .map_err(|failure| std::io::Error::other(failure.message));
+    let lines = visits.chain(end).map_err(|failure| std::io::Error::other(failure.message));
     Ok(([(header::CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)).into_response())
+}
+
+#[test]
+fn large_answers_are_fetched_a_few_at_a_time() {
+    assert_eq!(
+        [width(0, 0), width(1, 80), width(1000, 80_000), width(1000, 4000 << 20)],
+        [1, 4, AT_ONCE_MAX, 4]
+    );
 }

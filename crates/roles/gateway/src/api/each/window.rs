@@ -6,13 +6,11 @@ use std::collections::VecDeque;
 
 use tidewell_wire::migrations::{Cursor, Failed, Progress};
 
-use super::AT_ONCE_MAX;
+use super::{AT_ONCE_MAX, GROWTH};
 
 const FAILURES_LISTED_MAX: usize = 100;
 /// How far the others may get ahead of a slow visit.
 const AHEAD_MAX: usize = 100_000;
-/// Each database that takes the script lets so many more be visited at once.
-const GROWTH: usize = 3;
 
 pub enum Outcome {
     /// It took the script, or may have.
