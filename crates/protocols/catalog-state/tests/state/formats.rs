@@ -198,7 +198,7 @@ fn migrations_and_previews_keep_their_bytes() {
         progress,
         ends_round: true,
     };
-    is_stored_as(command(stop), &[&[0, 49], b"\0\x01\x07\x08\x01\x01r", PROGRESS, &[1]]);
+    is_stored_as(command(stop), &[&[0, 50], b"\0\x01\x07\x08\x01\x01r", PROGRESS, &[1]]);
     is_stored_as(
         Command::SetExpiry { database: DB, version: 7, at: Some(Timestamp(9)) },
         &[&[0, 51], DB_BYTES, &[7, 1, 9]],
