@@ -20,6 +20,7 @@ pub use self::restore::{
     revoke_all, unfound,
 };
 pub use self::trash::{bring_back, renew_window};
+pub use crate::spent::unspend_the_present;
 use crate::table::collect;
 use crate::{Op, Table, keys};
 

@@ -62,8 +62,14 @@ pub(crate) fn spend(table: &mut impl TableMut, now: Timestamp, id: DatabaseId) {
     }
 }
 
-/// Whether a new database may have this id. If the clock has been put far back, the spans first give way to the present.
+/// Whether a new database may have this id.
 pub(crate) fn admit(table: &mut impl TableMut, now: Timestamp, id: DatabaseId) -> bool {
+    unspend_the_present(table, now);
+    !is_spent(table, id)
+}
+
+/// If the clock has been put far back, the spans give way to the ids that are being drawn now.
+pub fn unspend_the_present(table: &mut impl TableMut, now: Timestamp) {
     let (before, limit) = (Spans::of(table), Timestamp(now.0.saturating_sub(AGE_MS / 2)));
     let mut spans = before.clone();
     for (_, span) in spans.0.iter_mut().filter(|(_, span)| span.start <= now) {
@@ -72,5 +78,4 @@ pub(crate) fn admit(table: &mut impl TableMut, now: Timestamp, id: DatabaseId) -
     if spans != before {
         table.put(keys::SPENT_SPANS, &spans.encode());
     }
-    !is_spent(table, id)
 }

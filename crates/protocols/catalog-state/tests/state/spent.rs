@@ -1,7 +1,7 @@
 //! Spent ids stay spent, and take no more room as they pile up.
 
 use tidewell_catalog_state::Backup;
-use tidewell_catalog_state::backup::unfound;
+use tidewell_catalog_state::backup::{adopt, unfound, unspend_the_present};
 use tidewell_wire::version::{ClusterVersion, Version};
 
 use crate::*;
@@ -74,4 +74,15 @@ fn databases_can_be_created_after_the_clock_has_been_put_back() {
     churn(&mut catalog, 120);
     catalog.now.0 -= 72 * HOUR_MS + 7;
     churn(&mut catalog, 1);
+}
+
+#[test]
+fn a_backup_from_before_the_clock_was_put_back_takes_in_a_later_database() {
+    let mut catalog = founded();
+    churn(&mut catalog, 120);
+    let backed_up = catalog.now;
+    catalog.now.0 -= 72 * HOUR_MS + 7;
+    let row = Row::new(draw(&mut catalog), "later".into());
+    unspend_the_present(&mut catalog.table, catalog.now);
+    assert!(adopt(&mut catalog.table, backed_up, row));
 }

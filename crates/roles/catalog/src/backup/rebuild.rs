@@ -12,7 +12,7 @@ use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use tidewell_catalog_state::backup::{
     Doubt, Holdings, Recovered, adopt, bring_back, doubt, drop_intentions, hold, ids, is_about_a_team,
-    recovered_name, renew_window, replay, revive, revoke_all, unfound,
+    recovered_name, renew_window, replay, revive, revoke_all, unfound, unspend_the_present,
 };
 use tidewell_catalog_state::{Op, apply, read};
 use tidewell_core::{DatabaseId, Generation, Position, Term, Timestamp};
@@ -54,6 +54,7 @@ pub async fn from(member: &Member, keys: &[String]) -> anyhow::Result<u64> {
     crate::identity::claim_store(member, &table).await;
     let now = changed.unwrap_or_else(Timestamp::now);
     drop_intentions(&mut table, now);
+    unspend_the_present(&mut table, Timestamp::now());
     let earlier_end =
         hold::report(&table).filter(|_| hold::is_in_force(&table)).and_then(|it| it.doubted_end);
     let mut rebuild =
