@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 
 use super::{
-    Bench, SET_UP_WIDTH,
+    Bench, SET_UP_WIDTH, fresh_name,
     platform::{Beside, Lineage, Neighbours, Team},
     positive, seconds,
     storm::report_store,
@@ -29,6 +29,9 @@ pub struct Options {
     /// They have equal parts
     #[arg(long, default_value_t = 5, value_parser = positive())]
     teams: u64,
+    /// Name the teams after this, and keep the databases that a run with the same name and templates has made
+    #[arg(long, conflicts_with = "depth")]
+    name: Option<String>,
     /// Give each template a table of this size, whose pages its branches then share
     #[arg(long, value_parser = positive())]
     template_mb: Option<u64>,
@@ -55,20 +58,32 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
         compressibility: 4,
         amendments: 0,
     });
-    let (mut sample, mut making, mut listing) = (Vec::new(), Duration::ZERO, Duration::ZERO);
-    for _ in 0..teams {
-        let (team, fast) = (Team::create(bench).await?, bench.fast_store().await?);
-        let mut chain = vec![team.template(bench, &format!("{}-template", team.name), dataset).await?];
+    let (mut sample, mut new, mut making, mut listing) = (Vec::new(), 0, Duration::ZERO, Duration::ZERO);
+    let run = options.name.clone().unwrap_or_else(|| fresh_name("team"));
+    for number in 0..teams {
+        let team = Team::ensure(bench, format!("{run}-{}", shard.index * teams + number)).await?;
+        let (first, fast) = (format!("{}-template", team.name), bench.fast_store().await?);
+        let mut chain = vec![match team.api().names(&first).await?.is_empty() {
+            true => team.template(bench, &first, dataset).await?,
+            false => Lineage::default().then(&first),
+        }];
         for step in 0..options.depth {
             chain.push(team.descend(&format!("{}-step-{step}", team.name), &chain[step]).await?);
         }
         drop(fast);
 
-        bench.say(format!("making {count} databases of {}", team.name));
-        let (prefix, template, start) = (format!("{}-db-", team.name), &chain[options.depth], Instant::now());
-        let name = |number| format!("{prefix}{number}");
-        for_each(0..count, CREATIONS_AT_ONCE, async |number| team.branch(&name(number), template).await)
-            .await?;
+        let (prefix, template) = (format!("{}-db-", team.name), &chain[options.depth]);
+        let (name, known) = (|number| format!("{prefix}{number}"), team.api().names(&prefix).await?);
+        let (missing, start) =
+            (Vec::from_iter((0..count).filter(|it| !known.contains(&name(*it)))), Instant::now());
+        new += missing.len();
+        for_each(missing, CREATIONS_AT_ONCE, async |number| {
+            if number % 100_000 == 0 {
+                bench.say(format!("making database {number} of {count} for {}", team.name));
+            }
+            team.branch(&name(number), template).await
+        })
+        .await?;
         let made = Instant::now();
         let names = team.api().names(&prefix).await?;
         (making, listing) = (making + (made - start), listing + made.elapsed());
@@ -81,7 +96,7 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
         };
         sample.extend(fastrand::choose_multiple(0..count + options.depth, wakes).into_iter().map(draw));
     }
-    report.total("databases", "made/s", (count * teams) as f64 / making.as_secs_f64());
+    report.total("databases", "made/s", new as f64 / making.as_secs_f64());
     report.total("databases", "listed/s", (count * teams) as f64 / listing.as_secs_f64());
     let disks = ByRole::measure(&bench.cluster.nodes()?, |node| usage::disk_bytes(&node.data_dir));
     disks.scaled(1e-6).report(report, "disk MB");

@@ -37,8 +37,15 @@ fn token_in(answer: &Json) -> Result<Arc<str>> {
 
 impl Team {
     pub async fn create(bench: &Bench) -> Result<Arc<Self>> {
-        let (cluster, name) = (&bench.cluster, fresh_name("team"));
-        cluster.admin.call(Method::POST, "teams", Some(json!({"name": name}))).await?;
+        Self::ensure(bench, fresh_name("team")).await
+    }
+
+    /// Makes the team, unless an earlier run has.
+    pub async fn ensure(bench: &Bench, name: String) -> Result<Arc<Self>> {
+        let cluster = &bench.cluster;
+        if cluster.admin.get(&format!("teams/{name}")).await.is_err() {
+            cluster.admin.call(Method::POST, "teams", Some(json!({"name": name}))).await?;
+        }
         let token =
             token_in(&cluster.admin.call(Method::POST, &format!("teams/{name}/tokens"), None).await?)?;
         let gateways = cluster.gateways.iter().map(|url| Admin::new(url, &token)).collect::<Result<_>>()?;

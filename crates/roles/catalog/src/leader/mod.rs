@@ -227,6 +227,8 @@ impl Leader {
         gateway: Option<&NodeName>,
     ) -> Answer<Result<Option<Placement>, DatabaseId>> {
         self.require_one_meaning(name)?;
+        // An idle database's blocks are unpacked first, so that other routes needn't wait for that.
+        self.member.state.read(|table| read::lookup(table, name));
         let mut desk = self.desk.lock();
         match self.member.state.read(|table| read::lookup(table, name)) {
             None => Ok(Ok(None)),
