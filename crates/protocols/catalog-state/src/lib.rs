@@ -4,6 +4,7 @@
 //! runs one [`Op`] on it, [`read`] answers questions about it, and [`leader`] decides who is dead, where work goes
 //! and what each row needs. An op names what it replaces, so a repeated or late copy of it changes nothing.
 
+mod ahead;
 mod audit;
 pub mod backup;
 pub mod changes;
@@ -36,6 +37,7 @@ mod table;
 mod trash;
 mod version;
 
+pub use ahead::likely_keys;
 pub use audit::AUDIT_QUEUE_LENGTH;
 pub use backup::Backup;
 pub use entry::{Duty, Entry, duties};

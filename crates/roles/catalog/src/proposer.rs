@@ -20,7 +20,10 @@ use tokio::time::{sleep, sleep_until, timeout};
 use crate::crowd::{Crowd, gap};
 use crate::raft::{Batch, Raft, not_leader};
 
-const ENTRIES_IN_FLIGHT: usize = 2;
+/// How many ops must be waiting for each further entry to be in flight. The later ones keep a busy leader applying one
+/// entry while the next are replicated.
+const OPS_FOR_AN_ENTRY: [usize; 4] = [1, 1, PILE_OPS, PILE_OPS];
+const PILE_OPS: usize = 96;
 const BATCH_OPS_MAX: usize = 512;
 const LANE_OPS_MAX: usize = 16_384;
 /// Just under the time after which a sender gives up on one copy of a command and sends another.
@@ -128,6 +131,10 @@ impl Lanes {
         }
     }
 
+    fn len(&self) -> usize {
+        self.0.iter().map(VecDeque::len).sum()
+    }
+
     fn take(&mut self, now: Instant) -> (Vec<Op>, Vec<Reply>) {
         for lane in &mut self.0 {
             while lane.pop_front_if(|(queued, ..)| now - *queued > WAIT_MAX).is_some() {}
@@ -147,6 +154,7 @@ pub struct Proposer {
     lanes: Mutex<Lanes>,
     crowd: Mutex<Crowd>,
     queued: Notify,
+    piled_up: Notify,
     leisure: Arc<Semaphore>,
     refused: Counter,
     seconds: Histogram,
@@ -159,12 +167,13 @@ impl Proposer {
             lanes: Mutex::default(),
             crowd: Mutex::default(),
             queued: Notify::new(),
+            piled_up: Notify::new(),
             leisure: Arc::new(Semaphore::new(LEISURE_OPS_MAX)),
             refused: metrics.counter("catalog_commands_refused", "Commands refused for overload"),
             seconds: metrics.seconds("catalog_command_seconds", "From a command's arrival to its answer"),
         });
-        for _ in 0..ENTRIES_IN_FLIGHT {
-            tokio::spawn(proposer.clone().propose_entries(raft.clone(), node.clone()));
+        for ops_min in OPS_FOR_AN_ENTRY {
+            tokio::spawn(proposer.clone().propose_entries(raft.clone(), node.clone(), ops_min));
         }
         proposer
     }
@@ -176,6 +185,9 @@ impl Proposer {
         let in_crowd = (lane == Lane::Wakes).then(|| self.crowd.lock().join(queued));
         self.lanes.lock().push(queued, lane, op, reply);
         self.queued.notify_one();
+        if self.lanes.lock().len() >= PILE_OPS {
+            self.piled_up.notify_one();
+        }
         async move {
             let answer = answer.await.inspect_err(|_| _ = proposer.refused.inc());
             drop(in_crowd);
@@ -205,7 +217,7 @@ impl Proposer {
         answer
     }
 
-    async fn propose_entries(self: Arc<Self>, raft: Raft, node: Arc<Node>) {
+    async fn propose_entries(self: Arc<Self>, raft: Raft, node: Arc<Node>, ops_min: usize) {
         loop {
             let gap = gap(&node, self.crowd.lock().last_entry_took);
             let turn = self.crowd.lock().turn(Instant::now(), gap);
@@ -213,9 +225,12 @@ impl Proposer {
                 sleep_until(turn.into()).await;
                 continue;
             }
+            if self.lanes.lock().len() < ops_min {
+                if ops_min == 1 { &self.queued } else { &self.piled_up }.notified().await;
+                continue;
+            }
             let (ops, replies) = self.lanes.lock().take(Instant::now());
             if ops.is_empty() {
-                self.queued.notified().await;
                 continue;
             }
             node.until_clock_is_set().await;

@@ -11,6 +11,7 @@
 
 use std::cell::RefCell;
 use std::io;
+use std::ops::Bound;
 
 use bytes::Bytes;
 use redb::ReadableTable;
@@ -18,15 +19,20 @@ use serde::{Deserialize, Serialize};
 use tidewell_core::Format;
 use tidewell_core::format::append_postcard;
 
-use super::table::Changes;
+use super::table::{Changes, FileTable};
 use super::{OrIo, Pairs};
 
 /// Before compression. Larger blocks are smaller on disk, and cost more for each read and change.
 const BYTES_MAX: usize = 3 << 10;
 const BYTES_MIN: usize = BYTES_MAX / 8;
 const ZSTD_LEVEL: i32 = 1;
+/// Packing costs more than applying the commands did, so a large flush shares it among threads.
+const KEYS_FOR_A_THREAD: usize = 2048;
+const THREADS_MAX: usize = 4;
 
 type Key = &'static [u8];
+/// Packed blocks by their lowest keys, in the order in which to write them. `None` removes one.
+type Edits = Vec<(Bytes, Option<Vec<u8>>)>;
 type Plain<'a> = (&'a [u8], Option<&'a [u8]>, Vec<(&'a [u8], &'a [u8])>);
 
 thread_local! {
@@ -98,7 +104,7 @@ impl Block {
     }
 
     /// In even parts, if it is too large for one.
-    fn store(&self, table: &mut redb::Table<Key, Key>) -> io::Result<()> {
+    fn pack(&self, edits: &mut Edits) -> io::Result<()> {
         let parts = self.bytes().div_ceil(BYTES_MAX).max(1);
         let (mut from, mut rest) = (&self.from, &self.pairs[..]);
         loop {
@@ -110,15 +116,45 @@ impl Block {
                 Vec::with_capacity(2 * BYTES_MAX),
             );
             let compressed = ZSTD.with_borrow_mut(|zstd| zstd.0.compress(&plain))?.into();
-            table.insert(&from[..], &Packed { plain_bytes: plain.len(), compressed }.encode()[..]).or_io()?;
+            edits.push((
+                Bytes::copy_from_slice(from),
+                Some(Packed { plain_bytes: plain.len(), compressed }.encode()),
+            ));
             let Some(next) = next else { return Ok(()) };
             from = next;
         }
     }
 }
 
-pub fn write(table: &mut redb::Table<Key, Key>, changes: &Changes) -> io::Result<()> {
-    let mut changes = changes.iter().peekable();
+pub fn write(table: &mut redb::Table<Key, Key>, edits: &Edits) -> io::Result<()> {
+    edits.iter().try_for_each(|(from, block)| match block {
+        Some(block) => table.insert(&from[..], &block[..]).map(drop).or_io(),
+        None => table.remove(&from[..]).map(drop).or_io(),
+    })
+}
+
+/// Gives what must be written for the table to have the changes.
+pub fn repack(table: &FileTable, changes: &Changes) -> io::Result<Edits> {
+    let share = changes.len().div_ceil(THREADS_MAX).max(KEYS_FOR_A_THREAD);
+    std::thread::scope(|scope| {
+        let (mut from, mut threads) = (Bytes::new(), Vec::new());
+        for key in changes.keys().step_by(share).skip(1) {
+            let end = Block::find(table, key)?.from;
+            let from = std::mem::replace(&mut from, end.clone());
+            threads.push(scope.spawn(move || repack_range(table, changes, &from, Some(&end))));
+        }
+        let mut edits = repack_range(table, changes, &from, None)?;
+        for thread in threads {
+            edits.extend(thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?);
+        }
+        Ok(edits)
+    })
+}
+
+/// The range is of whole blocks, and no other block is touched.
+fn repack_range(table: &FileTable, changes: &Changes, from: &[u8], end: Option<&[u8]>) -> io::Result<Edits> {
+    let range = (Bound::Included(from), end.map_or(Bound::Unbounded, Bound::Excluded));
+    let (mut changes, mut edits) = (changes.range::<[u8], _>(range).peekable(), Edits::new());
     while let Some((first, _)) = changes.peek() {
         let (mut block, mut changed) = (Block::find(table, first)?, false);
         loop {
@@ -126,17 +162,18 @@ pub fn write(table: &mut redb::Table<Key, Key>, changes: &Changes) -> io::Result
                 changed |= block.set(key, value.as_deref());
             }
             // One that has become small takes in the next.
-            let Some(until) = block.until.as_ref().filter(|_| changed && block.bytes() < BYTES_MIN) else {
+            let is_small = changed && block.bytes() < BYTES_MIN;
+            let Some(until) = block.until.as_deref().filter(|until| is_small && Some(*until) != end) else {
                 break;
             };
             let next = Block::find(table, until)?;
-            table.remove(&next.from[..]).or_io()?;
+            edits.push((Bytes::copy_from_slice(&next.from), None));
             block.until = next.until;
             block.pairs.extend(next.pairs);
         }
         if changed {
-            block.store(table)?;
+            block.pack(&mut edits)?;
         }
     }
-    Ok(())
+    Ok(edits)
 }

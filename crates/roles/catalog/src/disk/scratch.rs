@@ -64,14 +64,15 @@ impl Scratch {
     fn flush_if_full(&mut self) {
         if self.layers.recent.len() >= RECENT_KEYS_MAX {
             let changes = self.layers.start_flush();
-            self.flush(|table| super::blocks::write(table, &changes));
+            let edits = super::blocks::repack(&self.layers.file, &changes);
+            self.flush(|table| super::blocks::write(table, &edits?));
         }
     }
 
     /// A failure stops the member, as with any [`Table`]. It must not pass for damage to the backup.
     fn flush(&mut self, write: impl FnOnce(&mut Blocks) -> io::Result<()>) {
         match change(&self.database, write) {
-            Ok(file) => self.layers.flushed(file),
+            Ok(file) => drop(self.layers.flushed(file)),
             Err(error) => panic!("this catalog member's disk can't take the rebuild's table: {error}"),
         }
     }

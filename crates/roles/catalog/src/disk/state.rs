@@ -9,18 +9,18 @@ use futures::{Stream, TryStreamExt};
 use openraft::alias::SnapshotOf;
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder, Snapshot};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, RwLock, RwLockUpgradableReadGuard};
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
 use serde::{Deserialize, Serialize};
-use tidewell_catalog_state::{Duty, Op, Outcome, apply, duties, read};
+use tidewell_catalog_state::{Duty, Op, Outcome, apply, duties, likely_keys, read};
 use tidewell_core::{DatabaseId, Format, NodeName};
 use tidewell_wire::catalog::Applied;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, oneshot};
 use tokio::task::spawn_blocking;
 
-use super::table::{FileTable, Layers};
+use super::table::{Changes, Draft, FileTable, Layers};
 use super::{Image, OrIo, Transfer};
-use crate::raft::{Entry, LogId, Membership, SnapshotMeta, Types};
+use crate::raft::{Batch, Entry, LogId, Membership, SnapshotMeta, Types};
 
 pub(super) type KeyValues<'a> = TableDefinition<'a, &'static [u8], &'static [u8]>;
 pub(super) const STATE: KeyValues = TableDefinition::new("state");
@@ -31,6 +31,8 @@ const FLUSH_AT_KEYS: usize = 32_768;
 /// Applying waits for a flush once this many changed keys are in memory.
 const RECENT_KEYS_MAX: usize = 2 * FLUSH_AT_KEYS;
 const SCATTERED_KEYS_MAX: usize = 8 * FLUSH_AT_SCATTERED_KEYS;
+/// From this size on, a batch is worth a thread that unpacks its blocks ahead of it.
+const READ_AHEAD_OPS: usize = 64;
 const DEPARTURES_MAX: usize = 8192;
 
 /// Hears of each op once readers can see it, and before its sender does.
@@ -123,10 +125,20 @@ impl State {
 
     pub async fn flush(&self) -> io::Result<()> {
         let state = self.clone();
-        spawn_blocking(move || state.flush_now()).await?
+        spawn_blocking(move || state.flush_now(())).await?
     }
 
-    fn flush_now(&self) -> io::Result<()> {
+    /// Returns once a flush has taken the recent changes. If it fails, so does the next one.
+    async fn begin_flush(&self) {
+        let (state, (taken, is_taken)) = (self.clone(), oneshot::channel::<()>());
+        spawn_blocking(move || {
+            state.flush_now(taken).inspect_err(|error| tracing::error!(%error, "can't flush"))
+        });
+        is_taken.await.ok();
+    }
+
+    /// Drops `taken` when it has taken the recent changes.
+    fn flush_now(&self, taken: impl Sized) -> io::Result<()> {
         let mut flushed = self.0.flushed.lock();
         let mut current = self.0.current.write();
         if current.applied.last_log_id == *flushed {
@@ -136,14 +148,16 @@ impl State {
             return Err(io::Error::other("an earlier flush failed"));
         }
         let (changes, applied) = (current.layers.start_flush(), current.applied.clone());
-        drop(current);
+        drop((current, taken));
+        let edits = super::blocks::repack(&read_file(&self.0.database)?.0, &changes)?;
         write(&self.0.database, |transaction| {
-            super::blocks::write(&mut transaction.open_table(STATE)?, &changes)?;
+            super::blocks::write(&mut transaction.open_table(STATE)?, &edits)?;
             save_progress(transaction, &applied)
         })?;
         *flushed = applied.last_log_id;
         let file = read_file(&self.0.database)?.0;
-        self.0.current.write().layers.flushed(file);
+        let unpacked = self.0.current.write().layers.flushed(file);
+        drop(unpacked);
         Ok(())
     }
 
@@ -169,25 +183,32 @@ impl State {
 
     fn apply_entry(&self, entry: Entry) -> Vec<Applied> {
         let mut audience = self.0.audience.lock();
-        let mut current = self.0.current.write();
-        current.applied.last_log_id = Some(entry.log_id);
+        let current = self.0.current.upgradable_read();
         let identity = |current: &Current| {
             let era = read::backup(&current.layers).map(|backup| backup.era);
             (era, *current.applied.last_membership.log_id())
         };
         let before = identity(&current);
-        let mut identifies = false;
+        let (mut identifies, mut membership) = (false, None);
+        let mut draft = Draft { below: &current.layers, changes: Changes::new() };
         let outcomes: Vec<_> = match entry.payload {
             EntryPayload::Normal(batch) => {
                 identifies = batch.ops.iter().any(|op| matches!(op, Op::Identify(_)));
-                batch.ops.into_iter().map(|op| apply(&mut current.layers, batch.now, op)).collect()
+                apply_batch(&mut draft, batch)
             }
             EntryPayload::Membership(members) => {
-                current.applied.last_membership = Membership::new(Some(entry.log_id), members);
+                membership = Some(Membership::new(Some(entry.log_id), members));
                 Vec::new()
             }
             EntryPayload::Blank => Vec::new(),
         };
+        let changes = draft.changes;
+        let mut current = RwLockUpgradableReadGuard::upgrade(current);
+        changes.into_iter().for_each(|(key, value)| current.layers.change(key, value));
+        current.applied.last_log_id = Some(entry.log_id);
+        if let Some(membership) = membership {
+            current.applied.last_membership = membership;
+        }
         // A member that starts reads these from the file, before Raft has replayed its log.
         if identifies || identity(&current) != before || outcomes.iter().any(|outcome| outcome.node.is_some())
         {
@@ -197,6 +218,18 @@ impl State {
         audience.tell(&outcomes);
         outcomes.into_iter().map(|outcome| outcome.applied).collect()
     }
+}
+
+fn apply_batch(draft: &mut Draft, Batch { now, ops }: Batch) -> Vec<Outcome> {
+    std::thread::scope(|scope| {
+        if ops.len() >= READ_AHEAD_OPS {
+            // The first ops will have been applied by the time that it runs.
+            let keys: Vec<_> = ops.iter().skip(READ_AHEAD_OPS / 8).flat_map(likely_keys).collect();
+            let table = draft.below;
+            scope.spawn(move || keys.iter().for_each(|key| drop(table.block(key))));
+        }
+        ops.into_iter().map(|op| apply(draft, now, op)).collect()
+    })
 }
 
 impl Audience {
@@ -268,7 +301,7 @@ impl RaftStateMachine<Types> for State {
                 responder.send(results);
             }
             match self.read(|table| (table.recent.len(), table.scattered)) {
-                (RECENT_KEYS_MAX.., _) | (_, SCATTERED_KEYS_MAX..) => self.flush().await?,
+                (RECENT_KEYS_MAX.., _) | (_, SCATTERED_KEYS_MAX..) => self.begin_flush().await,
                 (FLUSH_AT_KEYS.., _) | (_, FLUSH_AT_SCATTERED_KEYS..) => self.0.flush_wanted.notify_waiters(),
                 _ => {}
             }

@@ -4,7 +4,7 @@
 //! Values read from the file are cached, since an awake database's row is read many times, and unpacking its block
 //! costs more than the rest of a command.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::{Bound, ControlFlow};
 use std::sync::Arc;
 
@@ -23,14 +23,14 @@ pub type FileTable = redb::ReadOnlyTable<&'static [u8], &'static [u8]>;
 /// About what a row's key and value take in the cache, and what each entry adds to them.
 const CACHED_BYTES_USUAL: usize = 512;
 const CACHED_OVERHEAD_BYTES: usize = 96;
-const UNPACKED_MAX: usize = 1024;
+const UNPACKED_MAX: usize = 2048;
 
 #[derive(Clone)]
 struct BySize;
 
-impl Weighter<Vec<u8>, Vec<u8>> for BySize {
-    fn weight(&self, key: &Vec<u8>, value: &Vec<u8>) -> u64 {
-        (key.len() + value.len() + CACHED_OVERHEAD_BYTES) as u64
+impl Weighter<Vec<u8>, Option<Vec<u8>>> for BySize {
+    fn weight(&self, key: &Vec<u8>, value: &Option<Vec<u8>>) -> u64 {
+        (key.len() + value.as_ref().map_or(0, Vec::len) + CACHED_OVERHEAD_BYTES) as u64
     }
 }
 
@@ -41,10 +41,17 @@ pub struct Layers {
     /// Changes that a flush is writing.
     pub(super) flushing: Arc<Changes>,
     pub(super) file: FileTable,
-    /// Agrees with `file`.
-    cached: Cache<Vec<u8>, Vec<u8>, BySize>,
-    /// Blocks of `file` that were lately read, by their lowest keys. They serve scans, and keys that are absent.
-    unpacked: Mutex<BTreeMap<Bytes, Arc<Block>>>,
+    /// Agrees with all three together, on keys that are absent too.
+    cached: Cache<Vec<u8>, Option<Vec<u8>>, BySize>,
+    /// Blocks of `file` that were lately read, by their lowest keys. They serve scans, and the neighbours of a key.
+    unpacked: Mutex<Unpacked>,
+}
+
+#[derive(Default)]
+pub(super) struct Unpacked {
+    blocks: BTreeMap<Bytes, Arc<Block>>,
+    /// Their keys, oldest first.
+    order: VecDeque<Bytes>,
 }
 
 impl Layers {
@@ -66,25 +73,23 @@ impl Layers {
         self.flushing.clone()
     }
 
-    /// Takes the file as a flush has left it.
-    pub(super) fn flushed(&mut self, file: FileTable) {
-        for (key, value) in std::mem::take(&mut self.flushing).iter() {
-            if let (Some((key, _)), Some(value)) = (self.cached.remove(key), value) {
-                self.cached.insert(key, value.clone());
-            }
+    /// Takes the file as a flush has left it. Gives the old one's blocks, which are slow to free.
+    pub(super) fn flushed(&mut self, file: FileTable) -> Unpacked {
+        (self.file, self.flushing) = (file, Arc::default());
+        std::mem::take(self.unpacked.get_mut())
+    }
+
+    pub(super) fn change(&mut self, key: Vec<u8>, value: Option<Vec<u8>>) {
+        if let Some((key, _)) = self.cached.remove(&key) {
+            self.cached.insert(key, value.clone());
         }
-        self.unpacked.get_mut().clear();
-        self.file = file;
+        let is_scattered = !is_dense(&key);
+        self.scattered += usize::from(self.recent.insert(key, value).is_none() && is_scattered);
     }
 
-    fn change(&mut self, key: &[u8], value: Option<Vec<u8>>) {
-        let is_new = self.recent.insert(key.to_vec(), value).is_none();
-        self.scattered += usize::from(is_new && !is_dense(key));
-    }
-
-    fn block(&self, key: &[u8]) -> Arc<Block> {
+    pub(super) fn block(&self, key: &[u8]) -> Arc<Block> {
         let up_to = (Bound::Unbounded, Bound::Included(key));
-        if let Some((_, block)) = self.unpacked.lock().range::<[u8], _>(up_to).next_back()
+        if let Some((_, block)) = self.unpacked.lock().blocks.range::<[u8], _>(up_to).next_back()
             && block.covers(key)
         {
             return block.clone();
@@ -93,31 +98,24 @@ impl Layers {
         let block =
             Arc::new(found.unwrap_or_else(|error| panic!("this catalog member's disk is damaged: {error}")));
         let mut unpacked = self.unpacked.lock();
-        if unpacked.len() >= UNPACKED_MAX {
-            unpacked.clear();
-        }
-        unpacked.insert(block.from.clone(), block.clone());
+        unpacked.order.push_back(block.from.clone());
+        let is_full = unpacked.order.len() > UNPACKED_MAX;
+        let oldest = unpacked.order.pop_front_if(|_| is_full).and_then(|key| unpacked.blocks.remove(&key));
+        unpacked.blocks.insert(block.from.clone(), block.clone());
+        drop((unpacked, oldest));
         block
     }
-}
 
-impl Table for Layers {
-    fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
-        match self.recent.get(key).or_else(|| self.flushing.get(key)) {
-            Some(changed) => changed.clone(),
-            None => self.cached.get(key).or_else(|| {
-                let block = self.block(key);
-                let value = block.pairs[block.position(key).ok()?].1.to_vec();
-                self.cached.insert(key.to_vec(), value.clone());
-                Some(value)
-            }),
-        }
-    }
-
-    fn scan(&self, from: &[u8], mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>) {
+    /// Scans the table as it would be with these changes.
+    fn scan_under(
+        &self,
+        newest: &Changes,
+        from: &[u8],
+        mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
+    ) {
         let bounds = (Bound::Included(from), Bound::Unbounded);
         let mut changes =
-            [&*self.flushing, &self.recent].map(|layer| layer.range::<[u8], _>(bounds).peekable());
+            [&*self.flushing, &self.recent, newest].map(|layer| layer.range::<[u8], _>(bounds).peekable());
         let mut next = Some(Bytes::copy_from_slice(from));
         let blocks = std::iter::from_fn(|| {
             let block = self.block(&next.take()?);
@@ -148,12 +146,56 @@ impl Table for Layers {
     }
 }
 
+impl Table for Layers {
+    fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
+        self.cached.get(key).unwrap_or_else(|| {
+            let value =
+                self.recent.get(key).or_else(|| self.flushing.get(key)).cloned().unwrap_or_else(|| {
+                    let block = self.block(key);
+                    block.position(key).ok().map(|at| block.pairs[at].1.to_vec())
+                });
+            self.cached.insert(key.to_vec(), value.clone());
+            value
+        })
+    }
+
+    fn scan(&self, from: &[u8], visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>) {
+        self.scan_under(&Changes::new(), from, visit);
+    }
+}
+
 impl TableMut for Layers {
     fn put(&mut self, key: &[u8], value: &[u8]) {
-        self.change(key, Some(value.to_vec()));
+        self.change(key.to_vec(), Some(value.to_vec()));
     }
 
     fn delete(&mut self, key: &[u8]) {
-        self.change(key, None);
+        self.change(key.to_vec(), None);
+    }
+}
+
+/// Changes that readers don't see yet, so that they can go on reading while an entry is applied.
+pub(super) struct Draft<'a> {
+    pub below: &'a Layers,
+    pub changes: Changes,
+}
+
+impl Table for Draft<'_> {
+    fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
+        self.changes.get(key).cloned().unwrap_or_else(|| self.below.get(key))
+    }
+
+    fn scan(&self, from: &[u8], visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>) {
+        self.below.scan_under(&self.changes, from, visit);
+    }
+}
+
+impl TableMut for Draft<'_> {
+    fn put(&mut self, key: &[u8], value: &[u8]) {
+        self.changes.insert(key.to_vec(), Some(value.to_vec()));
+    }
+
+    fn delete(&mut self, key: &[u8]) {
+        self.changes.insert(key.to_vec(), None);
     }
 }

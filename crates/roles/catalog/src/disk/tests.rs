@@ -12,7 +12,8 @@ use tidewell_core::{DatabaseId, Generation, Timestamp};
 use tidewell_wire::catalog::Command;
 use tidewell_wire::row::Row;
 
-use super::{Block, LogStore, State, Transfer};
+use super::state::STATE;
+use super::{Block, LogStore, State, Transfer, blocks};
 use crate::raft::{Batch, Entry, Types};
 
 const CACHE_BYTES: usize = 1 << 20;
@@ -152,28 +153,33 @@ async fn the_log_survives_a_restart_drops_a_torn_end_and_refuses_damage() {
 
 #[test]
 fn blocks_split_and_merge_like_a_plain_map_and_a_lost_or_damaged_one_is_an_error() {
-    use redb::{ReadableTable, ReadableTableMetadata};
+    use redb::{ReadableDatabase, ReadableTable, ReadableTableMetadata};
 
+    // Enough for several threads.
+    const KEYS: u16 = 12_000;
     let database =
         redb::Database::builder().create_with_backend(redb::backends::InMemoryBackend::new()).unwrap();
-    let transaction = database.begin_write().unwrap();
-    let mut table = transaction.open_table(super::state::STATE).unwrap();
+    let write = |edits| {
+        super::state::write(&database, |it| Ok(blocks::write(&mut it.open_table(STATE)?, &edits)?)).unwrap();
+        database.begin_read().unwrap().open_table(STATE).unwrap()
+    };
+    let mut table = write(Vec::new());
     let (mut model, mut rng) = (MemoryTable::new(), StdRng::seed_from_u64(1));
     let mut lengths = Vec::new();
     for keep in [0.9, 0.5, 0.0, 0.0, 0.0, 0.0, 0.9] {
         let mut change = || {
-            let key = rng.random_range(0..1000u16).to_be_bytes().to_vec();
+            let key = rng.random_range(0..KEYS).to_be_bytes().to_vec();
             (key, rng.random_bool(keep).then(|| vec![rng.random(); rng.random_range(0..200)]))
         };
-        let changes: super::table::Changes = (0..1000).map(|_| change()).collect();
-        super::blocks::write(&mut table, &changes).unwrap();
+        let changes: super::table::Changes = (0..KEYS).map(|_| change()).collect();
+        table = write(blocks::repack(&table, &changes).unwrap());
         for (key, value) in changes {
             match value {
                 Some(value) => model.insert(key, value),
                 None => model.remove(&key),
             };
         }
-        for key in (0..1000u16).map(u16::to_be_bytes) {
+        for key in (0..KEYS).map(u16::to_be_bytes) {
             let block = Block::find(&table, &key).unwrap();
             assert_eq!(
                 block.position(&key).ok().map(|at| block.pairs[at].1.to_vec()),
@@ -182,7 +188,7 @@ fn blocks_split_and_merge_like_a_plain_map_and_a_lost_or_damaged_one_is_an_error
         }
         lengths.push(table.len().unwrap());
     }
-    assert!(lengths[0] > 16 && lengths[5] < 8, "{lengths:?}");
+    assert!(lengths[0] > 12 * 16 && lengths[5] < 12 * 8, "{lengths:?}");
 
     let (key, stored) =
         table.iter().unwrap().nth(3).unwrap().map(|(k, v)| (k.value().to_vec(), v.value().to_vec())).unwrap();
@@ -191,6 +197,8 @@ fn blocks_split_and_merge_like_a_plain_map_and_a_lost_or_damaged_one_is_an_error
         damaged[at] ^= rng.random_range(1..=255u8);
         assert!(Block::unpack(&damaged).is_err() && Block::unpack(&stored[..at]).is_err());
     }
+    let transaction = database.begin_write().unwrap();
+    let mut table = transaction.open_table(STATE).unwrap();
     table.remove(&key[..]).unwrap();
     assert!(Block::find(&table, &key).is_err());
 }
