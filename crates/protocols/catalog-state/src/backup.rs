@@ -21,8 +21,8 @@ pub use self::restore::{
 };
 pub use self::trash::{bring_back, renew_window};
 pub use crate::spent::unspend_the_present;
-use crate::table::collect;
-use crate::{Op, Table, keys};
+use crate::table::{collect, decode};
+use crate::{Entry, Op, Table, keys};
 
 /// A backup is a *base*, which is the whole table at one index of Raft's log, and the log's entries since.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,8 +57,19 @@ pub fn is_news(op: &Op) -> bool {
 }
 
 pub fn ids(table: &impl Table) -> Vec<DatabaseId> {
+    ids_by_bytes(table, |_| true)
+}
+
+/// Those of [`ids`] whose entries pass a test, in one pass over the table.
+fn ids_where(table: &impl Table, test: impl Fn(&Entry) -> bool) -> Vec<DatabaseId> {
+    ids_by_bytes(table, |entry| test(&decode(entry)))
+}
+
+fn ids_by_bytes(table: &impl Table, test: impl Fn(&[u8]) -> bool) -> Vec<DatabaseId> {
     let is_row = |key: &[u8]| key.len() == keys::ROWS.len() + size_of::<DatabaseId>();
     let mut ids = Vec::new();
-    collect(table, keys::ROWS, |key, _| ids.extend(is_row(key).then(|| keys::last_id(key))));
+    collect(table, keys::ROWS, |key, entry| {
+        ids.extend((is_row(key) && test(entry)).then(|| keys::last_id(key)))
+    });
     ids
 }

@@ -43,12 +43,11 @@ pub struct Recovered {
 
 /// Whether these were created is for their objects to show, which must not be deleted meanwhile.
 pub fn drop_intentions(table: &mut impl TableMut, now: Timestamp) {
-    for id in ids(table) {
-        if let Some(entry) = read::entry(table, id).filter(|entry| entry.is_intended()) {
-            let mut machine = Machine::new(table, now);
-            machine.unpin_ancestors(id);
-            machine.save(Some(entry), None);
-        }
+    for id in super::ids_where(table, Entry::is_intended) {
+        let entry = read::entry(table, id);
+        let mut machine = Machine::new(table, now);
+        machine.unpin_ancestors(id);
+        machine.save(entry, None);
     }
 }
 

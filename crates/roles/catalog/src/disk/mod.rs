@@ -37,6 +37,8 @@ const FLUSH_EVERY: Duration = Duration::from_secs(10);
 const LOG_STRETCH_BYTES: u64 = 4 << 20;
 /// It also keeps up to this much for a backup that lags. One that has lost its entries saves nothing until it has a new base.
 const LOG_HELD_BYTES_MAX: u64 = 128 << 20;
+/// A member applies so much in about half a second.
+const UNAPPLIED_BYTES_MAX: u64 = 2 << 20;
 
 fn open(folder: &Path, name: &str, cache_bytes: usize) -> io::Result<Database> {
     let path = folder.join(name);
@@ -66,6 +68,17 @@ fn cut_at(log: &LogStore, backup: Option<Backup>, wanted: u64, held_bytes_max: u
         return Some(wanted);
     }
     log.index_after_bytes(0, held_bytes_max).map(|_| if keeps_up() { saved } else { wanted })
+}
+
+/// Waits until little of the log up to `committed` is left to apply. A follower does so before it answers for new entries.
+/// A faster leader would otherwise leave it ever further behind, and it couldn't take over until it had caught up.
+pub async fn nearly_applied(log: &LogStore, state: &State, committed: u64) {
+    while log
+        .index_after_bytes(state.applied_index() + 1, UNAPPLIED_BYTES_MAX)
+        .is_some_and(|it| it <= committed)
+    {
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
 }
 
 /// Flushes the state and cuts the log, until the disk fails.

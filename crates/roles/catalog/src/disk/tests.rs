@@ -1,5 +1,6 @@
 use std::ops::ControlFlow;
 
+use futures::FutureExt;
 use openraft::RaftLogReader;
 use openraft::storage::{RaftLogStorage, RaftLogStorageExt, RaftStateMachine};
 use openraft::testing::log::{StoreBuilder, Suite};
@@ -270,4 +271,22 @@ async fn the_log_is_held_for_a_lagging_backup_up_to_a_bound() {
     assert_eq!(reaches.map(|through| cut(through, all + 1)), [None, None, None, Some(90)]);
     assert_eq!(reaches.map(|through| cut(through, all)), [90, 90, 70, 90].map(Some));
     assert_eq!(super::cut_at(&log, None, 90, all + 1), Some(90), "a rebuild's load needs no backup");
+}
+
+#[tokio::test]
+async fn a_member_with_much_left_to_apply_waits_for_itself() {
+    let (_folder, mut log, mut state) = InFolder.build().await.unwrap();
+    let entry = |index| Entry {
+        log_id: openraft::testing::log_id::<Types>(1, 1, index),
+        payload: EntryPayload::Normal(Batch {
+            now: Timestamp(1),
+            ops: vec![Op::Load(vec![(vec![0], vec![0; 1 << 20])])],
+        }),
+    };
+    log.blocking_append((0..8).map(entry)).await.unwrap();
+    let goes_on =
+        |state: &State, committed| super::nearly_applied(&log, state, committed).now_or_never().is_some();
+    assert!(goes_on(&state, 1) && !goes_on(&state, 6));
+    state.apply(futures::stream::iter((0..6).map(|index| Ok((entry(index), None))))).await.unwrap();
+    assert!(goes_on(&state, 6));
 }

@@ -27,7 +27,7 @@ use super::holdings::Holdings;
 use super::members::{self, Directory};
 use super::pledges::{Pledge, Pledges, unless_shunned};
 use super::{LogId, Seat, SnapshotMeta, Types, Vote};
-use crate::disk::{Image, LogStore, Pairs, Transfer};
+use crate::disk::{Image, LogStore, Pairs, Transfer, nearly_applied};
 
 /// Far above Raft's own deadlines, so that a slow disk slows replication and doesn't stop it.
 const CALL_TIME: Duration = Duration::from_secs(10);
@@ -165,6 +165,18 @@ async fn append(gate: Arc<Gate>, To(id, request): To<AppendEntriesRequest<Types>
     let raft = gate.raft_for(id)?;
     gate.check_applied(&request).await.inspect_err(|error| tracing::warn!(%error)).ok()?;
     let (from, append) = (request.vote.leader_id.node_id, raft.append_entries(request));
+    let committed = request.leader_commit.filter(|_| !request.entries.is_empty());
+    let append = async {
+        let appended = append.await;
+        if let Ok(Ok(matched)) = appended
+            && let Some(known) = committed.min(matched)
+        {
+            tokio::time::timeout(CALL_TIME / 2, nearly_applied(&gate.log, &gate.state, known.index))
+                .await
+                .ok();
+        }
+        appended
+    };
     Some(match unless_shunned(&gate.pledges, from, append).await?.ok()? {
         Ok(matched) => Appended::Matched(matched),
         Err(AppendError::Conflict { log_id, hint }) => {
