@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::{Arc, Weak};
 
@@ -10,7 +11,9 @@ use openraft::alias::SnapshotOf;
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder, Snapshot};
 use parking_lot::{Mutex, RwLock, RwLockUpgradableReadGuard};
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
+use redb::{
+    Database, ReadableDatabase, ReadableTable, ReadableTableMetadata, TableDefinition, WriteTransaction,
+};
 use serde::{Deserialize, Serialize};
 use tidewell_catalog_state::{Duty, Op, Outcome, apply, duties, likely_keys, read};
 use tidewell_core::{DatabaseId, Format, NodeName};
@@ -25,12 +28,14 @@ use crate::raft::{Batch, Entry, LogId, Membership, SnapshotMeta, Types};
 pub(super) type KeyValues<'a> = TableDefinition<'a, &'static [u8], &'static [u8]>;
 pub(super) const STATE: KeyValues = TableDefinition::new("state");
 const PROGRESS: TableDefinition<(), &[u8]> = TableDefinition::new("progress");
-/// A flush copies every page that it changes, and the file keeps the room, so flushes must stay small.
-const FLUSH_AT_SCATTERED_KEYS: usize = 4096;
+/// A flush copies every page that it changes, and the file keeps the room, so flushes must stay small beside the file.
+/// But the larger they are, the more changes share a page or undo each other.
+const FLUSH_AT_SCATTERED_KEYS: RangeInclusive<usize> = 4096..=24_576;
+const BLOCKS_FOR_A_SCATTERED_KEY: usize = 32;
 const FLUSH_AT_KEYS: usize = 32_768;
 /// Applying waits for a flush once this many changed keys are in memory.
 const RECENT_KEYS_MAX: usize = 2 * FLUSH_AT_KEYS;
-const SCATTERED_KEYS_MAX: usize = 8 * FLUSH_AT_SCATTERED_KEYS;
+const SCATTERED_KEYS_MAX: usize = 32_768;
 /// From this size on, a batch is worth a thread that unpacks its blocks ahead of it.
 const READ_AHEAD_OPS: usize = 64;
 const DEPARTURES_MAX: usize = 8192;
@@ -220,6 +225,11 @@ impl State {
     }
 }
 
+fn scattered_keys_to_flush(table: &Layers) -> usize {
+    let (least, most) = FLUSH_AT_SCATTERED_KEYS.into_inner();
+    (table.file.len().unwrap_or(0) as usize / BLOCKS_FOR_A_SCATTERED_KEY).clamp(least, most)
+}
+
 fn apply_batch(draft: &mut Draft, Batch { now, ops }: Batch) -> Vec<Outcome> {
     std::thread::scope(|scope| {
         if ops.len() >= READ_AHEAD_OPS {
@@ -302,7 +312,11 @@ impl RaftStateMachine<Types> for State {
             }
             match self.read(|table| (table.recent.len(), table.scattered)) {
                 (RECENT_KEYS_MAX.., _) | (_, SCATTERED_KEYS_MAX..) => self.begin_flush().await,
-                (FLUSH_AT_KEYS.., _) | (_, FLUSH_AT_SCATTERED_KEYS..) => self.0.flush_wanted.notify_waiters(),
+                (keys, scattered)
+                    if keys >= FLUSH_AT_KEYS || scattered >= self.read(scattered_keys_to_flush) =>
+                {
+                    self.0.flush_wanted.notify_waiters();
+                }
                 _ => {}
             }
             tokio::task::consume_budget().await;

@@ -164,8 +164,8 @@ pub fn routes(router: Router, gate: &Arc<Gate>) -> Router {
 async fn append(gate: Arc<Gate>, To(id, request): To<AppendEntriesRequest<Types>>) -> Option<Appended> {
     let raft = gate.raft_for(id)?;
     gate.check_applied(&request).await.inspect_err(|error| tracing::warn!(%error)).ok()?;
-    let (from, append) = (request.vote.leader_id.node_id, raft.append_entries(request));
     let committed = request.leader_commit.filter(|_| !request.entries.is_empty());
+    let (from, append) = (request.vote.leader_id.node_id, raft.append_entries(request));
     let append = async {
         let appended = append.await;
         if let Ok(Ok(matched)) = appended

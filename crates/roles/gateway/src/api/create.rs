@@ -189,7 +189,9 @@ impl Gateway {
     ) -> Result<Row> {
         let point = Point::new(source.position, source.timestamp)?;
         let copy = source.copy == Some(true);
-        let parent = self.lookup(&grant, &source.database, meant).await?;
+        let (parent, is_free) =
+            tokio::join!(self.lookup(&grant, &source.database, meant), self.check_name_is_free(&row.name));
+        let parent = parent?;
         if row.team == parent.team {
             row.extras.group = row.extras.group.or(parent.extras.group.clone());
         }
@@ -197,7 +199,7 @@ impl Gateway {
         // Protection is for one database's data, and deleting a branch or a copy never harms its source.
         row.settings =
             named.applied_to(&Settings { delete_protection: false, limits, ..parent.settings.clone() })?;
-        self.check_name_is_free(&row.name).await?;
+        is_free?;
         self.derive_from(&grant, parent, point, row, copy).await
     }
 
