@@ -70,6 +70,12 @@ fn cut_at(log: &LogStore, backup: Option<Backup>, wanted: u64, held_bytes_max: u
     log.index_after_bytes(0, held_bytes_max).map(|_| if keeps_up() { saved } else { wanted })
 }
 
+/// For so long a leader keeps its log for a member that is behind. A large table's snapshot takes longer to send than a
+/// busy log's stretch lasts, so one would follow another.
+fn is_cheaper_than_a_snapshot(log: &LogStore, backup: Option<Backup>) -> bool {
+    backup.is_some_and(|backup| log.index_after_bytes(0, backup.base_bytes.min(LOG_HELD_BYTES_MAX)).is_none())
+}
+
 /// Waits until little of the log up to `committed` is left to apply. A follower does so before it answers for new entries.
 /// A faster leader would otherwise leave it ever further behind, and it couldn't take over until it had caught up.
 pub async fn nearly_applied(log: &LogStore, state: &State, committed: u64) {
@@ -108,9 +114,13 @@ pub async fn keep(member: &Member) -> anyhow::Result<()> {
                 member.raft.trigger().snapshot().await?;
                 continue;
             }
-            let cut =
-                |wanted| cut_at(&member.log, member.state.read(read::backup), wanted, LOG_HELD_BYTES_MAX);
-            if let Some(index) = stretch_index.and_then(cut) {
+            let (log, backup) = (&member.log, member.state.read(read::backup));
+            let matched = member.raft.data_metrics().borrow_watched().replication.clone().unwrap_or_default();
+            let slowest = matched.values().map(|last| last.map_or(0, |last| last.index)).min();
+            let is_held =
+                |wanted| slowest.is_some_and(|it| it < wanted) && is_cheaper_than_a_snapshot(log, backup);
+            let cut = |wanted| cut_at(log, backup, wanted, LOG_HELD_BYTES_MAX);
+            if let Some(index) = stretch_index.filter(|wanted| !is_held(*wanted)).and_then(cut) {
                 member.raft.trigger().purge_log(index).await?;
             }
             (stretch_index, stretch_bytes) = (applied(), member.log.written_bytes());

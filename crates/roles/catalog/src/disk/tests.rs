@@ -271,6 +271,10 @@ async fn the_log_is_held_for_a_lagging_backup_up_to_a_bound() {
     assert_eq!(reaches.map(|through| cut(through, all + 1)), [None, None, None, Some(90)]);
     assert_eq!(reaches.map(|through| cut(through, all)), [90, 90, 70, 90].map(Some));
     assert_eq!(super::cut_at(&log, None, 90, all + 1), Some(90), "a rebuild's load needs no backup");
+
+    let table_of = |base_bytes| Some(tidewell_catalog_state::Backup { base_bytes, ..Default::default() });
+    let is_held_for_a_member = |bytes| super::is_cheaper_than_a_snapshot(&log, table_of(bytes));
+    assert_eq!([all, all + 1].map(is_held_for_a_member), [false, true]);
 }
 
 #[tokio::test]
