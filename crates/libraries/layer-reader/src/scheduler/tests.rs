@@ -162,7 +162,7 @@ fn finish_one(window: &mut Window, load_bytes: Option<u64>, body_time: Duration,
 #[test]
 fn the_window_follows_the_link_down_and_up() {
     const LATENCY_S: f64 = 0.175;
-    let mut window = Window::new(256 << 20);
+    let mut window = Window::new(128 << 20);
     for link_bytes_per_s in [1e9, 8e6, 100e6, 16e6, 1e9] {
         let mut elapsed_s = 0.0;
         while elapsed_s < 60.0 {
@@ -178,7 +178,7 @@ fn the_window_follows_the_link_down_and_up() {
 
 #[test]
 fn late_tasks_shrink_the_window_to_a_floor_though_bodies_take_no_time() {
-    let mut window = Window::new(256 << 20);
+    let mut window = Window::new(128 << 20);
     let mib = [1, 40, 1].map(|lateness_ms| {
         for _ in 0..5000 {
             finish_one(&mut window, None, Duration::ZERO, Duration::from_millis(lateness_ms));
@@ -186,6 +186,19 @@ fn late_tasks_shrink_the_window_to_a_floor_though_bodies_take_no_time() {
         (window.bytes() as f64 / f64::from(1 << 20)).round() as u64
     });
     assert_eq!(mib, [256, 32, 256]);
+}
+
+#[test]
+fn needed_reads_stretch_the_window_past_its_usual_limit_and_leave_no_room_for_others() {
+    let mut window = Window::new(100 << 20);
+    let mib = [120, 190, 60].map(|load_mib| {
+        for _ in 0..5000 {
+            finish_one(&mut window, Some(load_mib << 20), Duration::ZERO, Duration::ZERO);
+        }
+        assert!(!window.has_room_for_hedges() && !window.has_room(Lane::Speculative));
+        window.bytes() >> 20
+    });
+    assert_eq!(mib, [180, 200, 100]);
 }
 
 #[test]

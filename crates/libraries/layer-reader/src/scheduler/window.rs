@@ -18,6 +18,9 @@ const RESTING_BYTES: u64 = 64 << 20;
 const COPIES: u64 = 2;
 /// The room that a needed byte is given: for its copies, and as much again because the number of reads swings.
 const HEADROOM: u64 = 2 * COPIES;
+/// Needed reads may stretch the window to this many times its usual limit. It then has too little room beyond them for
+/// hedges or speculation.
+const STRETCH_MAX: u64 = 2;
 const BYTES_MIN: u64 = 1 << 20;
 /// A quarter of what S3 gives one request.
 const BODY_BYTES_PER_S: f64 = 20e6;
@@ -136,6 +139,7 @@ impl Window {
         let delay = (body_time.as_secs_f64() - bytes as f64 / BODY_BYTES_PER_S).max(for_cores.as_secs_f64());
         let target = DELAY_TARGET.as_secs_f64();
         let step = |of: f64| (bytes as f64 * (target - delay).abs() / of) as u64;
+        let limit = (self.needed_bytes * 3 / 2).clamp(self.link_bytes_max, STRETCH_MAX * self.link_bytes_max);
         self.link_bytes = if delay > target {
             // A window that isn't in use comes down quickly, or it would take long to have any effect.
             let used = size.min((size / 2).max(COPIES * in_flight));
@@ -143,6 +147,6 @@ impl Window {
         } else {
             (size + step(target)).min(size.max(RESTING_BYTES).max(HEADROOM * in_flight))
         }
-        .clamp(BYTES_MIN, self.link_bytes_max);
+        .clamp(BYTES_MIN, limit);
     }
 }
