@@ -37,6 +37,11 @@ impl Leader {
             if moves.iter().any(|it| it.role != Role::Log) && !self.store_answers().await {
                 moves.retain(|it| it.role == Role::Log);
             }
+            if !moves.is_empty() {
+                let [compute, page, log] = [Role::Compute, Role::Page, Role::Log]
+                    .map(|role| moves.iter().filter(|it| it.role == role).count());
+                tracing::info!(compute, page, log, "moving busy databases");
+            }
             moves.shuffle(&mut rand::rng());
             let gap = round / 2 / moves.len().max(1) as u32;
             let paced = (0..).zip(moves).map(|(turn, it)| self.move_after(turn * gap, it));
