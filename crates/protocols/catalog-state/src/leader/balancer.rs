@@ -25,6 +25,8 @@ const AIM: f64 = 1.04;
 /// As for a wake.
 const LEAVES_HOME_ABOVE: f64 = 2.4;
 const STRAINED_ROUNDS_MIN: u32 = 3;
+/// The databases that seem busiest go first, so a relief is smaller than it seems. The lower limit holds until that shows.
+const RELIEF_SETTLES_ROUNDS: u64 = 6;
 /// Of a node's load, in one round.
 const SHED_SHARE_MAX: f64 = 0.125;
 /// For the whole fleet, since each costs the catalog a command or two.
@@ -74,6 +76,8 @@ pub struct Balancer {
     reports: BTreeMap<NodeName, Burdens>,
     /// For how many rounds each has been so.
     strained: BTreeMap<NodeName, u32>,
+    /// The last round in which a database left each, if that was lately.
+    relieved: BTreeMap<NodeName, u64>,
     /// Each node's last change, and its wait since then.
     trials: BTreeMap<NodeName, (Option<u64>, Wait)>,
     rests: BTreeMap<(DatabaseId, Role), Wait>,
@@ -103,6 +107,7 @@ impl Balancer {
     pub fn round(&mut self, workers: &Workers, reports: BTreeMap<NodeName, Burdens>) -> Vec<Move> {
         self.round += 1;
         self.rests.retain(|_, rest| !rest.is_forgotten(self.round));
+        self.relieved.retain(|_, round| self.round <= *round + RELIEF_SETTLES_ROUNDS);
         let mut receivers = self.steady(workers);
         receivers.retain(|name| workers.role(name) != Some(Role::Compute) || reports.contains_key(name));
         self.reports.extend(reports);
@@ -127,7 +132,7 @@ impl Balancer {
             let mut plan = Plan { role, workers, loads, mean, receivers: receivers.clone() };
             for name in names {
                 let (total, rounds) = (total(name), before.get(name).map_or(1, |rounds| rounds + 1));
-                let limit = if rounds > STRAINED_ROUNDS_MIN { RELIEVED_BELOW } else { STRAINED_ABOVE };
+                let limit = if self.relieved.contains_key(name) { RELIEVED_BELOW } else { STRAINED_ABOVE };
                 if total.load > limit * mean && total.load - total.heaviest > self.light_load {
                     self.strained.insert(name.clone(), rounds.min(STRAINED_ROUNDS_MIN));
                     let offered = candidates.remove(name).filter(|_| rounds >= STRAINED_ROUNDS_MIN);
@@ -177,6 +182,7 @@ impl Balancer {
             }
             if let Some(to) = plan.shift(from, &compute, &candidate) {
                 self.rests.entry((candidate.database, role)).or_default().begin(self.round, REST_ROUNDS);
+                self.relieved.insert(from.clone(), self.round);
                 moves.push(Move { database: candidate.database, role, from: from.clone(), to });
             }
         }

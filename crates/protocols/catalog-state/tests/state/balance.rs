@@ -135,6 +135,18 @@ fn a_round_moves_only_a_small_share() {
 }
 
 #[test]
+fn a_relief_that_turns_out_too_small_goes_on() {
+    let mut model = Model::new("compute-1 compute-2 page-1 log-1 log-2 log-3");
+    model.add(200, 1.2, FIRSTS);
+    model.add(200, 0.8, FIRSTS);
+    model.run(9);
+    model.databases.iter_mut().for_each(|it| it.load = 1.0);
+    assert!((1.15..=1.2).contains(&model.worst(Role::Compute)));
+    model.run(5);
+    assert!(model.worst(Role::Compute) < 1.05);
+}
+
+#[test]
 fn a_light_load_and_short_bursts_move_nothing() {
     let mut model = Model::new(USUAL);
     model.add(150, 1.0, FIRSTS);
