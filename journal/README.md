@@ -20,6 +20,7 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [Wakes share their messages](batched-wakes.md)
 - [How large a head and a group should be](head-and-group-sizes.md)
 - [Overflow chains in the layout](overflow-chains.md)
+- [What limits wakes a second](wake-rate.md)
 - [What a wake costs](wake-cost.md)
 - [Hot sets: a first page in one to three rounds](hot-sets.md)
 - [The disk tier: keep the bytes, and predict less](disk-tier.md)

@@ -37,4 +37,15 @@ A fixed few moves a second would take an hour over 20,000 databases. So a round 
 
 A move turns a database that works into one that needs a wake or a load. In an outage of the store, or behind a queue of wakes, that would fail requests which the caches were serving. So the leader reads from the store before each round that moves anything, and looks at the gateways' queues.
 
+## Results
+
+`tidewell-load --up "--computes 3 --page-servers 3 --log-nodes 6" balance`, once each, on a machine with twice as much to do as it had cores. No request failed.
+
+| databases, and commits a second each | seconds until within 1.3 times the mean: compute, page, log | fullest at the end | primaries moved; in the last third | longest commit, ms |
+| --- | --- | --- | --- | --- |
+| 900, 1 | 62, 37, 52 | 1.24, 1.22, 1.17 | 528; 0 | 307 |
+| 9, 300 | 31, 28, 31 | 1.00, 1.00, 1.11 | 6; 0 | 267 |
+
+The first row should have ended near 1.04. The likely cause is that the databases which seem busiest go first, and at one commit a second most of that is luck. So the lower limit now holds for six rounds after a node's last move.
+
 Not built: capacities for nodes of different sizes, and warming the next cache before a move.
