@@ -19,6 +19,8 @@ const NAME: &str = "SELECT name FROM accounts WHERE id = ?1";
 const BALANCE: &str = "SELECT balance FROM accounts WHERE id = ?1";
 const PLACE: &str = "INSERT INTO orders (number, account) VALUES (?1, ?2)";
 const PLACE_FOR_ID: &str = "INSERT INTO orders (number, account) VALUES (?1, ?2) RETURNING id";
+const SELL: &str = "UPDATE stock SET sold = sold + 1 WHERE id = ?1";
+const SELL_FOR_COUNT: &str = "UPDATE stock SET sold = sold + 1 WHERE id = ?1 RETURNING sold";
 const NAME_PREFIX: &str = "An account holder with a name and a postal address of the usual length, number ";
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -33,6 +35,10 @@ pub enum Work {
     Stepwise,
     /// The same with even keys, but it reads the balance that it changes, and is told its order's id
     Checkout,
+    /// The stepwise order, but it is told how many of its product have been sold, as Prisma's updates are
+    Returning,
+    /// The stepwise order, but one in ten is sent as a batch
+    Mixed,
     /// 100 KB of incompressible rows
     Bulk,
     /// One row by its key
@@ -85,7 +91,7 @@ impl Ledger {
         match self.work {
             Work::Update | Work::EvenUpdate | Work::Read => {}
             Work::Bulk => script.push(table("files (id INTEGER PRIMARY KEY, seed BIGINT, data BLOB)")),
-            Work::Order | Work::Stepwise | Work::Checkout => script.extend([
+            Work::Order | Work::Stepwise | Work::Checkout | Work::Returning | Work::Mixed => script.extend([
                 table("stock (id INTEGER PRIMARY KEY, sold BIGINT NOT NULL, name TEXT NOT NULL)"),
                 filled("stock", "Product "),
                 table("orders (id INTEGER PRIMARY KEY, number BIGINT, account BIGINT)"),
@@ -124,10 +130,11 @@ impl Ledger {
                 })
                 .chain([by_account(PAY)])
                 .collect(),
-            Work::Order | Work::Stepwise | Work::Checkout => {
+            Work::Order | Work::Stepwise | Work::Checkout | Work::Returning | Work::Mixed => {
                 let (number, product) = (fastrand::u64(..1 << 62), self.draw_key());
                 let (read, place) =
                     if self.work == Work::Checkout { (BALANCE, PLACE_FOR_ID) } else { (NAME, PLACE) };
+                let sell = if self.work == Work::Returning { SELL_FOR_COUNT } else { SELL };
                 vec![
                     by_account(read),
                     Statement::new(place, [number.into(), account.into()]),
@@ -136,13 +143,14 @@ impl Ledger {
                         [number.into(), product.into()],
                     ),
                     // The contended rows come last, so that a server with row locks holds them briefly.
-                    Statement::new("UPDATE stock SET sold = sold + 1 WHERE id = ?1", [product.into()]),
+                    Statement::new(sell, [product.into()]),
                     by_account(PAY),
                 ]
             }
         };
         let answer = match self.work {
-            Work::Stepwise | Work::Checkout => session.run_stepwise(&statements).await?,
+            Work::Stepwise | Work::Checkout | Work::Returning => session.run_stepwise(&statements).await?,
+            Work::Mixed if fastrand::u8(..10) > 0 => session.run_stepwise(&statements).await?,
             _ => session.run(&statements).await?,
         };
         if self.work != Work::Read {
@@ -196,7 +204,7 @@ impl Ledger {
         let parts = match self.work {
             Work::Update | Work::EvenUpdate | Work::Read => vec![],
             Work::Bulk => vec![("count(*) FROM files", commits * BLOBS_PER_COMMIT)],
-            Work::Order | Work::Stepwise | Work::Checkout => {
+            Work::Order | Work::Stepwise | Work::Checkout | Work::Returning | Work::Mixed => {
                 ["count(*) FROM orders", "count(*) FROM lines", "CAST(sum(sold) AS BIGINT) FROM stock"]
                     .map(|part| (part, commits))
                     .into()
