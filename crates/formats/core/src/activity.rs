@@ -20,6 +20,8 @@ pub struct Cost {
     pub pages_us: u64,
     pub lock_us: u64,
     pub log_us: u64,
+    /// How long other writers were kept waiting after it, until its client sent the transaction's next request.
+    pub blocking_us: u64,
     pub rows_read: u64,
     pub rows_written: u64,
 }
@@ -108,6 +110,7 @@ impl Add for Cost {
             pages_us: self.pages_us + other.pages_us,
             lock_us: self.lock_us + other.lock_us,
             log_us: self.log_us + other.log_us,
+            blocking_us: self.blocking_us + other.blocking_us,
             rows_read: self.rows_read + other.rows_read,
             rows_written: self.rows_written + other.rows_written,
         }

@@ -17,8 +17,9 @@ export function activityCard(signal, path) {
   const costRow = (it) => [h("code", it.sql), count(it.calls), ...[it.cpu_ms, it.pages_ms, it.lock_ms, it.log_ms].map(duration), count(it.rows_read)];
   const slowRow = (it) => [h("code", it.id), hour(it.time), it.outcome, ...[it.cpu_ms, it.pages_ms, it.lock_ms, it.log_ms, it.other_ms].map(duration), count(it.store_reads.length)];
   const tables = live(signal, async () => {
-    const [{ running }, { statements }, { requests }] = await Promise.all(["running", "statements", "slow"].map((list) => call("GET", `${path}/${list}`)));
+    const [{ running }, { statements }, { requests, suggestions }] = await Promise.all(["running", "statements", "slow"].map((list) => call("GET", `${path}/${list}`)));
     return [
+      ...suggestions.map((text) => h("p", text)),
       running.length > 0 && table(["Running", "State", "For", ""], running.slice(0, SHOWN).map(runningRow)),
       orElse(["Costliest", "Calls", "CPU", "Pages", "Lock", "Log", "Rows read"], statements.slice(0, SHOWN).map(costRow), "None are on record."),
       requests.length > 0 && table(["Slow request", "Time", "Outcome", "CPU", "Pages", "Lock", "Log", "Other", "Store reads"], requests.slice(0, SHOWN).map(slowRow)),

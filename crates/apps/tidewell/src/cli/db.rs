@@ -396,7 +396,10 @@ pub async fn run(command: Command, client: &Client) -> Result<Report> {
             let Some(id) = request_id else {
                 let columns =
                     ["id", "time", "outcome", "cpu_ms", "pages_ms", "lock_ms", "log_ms", "other_ms", "sql"];
-                return Ok(Report::list(list, "requests", &columns));
+                let suggestions: Option<Vec<String>> = serde_json::from_value(list["suggestions"].clone())?;
+                return Ok(
+                    Report::list(list, "requests", &columns).with_notes(&suggestions.unwrap_or_default())
+                );
             };
             let mut requests = list["requests"].as_array().into_iter().flatten();
             let request = requests.find(|it| it["id"] == id.trim().to_lowercase());

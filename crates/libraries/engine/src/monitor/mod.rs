@@ -135,6 +135,13 @@ impl Tracker {
         charge(&mut now, cost + waited);
     }
 
+    /// Charges the time since the last statement to it, as time in which it kept other writers waiting.
+    pub fn add_blocking(&self) {
+        if let Some((tally, ended)) = &self.lookout.watch.now.lock().statement {
+            tally.cost.lock().blocking_us += ended.elapsed().as_micros() as u64;
+        }
+    }
+
     /// Charges the wait for the log that follows a request to its last statement.
     pub fn add_log_wait(&self, wait: Duration) {
         charge(

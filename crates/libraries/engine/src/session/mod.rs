@@ -255,6 +255,9 @@ impl Session {
             Some(lock) => lock.as_ref().is_ok_and(|lock| lock.is_awaited()),
             None => self.stream.connection.as_ref().is_some_and(|it| it.file().keeps_writers_waiting()),
         };
+        if is_urgent && !locks_first {
+            self.stream.tracker.add_blocking();
+        }
         let rank = match is_urgent {
             true => Rank::UrgentWriter,
             false if locks_first || self.stream.holds_write_lock() => Rank::Writer,

@@ -157,3 +157,28 @@ async fn a_slow_wake_can_be_found_by_its_id_with_its_reads_of_the_store() {
     assert!(slow["store_reads"][0]["store_ms"].as_f64().unwrap() >= 1200.0, "{slow}");
     assert!(succeeds(&mut cluster.command(&["db", "slow", "shop", id])).await.contains("demand"));
 }
+
+#[tokio::test]
+async fn concurrent_transactions_are_suggested_where_clients_hold_up_writers() {
+    let cluster = start(&[]).await;
+    let shop = cluster.api().create("shop").await;
+    shop.run("CREATE TABLE t (a)").await;
+    let is_suggested = async || {
+        succeeds(&mut cluster.command(&["db", "slow", "shop"])).await.contains("concurrent_transactions")
+    };
+    assert!(!is_suggested().await);
+    let distant_client = async || {
+        let mut stream = shop.stream();
+        for sql in ["BEGIN IMMEDIATE", "INSERT INTO t VALUES (1)", "COMMIT"] {
+            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+            stream.rows(sql).await;
+        }
+    };
+    eventually("the setting is suggested", async || {
+        futures::future::join_all((0..10).map(|_| distant_client())).await;
+        is_suggested().await
+    })
+    .await;
+    succeeds(&mut cluster.command(&["db", "configure", "shop", "--concurrent-transactions", "true"])).await;
+    assert!(!is_suggested().await);
+}
