@@ -51,7 +51,6 @@ fn a_wake_rides_out_a_short_outage_and_is_soon_refused_in_a_long_one() {
 
 /// Each holds the write lock while it waits for the store.
 #[test]
-#[should_panic(expected = "the last write waited")]
 fn writes_to_one_database_are_all_soon_refused_in_an_outage() {
     play_without_detours(&[], async |scene| {
         let api = api(&scene.lab, 0);
@@ -61,7 +60,13 @@ fn writes_to_one_database_are_all_soon_refused_in_an_outage() {
         database.run("SELECT 1").await;
         scene.lab.store_faults(json!({"error_rate": 1})).await;
         let began = Instant::now();
-        join_all((0..5).map(|_| database.execute("UPDATE t SET x = hex(x)", &[]))).await;
+        for outcome in join_all((0..5).map(|_| database.execute("UPDATE t SET x = hex(x)", &[]))).await {
+            assert!(outcome.unwrap_err().message.contains("object store"));
+        }
         assert!(began.elapsed() < Duration::from_secs(5), "the last write waited {:?}", began.elapsed());
+
+        scene.lab.store_faults(json!({"error_rate": 0, "latency_ms": [200, 300]})).await;
+        database.run("UPDATE t SET x = length(hex(x))").await;
+        assert_eq!(database.value("SELECT x FROM t").await, 16_000_000);
     });
 }

@@ -5,6 +5,7 @@ mod cache;
 mod fetch;
 mod lateness;
 mod meter;
+mod outage;
 mod reader;
 mod resident;
 pub mod server;

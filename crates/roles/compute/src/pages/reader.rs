@@ -13,6 +13,7 @@ use tidewell_hrana::Error;
 
 use super::ahead::Ahead;
 use super::fetch::{Fetching, Version};
+use super::outage::Outages;
 use super::trail::Trail;
 use super::versions::{Found, Snapshot, Versions};
 use crate::claim::Claim;
@@ -24,6 +25,7 @@ const FETCHING_BYTES_MAX: usize = 32 << 20;
 pub struct Pages {
     pub claim: Arc<Claim>,
     pub page_size: PageSize,
+    pub outages: Outages,
     versions: Arc<Mutex<Versions>>,
     /// Locked before `versions`.
     pub(super) fetching: Mutex<Fetching>,
@@ -40,6 +42,7 @@ impl Pages {
         Arc::new(Self {
             page_size: claim.row().page_size,
             claim,
+            outages: Outages::default(),
             versions,
             fetching: Mutex::default(),
             trail: Trail::default(),
@@ -141,7 +144,9 @@ impl tidewell_engine::Snapshot for View {
         Box::pin(async move {
             match found {
                 Ok(image) => Ok(image),
-                Err(fetch) => fetch.image.wait().await.clone().map_err(failure::for_statement),
+                Err(fetch) => {
+                    self.pages.outages.wait_for(&fetch, class).await.map_err(failure::for_statement)
+                }
             }
         })
     }

@@ -158,6 +158,7 @@ impl Primary {
 
     async fn take_turn(self: &Arc<Self>) -> Result<Turn, ComputeError> {
         let _waiter = self.line.is_held().then(|| self.pages.note_waiter());
+        let reach_front = self.pages.outages.join_line();
         let permit = self.line.lock().await.map_err(|denial| match denial {
             Denial::TooLong => {
                 failure::overloaded("the database has more writers waiting than it can serve in time")
@@ -165,6 +166,7 @@ impl Primary {
             Denial::TimedOut => self.lock_timed_out(),
             Denial::Closed => ComputeError::NotHere,
         })?;
+        reach_front();
         Ok(Turn { primary: self.clone(), resizing: OnceLock::new(), _permit: permit })
     }
 
