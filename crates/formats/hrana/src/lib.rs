@@ -21,7 +21,7 @@ mod stmt;
 mod value;
 
 pub use batch::{Batch, BatchResult, Condition, ConditionKind, Step};
-pub use compact::{Compact, WriteCompact, write_entry};
+pub use compact::{Compact, WriteCompact, as_socket_message, write_entry};
 pub use cursor::{CursorEntry, CursorRequest, CursorResponse};
 pub use dialect::{Dialect, Form, Manner, Mark, NoUrl};
 pub use error::{Error, code};

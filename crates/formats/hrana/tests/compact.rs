@@ -133,6 +133,18 @@ proptest! {
         ]) {
             written(&ServerMessage::ResponseOk { request_id: -3, response });
         }
+        for (first, is_closed) in responses[..2].iter().flat_map(|it| [(it, false), (it, true)]) {
+            let relayed = |first: Result<_, Error>, close: Result<_, Error>| {
+                let results = [first].into_iter().chain(is_closed.then_some(close)).map(StreamResult::from).collect();
+                let answer = to_json(&PipelineResponse { baton: baton.clone(), base_url: None, results });
+                as_socket_message(&answer, is_closed, -3).map(|(baton, text)| (baton, text.into_bytes()))
+            };
+            let message = to_json(&ServerMessage::response(-3, Ok(SocketResponse::Shared(first.clone()))));
+            assert_eq!(relayed(Ok(first.clone()), Ok(StreamResponse::Close)), Some((baton.clone(), message)));
+            let error = Error::new("X", r#"},{"type":"ok","response":{"type":"close"}}]}"#);
+            assert_eq!(relayed(Err(error.clone()), Ok(StreamResponse::Close)), None);
+            assert_eq!(relayed(Ok(first.clone()), Err(error)).is_none(), is_closed);
+        }
         let results = Vec::from(responses.map(|it| StreamResult::from(Ok(it))));
         written(&results[..]);
         let response = PipelineResponse { baton, base_url: None, results };

@@ -14,6 +14,23 @@ impl Compact for PipelineResponse {
     }
 }
 
+/// Turns a compute's answer to one request into a WebSocket's JSON message, without reading its rows, and gives its baton too.
+/// `is_closed` says that a `close` followed the request. `None` unless all succeeded.
+pub fn as_socket_message(
+    answer: &[u8],
+    is_closed: bool,
+    request_id: i32,
+) -> Option<(Option<String>, String)> {
+    Reader::whole(answer, |it| {
+        let end = if is_closed { r#"},{"type":"ok","response":{"type":"close"}}]}"# } else { "}]}" };
+        let (baton, response) =
+            (baton(it)?, it.expect(r#","results":[{"type":"ok","response":"#)?.until_last(end)?);
+        let mut digits = itoa::Buffer::new();
+        let start = r#"{"type":"response_ok","request_id":"#;
+        Some((baton, [start, digits.format(request_id), r#","response":"#, response, "}"].concat()))
+    })
+}
+
 impl Compact for CursorResponse {
     fn from_compact(body: &[u8]) -> Option<Self> {
         Reader::whole(body, |it| baton(it).and_then(|baton| it.close(Self { baton, base_url: None })))

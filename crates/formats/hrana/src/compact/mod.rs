@@ -13,6 +13,7 @@ use std::io::{self, Write};
 
 use serde::de::DeserializeOwned;
 
+pub use self::answers::as_socket_message;
 use self::reader::Reader;
 use crate::{CursorEntry, from_json};
 

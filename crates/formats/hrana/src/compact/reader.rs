@@ -23,6 +23,11 @@ impl<'a> Reader<'a> {
         read(&mut reader).filter(|_| matches!(reader.0, "" | "\n"))
     }
 
+    /// Takes all that is left, if it ends with `phrase`, and gives it without that.
+    pub fn until_last(&mut self, phrase: &'static str) -> Option<&'a str> {
+        std::mem::take(&mut self.0).strip_suffix(phrase)
+    }
+
     /// Takes `phrase` if it comes next.
     #[inline(always)]
     pub fn accept(&mut self, phrase: &'static str) -> bool {

@@ -15,6 +15,9 @@ pub fn statements(script: &str) -> impl Iterator<Item = &str> {
         while first.is(";") {
             (head, first) = (tokens.clone(), tokens.next()?);
         }
+        if memchr::memchr(b';', &script.as_bytes()[first.end()..]).is_none() {
+            tokens = self::tokens("");
+        }
         // A trigger's body has semicolons of its own, and none of its statements begins with END.
         let mut in_body = is_trigger(&mut head);
         let mut previous = first;

@@ -7,7 +7,7 @@ use std::fmt::Display;
 use std::sync::Arc;
 
 use axum::response::Response;
-use bytes::BytesMut;
+use bytes::{Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 use tidewell_core::Position;
 use tidewell_core::activity::RequestId;
@@ -108,6 +108,15 @@ impl Translator<'_> {
         request: PipelineRequest,
         charge: &mut Charge,
     ) -> Result<(Position, PipelineResponse)> {
+        let (position, json) = self.unparsed_pipeline(request, charge).await?;
+        Ok((position, parse_answer(&json)?))
+    }
+
+    pub async fn unparsed_pipeline(
+        self,
+        request: PipelineRequest,
+        charge: &mut Charge,
+    ) -> Result<(Position, Bytes)> {
         let answer = self.forward(Endpoint::Pipeline, request, charge).await?;
         let start = answer.start().unwrap_or_default();
         // Nobody will get its baton.
@@ -116,7 +125,7 @@ impl Translator<'_> {
         self.read(answer, charge).await.inspect_err(|_| _ = give_up())
     }
 
-    async fn read(self, mut answer: Answer, charge: &mut Charge) -> Result<(Position, PipelineResponse)> {
+    async fn read(self, mut answer: Answer, charge: &mut Charge) -> Result<(Position, Bytes)> {
         let (bodies, mut bytes) = (&self.gateway.bodies, 0);
         let mut pay = |part: &[u8]| {
             bytes += part.len();
@@ -127,14 +136,14 @@ impl Translator<'_> {
         };
         if let Some(whole) = answer.take_whole() {
             pay(&whole)?;
-            return Ok((answer.position, parse_answer(&whole)?));
+            return Ok((answer.position, whole));
         }
         let mut json = Vec::new();
         while let Some(part) = answer.next_part().await? {
             pay(&part)?;
             json.extend_from_slice(&part);
         }
-        Ok((answer.position, parse_answer(&json)?))
+        Ok((answer.position, json.into()))
     }
 
     pub async fn cursor(

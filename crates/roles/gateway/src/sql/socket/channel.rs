@@ -7,13 +7,14 @@
 //! A text that is over the limit is read past, and only its start is handed over, as a [`Message::Frame`].
 
 use std::io::{self, Cursor};
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 
+use bytes::{Buf, BytesMut};
 use futures::{FutureExt, Sink, SinkExt, Stream, StreamExt};
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::error::CapacityError;
 use tokio_tungstenite::tungstenite::protocol::frame::FrameHeader;
@@ -25,6 +26,8 @@ use super::oversized;
 use crate::body::{SMALL_BYTES, SQL_BYTES_MAX};
 
 const BUFFER_BYTES: usize = 4096;
+/// The library reads no more at once than its buffer's first size, so a long frame is read ahead for it.
+const AHEAD_BYTES_MAX: usize = 64 << 10;
 /// How much may pass through the buffers before they are given back.
 const WEAR_BYTES_MAX: usize = 32 << 10;
 const HEADER_BYTES_MAX: usize = 14;
@@ -69,7 +72,8 @@ pub struct Channel<S> {
 impl<S: AsyncRead + AsyncWrite + Unpin> Channel<S> {
     pub fn new(stream: S) -> Self {
         let gauge = Arc::new(Gauge { allowed_bytes: usize::MAX.into(), ..Gauge::default() });
-        let end = Some(Self::open(Tracked { stream, frames: Frames::default(), gauge }));
+        let end =
+            Some(Self::open(Tracked { stream, frames: Frames::default(), gauge, ahead: BytesMut::new() }));
         Self {
             end,
             wear_bytes: 0,
@@ -250,6 +254,8 @@ struct Tracked<S> {
     stream: S,
     frames: Frames,
     gauge: Arc<Gauge>,
+    /// Read from the stream, within what the gauge allows, and not yet noted. It has no buffer while it is empty.
+    ahead: BytesMut,
 }
 
 impl<S: AsyncRead + Unpin> AsyncRead for Tracked<S> {
@@ -263,7 +269,21 @@ impl<S: AsyncRead + Unpin> AsyncRead for Tracked<S> {
             return Poll::Pending;
         }
         let before = buffer.filled().len();
-        ready!(Pin::new(&mut self.stream).poll_read(task, buffer))?;
+        let room = self.gauge.allowed_bytes.load(Relaxed).saturating_sub(self.frames.message_bytes);
+        let wanted = self.frames.payload_left.min(room.min(AHEAD_BYTES_MAX) as u64) as usize;
+        if self.ahead.is_empty() && wanted > buffer.remaining() {
+            let mut ahead = BytesMut::with_capacity(wanted);
+            ready!(pin!(self.stream.read_buf(&mut ahead)).poll(task))?;
+            self.ahead = ahead;
+        } else if self.ahead.is_empty() {
+            ready!(Pin::new(&mut self.stream).poll_read(task, buffer))?;
+        }
+        let taken = self.ahead.len().min(buffer.remaining());
+        buffer.put_slice(&self.ahead[..taken]);
+        self.ahead.advance(taken);
+        if self.ahead.is_empty() {
+            self.ahead = BytesMut::new();
+        }
         self.frames.note(&buffer.filled()[before..]);
         self.gauge.read_bytes.store(self.frames.message_bytes, Relaxed);
         Poll::Ready(Ok(()))

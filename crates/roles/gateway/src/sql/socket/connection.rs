@@ -2,14 +2,16 @@
 
 use std::collections::{HashMap, HashSet};
 use std::fmt::Display;
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tidewell_hrana::{
     ClientMessage, Error, ServerMessage, SocketRequest, SocketResponse, Stmt, StreamRequest, StreamResponse,
 };
 use tokio::sync::{Semaphore, mpsc};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{sleep, timeout};
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::protocol::CloseFrame;
 use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
@@ -64,6 +66,8 @@ pub struct Connection {
     token: Option<(Arc<str>, Payer)>,
     streams: HashMap<i32, (Queue, Charge)>,
     refused_streams: HashSet<i32>,
+    /// The latest to be opened, until it has had a request.
+    new_stream: Option<i32>,
     /// Each cursor's stream. An id stays taken until it is closed, even if the cursor failed to open.
     cursors: HashMap<i32, i32>,
     stored: StoredSql,
@@ -93,6 +97,7 @@ impl Connection {
             token: None,
             streams,
             refused_streams,
+            new_stream: None,
             cursors,
             stored,
             in_flight: Arc::new(Semaphore::new(IN_FLIGHT_BYTES)),
@@ -129,7 +134,7 @@ impl Connection {
     async fn read(&mut self, intake: &mut Intake) -> Result<(), Closing> {
         let gateway = self.socket.gateway.clone();
         let stopping = gateway.stopping.child_token();
-        let hello_by = Instant::now() + gateway.bodies.stall_time;
+        let mut no_hello = pin!(sleep(gateway.bodies.stall_time));
         for count in 1_u64.. {
             // A client that keeps the socket full would otherwise keep the thread.
             if count.is_multiple_of(MESSAGES_PER_TURN) {
@@ -138,7 +143,7 @@ impl Connection {
             let payer = self.token.as_ref().map(|(_, payer)| *payer);
             let next = tokio::select! {
                 biased;
-                () = sleep_until(hello_by), if payer.is_none() => {
+                () = &mut no_hello, if payer.is_none() => {
                     return Err(Closing::violation("no hello arrived"));
                 }
                 next = intake.next(&gateway.bodies, payer) => next?,
@@ -262,6 +267,8 @@ impl Connection {
                 let (jobs, turns) =
                     (Stream::start(self.socket.clone()), Semaphore::new(STREAM_REQUESTS).into());
                 self.streams.insert(stream_id, (Queue { jobs, turns }, charge));
+                self.new_stream = Some(stream_id);
+                self.socket.is_ahead.store(false, Relaxed);
                 Sorted::Answered(Ok(SocketResponse::OpenStream))
             }
             SocketRequest::CloseStream { stream_id } => {
@@ -272,6 +279,8 @@ impl Connection {
                 sorted
             }
             SocketRequest::OnStream { stream_id, mut request } => {
+                let is_new = self.new_stream.take() == Some(stream_id);
+                self.socket.is_ahead.store(is_new, Relaxed);
                 let inlined = self.stored.inline(&mut request);
                 self.queue(stream_id, Work::Run(request), inlined)?
             }

@@ -12,8 +12,9 @@ mod stored;
 mod stream;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::http::header::SEC_WEBSOCKET_PROTOCOL;
@@ -27,6 +28,7 @@ use hyper_util::rt::TokioIo;
 use tidewell_core::Position;
 use tidewell_hrana::{ClientMessage, Compact, PART_BYTES, ServerMessage, WriteCompact, json_parts, protobuf};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::time::Instant;
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
 use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
@@ -49,6 +51,9 @@ const SUBPROTOCOLS: [&str; 4] = ["hrana3-protobuf", "hrana3", "hrana2", "hrana1"
 /// A message is parsed before it is paid for if its parts take less, so that a refusal needn't close its socket.
 const UNPAID_PARTS_BYTES_MAX: usize = 4 << 20;
 
+/// How long the answer to `open_stream` waits for that of a request behind it, so that one write carries both.
+const COMPANY_WAIT_MAX: Duration = Duration::from_millis(3);
+
 type WebSocket = Channel<TokioIo<Upgraded>>;
 
 /// What a socket's tasks share.
@@ -62,6 +67,8 @@ struct Socket {
     is_blind: bool,
     /// How many pings have been numbered.
     pings: AtomicU64,
+    /// The client didn't wait for its latest stream to open before it sent a request on it.
+    is_ahead: Arc<AtomicBool>,
     allowance: Allowance,
     /// Has room for a few, so a client that doesn't read stops its own streams.
     outbox: mpsc::Sender<Outgoing>,
@@ -99,6 +106,7 @@ pub async fn upgrade(
         protobuf,
         is_blind: chosen.is_none_or(|chosen| !chosen.starts_with("hrana3")),
         pings: AtomicU64::new(0),
+        is_ahead: Arc::default(),
         allowance: Allowance::default(),
         outbox,
         closed: CancellationToken::new(),
@@ -109,18 +117,35 @@ pub async fn upgrade(
         let channel = Channel::new(TokioIo::new(connection));
         let (gauge, (sink, source)) = (channel.gauge(), channel.split());
         let intake = Intake::new(source, gauge);
-        tokio::join!(Connection::new(socket).run(intake), write(sink, outgoing));
+        let writing = write(sink, outgoing, socket.is_ahead.clone());
+        tokio::join!(biased; Connection::new(socket).run(intake), writing);
     });
     Ok(response)
 }
 
-async fn write(mut sink: SplitSink<WebSocket, Message>, mut outgoing: mpsc::Receiver<Outgoing>) {
-    while let Some((message, _share)) = outgoing.recv().await {
-        let is_last = matches!(message, Message::Close(_));
-        let written =
-            if outgoing.is_empty() || is_last { sink.send(message).await } else { sink.feed(message).await };
-        if written.is_err() || is_last {
-            return;
+async fn write(
+    mut sink: SplitSink<WebSocket, Message>,
+    mut outgoing: mpsc::Receiver<Outgoing>,
+    is_ahead: Arc<AtomicBool>,
+) -> Option<()> {
+    let mut next = None;
+    loop {
+        let (message, share) = if let Some(next) = next { next } else { outgoing.recv().await? };
+        if matches!(message, Message::Close(_)) {
+            return sink.send(message).await.ok();
+        }
+        sink.feed(message).await.ok()?;
+        next = outgoing.try_recv().ok();
+        // Only the answers of streams hold any room.
+        if next.is_none() && is_ahead.swap(false, Relaxed) && share.0.is_none() {
+            next = tokio::select! {
+                biased;
+                next = outgoing.recv() => next,
+                () = tidewell_executor::sleep_until(Instant::now() + COMPANY_WAIT_MAX) => None,
+            };
+        }
+        if next.is_none() {
+            sink.flush().await.ok()?;
         }
     }
 }
@@ -166,14 +191,17 @@ impl Socket {
 
     /// Does nothing if the socket has gone.
     async fn send(&self, message: ServerMessage, share: Share) {
-        let message = if self.protobuf {
+        self.outbox.send((self.encode(message), share)).await.ok();
+    }
+
+    fn encode(&self, message: ServerMessage) -> Message {
+        if self.protobuf {
             Message::binary(protobuf::encode_server_message(message))
         } else {
             let json = message.to_compact(512);
             // Or it would be held twice while the client doesn't read.
             drop(message);
             Message::text(String::from_utf8(json).expect("JSON is UTF-8"))
-        };
-        self.outbox.send((message, share)).await.ok();
+        }
     }
 }

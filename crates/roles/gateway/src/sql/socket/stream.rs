@@ -3,21 +3,21 @@
 use std::sync::Arc;
 
 use tidewell_hrana::{
-    Batch, CursorEntry, CursorRequest, Error, Event, Manner, PipelineRequest, ServerMessage, SocketResponse,
-    StreamRequest, StreamResponse, StreamState, code,
+    Batch, CursorEntry, CursorRequest, Error, Event, Manner, PipelineRequest, PipelineResponse,
+    ServerMessage, SocketResponse, StreamRequest, StreamResponse, StreamState, as_socket_message, code,
 };
 use tidewell_wire::baton::Baton;
 use tokio::sync::mpsc;
 
 use super::{Share, Socket};
 use crate::auth::Grant;
-use crate::body::Charge;
+use crate::body::{Charge, chew};
 use crate::failure::{Failure, Result};
 use crate::routing::Meant;
 use crate::sql::forward::Sender;
 use crate::sql::outline::{self, Walk};
 use crate::sql::stranded;
-use crate::sql::translate::{Cursor, Translator};
+use crate::sql::translate::{Cursor, Translator, parse_answer};
 
 /// The engine must see a setting together with the close that a client sends right behind it.
 const CLOSE_WAIT_MAX: std::time::Duration = std::time::Duration::from_millis(250);
@@ -79,6 +79,12 @@ impl Work {
     }
 }
 
+enum Done {
+    Response(SocketResponse),
+    /// The whole message, made from the compute's own JSON.
+    Text(String),
+}
+
 pub struct Stream {
     socket: Arc<Socket>,
     baton: Option<String>,
@@ -114,7 +120,8 @@ impl Stream {
             meant: Meant::now(),
             cursor: None,
         };
-        gateway.node.network.executor().spawn(gateway.tasks.track_future(stream.run(jobs)));
+        // Boxed, or each step of spawning would copy its kilobytes.
+        gateway.node.network.executor().spawn(gateway.tasks.track_future(Box::pin(stream.run(jobs))));
         sender
     }
 
@@ -131,11 +138,17 @@ impl Stream {
             let expects_transaction = self.state.standing.is_forfeited() && pong < self.forfeited_at;
             self.manner = Manner { expects_transaction, ..Manner::of_version(self.socket.is_blind) };
             self.state = self.state.step(self.manner.dialect, Event::Request { expects_transaction }).0;
-            let result = self.work(&token, work, is_last, &mut share.1).await;
+            let result = self.work((request_id, &token), work, is_last, &mut share.1).await;
             if self.state.standing.is_forfeited() {
                 self.forfeited_at = self.socket.ping().await;
             }
-            self.socket.send(ServerMessage::response(request_id, result), share).await;
+            let encode = |result| self.socket.encode(ServerMessage::response(request_id, result));
+            let message = match result {
+                Ok(Done::Text(text)) => text.into(),
+                Ok(Done::Response(response)) => encode(Ok(response)),
+                Err(error) => encode(Err(error)),
+            };
+            self.socket.outbox.send((message, share)).await.ok();
             if next.is_none() {
                 next = jobs.recv().await;
             }
@@ -146,12 +159,12 @@ impl Stream {
     /// The answer is added to `charge`.
     async fn work(
         &mut self,
-        token: &str,
+        (request_id, token): (i32, &str),
         work: Work,
         is_last: bool,
         charge: &mut Charge,
-    ) -> Result<SocketResponse, Error> {
-        match work {
+    ) -> Result<Done, Error> {
+        let response = match work {
             Work::Run(_) | Work::OpenCursor { .. } if self.cursor.is_some() => self.refused(
                 Error::new(code::PROTOCOL_ERROR, "the stream has a cursor open"),
                 work.outline(),
@@ -163,10 +176,17 @@ impl Stream {
                 // Clients send a close right behind a lone statement, and this saves it a round trip.
                 let requests = [request].into_iter().chain(is_last.then_some(StreamRequest::Close)).collect();
                 let request = PipelineRequest { baton: self.baton.clone(), requests };
-                let sent = async { self.authorize(token).await?.pipeline(request, charge).await }.await;
-                let response = match sent {
-                    Ok((_, response)) => response,
-                    Err(failure) => return self.failed(failure, Some(outline)),
+                let sent =
+                    async { self.authorize(token).await?.unparsed_pipeline(request, charge).await }.await;
+                let relay = |json: &[u8]| chew(json.len(), || as_socket_message(json, is_last, request_id));
+                let json = sent.as_ref().ok().filter(|_| !self.socket.protobuf);
+                if let Some((baton, text)) = json.and_then(|(_, json)| relay(json)) {
+                    self.take_baton(baton);
+                    return Ok(Done::Text(text));
+                }
+                let response: PipelineResponse = match sent.and_then(|(_, json)| parse_answer(&json)) {
+                    Ok(response) => response,
+                    Err(failure) => return self.failed(failure, Some(outline)).map(Done::Response),
                 };
                 self.take_baton(response.baton);
                 let result = response.results.into_iter().next();
@@ -181,7 +201,7 @@ impl Stream {
                 let sent = async { self.authorize(token).await?.cursor(request, charge).await }.await;
                 let (start, cursor) = match sent {
                     Ok(opened) => opened,
-                    Err(failure) => return self.failed(failure, Some(outline)),
+                    Err(failure) => return self.failed(failure, Some(outline)).map(Done::Response),
                 };
                 self.take_baton(start.baton);
                 self.cursor = Some((cursor_id, Some(cursor)));
@@ -196,7 +216,8 @@ impl Stream {
                 self.close().await;
                 Ok(SocketResponse::CloseStream)
             }
-        }
+        };
+        response.map(Done::Response)
     }
 
     async fn fetch(
