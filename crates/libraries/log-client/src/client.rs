@@ -49,13 +49,12 @@ pub struct Shared {
     down: Mutex<BTreeSet<NodeName>>,
     went_down: Notify,
     due_a_tick: Mutex<Vec<u64>>,
-    came_due: Notify,
 }
 
 impl LogClient {
     /// Pass the process's router through [`LogClient::routes`] too.
     pub fn new(node: Arc<Node>) -> Self {
-        let (machines, down, went_down, due_a_tick, came_due) = Default::default();
+        let (machines, down, went_down, due_a_tick) = Default::default();
         let cells = (0..PARTS).map(|_| Part::default()).collect();
         let (timers, proposals) = (Timers::new(), Batcher::new(COMMANDS_A_CALL_MAX));
         let doubts = node.metrics.counter(
@@ -74,10 +73,8 @@ impl LogClient {
             down,
             went_down,
             due_a_tick,
-            came_due,
         });
         shared.node.network.executor().spawn_patient(shared.clone().send_proposals());
-        shared.node.network.executor().spawn_patient(shared.clone().tick_late());
         tokio::spawn(shared.clone().tick());
         tokio::spawn(shared.clone().sweep());
         tokio::spawn(shared.clone().save_receipts());
@@ -154,17 +151,18 @@ impl Shared {
         }
     }
 
-    pub fn tick_soon(&self, tag: u64) {
-        self.due_a_tick.lock().push(tag);
-        self.came_due.notify_one();
-    }
-
-    /// It runs when the links would next be written anyway, so what it sends leaves no later for having waited.
-    async fn tick_late(self: Arc<Self>) {
-        loop {
-            self.came_due.notified().await;
-            let tags = std::mem::take(&mut *self.due_a_tick.lock());
-            self.tick_all(tags);
+    /// The tick comes when the links would next be written anyway, so what it sends leaves no later for having waited.
+    ///
+    /// Each lot has a new task. One that looped would find another record due whenever it had sent the last.
+    pub fn tick_soon(self: &Arc<Self>, tag: u64) {
+        let mut due = self.due_a_tick.lock();
+        due.push(tag);
+        if { due }.len() == 1 {
+            let shared = self.clone();
+            self.node.network.executor().spawn_patient(async move {
+                let tags = std::mem::take(&mut *shared.due_a_tick.lock());
+                shared.tick_all(tags);
+            });
         }
     }
 
