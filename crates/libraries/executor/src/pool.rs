@@ -7,6 +7,8 @@
 //! After 20 s it gets only the CPU time that nobody else wants, and it ends when its task returns.
 //!
 //! Only the head of a line is ready. So however long a line is, it takes one thread and one place in the queue.
+//! Where spinning is allowed, a *busy* line keeps its thread to itself: another does the reading and sending, and when the line
+//! runs out, its thread spins for the next task.
 
 use std::cell::{Cell, OnceCell};
 use std::collections::VecDeque;
@@ -51,6 +53,8 @@ const BLOCKED_MAX: usize = 512;
 const PATIENCE: Duration = Duration::from_micros(100);
 const PATIENCE_AMONG_MANY: Duration = Duration::from_micros(500);
 const MANY_TASKS: usize = 24;
+/// A line is busy once it has run this many tasks without running out.
+const BUSY_AFTER_TASKS: u32 = 8;
 /// A task that starts or wakes many lets other threads have them in lots of this size.
 const ARRIVALS_MAX: usize = 16;
 
@@ -74,6 +78,13 @@ struct Shift {
     ran: Option<(TeamId, Duration)>,
 }
 
+impl Shift {
+    fn new() -> Self {
+        let now = Instant::now();
+        Self { now, patient_since: now, reviewed: now, tasks: 0, ran: None }
+    }
+}
+
 pub struct Pool {
     /// Runs no task: it only turns the sockets' events, and some timers, into wakes.
     reactor: Runtime,
@@ -87,6 +98,7 @@ pub struct Pool {
     alarm: Alarm,
     /// The leader's.
     spin: Mutex<Spin>,
+    spin_max: Duration,
     pub may_spin: AtomicBool,
     pub haste: Haste,
 }
@@ -117,11 +129,22 @@ struct Line {
     /// These go first, since they may hold what the others will need.
     woken: VecDeque<Runnable>,
     unstarted: VecDeque<Runnable>,
+    served: u32,
+    /// Present while its thread spins. The next task to join sets it.
+    bell: Option<Arc<AtomicBool>>,
 }
 
 impl Line {
     fn len(&self) -> usize {
         self.woken.len() + self.unstarted.len()
+    }
+
+    fn push(&mut self, task: Runnable, arrival: Arrival) {
+        match arrival {
+            Arrival::Started => self.unstarted.push_back(task),
+            Arrival::Woken => self.woken.push_back(task),
+        }
+        self.bell.take().inspect(|bell| bell.store(true, Relaxed));
     }
 }
 
@@ -151,6 +174,7 @@ impl Pool {
             }),
             alarm: Alarm::new()?,
             spin: Mutex::new(Spin::new(spin_max)),
+            spin_max,
             may_spin: true.into(),
             haste: Haste::new(),
         });
@@ -251,11 +275,11 @@ impl Pool {
     fn work(self: &Arc<Self>) {
         let desk = DESK.with(Arc::clone);
         self.state.lock().watched.push(Watched::new(desk.clone()));
+        let mut spin = Spin::new(self.spin_max);
         loop {
             self.wait_for_tasks();
-            let now = Instant::now();
-            let mut shift = Shift { now, patient_since: now, reviewed: now, tasks: 0, ran: None };
-            while let Some(task) = self.choose(&desk, &mut shift) {
+            let mut shift = Shift::new();
+            while let Some(task) = self.choose(&desk, &mut shift, &mut spin) {
                 RUNNING.set(Arc::as_ptr(self));
                 desk.tick();
                 let (group, started) = (task.metadata().group, shift.now);
@@ -285,19 +309,30 @@ impl Pool {
     }
 
     /// Gives this thread's next task. Its desk is empty if there is none.
-    fn choose(&self, desk: &Desk, shift: &mut Shift) -> Option<Runnable> {
+    fn choose(&self, desk: &Desk, shift: &mut Shift, spin: &mut Spin) -> Option<Runnable> {
         let (mut state, mut held) = (self.state.lock(), desk.held.lock());
         if let Some((group, took)) = shift.ran.take() {
             state.queue.note_run(group, took);
         }
         state.place_arrivals(&mut held);
+        let is_dedicated = state.has_company() && self.serves_busy_line(&state, &held);
+        if is_dedicated
+            && !held.has_work()
+            && let Some(bell) = state.ask_for_bell(&mut held)
+        {
+            drop(held);
+            wake_leader(state);
+            spin.try_wait(|| bell.load(Relaxed));
+            *shift = Shift::new();
+            (state, held) = (self.state.lock(), desk.held.lock());
+        }
         let waiting = state.move_up(&mut held);
         let patience = if waiting < MANY_TASKS { PATIENCE } else { PATIENCE_AMONG_MANY };
         let mut has_handed_over = false;
         if held.patient.is_empty() {
             shift.patient_since = shift.now;
         } else if shift.now - shift.patient_since > patience {
-            has_handed_over = state.is_led && held.has_work();
+            has_handed_over = (state.is_led || is_dedicated) && held.has_work();
             if !has_handed_over {
                 let task = held.patient.pop();
                 shift.patient_since = if held.patient.is_empty() { shift.now } else { shift.patient_since };
@@ -314,6 +349,14 @@ impl Pool {
             wake_leader(state);
         }
         Some(task)
+    }
+
+    fn spins(&self) -> bool {
+        !self.spin_max.is_zero() && self.may_spin.load(Relaxed) && self.haste.is_common()
+    }
+
+    fn serves_busy_line(&self, state: &State, held: &Held) -> bool {
+        held.line.is_some_and(|line| state.lines[&line].served >= BUSY_AFTER_TASKS) && self.spins()
     }
 
     fn wait_for_tasks(&self) {
@@ -344,9 +387,7 @@ impl Pool {
         }
         MutexGuard::unlocked(&mut state, || match is_behind {
             true => _ = self.look(),
-            false if self.may_spin.load(Relaxed) && self.haste.is_common() => {
-                self.spin.lock().wait(|| self.look(), || self.sleep_on_sockets())
-            }
+            false if self.spins() => self.spin.lock().wait(|| self.look(), || self.sleep_on_sockets()),
             false => self.sleep_on_sockets(),
         });
         (state.is_led, state.led_at, state.leader) = (false, Instant::now(), None);
@@ -382,7 +423,9 @@ impl Pool {
         let running = state.awake.saturating_sub(state.blocked.max(state.stuck)).max(1) as u32;
         // A short line soon runs out, and a helper that then leads would take it to another core.
         let has_only_a_short_line = state.queue.is_empty() && (1..MANY_TASKS).contains(&behind);
-        let wants_help = is_overdue && !has_only_a_short_line || backlog / running > BACKLOG_MAX;
+        let wants_company = !state.has_company() && self.serves_busy_line(&state, &held);
+        let wants_help =
+            wants_company || is_overdue && !has_only_a_short_line || backlog / running > BACKLOG_MAX;
         if state.is_led || wants_help && self.has_room(&state) {
             drop(held);
             self.get_help(state);
@@ -435,13 +478,29 @@ impl Pool {
 }
 
 impl State {
+    /// Whether another thread than the caller is free to serve the queue and the sockets.
+    fn has_company(&self) -> bool {
+        self.awake > 1 + self.blocked.max(self.stuck)
+    }
+
+    /// If the line that `held` was heading has run out, and the other threads keep up, leaves them its patient tasks and gives
+    /// what to spin on.
+    fn ask_for_bell(&mut self, held: &mut Held) -> Option<Arc<AtomicBool>> {
+        let has_spare_thread = self.awake > self.lines.len() + self.blocked.max(self.stuck);
+        let line = self.lines.get_mut(&held.line?)?;
+        if line.len() > 0 || !has_spare_thread || self.queue.len() >= MANY_TASKS {
+            return None;
+        }
+        self.queue.extend(held.patient.drain(..));
+        Some(line.bell.insert(Arc::default()).clone())
+    }
+
     /// Gives the task back if nothing is ahead of it.
     fn join_line(&mut self, task: Runnable, arrival: Arrival) -> Option<Runnable> {
         let Some(line) = task.metadata().line() else { return Some(task) };
-        match (self.lines.entry(line), arrival) {
-            (Entry::Occupied(mut line), Arrival::Started) => line.get_mut().unstarted.push_back(task),
-            (Entry::Occupied(mut line), Arrival::Woken) => line.get_mut().woken.push_back(task),
-            (Entry::Vacant(line), _) => {
+        match self.lines.entry(line) {
+            Entry::Occupied(mut line) => line.get_mut().push(task, arrival),
+            Entry::Vacant(line) => {
                 line.insert(Line::default());
                 return Some(task);
             }
@@ -465,7 +524,8 @@ impl State {
         let Entry::Occupied(mut line) = self.lines.entry(held.line.take()?) else {
             unreachable!("a line lasts until its last head has left")
         };
-        let Line { woken, unstarted } = line.get_mut();
+        let Line { woken, unstarted, served, .. } = line.get_mut();
+        *served = served.saturating_add(1);
         let head = woken.pop_front().or_else(|| unstarted.pop_front());
         let behind = if head.is_some() { line.get().len() } else { line.remove().len() };
         Some((head?, behind))
@@ -477,8 +537,7 @@ impl State {
         let mut behind = 0;
         if let Some((head, count)) = self.leave_line(held) {
             behind = count;
-            let has_company = self.awake > 1 + self.blocked.max(self.stuck);
-            match held.successor.is_none() && (has_company || self.queue.is_empty()) {
+            match held.successor.is_none() && (self.has_company() || self.queue.is_empty()) {
                 true => held.successor = Some(head),
                 false => self.queue.push_back(head),
             }

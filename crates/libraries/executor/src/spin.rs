@@ -36,6 +36,12 @@ impl Spin {
         self.streak = if was_short { STREAK_MAX.min(self.streak + 1) } else { self.streak / 2 };
     }
 
+    /// Polls for as long as it may, whatever earlier waits were like, and gives whether `is_ready` gave true.
+    pub fn try_wait(&mut self, is_ready: impl FnMut() -> bool) -> bool {
+        let started = Instant::now();
+        started >= self.resting_until && self.spin(started, is_ready)
+    }
+
     fn spin(&mut self, started: Instant, mut is_ready: impl FnMut() -> bool) -> bool {
         let mut looked = started;
         while looked - started < self.time_max {
