@@ -18,6 +18,9 @@ pub struct Manner {
     pub is_patient: bool,
     /// Zero is none.
     pub line: AtomicU64,
+    pub may_start_beside: bool,
+    /// The line that it has yet to enter, or zero.
+    pub beside: AtomicU64,
     pub group: Option<TeamId>,
 }
 
@@ -39,9 +42,10 @@ pub struct Desk {
     is_demoted: AtomicBool,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Arrival {
     Started,
+    MayStartBeside,
     Woken,
 }
 

@@ -11,6 +11,7 @@
 mod alarm;
 mod desk;
 mod haste;
+mod line;
 mod pool;
 mod priority;
 mod queue;
@@ -25,6 +26,7 @@ use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 
 use crate::desk::Manner;
+pub use crate::line::{enter_line, is_beside_line, leave_line};
 use crate::pool::Pool;
 pub use crate::pool::{block_in_place, wake_out_of_line};
 pub use crate::priority::never_preempt;
@@ -44,6 +46,8 @@ pub struct Place {
     /// at a time, as a rule by one thread. That is no lock: a poll that lasts a millisecond is passed. A task that
     /// yields leaves its line for good.
     pub line: Option<u64>,
+    /// It needs its line only from [`enter_line`] on, and holds little until then. So it may start early, out of order.
+    pub may_start_beside: bool,
     /// As in [`Executor::run_in_group`].
     pub group: Option<TeamId>,
 }
@@ -110,10 +114,19 @@ impl Executor {
         self.launch(task, Manner::default());
     }
 
-    pub fn spawn_in(&self, Place { line, group }: Place, task: impl Future<Output = ()> + Send + 'static) {
+    pub fn spawn_in(
+        &self,
+        Place { line, may_start_beside, group }: Place,
+        task: impl Future<Output = ()> + Send + 'static,
+    ) {
         self.launch(
             task,
-            Manner { line: line.map_or(0, |line| line.max(1)).into(), group, ..Manner::default() },
+            Manner {
+                line: line.map_or(0, |line| line.max(1)).into(),
+                may_start_beside,
+                group,
+                ..Manner::default()
+            },
         );
     }
 
@@ -234,7 +247,7 @@ mod tests {
             for number in 0..1000 {
                 let ((sender, released), done) = (mpsc::channel::<()>(), done.clone());
                 release.push(sender);
-                executor.spawn_in(Place { line: Some(1 + number % 3), group: None }, async move {
+                executor.spawn_in(Place { line: Some(1 + number % 3), ..Place::default() }, async move {
                     done.send(()).unwrap();
                     match number % 200 {
                         0 => _ = released.recv(),
@@ -250,6 +263,45 @@ mod tests {
             }
             echoes(&executor).await;
         }
+    }
+
+    #[tokio::test]
+    async fn a_busy_line_keeps_only_the_middle_of_each_task_and_loses_none() {
+        let executor = Executor::start(3, Duration::from_micros(500)).unwrap();
+        let (mut tasks, mut ends) = (0.., tokio::task::JoinSet::new());
+        let mut start = |ends: &mut tokio::task::JoinSet<_>| {
+            let ((done, end), number) = (oneshot::channel(), tasks.next().unwrap());
+            executor.note_request(1);
+            executor.spawn_in(Place { line: Some(1), may_start_beside: true, group: None }, async move {
+                let was_beside = is_beside_line();
+                if number % 7 == 0 {
+                    tokio::task::yield_now().await;
+                }
+                enter_line().await;
+                assert!(!is_beside_line());
+                let in_line = std::thread::current().id();
+                match number % 97 {
+                    0 => sleep(Duration::from_millis(1)).await,
+                    1 => block_in_place(|| ()),
+                    _ => std::thread::sleep(Duration::from_micros(20)),
+                }
+                leave_line().await;
+                done.send(was_beside && number % 97 > 0 && std::thread::current().id() != in_line).unwrap();
+            });
+            ends.spawn(end);
+        };
+        (0..64).for_each(|_| start(&mut ends));
+        let mut shared_out = 0;
+        let clients = async {
+            while let Some(end) = ends.join_next().await {
+                shared_out += u32::from(end.unwrap().unwrap());
+                if shared_out < 500 {
+                    start(&mut ends);
+                }
+            }
+        };
+        timeout(PATIENCE, clients).await.unwrap();
+        echoes(&executor).await;
     }
 
     #[tokio::test]

@@ -7,11 +7,8 @@
 //! After 20 s it gets only the CPU time that nobody else wants, and it ends when its task returns.
 //!
 //! Only the head of a line is ready. So however long a line is, it takes one thread and one place in the queue.
-//! Where spinning is allowed, a *busy* line keeps its thread to itself: another does the reading and sending, and when the line
-//! runs out, its thread spins for the next task.
 
 use std::cell::{Cell, OnceCell};
-use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::future::poll_fn;
 use std::sync::Arc;
@@ -33,6 +30,7 @@ use crate::Spin;
 use crate::alarm::Alarm;
 use crate::desk::{Arrival, Desk, Held, Manner, Runnable, Watched};
 use crate::haste::Haste;
+use crate::line::{Line, STAGE, Stage};
 use crate::priority::give_way;
 use crate::queue::{HasTasks, Queue};
 
@@ -53,8 +51,8 @@ const BLOCKED_MAX: usize = 512;
 const PATIENCE: Duration = Duration::from_micros(100);
 const PATIENCE_AMONG_MANY: Duration = Duration::from_micros(500);
 const MANY_TASKS: usize = 24;
-/// A line is busy once it has run this many tasks without running out.
-const BUSY_AFTER_TASKS: u32 = 8;
+/// Behind this many, tasks wait unstarted, and so hold nothing.
+const STARTED_BESIDE_MAX: usize = 512;
 /// A task that starts or wakes many lets other threads have them in lots of this size.
 const ARRIVALS_MAX: usize = 16;
 
@@ -123,31 +121,6 @@ struct State {
     asleep: Vec<Thread>,
 }
 
-/// The tasks behind a head.
-#[derive(Default)]
-struct Line {
-    /// These go first, since they may hold what the others will need.
-    woken: VecDeque<Runnable>,
-    unstarted: VecDeque<Runnable>,
-    served: u32,
-    /// Present while its thread spins. The next task to join sets it.
-    bell: Option<Arc<AtomicBool>>,
-}
-
-impl Line {
-    fn len(&self) -> usize {
-        self.woken.len() + self.unstarted.len()
-    }
-
-    fn push(&mut self, task: Runnable, arrival: Arrival) {
-        match arrival {
-            Arrival::Started => self.unstarted.push_back(task),
-            Arrival::Woken => self.woken.push_back(task),
-        }
-        self.bell.take().inspect(|bell| bell.store(true, Relaxed));
-    }
-}
-
 type Locked<'a> = MutexGuard<'a, State>;
 
 impl Pool {
@@ -201,12 +174,13 @@ impl Pool {
     }
 
     pub fn spawn(self: &Arc<Self>, task: impl Future<Output = ()> + Send + 'static, manner: Manner) {
+        let arrival = if manner.may_start_beside { Arrival::MayStartBeside } else { Arrival::Started };
         let pool = self.clone();
         let schedule =
             WithInfo(move |task, info: ScheduleInfo| pool.schedule(task, info.woken_while_running));
         let (runnable, handle) = async_task::Builder::new().metadata(manner).spawn(|_| task, schedule);
         handle.detach();
-        self.arrive(runnable, Arrival::Started);
+        self.arrive(runnable, arrival);
     }
 
     fn schedule(&self, task: Runnable, is_yielding: bool) {
@@ -215,6 +189,18 @@ impl Pool {
                 task.metadata().line.store(0, Relaxed);
             }
             return self.arrive(task, Arrival::Woken);
+        }
+        let beside = task.metadata().beside.swap(0, Relaxed);
+        match STAGE.get() {
+            Stage::Entering => {
+                task.metadata().line.store(beside, Relaxed);
+                return self.arrive(task, Arrival::Started);
+            }
+            Stage::Leaving => {
+                task.metadata().line.store(0, Relaxed);
+                return DESK.with(|desk| desk.held.lock().patient.push(task));
+            }
+            Stage::Plain | Stage::Beside | Stage::Dedicated => {}
         }
         let (was_in_line, mut state) = (task.metadata().line.swap(0, Relaxed) != 0, self.state.lock());
         if !ptr::eq(RUNNING.get(), self) {
@@ -316,6 +302,10 @@ impl Pool {
         }
         state.place_arrivals(&mut held);
         let is_dedicated = state.has_company() && self.serves_busy_line(&state, &held);
+        let own_line = held.line.filter(|_| is_dedicated);
+        if let Some(line) = held.line.and_then(|line| state.lines.get_mut(&line)) {
+            line.has_dedicated_thread = is_dedicated;
+        }
         if is_dedicated
             && !held.has_work()
             && let Some(bell) = state.ask_for_bell(&mut held)
@@ -344,6 +334,11 @@ impl Pool {
         let task = held.next.take().or_else(|| held.successor.take()).or_else(|| state.queue.pop_front());
         let task = task.or_else(|| held.patient.pop())?;
         held.line = task.metadata().line();
+        STAGE.set(match held.line {
+            Some(_) if held.line == own_line => Stage::Dedicated,
+            None if task.metadata().beside.load(Relaxed) != 0 => Stage::Beside,
+            _ => Stage::Plain,
+        });
         drop(held);
         if has_handed_over {
             wake_leader(state);
@@ -356,7 +351,7 @@ impl Pool {
     }
 
     fn serves_busy_line(&self, state: &State, held: &Held) -> bool {
-        held.line.is_some_and(|line| state.lines[&line].served >= BUSY_AFTER_TASKS) && self.spins()
+        held.line.is_some_and(|line| state.lines[&line].is_busy()) && self.spins()
     }
 
     fn wait_for_tasks(&self) {
@@ -492,13 +487,22 @@ impl State {
             return None;
         }
         self.queue.extend(held.patient.drain(..));
-        Some(line.bell.insert(Arc::default()).clone())
+        Some(line.hang_bell())
     }
 
     /// Gives the task back if nothing is ahead of it.
     fn join_line(&mut self, task: Runnable, arrival: Arrival) -> Option<Runnable> {
         let Some(line) = task.metadata().line() else { return Some(task) };
         match self.lines.entry(line) {
+            Entry::Occupied(ahead)
+                if arrival == Arrival::MayStartBeside
+                    && ahead.get().has_dedicated_thread
+                    && ahead.get().len() + self.queue.len() < STARTED_BESIDE_MAX =>
+            {
+                task.metadata().line.store(0, Relaxed);
+                task.metadata().beside.store(line, Relaxed);
+                return Some(task);
+            }
             Entry::Occupied(mut line) => line.get_mut().push(task, arrival),
             Entry::Vacant(line) => {
                 line.insert(Line::default());
@@ -524,9 +528,7 @@ impl State {
         let Entry::Occupied(mut line) = self.lines.entry(held.line.take()?) else {
             unreachable!("a line lasts until its last head has left")
         };
-        let Line { woken, unstarted, served, .. } = line.get_mut();
-        *served = served.saturating_add(1);
-        let head = woken.pop_front().or_else(|| unstarted.pop_front());
+        let head = line.get_mut().pop();
         let behind = if head.is_some() { line.get().len() } else { line.remove().len() };
         Some((head?, behind))
     }

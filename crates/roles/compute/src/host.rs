@@ -101,7 +101,10 @@ impl Host {
         stream: Option<u64>,
     ) -> Result<Visit, ComputeError> {
         let (database, is_confirmed) = self.reach(target).await?;
-        database.prefetch();
+        // Beside a busy line, that would take the database's state from the core that is using it.
+        if !tidewell_executor::is_beside_line() {
+            database.prefetch();
+        }
         database.check_name(target)?;
         loop {
             match database.enter(stream, is_confirmed) {

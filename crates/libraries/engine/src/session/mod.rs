@@ -35,6 +35,7 @@ pub(crate) use rebuild::{Drops, KeysOff};
 pub(crate) use replay::stale;
 use request::Request;
 pub use standing::{script_verb, verb};
+use tidewell_allocator::prefetch;
 use tidewell_core::Position;
 use tidewell_core::activity::{RequestId, Spent};
 use tidewell_hrana::{
@@ -210,6 +211,9 @@ impl Session {
         access: Access,
         respond: impl Fn(&mut Request<'_>) -> Result<T, Error> + Send,
     ) -> Result<T, Error> {
+        // Another core may have made these.
+        prefetch::<Self>(self);
+        prefetch(&*self.stream.lookout);
         (self.cpu, self.stream.report, self.stream.is_closed) = Default::default();
         self.stream.commit_marks.clear();
         self.stream.answer = None;

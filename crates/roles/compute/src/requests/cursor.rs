@@ -11,6 +11,7 @@ use futures::future::{Either, select};
 use tidewell_core::Position;
 use tidewell_engine::crash::blamed;
 use tidewell_engine::{CursorChunk, Outcome, Session};
+use tidewell_executor::{enter_line, leave_line};
 use tidewell_hrana::{Batch, CursorEntry, CursorRequest, CursorResponse, Form, write_entry, write_json_line};
 use tidewell_net::Link;
 use tidewell_wire::compute::{ComputeError, Sql};
@@ -93,7 +94,9 @@ impl Response<'_> {
             session.cursor(&batch, access, &sender).await
         };
         let permit = self.exchange.permit.clone();
+        enter_line().await;
         let ran = permit.over(async { tokio::join!(biased; batch_ends, self.stream(chunks)) }).await;
+        leave_line().await;
         let (last_entries, streamed) = match ran {
             Ok(ran) => ran,
             Err(lapse) => {

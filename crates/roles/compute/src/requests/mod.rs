@@ -39,13 +39,15 @@ use crate::pages::Snapshot;
 pub const DURABLE_WAIT_MAX: Duration = Duration::from_secs(25);
 /// A larger body is parsed on another thread, so that this one can serve other databases.
 const INLINE_BYTES_MAX: usize = 1 << 20;
+/// A larger body stays unparsed until its turn in the line.
+const EARLY_BYTES_MAX: usize = 16 << 10;
 
 /// One database's writers run one at a time anyway. In a line they run back to back on one core, each from its JSON
 /// to its record, and never meet at the lock. Other requests leave the line as soon as they are known for what they are.
-/// Teams take turns for the threads.
+/// A busy line keeps only the engine's part of each request. Teams take turns for the threads.
 pub fn place(host: &Host, sql: &Sql) -> Place {
     let line = (!sql.read_only && !sql.target.replica).then_some(sql.target.database.0 as u64);
-    Place { line, group: host.group(&sql.target) }
+    Place { line, may_start_beside: sql.body.len() < EARLY_BYTES_MAX, group: host.group(&sql.target) }
 }
 
 /// So that one database's readers can use many threads.

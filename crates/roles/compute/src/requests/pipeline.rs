@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewell_engine::{CommitMark, Session};
+use tidewell_executor::{enter_line, leave_line};
 use tidewell_hrana::{
     Error, Form, PipelineRequest, StreamResponse, StreamResult, WriteCompact, is_script_in_a_batch, to_json,
 };
@@ -45,11 +46,13 @@ async fn run(host: &Arc<Host>, sql: Sql, gateway: Link) -> Result<Box<Ran>, Comp
         host.abandoned.wait(sql.id).await;
         guess::leaves_nothing(&request.requests)
     };
+    enter_line().await;
     let outcome = tokio::select! {
         biased;
         outcome = exchange.permit.over(session.pipeline(&request.requests, exchange.access)) => outcome?,
         true = is_futile, if request.baton.is_none() => return Err(failure::unavailable("the client has gone")),
     };
+    leave_line().await;
     let results = match outcome {
         Ok(results) => results,
         Err(error) => return Err(exchange.refuse(session, error)),
