@@ -40,10 +40,12 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [The commit path: wake-ups, not work](commit-path.md)
 - [One database's writers, back to back](lines.md)
 - [The work around a commit, every interface, and a budget](request-cost.md)
+- [A thread for a busy line](busy-lines.md)
 - [A crowd of readers](crowds.md)
 - [A commit's CPU is the cold memory that it touches](cold-memory.md)
 - [When to poll instead of sleeping](polling.md)
 - [Transactions that take the lock late](concurrent-transactions.md)
+- [Why transactions don't overlap by default](overlap-by-default.md)
 - [Hot writers: differences between pages, and checkpoints by cost](hot-writers.md)
 - [SQLite on fibers](fibers.md)
 - [One small transport, not gRPC](transport.md)

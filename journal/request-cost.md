@@ -71,7 +71,27 @@ The compute's time there is [cold memory](cold-memory.md): with one thread it st
 - **The worst gap was translation.** A gateway parses the compute's JSON for protobuf and for WebSockets, and writes their requests as JSON. A protobuf write of 1,000 rows cost it 1,800 µs against JSON's 440, and now costs 810.
 - **An insert of many rows was prepared every time,** since no text over 4 KiB was kept. A connection in steady use now keeps one of up to 64 KiB. The compute went from 3,460 µs to 2,670, with the compact reader.
 - **A cursor ran in a task of its own,** outside its database's line and its team's turns. With 128 clients a small write cost the compute 61 µs, against a pipeline's 28 to 34. It now stays in the request's task until its first part has left.
-- **Left:** a small statement over a WebSocket costs the gateway about three times what a JSON pipeline does, and protobuf over HTTP one and a half to two times, since it goes through hyper. A binary form between gateway and compute would end translation, and wasn't built.
+- **Left:** a small statement in protobuf over HTTP costs the gateway one and a half to two times what a JSON pipeline does, since it goes through hyper. A binary form between gateway and compute would end translation, and wasn't built.
+
+### WebSockets
+
+These are the gateway's µs of CPU for one statement in JSON, on an idle machine, one run each of `interfaces --no-tls --seconds 1`, with the gateway's `--spin-us=0`. A pipeline's figure in the same run is in brackets.
+
+| | before | after |
+| --- | --- | --- |
+| a read of 1,000 rows | 937 (287) | 348 (280) |
+| a write of 1,000 rows | 1,428 (463) | 949 (421) |
+| a read of one row | 115 (59) | 101 (60) |
+| a write of one row | 160 (91) | 121 (82) |
+
+The changes were measured only together. The shares are of profiles before them.
+
+- **Answers are no longer parsed.** A socket's request is a pipeline of one, so its response is the compute's JSON with another start and end. An error, and protobuf, take the old way.
+- **Finding a statement's end** took 15% of the large write, a token at a time. A text with no further semicolon now ends where it ends.
+- **The library read 4 KiB at a time,** which is 40 system calls for that write. A long frame is now read 64 KiB ahead.
+- **One write, not two.** Clients send `open_stream`, the statement and `close_stream` together, and the first was answered at once. That answer now waits up to 3 ms for the next, if the client has shown that it isn't waiting for it.
+
+A small statement is still three messages each way and a task, and its profile is flat. A large write is still parsed and written again, to count its parts and to put in its stored SQL.
 
 ## The budget
 
@@ -93,4 +113,4 @@ Release builds on 32 idle cores, three runs each in turn, of `versus --only tide
 | 256 clients' updates a second | 33,500, 38,600, 38,300 | 34,400, 39,400, 38,900 |
 | 16 clients' orders a second | 8,900, 9,300, 8,800 | 9,200, 9,400, 7,800 |
 
-Many databases gained a third. **One busy database gained nothing,** though the loaded machine had shown 9 to 21%, and the profile a shorter serial part. So on idle cores something else limits it, which has not been found.
+Many databases gained a third. **One busy database gained nothing,** though the loaded machine had shown 9 to 21%, and the profile a shorter serial part. [A thread for a busy line](busy-lines.md) has the limit on idle cores.

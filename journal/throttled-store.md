@@ -32,3 +32,10 @@ So after 3 s a compute has its page server and one other probe the store, and gi
 
 The first try still took 20 s, since the gateway held the refusal and sent the request again. The compute now says that the store is down, and the gateway passes that on at once.
 The rule covers every statement, and not only wakes: one that waits for the store may hold the write lock, and keep out writers whose pages are cached.
+
+## Writers in an outage
+
+A statement waits 3 s for a store that is down, and a writer keeps the lock meanwhile. So five writes to one database were refused 3 s apart.
+
+Refusing all who wait for the lock would also refuse those whose pages are cached. Remembering the outage for the whole database would refuse a newcomer that could have ridden it out.
+So only a writer that was in line while a holder waited in vain is treated differently: it gets 50 ms for each page, which is enough for one that needs no store.
