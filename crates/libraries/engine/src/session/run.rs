@@ -11,7 +11,7 @@ use super::transcript::Answer;
 use super::{alter, forgotten, rebuild, schema};
 use crate::connection::{Connection, Prepared};
 use crate::ffi::{SqliteError, fiber, sys};
-use crate::rowids::{Draw, Lease, Numbering, Plan, Reserved};
+use crate::rowids::{Draw, Lease, Numbering, Plan};
 use crate::sql::{self, Kind, Mode, only_statement};
 use crate::state::Counters;
 use crate::{Database, vector};
@@ -27,10 +27,8 @@ pub(super) struct Run<'a, 'b> {
     pub is_alone: bool,
     /// Present if the answer is for a transcript, or is to be compared with one.
     pub answer: Option<&'a mut Answer>,
-    /// The rowids that it had before, if this is a replay. Its rows then go only to `answer`.
-    pub replayed: Option<&'a Reserved>,
-    /// The rowids that it has now.
-    pub reserved: Reserved,
+    /// Its rows go only to `answer`.
+    pub is_replay: bool,
     /// Its cursor has sent rows, so there can be no other try.
     pub has_sent_rows: bool,
 }
@@ -44,9 +42,6 @@ impl Run<'_, '_> {
         connection.begin_statement()?;
         connection.expect(kind);
         let Some(lease) = lease else {
-            if may_add_rows {
-                rowids.note_unwatched(connection.file().snapshot().position());
-            }
             return self.execute(text, kind, stmt);
         };
 
@@ -57,9 +52,16 @@ impl Run<'_, '_> {
                 return Err(stale());
             }
         }
-        let sql = Draw::begin(connection, rowids, lease, (text, &plan), self.replayed)?.ok_or_else(stale)?;
+        let file = connection.file();
+        let is_tentative = file.is_tentative() || file.may_write_tentatively && !file.holds_write_lock();
+        drop(file);
+        let lease = lease.clone();
+        let sql = if is_tentative { Draw::begin(connection, &lease, (text, &plan))? } else { text };
         let result = self.execute(sql, kind, stmt);
-        self.reserved = Draw::end(self.connection).ok_or_else(stale)?;
+        Draw::end(self.connection);
+        if !is_tentative && let Ok(StmtResult { last_insert_rowid: Some(rowid), .. }) = result {
+            lease.note(&plan, rowid);
+        }
         result
     }
 
@@ -164,7 +166,7 @@ impl Run<'_, '_> {
                             return Err(not_utf8(&statement.columns()[column]));
                         }
                         self.answer.iter_mut().for_each(|answer| answer.add_row(&row));
-                        if self.replayed.is_some() {
+                        if self.is_replay {
                             return Ok(());
                         }
                         self.room.take(bytes).map(|()| result.rows.push(row))
