@@ -1,99 +1,71 @@
 //! Rowids for transactions that overlap.
 //!
-//! Under the write lock SQLite chooses every rowid, in a replay too, so they are those of a serial run. A transaction
-//! that inserts without the lock is told a forecast, and conflicts if that proves wrong.
+//! SQLite gives a new row its table's highest rowid plus one. Two transactions that insert side by side would be told
+//! the same, and the second could never be replayed. So once a database has had a concurrent transaction, every
+//! `INSERT` takes its rowids from counters that all open transactions share, and a replay takes the same again.
 //!
-//! To keep forecasts right, such transactions form a convoy, in the order of their first inserts. None makes more inserts
-//! than the one ahead has made, and none takes the lock before those ahead have ended.
+//! The counters last only while some transaction uses them, so a lone writer starts from the rowid that SQLite would give.
+//! A reservation is a hint and no more: a replay checks that each of its rowids is still free.
 
 mod plan;
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use parking_lot::Mutex;
+use tidewell_core::Position;
 use tidewell_hrana::Error;
-use tokio::sync::Notify;
 
+use self::plan::Table;
 pub(crate) use self::plan::{Numbering, Plan, Plans};
 use crate::connection::Connection;
-use crate::ffi::fiber;
-
-/// After this a transaction passes those ahead, and some of them or it will conflict.
-const PATIENCE: Duration = Duration::from_millis(250);
-
-type Highest = BTreeMap<Arc<str>, i64>;
+use crate::files::SchemaVersion;
 
 /// One database's.
 #[derive(Default)]
 pub(crate) struct Rowids {
     is_used: AtomicBool,
-    road: Mutex<Weak<Road>>,
+    /// The last commit that may have added rows before that.
+    unwatched_at: AtomicU64,
+    counters: Mutex<Weak<Mutex<Counters>>>,
 }
 
 #[derive(Default)]
-struct Road {
-    state: Mutex<State>,
-    moved: Notify,
-}
-
-#[derive(Default)]
-struct State {
+struct Counters {
     leases: u64,
-    committed: Highest,
-    /// By lease. One that isn't in the convoy has the lock, or a forecast that is known to be wrong.
-    inserts: BTreeMap<u64, Inserts>,
-    convoy: Vec<u64>,
+    /// By their names in lower case.
+    tables: BTreeMap<Arc<str>, Counter>,
 }
 
 #[derive(Default)]
-struct Inserts {
-    statements: u32,
-    highest: Highest,
+struct Counter {
+    /// The highest rowid that was reserved, and the lease that has it.
+    highest: Option<(i64, u64)>,
+    /// The highest that any other lease has.
+    second: Option<i64>,
+    /// The last commit that may have added a row without a reservation.
+    stray_at: Position,
 }
 
-impl State {
-    fn place_of(&self, lease: u64) -> Option<usize> {
-        self.convoy.iter().position(|it| *it == lease)
+impl Counter {
+    fn highest_of_others(&self, lease: u64) -> Option<i64> {
+        self.highest.and_then(|(rowid, holder)| if holder == lease { self.second } else { Some(rowid) })
     }
 
-    fn ahead_of(&self, lease: u64) -> Option<&Inserts> {
-        Some(&self.inserts[&self.convoy[self.place_of(lease)?.checked_sub(1)?]])
+    fn give(&mut self, rowid: i64, lease: u64) {
+        self.second = self.highest_of_others(lease);
+        self.highest = Some((self.highest.map_or(rowid, |(highest, _)| highest.max(rowid)), lease));
     }
 }
 
-/// One transaction's part. It must begin before the transaction's snapshot, to learn of every row that the snapshot lacks.
+/// One transaction's use of the counters. It must begin before the transaction's snapshot, so that the counters cover
+/// every row that the snapshot lacks.
 #[derive(Clone)]
-pub(crate) struct Lease(Arc<Member>);
-
-struct Member {
-    road: Arc<Road>,
+pub(crate) struct Lease {
+    counters: Arc<Mutex<Counters>>,
     number: u64,
-    has_committed: AtomicBool,
-}
-
-impl Drop for Member {
-    fn drop(&mut self) {
-        let mut state = self.road.state.lock();
-        let Some(Inserts { highest, .. }) = state.inserts.remove(&self.number) else { return };
-        let has_committed = *self.has_committed.get_mut();
-        let shares_a_table = |it: &u64| state.inserts[it].highest.keys().any(|it| highest.contains_key(it));
-        match state.place_of(self.number) {
-            Some(0) if has_committed => _ = state.convoy.remove(0),
-            _ if has_committed => {
-                let passed = state.convoy.iter().position(|it| *it == self.number || shares_a_table(it));
-                state.convoy.truncate(passed.unwrap_or(usize::MAX));
-            }
-            place => state.convoy.truncate(place.unwrap_or(usize::MAX)),
-        }
-        if has_committed {
-            state.committed.extend(highest);
-        }
-        self.road.moved.notify_waiters();
-    }
 }
 
 impl Rowids {
@@ -101,109 +73,122 @@ impl Rowids {
         self.is_used.load(Relaxed)
     }
 
+    /// A statement that sees this position may add rows, and has no lease.
+    pub fn note_unwatched(&self, seen: Position) {
+        self.unwatched_at.fetch_max(seen.next().0, Relaxed);
+    }
+
     pub fn lease(&self) -> Lease {
         self.is_used.store(true, Relaxed);
-        let mut current = self.road.lock();
-        let road = current.upgrade().unwrap_or_default();
-        *current = Arc::downgrade(&road);
+        let mut current = self.counters.lock();
+        let counters = current.upgrade().unwrap_or_default();
+        *current = Arc::downgrade(&counters);
         let number = {
-            let mut state = road.state.lock();
-            state.leases += 1;
-            state.leases
+            let mut counters = counters.lock();
+            counters.leases += 1;
+            counters.leases
         };
-        Lease(Arc::new(Member { road, number, has_committed: false.into() }))
+        Lease { counters, number }
     }
 }
 
 impl Lease {
-    fn wait_until(&self, is_clear: impl Fn(&State) -> bool + Sync) -> Result<(), Error> {
-        let road = &self.0.road;
-        let clear = async {
-            loop {
-                let moved = road.moved.notified();
-                if is_clear(&road.state.lock()) {
-                    return;
-                }
-                moved.await;
-            }
-        };
-        Ok(fiber::block_on(tokio::time::timeout(PATIENCE, clear)).map(drop)?)
+    fn with<T>(&self, table: &Arc<str>, work: impl FnOnce(&mut Counter) -> T) -> T {
+        work(self.counters.lock().tables.entry(table.clone()).or_default())
     }
 
-    pub fn wait_for_those_ahead(&self) -> Result<(), Error> {
-        self.wait_until(|state| state.ahead_of(self.0.number).is_none())
+    /// A rowid above `floor` and above all that others have. `None` if there is no such number.
+    fn reserve(&self, table: &Arc<str>, floor: Option<i64>) -> Option<i64> {
+        self.with(table, |counter| {
+            let others = counter.highest_of_others(self.number);
+            let rowid = floor.unwrap_or(0).max(others.unwrap_or(i64::MIN)).checked_add(1)?;
+            counter.give(rowid, self.number);
+            Some(rowid)
+        })
     }
 
-    fn wait_to_insert(&self) -> Result<(), Error> {
-        let (number, mut state) = (self.0.number, self.0.road.state.lock());
-        if !state.inserts.contains_key(&number) {
-            state.convoy.push(number);
-        }
-        let made = state.inserts.entry(number).or_default().statements;
-        drop(state);
-        self.wait_until(|state| state.ahead_of(number).is_none_or(|ahead| ahead.statements > made))
-    }
-
-    fn forecast(&self, table: &Arc<str>, floor: Option<i64>) -> Option<i64> {
-        let mut state = self.0.road.state.lock();
-        let all = state.convoy.iter().map(|it| &state.inserts[it].highest).chain([&state.committed]);
-        let rowid =
-            all.filter_map(|it| it.get(table).copied()).max().max(floor).unwrap_or(0).checked_add(1)?;
-        state.inserts.entry(self.0.number).or_default().highest.insert(table.clone(), rowid);
-        Some(rowid)
-    }
-
-    /// SQLite has chosen a rowid under the lock.
-    pub fn note(&self, plan: &Plan, rowid: i64) {
-        if let Numbering::Reserved { table, .. } = &plan.numbering {
-            let mut state = self.0.road.state.lock();
-            state.inserts.entry(self.0.number).or_default().highest.insert(table.name.clone(), rowid);
-        }
-    }
-
-    pub fn note_commit(&self) {
-        self.0.has_committed.store(true, Relaxed);
+    fn note_stray(&self, table: &Arc<str>, commit: Position) {
+        self.with(table, |counter| counter.stray_at = counter.stray_at.max(commit));
     }
 }
 
-/// The state behind the SQL function, while one `INSERT` runs without the lock.
+/// The rowids that one statement reserved.
+#[derive(Clone, Default)]
+pub(crate) struct Reserved {
+    /// Each with its row's number, in order.
+    rowids: Vec<(i64, i64)>,
+    /// The position that the statement saw.
+    seen: Position,
+    schema: Option<SchemaVersion>,
+}
+
+impl Reserved {
+    /// The most that the statement in `text` can need. Each row begins with a parenthesis, and the list doubles.
+    pub fn bytes_max(text: &str) -> usize {
+        2 * size_of::<(i64, i64)>() * memchr::memchr_iter(b'(', text.as_bytes()).count()
+    }
+}
+
+/// The state behind the SQL function, while one `INSERT` runs.
 pub(crate) struct Draw {
     lease: Lease,
     table: Arc<str>,
-    /// As its [`Plan`] says.
+    reserved: Reserved,
+    is_replay: bool,
+    /// As its [`Plan`] says. A call for a rowid can't fail, and a reserved rowid is free.
     pub has_journal: bool,
     /// The next rowid must be above this.
     floor: Option<i64>,
     /// The last row that took one. SQLite asks a second time for a `BEFORE` trigger.
     last: Option<(i64, i64)>,
+    /// A replay couldn't give some row the rowid that it had.
+    has_failed: bool,
 }
 
 impl Draw {
-    /// Due before the statement in `text` runs. Gives the SQL to run.
+    /// Due before the statement in `text` runs. Gives the SQL to run, or `None` if `replayed` has a rowid that is no
+    /// longer free.
     pub fn begin<'a>(
         connection: &mut Connection,
+        rowids: &Rowids,
         lease: &Lease,
         (text, plan): (&'a str, &'a Plan),
-    ) -> Result<&'a str, Error> {
-        let Numbering::Reserved { table, rewritten } = &plan.numbering else { return Ok(text) };
-        let floor = table.highest(connection)?;
-        lease.wait_to_insert()?;
-        let (lease, table, has_journal) = (lease.clone(), table.name.clone(), plan.has_journal);
-        connection.hooks().draw.replace(Some(Self { lease, table, has_journal, floor, last: None }));
-        Ok(rewritten)
+        replayed: Option<&Reserved>,
+    ) -> Result<Option<&'a str>, Error> {
+        let seen = connection.file().snapshot().position();
+        plan.strays.iter().for_each(|table| lease.note_stray(table, seen.next()));
+        let Numbering::Reserved { table, rewritten } = &plan.numbering else { return Ok(Some(text)) };
+        let floor = match replayed {
+            Some(reserved) if !are_free(connection, rowids, lease, table, reserved)? => return Ok(None),
+            Some(_) => None,
+            None => table.look(connection, 0)?.highest,
+        };
+        let (rowids, schema) = (replayed.map(|it| it.rowids.clone()), connection.file().schema_version());
+        connection.hooks().draw.replace(Some(Self {
+            lease: lease.clone(),
+            table: table.name.clone(),
+            reserved: Reserved { rowids: rowids.unwrap_or_default(), seen, schema },
+            is_replay: replayed.is_some(),
+            has_journal: plan.has_journal,
+            floor,
+            last: None,
+            has_failed: false,
+        }));
+        Ok(Some(rewritten))
     }
 
-    /// Due after it.
-    pub fn end(connection: &Connection) {
-        if let Some(Self { lease: Lease(member), .. }) = connection.hooks().draw.take() {
-            member.road.state.lock().inserts.entry(member.number).or_default().statements += 1;
-            member.road.moved.notify_waiters();
+    /// Due after it. `None` if a replay's rows didn't get their rowids.
+    pub fn end(connection: &Connection) -> Option<Reserved> {
+        match connection.hooks().draw.take() {
+            Some(draw) => (!draw.has_failed).then_some(draw.reserved),
+            None => Some(Reserved::default()),
         }
     }
 
     /// A row has a rowid of the user's choosing.
     pub fn note_given(&mut self, rowid: i64) {
         self.floor = self.floor.max(Some(rowid));
+        self.lease.note_stray(&self.table, self.reserved.seen.next());
     }
 
     /// `None` leaves the choice to SQLite.
@@ -211,9 +196,39 @@ impl Draw {
         if let Some((_, rowid)) = self.last.filter(|(last, _)| *last == row) {
             return Some(rowid);
         }
-        let rowid = self.lease.forecast(&self.table, self.floor);
+        let rowids = &mut self.reserved.rowids;
+        let rowid = if self.is_replay {
+            let found = rowids.binary_search_by_key(&row, |(row, _)| *row).ok().map(|at| rowids[at].1);
+            found.filter(|rowid| Some(*rowid) > self.floor)
+        } else {
+            self.lease.reserve(&self.table, self.floor).inspect(|rowid| rowids.push((row, *rowid)))
+        };
+        self.has_failed |= self.is_replay && rowid.is_none();
         self.floor = self.floor.max(rowid);
         self.last = rowid.map(|rowid| (row, rowid));
         rowid
     }
+}
+
+/// It can't be left to SQLite to find out, since `OR REPLACE` or an upsert would change the other row instead.
+fn are_free(
+    connection: &mut Connection,
+    rowids: &Rowids,
+    lease: &Lease,
+    table: &Table,
+    reserved: &Reserved,
+) -> Result<bool, Error> {
+    // A row that has come and gone leaves no trace, and `AUTOINCREMENT` must not give its rowid again.
+    let stray_at =
+        || lease.with(&table.name, |it| it.stray_at).max(Position(rowids.unwatched_at.load(Relaxed)));
+    // A restore or a rename brings a table whose rows no counter saw.
+    let may_be_another = connection.file().schema_version() != reserved.schema;
+    let is_in_doubt = table.never_reuses && (may_be_another || stray_at() > reserved.seen);
+    for &(_, rowid) in &reserved.rowids {
+        let look = table.look(connection, rowid)?;
+        if look.is_taken || is_in_doubt && look.highest >= Some(rowid) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }

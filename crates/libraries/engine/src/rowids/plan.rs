@@ -19,6 +19,8 @@ pub(crate) struct Plan {
     pub numbering: Numbering,
     /// SQLite gives the user's own text a statement journal, or the rewritten one needs it.
     pub(super) has_journal: bool,
+    /// The tables to which it may add rows without a reservation.
+    pub(super) strays: Vec<Arc<str>>,
 }
 
 pub(crate) enum Numbering {
@@ -32,8 +34,16 @@ pub(crate) enum Numbering {
 
 pub(crate) struct Table {
     pub(super) name: Arc<str>,
+    /// It has `AUTOINCREMENT`.
+    pub(super) never_reuses: bool,
     columns: Columns,
     look_sql: String,
+}
+
+pub(super) struct Look {
+    /// What SQLite's next rowid would follow.
+    pub highest: Option<i64>,
+    pub is_taken: bool,
 }
 
 #[derive(Clone)]
@@ -65,7 +75,8 @@ impl Plans {
         } else {
             0
         };
-        let bytes = size_of::<Plan>() + text.len() + rewritten;
+        let names: usize = plan.strays.iter().map(|name| size_of_val(name) + name.len()).sum();
+        let bytes = size_of::<Plan>() + text.len() + rewritten + names;
         if bytes <= KEPT_BYTES_MAX / 8 {
             if self.kept_bytes + bytes > KEPT_BYTES_MAX {
                 (self.by_text, self.kept_bytes) = Default::default();
@@ -88,7 +99,9 @@ impl Plan {
             Some(insert) => numbering(connection, insert, text.len(), &mut has_journal, &mut writes)?,
             None => Numbering::Unseen,
         };
-        let plan = Arc::new(Self { numbering, has_journal });
+        writes.retain(|write| write.action == sys::SQLITE_INSERT && write.table.0 == "main");
+        let strays = writes.into_iter().map(|write| write.table.1.into()).collect();
+        let plan = Arc::new(Self { numbering, has_journal, strays });
         connection.plans.keep(text, &plan);
         Ok(plan)
     }
@@ -190,19 +203,22 @@ impl Target {
             ),
             false => "NULL".to_owned(),
         };
-        let look_sql = format!("SELECT (SELECT max({rowid}) FROM main.{table}), {sequence}");
+        let look_sql = format!(
+            "SELECT (SELECT max({rowid}) FROM main.{table}), {sequence}, \
+             EXISTS (SELECT 1 FROM main.{table} WHERE {rowid} = ?)"
+        );
         let columns = Columns { stored: names_where(6, true).collect(), rowid_names };
-        Ok(Self::Table(Arc::new(Table { name: name.into(), columns, look_sql })))
+        Ok(Self::Table(Arc::new(Table { name: name.into(), never_reuses, columns, look_sql })))
     }
 }
 
 impl Table {
-    /// What SQLite's next rowid would follow.
-    pub(super) fn highest(&self, connection: &mut Connection) -> Result<Option<i64>, Error> {
+    /// The highest rowid, and whether a row has this one.
+    pub(super) fn look(&self, connection: &mut Connection, rowid: i64) -> Result<Look, Error> {
         let mut prepared = connection.prepared(&self.look_sql, Kind::Query)?;
         let statement = &mut prepared.statement;
         let row = connection.aside(|| {
-            let stepped = statement.step();
+            let stepped = statement.bind(0, &rowid.into()).and_then(|()| statement.step());
             let row = stepped.and_then(|_| statement.row(usize::MAX).ok_or_else(SqliteError::out_of_memory));
             statement.reset();
             row
@@ -210,6 +226,7 @@ impl Table {
         connection.put_back(prepared);
         let (row, _) = row.map_err(|error| connection.explain(error))?;
         connection.file().check()?;
-        Ok(row[0].as_integer().max(row[1].as_integer()))
+        let [highest, sequence, is_taken] = [0, 1, 2].map(|at| row[at].as_integer());
+        Ok(Look { highest: highest.max(sequence), is_taken: is_taken == Some(1) })
     }
 }

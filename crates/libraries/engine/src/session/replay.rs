@@ -24,6 +24,7 @@ use crate::ffi::fiber::{self, Time};
 use crate::ffi::{SqliteError, sys};
 use crate::prefetch::Work;
 use crate::random::Random;
+use crate::rowids::Reserved;
 use crate::sql::{Kind, tokens};
 use crate::{SessionState, Snapshot, WriteLock};
 
@@ -59,11 +60,7 @@ impl Request<'_> {
         }
         self.lock_for_later_write(kind)?;
         let has_room = self.stream.transcript.as_mut().is_some_and(|it| it.make_room(text, stmt));
-        // A deferred transaction that has read can conflict anyway.
-        let has_read =
-            |it: &Transcript| it.entries.iter().any(|it| it.kind == Kind::Query && !names_no_table(&it.text));
-        let is_concurrent =
-            self.stream.transcript.as_ref().is_some_and(|it| it.is_concurrent || has_read(it));
+        let is_concurrent = self.stream.transcript.as_ref().is_some_and(|it| it.is_concurrent);
         if is_concurrent {
             let may_wait = has_room && kind.is_replayable();
             if self.stream.held().file().is_tentative() {
@@ -93,7 +90,8 @@ impl Request<'_> {
             fiber::set_time(if answer.is_some() { Time::Unread } else { Time::Running });
             let mut run = stream.run(&mut self.room, answer.as_mut());
             run.cursor = cursor.as_deref_mut();
-            let (result, has_sent_rows) = (run.attempt(text, kind, stmt), run.has_sent_rows);
+            let (result, rowids, has_sent_rows) =
+                (run.attempt(text, kind, stmt), run.reserved, run.has_sent_rows);
             let time = fiber::set_time(Time::Running);
             if let Err(error) = &result {
                 self.room.shrink_to(used_bytes);
@@ -108,7 +106,7 @@ impl Request<'_> {
                     continue;
                 }
             }
-            stream.note((text, kind, stmt), time, answer, &result);
+            stream.note((text, kind, stmt), time, rowids, answer, &result);
             return Ok(result);
         }
     }
@@ -125,7 +123,13 @@ impl Stream {
         let mut answer = Answer::new(Form::Description, None);
         let described = describe(self.held(), sql, kind, &mut answer);
         let outcome = described.as_ref().map(|_| StmtResult::default()).map_err(Clone::clone);
-        self.note((sql, kind, &stmt), Time::Running, has_room.then_some(answer), &outcome);
+        self.note(
+            (sql, kind, &stmt),
+            Time::Running,
+            Reserved::default(),
+            has_room.then_some(answer),
+            &outcome,
+        );
         self.held().end_statement();
         described
     }
@@ -147,7 +151,8 @@ impl Stream {
             cursor: None,
             is_alone: self.is_single,
             answer,
-            is_replay: false,
+            replayed: None,
+            reserved: Reserved::default(),
             has_sent_rows: false,
         }
     }
@@ -161,7 +166,7 @@ impl Stream {
             self.transcript =
                 Some(Transcript::new(is_concurrent, &self.state, self.database.budget().clone()));
             connection.file().report.began_concurrent |= is_concurrent;
-            self.lease = Some(self.database.rowids().lease());
+            self.lease = is_concurrent.then(|| self.database.rowids().lease());
         }
         Ok(())
     }
@@ -171,13 +176,11 @@ impl Stream {
         &mut self,
         (text, kind, stmt): (&str, Kind, &Stmt),
         time: Time,
+        rowids: Reserved,
         answer: Option<Answer>,
         result: &Result<StmtResult, Error>,
     ) {
         if self.held().handle().is_autocommit() {
-            if result.is_ok() && kind != Kind::Rollback {
-                self.lease.iter().for_each(|lease| lease.note_commit());
-            }
             return self.forget_transaction();
         }
         // Rows bind it through SQLite's read lock, but an error or a description can come from the schema alone.
@@ -210,6 +213,7 @@ impl Stream {
             },
             seed: self.lookout.random.seed(),
             time: time.reading(),
+            rowids,
             cut_at: answer.cut_at,
             digest: answer.digest(result),
         });
@@ -247,9 +251,6 @@ impl Stream {
 
     fn catch_up(&mut self, transcript: &Transcript) -> Result<Verdict, Error> {
         let lock = self.held().file().take_back_write_lock();
-        if lock.is_none() {
-            self.lease.iter().try_for_each(|lease| lease.wait_for_those_ahead())?;
-        }
         let is_current = |stream: &mut Self| {
             let file = stream.held().file();
             Ok::<_, Error>(file.is_tentative() && !file.is_stale()?)
@@ -301,7 +302,11 @@ impl Stream {
             describe(self.held(), &entry.text, entry.kind, &mut answer).map(|_| StmtResult::default())
         } else {
             let mut room = Room::new(self.database.budget().clone());
-            let mut run = Run { is_replay: true, is_alone: false, ..self.run(&mut room, Some(&mut answer)) };
+            let mut run = Run {
+                replayed: Some(&entry.rowids),
+                is_alone: false,
+                ..self.run(&mut room, Some(&mut answer))
+            };
             run.attempt(&entry.text, entry.kind, &entry.stmt)
         };
         fiber::set_time(Time::Running);

@@ -11,7 +11,7 @@ use super::transcript::Answer;
 use super::{alter, forgotten, rebuild, schema};
 use crate::connection::{Connection, Prepared};
 use crate::ffi::{SqliteError, fiber, sys};
-use crate::rowids::{Draw, Lease, Numbering, Plan};
+use crate::rowids::{Draw, Lease, Numbering, Plan, Reserved};
 use crate::sql::{self, Kind, Mode, only_statement};
 use crate::state::Counters;
 use crate::{Database, vector};
@@ -27,8 +27,10 @@ pub(super) struct Run<'a, 'b> {
     pub is_alone: bool,
     /// Present if the answer is for a transcript, or is to be compared with one.
     pub answer: Option<&'a mut Answer>,
-    /// Its rows go only to `answer`.
-    pub is_replay: bool,
+    /// The rowids that it had before, if this is a replay. Its rows then go only to `answer`.
+    pub replayed: Option<&'a Reserved>,
+    /// The rowids that it has now.
+    pub reserved: Reserved,
     /// Its cursor has sent rows, so there can be no other try.
     pub has_sent_rows: bool,
 }
@@ -42,6 +44,9 @@ impl Run<'_, '_> {
         connection.begin_statement()?;
         connection.expect(kind);
         let Some(lease) = lease else {
+            if may_add_rows {
+                rowids.note_unwatched(connection.file().snapshot().position());
+            }
             return self.execute(text, kind, stmt);
         };
 
@@ -52,16 +57,9 @@ impl Run<'_, '_> {
                 return Err(stale());
             }
         }
-        let file = connection.file();
-        let is_tentative = file.is_tentative() || file.may_write_tentatively && !file.holds_write_lock();
-        drop(file);
-        let lease = lease.clone();
-        let sql = if is_tentative { Draw::begin(connection, &lease, (text, &plan))? } else { text };
+        let sql = Draw::begin(connection, rowids, lease, (text, &plan), self.replayed)?.ok_or_else(stale)?;
         let result = self.execute(sql, kind, stmt);
-        Draw::end(self.connection);
-        if !is_tentative && let Ok(StmtResult { last_insert_rowid: Some(rowid), .. }) = result {
-            lease.note(&plan, rowid);
-        }
+        self.reserved = Draw::end(self.connection).ok_or_else(stale)?;
         result
     }
 
@@ -166,7 +164,7 @@ impl Run<'_, '_> {
                             return Err(not_utf8(&statement.columns()[column]));
                         }
                         self.answer.iter_mut().for_each(|answer| answer.add_row(&row));
-                        if self.is_replay {
+                        if self.replayed.is_some() {
                             return Ok(());
                         }
                         self.room.take(bytes).map(|()| result.rows.push(row))

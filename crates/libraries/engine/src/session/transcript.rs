@@ -8,6 +8,7 @@ use tidewell_hrana::{Col, DescribeResult, Error, NamedArg, Stmt, StmtResult, Val
 use crate::SessionState;
 use crate::budget::{Budget, Reservation};
 use crate::random::Seed;
+use crate::rowids::Reserved;
 use crate::sql::Kind;
 
 /// For statements and their arguments. An answer of any size takes only its digest.
@@ -43,6 +44,7 @@ pub(super) struct Entry {
     // What it took from outside the database.
     pub seed: Seed,
     pub time: Option<i64>,
+    pub rowids: Reserved,
     /// How many rows a query had given when something other than SQL stopped it.
     pub cut_at: Option<u64>,
     pub digest: [u8; 32],
@@ -68,6 +70,7 @@ impl Transcript {
         // The list of entries doubles as it grows.
         self.bytes +=
             2 * size_of::<Entry>() + text.len() + args.iter().map(bytes_of).chain(named).sum::<usize>();
+        self.bytes += Reserved::bytes_max(text);
         self.bytes <= BYTES_MAX && self.reservation.resize(self.bytes)
     }
 }
