@@ -114,6 +114,7 @@ pub struct Metrics {
     pub commits: Counter,
     pub large_commits: Counter,
     pub aborted_transactions: Counter,
+    pub early_requests: Counter,
     pub replays: Counter,
     pub conflicts: Counter,
     pub opened_connections: Counter,
@@ -138,6 +139,10 @@ impl Metrics {
             commits: counter("commits", "Transactions queued for the log"),
             large_commits: counter("large_commits", "Transactions that went to the store instead of the log"),
             aborted_transactions: counter("aborted_transactions", "Transactions rolled back for idling"),
+            early_requests: counter(
+                "early_requests",
+                "Requests that began on another thread, since their database kept its own busy",
+            ),
             replays: counter(
                 "replays",
                 "Transactions run again under the write lock, after others committed",

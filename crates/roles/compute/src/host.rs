@@ -101,8 +101,10 @@ impl Host {
         stream: Option<u64>,
     ) -> Result<Visit, ComputeError> {
         let (database, is_confirmed) = self.reach(target).await?;
-        // Beside a busy line, that would take the database's state from the core that is using it.
-        if !tidewell_executor::is_beside_line() {
+        // Beside a busy line, a prefetch would take the database's state from the core that is using it.
+        if tidewell_executor::is_beside_line() {
+            self.context.metrics.early_requests.inc();
+        } else {
             database.prefetch();
         }
         database.check_name(target)?;

@@ -73,3 +73,57 @@ fn records_that_follow_an_unsynced_one_leave_at_once_and_none_is_answered() {
         assert_eq!(shop.value("SELECT count(*) FROM t").await, COMMITS, "the log nodes had them all");
     });
 }
+
+#[test]
+fn a_line_with_its_own_thread_keeps_each_commit_apart_through_a_suspend_and_a_crash() {
+    play_with(&[AWAKE, "compute=--spin-us=500", "compute=--threads=4"], async |scene| {
+        // A short statement takes next to no simulated time, and would never keep a thread busy.
+        const ADD: &str = "UPDATE counter SET n = n + \
+            (WITH c (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM c LIMIT 200) SELECT min(i) FROM c) RETURNING n";
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        let database = api.create("shop").await;
+        let start = database.run("CREATE TABLE counter AS SELECT 0 AS n").await;
+        let (acknowledged, in_doubt, is_over) = (Cell::new(0), Cell::new(0), Cell::new(false));
+        let add = async |is_stepwise: bool| {
+            if !is_stepwise {
+                return database.execute(ADD, &[]).await.map(|answer| (answer.rows, answer.position));
+            }
+            let mut stream = database.stream();
+            stream.execute("BEGIN IMMEDIATE", &[]).await?;
+            Ok((stream.execute(ADD, &[]).await?.rows, stream.execute("COMMIT", &[]).await?.position))
+        };
+        let client = async |number: u64| {
+            for turn in (number * 3..).take_while(|_| !is_over.get()) {
+                match add(turn % 200 == 0).await {
+                    Ok((rows, position)) => {
+                        assert_eq!(rows[0][0], position - start);
+                        acknowledged.update(|count| count + 1);
+                    }
+                    Err(failure) => in_doubt.update(|count| count + u64::from(failure.outcome_unknown())),
+                }
+            }
+        };
+        let until_busy = async || {
+            let all = async || {
+                let count = |node| lab.metric(node, "tidewell_compute_early_requests_total");
+                join_all(lab.role("compute").into_iter().map(count)).await.into_iter().flatten().sum::<f64>()
+            };
+            let (before, commits_max) = (all().await, acknowledged.get() + 1000);
+            // On some seeds' machines and networks the line never becomes busy.
+            while all().await < before + 100.0 && acknowledged.get() < commits_max {
+                sleep_ms(5).await;
+            }
+        };
+        let faults = async {
+            until_busy().await;
+            api.suspend("shop").await;
+            until_busy().await;
+            lab.restart(lab.named(&api.compute_of("shop").await).unwrap()).await;
+            until_busy().await;
+            is_over.set(true);
+        };
+        tokio::join!(join_all((0..64).map(client)), faults);
+        let count = database.value("SELECT n FROM counter").await.as_u64().unwrap();
+        assert!((acknowledged.get()..=acknowledged.get() + in_doubt.get()).contains(&count), "{count}");
+    });
+}
