@@ -47,5 +47,6 @@ A move turns a database that works into one that needs a wake or a load. In an o
 | 9, 300 | 31, 28, 31 | 1.00, 1.00, 1.11 | 6; 0 | 267 |
 
 The first row should have ended near 1.04. The likely cause is that the databases which seem busiest go first, and at one commit a second most of that is luck. So the lower limit now holds for six rounds after a node's last move.
+With that, on the test build, the same load ended at 1.17, 1.11 and 1.15, and was level after 72, 40 and 61 s. Why it still stops short of 1.04 was not traced. The benchmark counts databases, and the balancer weighs them.
 
 Not built: capacities for nodes of different sizes, and warming the next cache before a move.

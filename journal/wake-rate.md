@@ -28,3 +28,5 @@ One page server with 576 MiB, at a mean of 300 wakes a second, has the same pres
 | --- | --- | --- | --- | --- |
 | before | 3,178, 3,807, 3,574 | 2,058, 2,556, 2,591 | 543 to 547 | 1.30 to 1.33 |
 | stretched | 2,067, 819, 1,312 | 1,723, 749, 1,326 | 540 to 543 | 1.31 to 1.40 |
+
+The full storm at 2,000 has not been run with this change. Its peak should need about 27 cores, so the gateway's limit on late pings may be the next to bind.
