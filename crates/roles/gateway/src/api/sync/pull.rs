@@ -96,12 +96,13 @@ impl Puller<'_> {
             return Err(Failure::bad_request("pages can be sent only as they are, with the encoding 0"));
         }
         let (wanted, held) = (Revision::parse(&wanted_revision)?, Revision::parse(&held_revision)?);
-        let tip = match held.filter(|_| wanted.is_none() && wait_ms > 0) {
+        let (tip, poll) = match held.filter(|_| wanted.is_none() && wait_ms > 0) {
             Some(held) => {
                 let patience = Duration::from_millis(wait_ms.into()).min(POLL_TIME_MAX);
-                self.await_tip(row, patience, |tip| Revision::of(&tip.row, tip.newest) != held).await?
+                let is_news = |tip: &Tip| Revision::of(&tip.row, tip.newest) != held;
+                self.await_tip(row, patience, is_news).await.map(|(tip, poll)| (tip, Some(poll)))?
             }
-            None => self.tip(row).await?.into(),
+            None => (self.tip(row).await?.into(), None),
         };
         let expired = || start_afresh("the position that this partial copy stands at is no longer kept");
         let to = wanted.map_or(Ok(tip.newest), |wanted| wanted.within(&tip)?.ok_or_else(expired))?;
@@ -111,6 +112,9 @@ impl Puller<'_> {
             return Ok(respond(to, BYTES, revision.header(tip.page_count.max(1)).into()));
         }
         let update = self.gateway.update(&tip.row, Wanted { from, to, only }).await?;
+        if let Some(poll) = poll {
+            poll.await_turn(update.pages().len() as u32).await;
+        }
         let header = revision.header(update.page_count());
         let length = header.len() + update.pages().iter().map(|page| 2 + message_bytes(page)).sum::<usize>();
         self.send(&tip.row, update, (header, length as u64), write_start).await

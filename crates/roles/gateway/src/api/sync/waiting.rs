@@ -12,7 +12,7 @@ use tidewell_core::DatabaseId;
 use tidewell_wire::row::Row;
 use tidewell_wire::sync::{AwaitCommit, AwaitRow, WAIT_MAX};
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::sharing::{Shared, Sharing};
 use super::{Puller, Tip};
@@ -22,6 +22,11 @@ use crate::gateway::Gateway;
 /// After it has told of a commit, a watch rests this long for each poll that it told. So a busy database's copies take
 /// a fixed share of the gateway, and get more commits in each answer as they grow in number.
 const REST_A_POLL: Duration = Duration::from_micros(500);
+/// The answers are also spread out, by this much for each page, and the watch rests until the last has begun.
+const TIME_A_PAGE: Duration = Duration::from_micros(20);
+const TIME_AN_ANSWER_MAX: Duration = Duration::from_millis(40);
+/// So much of that may go at once, after a quiet time.
+const BURST: Duration = Duration::from_millis(50);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 pub type Watches = Sharing<DatabaseId, Watch>;
@@ -32,6 +37,29 @@ pub struct Watch {
     seen: watch::Sender<Option<(u64, Result<Arc<Tip>>)>>,
     looks_begun: parking_lot::Mutex<u64>,
     look_wanted: Notify,
+    busy_until: parking_lot::Mutex<Option<Instant>>,
+}
+
+/// Keeps a poll's watch until its answer has had its turn.
+pub struct Poll(Arc<Shared<DatabaseId, Watch>>);
+
+impl Poll {
+    pub async fn await_turn(self, pages: u32) {
+        let turn = {
+            let (mut busy_until, earliest) = (self.0.busy_until.lock(), Instant::now() - BURST);
+            let turn = busy_until.map_or(earliest, |until| until.max(earliest));
+            *busy_until = Some(turn + TIME_AN_ANSWER_MAX.min(TIME_A_PAGE * pages));
+            turn
+        };
+        reach(Some(turn)).await;
+    }
+}
+
+/// A timer would round a time that has passed up to its next tick.
+async fn reach(time: Option<Instant>) {
+    if let Some(time) = time.filter(|time| *time > Instant::now()) {
+        sleep_until(time).await;
+    }
 }
 
 impl Puller<'_> {
@@ -41,7 +69,7 @@ impl Puller<'_> {
         row: Row,
         patience: Duration,
         is_news: impl Fn(&Tip) -> bool,
-    ) -> Result<Arc<Tip>> {
+    ) -> Result<(Arc<Tip>, Poll)> {
         self.require_readable(&row).await?;
         let (gateway, deadline) = (self.gateway, Instant::now() + patience);
         let (watch, is_new) = gateway.copies.watches.join(row.id, Watch::default);
@@ -56,7 +84,7 @@ impl Puller<'_> {
             self.require_readable(&tip.row).await?;
             let next = timeout_at(deadline, gateway.leaving.run_until_cancelled(looks.changed()));
             if is_news(&tip) || !matches!(next.await, Ok(Some(_))) {
-                return Ok(tip);
+                return Ok((tip, Poll(watch)));
             }
         }
     }
@@ -92,6 +120,8 @@ async fn keep(gateway: Arc<Gateway>, mut watch: Arc<Shared<DatabaseId, Watch>>, 
                 () = watch.look_wanted.notified() => {}
             }
         }
+        let busy_until = *watch.busy_until.lock();
+        reach(busy_until).await;
         let Err(wanted) = Arc::try_unwrap(watch) else { return };
         watch = wanted;
     }
