@@ -75,6 +75,7 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 
 ## Clients
 
+- [Local copies: a position in two numbers](local-copies.md)
 - [A stream lives in its baton](batons.md)
 - [The gateway forwards bytes, and translates everything else into them](gateway-forwarding.md)
 - [A transaction ends at any sign of a lost request](lost-requests.md)

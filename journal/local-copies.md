@@ -1,0 +1,74 @@
+# Local copies: a position in two numbers
+
+`syncUrl` failed with "Invalid header bit 123". Two protocols had to be served, without waking databases, and without ever mixing two histories in a client's file.
+
+`/pull-updates` is easy, since its revision is any string: id, history and position. libSQL's frame protocol is the problem. Its client keeps only a 32-bit generation and a count of the frames that it has
+been sent, moves up one generation at a time, and never starts afresh by itself.
+
+## Finding a position from a generation and a count
+
+Only the last of these was built. The others were ruled out on paper.
+
+| design | against it |
+| --- | --- |
+| number every commit's pages, from marks in the catalog | A client replays each commit, with a hot page in each. Marks must hold history, and an up-to-date poll needs a running count |
+| record each answer in the catalog | A Raft command for every pull that has changes. A catalog that forgets its last commands would give the same numbers to other positions, which mixes files silently |
+| a generation for each commit | Two requests and a checkpoint for each commit |
+| **a generation for 63 commits, and pad each answer until its count names the position** | Up to 63 frames of padding. Two requests for 63 commits. Another history is told apart only by a hash |
+
+The last stores nothing, so nothing can be forgotten. A commit counts for 7 frames, so that the usual one needs little padding. The first idea for padding was to repeat a page, but SQLite overwrites a page's
+earlier frame within a transaction. The client would then miscount, and miss its own offline writes. So padding is zeroed pages far past the end of the file.
+
+A copy whose position has expired needs no error. It is stepped through the old generations without frames and then gets every page, which is right whatever it held. So no history is held for copies at all.
+
+## A pull that never ends
+
+The client asks until it gets "nothing new", so it would chase a busy writer for ever. Its last request is byte for byte the next pull's first, which must not be answered from memory.
+Remembering "this connection was just answered" is not enough: the client's pool may finish the pull on another connection, and begin the next on the first. So from its fourth answer a pull is left one commit short,
+where it can't have stopped. Beside four writers in a loop, a write and its pull took 87 to 321 ms, and all 12 saw their own rows. docs/promises.md has what is left of the risk.
+
+## Deleted text
+
+A read-only token may not export history, and exports are wiped, so raw pages would have undone both.
+
+- The row notes the position of the first sync, and nothing earlier is served. The cost is that a first copy's generation usually starts too early, so its first pull brings every page. Its file was at first always empty,
+  until a read before `sync()` gave "no such table". Now databases of up to 64 MiB are sent twice instead. Serving only the newest pages would close the later history too, but makes catching up quadratic.
+- Free pages and the gaps in tree pages are zeroed. A record leaves out a page whose bytes don't change, so a blob that is deleted and inserted again would stay zeroed in the copy. Each update therefore reads the free list at both ends.
+- The end of a last overflow page can't be zeroed so, since its length is in another page. That stays open. The fix is for SQLite to clear it as it writes.
+
+A restore followed by another `CREATE TABLE` repeats a schema version, and an open local connection would keep the old schema. So the copy's schema version comes from the position.
+
+## Waiting polls
+
+Polls for one database share a watch on each gateway, which waits on the primary's commit point or on the catalog's row. A commit does nothing for it.
+
+`tidewell-load sync`, optimized, on 32 cores with a load average of 55 to 85 from other work:
+
+| | figure |
+| --- | --- |
+| up-to-date polls of sleeping databases, for each core-second of the cluster | 9,200 and 10,400, with no wake and no read of the store |
+| from sending a write until a waiting copy has it, p50 and p99 | 13 and 40 ms; 10 and 19 ms |
+| a first copy of 1 GB, beside an export, medians of three | 3.3 s against 3.5 s. The gateway's peak for both was 547 MB |
+| commits beside 1,000 copies, when the watch rested 0.5 ms for each poll | 0.26, 0.45 and 0.57 of the rate |
+| the same, with answers also spread at 20 µs a page | 0.84, 0.67 and 1.00. The rate without copies varied as much |
+
+The wrong guess was that a poll's cost is its request. Writers that touch all of a 1 MB table made each answer 1 MB. With the spreading, each of those 1,000 copies waits up to 8 s for its update.
+
+## Turso's suites
+
+Each ran through a proxy that only adds a token.
+
+| suite | passed | exceptions |
+| --- | --- | --- |
+| JavaScript, `promise.test.ts` at v0.7.2, with its partial-sync tests switched on | 34 of 36 | `persistence-offline` dials another host, and wasn't run. The query bootstrap gets every page, where the test allows ten |
+| Python, `test_database_sync.py` at v0.8.4 | 11 of 11 | |
+
+To find a query's pages, a compute would have to wake, or a gateway would run any token's SQL with none of a compute's defences. Every page is a right answer, though a dear one. Use a prefix for a large database.
+
+Rust's `libsql` 0.10.0 passed 200 writes and a reopening by hand. It takes three minutes of CPU to build, and the JavaScript and Python packages wrap the same crate, so CI leaves it out.
+The four other clients ran for 150 s through 20 kills, 18 pauses and 17 restores, and each of 770 local files matched an export of its position.
+
+## The list of changed databases
+
+An index by time of change would cost each wake and suspend scattered writes in the catalog, which is the limit on wakes. Instead a row gets a number when its name, position or history changes, and the call scans the team's rows,
+1,000 at a time. The time alone would miss changes after a clock went back, so the number is a counter that also keeps up with the clock.
