@@ -25,7 +25,10 @@ A copy whose position has expired needs no error. It is stepped through the old 
 
 The client asks until it gets "nothing new", so it would chase a busy writer for ever. Its last request is byte for byte the next pull's first, which must not be answered from memory.
 Remembering "this connection was just answered" is not enough: the client's pool may finish the pull on another connection, and begin the next on the first. So from its fourth answer a pull is left one commit short,
-where it can't have stopped. Beside four writers in a loop, a write and its pull took 87 to 321 ms, and all 12 saw their own rows. docs/promises.md has what is left of the risk.
+where it can't have stopped. Beside four writers in a loop, a write and its pull took 87 to 321 ms, and all 12 saw their own rows. 
+
+That first version ended a pull wherever it had passed its goal. Behind a proxy that shares connections, a second copy in mid-pull could stand at the same frame, take the ending, and miss its own write. This was found by reading, not seen.
+Now pulls that are still owed a commit are left only at odd positions, and ended only at even ones. docs/promises.md has what is left of the risk.
 
 ## Deleted text
 

@@ -262,10 +262,10 @@ async fn imports_and_branches_are_copied_and_the_rest_is_refused_with_its_reason
 async fn a_pull_ends_although_commits_come_between_all_its_requests() {
     let shop = Shop::open().await;
     let [mut copy, _] = shop.copies().await;
-    for _ in 0..3 {
+    for commits in [3, 5, 64] {
         let owed = shop.add(1, "'owed'").await;
         eventually("the pull's end", async || {
-            shop.commit(2).await;
+            shop.commit(commits).await;
             !copy.ask_for_frames(&shop.client, "shop").await.unwrap()
         })
         .await;

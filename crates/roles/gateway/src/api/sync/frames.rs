@@ -41,13 +41,28 @@ const PULL_PAUSE_MAX: Duration = Duration::from_secs(1);
 ///
 /// A client asks until nothing is new, so it would never finish with a database that commits faster than that. A pull
 /// owes only the commits from before it began, but its last request looks just like the next pull's first. So one that is
-/// chasing a writer is left a commit short: it can't have stopped there, and its next request is known to be part of it.
+/// chasing a writer is left short of the newest position: it can't have stopped there, so its next request is part of it.
+///
+/// It is first left one commit short, at an odd position, and then ended at a later, even one. A proxy may send another
+/// copy's request on this connection, but whichever pull has been led to that even position has all that it is owed.
 pub struct Pulling {
     next: (DatabaseId, Mark),
     answered: Instant,
     answers: u32,
     /// The newest position at some time during this pull, if it is sure to go on.
     goal: Option<Position>,
+}
+
+/// Where to leave a pull that is chasing a writer, if anywhere short of `newest`.
+fn short_of(newest: Position, is_one_short: bool) -> Option<Position> {
+    match is_one_short {
+        true => Some(Position(newest.previous().0 & !1)),
+        false => is_even(newest).then(|| newest.previous()),
+    }
+}
+
+fn is_even(position: Position) -> bool {
+    position.0.is_multiple_of(2)
 }
 
 pub fn no_pushes() -> Failure {
@@ -109,18 +124,22 @@ impl Puller<'_> {
                 goal: (position < tip.newest).then_some(goal.unwrap_or(tip.newest)),
             });
         };
+        let is_short = goal.is_some() && start < at && at < end;
+        // A copy that stays whole generations behind never gets the chance to be left short.
+        let is_outrun = at == start && end < tip.newest;
+        let may_end =
+            goal.is_some_and(|goal| at >= goal.max(tip.oldest)) && (is_short && is_even(at) || is_outrun);
         if at > tip.newest {
             return Err(foreign_copy());
-        } else if at >= goal.unwrap_or(tip.newest).max(tip.oldest) {
+        } else if at == tip.newest || may_end {
             return Ok(no_frames(generation, at));
         } else if at == end || end < tip.oldest {
             remember(Mark { generation: generation + 1, frames: 0 }, end);
             return Ok(no_frames(generation + 1, at));
         }
 
-        let short = tip.newest.previous();
-        let stops_short = answers >= CHASING_FROM_ANSWERS && short > at && short >= tip.oldest;
-        let to = end.min(if stops_short { short } else { tip.newest });
+        let short = short_of(tip.newest, is_short).filter(|short| *short > at && *short >= tip.oldest);
+        let to = end.min(short.filter(|_| answers >= CHASING_FROM_ANSWERS).unwrap_or(tip.newest));
         let wanted = Wanted { from: (at >= tip.oldest).then_some(at), to, only: Bytes::new() };
         let update = self.gateway.update(&tip.row, wanted).await?;
         let (pages, last, page_count) = (update.pages().len(), update.pages().max(), update.page_count());
