@@ -210,7 +210,7 @@ impl Store {
 
     /// The same store, for reads that must show what the store itself has.
     #[must_use]
-    pub(crate) fn past_tier(&self) -> Self {
+    pub fn past_tier(&self) -> Self {
         Self { tier: None, ..self.clone() }
     }
 

@@ -9,7 +9,7 @@ use tidewell_core::{
     Format, Generation, HeadRef, HotSet, ObjectRef, Position, Signposts, Term, Timestamp, checksum,
 };
 use tidewell_layer_format::{Epoch, Extent, Ledger, Manifest, ObjectId, Point, Result, Retention, Root};
-use tidewell_layer_reader::{CacheKey, Head, Key, Reader, Shelf, Snapshot, StoredChunk};
+use tidewell_layer_reader::{CacheKey, Head, Key, Reader, Shelf, Snapshot, Store, StoredChunk};
 
 use crate::expiry::Expiring;
 use crate::lesson::{Lesson, relearn};
@@ -37,8 +37,10 @@ pub(crate) struct Draft {
     images_surveyed: u64,
     pub hot_set: Option<HotSet>,
     pub term: Option<Term>,
-    /// Volumes, a hot set, and chunks too large for the head, each an object of its own, not yet uploaded.
+    /// Volumes and a hot set, each an object of its own, not yet uploaded.
     apart: Vec<(ObjectId, Bytes)>,
+    /// The same for chunks too large for the head. They pass the tier by, since this server has their records in memory.
+    large_chunks: Vec<(ObjectId, Bytes)>,
     inline_chunks: Vec<(Extent, Bytes)>,
 }
 
@@ -58,6 +60,7 @@ impl Draft {
             hot_set: None,
             term: Some(Term(0)),
             apart: Vec::new(),
+            large_chunks: Vec::new(),
             inline_chunks: Vec::new(),
             shelf,
         }
@@ -136,7 +139,7 @@ impl Draft {
             return self.push_inline(end, chunk.into());
         }
         let (extent, sealed) = Extent::seal(chunk, ObjectId::new(self.id.generation), 0);
-        self.apart.push((extent.object, sealed));
+        self.large_chunks.push((extent.object, sealed));
         self.push_stored(end, extent);
     }
 
@@ -175,15 +178,13 @@ impl Draft {
     /// Uploads the large chunks so far. [`Self::finish`] does that too; this lets it overlap other work.
     pub async fn upload_chunks(&mut self) -> Result<()> {
         let (store, database) = (self.shelf.store.background(), self.shelf.database);
-        let put = |(id, bytes): (ObjectId, Bytes)| {
-            let store = &store;
-            async move { store.put(&id.key(database), bytes).await }
+        let chunks = self.large_chunks.drain(..).map(|object| (store.past_tier(), object));
+        let objects =
+            Vec::from_iter(chunks.chain(self.apart.drain(..).map(|object| (store.clone(), object))));
+        let put = |(store, (id, bytes)): (Store, (ObjectId, Bytes))| async move {
+            store.put(&id.key(database), bytes).await
         };
-        stream::iter(std::mem::take(&mut self.apart))
-            .map(put)
-            .buffer_unordered(PUTS_IN_FLIGHT)
-            .try_collect()
-            .await
+        stream::iter(objects).map(put).buffer_unordered(PUTS_IN_FLIGHT).try_collect().await
     }
 
     pub async fn finish(mut self, retention: &Retention) -> Result<Head> {

@@ -52,6 +52,7 @@ impl Import {
             blocks_max: BLOCKS_AT_REST,
             roots: Some(roots),
             is_makeshift: false,
+            interiors: Arc::default(),
         };
         let reader = Reader { snapshot: Arc::new(checkpoint.run().await?), ..base };
         Ok(Self(Trees { reader, source: Source::Import(spool) }))

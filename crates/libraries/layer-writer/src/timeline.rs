@@ -30,6 +30,7 @@ use tidewell_layer_reader::{CacheKey, Head, Shelf, Snapshot, Span, Store, View, 
 
 use self::strays::Strays;
 pub use self::uploads::{CHUNKS_MAX, Depth, Upload};
+use crate::checkpoint::Images;
 
 /// A span of records is closed at this size before it is packed, which bounds a checkpoint and a read of history.
 const SPAN_BYTES_MAX: usize = 128 << 20;
@@ -78,6 +79,8 @@ struct State {
     open: Arc<Records>,
     /// The checkpoint of the first closed span.
     ready: Option<Arc<Snapshot>>,
+    /// What the last checkpoint left for the next, as of this position.
+    interiors: Option<(Position, Images)>,
     unuploaded: VecDeque<Unuploaded>,
     unuploaded_bytes: usize,
     unuploaded_memory_bytes: usize,

@@ -8,6 +8,7 @@
 //! merges and empties nothing. The block stays in its stack, so putting it back still mends the database.
 
 mod changes;
+mod interiors;
 mod order;
 mod placement;
 mod rewrite;
@@ -23,6 +24,7 @@ use tidewell_layer_format::{
 use tidewell_layer_reader::{CacheKey, Reader, Snapshot, blocking, fetch_many};
 
 pub(crate) use self::changes::{Changes, pack};
+pub(crate) use self::interiors::{Images, Interiors};
 use crate::layout::Layout;
 use crate::wake_set;
 
@@ -39,6 +41,7 @@ pub(crate) struct Checkpoint {
     /// Every root, if the changes are a whole database and the caller knows them.
     pub roots: Option<Vec<PageNo>>,
     pub is_makeshift: bool,
+    pub interiors: Arc<Interiors>,
 }
 
 /// Where everything in a snapshot is.
@@ -117,7 +120,14 @@ impl Checkpoint {
     /// A page's image after the changes.
     async fn image(&self, page: PageNo) -> Result<Entry> {
         match self.changes.entry(page)? {
-            Some(entry) => entry.over(page, self.base.size(), |source| self.base.image(source)).await,
+            Some(entry) => entry.over(page, self.base.size(), |source| self.old_image(source)).await,
+            None => self.old_image(page).await,
+        }
+    }
+
+    async fn old_image(&self, page: PageNo) -> Result<Entry> {
+        match self.interiors.before.get(&page) {
+            Some(image) => Ok(image.clone()),
             None => self.base.image(page).await,
         }
     }

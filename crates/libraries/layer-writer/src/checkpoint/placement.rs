@@ -83,12 +83,24 @@ impl Checkpoint {
         }
 
         blocking(move || {
+            self.keep_unread_interiors(&known.links);
             let is_rewritten = &|page| self.changes.is_rewritten(page);
             let changed =
                 Changed { page_count: self.page_count, pages: &pages, is_rewritten, links: &known.links };
             Ok((trees::place(&self.base.snapshot, directory, &changed), known))
         })
         .await
+    }
+
+    /// Those that have come as images, and then those that haven't changed.
+    fn keep_unread_interiors(&self, links: &Links) {
+        let Changes::Memory(changes) = &self.changes else { return };
+        let changed = links.interiors.keys().filter_map(|page| changes.entries.get_key_value(page));
+        let stands = |page: &PageNo| page.0 <= self.page_count && !changes.entries.contains_key(page);
+        let unchanged = self.interiors.before.iter().filter(|(page, _)| stands(page));
+        for (&page, image) in changed.filter(|(_, entry)| entry.kind == Kind::Image).chain(unchanged) {
+            self.interiors.keep(page, image);
+        }
     }
 
     /// Reads the owners of the chains that may have to move, and then those chains.
@@ -232,6 +244,9 @@ impl Checkpoint {
         let mut images = reads.buffer_unordered(READS_IN_FLIGHT).boxed();
         while let Some((page, image)) = images.try_next().await? {
             known.links.note(&shape, page, &image.page(self.base.size()).map_err(Error::in_page(page))?);
+            if known.links.interiors.contains_key(&page) {
+                self.interiors.keep(page, &image);
+            }
             tokio::task::consume_budget().await;
         }
         known.links.tidy(self.page_count);

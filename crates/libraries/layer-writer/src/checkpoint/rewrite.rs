@@ -10,7 +10,7 @@ use tidewell_layer_format::{
     Block, Crown, Directory, Entry, Error, Extent, GroupKey, Layer, Result, SLOT_BYTES, Sheet, flatten,
     prefix,
 };
-use tidewell_layer_reader::{CacheKey, Reader, blocking, fetch_many, joined};
+use tidewell_layer_reader::{CacheKey, blocking, fetch_many, joined};
 
 use super::{Changes, Checkpoint, Contents};
 use crate::layout::{Heirs, Traffic};
@@ -23,6 +23,9 @@ const BATCHES_IN_FLIGHT: usize = 6;
 /// and waits for a share of the memory.
 const SMALL_BYTES: u64 = 2 << 20;
 const MEMORY_BYTES_MAX: u64 = 160 << 20;
+/// Of the pages that a checkpoint adds to the file, the cache takes only this many bytes at the end. Their compute has them
+/// all, and they would push out the groups that it misses.
+const CACHED_END_BYTES: usize = 4 << 20;
 
 /// One group's new block.
 struct Job {
@@ -72,10 +75,14 @@ impl Job {
     }
 
     /// A group that was cached stays whole in the cache, so that its next read waits for nothing.
-    fn replace_in_cache(&self, base: &Reader, extent: Extent, sealed: Bytes) {
+    fn replace_in_cache(&self, checkpoint: &Checkpoint, extent: Extent, sealed: Bytes) {
+        let base = &checkpoint.base;
+        let end = checkpoint.page_count.saturating_sub((CACHED_END_BYTES / base.size().bytes()) as u32);
+        let is_wanted = |page: &PageNo| page.0 <= base.snapshot.outline.page_count || page.0 > end;
         let (cache, key) = (base.store.cache(), |layer: &Layer| layer.extent.cache_key(base.database));
         let bottom = self.kept.first().or(self.merged.first()).map(key);
-        if bottom.is_none_or(|bottom| cache.has::<Block>(bottom)) {
+        let has_wanted = || self.traffic.changed.iter().chain(&self.traffic.arrived).any(is_wanted);
+        if bottom.map_or_else(has_wanted, |bottom| cache.has::<Block>(bottom)) {
             let block = Block::decode(Extent::inside(&sealed)).expect("it was just encoded");
             cache.insert(extent.cache_key(base.database), Arc::new(block));
         }
@@ -246,7 +253,7 @@ pub(super) async fn rewrite(
             let packer = if small || job.kept.is_empty() { &mut images } else { &mut deltas };
             let (extent, block) = packer.append(block).await?;
             if !bulk {
-                job.replace_in_cache(&checkpoint.base, extent, block);
+                job.replace_in_cache(checkpoint, extent, block);
             }
             let members = u16::try_from(job.members).expect("a full group takes no more pages");
             contents.groups.insert(job.group, [job.kept, vec![Layer { extent, members }]].concat());

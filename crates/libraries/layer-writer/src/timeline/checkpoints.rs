@@ -9,8 +9,11 @@ use tidewell_layer_reader::{Reader, Snapshot, Span, Store, blocking};
 use super::strays::Strays;
 use super::uploads::CHUNK_BYTES_MAX;
 use super::{Depth, Timeline, Upload};
-use crate::checkpoint::{Changes, Checkpoint, pack};
+use crate::checkpoint::{Changes, Checkpoint, Interiors, pack};
 use crate::merge::{BLOCKS_ACTIVE, BLOCKS_AT_REST};
+
+/// A checkpoint leaves the next one interior pages of up to this part of its records' size.
+const RECORD_BYTES_AN_INTERIOR_BYTE: usize = 4;
 
 fn own_shape(base: &Reader) -> Option<TreeShape> {
     base.snapshot.outline.shape.filter(|shape| shape.overflow.is_some())
@@ -99,6 +102,7 @@ impl Timeline {
         };
         let blocks_max = if upload.depth == Depth::Settle { BLOCKS_AT_REST } else { BLOCKS_ACTIVE };
         let (page_count, generation) = (span.end().page_count, upload.generation);
+        let interiors = Arc::new(self.interiors_for(span, upload.depth));
         let checkpoint = Checkpoint {
             base,
             changes,
@@ -108,10 +112,21 @@ impl Timeline {
             blocks_max,
             roots: None,
             is_makeshift: false,
+            interiors: interiors.clone(),
         };
-        match span {
-            Span::Restore(..) => checkpoint.run().await.map(Arc::new),
-            _ => self.run_despite_damage(checkpoint).await.map(Arc::new),
-        }
+        let snapshot = match span {
+            Span::Restore(..) => checkpoint.run().await?,
+            _ => self.run_despite_damage(checkpoint).await?,
+        };
+        self.state.lock().interiors = Some((span.end().position, interiors.take_kept()));
+        Ok(snapshot.into())
+    }
+
+    fn interiors_for(&self, span: &Span, depth: Depth) -> Interiors {
+        let left = self.state.lock().interiors.take();
+        let Span::Records(records) = span else { return Interiors::default() };
+        let (_, before) = left.filter(|(at, _)| *at == records.after.position).unwrap_or_default();
+        let bytes = if depth == Depth::Settle { 0 } else { records.memory_bytes() + records.saved_bytes() };
+        Interiors::new(before, bytes / RECORD_BYTES_AN_INTERIOR_BYTE)
     }
 }

@@ -1,0 +1,38 @@
+//! What the checkpoints of a database that is being written take from the store and from the cache.
+
+mod shop;
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use shop::*;
+use tidewell_layer_writer::Depth;
+
+#[tokio::test(start_paused = true)]
+async fn only_the_first_checkpoint_reads_a_random_index_to_place_its_pages() {
+    let mut shop = Shop::new(4096, Some(SHAPE), true);
+    shop.write(150_000, 0);
+    shop.import().await;
+    let mut read_bytes = Vec::new();
+    for _ in 0..2 {
+        shop.write(150, 0);
+        shop.store.cache().evict(ID);
+        let before = shop.store.counters().bytes_read.load(Relaxed);
+        shop.commit(Depth::Checkpoint).await;
+        read_bytes.push(shop.store.counters().bytes_read.load(Relaxed) - before);
+    }
+    assert!(read_bytes[1] < read_bytes[0] / 2, "{read_bytes:?}");
+    for _ in 0..50 {
+        shop.cold_read(&[2, 3]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_cache_takes_only_the_last_of_many_appended_pages() {
+    let mut shop = Shop::new(4096, Some(SHAPE), true);
+    shop.import().await;
+    let rows = "WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 20000) SELECT i, '', randomblob(1000) FROM n";
+    shop.sql.execute(&format!("INSERT INTO orders {rows}"), []).unwrap();
+    shop.commit(Depth::Checkpoint).await;
+    let cached_bytes = shop.store.cache().bytes();
+    assert!((4 << 20..10 << 20).contains(&cached_bytes), "{cached_bytes}");
+}
