@@ -216,6 +216,8 @@ pub struct ReadStamp(pub DiskId);
 pub struct RecordStamp {
     pub disk: DiskId,
     pub stamp: Timestamp,
+    /// It was made at the tick at which every busy log node makes one, so it may wait a moment for theirs.
+    pub is_on_tick: bool,
 }
 
 crate::calls! {

@@ -5,6 +5,7 @@
 //! in a [`Crowd`]. Every lane has a share of each entry, so a flood in one slows the others and never stops them.
 
 use std::collections::VecDeque;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -28,6 +29,7 @@ const BATCH_OPS_MAX: usize = 512;
 const LANE_OPS_MAX: usize = 16_384;
 /// Just under the time after which a sender gives up on one copy of a command and sends another.
 const WAIT_MAX: Duration = Duration::from_secs(4);
+const COMPANY_WAIT: Duration = Duration::from_millis(4);
 const LEISURE_OPS_MAX: usize = 32;
 /// Its sender then tries again, by when the op may have become urgent.
 const LEISURE_WAIT_MAX: Duration = Duration::from_secs(2);
@@ -180,11 +182,26 @@ impl Proposer {
 
     /// Queues the op at once, so that ops of one lane apply in the order of these calls.
     pub fn propose(self: &Arc<Self>, op: Op) -> impl Future<Output = Answer<Applied>> + use<> {
+        let answer = self.queue(op);
+        self.queued.notify_one();
+        answer
+    }
+
+    /// For an op that others are about to follow. It joins any entry that starts within a moment, and only then starts one.
+    pub async fn propose_with_others(self: &Arc<Self>, op: Op) -> Answer<Applied> {
+        let mut answer = pin!(self.queue(op));
+        if let Ok(answer) = timeout(COMPANY_WAIT, &mut answer).await {
+            return answer;
+        }
+        self.queued.notify_one();
+        answer.await
+    }
+
+    fn queue(self: &Arc<Self>, op: Op) -> impl Future<Output = Answer<Applied>> + use<> {
         let (proposer, queued, (reply, answer)) = (self.clone(), Instant::now(), oneshot::channel());
         let lane = lane(&op);
         let in_crowd = (lane == Lane::Wakes).then(|| self.crowd.lock().join(queued));
         self.lanes.lock().push(queued, lane, op, reply);
-        self.queued.notify_one();
         if self.lanes.lock().len() >= PILE_OPS {
             self.piled_up.notify_one();
         }

@@ -126,8 +126,10 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
         .call(|leader, request| async move { leader.await_row(request).await })
         .call(|leader, ReadVersion| async move { leader.confirmed_version().await })
         .call(|leader, Finalize| async move { leader.finalize().await })
-        .call(|leader, RecordStamp { disk, stamp }| async move {
-            leader.member.proposer.propose(Op::Stamp { disk, stamp }).await.map(drop)
+        .call(|leader, RecordStamp { disk, stamp, is_on_tick }| async move {
+            let (proposer, op) = (&leader.member.proposer, Op::Stamp { disk, stamp });
+            if is_on_tick { proposer.propose_with_others(op).await } else { proposer.propose(op).await }
+                .map(drop)
         })
         .call(|leader, RecordEnds(ends)| async move {
             leader.member.proposer.propose(Op::BlindEnds(ends)).await.map(drop)

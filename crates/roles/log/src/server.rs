@@ -72,6 +72,7 @@ pub struct Server {
     quick_batch: Notify,
     batches_synced: watch::Sender<u64>,
     alarm_moved: Notify,
+    stamps_hurried: Notify,
     reads_running: Semaphore,
     reads_waiting: Arc<Semaphore>,
     /// Held while the catalog is being asked, so that a slow one gets no second question.
@@ -110,6 +111,7 @@ impl Server {
             quick_batch: Notify::new(),
             batches_synced: watch::Sender::new(0),
             alarm_moved: Notify::new(),
+            stamps_hurried: Notify::new(),
             reads_running: Semaphore::new(READS_RUNNING_MAX),
             reads_waiting: Arc::new(Semaphore::new(READS_WAITING_MAX)),
             polling: Arc::new(Semaphore::new(1)),
@@ -156,7 +158,11 @@ impl Server {
 
     fn step<T>(&self, change: impl FnOnce(&mut LogNode<Link>, Duration) -> T) -> (T, Vec<Output<Link>>) {
         let mut shared = self.shared.lock();
-        let result = change(&mut shared.state, self.started.elapsed());
+        let now = self.started.elapsed();
+        let result = change(&mut shared.state, now);
+        if shared.state.stamps.is_hurried(now) {
+            self.stamps_hurried.notify_one();
+        }
         let deadline = shared.state.deadline();
         if deadline < shared.alarm {
             shared.alarm = deadline;
@@ -172,6 +178,16 @@ impl Server {
             self.slow_batch.notify_one();
         } else if shared.state.has_batch() {
             self.quick_batch.notify_one();
+        }
+    }
+
+    pub fn are_stamps_hurried(&self) -> bool {
+        self.shared.lock().state.stamps.is_hurried(self.started.elapsed())
+    }
+
+    pub async fn until_stamps_are_hurried(&self) {
+        while !self.are_stamps_hurried() {
+            self.stamps_hurried.notified().await;
         }
     }
 

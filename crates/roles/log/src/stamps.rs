@@ -12,7 +12,7 @@ use tidewell_node::metrics::Counter;
 use tidewell_wire::fleet::Role;
 use tidewell_wire::log::{ReadStamp, RecordStamp};
 use tokio::task::spawn_blocking;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::server::Server;
 
@@ -43,7 +43,7 @@ impl Stamper {
     /// Has the disk judged, and then stamps it after writes, for ever.
     pub async fn run(self, server: Arc<Server>) {
         let (node, mut syncs) = (&server.node, server.watch_syncs());
-        let mut fleets = node.watch_fleet();
+        let (mut fleets, mut is_on_tick) = (node.watch_fleet(), false);
         loop {
             let era = fleets.borrow().version.era;
             syncs.mark_unchanged();
@@ -53,6 +53,7 @@ impl Stamper {
                 node.vouch_for_disk();
             }
             let Some(task) = task else {
+                is_on_tick = false;
                 tokio::select! {
                     _ = syncs.changed() => {}
                     // The backup that a catalog is rebuilt from may lack the last stamp.
@@ -60,16 +61,16 @@ impl Stamper {
                 }
                 continue;
             };
-            if let Err(error) = self.carry_out(&server, task).await {
+            if let Err(error) = self.carry_out(&server, task, is_on_tick).await {
                 tracing::warn!(%error, ?task, "can't check or stamp the disk yet");
                 sleep(RETRY_PAUSE).await;
             } else if matches!(task, StampTask::Tell(..)) {
-                rest(&server).await;
+                is_on_tick = rest(&server).await;
             }
         }
     }
 
-    async fn carry_out(&self, server: &Arc<Server>, task: StampTask) -> anyhow::Result<()> {
+    async fn carry_out(&self, server: &Arc<Server>, task: StampTask, is_on_tick: bool) -> anyhow::Result<()> {
         let node = server.node.clone();
         match task {
             StampTask::Ask(disk) => {
@@ -87,7 +88,7 @@ impl Stamper {
                 spawn_blocking(move || server.stamp_file.raise(stamp)).await??;
             }
             StampTask::Tell(disk, stamp) => {
-                node.catalog.call(&RecordStamp { disk, stamp }).await?;
+                node.catalog.call(&RecordStamp { disk, stamp, is_on_tick }).await?;
                 self.recorded.inc();
             }
         }
@@ -97,14 +98,18 @@ impl Stamper {
 }
 
 /// Spares the disk and the catalog after a stamp. A first write after that is stamped at once.
-async fn rest(server: &Arc<Server>) {
+///
+/// Unless it is hurried, it lasts until the next *tick*, which is a multiple of the gap on the cluster's clock. Busy nodes'
+/// stamps then share one entry of the catalog's log. Gives whether it did.
+async fn rest(server: &Arc<Server>) -> bool {
     let fleet = server.node.fleet();
     let log_nodes = fleet.nodes.values().filter(|node| node.info.role == Role::Log && node.alive).count();
     let gap = (GAP_FOR_EACH_NODE * log_nodes as u32).clamp(GAP_MIN, GAP_MAX);
-    for _ in 0..HURRY_FACTOR {
-        sleep(gap / HURRY_FACTOR).await;
-        if server.apply(|state, now| state.stamps.is_hurried(now)) {
-            break;
-        }
-    }
+    let until_tick = gap - Duration::from_millis(Timestamp::now().0 % gap.as_millis() as u64);
+    let hurried = async {
+        let shortest = sleep(gap / HURRY_FACTOR);
+        server.until_stamps_are_hurried().await;
+        shortest.await;
+    };
+    timeout(until_tick, hurried).await.is_err() && !server.are_stamps_hurried()
 }
