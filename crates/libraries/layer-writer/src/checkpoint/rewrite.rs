@@ -19,6 +19,8 @@ use crate::pack::Packer;
 
 const BATCH_BYTES: u64 = 8 << 20;
 const BATCHES_IN_FLIGHT: usize = 6;
+/// Of one batch, while it reads the pages that move.
+const GROUPS_IN_FLIGHT: usize = 16;
 /// A checkpoint smaller than this makes one object. A larger one keeps deltas, which die young, apart from images,
 /// and waits for a share of the memory.
 const SMALL_BYTES: u64 = 2 << 20;
@@ -142,9 +144,12 @@ async fn build_batch(checkpoint: Arc<Checkpoint>, jobs: Vec<Job>) -> Result<Vec<
             None => missing.push(*extent),
         }
     }
-    let strangers = jobs.iter().flat_map(|job| &job.traffic.strangers).copied().collect();
+    // One group's strangers mostly come from one other, so reading them in a row would wait for each group in turn.
+    let lists = jobs.iter().map(|job| job.traffic.strangers.clone()).filter(|pages| !pages.is_empty());
+    let reads = stream::iter(Vec::from_iter(lists)).map(|pages| checkpoint.images(pages));
+    let strangers = reads.buffer_unordered(GROUPS_IN_FLIGHT).try_concat();
     let fetch = fetch_many(store, missing, |extent| extent.key(database), Block::decode);
-    let (fetched, strangers) = tokio::try_join!(fetch, checkpoint.images(strangers))?;
+    let (fetched, strangers) = tokio::try_join!(fetch, strangers)?;
     blocks.extend(fetched);
     let inputs = Inputs { blocks, strangers };
     blocking(move || {
