@@ -56,19 +56,28 @@ impl Outbox {
         self.ready.is_empty() && self.slow.is_empty()
     }
 
-    /// Replaces `batch` with every ready frame and one piece of the oldest slow message.
+    /// Replaces `batch` with every ready frame and one piece of the oldest slow message, or two if a short one ends it.
     pub fn take(&mut self, batch: &mut Vec<u8>) {
         batch.clear();
         batch.shrink_to(4 * PIECE_BYTES);
         std::mem::swap(batch, &mut self.ready);
-        let Some(slow) = self.slow.front_mut() else { return };
+        if self.take_piece(batch).is_some_and(|left| (1..=PIECE_BYTES / 2).contains(&left)) {
+            self.take_piece(batch);
+        }
+    }
+
+    /// Gives how much is left of its message.
+    fn take_piece(&mut self, batch: &mut Vec<u8>) -> Option<usize> {
+        let slow = self.slow.front_mut()?;
         let length = slow.rest.len().min(PIECE_BYTES);
         let piece = if length == slow.rest.len() { Piece::Last } else { Piece::More };
         frame::encode(batch, slow.header, piece, &slow.rest[..length]);
         slow.rest.advance(length);
         self.slow_bytes -= length;
+        let left = slow.rest.len();
         if piece == Piece::Last {
             self.slow.pop_front();
         }
+        Some(left)
     }
 }

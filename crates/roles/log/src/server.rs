@@ -27,11 +27,13 @@ const READS_WAITING_MAX: usize = 4096;
 /// A small batch for a quick disk is written by the thread that received it. That spares a wake-up as long as the
 /// sync itself, and holds up confirmations and reads by no more than this.
 const INLINE_TIME_MAX: Duration = Duration::from_micros(700);
-const INLINE_BYTES_MAX: u64 = 64 << 10;
+const INLINE_BYTES_MAX: u64 = 256 << 10;
 /// A sync costs as much CPU as tens of appends, here and at each compute that it answers. So while this many writers
 /// commit in `CROWD_GAP`, syncs start that far apart. A few writers, however fast, never wait for that.
 const CROWD_WRITERS: f64 = 20.0;
 const CROWD_GAP: Duration = Duration::from_millis(1);
+/// A larger batch doesn't wait for the gap.
+const CROWD_BYTES_MAX: u64 = 64 << 10;
 
 struct Shared {
     state: LogNode<Link>,
@@ -228,7 +230,7 @@ impl Server {
         loop {
             let mut shared = self.shared.lock();
             self.slow_batch.wait_while(&mut shared, |shared| !shared.has_slow_batch());
-            let turn = (shared.is_crowded() && shared.state.unsynced_bytes() <= INLINE_BYTES_MAX)
+            let turn = (shared.is_crowded() && shared.state.unsynced_bytes() <= CROWD_BYTES_MAX)
                 .then(|| shared.taken_at + CROWD_GAP);
             drop(shared);
             turn.inspect(|turn| std::thread::sleep(turn.saturating_sub(self.started.elapsed())));

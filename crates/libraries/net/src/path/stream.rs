@@ -10,17 +10,20 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::ops::Range;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::Buf;
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 use crate::handshake::{Reader, Writer};
 
@@ -28,8 +31,12 @@ const OFFSET_BYTES: usize = 8;
 const HEADER_BYTES: usize = 12;
 const PROBE: u32 = 1 << 31;
 const CHUNK_BYTES_MAX: usize = 1 << 20;
-/// A reader that has nothing to say acknowledges this often, which bounds what its peer keeps.
+/// A reader that has nothing to say acknowledges this often, so that its peer sees a slow link move.
 const ACK_EVERY_BYTES: u64 = 64 << 10;
+/// Bytes that come within this time are likely to be one message, whose answer will acknowledge them.
+const BURST_TIME: Duration = Duration::from_millis(2);
+/// A longer burst is acknowledged anyway, which bounds what the peer keeps.
+const BURST_BYTES_MAX: u64 = 512 << 10;
 /// A burst's buffer is given back once it is this much larger than what is kept.
 const SPARE_BYTES_MAX: usize = 1 << 20;
 
@@ -40,6 +47,8 @@ pub struct Stream {
     reading: AtomicWaker,
     writing: AtomicWaker,
     received: AtomicU64,
+    /// The last `received` that was written to the peer.
+    told: AtomicU64,
     acked: AtomicU64,
     /// Where the last chunk that needs an acknowledgement ends.
     sent: AtomicU64,
@@ -60,6 +69,8 @@ struct Input {
     to_skip: u64,
     header: Partial<HEADER_BYTES>,
     chunk_left: usize,
+    /// When the bytes that the peer hasn't been told of reached half of `ACK_EVERY_BYTES`.
+    untold_since: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -174,7 +185,7 @@ impl Stream {
             (at, length, input.chunk_left) = (at + taken, length + taken, input.chunk_left - taken);
         }
         self.received.store(received, SeqCst);
-        if is_probed || received / ACK_EVERY_BYTES > before / ACK_EVERY_BYTES {
+        if is_probed || input.is_ack_due(self.told.load(SeqCst), before..received) {
             self.owes_ack.store(true, SeqCst);
             self.writing.wake();
         }
@@ -193,7 +204,9 @@ impl Stream {
         self.owes_ack.store(false, SeqCst);
         let probes = self.owes_probe.swap(false, SeqCst);
         output.kept.extend(&(bytes.len() as u32 | if probes { PROBE } else { 0 }).to_le_bytes());
-        output.kept.extend(&self.received.load(SeqCst).to_le_bytes());
+        let received = self.received.load(SeqCst);
+        self.told.store(received, Relaxed);
+        output.kept.extend(&received.to_le_bytes());
         output.kept.extend(bytes);
         if probes || !bytes.is_empty() {
             self.sent.store(output.kept_from + output.kept.len() as u64, SeqCst);
@@ -201,6 +214,19 @@ impl Stream {
                 self.wrote.notify_one();
             }
         }
+    }
+}
+
+impl Input {
+    /// Takes the stretch of the stream that has just been read. Small messages never make it read the clock.
+    fn is_ack_due(&mut self, told: u64, read: Range<u64>) -> bool {
+        let untold = read.end.saturating_sub(told);
+        if read.start.saturating_sub(told) < ACK_EVERY_BYTES / 2 {
+            self.untold_since = (untold >= ACK_EVERY_BYTES / 2).then(Instant::now);
+        }
+        untold >= BURST_BYTES_MAX
+            || untold >= ACK_EVERY_BYTES
+                && self.untold_since.is_some_and(|since| since.elapsed() > BURST_TIME)
     }
 }
 
@@ -364,18 +390,39 @@ mod tests {
         }
     }
 
-    #[tokio::test]
+    #[tokio::test(start_paused = true)]
     async fn a_peer_that_only_listens_still_frees_what_is_kept() {
         let [(near, _, mut writer), (_, mut reader, mut acks)] =
             connection(4096).map(Option::unwrap).map(|(reader, writer)| Stream::open(reader, writer));
         let mut hears = Half(near.clone());
-        for _ in 0..2000 {
+        // A slow link, and then a burst.
+        for (pause_ms, kept_max) in
+            [(1, ACK_EVERY_BYTES), (0, BURST_BYTES_MAX)].map(|pace| [pace; 2000]).concat()
+        {
+            tokio::time::advance(Duration::from_millis(pause_ms)).await;
             writer.write_all(&[7; 1000]).await.unwrap();
             writer.flush().await.unwrap();
             reader.read_exact(&mut [0; 1000]).await.unwrap();
             acks.flush().await.unwrap();
             assert!(hears.read_u8().now_or_never().is_none());
-            assert!(near.output.lock().kept.len() < 2 * ACK_EVERY_BYTES as usize);
+            assert!(near.output.lock().kept.len() < (kept_max + ACK_EVERY_BYTES) as usize);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_large_message_that_comes_at_once_is_acknowledged_only_by_its_answer() {
+        let [(near, mut hears, mut writer), (far, mut reader, mut answers)] =
+            connection(1 << 20).map(Option::unwrap).map(|(reader, writer)| Stream::open(reader, writer));
+        for _ in 0..20 {
+            writer.write_all(&vec![7; 100_000]).await.unwrap();
+            writer.flush().await.unwrap();
+            reader.read_exact(&mut vec![0; 100_000]).await.unwrap();
+            assert!(!far.owes_ack.load(SeqCst));
+            answers.write_u8(1).await.unwrap();
+            answers.flush().await.unwrap();
+            hears.read_u8().await.unwrap();
+            assert!(!near.is_owed_an_ack());
+            tokio::time::advance(Duration::from_millis(50)).await;
         }
     }
 }
