@@ -62,18 +62,23 @@ fn own_list(index: usize) -> *const List {
 /// Starts to bring a value, with the counts of any `Arc` around it, into the cache. Code that then reads its fields one by
 /// one waits for memory once, and not for each.
 #[inline]
-pub fn prefetch<T>(value: &T) {
+pub fn prefetch<T: ?Sized>(value: &T) {
     const LINE_BYTES: usize = 64;
-    let start = ptr::from_ref(value).cast::<i8>();
+    let start = ptr::from_ref(value).cast::<u8>();
     let mut line = start.wrapping_sub(2 * size_of::<usize>()).map_addr(|it| it - it % LINE_BYTES);
-    while line < start.wrapping_add(size_of::<T>()) {
-        #[cfg(target_arch = "x86_64")]
-        // SAFETY: it is only a hint, and takes any address.
-        unsafe {
-            std::arch::x86_64::_mm_prefetch(line, std::arch::x86_64::_MM_HINT_T0)
-        };
+    while line < start.wrapping_add(size_of_val(value)) {
+        prefetch_line(line);
         line = line.wrapping_add(LINE_BYTES);
     }
+}
+
+#[inline(always)]
+fn prefetch_line(_address: *const u8) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: it is only a hint, and takes any address.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch(_address.cast(), std::arch::x86_64::_MM_HINT_T0)
+    };
 }
 
 /// Stands before another allocator. It must be the global one, since a thread has only one set of lists.
@@ -107,6 +112,8 @@ unsafe impl<A: GlobalAlloc> GlobalAlloc for Reusing<A> {
                 return self.0.alloc(layout);
             }
             list.first.set(block.cast::<*mut u8>().read());
+            // A list goes cold while its thread sleeps.
+            prefetch_line(list.first.get());
             list.room_bytes.set(list.room_bytes.get() + layout.size());
             block
         }

@@ -6,9 +6,12 @@
 use std::cell::RefCell;
 
 use bytes::{Bytes, BytesMut};
+use tidewell_allocator::prefetch;
 
 /// For each thread. It is about one large commit's worth.
 const BYTES_MAX: usize = 2 << 20;
+/// Of the next buffer. The processor fetches the rest by itself.
+const PREFETCHED_BYTES: usize = 512;
 
 thread_local! {
     static SPARE: RefCell<Vec<BytesMut>> = const { RefCell::new(Vec::new()) };
@@ -31,7 +34,12 @@ pub fn recycle_page(image: Bytes) {
 
 #[inline(never)]
 pub(super) fn copy_page(image: &[u8]) -> Bytes {
-    match SPARE.with_borrow_mut(|spare| spare.pop_if(|last| last.len() == image.len())) {
+    let take = |spare: &mut Vec<BytesMut>| {
+        let buffer = spare.pop_if(|last| last.len() == image.len())?;
+        spare.last().inspect(|next| prefetch(&next[..PREFETCHED_BYTES.min(next.len())]));
+        Some(buffer)
+    };
+    match SPARE.with_borrow_mut(take) {
         Some(mut buffer) => {
             buffer.copy_from_slice(image);
             // Split off, it keeps its count of references from one use to the next, and needs no allocation at all.

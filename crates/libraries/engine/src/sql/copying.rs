@@ -32,8 +32,20 @@ fn table(tokens: &mut Tokens<'_>) -> Option<String> {
     TableName::parse(tokens).map(|table| table.name.to_ascii_lowercase())
 }
 
+/// Far quicker than reading the words before `VALUES`, if the statement is short.
+fn surely_lacks_select(statement: &[u8]) -> bool {
+    const SHORT_BYTES_MAX: usize = 512;
+    let is_select = |l: usize| {
+        statement.get(l.wrapping_sub(2)..l + 4).is_some_and(|it| it.eq_ignore_ascii_case(b"select"))
+    };
+    statement.len() <= SHORT_BYTES_MAX && !memchr::memchr2_iter(b'l', b'L', statement).any(is_select)
+}
+
 impl Copying {
     pub fn parse(statement: &str) -> Option<Self> {
+        if surely_lacks_select(statement.as_bytes()) {
+            return None;
+        }
         let mut rest = tokens(statement);
         let verb = rest.find(|token| !token.is(";"))?;
         let resolves_conflicts = verb.is("REPLACE") || rest.accept("OR");

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
+use tidewell_allocator::prefetch;
 use tidewell_core::{PageNo, Position};
 use tidewell_engine::recycle_page;
 
@@ -15,6 +16,8 @@ use super::cache::Budget;
 const ENTRY_BYTES: usize = 112;
 /// The most of the reserve that one database takes.
 const RESERVED_BYTES_MAX: usize = 16 << 20;
+/// Of a page that is about to be read. The processor fetches the rest by itself.
+const PREFETCHED_BYTES: usize = 512;
 
 struct Held {
     /// Empty once the page has changed in a way that this compute didn't see.
@@ -75,6 +78,8 @@ impl Resident {
     pub fn get(&mut self, page: PageNo, at: Position) -> Option<&Bytes> {
         let held = self.pages.get_mut(&page).filter(|held| held.since <= at && !held.image.is_empty())?;
         held.referenced = true;
+        // Its caller first waits for the image's count of references, which lies elsewhere.
+        prefetch(&held.image[..PREFETCHED_BYTES.min(held.image.len())]);
         Some(&held.image)
     }
 

@@ -27,6 +27,7 @@ const HELD_BACK_BYTES_MAX: usize = 8 << 20;
 /// Pages share this many entries of `last_changed`.
 const BUCKETS: usize = 256;
 const CHANGE_BYTES: usize = 64;
+const MANY_PAGES: usize = 8;
 /// A line that has just emptied is likely to form again, the more so if its pages are dropped.
 const RESERVE_LINGERS: Duration = Duration::from_secs(3);
 
@@ -311,6 +312,10 @@ impl Versions {
         let Commit { position, pages, bytes } = self.commits.pop_front().expect("a commit follows `merged`");
         self.account(0, bytes);
         self.last_changed.resize(BUCKETS, self.start);
+        if pages.len() >= MANY_PAGES {
+            // These lookups wait for memory all together, which those below would do one by one.
+            std::hint::black_box(pages.iter().filter_map(|&page| self.resident.peek(page)).count());
+        }
         for page in pages {
             let Entry::Occupied(mut changes) = self.recent.entry(page) else { unreachable!("it was pushed") };
             match changes.get_mut().earlier.pop_front().unwrap_or_else(|| changes.remove().newest).1 {

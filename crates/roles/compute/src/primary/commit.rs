@@ -79,11 +79,15 @@ fn encode(mut record: Record, old_page_count: u32, commit: &mut Commit) -> io::R
         pages.push(page?);
     }
     let existed = |page: PageNo| page.0 <= old_page_count;
-    let changes = PageChange::between(
-        pages
-            .iter()
-            .map(|ChangedPage { page, old, new }| (*page, old.as_deref().filter(|_| existed(*page)), new)),
-    );
+    let changes =
+        PageChange::between(pages.iter().enumerate().map(|(index, ChangedPage { page, old, new })| {
+            // It comes from memory while this one is compared.
+            pages
+                .get(index + 1)
+                .and_then(|next| next.old.as_deref())
+                .inspect(|&next| tidewell_allocator::prefetch(next));
+            (*page, old.as_deref().filter(|_| existed(*page)), new)
+        }));
     let bytes =
         |PageChange { content: Content::Image(bytes) | Content::Diff(bytes), .. }: &PageChange| bytes.len();
     if changes.iter().map(bytes).sum::<usize>() > CHANGES_BYTES_MAX {
