@@ -216,12 +216,12 @@ impl Timeline {
         }
     }
 
-    /// Applies the next committed record. On an error nothing has changed.
-    pub async fn apply(&self, encoded: &[u8]) -> Result<()> {
+    /// Applies the next committed record. On an error nothing has changed. It keeps `encoded`, which should be no slice of a
+    /// larger buffer.
+    pub async fn apply(&self, encoded: &Bytes) -> Result<()> {
         let Shelf { store, database, .. } = &self.shelf;
         let applied = self.applied();
-        // Copied, so that a record doesn't keep a whole network buffer alive.
-        let (position, encoded) = (applied.position.next(), Bytes::copy_from_slice(encoded));
+        let (position, encoded) = (applied.position.next(), encoded.clone());
         let (record, shared) = Record::decode_in_place(&encoded, *database, position)
             .map_err(|cause| Error::damaged(format_args!("the record at position {position}"), cause))?;
         let point = applied.then(&record);

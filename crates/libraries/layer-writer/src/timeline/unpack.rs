@@ -98,7 +98,7 @@ impl Timeline {
             let (decoded, is_shared) = Record::decode_in_place(&encoded, record.database, point.position)
                 .map_err(|cause| Error::damaged("a large transaction", cause))?;
             let Body::Pages(changes) = decoded.body else { unreachable!("it was just encoded") };
-            indexed.push(point, changes, false);
+            indexed.push(point, changes, !is_shared);
             Ok((encoded, is_shared))
         })
         .await?;
