@@ -83,3 +83,10 @@ A report comes up to 2 s later than before. A database that has had a blind take
 - The log simulator's seeds from 2,000,000,000 put back both disks of a commit. Without the verdict, the 18th seed loses a commit. Without it the episode `two-old-log-disks` fails in 3 seeds of 3.
 - The first version left out the rebuild, which reads log disks before any catalog can judge them. Two old ones then passed for whole, and its report was silent. It now compares their stamps with its backup's.
 - The cost to commits was not measured.
+
+## One entry for all
+
+Under hot writers, four log nodes' stamps were 16 entries of the catalog's log a second, and each node woke 40 times a second to see whether it was hurried.
+A rest now ends at the next multiple of the gap on the cluster's clock, and the leader holds such a stamp for up to 4 ms for the others. A first stamp after a quiet spell, and a hurried one, aren't held.
+The tick doesn't move when a stamp is held, so the window's bound grows by those 4 ms at most. Rarer stamps would have saved as much, and widened it.
+[ten-hot-writers.md](ten-hot-writers.md) has the cost.

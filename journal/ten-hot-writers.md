@@ -1,0 +1,92 @@
+# Ten hot writers, and where their CPU still goes
+
+This follows [the second round](hot-writers.md#the-second-round), which left ten writers unable to keep up, and all three goals for CPU missed.
+
+## Result
+
+Release builds on an idle 32-core AMD EPYC virtual machine, three runs of each in turn. Three clusters ran side by side on one disk, each with one compute and one page server. Each cell has the median and the range.
+
+| CPU ms for each MB | 3674eee | now | ratio | goal |
+| --- | --- | --- | --- | --- |
+| indexed rows | 206 (196 to 215) | 135 (134 to 144) | 0.66 | 0.6: **missed** |
+| with half of each index cached | 325 (316 to 355) | 236 (229 to 245) | 0.73 | 0.75: met, narrowly |
+| blobs | 37.1 (35.8 to 39.0) | 28.9 (27.9 to 30.0) | 0.78 | 0.7: **missed** |
+| bytes uploaded for each byte of indexed rows | 2.97 (2.69 to 2.99) | 2.17 (2.11 to 2.28) | | 2.4: met |
+
+| medians, 3674eee and now | compute | page server | log nodes | gateway | catalog |
+| --- | --- | --- | --- | --- | --- |
+| indexed rows | 96.9, 67.3 | 73.1, 35.1 | 19.1, 18.4 | 9.6, 8.3 | 7.9, 8.5 |
+| half cached | 151, 112 | 140, 88.2 | 18.7, 18.3 | 9.4, 8.2 | 8.0, 8.7 |
+| blobs | 11.8, 9.5 | 9.9, 4.8 | 8.1, 7.8 | 4.5, 4.2 | 2.9, 2.7 |
+
+```sh
+tidewell-load --tidewell BINARY --up "--computes 1 --page-servers 1 --node-option page=--disk-cache-mb=2000" \
+    hot --flat-out 0 --wakes 0 --warm-up 25 --seconds 50
+# half cached: add --node-option compute=--cache-mb=360 to --up
+# blobs: --rows blobs --databases 24 --warm-up 38 --seconds 22
+```
+
+The catalog and the log nodes together now cost what they did at 3674eee. They had cost about 45 ms a second more.
+
+A commit's p50 went from 9.7 ms to 8.0 for rows, and from 11.8 to 11.0 for blobs. **The blobs' p99 was worse in two runs of three:** 63, 18 and 75 ms, against 20 to 22.
+The cause wasn't isolated. Three disk tiers shared the log nodes' disk, which [is known](disk-tier.md) to do that, but the larger uploads below could too.
+
+## Ten writers
+
+Ten writers of 1 GiB each, on one page server with its default memory. Each row is one run. The first two had a load average of 50 to 110, and only 300 MB of disk tier.
+
+| | compute's cache | upload lag, p50 and most | downloaded | uploaded | commit p99 |
+| --- | --- | --- | --- | --- | --- |
+| before | 3 GB | 15 s, 36 s | 4.95 | 2.44 | 545 ms |
+| with the first three changes below | 2.2 GB | 2.3 s, 6.5 s | 14.3 | 2.27 | **17 s** |
+| with all, on the idle machine, with the default tier, for 90 s | 4 GB | 4.0 s, 12.6 s | 0 | 2.16 | 15.5 ms |
+
+In the last run the page server peaked at 1,920 MB of its 2,013, and the lag was the same in both halves. It is longer than in the second because uploads are three times as large. The old code wasn't run in that setting.
+
+At first, records stood at their limit of 500 MB, because checkpoints were slow and only two or three may run at once.
+
+| cause | change |
+| --- | --- |
+| Placing pages needs each changed interior page, and the store gives that only with its leaves. So each checkpoint read the whole random index | A checkpoint leaves its interior pages to the next. Logging them as images would have added about 0.5 bytes for each |
+| New table pages pushed the indexes out of the cache | It takes only the last 4 MiB of what a checkpoint appends |
+| Chunks of records took nearly half of the tier's allowance for uploads | They pass it by |
+| The pages that move when a group splits were read in a row, so each group took a round | 16 groups are read at once |
+
+**The second row is a limit that remains.** Its compute was too small for the indexes, which grow quickly as an import's full leaves split. It missed 167 pages a MB, and with no tier to speak of, nearly every commit waited for the store.
+With the compute's default of 1 GB, before these changes, it missed 2,200 pages a MB, and the writers got a third of their rate. In all those runs the page server's cache was at its least, 335 MB.
+Warm-ups had fetched 300 to 440 MB, and keep what the tier refuses for ten minutes. That case wasn't run with a large tier.
+
+## CPU
+
+The changes were measured together, so a gain by itself is a fall in the profile, on a loaded machine whose speed varied by a third.
+
+| change | ms for each MB, before and after |
+| --- | --- |
+| Prefetch a cached page beside its count of references, the next old image while comparing, and the allocator's next block. Look a commit's pages up all together before merging them | the five functions that waited: 14.1, 6.7 (with the lookup that now does) |
+| Don't tokenize a short `INSERT` that has no `SELECT` in it | 2.7, 0.3 |
+| Don't try to compress the pages of a record that didn't compress | blobs: 0.5, 0 |
+| Upload records 12 MiB at a time, not 4 | PUTs: 0.67, 0.51 |
+| [Stamps share an entry](disk-stamps.md#one-entry-for-all). A message's answer acknowledges it, a short last piece goes with the one before, and a log node writes up to 256 KiB on the receiving thread | not seen apart, and less than was guessed |
+| The page server reuses freed blocks, and doesn't copy a record again | not seen apart |
+
+## The roofline
+
+Doing each step once was estimated at 35 ms. That left out the processes that only pass bytes on. The log nodes, the gateway and the catalog take 35 ms by themselves at four writers, and 25 at ten.
+For blobs they take 14.7 of the 26 that the goal allows. They woke about 4,000 times a second for 61 commits, at about 75 µs each on the loaded machine, and a third of that is heartbeats and timers.
+
+The ten writers took 118 ms in all. Their profile:
+
+| role | ms | parts |
+| --- | --- | --- |
+| compute | 59 | copying, comparing and zeroing pages 12; SQLite 11; the kernel 7; the engine 7; finding pages 5; zstd 5; allocating 3 |
+| page server | 34 | zstd, half; folding and laying out, a sixth |
+
+The goal for rows needs 11 ms more, and that for blobs 3. What could give it, with estimates from the profiles:
+
+| option | would save | why it wasn't built |
+| --- | --- | --- |
+| Compress each new page once, on the compute | about 7 | It moves as much again under the write lock, about 0.5 ms for each commit, and the log grows |
+| LZ4 for records | about 5 | Uploads would rise by about 0.2, to their limit |
+| A journal that refers to cached images; no zeroing before a read | about 2 each | Not tried |
+| SQLite's cache drops written leaves first | about 1 | Another patch |
+| Store a blob once | at most 2.4 of the page server's 4.8 | It needs blocks that point into chunks, and alone wouldn't reach the goal |
