@@ -32,6 +32,7 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 
 ## Teams
 
+- [Browsing, downloads and sorting in the console](console-browsing-and-sorting.md)
 - [Names within a team](team-names.md)
 - [Tokens that are revoked singly, and the Platform API](keyring.md)
 

@@ -3,12 +3,12 @@
 export const token = {
   get: () => sessionStorage.getItem("token"),
   set: (value) => sessionStorage.setItem("token", value),
-  forget: () => sessionStorage.removeItem("token"),
+  forget: () => sessionStorage.clear(),
 };
 
 export async function send(method, path, body, signal, more) {
   const headers = { authorization: `Bearer ${token.get()}`, ...more };
-  const response = await fetch(path, { method, headers, body: body && JSON.stringify(body), signal });
+  const response = await fetch(path, { method, headers, body: body instanceof Blob ? body : body && JSON.stringify(body), signal });
   if (response.ok) return response;
   const failure = await response.json().catch(() => ({ message: `the gateway answered ${response.status}` }));
   throw Object.assign(new Error(failure.message), { status: response.status });

@@ -1,11 +1,13 @@
-// One database. Only running SQL or restoring wakes it.
+// One database. Only browsing, running SQL or restoring wakes it.
 
 import { activityCard } from "./activity.js";
-import { call } from "./api.js";
-import { link } from "./databases.js";
-import { button, card, choice, field, figures, fill, form, h, live, note, state } from "./dom.js";
-import { editorCard } from "./editor.js";
+import { call, send } from "./api.js";
+import { button, card, choice, field, figures, fill, form, h, live, note, save, state } from "./dom.js";
+import { editor } from "./editor.js";
 import { bytes, count, duration } from "./format.js";
+import { link } from "./listing.js";
+import { connect } from "./sql.js";
+import { tablesCard } from "./tables.js";
 import { usageCard } from "./usage.js";
 
 const DAY_S = 86400;
@@ -39,6 +41,21 @@ function restoreCard(act, path, changed) {
       const { position, restored_position } = await act("POST", `${path}/restore`, point(at));
       changed();
       return `It is as it was at position ${restored_position}. To undo this, restore position ${position - 1}.`;
+    }),
+  );
+}
+
+function historyCard(act, path, changed) {
+  const days = field("Days of history", { name: "days", type: "number", min: 0, step: "any", required: true });
+  return card(
+    "History",
+    h("p.faint", "How far back a branch or a restore can reach, and how long it can be undeleted."),
+    form("Set", days, async ({ days }) => {
+      const history_ms = Math.round(days * DAY_S * 1000);
+      const isShorter = history_ms < (await act("GET", path)).history_ms;
+      if (isShorter && !confirm(`Erase the history that is older than ${duration(history_ms)}?`)) return;
+      await act("PATCH", path, { history_ms }).finally(changed);
+      return `It keeps ${duration(history_ms)} of history.`;
     }),
   );
 }
@@ -90,13 +107,21 @@ export function databasePage({ signal, name }) {
     await act("DELETE", path);
     location.hash = "#/databases";
   });
+  const download = button("button", "Export", outcome, async () => {
+    const file = await send("GET", `/api/v1/${path}/file`, undefined, undefined, shown && { "tidewell-database-id": shown });
+    save(`${name}.db`, await file.blob());
+  });
+  const connection = connect(signal, name, facts.refresh);
+  const { card: editorCard, draft } = editor(connection, name);
   const url = h("code.faint", `${location.origin}/db/${name}/`);
   return [
-    h("div.row", h("h1", name), badge, url, suspend, h("label.row", protection, "Protected"), remove),
+    h("div.row", h("h1", name), badge, url, suspend, download, h("label.row", protection, "Protected"), remove),
     outcome,
     facts,
-    h("div.split", editorCard(signal, name, facts.refresh), usageCard(signal, { database: name })),
+    editorCard,
+    tablesCard(signal, connection, draft),
     activityCard(signal, path),
+    h("div.split", usageCard(signal, { database: name }), historyCard(act, path, facts.refresh)),
     h("div.thirds", branchCard(act, name), restoreCard(act, path, facts.refresh), tokensCard(act, path)),
   ];
 }

@@ -32,6 +32,17 @@ export function table(headings, rows) {
   return h("div.scroll", h("table", head, h("tbody", rows.map((row) => h("tr", row.map((cell) => h("td", cell)))))));
 }
 
+/** A heading that sorts by its column. */
+export function sorter(label, isSorted, isDescending, onclick) {
+  return h(`button.sorter${isSorted ? (isDescending ? ".descending" : ".ascending") : ""}`, { onclick, ariaPressed: isSorted }, label);
+}
+
+export function save(name, blob) {
+  const href = URL.createObjectURL(blob);
+  h("a", { href, download: name }).click();
+  URL.revokeObjectURL(href);
+}
+
 /** A place for outcomes. `show(work)` puts there what the work returns, or why it failed. */
 export function note() {
   const element = h("div.note", { role: "status" });
@@ -69,10 +80,11 @@ export function form(label, controls, work, outcome = note()) {
   return h("form.stack", { onsubmit }, h("div.row", controls, submit), !outcome.parentNode && outcome);
 }
 
-/** A part of the page that is drawn again every few seconds while it can be seen, and on `refresh()`. */
+/** A part of the page that is drawn again every few seconds while it can be seen, and on `refresh()`. `Infinity` leaves only the latter. */
 export function live(signal, draw, seconds = 3) {
   const element = note();
   element.classList.add("stack");
+  const repeats = seconds < Infinity;
   let [latest, shown, timer] = [0, null, null];
   element.refresh = async () => {
     clearTimeout(timer);
@@ -83,25 +95,25 @@ export function live(signal, draw, seconds = 3) {
     // An unchanged part is left alone, so that it keeps its focus, selection and scroll position.
     const text = (nodes) => [nodes].flat().map((node) => node?.outerHTML).join();
     if (!parts || text(parts) !== text(shown)) {
-      shown = parts;
+      shown = repeats ? parts : null;
       await element.show(() => drawn);
     }
-    timer = setTimeout(element.refresh, seconds * 1000);
+    if (repeats) timer = setTimeout(element.refresh, seconds * 1000);
   };
   signal.addEventListener("abort", () => clearTimeout(timer));
   element.refresh();
   return element;
 }
 
-/** A list that is read a page at a time. `draw(after)` gives the page's element and its `next`. */
+/** A list that is read a page at a time. `draw(after)` gives the page's element, its `next`, and perhaps a caption. */
 export function paged(signal, draw, seconds) {
   const trail = [];
   const turn = (label, enabled, change) =>
     h("button", { disabled: !enabled, onclick: () => (change(), list.refresh()) }, label);
   const list = live(signal, async () => {
-    const [page, next] = await draw(trail.at(-1));
+    const [page, next, caption] = await draw(trail.at(-1));
     const turns = [turn("Previous", trail.length, () => trail.pop()), turn("Next", next, () => trail.at(-1) === next || trail.push(next))];
-    return [page, (next || trail.length > 0) && h("div.row", turns)];
+    return [page, next || trail.length > 0 ? h("div.row", turns, caption) : caption];
   }, seconds);
   list.restart = () => ((trail.length = 0), list.refresh());
   return list;

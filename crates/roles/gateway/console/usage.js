@@ -1,7 +1,7 @@
 // Usage by the hour, as a bar chart and as a download.
 
 import { call, query, send } from "./api.js";
-import { button, choice, h, live, note } from "./dom.js";
+import { button, choice, h, live, note, save } from "./dom.js";
 import { bytes, count, duration, hour } from "./format.js";
 
 const HOUR_MS = 3600_000;
@@ -9,6 +9,8 @@ const MEASURES = {
   active_ms: ["Active time", duration],
   cpu_ms: ["CPU time", duration],
   commits: ["Commits", count],
+  rows_read: ["Rows read", count],
+  rows_written: ["Rows written", count],
   wakes: ["Wakes", count],
   bytes_written: ["Written", bytes],
   stored_bytes: ["Stored", bytes],
@@ -46,9 +48,7 @@ export function usageCard(signal, scope) {
   plot.classList.add("plot");
   const outcome = note();
   const download = button("button", "CSV", outcome, async () => {
-    const href = URL.createObjectURL(await (await send("GET", `/api/v1/${path("csv")}`)).blob());
-    h("a", { href, download: "usage.csv" }).click();
-    URL.revokeObjectURL(href);
+    save("usage.csv", await (await send("GET", `/api/v1/${path("csv")}`)).blob());
   });
   measure.classList.add("push");
   return h("section.card", h("div.row", h("h2", "Usage"), measure, span, download), plot, outcome);

@@ -16,6 +16,7 @@ use super::Shared;
 use super::extract::{Database, Input, Manager, Query, cut_page, page_length, rfc3339};
 use super::losses::LossKind;
 use super::state::{Activity, Present};
+use super::usage::Usage;
 use super::warm::Resident;
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
@@ -56,6 +57,8 @@ pub struct DatabaseSummary {
     state: Activity,
     /// As of its last suspend or upload, if its compute is slow to say.
     size_bytes: u64,
+    /// Its totals so far. While it is awake, they are as of its compute's last report.
+    usage: Usage,
     team: Option<String>,
     /// Present while it waits for lost log disks, or for `accept-loss`.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -280,6 +283,7 @@ pub async fn list(
         rules: Rules::of(&row),
         life: Life::of(&row),
         size_bytes: size_bytes(&row, gateway.page_count(&row).await),
+        usage: Usage::of(&row),
         loss: gateway.kind_of_loss(&row),
         name: grant.name_of(&row),
         team: row.team,

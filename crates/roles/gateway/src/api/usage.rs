@@ -42,6 +42,10 @@ pub struct Usage {
 }
 
 impl Usage {
+    pub(super) fn of(row: &row::Row) -> Self {
+        Self::new(row.usage, row.head.as_ref().map_or(0, |head| head.stored_bytes))
+    }
+
     fn new(usage: row::Usage, stored_bytes: u64) -> Self {
         Self {
             active_ms: usage.active_us.div_ceil(1000),
@@ -101,7 +105,7 @@ pub struct Hour {
     responses((status = 200, body = Usage)))]
 pub async fn totals(State(gateway): Shared, Database { row, .. }: Database) -> Result<Json<Usage>> {
     let row = gateway.read_meters(row).await?;
-    Ok(Json(Usage::new(row.usage, row.head.map_or(0, |head| head.stored_bytes))))
+    Ok(Json(Usage::of(&row)))
 }
 
 /// Show usage by the hour, as JSON or CSV

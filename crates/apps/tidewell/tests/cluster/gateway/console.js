@@ -1,17 +1,7 @@
 // Works through the console in Chromium, as a team and then as an operator.
-// With SCREENSHOTS set to a folder, it leaves a picture of each page there.
 
 import assert from "node:assert/strict";
-import { chromium } from "playwright-core";
-
-const { GATEWAY, TOKEN, CHROMIUM, SCREENSHOTS } = process.env;
-
-async function call(method, path, body, token = TOKEN) {
-  const headers = { authorization: `Bearer ${token}` };
-  const response = await fetch(`${GATEWAY}${path}`, { method, headers, body: body && JSON.stringify(body) });
-  assert(response.ok, `${path}: ${response.status}`);
-  return response.json();
-}
+import { call, finish, follow, GATEWAY, page, photograph, press, run, sees, signIn, TOKEN } from "./browser.js";
 
 const team = (await call("POST", "/api/v1/teams", { name: "harbour", quota: { databases: 100 } })).token;
 await call("POST", "/api/v1/databases", { name: "not-theirs" });
@@ -23,26 +13,6 @@ const sql = `CREATE TABLE orders (id INTEGER PRIMARY KEY, city TEXT, total REAL)
   INSERT INTO orders SELECT i, '["Lisbon", "Osaka", "Nairobi", "Quito", "Tallinn"]' ->> (i * i % 23 % 5), i * 7 % 9973 / 100.0 FROM n`;
 await call("POST", "/db/shop/v3/pipeline", { requests: [{ type: "sequence", sql }, { type: "close" }] });
 await call("POST", "/api/v1/databases/shop/suspend");
-
-const browser = await chromium.launch({ executablePath: CHROMIUM, args: ["--disable-quic"] });
-const page = await browser.newPage({ viewport: { width: 1240, height: 890 } });
-page.setDefaultTimeout(120_000);
-const problems = [];
-page.on("pageerror", (error) => problems.push(error.message));
-page.on("request", (request) => request.url().startsWith(GATEWAY) || problems.push(request.url()));
-page.on("console", (message) => /Content Security|Trusted/.test(message.text()) && problems.push(message.text()));
-page.on("dialog", (dialog) => dialog.accept("trial"));
-
-const sees = (text) => page.getByText(text).first().waitFor();
-const press = (name) => page.getByRole("button", { name, exact: true }).click();
-const follow = (name) => page.getByRole("link", { name, exact: true }).click();
-const photograph = (name) => SCREENSHOTS && page.screenshot({ path: `${SCREENSHOTS}/${name}.png` });
-const signIn = async (token) => (await page.getByLabel("Token").fill(token), press("Sign in"));
-async function run(sql, expected) {
-  await page.getByLabel("SQL").fill(sql);
-  await press("Run");
-  await page.locator(".results").getByText(expected).first().waitFor();
-}
 
 await page.goto(GATEWAY);
 await signIn("a guess");
@@ -64,7 +34,7 @@ assert.deepEqual([looked.state, looked.term], ["idle", 1], "looking at it woke i
 
 const markup = "<img src=x onerror=alert(1)>";
 await run(`SELECT '${markup}' AS "<b>x</b>", 9007199254740993, NULL, x'0102'`, "9007199254740993");
-assert.deepEqual(await page.locator(".results td").allTextContents(), [markup, "9007199254740993", "NULL", "blob, 2 B"]);
+assert.deepEqual(await page.locator(".results td").allTextContents(), [markup, "9007199254740993", "NULL", "x'0102'"]);
 assert.equal(await page.locator(".results img, .results b").count(), 0);
 await run("SELECT * FROM orders", "The first 500 rows");
 await run("SELECT * FROM absent", "no such table: absent");
@@ -78,6 +48,8 @@ await page.getByLabel("Position or time").first().fill("3");
 await press("Branch");
 await sees("at position 3.");
 await run("SELECT city, count(*) AS orders, round(sum(total), 2) AS revenue\nFROM orders\nGROUP BY city\nORDER BY revenue DESC", "5 rows");
+await press("Browse");
+await sees("Rows 1 to 100");
 await press("Suspend");
 await sees("idle");
 await page.getByLabel("Measure").selectOption("commits");
@@ -116,5 +88,4 @@ await follow("Fleet");
 await sees("13 of 13");
 await photograph("fleet");
 
-await browser.close();
-assert.deepEqual(problems, []);
+await finish();

@@ -38,6 +38,7 @@ async fn script(name: &str, source: &str, cluster: &Cluster) -> Command {
         std::fs::create_dir_all(&dir).unwrap();
         std::fs::write(dir.join("package.json"), include_str!("package.json")).unwrap();
         std::fs::write(dir.join("sockets.js"), include_str!("sockets.js")).unwrap();
+        std::fs::write(dir.join("browser.js"), include_str!("browser.js")).unwrap();
         let arguments = ["install", "--no-audit", "--no-fund", "--prefer-offline"];
         succeeds(Command::new("npm").args(arguments).current_dir(&dir)).await;
         dir
@@ -97,8 +98,7 @@ async fn a_socket_keeps_the_protocols_rules() {
 }
 
 /// Needs Chromium, which only a system's package manager can install. CI does, and sets `CI`.
-#[tokio::test]
-async fn the_console_works_in_a_browser() {
+async fn in_a_browser(name: &str, source: &str) {
     let path = std::env::var_os("PATH").unwrap();
     let candidates = std::env::split_paths(&path)
         .flat_map(|dir| ["chromium", "chromium-browser", "google-chrome"].map(|name| dir.join(name)));
@@ -107,6 +107,20 @@ async fn the_console_works_in_a_browser() {
         return eprintln!("the console is not tested, since Chromium is not installed");
     };
     let cluster = start(&[]).await;
-    succeeds(script("console.js", include_str!("console.js"), &cluster).await.env("CHROMIUM", chromium))
-        .await;
+    succeeds(script(name, source, &cluster).await.env("CHROMIUM", chromium)).await;
+}
+
+#[tokio::test]
+async fn the_console_works_in_a_browser() {
+    in_a_browser("console.js", include_str!("console.js")).await;
+}
+
+#[tokio::test]
+async fn the_console_browses_and_downloads_rows_exactly() {
+    in_a_browser("console-rows.js", include_str!("console-rows.js")).await;
+}
+
+#[tokio::test]
+async fn the_console_sorts_databases_across_pages() {
+    in_a_browser("console-sorting.js", include_str!("console-sorting.js")).await;
 }

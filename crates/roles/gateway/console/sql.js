@@ -1,0 +1,124 @@
+// @ts-check
+// Runs SQL. Each run has a stream of its own, and keeps only as many rows as its caller wants.
+
+import { send } from "./api.js";
+import { bytes } from "./format.js";
+
+/**
+ * @typedef {import("./values.js").Value} Value
+ * @typedef {{sql: string, args?: Value[]}} Statement
+ * @typedef {{columns: string[], rows: Value[][], isCut: boolean, changed: number}} Result
+ * @typedef {ReturnType<typeof connect>} Connection
+ */
+
+/** These count rows as they arrive, in JSON. */
+const SHOWN_CHARS_MAX = 20e6;
+const DOWNLOAD_CHARS_MAX = 200e6;
+
+const TOKEN = /--[^\n]*|\/\*.*?(?:\*\/|$)|'[^']*'?|"[^"]*"?|`[^`]*`?|\[[^\]]*\]?|\s|[\w$\u0080-\uffff]+|./gs;
+const TRIGGER = /^(EXPLAIN (QUERY PLAN )?)?CREATE (TEMP |TEMPORARY )?TRIGGER /i;
+
+/** A script's statements. As in `sqlite3_complete`, a trigger ends only at `; END;`. @param {string} script */
+export function split(script) {
+  const statements = [];
+  let [start, words] = [0, /** @type {string[]} */ ([])];
+  for (const { 0: token, index } of script.matchAll(TOKEN)) {
+    if (/^(\s|--|\/\*)/.test(token)) continue;
+    if (token === ";" && (!TRIGGER.test(words.slice(0, 7).join(" ")) || /^;END$/i.test(words.slice(-2).join("")))) {
+      if (words.length) statements.push({ sql: script.slice(start, index) });
+      words = [];
+    } else if (words.push(token) === 1) start = index;
+  }
+  return words.length ? [...statements, { sql: script.slice(start) }] : statements;
+}
+
+/** @param {Response} response */
+async function* lines(response) {
+  if (!response.body) return;
+  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+  try {
+    for (let part = await reader.read(), rest = ""; !part.done; part = await reader.read()) {
+      const lines = part.value.split("\n");
+      lines[0] = rest + lines[0];
+      rest = lines.pop() ?? "";
+      yield* lines;
+    }
+  } finally {
+    reader.cancel().catch(() => {});
+  }
+}
+
+/**
+ * @param {AbortSignal} signal
+ * @param {string} name
+ * @param {() => void} ran Called after each run.
+ */
+export function connect(signal, name, ran) {
+  const base = `/db/${encodeURIComponent(name)}/v3`;
+
+  /** Says whether it rolled a transaction back. @param {string} baton */
+  async function close(baton) {
+    // Asked right before `close`, it would be true whatever was left open.
+    const requests = [{ type: "get_autocommit" }, { type: "close_sql", sql_id: 0 }, { type: "close" }];
+    const { results } = await (await send("POST", `${base}/pipeline`, { baton, requests })).json();
+    for (const { error } of results) if (error) throw new Error(error.message);
+    return !results[0].response.is_autocommit;
+  }
+
+  /**
+   * Stops at the first failure. An error's `step` says which statement that was.
+   * @param {Statement[]} statements
+   * @param {number} rowsMax For each statement.
+   */
+  async function run(statements, rowsMax, charsMax = SHOWN_CHARS_MAX) {
+    const steps = statements.map((stmt, at) => ({ stmt, condition: at ? { type: "ok", step: at - 1 } : null }));
+    /** @type {Result[]} */
+    const results = [];
+    let [baton, chars, isOver] = ["", 0, false];
+    let failure;
+    for await (const line of lines(await send("POST", `${base}/cursor`, { batch: { steps } }, signal))) {
+      const [entry, result] = [JSON.parse(line), results[results.length - 1]];
+      const isLast = results.length === steps.length;
+      baton = entry.baton ?? baton;
+      if (entry.error) {
+        failure ??= Object.assign(new Error(entry.error.message), { step: entry.step, code: entry.error.code });
+      } else if (entry.type === "step_begin") {
+        const columns = entry.cols.map((/** @type {{name: string}} */ column) => column.name);
+        results.push({ columns, rows: [], isCut: false, changed: 0 });
+        chars = 0;
+      } else if (entry.type === "step_end") {
+        [result.changed, isOver] = [entry.affected_row_count, isLast];
+      } else if (entry.type === "row" && result.rows.length < rowsMax && chars < charsMax) {
+        result.rows.push(entry.row);
+        chars += line.length;
+      } else if (entry.type === "row") {
+        [result.isCut, isOver] = [true, isLast];
+        if (isLast) break;
+      }
+    }
+    const isRolledBack = Boolean(baton) && (await close(baton));
+    ran();
+    if (failure) throw failure;
+    if (!isOver) throw new Error("The answer broke off, so the SQL may or may not have run.");
+    return { results, isRolledBack };
+  }
+
+  /**
+   * Runs a query in a transaction that can't write.
+   * @param {Statement} query
+   * @param {number} rowsMax
+   */
+  const read = async (query, rowsMax, charsMax = SHOWN_CHARS_MAX) =>
+    (await run([{ sql: "BEGIN READONLY" }, query], rowsMax, charsMax)).results[1];
+
+  /** Gives all of a query's rows, or fails. @param {Statement} query */
+  async function readAll(query) {
+    const result = await read(query, Infinity, DOWNLOAD_CHARS_MAX).catch((error) => {
+      throw error.code === "SQLITE_READONLY" ? new Error("This statement writes, so it was not run again.") : error;
+    });
+    if (!result.isCut) return result;
+    throw new Error(`The rows take over ${bytes(DOWNLOAD_CHARS_MAX)}. Select fewer, or export the database.`);
+  }
+
+  return { run, read, readAll };
+}
