@@ -13,6 +13,7 @@ gave no rows for `SELECT 1; SELECT 2`, and couldn't sort 1,010 databases. Only t
 | **the browser reads the list and sorts it** | at most ten calls of 1,000 rows, one after another, in the team's own pace. It needs only `usage` in the list, which the row already held |
 
 The cost is that a sort covers 10,000 names, which the page says when there are more. A sorted list doesn't refresh itself, and a change of measure reuses what was read.
+Sorting 1,102 databases took 0.33 s from the click, in one run of the test build on a loaded machine.
 
 ## Browsing only reads
 
@@ -20,6 +21,7 @@ Each read is `BEGIN READONLY` and one query, so a mistake in quoting could still
 wake, and may lag behind the editor's last write. The same guard lets a download run a long query again without repeating an `UPDATE … RETURNING`.
 
 Editing a cell drafts an `UPDATE` for the editor. It names both the primary key and the rowid: the first may be NULL in many rows, and the second may change in a `VACUUM`.
+The draft first went in by `execCommand("insertText")`, so that Ctrl+Z would bring the old text back. A value of 5,000 lines froze Chromium for over a minute, so it is a plain assignment.
 
 ## Scripts
 

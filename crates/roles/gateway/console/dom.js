@@ -96,7 +96,10 @@ export function live(signal, draw, seconds = 3) {
     const text = (nodes) => [nodes].flat().map((node) => node?.outerHTML).join();
     if (!parts || text(parts) !== text(shown)) {
       shown = repeats ? parts : null;
+      const tables = () => [...element.querySelectorAll(".scroll")];
+      const lefts = tables().map((it) => it.scrollLeft);
       await element.show(() => drawn);
+      tables().forEach((it, at) => (it.scrollLeft = lefts[at] ?? 0));
     }
     if (repeats) timer = setTimeout(element.refresh, seconds * 1000);
   };

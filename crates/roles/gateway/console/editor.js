@@ -19,7 +19,7 @@ async function run(connection, name, script) {
   const [started, statements] = [performance.now(), split(script)];
   if (!statements.length) throw new Error("There is no statement to run.");
   const isAlone = statements.length === 1;
-  const { results, isRolledBack } = await connection.run(statements, ROWS_MAX).catch((error) => {
+  const { results, isRolledBack } = await connection.run(statements, ROWS_MAX, isAlone).catch((error) => {
     if (isAlone || error.step === undefined) throw error;
     throw new Error(`The script stopped at statement ${error.step + 1} of ${statements.length}: ${error.message}`);
   });
@@ -63,11 +63,11 @@ export function editor(connection, name) {
   /** @type {HTMLTextAreaElement} */
   const text = h("textarea", { value, rows: 4, spellcheck: false, ariaLabel: "SQL", onkeydown, oninput });
   const hint = h("span.faint.push", "Ctrl+Enter runs the text, or the selection. It wakes the database.");
-  /** Unlike an assignment, this lets Ctrl+Z bring the old text back. @param {string} sql */
+  /** @param {string} sql */
   const draft = (sql) => {
+    text.value = sql;
     text.focus();
-    text.select();
-    document.execCommand("insertText", false, sql);
+    oninput();
   };
   return { card: h("section.card", h("div.row", h("h2", "SQL"), hint, start), text, results), draft };
 }

@@ -69,14 +69,16 @@ export function connect(signal, name, ran) {
    * Stops at the first failure. An error's `step` says which statement that was.
    * @param {Statement[]} statements
    * @param {number} rowsMax For each statement.
+   * @param {boolean} endsWithPage Whether leaving the page stops it.
    */
-  async function run(statements, rowsMax, charsMax = SHOWN_CHARS_MAX) {
+  async function run(statements, rowsMax, endsWithPage, charsMax = SHOWN_CHARS_MAX) {
     const steps = statements.map((stmt, at) => ({ stmt, condition: at ? { type: "ok", step: at - 1 } : null }));
     /** @type {Result[]} */
     const results = [];
     let [baton, chars, isOver] = ["", 0, false];
     let failure;
-    for await (const line of lines(await send("POST", `${base}/cursor`, { batch: { steps } }, signal))) {
+    const response = await send("POST", `${base}/cursor`, { batch: { steps } }, endsWithPage ? signal : undefined);
+    for await (const line of lines(response)) {
       const [entry, result] = [JSON.parse(line), results[results.length - 1]];
       const isLast = results.length === steps.length;
       baton = entry.baton ?? baton;
@@ -109,7 +111,7 @@ export function connect(signal, name, ran) {
    * @param {number} rowsMax
    */
   const read = async (query, rowsMax, charsMax = SHOWN_CHARS_MAX) =>
-    (await run([{ sql: "BEGIN READONLY" }, query], rowsMax, charsMax)).results[1];
+    (await run([{ sql: "BEGIN READONLY" }, query], rowsMax, true, charsMax)).results[1];
 
   /** Gives all of a query's rows, or fails. @param {Statement} query */
   async function readAll(query) {

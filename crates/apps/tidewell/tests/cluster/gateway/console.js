@@ -54,6 +54,8 @@ await press("Suspend");
 await sees("idle");
 await page.getByLabel("Measure").selectOption("commits");
 await sees("4 in all");
+await page.setViewportSize({ width: 1240, height: 1010 });
+await page.evaluate(() => scrollTo(0, 0));
 await photograph("console");
 const [download] = await Promise.all([page.waitForEvent("download"), press("CSV")]);
 assert.match((await (await download.createReadStream()).toArray()).join(""), /^hour,active_ms/);
