@@ -15,8 +15,11 @@ const HALT_MS: u64 = 5000;
 impl<T: TableMut> Machine<'_, T> {
     /// A compute that still served `old` could answer for `new`, so one that is awake is only halted.
     pub(crate) fn reset(&mut self, old: DatabaseId, new: &mut Entry) -> Verdict {
-        let entry = read::entry(self.table, old).ok_or(Refusal::NotFound)?;
-        entry.require_live().and(entry.require_untrashed()).and(entry.require_unprotected())?;
+        let entry = read::entry(self.table, old).filter(|it| it.require_live().is_ok() && !it.is_trashed());
+        let entry = entry.ok_or_else(|| {
+            Refusal::Conflict("another call has reset or deleted the branch meanwhile".into())
+        })?;
+        entry.require_unprotected()?;
         if let Some(team) = entry.row.team.as_ref().and_then(|team| read::team(self.table, team)) {
             quota::admit(self.table, &team, new)?;
         }
