@@ -35,6 +35,8 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [Browsing, downloads and sorting in the console](console-browsing-and-sorting.md)
 - [Names within a team](team-names.md)
 - [Tokens that are revoked singly, and the Platform API](keyring.md)
+- [One migration for every tenant](migrations.md)
+- [Resetting a branch](resets.md)
 
 ## Commits
 
