@@ -16,8 +16,8 @@ async fn only_the_first_checkpoint_reads_a_whole_tree_to_place_its_pages() {
     for round in 0..3 {
         // It splits a leaf under each interior page, and adds enough for those pages to be worth keeping.
         let sql = format!(
-            "UPDATE orders SET note = zeroblob(3000) WHERE id % 6000 = {round} * 500 + 1;
-             INSERT INTO orders (code, note) SELECT '', randomblob(1000) FROM orders LIMIT 500"
+            "UPDATE orders SET note = randomblob(3000) WHERE id % 6000 = {round} * 500 + 1;
+             INSERT INTO orders (code, note) SELECT '', zeroblob(1000) FROM orders LIMIT 500"
         );
         shop.sql.execute_batch(&sql).unwrap();
         shop.store.cache().evict(ID);
