@@ -50,7 +50,7 @@ At first, records stood at their limit of 500 MB, because checkpoints were slow 
 | Placing pages needs each changed interior page, and the store gives that only with its leaves. So each checkpoint read the whole random index | A checkpoint leaves its interior pages to the next. Logging them as images would have added about 0.5 bytes for each |
 | New table pages pushed the indexes out of the cache | It takes only the last 4 MiB of what a checkpoint appends |
 | Chunks of records took nearly half of the tier's allowance for uploads | They pass it by |
-| The pages that move when a group splits were read in a row, so each group took a round | 16 groups are read at once |
+| The pages that move when a group splits were read in a row, so each group took a round | 16 groups are read at once. In a test, 15 rounds became 4 |
 
 **The second row is a limit that remains.** Its compute was too small for the indexes, which grow quickly as an import's full leaves split. It missed 167 pages a MB, and with no tier to speak of, nearly every commit waited for the store.
 With the compute's default of 1 GB, before these changes, it missed 2,200 pages a MB, and the writers got a third of their rate. In all those runs the page server's cache was at its least, 335 MB.
@@ -72,7 +72,7 @@ The changes were measured together, so a gain by itself is a fall in the profile
 ## The roofline
 
 Doing each step once was estimated at 35 ms. That left out the processes that only pass bytes on. The log nodes, the gateway and the catalog take 35 ms by themselves at four writers, and 25 at ten.
-For blobs they take 14.7 of the 26 that the goal allows. They woke about 4,000 times a second for 61 commits, at about 75 µs each on the loaded machine, and a third of that is heartbeats and timers.
+For blobs they take 14.7 of the 26 that the goal allows. They woke about 4,000 times a second for 61 commits, at about 80 µs each on the loaded machine. A third of those wakes seem to be heartbeats and timers.
 
 The ten writers took 118 ms in all. Their profile:
 

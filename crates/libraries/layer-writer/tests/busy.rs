@@ -48,7 +48,7 @@ async fn groups_that_split_are_read_side_by_side() {
     shop.write(150_000, 0);
     shop.commit(Depth::Checkpoint).await;
     // It splits each of the table's interior pages.
-    shop.sql.execute("UPDATE orders SET note = zeroblob(3500) WHERE id % 6000 < 120", []).unwrap();
+    shop.sql.execute("UPDATE orders SET note = zeroblob(3500) WHERE id % 6000 < 400", []).unwrap();
     shop.store.cache().evict(ID);
     shop.apply().await;
     let began = tokio::time::Instant::now();
