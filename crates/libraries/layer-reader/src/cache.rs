@@ -179,8 +179,12 @@ impl Cache {
     }
 
     pub fn evict(&self, database: DatabaseId) {
-        self.outsized.lock().retain(|((key, _), _)| key.database != database);
-        self.entries.retain(|(key, _), _| key.database != database);
+        self.evict_where(|key| key.database == database);
+    }
+
+    pub(crate) fn evict_where(&self, goes: impl Fn(&Key) -> bool) {
+        self.outsized.lock().retain(|((key, _), _)| !goes(key));
+        self.entries.retain(|(key, _), _| !goes(key));
     }
 }
 

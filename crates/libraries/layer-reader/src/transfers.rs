@@ -118,8 +118,8 @@ impl Store {
         }
         let is_disowned = !unlist(&mut self.transfers().0.lock(), place.of::<T>(), &shared);
         if is_disowned && outcome.is_ok() {
-            // Not an eviction: that would disown the transfers begun since, and each of those the next.
-            self.cache().evict(place.database);
+            // A head has cached its other pieces too. Other objects may be the next wake's.
+            self.cache().evict_where(|key| (key.database, key.object) == (place.database, place.object));
         }
         shared.outcome.send_replace(Some(outcome.map(|value| value as _)));
     }
@@ -164,6 +164,7 @@ mod tests {
         let store = Store::new(Arc::new(object_store::memory::InMemory::new()), Default::default());
         let (database, object) = (DatabaseId(1), ObjectId::new(Generation(1)));
         let key = |offset| Key { database, object, offset };
+        let next_head = Key { object: ObjectId::new(Generation(2)), ..key(0) };
         // Each is under way when the one before it lands.
         let load = async |number: u32| {
             sleep(Duration::from_secs(2) * number).await;
@@ -175,9 +176,11 @@ mod tests {
         };
         let evict = async {
             sleep(Duration::from_secs(1)).await;
-            store.evict(database)
+            store.evict(database);
+            store.cache().insert(next_head, Arc::new(Ledger::default()));
         };
         tokio::join!(load(0), load(1), load(2), evict);
         assert_eq!([0, 1, 2].map(|number| store.cache().has::<Ledger>(key(number))), [false, true, true]);
+        assert!(store.cache().has::<Ledger>(next_head));
     }
 }
