@@ -25,6 +25,7 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [Hot sets: a first page in one to three rounds](hot-sets.md)
 - [The disk tier: keep the bytes, and predict less](disk-tier.md)
 - [Homes and residents: which databases a page server copies to its disk](homes.md)
+- [Residents by levels, and what limits a cold session](resident-levels.md)
 - [Following keys ahead](following-keys.md)
 - [Databases share parsed schemas](shared-connections.md)
 - [What a session costs](session-cost.md)

@@ -49,7 +49,7 @@ A start reads each resident's head, so heads are in memory in this case.
 The copier fetched 0.6 to 0.7 GB in the first two days, and at most 0.2 GB in the third. Most of a resident of this size is on the disk from its own warm-ups before it is admitted. The tier was not measured without the copier here.
 
 The goal of 85% is missed. Three quarters of the disk held 18 of the 60 databases, and the busiest tenth of this trace has only 51% of the wakes. Warm-ups were 21 of the first 25 GB read from the store.
-The next design to try is residency by band: an application with ordered keys needs only its trees' right ends, so more databases would fit. That needs the tier to protect ranges, where it now protects whole objects.
+[Residents by levels](resident-levels.md) came next.
 
 ## What went wrong
 
