@@ -54,3 +54,15 @@ That gives up one witness of an old disk, which the fence has since made redunda
 
 Holding a request for 20 s hides a short wait, so a gateway refuses at once only after 5 s of silence, and not if the timer is about to end the wait. It still asks the computes first, since an awake database needs no catalog.
 A catalog that has lost its majority while it ran keeps the hold, because the member that says so may itself be the one that is cut off.
+
+## Result
+
+Three zones, 18 nodes, and 600 databases that each commit once a second, with the store at 50 to 300 ms. Each figure is one run, on 32 cores at a load of 60 to 130, and is the time until the last database had committed again. No run lost a commit.
+
+| missing after the power cut | from `nodes go-on` | from the cut, with a timer of 15 s |
+| --- | --- | --- |
+| a log node | 0.9 s | 16.0 s |
+| a log node and a member | 5.7 s, and the command took 2.6 | 18.4 s |
+| a zone | 4.4 s, with its nodes silent | 19.8 s |
+
+Five members that lacked their leader took 8.2 s from their start, with no timer and no command. The list took 0.2 s at most without a leader, once the members had been up for 2 s.

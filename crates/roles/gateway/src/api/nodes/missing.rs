@@ -119,12 +119,18 @@ pub struct GoneOn {
 /// and the rest goes on.
 #[utoipa::path(post, path = "/api/v1/nodes/go-on", responses((status = 200, body = GoneOn)))]
 pub async fn go_on(State(gateway): Shared, _: Admin) -> Result<Json<GoneOn>> {
-    let roll = timeout(GO_ON_TIME_MAX, gateway.go_on(gateway.roll().await?)).await.map_err(|_| {
+    let roll = gateway.roll().await?;
+    let silent = roll.silent();
+    let roll = timeout(GO_ON_TIME_MAX, gateway.go_on(roll)).await.map_err(|_| {
         let message = "the silent nodes are given up, but the catalog doesn't answer yet";
         Failure::new(StatusCode::INTERNAL_SERVER_ERROR, code::OUTCOME_UNKNOWN, message)
     })?;
+    // A new leader lists a member as it last was, until it has heard from it or has waited for it.
+    let is_unheard =
+        |node: &NodeReport| node.vitals.versions.is_none() && silent.contains(&node.state.info.name);
+    let without = roll.keepers().filter(|node| !node.state.alive || is_unheard(node));
     match roll.waiting() {
         Some(waiting) => Err(Failure::conflict("CONFLICT", format_args!("even so, {waiting}"))),
-        None => Ok(Json(GoneOn { without: roll.silent().iter().map(ToString::to_string).collect() })),
+        None => Ok(Json(GoneOn { without: without.map(|node| node.state.info.name.to_string()).collect() })),
     }
 }
