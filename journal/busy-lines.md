@@ -52,3 +52,24 @@ Each figure is one run, in commits a second. The later rows each add one thing t
 what matters is that the line's thread no longer touches the counters and tables that the other thread changes when a request ends.
 
 **Not built.** One SQLite transaction for several requests would shorten the engine's part, but [not if each keeps its position](request-cost.md#why-there-is-no-group-commit).
+
+## Result
+
+Release builds on 32 idle cores, four runs each in turn, with one load generator for both. The first four rows are `versus --only tidewell --seconds 3`, and the rest `writers` for about 1.5 s. Every audit passed.
+
+| | 3674eee | now | ratio of the medians |
+| --- | --- | --- | --- |
+| 256 clients' updates a second | 41,700, 22,500, 25,400, 33,900 | 36,200, 38,200, 44,100, 45,700 | 1.39 |
+| 16 clients' orders | 9,400, 7,400, 7,100, 8,000 | 11,200, 11,200, 12,300, 12,400 | 1.53 |
+| 16 clients' updates | 17,300, 12,400, 12,600, 13,400 | 13,700, 12,100, 14,500, 13,500 | 1.05 |
+| one client's update, p50 in ms | 0.45, 0.84, 0.57, 0.53 | 0.58, 0.83, 0.57, 0.55 | 1.05 |
+| 256 clients' updates again | 38,800, 23,500, 29,200, 30,800 | 37,800, 36,400, 34,100, 39,600 | 1.24 |
+| 16 clients' orders again | 9,500, 7,200, 6,900, 7,900 | 11,800, 10,400, 15,300, 12,100 | 1.58 |
+| 512 clients on 16 databases | 74,300, 58,200, 52,500, 70,500 | 74,200, 71,100, 77,700, 78,100 | 1.18 |
+
+Orders pass their goal of 1.15 in every pair. **Updates miss their 1.4,** and the old build's best run beat two of the new one's: the host's speed varied by almost half between runs.
+
+In the prototype the line's thread was still 98% busy, and the engine had 22 of its 24 µs. So the executor has under a tenth left to give. The engine's profile is flat, led by copying pages at 5% and by SQLite's search of a page at 4%.
+Untried: a smaller page cache in SQLite, so that its buffers stay in the core's cache, and fewer takings of the log writer's lock, which the sending thread shares.
+
+On a machine under a load of 60, three runs each gave medians of 15,900 updates against 18,300 before, and 3,100 orders against 3,200. The ranges overlap, but a hand-over probably costs more than it gives where cores are short.
