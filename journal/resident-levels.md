@@ -28,6 +28,7 @@ A resident with its first pages gets no warm-up, which would fetch just what the
 | whole trees | not noted; 77 at the start | 108/1,263 | 77.0%, 41% | 36, 48 | 20/766 |
 | levels | 55 | 93/919 | 81.8%, 55% | 30, 26 | 98/792 |
 | levels, with the new guess below | 165 | 214/2,092 | 59.6%, 37% | 46, 39 | 159/1,093 |
+| the same again | 91 | 117/1,554 | 79.7%, 51% | 41, 36 | 100/849 |
 
 The goal is not yet shown. The load matters: with a store of 1 ms and days of 20 s, this machine still had 7% of first pages over 300 ms.
 Writes got slower. Their pages are now less often on disk, and these sessions have no pauses, so a write can also wait for [the wake's listing](disk-tier.md#the-tier-hid-a-pack-that-the-store-has-lost). The two were not measured apart.
