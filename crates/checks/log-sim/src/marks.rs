@@ -60,4 +60,5 @@ marks! {
     HoleFound,
     ReplicaRead,
     DeleteWhileAwake,
+    SoundMemberReplaced,
 }

@@ -16,6 +16,9 @@ pub const HARSH_SEEDS_FROM: u64 = 1_000_000_000;
 /// Seeds from here on put back the only two disks that have a commit. Its database must then stop, so they needn't converge.
 pub const OLD_DISKS_SEEDS_FROM: u64 = 2_000_000_000;
 
+/// Seeds from here on have writers replace sound members, as they do for balance.
+pub const MOVES_SEEDS_FROM: u64 = 3_000_000_000;
+
 #[derive(Debug)]
 pub struct Weather {
     pub log_nodes: usize,
@@ -58,8 +61,9 @@ pub struct Weather {
     pub faults: Vec<Fault>,
     /// About the most that a record's pages take.
     pub noise_bytes_max: usize,
-    /// The chance, for each request.
+    /// Chances, for each request.
     pub suspend: f64,
+    pub replace_member: f64,
     /// Chances, for each database at each of the leader's ticks.
     pub wake: f64,
     pub rival: f64,
@@ -73,7 +77,10 @@ impl Weather {
         match seed {
             ..HARSH_SEEDS_FROM => usual,
             HARSH_SEEDS_FROM..OLD_DISKS_SEEDS_FROM => usual.harsher(rng),
-            OLD_DISKS_SEEDS_FROM.. => Self { stranding: 0.1, has_two_old_disks: true, ..usual },
+            OLD_DISKS_SEEDS_FROM..MOVES_SEEDS_FROM => {
+                Self { stranding: 0.1, has_two_old_disks: true, ..usual }
+            }
+            MOVES_SEEDS_FROM.. => Self { replace_member: 0.3, ..usual },
         }
     }
 
@@ -132,6 +139,7 @@ impl Weather {
             faults: Vec::new(),
             noise_bytes_max: pick(&[10.0, 100.0, 500.0]) as usize,
             suspend: pick(&[0.0, 0.01, 0.1]),
+            replace_member: 0.0,
             wake: pick(&[0.2, 1.0]),
             rival: pick(&[0.0, 0.03, 0.15]),
             replica: pick(&[0.0, 0.1]),

@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 
 use rand::RngExt;
+use rand::seq::IteratorRandom;
 use tidewell_core::{Body, NodeName, PageChange, PageNo, Position, Record};
+use tidewell_wire::fleet::Role;
 use tidewell_wire::row::{Row, Usage};
 use tidewell_writer::{Start, Status, Writer};
 
@@ -62,6 +64,16 @@ impl Primary {
         self.answer(io)
     }
 
+    /// Names any two log nodes, since the leader's knowledge of the segment may be old.
+    fn replace_member(&mut self, io: &mut Io<'_>) {
+        let logs = io.node.fleet.nodes.values().filter(|node| node.info.role == Role::Log);
+        let mut any = || logs.clone().choose(&mut io.env.rng).map(|node| node.info.name.clone());
+        if let Some((from, to)) = any().zip(any()) {
+            let has_begun = self.cell.with(io, |writer, cx| writer.replace_member(&from, &to, cx));
+            io.env.mark(Mark::SoundMemberReplaced, has_begun);
+        }
+    }
+
     /// The client's next request.
     fn request(&mut self, io: &mut Io<'_>) {
         io.after(io.env.weather.request_gap, Message::Client(self.cell.tag));
@@ -73,6 +85,8 @@ impl Primary {
         }
         if io.env.oracle.history(self.cell.database).recovered || io.env.mishap(io.env.weather.suspend) {
             self.cell.with(io, |writer, cx| writer.suspend(0, Usage::default(), cx));
+        } else if io.env.mishap(io.env.weather.replace_member) {
+            self.replace_member(io);
         } else if io.env.rng.random_bool(0.3) {
             self.read(io);
         } else {
