@@ -180,6 +180,16 @@ async fn a_dumps_reals_keep_their_values_though_its_source_misreads_them() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the column was computed with another number")]
+async fn a_dumps_schema_reads_its_numbers_as_its_source_did() {
+    let cluster = start(&[]).await;
+    let dump = "CREATE TABLE t (x, y AS (x = 958.447699) STORED); INSERT INTO t VALUES (958.4476990000001);";
+    succeeds(&mut fed(&cluster, &["db", "import", "old", "-", "--real-digits", "15"], dump)).await;
+    let stored = cluster.api().database("old").value("SELECT y FROM t WHERE x = 958.447699").await;
+    assert_eq!(stored, 1, "the column was computed with another number");
+}
+
+#[tokio::test]
 async fn the_call_says_that_a_file_in_wal_mode_may_lack_commits() {
     let cluster = start(&[]).await;
     let api = cluster.api();
