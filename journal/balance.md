@@ -37,6 +37,13 @@ A fixed few moves a second would take an hour over 20,000 databases. So a round 
 
 A move turns a database that works into one that needs a wake or a load. In an outage of the store, or behind a queue of wakes, that would fail requests which the caches were serving. So the leader reads from the store before each round that moves anything, and looks at the gateways' queues.
 
+Two cases got past those checks.
+
+- **A backlog.** With the store refusing only writes, two databases each had 340 MB on the log nodes, which their page server had no room for. Both were served from the compute's cache. The one that was moved stalled for 25 s and then got `UNAVAILABLE`, since a wake needs the page server to reach the last commit.
+  A limit on the page server's backlog would also stop the moves that relieve it. So each move first has the commits so far uploaded, which proves that the page server has applied them and leaves a new one little to read.
+- **A gateway that is cut from the catalog** keeps serving awake databases, and lost each one that moved. The leader can't tell it from a gateway that is gone for good, but a compute can, since it still gets its requests. So the compute declines.
+  Waking the database at once on its new compute wouldn't do: that gateway may not know the compute. A move in the seconds before the leader misses the gateway still strands its database, until another gateway wakes it.
+
 ## Results
 
 `tidewell-load --up "--computes 3 --page-servers 3 --log-nodes 6" balance`, once each, on a machine with twice as much to do as it had cores. No request failed.

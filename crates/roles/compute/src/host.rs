@@ -26,6 +26,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::context::Context;
 use crate::database::{Database, Visit};
+use crate::departure::CutGateways;
 use crate::insight::Memory;
 use crate::ownership::{Event, Ownership};
 use crate::replica::Replica;
@@ -63,6 +64,7 @@ pub struct Host {
     pub abandoned: Abandoned,
     pub memory: Memory,
     pub slow: SlowRequests,
+    pub cut_gateways: CutGateways,
     slots: RwLock<FxHashMap<Key, Slot>>,
     /// Those that are awake, for gateways that can't ask the catalog.
     names: Mutex<HashMap<FindAwake, DatabaseId>>,
@@ -84,6 +86,7 @@ impl Host {
             abandoned,
             memory,
             slow,
+            cut_gateways: CutGateways::default(),
             slots,
             names,
             listed,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use futures::future::join_all;
 use serde_json::{Value, json};
-use tidewell_faults::sleep_ms;
+use tidewell_faults::{patiently, sleep_ms};
 use tidewell_testkit::Api;
 
 use crate::{Scene, api, stage};
@@ -133,6 +133,45 @@ fn databases_stay_with_their_caches_while_the_store_is_down() {
             sleep_ms(TWO_MINUTES_MS / 2).await;
             let shares = shares(api, names).await;
             assert_eq!([shares["compute-1"], shares["page-1"]], [8, 8]);
+        };
+        beside_load(api, names, false, watch).await;
+    });
+}
+
+#[test]
+fn primaries_stay_while_a_gateway_that_serves_them_is_cut_from_the_catalog() {
+    crate::play_without_detours(OPTIONS, async |scene| {
+        let (lab, cut_off, api) = (&scene.lab, &api(&scene.lab, 0), &api(&scene.lab, 1));
+        let names = &crowd(api, 8).await;
+        let watch = async {
+            sleep_ms(2000).await;
+            lab.network.cut(&[scene.near_gateway()], &lab.role("catalog"));
+            sleep_ms(4000).await;
+            set_drains(api, "DELETE").await;
+            sleep_ms(TWO_MINUTES_MS / 2).await;
+            assert_eq!(shares(api, names).await["compute-1"], 8);
+            lab.network.join(&[scene.near_gateway()], &lab.role("catalog"));
+            patiently(|| async { shares(api, names).await.remove("compute-2") }).await.expect("they move");
+        };
+        beside_load(cut_off, names, false, watch).await;
+    });
+}
+
+#[test]
+fn databases_stay_while_their_page_server_has_no_room_for_their_backlog() {
+    const SMALL_PAGE_SERVERS: &[&str] = &[OPTIONS[0], OPTIONS[1], "page=--ingest-mb=4"];
+    crate::play_without_detours(SMALL_PAGE_SERVERS, async |scene| {
+        let api = &api(&scene.lab, 0);
+        let names = &crowd(api, 8).await;
+        let watch = async {
+            assert!(scene.lab.store_faults(json!({"put_error_rate": 1})).await);
+            for name in names {
+                api.database(name).run("CREATE TABLE backlog AS SELECT randomblob(800000)").await;
+            }
+            set_drains(api, "DELETE").await;
+            sleep_ms(3 * TWO_MINUTES_MS).await;
+            let kept = shares(api, names).await;
+            assert_eq!([kept["compute-1"], kept["page-1"]], [8, 8]);
         };
         beside_load(api, names, false, watch).await;
     });

@@ -15,13 +15,17 @@ use tidewell_core::{NodeName, Timestamp};
 use tidewell_node::probe_key;
 use tidewell_store_client::Error::Missing;
 use tidewell_wire::balance::{Burdens, MoveLog, MovePrimary, Weigh};
+use tidewell_wire::compute::{Inspect, Target};
 use tidewell_wire::fleet::Role;
+use tidewell_wire::page::Flush;
+use tidewell_wire::row::Row;
 use tokio::time::{sleep, timeout};
 
 use super::Leader;
 
 const CALL_TIME: Duration = Duration::from_secs(2);
 const STORE_TIME: Duration = Duration::from_secs(1);
+const UPLOAD_TIME: Duration = Duration::from_secs(3);
 
 impl Leader {
     pub(super) async fn balance(self: Arc<Self>) {
@@ -77,7 +81,11 @@ impl Leader {
     }
 
     async fn make_move(&self, &Move { database, role, ref from, ref to }: &Move) -> anyhow::Result<()> {
-        let entry = self.member.state.read(|table| read::entry(table, database)).context("it is gone")?;
+        let entry = || self.member.state.read(|table| read::entry(table, database)).context("it is gone");
+        if role != Role::Log {
+            timeout(UPLOAD_TIME, self.upload(&entry()?.row)).await.context("its uploads are behind")??;
+        }
+        let entry = entry()?;
         let owner = &entry.row.owner.as_ref().context("it is idle")?.process.node;
         let is_calm = chores(&entry, &self.desk.lock().fleet, Timestamp::now()).is_empty();
         ensure!(is_calm && self.has_quorum(), "something more pressing is under way");
@@ -97,6 +105,16 @@ impl Leader {
                 self.call(owner, CALL_TIME, call).await?.then_some(()).context("its writer declines")
             }
         }
+    }
+
+    /// A new compute or page server needs every commit so far applied, and a page server may have no room for a backlog.
+    async fn upload(&self, row: &Row) -> anyhow::Result<()> {
+        let (owner, server) = row.owner.as_ref().zip(row.page_server.as_ref()).context("it is idle")?;
+        let tip = self.call(&owner.process.node, CALL_TIME, Inspect(Target::awake(row.id, false))).await??;
+        if tip.position > row.uploaded() {
+            self.call(server, UPLOAD_TIME, Flush { database: row.id, position: tip.position }).await??;
+        }
+        Ok(())
     }
 
     fn could_wake_again(&self, Entry { row, .. }: &Entry) -> bool {

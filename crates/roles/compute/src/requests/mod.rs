@@ -59,6 +59,7 @@ async fn leave_line_unless(is_writing: bool) {
 
 pub async fn sql(host: Arc<Host>, sql: Sql, gateway: Link) -> Reply {
     gateway.executor().note_request(sql.target.database.0 as u64);
+    host.cut_gateways.note_request(&host.context.node.fleet(), &gateway);
     if !host.may_wake(&sql.target) {
         return answer(host, sql, gateway).await;
     }
