@@ -26,7 +26,11 @@ async fn set_drains(api: &Api, method: &str) {
 
 /// Databases that all have the same compute, page server and log nodes.
 async fn crowd(api: &Api, count: usize) -> Vec<String> {
-    set_drains(api, "POST").await;
+    crowd_as(api, api, count).await
+}
+
+async fn crowd_as(admin: &Api, api: &Api, count: usize) -> Vec<String> {
+    set_drains(admin, "POST").await;
     sleep_ms(500).await;
     let names: Vec<_> = (0..count).map(|number| format!("db-{number}")).collect();
     join_all(
@@ -174,5 +178,24 @@ fn databases_stay_while_their_page_server_has_no_room_for_their_backlog() {
             assert_eq!([kept["compute-1"], kept["page-1"]], [8, 8]);
         };
         beside_load(api, names, false, watch).await;
+    });
+}
+
+/// A rival could take the place of one whose next request is some seconds away.
+#[test]
+fn primaries_stay_while_their_team_has_no_place_to_spare() {
+    play(async |scene| {
+        let admin = &api(&scene.lab, 0);
+        let team = admin.post("teams", json!({"name": "red", "quota": {"awake": 8}})).await;
+        let red = &Api::new(&scene.lab.session.client.gateways()[0], team["token"].as_str().unwrap());
+        let names = &crowd_as(admin, red, 8).await;
+        let watch = async {
+            set_drains(admin, "DELETE").await;
+            sleep_ms(TWO_MINUTES_MS / 3).await;
+            assert_eq!(shares(red, names).await["compute-1"], 8);
+            admin.call("PUT", "teams/red/quota", json!({"awake": 9})).await.unwrap();
+            patiently(|| async { shares(red, names).await.remove("compute-2") }).await.expect("they move");
+        };
+        beside_load(red, names, false, watch).await;
     });
 }

@@ -117,8 +117,9 @@ impl Leader {
         Ok(())
     }
 
+    /// Its place in a full quota is kept only briefly, and only by this leader.
     fn could_wake_again(&self, Entry { row, .. }: &Entry) -> bool {
         let team = self.member.state.read(|table| read::team(table, row.team.as_ref()?));
-        team.is_none_or(|team| team.quota.awake.is_none_or(|most| team.totals.awake <= most))
+        team.is_none_or(|team| team.quota.awake.is_none_or(|most| team.totals.awake < most))
     }
 }

@@ -20,9 +20,13 @@ impl Moves {
         moving.insert(row.id, (row.term, now + time));
     }
 
-    /// How many of the team's free places this database can't have.
-    pub fn kept_from(&self, table: &impl Table, Entry { row, .. }: &Entry) -> u64 {
+    /// How many of the team's free places this database can't have, if that could matter.
+    pub fn kept_from(&self, table: &impl Table, entry @ Entry { row, .. }: &Entry) -> u64 {
         let Some(moving) = row.team.as_ref().and_then(|team| self.0.get(team)) else { return 0 };
+        // A thousand may be moving, and every other wake waits while their rows are read.
+        if read::admit_wake_beside(table, entry, moving.len() as u64).is_ok() {
+            return 0;
+        }
         let now = Instant::now();
         let is_between = |id: DatabaseId, (term, until): (Term, Instant)| {
             let is_waiting = |it: Entry| it.row.term == term && !it.is_awake() && it.name().is_some();
