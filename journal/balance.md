@@ -58,4 +58,6 @@ Three cases got past those checks.
 The first row should have ended near 1.04. The likely cause is that the databases which seem busiest go first, and at one commit a second most of that is luck. So the lower limit now holds for six rounds after a node's last move.
 With that, on the test build, the same load ended at 1.17, 1.11 and 1.15, and was level after 72, 40 and 61 s. Why it still stops short of 1.04 was not traced. The benchmark counts databases, and the balancer weighs them.
 
+With an upload before each move, the optimized build was level after 66, 40 and 54 s, and ended at 1.12, 1.12 and 1.14.
+
 Not built: capacities for nodes of different sizes, and warming the next cache before a move.
