@@ -11,3 +11,8 @@ Queries written for Turso failed on `generate_series`, `median`, `sha256` and th
 `regexp_replace` needs three bounds. Each search may go through the rest of the text, so it looks at the clock between matches. A replacement may name a long group many times, so room is taken for each. A search may keep every group's place in every state, so a pattern's memory is counted once for each group.
 
 A connection registers 22 more functions and a module. In a loop that opens and closes plain connections, 23 more functions took 2 to 3 µs in two runs of three, and 12 µs in the other, on a busy machine.
+
+## Beside the originals
+
+2,500 random series gave the rows of SQLite 3.53's shell. 311 calls were compared with sqlean's, which showed one loss: the library reads `$1_$2` as a group named `1_`, and gives nothing for an unknown group.
+So `fooBar` became `foBar` where sqlean gives `foo_Bar`. The library has no way to change that rule, so the replacement is parsed here, and an unknown group is an error.

@@ -4,7 +4,7 @@ use std::ffi::{CStr, c_int};
 
 use regex_automata::meta::{Cache, Regex};
 use regex_automata::nfa::thompson::WhichCaptures;
-use regex_automata::util::interpolate;
+use regex_automata::util::captures::GroupInfo;
 use regex_automata::util::iter::Searcher;
 use regex_automata::{Input, PatternID};
 
@@ -97,6 +97,43 @@ fn first_match<'a>(call: &mut Call<'a>) -> Result<Answer<'a>, SqliteError> {
     })
 }
 
+/// A part of a replacement.
+enum Part<'a> {
+    Text(&'a [u8]),
+    Group(usize),
+}
+
+/// As in sqlean, a group's number ends with its digits. The library's own rule takes `$1_` for a name, and gives nothing for it.
+fn parts<'a>(mut rest: &'a [u8], groups: &GroupInfo) -> Result<Vec<Part<'a>>, SqliteError> {
+    let run = |bytes: &'a [u8], belongs: fn(&u8) -> bool| {
+        bytes.split_at(bytes.iter().take_while(|byte| belongs(byte)).count())
+    };
+    let group = |(name, after): (&[u8], &'a [u8])| {
+        let name = lossy(name);
+        match name.parse().ok().or_else(|| groups.to_index(PatternID::ZERO, &name)) {
+            Some(number) if number < groups.all_group_len() => Ok((Part::Group(number), after)),
+            _ => Err(refusal(format!("the replacement's '${name:.40}' names no group: write $$ for a $"))),
+        }
+    };
+    let text = |(text, after)| (Part::Text(text), after);
+    let mut parts = Vec::new();
+    while !rest.is_empty() {
+        let (part, after) = match rest {
+            [b'$', b'$', after @ ..] => (Part::Text(b"$"), after),
+            [b'$', b'{', inside @ ..] if inside.contains(&b'}') => {
+                let (name, after) = run(inside, |byte| *byte != b'}');
+                group((name, &after[1..]))?
+            }
+            [b'$', b'0'..=b'9', ..] => group(run(&rest[1..], u8::is_ascii_digit))?,
+            [b'$', name @ ..] => group(run(name, |byte| byte.is_ascii_alphanumeric() || *byte == b'_'))?,
+            _ => text(run(rest, |byte| *byte != b'$')),
+        };
+        parts.push(part);
+        rest = after;
+    }
+    Ok(parts)
+}
+
 fn replace<'a>(call: &mut Call<'a>) -> Result<Answer<'a>, SqliteError> {
     let (text, replacement) = (call.bytes(0)?, call.bytes(2)?);
     if replacement.len() > PATTERN_BYTES_MAX {
@@ -105,7 +142,7 @@ fn replace<'a>(call: &mut Call<'a>) -> Result<Answer<'a>, SqliteError> {
     let groups = if replacement.contains(&b'$') { WhichCaptures::All } else { WhichCaptures::Implicit };
     search(call, (text, 1), groups, |call, Matcher { regex, cache, .. }| {
         let (mut searcher, mut groups) = (Searcher::new(Input::new(text)), regex.create_captures());
-        let (mut replaced, mut end) = (Vec::new(), 0);
+        let (parts, mut replaced, mut end) = (parts(replacement, regex.group_info())?, Vec::new(), 0);
         while let Some(found) = searcher.advance(|input| {
             regex.search_captures_with(cache, input, &mut groups);
             Ok(groups.get_match())
@@ -113,17 +150,15 @@ fn replace<'a>(call: &mut Call<'a>) -> Result<Answer<'a>, SqliteError> {
             // Each search may go through all that is left.
             call.begin((text.len() + replacement.len()) as u64 * 1024)?;
             replaced.extend(&text[end..found.start()]);
-            let mut room = Ok(());
-            let add_group = |group, replaced: &mut Vec<u8>| {
-                let group = groups.get_group(group).map_or(&[][..], |span| &text[span.range()]);
-                match call.make_room(replaced.len() + group.len()) {
-                    Ok(()) => replaced.extend(group),
-                    refused => room = refused,
-                }
-            };
-            let number_of = |name: &str| groups.group_info().to_index(PatternID::ZERO, name);
-            interpolate::bytes(replacement, add_group, number_of, &mut replaced);
-            room.and_then(|()| call.make_room(replaced.len()))?;
+            for part in &parts {
+                let part = match *part {
+                    Part::Text(text) => text,
+                    Part::Group(group) => groups.get_group(group).map_or(&[][..], |span| &text[span.range()]),
+                };
+                call.make_room(replaced.len() + part.len())?;
+                replaced.extend(part);
+            }
+            call.make_room(replaced.len())?;
             end = found.end();
         }
         call.make_room(replaced.len() + text.len() - end)?;

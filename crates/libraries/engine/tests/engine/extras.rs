@@ -25,6 +25,10 @@ async fn scalars_give_known_answers() {
         ("replace(substr(uuid7(), 1, 13), '-', '') BETWEEN printf('%012x', unixepoch('now', '-1 hour') * 1000)
             AND printf('%012x', unixepoch('now', '+1 hour') * 1000)", "1"),
         (r"regexp_replace('in 2021 and 2022', '\d\d(\d\d)', '''$1'), regexp_replace('éa', '', '-')", "in '21 and '22|-é-a-"),
+        ("regexp_replace('fooBar', '([a-z])([A-Z])', '$1_$2'), regexp_replace('12', '(.)(.)', '$1x$2')", "foo_Bar|1x2"),
+        ("regexp_replace('ab', '(?<n>a)(x)?', '$n ${n}s ${1}0 $$1 [$2] $0')", "a as a0 $1 [] ab"),
+        ("concat(decode('+a+b%2B', 'url'))", " a b+"),
+        ("variance(column1) > 0 FROM (VALUES (1e308), (-1e308))", "1"),
         (r"regexp_substr('a12b3', '\d+'), quote(regexp_substr('a', 'b')), regexp_like('abc', '^a')", "12|NULL|1"),
     ] {
         assert_eq!(stream.ok(&format!("SELECT {call}")).await, expected, "{call}");
@@ -36,6 +40,9 @@ async fn scalars_give_known_answers() {
         ("levenshtein(x'ff', 'a')", "UTF-8"),
         ("levenshtein(hex(zeroblob(1e5)), hex(zeroblob(1e5)))", "too long"),
         ("regexp_replace('a', '(', '')", "not valid"),
+        ("regexp_replace('a', '(a)', '$2')", "'$2' names no group"),
+        ("regexp_replace('a', 'a', '$USD')", "'$USD' names no group"),
+        ("regexp_replace('a', '(a)', '${1')", "'$' names no group"),
         ("percentile(1, 101)", "not between"),
         ("* FROM generate_series", "first argument"),
     ] {

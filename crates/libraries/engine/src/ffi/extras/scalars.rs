@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::ffi::{CStr, c_int};
+use std::iter::once;
 
 use data_encoding::{BASE32, BASE64, Encoding, HEXLOWER_PERMISSIVE};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode, percent_encode};
@@ -66,7 +67,10 @@ fn encode<'a>(call: &mut Call<'a>) -> Result<Answer<'a>, SqliteError> {
 fn decode<'a>(call: &mut Call<'a>) -> Result<Answer<'a>, SqliteError> {
     let (text, name) = (call.bytes(0)?, call.text(1)?);
     call.make_room(text.len())?;
-    let Some(encoding) = encoding(name)? else { return Ok(Answer::Blob(percent_decode(text).collect())) };
+    let Some(encoding) = encoding(name)? else {
+        let words = text.split(|byte| *byte == b'+').flat_map(|word| once(b' ').chain(percent_decode(word)));
+        return Ok(Answer::Blob(words.skip(1).collect()));
+    };
     let data = encoding.decode(text).map_err(|error| refusal(format!("the text is not {name}: {error}")))?;
     Ok(Answer::Blob(data))
 }

@@ -55,7 +55,8 @@ unsafe extern "C" fn step(context: Context, _: c_int, arguments: Arguments) {
         let difference = value - sums.mean;
         sums.count += 1.0;
         sums.mean += difference / sums.count;
-        sums.squares += difference * (value - sums.mean);
+        // Only an overflow makes the product negative.
+        sums.squares += (difference * (value - sums.mean)).abs();
     }
 }
 
