@@ -54,15 +54,18 @@ pub fn top_k(
 fn scan(entries: Entries<'_>, search: &mut Search<Key>, charge: &mut Charge) -> Result<(), SqliteError> {
     let (Entries { mut rows, can_seek }, mut key_bytes) =
         (entries, search.keys().map(Key::heap_bytes).sum::<usize>());
+    let mut sought = 0;
     while rows.step()? {
         let entry = match rows.value(0)? {
             ValueRef::Null => continue,
             ValueRef::Blob(entry) => entry,
             _ => return Err(damage()),
         };
-        let cluster = cluster_of(entry).ok_or_else(damage)?;
+        // In a damaged tree a seek may lead back, and would do so again each time.
+        let cluster = cluster_of(entry).filter(|cluster| *cluster >= sought).ok_or_else(damage)?;
         let Some(wanted) = search.next_wanted(cluster) else { break };
         if wanted > cluster && can_seek {
+            sought = wanted;
             rows.bind(ValueRef::Blob(&wanted.to_be_bytes()))?;
             continue;
         }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use rand::distr::{Alphanumeric, SampleString};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tidewell_core::{PageNo, PageSize};
@@ -401,12 +402,16 @@ async fn a_search_fails_cleanly_wherever_its_memory_runs_out() {
 #[tokio::test]
 async fn a_search_of_damaged_pages_ends() {
     let mut random = StdRng::seed_from_u64(3);
-    for (key_type, suffix) in [("INTEGER", ""), ("TEXT", "WITHOUT ROWID")] {
+    let centres = Alphanumeric.sample_string(&mut StdRng::seed_from_u64(4), 5466);
+    let clustered = &*format!("v, 'tidewell=2 F32_BLOB(2) cosine {centres}A'");
+    for (key_type, suffix, arguments) in
+        [("INTEGER", "", "v"), ("TEXT", "WITHOUT ROWID", "v"), ("INTEGER", "", clustered)]
+    {
         let (page_size, search) =
             (PageSize::try_from(512).unwrap(), "SELECT id FROM vector_top_k('i', '[1,0]', 9)");
         let db = TestDb::on(MemoryStorage::new(page_size), |_| {});
         let table = format!("CREATE TABLE t (id {key_type} PRIMARY KEY, v F32_BLOB(2)) {suffix}");
-        db.stream().script(&format!("{table}; CREATE INDEX i ON t (libsql_vector_idx(v))")).await;
+        db.stream().script(&format!("{table}; CREATE INDEX i ON t (libsql_vector_idx({arguments}))")).await;
         fill(&mut db.stream(), "column1", "vector", 600, || draw(&mut random, 2, 0.0)).await;
         let (sound, mut failures) = (db.storage.file(), 0);
         for _ in 0..300 {
@@ -422,6 +427,10 @@ async fn a_search_of_damaged_pages_ends() {
             storage.load(&file.into());
             let found = TestDb::on(storage, |_| {}).stream().run(Stmt::new(search)).await;
             failures += usize::from(found.is_err());
+            assert!(
+                !found.is_err_and(|error| error.code == code::SQLITE_INTERRUPT),
+                "it ran to its time limit"
+            );
         }
         assert!(failures > 0, "no damage was met");
     }
