@@ -21,8 +21,15 @@ async function run(connection, name, script) {
   const isAlone = statements.length === 1;
   const { results, isRolledBack } = await connection.run(statements, ROWS_MAX, isAlone).catch((error) => {
     if (isAlone || error.step === undefined) throw error;
-    throw new Error(`The script stopped at statement ${error.step + 1} of ${statements.length}: ${error.message}`);
+    const place = `statement ${error.step + 1} of ${statements.length}`;
+    const undone = error.isRolledBack ? ", and its open transaction was rolled back" : "";
+    throw new Error(`The script stopped at ${place}${undone}: ${error.message}`);
   });
+  if (isRolledBack === null) {
+    throw new Error(
+      "The SQL ran, and then the connection was lost. If it left a transaction open, that is rolled back.",
+    );
+  }
   if (isRolledBack) throw new Error("The transaction was left open, so it was rolled back.");
   const time = `, in ${duration(performance.now() - started)}`;
   const queries = results.filter((result) => result.columns.length);

@@ -32,12 +32,20 @@ export function split(script) {
   return words.length ? [...statements, { sql: script.slice(start) }] : statements;
 }
 
+const BROKE_OFF = "The answer broke off, so the SQL may or may not have run.";
+
+/** A browser gives a `TypeError` for any failure of the network. @type {(error: Error) => never} */
+const explain = (error) => {
+  throw error instanceof TypeError ? new Error(BROKE_OFF) : error;
+};
+
 /** @param {Response} response */
 async function* lines(response) {
   if (!response.body) return;
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+  const next = () => reader.read().catch(explain);
   try {
-    for (let part = await reader.read(), rest = ""; !part.done; part = await reader.read()) {
+    for (let part = await next(), rest = ""; !part.done; part = await next()) {
       const lines = part.value.split("\n");
       lines[0] = rest + lines[0];
       rest = lines.pop() ?? "";
@@ -67,6 +75,7 @@ export function connect(signal, name, ran) {
 
   /**
    * Stops at the first failure. An error's `step` says which statement that was.
+   * `isRolledBack`, which an error has too, is null if the stream was lost after its last answer.
    * @param {Statement[]} statements
    * @param {number} rowsMax For each statement.
    * @param {boolean} endsWithPage Whether leaving the page stops it.
@@ -77,8 +86,8 @@ export function connect(signal, name, ran) {
     const results = [];
     let [baton, chars, isOver] = ["", 0, false];
     let failure;
-    const response = await send("POST", `${base}/cursor`, { batch: { steps } }, endsWithPage ? signal : undefined);
-    for await (const line of lines(response)) {
+    const response = send("POST", `${base}/cursor`, { batch: { steps } }, endsWithPage ? signal : undefined);
+    for await (const line of lines(await response.catch(explain))) {
       const [entry, result] = [JSON.parse(line), results[results.length - 1]];
       const isLast = results.length === steps.length;
       baton = entry.baton ?? baton;
@@ -98,10 +107,10 @@ export function connect(signal, name, ran) {
         if (isLast) break;
       }
     }
-    const isRolledBack = Boolean(baton) && (await close(baton));
+    const isRolledBack = Boolean(baton) && (await close(baton).catch(() => null));
     ran();
-    if (failure) throw failure;
-    if (!isOver) throw new Error("The answer broke off, so the SQL may or may not have run.");
+    if (failure) throw Object.assign(failure, { isRolledBack });
+    if (!isOver) throw new Error(BROKE_OFF);
     return { results, isRolledBack };
   }
 

@@ -14,7 +14,8 @@ import { literal, plain, quoted } from "./values.js";
 const PAGE_LENGTH = 100;
 const TABLES = `SELECT name, sql FROM sqlite_schema
   WHERE type IN ('table', 'view') AND name NOT GLOB 'sqlite_*' ORDER BY name COLLATE NOCASE`;
-const COLUMNS = `SELECT c.name, c.pk, t.type = 'table' AND NOT t.wr
+const COLUMNS = `SELECT c.name, c.pk, t.type = 'table' AND NOT t.wr,
+    (SELECT coll FROM pragma_index_xinfo(?1) WHERE key AND cid = c.cid)
   FROM pragma_table_xinfo(?1) AS c, pragma_table_list(?1) AS t WHERE c.hidden <> 1 ORDER BY c.cid`;
 
 /** @type {(value: string) => import("./values.js").Value[]} */
@@ -22,6 +23,7 @@ const argument = (value) => [{ type: "text", value }];
 
 /**
  * A table's columns, and those that tell its rows apart. A primary key may be NULL in a table that has rowids.
+ * In any other, it has `collations`, which may be stricter than its columns' own.
  * @param {Reader} reader
  * @param {string} name
  */
@@ -29,9 +31,10 @@ async function describe(reader, name) {
   const rows = (await reader.readAll({ sql: COLUMNS, args: argument(name) })).rows.map((row) => row.map(plain));
   const columns = rows.map(([column]) => column);
   const primary = rows.filter(([, place]) => place !== "0").map(([column]) => column);
-  if (rows[0]?.[2] !== "1") return { columns, keys: primary };
+  const collations = rows.filter(([, place]) => place !== "0").map((row) => ` COLLATE ${quoted(row[3])}`);
+  if (rows[0]?.[2] !== "1") return { columns, keys: primary, collations };
   const rowid = ["rowid", "_rowid_", "oid"].find((it) => !columns.some((column) => column.toLowerCase() === it));
-  return { columns, keys: rowid ? [...primary, rowid] : [] };
+  return { columns, keys: rowid ? [...primary, rowid] : [], collations: [] };
 }
 
 /**
@@ -41,10 +44,12 @@ async function describe(reader, name) {
  * @param {string[]} entry A row of `TABLES`.
  */
 async function tableView(signal, reader, draft, [name, definition]) {
-  const { columns, keys } = await describe(reader, name);
+  const { columns, keys, collations } = await describe(reader, name);
   if (!columns.length) throw new Error("That table is gone.");
   // SQLite would take a bare quoted name for a string, if the column had been dropped meanwhile.
   const full = (/** @type {string} */ column) => `${quoted(name)}.${quoted(column)}`;
+  // A text box would turn a carriage return into a line feed, which makes another name.
+  const canDraft = keys.length > 0 && ![name, ...columns].join().includes("\r");
   let [order, filter] = [
     { at: -1, isDescending: false },
     { at: 0, text: "" },
@@ -68,13 +73,15 @@ async function tableView(signal, reader, draft, [name, definition]) {
     /** @type {(row: number, at: number) => void} */
     const edit = (row, at) => {
       const values = result.rows[row];
-      const same = keys.map((key, place) => `${full(key)} IS ${literal(values[columns.length + place])}`);
+      const same = keys.map(
+        (key, place) => `${full(key)} IS ${literal(values[columns.length + place])}${collations[place] ?? ""}`,
+      );
       draft(`UPDATE ${quoted(name)}\nSET ${quoted(columns[at])} = ${literal(values[at])}\nWHERE ${same.join(" AND ")}`);
     };
     const rows = result.rows.map((row) => row.slice(0, columns.length));
     const end = offset + rows.length;
     const summary = rows.length ? `Rows ${count(offset + 1)} to ${count(end)}` : "No rows";
-    const shown = grid({ ...result, columns, rows }, columns.map(heading), keys.length ? edit : undefined);
+    const shown = grid({ ...result, columns, rows }, columns.map(heading), canDraft ? edit : undefined);
     return [shown, result.isCut && end, h("span.faint", summary)];
   };
   const list = paged(signal, page, Infinity);

@@ -25,6 +25,9 @@ const sql = `CREATE TABLE ${table} ("=x"",y", rowid);
   INSERT INTO orders SELECT value, 'order ' || value FROM generate_series(1, 1200);
   CREATE TABLE pairs (a, b, c, PRIMARY KEY (a, b)) WITHOUT ROWID;
   INSERT INTO pairs VALUES (9007199254740993, x'01', 'old'), (9007199254740992, x'01', 'other');
+  CREATE TABLE tags (tag COLLATE NOCASE, kind, PRIMARY KEY (tag COLLATE BINARY)) WITHOUT ROWID;
+  INSERT INTO tags VALUES ('a', 'small'), ('A', 'capital');
+  CREATE TABLE returns ("a\rb"); INSERT INTO returns VALUES ('carriage');
   CREATE VIEW long AS SELECT printf('%.3000c', 'y') || 'end' AS text;
   CREATE VIRTUAL TABLE words USING fts5 (body); INSERT INTO words VALUES ('tide')`;
 await call("POST", "/api/v1/databases", { name: "shop" });
@@ -100,6 +103,15 @@ assert.equal((await shop()).position, position);
 await run((await editor.inputValue()).replace("'old'", "'new'"), "1 row changed");
 await run("SELECT c FROM pairs", "2 rows");
 assert.deepEqual(await cells(results), ["other", "new"]);
+await press("tags");
+await press("small");
+await press("Draft an UPDATE");
+await run(await editor.inputValue(), "changed");
+assert.match(await results.textContent(), /^1 row changed/);
+await press("returns");
+await press("carriage");
+assert.equal(await named(page, "Draft an UPDATE").count(), 0);
+await press("Close");
 await press(odd);
 await browser.getByText("↵").click();
 await press("Draft an UPDATE");
@@ -126,6 +138,14 @@ assert.equal(await editor.inputValue(), script);
 await run("SELECT 1; SELECT * FROM absent; DELETE FROM log", "statement 2 of 3: no such table");
 await run("SELECT * FROM orders; INSERT INTO log VALUES (1); SELECT sum(n) || ' in the log' FROM log", "16 in the log");
 await run(`BEGIN; ${"INSERT INTO log VALUES (0);".repeat(5000)} COMMIT`, "5,002 statements ran");
+
+// A failure says what became of the writes.
+await run("BEGIN; DELETE FROM log; SELECT * FROM absent; COMMIT", "3 of 4, and its open transaction was rolled back");
+for (const [path, outcome] of Object.entries({ pipeline: "The SQL ran", cursor: "may or may not have run" })) {
+  await page.route(`**/v3/${path}`, (route) => route.abort());
+  await run("INSERT INTO log VALUES (0)", outcome);
+  await page.unrouteAll();
+}
 
 await page.getByLabel("Days of history").fill("30");
 await press("Set");
