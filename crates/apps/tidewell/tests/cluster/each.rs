@@ -97,6 +97,8 @@ async fn a_migration_keeps_to_its_tokens_reach_and_ends_with_it() {
         assert_eq!(api.call("POST", "migrations/one/stop", Value::Null).await.unwrap_err().status, 404);
     }
     assert_eq!(red.post("migrations/one/stop", Value::Null).await["state"], "stopped");
+    let namesake = json!({"name": "one", "prefix": "other", "sql": "DELETE FROM posts"});
+    assert_eq!(other.call("POST", "migrations", namesake).await.unwrap_err().code, "NAME_TAKEN");
     own.post("migrations/one/resume", Value::Null).await;
     red.call("DELETE", "tokens/t-", Value::Null).await.unwrap();
     quota(json!({"awake": null})).await;
@@ -105,4 +107,59 @@ async fn a_migration_keeps_to_its_tokens_reach_and_ends_with_it() {
     })
     .await;
     assert_eq!(red.database("t-1").value("SELECT count(*) FROM posts").await, 1);
+}
+
+/// Gives its status once it has ended.
+async fn migrate(api: &Api, name: &str, sql: &str) -> Value {
+    api.post("migrations", json!({"name": name, "prefix": "", "sql": sql})).await;
+    let path = format!("migrations/{name}");
+    eventually("it ends", async || api.get(&path).await["state"] != "running").await;
+    api.get(&path).await
+}
+
+#[tokio::test]
+async fn a_script_breaks_no_foreign_key_where_it_has_them_on() {
+    let cluster = start(&[]).await;
+    let api = cluster.api();
+    api.create("shop").await.run(TABLES).await;
+    let orphan = "INSERT INTO posts VALUES (9)";
+    let mixed = json!({"name": "one", "prefix": "", "sql": format!("{REBUILD} {orphan}")});
+    assert_eq!(api.call("POST", "migrations", mixed).await.unwrap_err().status, 400);
+    // drizzle-kit turns keys off only for a file's first rebuild.
+    let second = |id| {
+        format!(
+            "{REBUILD} CREATE TABLE new (id INTEGER PRIMARY KEY, name); INSERT INTO new SELECT {id}, name FROM users;
+            DROP TABLE users; ALTER TABLE new RENAME TO Users"
+        )
+    };
+    for sql in [
+        second("id + 1"),
+        format!("PRAGMA defer_foreign_keys = ON; {orphan}; PRAGMA defer_foreign_keys = OFF"),
+    ] {
+        let status = migrate(&api, "one", &sql).await;
+        assert_eq!(status["failures"][0]["code"], "SQLITE_CONSTRAINT", "{status}");
+        assert!(status.to_string().contains("FOREIGN KEY constraint failed"), "{status}");
+    }
+    assert_eq!(migrate(&api, "one", &second("id")).await["state"], "done");
+    assert_eq!(
+        api.database("shop").rows("SELECT name FROM posts LEFT JOIN users ON id = user").await,
+        json!([["ann!"]])
+    );
+}
+
+#[tokio::test]
+async fn a_tool_that_drops_unknown_tables_gets_no_script_applied_twice() {
+    let cluster = start(&[]).await;
+    let (api, script) = (cluster.api(), "UPDATE t SET n = n + 1");
+    let shop = api.create("shop").await;
+    shop.run("CREATE TABLE t AS SELECT 0 AS n; DROP TABLE IF EXISTS _tidewell_migrations").await;
+    migrate(&api, "one", script).await;
+    for sql in ["DROP TABLE `_tidewell_migrations`", "ALTER TABLE main._Tidewell_migrations RENAME TO plans"]
+    {
+        assert!(shop.script(sql).await.unwrap_err().message.contains("tablesFilter"));
+    }
+    shop.run("VACUUM").await;
+    assert_eq!(migrate(&api, "one", script).await["state"], "done");
+    assert_eq!(shop.value("SELECT n FROM t").await, 1);
+    shop.run("DELETE FROM _tidewell_migrations; DROP TABLE _tidewell_migrations").await;
 }

@@ -101,6 +101,9 @@ impl Run<'_, '_> {
         {
             forgotten::refuse_actions(connection, text)?;
         }
+        if kind == Kind::Other {
+            super::migrations::keep_record(connection, text)?;
+        }
         let ignores_keys = rebuild::before(connection, keys_off, kind, text)?;
         if ignores_keys {
             connection.handle().set_flag(sys::SQLITE_DBCONFIG_ENABLE_FKEY, false);

@@ -29,25 +29,33 @@ async fn a_scoped_token_makes_no_call_beyond_its_scope() {
         make("ci --access manage --prefix pr-"),
         make("bot --access manage --group previews"),
     );
+    let migration = json!({"name": "red", "prefix": "red", "sql": "CREATE TABLE t (x)"});
+    red.post("migrations", migration.clone()).await;
     for (path, methods) in red.get("openapi.json").await["paths"].as_object().unwrap() {
         let path = path.replace("{name}", "red").replace("{id}", "1");
-        // These name their databases in their bodies. The tests in `each` try the last two.
-        let is_open_to_scopes = path == "/api/v1/databases"
-            || path == "/api/v1/queries"
-            || path.starts_with("/api/v1/migrations");
         for method in methods.as_object().unwrap().keys().map(|method| method.to_uppercase()) {
+            // What these give a token with a scope is checked below.
+            let is_open_to_scopes =
+                path == "/api/v1/databases" || path == "/api/v1/migrations" && method == "GET";
             for api in [&sql, &by_prefix, &by_group].into_iter().take(if is_open_to_scopes { 1 } else { 3 }) {
-                let failure = Api::send(api.request(&method, &path)).await.expect_err(&path);
+                let request = match (api.request(&method, &path), &*path) {
+                    (request, "/api/v1/migrations") if method == "POST" => request.json(&migration),
+                    (request, "/api/v1/queries") => {
+                        request.json(&json!({"prefix": "red", "sql": "SELECT 1"}))
+                    }
+                    (request, _) => request,
+                };
+                let failure = Api::send(request).await.expect_err(&path);
                 // A group shares its team's names, so its token can find one taken.
                 let is_refused = ["FORBIDDEN", "NAME_TAKEN"].contains(&&*failure.code);
-                assert!(
-                    is_refused || failure.message.contains("no database named"),
-                    "{method} {path}: {failure:?}"
-                );
+                let is_hidden =
+                    ["no database named", "no migration named"].iter().any(|it| failure.message.contains(it));
+                assert!(is_refused || is_hidden, "{method} {path}: {failure:?}");
             }
         }
     }
     for (api, name) in [(&by_prefix, "pr-1"), (&by_group, "preview")] {
+        assert_eq!(api.get("migrations").await["migrations"], json!([]));
         api.create(name).await.run("CREATE TABLE t (x)").await;
         assert_eq!((names(api).await, status(api, "red").await), (vec![name.into()], 404));
         for (body, status) in [

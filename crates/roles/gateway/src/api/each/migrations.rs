@@ -126,18 +126,18 @@ impl Gateway {
     /// Starts it from the first database under the caller's token, unless it is running.
     async fn start_migration(
         self: &Arc<Self>,
-        grant: &Grant,
+        caller: &Grant,
         wanted: Migration,
     ) -> Result<(StatusCode, Json<MigrationStatus>)> {
         let Migration { name, selection, sql, failures_max, .. } = wanted;
-        let (grant, started, mark) = (grant.encode().to_vec(), Timestamp::now(), rand::random());
+        let (grant, started, mark) = (caller.encode().to_vec(), Timestamp::now(), rand::random());
         let new =
             Migration { name, selection, sql, failures_max, grant, started, mark, ..Migration::default() };
-        let start = Backoff::new(self.hold_time()).retry(|| self.try_to_start(&new));
+        let start = Backoff::new(self.hold_time()).retry(|| self.try_to_start(caller, &new));
         Ok((StatusCode::ACCEPTED, Json(self.durably(start).await?.into())))
     }
 
-    async fn try_to_start(self: &Arc<Self>, new: &Migration) -> Result<Migration> {
+    async fn try_to_start(self: &Arc<Self>, caller: &Grant, new: &Migration) -> Result<Migration> {
         let (team, name) = (new.selection.team.clone(), &new.name);
         let digest = Script::new(name, &new.sql)?.digest;
         let (round, mut known) =
@@ -150,6 +150,14 @@ impl Gateway {
                 return Err(Failure::conflict(
                     "NAME_TAKEN",
                     format_args!("databases have had another script as `{name}`: give this one a new name"),
+                ));
+            } else if known.state != migrations::State::Done && !reaches(caller, &known.selection) {
+                // This one would take its place, and it could no longer be shown or resumed.
+                return Err(Failure::conflict(
+                    "NAME_TAKEN",
+                    format_args!(
+                        "a migration named `{name}` is unfinished on databases outside this token's reach"
+                    ),
                 ));
             }
         }

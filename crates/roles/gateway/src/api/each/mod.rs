@@ -1,5 +1,6 @@
 //! Work on each database of a group or a prefix: migrations and queries.
 
+mod foreign_keys;
 pub mod migrations;
 pub mod query;
 mod runner;

@@ -4,12 +4,12 @@
 //! the changes through any failure, restore or branch, and the batch can be sent any number of times.
 
 use sha2::{Digest, Sha256};
-use tidewell_engine::{statements, tokens, verb};
-use tidewell_hrana::{Batch, BatchResult, Condition, Step, Stmt, Value, Verb};
+use tidewell_engine::{MIGRATIONS_TABLE as TABLE, statements, tokens, verb};
+use tidewell_hrana::{Batch, BatchResult, Condition, Step, Stmt, Value, Verb, code};
 
+use super::foreign_keys::{Statement, settle};
 use crate::failure::{Failure, Result};
 
-const TABLE: &str = "_tidewell_migrations";
 /// The step that reads the database's record. The script begins two after it.
 const LOOK_UP: usize = 3;
 
@@ -17,44 +17,33 @@ pub struct Script {
     pub batch: Batch,
     /// Of its tokens, so that line endings and comments don't count.
     pub digest: String,
-    length: usize,
+    /// Of the steps between the opening and the commit.
+    purposes: Vec<Purpose>,
 }
 
-/// What it sets `foreign_keys` to, if it does.
-fn sets_keys(sql: &str) -> Option<bool> {
-    let mut words = tokens(sql);
-    if !words.accept("PRAGMA") {
-        return None;
-    }
-    let value = words.skip_while(|word| !word.name().eq_ignore_ascii_case("foreign_keys")).nth(2)?.name();
-    Some(
-        ["on", "yes", "true"].contains(&&*value.to_lowercase())
-            || value.parse().is_ok_and(|number: u64| number > 0),
-    )
+enum Purpose {
+    /// It runs the script's statement of this number.
+    Statement(usize),
+    /// It checks the keys of this rebuilt table.
+    Check(String),
 }
 
-/// Takes out the PRAGMAs for foreign keys, which a transaction would ignore. Gives whether keys are on for the whole.
-fn settle_keys(body: &mut Vec<&str>) -> Result<bool> {
-    let (stay_on, mut are_on) = (!body.iter().any(|sql| sets_keys(sql) == Some(false)), true);
-    for sql in &*body {
-        are_on = sets_keys(sql).unwrap_or(are_on);
-        let mut words = tokens(sql).skip_while(|word| word.is_any(&["INSERT", "OR"]));
-        if are_on
-            && !stay_on
-            && words.next().is_some_and(|word| word.is_any(&["DELETE", "UPDATE", "REPLACE", "WITH"]))
-        {
-            return Err(Failure::bad_request(format_args!(
-                "the script turns foreign keys off, which holds for all of it, but `{sql:.60}` expects them on: make it two migrations"
-            )));
-        }
-    }
-    body.retain(|sql| sets_keys(sql).is_none());
-    Ok(stay_on)
+/// Fails if a key from or to the table is violated. Outside a trigger, only a constraint can raise such an error.
+fn check_keys(table: &str) -> Stmt {
+    let sql = format!(
+        r#"UPDATE {TABLE} SET digest = NULL WHERE EXISTS (
+            SELECT 1 FROM pragma_foreign_key_check WHERE ? COLLATE NOCASE IN ("table", parent))"#
+    );
+    with(sql, &[table])
+}
+
+fn with(sql: String, texts: &[&str]) -> Stmt {
+    Stmt { args: texts.iter().map(|&text| Value::Text(text.into())).collect(), ..Stmt::new(sql) }
 }
 
 impl Script {
     pub fn new(name: &str, sql: &str) -> Result<Self> {
-        let mut body = Vec::from_iter(statements(sql.trim_start_matches('\u{feff}')));
+        let body = Vec::from_iter(statements(sql.trim_start_matches('\u{feff}')));
         let words = || body.iter().flat_map(|sql| tokens(sql));
         if words().any(|word| word.name().eq_ignore_ascii_case(TABLE)) {
             return Err(Failure::bad_request(format_args!(
@@ -66,24 +55,24 @@ impl Script {
             "{:032x}",
             u128::from_be_bytes(*hash.finalize().first_chunk().expect("a hash has 32 bytes"))
         );
-        let has_keys = settle_keys(&mut body)?;
+        let (body, has_keys) = settle(&body)?;
         let body = match &body[..] {
-            [first, within @ .., last] if (verb(first), verb(last)) == (Verb::Begin, Verb::Commit) => within,
+            [first, within @ .., last]
+                if (verb(first.sql), verb(last.sql)) == (Verb::Begin, Verb::Commit) =>
+            {
+                within
+            }
             all => all,
         };
         if body.is_empty() {
             return Err(Failure::bad_request("the script has no statement"));
-        } else if let Some(sql) =
-            body.iter().find(|sql| matches!(verb(sql), Verb::Begin | Verb::Commit | Verb::Rollback))
+        } else if let Some(Statement { sql, .. }) =
+            body.iter().find(|it| matches!(verb(it.sql), Verb::Begin | Verb::Commit | Verb::Rollback))
         {
             return Err(Failure::bad_request(format_args!(
                 "a migration is one transaction, so it may have BEGIN only first, with COMMIT last: remove `{sql:.60}`"
             )));
         }
-        let with = |sql: String, texts: &[&str]| Stmt {
-            args: texts.iter().map(|&text| Value::Text(text.into())).collect(),
-            ..Stmt::new(sql)
-        };
         let opening = [
             Stmt::new(if has_keys { "PRAGMA foreign_keys" } else { "PRAGMA foreign_keys = OFF" }),
             // Any other kind may be taken for `BEGIN CONCURRENT`.
@@ -94,11 +83,17 @@ impl Script {
             with(format!("SELECT digest FROM {TABLE} WHERE name = ?"), &[name]),
             with(format!("INSERT OR ABORT INTO {TABLE} VALUES (?, ?, strftime('%FT%TZ'))"), &[name, &digest]),
         ];
-        let own = body.iter().map(|&sql| Stmt { want_rows: Some(false), ..Stmt::new(sql) });
+        let (mut own, mut purposes) = (Vec::new(), Vec::new());
+        for Statement { sql, number, rebuilt } in body {
+            own.push(Stmt { want_rows: Some(false), ..Stmt::new(*sql) });
+            purposes.push(Purpose::Statement(*number));
+            own.extend(rebuilt.as_deref().map(check_keys));
+            purposes.extend(rebuilt.clone().map(Purpose::Check));
+        }
         let chain = opening.into_iter().chain(own).chain([Stmt::new("COMMIT")]).zip(0u32..);
         let steps = chain
             .map(|(stmt, at)| Step { condition: at.checked_sub(1).map(|step| Condition::Ok { step }), stmt });
-        Ok(Self { batch: Batch { steps: steps.collect() }, digest, length: body.len() })
+        Ok(Self { batch: Batch { steps: steps.collect() }, digest, purposes })
     }
 
     /// Gives whether this batch applied it, rather than an earlier one.
@@ -113,10 +108,13 @@ impl Script {
             }
             (None, None) => Ok(true),
             (None, Some((at, mut error))) => {
-                let number = at.saturating_sub(LOOK_UP + 1);
-                if (1..=self.length).contains(&number) {
-                    error.message = format!("statement {number}: {}", error.message);
-                }
+                error.message = match at.checked_sub(LOOK_UP + 2).and_then(|at| self.purposes.get(at)) {
+                    Some(Purpose::Statement(number)) => format!("statement {number}: {}", error.message),
+                    Some(Purpose::Check(table)) if error.code.starts_with(code::SQLITE_CONSTRAINT) => {
+                        format!("FOREIGN KEY constraint failed after the rebuild of {table}")
+                    }
+                    _ => error.message,
+                };
                 Err(Failure::of_statement(error))
             }
         }
@@ -133,7 +131,7 @@ fn a_script_is_one_transaction_however_it_was_saved() {
         script("PRAGMA foreign_keys=OFF; BEGIN; DELETE FROM t; COMMIT; PRAGMA main.foreign_keys('on')")
             .unwrap();
     assert_eq!(
-        (rebuild.length, rebuild.batch.steps[0].stmt.sql.as_deref()),
+        (rebuild.purposes.len(), rebuild.batch.steps[0].stmt.sql.as_deref()),
         (1, Some("PRAGMA foreign_keys = OFF"))
     );
     for sql in [
