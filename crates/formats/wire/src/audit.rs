@@ -15,6 +15,8 @@ pub enum Author {
     Admin,
     NamedToken(String),
     Database,
+    /// No call: a database was deleted at its expiry.
+    Expiry,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

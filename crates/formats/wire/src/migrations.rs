@@ -99,7 +99,11 @@ pub struct ReadMigrations {
 /// A branch or a copy of the present is refused unless it is recorded in the round in which it began. It could otherwise
 /// bring back, after a migration's end, the state from before.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ReadRound(pub Option<String>);
+pub struct ReadRound {
+    pub team: Option<String>,
+    /// The answer also has the row of this name, as it is in that round.
+    pub source: String,
+}
 
 /// Lists the teams, names and marks of running migrations. The answer may be out of date.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -123,7 +127,7 @@ pub struct Newcomers {
 
 crate::calls! {
     0x01e8: ReadMigrations => Answer<(u64, Vec<Migration>)>;
-    0x01e9: ReadRound => Answer<u64>;
+    0x01e9: ReadRound => Answer<(u64, Option<Row>)>;
     0x01ea: ListRunning => Answer<Vec<(Option<String>, String, u64)>>;
     0x01eb: ReadNewcomers => Answer<Newcomers>;
 }

@@ -3,11 +3,12 @@
 //! A reset creates a new branch, which takes the old one's name, settings and tokens as that goes to the trash. So an id
 //! and a position never name two states.
 
-use tidewell_core::{DatabaseId, Timestamp};
+use tidewell_core::{DatabaseId, Timestamp, mix};
+use tidewell_wire::audit::{AuditEntry, Author, CallKind};
 use tidewell_wire::catalog::Refusal;
 
 use crate::op::{Machine, Verdict, require};
-use crate::{Entry, TableMut, keys, quota, read};
+use crate::{Entry, TableMut, audit, keys, quota, read};
 
 /// How long a branch stays stopped if its reset's gateway dies.
 const HALT_MS: u64 = 5000;
@@ -50,8 +51,21 @@ impl<T: TableMut> Machine<'_, T> {
 
     /// Ends whatever of a row has run out, but for its time in the trash.
     pub(crate) fn lapse(&mut self, id: DatabaseId) -> Verdict {
-        if read::entry(self.table, id).and_then(|entry| entry.expiry()).is_some_and(|at| at <= self.now) {
+        if let Some(entry) = read::entry(self.table, id)
+            && entry.expiry().is_some_and(|at| at <= self.now)
+        {
             self.trash(id, u64::MAX)?;
+            let deletion = AuditEntry {
+                id: (self.now, mix(id.0 as u64) as u32),
+                by: Author::Expiry,
+                method: "DELETE".into(),
+                path: format!("/api/v1/databases/{}", entry.row.own_name()),
+                team: entry.row.team,
+                database: None,
+                body: String::new(),
+                status: Some(204),
+            };
+            audit::record(self.table, self.now, deletion, Some(CallKind::Deletion));
         }
         self.edit(id, |machine, entry| {
             entry.row.extras.halted_until.take_if(|until| *until <= machine.now);
@@ -63,7 +77,7 @@ impl<T: TableMut> Machine<'_, T> {
 
 impl Entry {
     /// When it is to go to the trash. Protection outranks that.
-    pub(crate) fn expiry(&self) -> Option<Timestamp> {
+    pub fn expiry(&self) -> Option<Timestamp> {
         let may_go =
             |_: &_| self.require_live().and(self.require_untrashed()).and(self.require_unprotected()).is_ok();
         self.row.extras.expires_at.filter(may_go)

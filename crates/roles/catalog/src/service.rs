@@ -157,7 +157,9 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
         .read(|table, ListOwned(team)| read::owned(table, &team))
         .read(|table, request| read::migrations(table, &request))
         .read(|table, request| read::newcomers(table, &request))
-        .read(|table, ReadRound(team)| read::round(table, &team))
+        .read(|table, ReadRound { team, source }| {
+            (read::round(table, &team), read::lookup(table, &source).map(|entry| entry.row))
+        })
         .call(|leader, ListRunning| async move { Ok(leader.member.state.read(read::running_migrations)) })
         .read(|table, ReadTeam(name)| read::team(table, &name))
         .read(|table, ReadKeyring(team)| read::keyring(table, Timestamp::now(), &team))
@@ -188,8 +190,12 @@ async fn command(leader: Arc<Leader>, mut command: Command) -> Answer<Applied> {
     if let Command::Retire { node, disk } = &command {
         remove_member(&leader, node, *disk).await?;
     }
+    let fills_trash = match &command {
+        Command::Create { row, .. } | Command::CreateBranch { row, .. } => row.extras.resets.is_some(),
+        other => matches!(other, Command::Trash { .. }),
+    };
     // Its time in the trash could be up as soon as the slower clock is put right.
-    if matches!(command, Command::Trash { .. }) && leader.member.node.is_time_disputed().await {
+    if fills_trash && leader.member.node.is_time_disputed().await {
         let reason =
             "the clocks of the catalog's members disagree, so a deletion can't be dated. Put them right";
         return Err(CatalogError::Unavailable(reason.into()));

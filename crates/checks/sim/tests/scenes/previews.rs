@@ -1,5 +1,7 @@
 //! A branch's reset, beside clients that use it and nodes that don't hear of it.
 
+use std::cell::Cell;
+
 use serde_json::{Value, json};
 use tidewell_testkit::eventually;
 
@@ -37,6 +39,32 @@ fn no_compute_answers_for_a_branch_as_it_was_before_its_reset() {
         })
         .await;
         assert_eq!(near.get("deleted").await["deleted"].as_array().unwrap().len(), 4);
+        let calls = near.get("audit").await["calls"].take();
+        let expiries = calls.as_array().unwrap().iter().filter(|call| call["by"] == "expiry");
+        assert_eq!(Vec::from_iter(expiries.map(|call| &call["path"])), ["/api/v1/databases/preview"]);
+        scene.conclude().await;
+    });
+}
+
+#[test]
+fn a_request_that_meets_a_reset_waits_for_it() {
+    play(async |scene| {
+        let (near, far, is_done) = (api(&scene.lab, 0), api(&scene.lab, 1), Cell::new(false));
+        near.create("main").await.run("CREATE TABLE t AS SELECT 7 AS n").await;
+        near.post("databases", json!({"name": "preview", "from": {"database": "main"}})).await;
+        let read = async {
+            while !is_done.get() {
+                assert_eq!(far.database("preview").value("SELECT n FROM t").await, 7);
+            }
+        };
+        let reset = async {
+            for _ in 0..3 {
+                near.database("preview").run("SELECT n FROM t").await;
+                near.post("databases/preview/reset", Value::Null).await;
+            }
+            is_done.set(true);
+        };
+        tokio::join!(read, reset);
         scene.conclude().await;
     });
 }

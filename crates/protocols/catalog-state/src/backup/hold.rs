@@ -115,12 +115,13 @@ pub(super) fn forget_suspensions(table: &mut impl TableMut) {
     first_keys(table, keys::SUSPENSIONS, usize::MAX).iter().for_each(|key| table.delete(key));
 }
 
-/// Whether a database is in the trash from before a rebuild that holds it, and so may have been undeleted.
+/// Whether a database is in the trash from before a rebuild that holds it, and so may have been undeleted, or by an
+/// expiry, which may have been lifted.
 pub(crate) fn holds_in_trash(table: &impl Table, id: DatabaseId) -> bool {
     table.get(&keys::pin(id, Pin::HOLD)).is_some()
-        && read::trashed(table, id)
-            .zip(report(table))
-            .is_some_and(|(trashed, report)| trashed.at <= report.at)
+        && read::trashed(table, id).zip(report(table)).is_some_and(|(trashed, report)| {
+            trashed.at <= report.at || trashed.row.extras.expires_at.is_some_and(|at| at <= trashed.at)
+        })
 }
 
 impl<T: TableMut> Machine<'_, T> {

@@ -123,6 +123,18 @@ fn only_what_was_in_the_trash_at_the_rebuild_outstays_its_window() {
 }
 
 #[test]
+fn an_expiry_that_the_lost_catalog_may_have_lifted_erases_nothing_during_a_hold() {
+    let mut catalog = with_tokens();
+    catalog.ok(Command::SetExpiry { database: OTHER, version: u64::MAX, at: Some(Timestamp(1 << 30)) });
+    catalog.hold(1);
+    for _ in 0..2 {
+        catalog.now.0 += 1 << 40;
+        catalog.ok(Op::ExpirePins { database: OTHER });
+    }
+    assert!(read::trashed(&catalog.table, OTHER).is_some_and(|it| !it.row.deleted));
+}
+
+#[test]
 fn the_backup_must_hold_what_only_it_could_tell_a_rebuild() {
     let (catalog, at) = (Catalog::at(5), |index| Progress { era: 1, index });
     let mut musts = Musts::default();

@@ -8,7 +8,7 @@ use tidewell_catalog_state::leader::{
     Chore, Standing, Want, copy_target, giving_up, has_last_copy, short_segment,
 };
 use tidewell_catalog_state::{Entry, Op, read};
-use tidewell_core::{DatabaseId, NodeName};
+use tidewell_core::{DatabaseId, NodeName, Timestamp};
 use tidewell_wire::Call;
 use tidewell_wire::catalog::{Answer, Applied, Command, PlaceBranch};
 use tidewell_wire::compute::{ComputeError, Recover, Suspend, Target};
@@ -138,7 +138,15 @@ impl Leader {
                 Ok(())
             }
             Chore::Vacate => self.vacate(&entry).await,
-            Chore::ExpirePins => self.propose(Op::ExpirePins { database }).await,
+            Chore::ExpirePins => {
+                // As for any deletion: its time in the trash could be up as soon as the slower clock is put right.
+                let has_expired = entry.expiry().is_some_and(|at| at <= Timestamp::now());
+                anyhow::ensure!(
+                    !(has_expired && self.member.node.is_time_disputed().await),
+                    "the members' clocks disagree, so its expiry can't be dated"
+                );
+                self.propose(Op::ExpirePins { database }).await
+            }
         }
     }
 

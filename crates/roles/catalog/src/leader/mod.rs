@@ -269,7 +269,7 @@ impl Leader {
         let compute = placer.compute(fleet, &entry, want, gateway).ok_or_else(|| none("compute"))?;
         let page_server = entry.row.page_server.clone().or_else(|| placer.page_server(fleet, &entry));
         let page_server = page_server.ok_or_else(|| none("page server"))?;
-        let naming = self.naming(desk, entry.row.id);
+        let naming = self.naming(desk, &entry.row);
         Ok(Placement { row: entry.row, compute, page_server, storage_room, naming })
     }
 
@@ -281,13 +281,13 @@ impl Leader {
     pub fn resolve(&self, name: &str) -> Option<(Row, Naming)> {
         let desk = self.desk.lock();
         let row = self.member.state.read(|table| read::lookup(table, name))?.row;
-        let naming = self.naming(&desk, row.id);
+        let naming = self.naming(&desk, &row);
         Some((row, naming))
     }
 
-    fn naming(&self, desk: &Desk, id: DatabaseId) -> Naming {
-        let at = self.member.state.read(|table| read::named_at(table, id));
-        desk.recent.naming(id, at, Timestamp::now(), tokio::time::Instant::now())
+    fn naming(&self, desk: &Desk, row: &Row) -> Naming {
+        let at = self.member.state.read(|table| read::named_at(table, row.id));
+        desk.recent.naming(row.token_id(), at, Timestamp::now(), tokio::time::Instant::now())
     }
 
     pub fn unnamed(&self, name: &str) -> Unnamed {

@@ -20,6 +20,7 @@ pub struct Recent {
     began: Instant,
     /// Every naming since then is in `named`.
     named_since: Instant,
+    /// By the id of their tokens. A row that takes another's place, as by a reset, inherits the requests that wait for it.
     named: HashMap<DatabaseId, Instant>,
     namings: VecDeque<(Instant, DatabaseId)>,
     /// The computes that have left each row, and when each last could have known itself to serve it.
@@ -38,8 +39,12 @@ impl Recent {
     pub fn note(&mut self, RowChange { before, after }: &RowChange, now: Instant) {
         let Some(after) = after else { return };
         let id = after.row.id;
-        if after.name().is_some() && after.name() != before.as_ref().and_then(|before| before.name()) {
-            self.note_naming(id, now);
+        let name_before = before.as_ref().and_then(|before| before.name());
+        let is_heir = after.row.extras.replaces.is_some()
+            && name_before.is_none()
+            && before.as_ref().is_none_or(|before| !before.is_trashed());
+        if after.name().is_some() && after.name() != name_before && !is_heir {
+            self.note_naming(after.row.token_id(), now);
         }
         if let Some(lost) = before.as_ref().filter(|it| it.name().is_some() && it.name() != after.name()) {
             self.unnamed.drain(..self.unnamed.partition_point(|(at, ..)| now - *at > 2 * READ_LEASE));

@@ -230,7 +230,7 @@ pub struct AuditLog {
 pub struct AuditedCall {
     #[schema(format = DateTime)]
     time: String,
-    /// Whose token it came with: `admin`, `team` or `database`.
+    /// Whose token it came with: `admin`, `team` or `database`. A deletion at an expiry has `expiry`.
     by: &'static str,
     /// The token's name, if it has one.
     token: Option<String>,
@@ -266,6 +266,7 @@ pub async fn list_calls(
         by: match by {
             Author::Admin => "admin",
             Author::Database => "database",
+            Author::Expiry => "expiry",
             Author::Team | Author::NamedToken(_) => "team",
         },
         token: if let Author::NamedToken(name) = by { Some(name) } else { None },

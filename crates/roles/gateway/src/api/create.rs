@@ -189,9 +189,18 @@ impl Gateway {
     ) -> Result<Row> {
         let point = Point::new(source.position, source.timestamp)?;
         let copy = source.copy == Some(true);
-        let (parent, is_free) =
-            tokio::join!(self.lookup(&grant, &source.database, meant), self.check_name_is_free(&row.name));
-        let parent = parent?;
+        let read_round = ReadRound { team: row.team.clone(), source: grant.full_name(&source.database)? };
+        let (parent, is_free, round) = tokio::join!(
+            self.lookup(&grant, &source.database, meant),
+            self.check_name_is_free(&row.name),
+            self.node.catalog.call(&read_round),
+        );
+        let mut parent = parent?;
+        if let (Point::Now, Ok((round, Some(in_round)))) = (point, round)
+            && in_round.id == parent.id
+        {
+            (row.extras.round, parent) = (Some(round), in_round);
+        }
         if row.team == parent.team {
             row.extras.group = row.extras.group.or(parent.extras.group.clone());
         }
@@ -204,6 +213,7 @@ impl Gateway {
     }
 
     /// Begins again if a migration of the team has ended a round meanwhile, since that may have been its last.
+    /// If `row` has a round already, `parent` must have been read in it.
     pub(super) async fn derive_from(
         &self,
         grant: &Grant,
@@ -213,12 +223,14 @@ impl Gateway {
         copy: bool,
     ) -> Result<Row> {
         loop {
-            if let Point::Now = point {
-                row.extras.round = Some(self.node.catalog.call(&ReadRound(row.team.clone())).await?);
-                // The source must be as it was in that round. A team that has never migrated has had only one.
-                if row.extras.round != Some(0) {
-                    parent = self.reread(&parent).await?;
-                }
+            if let (Point::Now, None) = (point, row.extras.round) {
+                let read = ReadRound { team: row.team.clone(), source: parent.name.clone() };
+                let (round, in_round) = self.node.catalog.call(&read).await?;
+                row.extras.round = Some(round);
+                parent = match in_round.filter(|it| it.id == parent.id) {
+                    Some(in_round) => in_round,
+                    None => self.reread(&parent).await?,
+                };
             }
             let made = if copy {
                 let _turn = self.history_turn(grant).await?;
@@ -229,7 +241,7 @@ impl Gateway {
             if made.as_ref().err() != Some(&Refusal::SourceMigrated.into()) {
                 return made;
             }
-            row.id = DatabaseId::drawn_at(Timestamp::now());
+            (row.id, row.extras.round) = (DatabaseId::drawn_at(Timestamp::now()), None);
         }
     }
 

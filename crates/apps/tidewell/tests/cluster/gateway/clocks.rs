@@ -175,12 +175,27 @@ async fn two_machines_erase_nothing_early(hours: i64) {
     api.create("shop").await;
     api.create("old").await;
     api.call("DELETE", "databases/old", Value::Null).await.unwrap();
+    api.post("databases", json!({"name": "preview", "from": {"database": "shop"}})).await;
     let _nodes = restart_with_a_wrong_member(&cluster, hours, &ALL_ROLES).await;
     let is_refused = async || {
         let answer = api.call("DELETE", "databases/shop", Value::Null).await;
         answer.expect_err("a disputed clock dated a deletion").message.contains("clocks")
     };
     eventually("the deletion is refused for the clocks", is_refused).await;
+    let reset = api.call("POST", "databases/preview/reset", Value::Null).await;
+    assert!(reset.expect_err("a disputed clock dated a reset").message.contains("clocks"));
+    api.call("PUT", "databases/preview/expiry", json!({"expires_in_s": 1})).await.unwrap();
+    let later = api.post("databases/shop/tokens", json!({"access": "read_only", "expires_in_s": 3})).await;
+    let later = api.with_token(later["token"].as_str().unwrap());
+    eventually("the expiry's time has passed", async || {
+        later.call("GET", "databases", Value::Null).await.is_err_and(|it| it.status == 401)
+    })
+    .await;
+    assert_eq!(
+        api.get("deleted?name=preview").await["deleted"],
+        json!([]),
+        "a disputed clock dated an expiry"
+    );
 
     std::fs::remove_file(cluster.dir().join("is-ahead")).unwrap();
     deletes_by_the_right_clock(&api).await;
