@@ -150,9 +150,13 @@ async fn supervise(options: &Options, dir: &Path) -> Result<()> {
         let restart = supervisor.next_restart().filter(|_| !options.no_restart);
         tokio::select! {
             result = &mut answering, if !announced => {
-                result?;
+                let waiting = result?;
+                // `tidewell nodes go-on` needs the file too.
                 supervisor.manifest.save(dir)?;
-                greet(&manifest, options, dir);
+                match waiting {
+                    Some(advice) => say!("Tidewell can't serve at {} yet: {advice}", manifest.url),
+                    None => greet(&manifest, options, dir),
+                }
                 announced = true;
             }
             _ = child_ended.recv() => for Death { name, status } in supervisor.reap() {
@@ -179,30 +183,34 @@ async fn supervise(options: &Options, dir: &Path) -> Result<()> {
     }
 }
 
-/// Waits until every gateway answers, and the catalog has heard from every present process.
-async fn wait_until_answering(manifest: &Manifest) -> Result<()> {
+/// Waits until every gateway answers, and the catalog has heard from every present process. If the catalog waits for
+/// a node that doesn't come, it gives the advice on that.
+async fn wait_until_answering(manifest: &Manifest) -> Result<Option<String>> {
     let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(HEALTH_PATIENCE).build()?;
     let started = Instant::now();
     for gateway in &manifest.gateways {
         loop {
             let request = http.get(format!("{gateway}/api/v1/nodes")).bearer_auth(&manifest.admin_token);
             let list = async { request.send().await?.error_for_status()?.json::<Value>().await }.await;
-            if let Some(listed) = list.as_ref().ok().and_then(|list| list["nodes"].as_array()) {
+            let (list, is_overdue) = (list.unwrap_or_default(), started.elapsed() > HEALTH_PATIENCE);
+            if let Some(listed) = list["nodes"].as_array() {
                 let healthy =
                     |name: &str| listed.iter().any(|node| node["name"] == name && node["healthy"] == true);
                 let late: Vec<_> =
                     manifest.nodes.iter().map(|node| &*node.name).filter(|name| !healthy(name)).collect();
                 if late.is_empty() {
                     break;
-                } else if started.elapsed() > HEALTH_PATIENCE {
+                } else if is_overdue && list["catalog_serves"] == true {
                     say!("Not healthy yet: {}", late.join(", "));
                     break;
+                } else if is_overdue && listed.iter().any(|node| node["awaited"] == true) {
+                    return Ok(list["waiting"].as_str().map(Into::into));
                 }
             }
             tokio::time::sleep(Duration::from_millis(25)).await;
         }
     }
-    Ok(())
+    Ok(None)
 }
 
 fn greet(manifest: &Manifest, options: &Options, dir: &Path) {

@@ -1,5 +1,7 @@
 //! The manual's steps after a power cut from which some machines don't return.
 
+use std::fs;
+
 use tidewell_testkit::{Cluster, Database, eventually};
 
 use crate::{start, succeeds};
@@ -82,4 +84,19 @@ async fn the_list_names_a_zone_whose_loss_would_stop_the_cluster() {
     let risks: Vec<_> = list.lines().filter(|line| line.contains("zone")).collect();
     let risk = "the cluster would not survive the loss of zone a: 2 of the 3 log machines that a wake needs would be left";
     assert_eq!(risks, [risk]);
+}
+
+#[tokio::test]
+async fn up_says_whom_the_catalog_waits_for_and_not_that_it_answers() {
+    let (mut cluster, ..) = shop(&[]).await;
+    let (folder, said) = (cluster.node("catalog-1").data_dir, cluster.dir().join("logs/up.log"));
+    cluster.stop().await;
+    fs::remove_dir_all(&folder).unwrap();
+    fs::write(&folder, "no member can start on a file").unwrap();
+    fs::remove_file(&said).unwrap();
+    cluster.start_again().await;
+    succeeds(&mut cluster.command(&["nodes", "go-on"])).await;
+    until_it_is_read(&cluster.api().database("shop")).await;
+    let said = fs::read_to_string(said).unwrap();
+    assert!(said.contains("waits for catalog-1") && !said.contains("answers at"), "{said}");
 }
