@@ -131,7 +131,16 @@ async fn a_pledge_that_was_withdrawn_behind_its_holders_back_excuses_nobody() {
 }
 
 #[tokio::test]
-async fn when_nothing_speaks_for_a_dead_member_the_error_names_a_command_that_works() {
+async fn when_nothing_speaks_for_a_dead_member_the_error_names_a_command_that_goes_on() {
+    follow_the_advice(|_| "tidewell nodes go-on".into()).await;
+}
+
+#[tokio::test]
+async fn when_nothing_speaks_for_a_dead_member_the_error_names_a_command_that_retires_it() {
+    follow_the_advice(|dead| format!("tidewell nodes retire {dead} --force")).await;
+}
+
+async fn follow_the_advice(command: fn(&str) -> String) {
     let mut cluster = start(&[]).await;
     let (api, [dead, one, other]) = (cluster.api(), members(&cluster).await);
     let database = api.create("kept").await;
@@ -145,8 +154,8 @@ async fn when_nothing_speaks_for_a_dead_member_the_error_names_a_command_that_wo
     }
     eventually("the gateway listens", async || api.request("GET", "/nothing").send().await.is_ok()).await;
     let message = database.execute("SELECT x FROM t", &[]).await.unwrap_err().message;
-    let command = message.split('`').nth(1).unwrap_or_else(|| panic!("no command in {message}"));
-    assert!(message.contains(&dead) && command == "tidewell nodes go-on", "{message}");
+    let command = command(&dead);
+    assert!(message.contains(&dead) && message.contains(&format!("`{command}`")), "{message}");
     succeeds(&mut cluster.command(&command.split(' ').skip(1).collect::<Vec<_>>())).await;
     assert_eq!(database.value("SELECT x FROM t").await, 7);
 }

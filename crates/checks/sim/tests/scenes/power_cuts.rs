@@ -248,3 +248,27 @@ fn a_member_that_returns_with_a_change_that_the_others_lack_starts_afresh() {
         keeps_its_commits(lab, &shop).await;
     });
 }
+
+/// The leader, a log node and the writer keep their power, and still reach each other.
+#[test]
+fn nodes_that_were_only_cut_off_rejoin_with_nothing_lost() {
+    play_without_detours(OPTIONS, async |scene| {
+        let lab = &scene.lab;
+        let (holders, catalog) = (thinly_kept(lab).await, lab.role("catalog"));
+        let leader = patiently(|| lab.leader_among(&catalog)).await.unwrap();
+        let shown = api(lab, 0).show("shop").await;
+        let owner = lab.all().into_iter().find(|node| shown["compute"] == lab.nodes[*node].name).unwrap();
+        let island = [leader, holders[0], owner];
+        lab.cut_power(&lab.except(&island));
+        let shop = come_back_without(lab, &island).await;
+        sleep_ms(8000).await;
+        go_on(lab).await.unwrap();
+        shop.run(AGAIN).await;
+        api(lab, 0).create("later").await;
+        scene.heal().await;
+        api(lab, 0).show("later").await;
+        assert_eq!(shop.value(COUNT).await, 3);
+        keeps_its_commits(lab, &shop).await;
+        assert!(!was_rebuilt(lab));
+    });
+}
