@@ -45,6 +45,23 @@ openraft refuses a candidate's term while it has a leader. So a running member i
 
 With two old disks beside the silent one, the witnesses and the fence protect commits, as they do when most disks are old. The silent member may then return with an applied entry that the log lacks, on which openraft used to panic. It now starts afresh.
 
+### A member that was passed over can lead
+
+The gate used to reach every voter, so the next leader always knew that a rebuild or a fence was due. A reading of the code found that passing over a running member broke this, and neither model covers it.
+In a scene, four of five disks went back, and the store was down, which held up the rebuild. The fifth member, which had been paused, then led the old table, and an acknowledged creation was gone with no report. On real processes a revoked token worked again too.
+A first scene held the rebuild up with silent log nodes instead, and passed: the table is emptied before they are asked.
+
+| option | verdict |
+| --- | --- |
+| the members' calls for pledges carry the finding | an election can come before the next call |
+| members refuse a candidate that doesn't know | it may have the only log that can win |
+| each vote carries it, and counts only once the candidate has stored it (chosen) | a majority knows, so every winner hears it |
+
+A second scene had that member skip the fence, because its log had commands past the others' end, which a leader takes for a fence already raised. No commit was lost there.
+A voter that has had no entry since the restart now moves that end to its candidate's. At worst that raises one fence too many.
+
+Sixteen power cuts of five real members had found neither fault. Each had a silent member beside one or two old or empty disks, and the silent one returned only once the catalog served.
+
 ## The needless rebuild
 
 A retired member counted as an empty log, so the weakest majority was that member and the one that had lagged, and the third's applied index showed them to be behind. A silent member now counts as long as the newest log.

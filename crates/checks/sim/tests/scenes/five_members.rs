@@ -6,7 +6,7 @@ use tidewell_faults::{patiently, sleep_ms};
 use tidewell_sim::{defaults, start_lab};
 use tidewell_testkit::eventually;
 
-use crate::forgetful_catalog::{keeps_its_commits, serves, shop, was_rebuilt};
+use crate::forgetful_catalog::{READ, keeps_its_commits, serves, shop, start, was_rebuilt};
 use crate::power_cuts::{come_back_without, log_of};
 use crate::{Scene, api};
 
@@ -103,5 +103,78 @@ fn a_member_that_passes_over_a_live_leader_first_ends_its_term() {
         let is_deposed = async || log_of(lab, members[0]).contains("no longer leading the catalog");
         eventually("the leader is deposed", is_deposed).await;
         scene.heal().await;
+    });
+}
+
+/// Cuts these members off from each other, so that only the remaining one reaches a majority.
+async fn keep_from_leading(lab: &Lab, members: &[NodeId]) {
+    (1..members.len()).for_each(|split| lab.network.cut(&members[..split], &members[split..]));
+    sleep_ms(4000).await;
+}
+
+/// The others have found that they are behind, and their rebuild still waits for the store.
+#[test]
+fn a_member_that_was_passed_over_and_then_leads_knows_that_the_catalog_is_behind() {
+    play(async |scene| {
+        let lab = &scene.lab;
+        shop(lab).await;
+        let members = members(lab).await;
+        let (others, absent) = (&members[..4], members[4]);
+        lab.pause(absent);
+        for member in others {
+            lab.save_disk(*member).await;
+        }
+        api(lab, 0).create("later").await;
+        lab.role("store").into_iter().for_each(|node| lab.kill(node));
+        others.iter().for_each(|member| lab.put_back_disk(*member));
+        lab.network.reset(absent);
+        for member in others {
+            lab.start_node(*member).await;
+        }
+        let knows = |member: &NodeId| log_of(lab, *member).contains("will be rebuilt");
+        eventually("they find that they are behind", async || others.iter().any(knows)).await;
+        sleep_ms(5000).await;
+        lab.resume(absent);
+        sleep_ms(5000).await;
+        keep_from_leading(lab, others).await;
+        scene.heal().await;
+        let shown = api(lab, 0).call("GET", "databases/later", Value::Null).await;
+        assert!(shown.is_ok(), "an acknowledged creation is lost: {shown:?}");
+    });
+}
+
+/// Its log goes past theirs, but not as far as a wake that they have forgotten.
+#[test]
+fn a_member_that_was_passed_over_and_then_leads_first_raises_the_fence() {
+    play(async |scene| {
+        let lab = &scene.lab;
+        let other = api(lab, 0).create("other").await;
+        other.run("CREATE TABLE t (x)").await;
+        api(lab, 0).evict("other").await;
+        let (shop, members) = (shop(lab).await, members(lab).await);
+        let (others, absent) = (&members[..4], members[4]);
+        lab.network.cut(&members, &[lab.role("store"), lab.role("log")].concat());
+        for member in others {
+            lab.save_disk(*member).await;
+        }
+        other.run(READ).await;
+        sleep_ms(50).await;
+        lab.pause(absent);
+        shop.run(READ).await;
+        others.iter().for_each(|member| lab.put_back_disk(*member));
+        members.iter().for_each(|member| lab.network.reset(*member));
+        lab.network.heal();
+        start(lab, "page").await;
+        for member in others {
+            lab.start_node(*member).await;
+        }
+        let is_in = |member: &NodeId| log_of(lab, *member).matches("caught up with the catalog").count() > 1;
+        eventually("they pass the gate", async || others.iter().all(is_in)).await;
+        lab.resume(absent);
+        keep_from_leading(lab, others).await;
+        lab.network.heal();
+        keeps_its_commits(lab, &shop).await;
+        let has_fenced = |member: &NodeId| log_of(lab, *member).contains("sealed the segments");
+        assert!(members.iter().any(has_fenced) || was_rebuilt(lab), "the wake's writer isn't fenced");
     });
 }

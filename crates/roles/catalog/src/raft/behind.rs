@@ -4,8 +4,8 @@
 //! come back empty, the catalog counts as behind, since no witness can vouch for its very last entries. If their disks
 //! may merely be old, the other members and the [witnesses](super::witnesses) decide.
 //!
-//! Every member records the finding before the one that made it takes part in Raft. So whoever leads next knows, and
-//! rebuilds the catalog before it answers anything.
+//! Every member that answers records the finding before the one that made it takes part in Raft. Those are a majority,
+//! and each passes it on with its votes. So whoever leads next knows, and rebuilds the catalog before it answers anything.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -21,6 +21,7 @@ use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
 use super::gate::Gate;
+use super::peers::Told;
 use super::{Membership, witnesses};
 
 /// What a member can say of all that it has ever acknowledged.
@@ -139,6 +140,15 @@ impl Behind {
 
     pub async fn until_in(&self, era: u64) {
         self.era.subscribe().wait_for(|behind| *behind >= Some(era)).await.ok();
+    }
+
+    pub(super) fn told(&self) -> Told {
+        Told { behind: self.era(), restarted_at: self.restarted_at(), leap: None }
+    }
+
+    pub(super) async fn learn(&self, told: Told) -> io::Result<()> {
+        self.note_restart(told.restarted_at);
+        self.record(told.behind).await
     }
 
     /// Returns once the finding is on disk.

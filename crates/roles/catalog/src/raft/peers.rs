@@ -22,6 +22,7 @@ use tidewell_net::{Network, Router};
 use tidewell_wire::Call;
 use tokio::task::spawn_blocking;
 
+use super::behind::Behind;
 use super::gate::Gate;
 use super::holdings::Holdings;
 use super::members::{self, Directory};
@@ -44,7 +45,7 @@ pub struct Ask {
     pub told: Told,
 }
 
-/// What the asker knows of [`super::behind::Behind`], and its [leap](super::leap). The answer says that this is recorded.
+/// What a member knows of [`Behind`], and its [leap](super::leap). The answer to an [`Ask`] says that this is recorded.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Told {
     pub behind: Option<u64>,
@@ -104,7 +105,7 @@ calls! {
     0x01c1: Ask => Reply;
     0x01cf: Forget => String;
     0x01c2: To<AppendEntriesRequest<Types>> => Appended;
-    0x01c3: To<Ballot> => VoteResponse<Types>;
+    0x01c3: To<Ballot> => (VoteResponse<Types>, Told);
     0x01c4: To<TransferLeaderRequest<Types>> => TransferLeaderResponse<Types>;
     0x01c5: To<SnapshotPart> => ();
     0x01c6: To<SnapshotEnd> => SnapshotResponse<Types>;
@@ -127,8 +128,7 @@ pub fn routes(router: Router, gate: &Arc<Gate>) -> Router {
             if gate.node.cluster().zip(cluster).is_some_and(|(ours, theirs)| ours != theirs) {
                 return None;
             }
-            gate.behind.note_restart(told.restarted_at);
-            gate.behind.record(told.behind).await.inspect_err(|error| tracing::warn!(%error)).ok()?;
+            gate.behind.learn(told).await.inspect_err(|error| tracing::warn!(%error)).ok()?;
             if let Some(term) = told.leap {
                 gate.leap_to(term).await.inspect_err(|error| tracing::warn!(%error)).ok()?;
             }
@@ -186,18 +186,30 @@ async fn append(gate: Arc<Gate>, To(id, request): To<AppendEntriesRequest<Types>
     })
 }
 
-async fn vote(gate: Arc<Gate>, To(id, Ballot { request, trial }): To<Ballot>) -> Option<VoteResponse<Types>> {
+async fn vote(gate: Arc<Gate>, To(id, ballot): To<Ballot>) -> Option<(VoteResponse<Types>, Told)> {
+    let Ballot { request, trial } = ballot;
     let raft = gate.raft_for(id).filter(|_| gate.admits_candidate(request.last_log_id))?;
-    let from = request.vote.leader_id.node_id;
+    let (from, end) = (request.vote.leader_id.node_id, request.last_log_id.index());
     let vote = async { if trial { raft.pre_vote(request).await } else { raft.vote(request).await } };
-    unless_shunned(&gate.pledges, from, vote).await?.ok()
+    let response = unless_shunned(&gate.pledges, from, vote).await?.ok()?;
+    // A command after the restart shows that the fence has been raised, but this candidate's may be from before it.
+    if !trial && response.vote_granted && response.last_log_id.index() <= gate.behind.restarted_at() {
+        gate.behind.note_restart(gate.behind.restarted_at().and(end));
+    }
+    Some((response, gate.behind.told()))
 }
 
-pub struct Peers(Network, Directory, LogStore, Arc<Mutex<Pledges>>);
+pub struct Peers(Network, Directory, LogStore, Arc<Mutex<Pledges>>, Behind);
 
 impl Peers {
     pub fn of(gate: &Gate) -> Self {
-        Self(gate.node.network.clone(), gate.directory.clone(), gate.log.clone(), gate.pledges.clone())
+        Self(
+            gate.node.network.clone(),
+            gate.directory.clone(),
+            gate.log.clone(),
+            gate.pledges.clone(),
+            gate.behind.clone(),
+        )
     }
 }
 
@@ -205,6 +217,7 @@ pub struct Peer {
     network: Network,
     directory: Directory,
     pledges: Arc<Mutex<Pledges>>,
+    behind: Behind,
     id: u64,
     seat: Seat,
     /// Present if it carries entries, and not heartbeats.
@@ -220,7 +233,7 @@ impl RaftNetworkFactory<Types> for Peers {
 
     async fn new_heartbeat_client(&mut self, id: u64, seat: &Seat) -> Peer {
         let (network, directory, pledges) = (self.0.clone(), self.1.clone(), self.3.clone());
-        Peer { network, directory, pledges, id, seat: seat.clone(), log: None }
+        Peer { network, directory, pledges, behind: self.4.clone(), id, seat: seat.clone(), log: None }
     }
 }
 
@@ -236,6 +249,13 @@ impl Peer {
             reply.ok_or_else(|| Unreachable::new(&io::Error::other("the member counts as absent")))?;
         let reply = reply.map_err(|error| Unreachable::new(&error))?;
         reply.ok_or_else(|| Unreachable::new(&io::Error::other("the member is still starting")))
+    }
+
+    /// A vote counts only once this member knows what the voter does, since the restart gate may have passed over it.
+    async fn canvass(&self, ballot: Ballot) -> Sent<VoteResponse<Types>> {
+        let (response, told) = self.call(CALL_TIME, ballot).await?;
+        self.behind.learn(told).await.map_err(|error| Unreachable::new(&error))?;
+        Ok(response)
     }
 
     async fn send_snapshot(
@@ -296,11 +316,11 @@ impl RaftNetworkV2<Types> for Peer {
     }
 
     async fn vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> Sent<VoteResponse<Types>> {
-        Ok(self.call(CALL_TIME, Ballot { request, trial: false }).await?)
+        self.canvass(Ballot { request, trial: false }).await
     }
 
     async fn pre_vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> Sent<VoteResponse<Types>> {
-        Ok(self.call(CALL_TIME, Ballot { request, trial: true }).await?)
+        self.canvass(Ballot { request, trial: true }).await
     }
 
     async fn transfer_leader(

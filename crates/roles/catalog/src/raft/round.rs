@@ -38,11 +38,7 @@ impl Round {
     pub async fn ask(gate: &Gate, own: Holdings) -> Self {
         let me = gate.seat();
         let listed: Vec<_> = gate.node.args.catalog.iter().filter(|at| **at != me.address).cloned().collect();
-        let told = Told {
-            behind: gate.behind.era(),
-            restarted_at: gate.behind.restarted_at(),
-            leap: gate.leap.get().copied(),
-        };
+        let told = Told { leap: gate.leap.get().copied(), ..gate.behind.told() };
         let mut round = Self { told, ..Self::default() };
         let (mut asked, mut excused, mut pledges) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
         loop {
