@@ -1,6 +1,7 @@
 //! A byte stream becomes a spool, the spool is verified, and only then is anything uploaded.
 
 use std::io;
+use std::ops::Range;
 use std::path::Path;
 use std::pin::pin;
 use std::sync::Arc;
@@ -46,6 +47,8 @@ pub async fn import(
     Digits::of_file(&first_page).mark_stored(&mut first_page);
     spool.write(PageNo(1), &first_page)?;
     let (mut verified, mut doubts) = walk(&spool, page_count).await?;
+    let (edited, ends) = (spool.clone(), std::mem::take(&mut verified.stale_ends));
+    work(move || ends.into_iter().try_for_each(|(page, end)| zero_end(&edited, page, end))).await?;
     let mut notes = Vec::new();
     if verified.vector_indexes.need_building() {
         let (edited, indexes, temp_dir) = (spool.clone(), verified.vector_indexes, temp_dir.to_owned());
@@ -59,6 +62,13 @@ pub async fn import(
     let head = import.finish(survey(trees, generation, temp_dir).await?).await?;
     notes.extend(was_in_wal_mode.then(|| WAL_NOTE.to_owned()));
     Ok(Imported { head, page_size, notes })
+}
+
+/// A local copy gets an overflow page as it is stored, so its end must hold no deleted text.
+fn zero_end(spool: &Spool, page: PageNo, end: Range<u32>) -> Result<(), Error> {
+    let mut bytes = Pages::read(spool, page)?.to_vec();
+    bytes[end.start as usize..end.end as usize].fill(0);
+    Ok(spool.write(page, &bytes)?)
 }
 
 async fn receive(

@@ -1,9 +1,10 @@
 //! Walks every tree and list in a file, and checks that together they use each page exactly once, and that
 //! their records keep the schema's [`Rules`].
 //!
-//! Subtrees are walked in parallel. The memory needed is one bit for each page, and the schema.
+//! Subtrees are walked in parallel. The memory needed is one bit for each page, the schema, and the list of stale ends.
 
 use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
@@ -35,6 +36,8 @@ pub struct Verified {
     pub tables: usize,
     pub rows: u64,
     pub vector_indexes: VectorIndexes,
+    /// The unused ends of overflow pages, where they aren't all zeros.
+    pub stale_ends: Vec<(PageNo, Range<u32>)>,
 }
 
 /// What a page is to the one that names it, numbered as in auto-vacuum's map.
@@ -75,6 +78,7 @@ struct Walk<'a> {
     /// By rowid, which is the order that SQLite loads them in.
     schema: Mutex<BTreeMap<Option<i64>, SchemaRow>>,
     schema_bytes: AtomicU64,
+    stale_ends: Mutex<Vec<(PageNo, Range<u32>)>>,
 }
 
 /// Also gives what only SQL can resolve. The schema is loaded on the caller's thread.
@@ -102,6 +106,7 @@ fn walk_schema(pages: &dyn Pages, page_count: u32) -> Result<(Walk<'_>, Vec<Sche
         link_sum: AtomicU64::new(0),
         schema: Mutex::default(),
         schema_bytes: AtomicU64::new(0),
+        stale_ends: Mutex::default(),
     };
     let top = Expected { in_schema: true, by_rowid: Some(true), ..Expected::default() };
     in_parallel(|| walk.tree(1, &Rules::default(), top))?;
@@ -148,7 +153,8 @@ fn verify_trees(
     doubts.extend(tables.iter().filter_map(|table| index::doubts(&rules, table)));
     let rows = tables.iter().map(|table| entries[table]).sum();
     let vector_indexes = VectorIndexes::of(&schema);
-    Ok((Verified { roots, tables: tables.len(), rows, vector_indexes }, doubts))
+    let stale_ends = std::mem::take(&mut *walk.stale_ends.lock());
+    Ok((Verified { roots, tables: tables.len(), rows, vector_indexes, stale_ends }, doubts))
 }
 
 fn link_hash(page: u32, link: u8, parent: u32) -> u64 {
@@ -253,9 +259,13 @@ impl Walk<'_> {
         let mut record = in_schema.then(|| payload.local.to_vec());
         let spilled = payload.total_bytes as usize - payload.local.len();
         let (mut page, mut link, mut parent) = (payload.first_overflow, Link::FirstOverflow, home);
-        let mut rest = (0..spilled.div_ceil(self.header.usable_bytes - 4)).map(|_| {
+        let mut rest = (0..spilled).step_by(self.header.usable_bytes - 4).map(|before| {
             self.claim(page, link, parent)?;
             let bytes = self.read(page)?;
+            let end = 4 + spilled - before;
+            if bytes.get(end..).is_some_and(|unused| unused.iter().fold(0, |bits, byte| bits | byte) != 0) {
+                self.stale_ends.lock().push((PageNo(page), end as u32..bytes.len() as u32));
+            }
             record.iter_mut().for_each(|record| record.extend_from_slice(&bytes[4..]));
             (page, link, parent) = (u32_at(&bytes, 0).unwrap_or_default(), Link::NextOverflow, page);
             Ok(bytes.slice(4..))
