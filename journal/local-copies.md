@@ -14,9 +14,9 @@ Only the last of these was built. The others were ruled out on paper.
 | number every commit's pages, from marks in the catalog | A client replays each commit, with a hot page in each. Marks must hold history, and an up-to-date poll needs a running count |
 | record each answer in the catalog | A Raft command for every pull that has changes. A catalog that forgets its last commands would give the same numbers to other positions, which mixes files silently |
 | a generation for each commit | Two requests and a checkpoint for each commit |
-| **a generation for 63 commits, and pad each answer until its count names the position** | Up to 63 frames of padding. Two requests for 63 commits. Another history is told apart only by a hash |
+| **a generation for 63 commits, and pad each answer until its count names the position** | Up to 127 frames of padding. Two requests for 63 commits. Another history is told apart only by a hash |
 
-The last stores nothing, so nothing can be forgotten. A commit counts for 7 frames, so that the usual one needs little padding. The first idea for padding was to repeat a page, but SQLite overwrites a page's
+The last stores nothing, so nothing can be forgotten. A commit counts for 6 frames, so that the usual one needs little padding. The first idea for padding was to repeat a page, but SQLite overwrites a page's
 earlier frame within a transaction. The client would then miscount, and miss its own offline writes. So padding is zeroed pages far past the end of the file.
 
 A copy whose position has expired needs no error. It is stepped through the old generations without frames and then gets every page, which is right whatever it held. So no history is held for copies at all.
@@ -28,16 +28,24 @@ Remembering "this connection was just answered" is not enough: the client's pool
 where it can't have stopped. Beside four writers in a loop, a write and its pull took 87 to 321 ms, and all 12 saw their own rows. 
 
 That first version ended a pull wherever it had passed its goal. Behind a proxy that shares connections, a second copy in mid-pull could stand at the same frame, take the ending, and miss its own write. This was found by reading, not seen.
-Now pulls that are still owed a commit are left only at odd positions, and ended only at even ones. docs/promises.md has what is left of the risk.
+Leaving pulls only at odd positions, and ending them only at even ones, narrowed that. A pull that followed one cancelled after its fourth or fifth request still missed a commit, every time.
+
+Now the client carries the proof. It saves its count only at a commit, so a frame after the commit leads to a request that no other pull can make. Positions took the even counts for that, which doubled the largest padding.
+Sending that frame in every last answer needed no memory at all, but Python's `offline=True` with a `sync_interval` then stopped following at once: its timer's connection counts the frame, and pushes it for ever.
+Accepting that push would leave the count one too high, and hide a real write of one page. So the frame goes only to a connection whose last eight answers all had news, and that mode keeps the fault beside a busy writer.
+
+A pull that stays whole generations behind is no longer ended. Both sides of a step between generations are saved counts, so no proof gets across one.
 
 ## Deleted text
 
 A read-only token may not export history, and exports are wiped, so raw pages would have undone both.
 
-- The row notes the position of the first sync, and nothing earlier is served. The cost is that a first copy's generation usually starts too early, so its first pull brings every page. Its file was at first always empty,
+- The row notes the position of the first sync, and no earlier frames are served. The cost is that a first copy's generation usually starts too early, so its first pull brings every page. Its file was at first always empty,
   until a read before `sync()` gave "no such table". Now databases of up to 64 MiB are sent twice instead. Serving only the newest pages would close the later history too, but makes catching up quadratic.
-- Free pages and the gaps in tree pages are zeroed. A record leaves out a page whose bytes don't change, so a blob that is deleted and inserted again would stay zeroed in the copy. Each update therefore reads the free list at both ends.
-- The end of a last overflow page can't be zeroed so, since its length is in another page. That stays open. The fix is for SQLite to clear it as it writes.
+- That alone let a new read-only token read all later history, which an export refuses it. So revisions are signed. Generations can't be, since they are consecutive. A token's mark now holds the second of its issue, and a request for
+  an older state raises the row's position to the newest. A bound for each token would be cheaper for other copies, but a copy that was led past generations without frames could come back with an older token, and be taken as whole.
+- Free pages and the gaps in tree pages are zeroed. A record leaves out a page whose bytes don't change, so a blob that is deleted and inserted again would stay zeroed in the copy. Each update therefore reads the free list at both ends. With 400 MB free, a pull of one row took 0.07 s warm, and 14 s after an eviction.
+- The end of a last overflow page can't be zeroed so, since its length is in another page. So a patch has SQLite clear it as it writes, and an import clears those of its file.
 
 A restore followed by another `CREATE TABLE` repeats a schema version, and an open local connection would keep the old schema. So the copy's schema version comes from the position.
 

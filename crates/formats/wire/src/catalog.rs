@@ -334,8 +334,8 @@ pub enum Command {
         team: String,
         change: crate::keyring::KeyChange,
     },
-    /// Sets the row's `first_sync`, unless it has one for this history. Superseded if the row has another history.
-    NoteFirstSync {
+    /// Sets the row's `frames_from`, unless it has a later one. Superseded if the row has another history.
+    RaiseFramesFrom {
         database: DatabaseId,
         history: crate::row::History,
         position: Position,

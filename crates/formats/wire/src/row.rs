@@ -67,8 +67,8 @@ stored::extras! {
     20 => awaits_upload: bool,
     /// The id that its tokens are made for, if not its own. An upload or a reset passes that on.
     21 => replaces: Option<DatabaseId>,
-    /// Where a local copy was first made of this history. No copy is given an earlier position, which has deleted rows.
-    36 => first_sync: Option<(History, Position)>,
+    /// No embedded replica is given an earlier position of this history, which has deleted rows.
+    36 => frames_from: Option<(History, Position)>,
     /// The number of the last change to its name, position or history, among those of all databases.
     37 => change: u64,
     /// The take-over of this open segment may do without this member, which is silent and has been given up.

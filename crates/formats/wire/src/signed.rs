@@ -26,8 +26,7 @@ impl Signer {
 
     pub fn seal<T: Format>(&self, value: &T) -> String {
         let mut bytes = value.encode();
-        let tag = self.0[0].clone().chain_update(&bytes).finalize().into_bytes();
-        bytes.extend_from_slice(&tag[..TAG_BYTES]);
+        bytes.extend(self.tag(&bytes));
         URL_SAFE_NO_PAD.encode(bytes)
     }
 
@@ -35,7 +34,26 @@ impl Signer {
     pub fn open<T: Format>(&self, text: &str) -> Option<T> {
         let bytes = URL_SAFE_NO_PAD.decode(text).ok()?;
         let (envelope, tag) = bytes.split_last_chunk::<TAG_BYTES>()?;
-        self.0.iter().find(|&key| key.clone().chain_update(envelope).verify_truncated_left(tag).is_ok())?;
-        T::decode(envelope).ok()
+        self.fits(envelope, tag).then(|| T::decode(envelope).ok())?
+    }
+
+    /// Adds a dot and a signature to text, which stays readable without the secret.
+    pub fn sign(&self, text: String) -> String {
+        let tag = URL_SAFE_NO_PAD.encode(self.tag(text.as_bytes()));
+        text + "." + &tag
+    }
+
+    pub fn has_signed(&self, signed: &str) -> bool {
+        let (text, tag) = signed.rsplit_once('.').unwrap_or_default();
+        let tag = URL_SAFE_NO_PAD.decode(tag).unwrap_or_default();
+        tag.try_into().is_ok_and(|tag| self.fits(text.as_bytes(), &tag))
+    }
+
+    fn tag(&self, bytes: &[u8]) -> [u8; TAG_BYTES] {
+        *self.0[0].clone().chain_update(bytes).finalize().into_bytes().first_chunk().expect("it is longer")
+    }
+
+    fn fits(&self, bytes: &[u8], tag: &[u8; TAG_BYTES]) -> bool {
+        self.0.iter().any(|key| key.clone().chain_update(bytes).verify_truncated_left(tag).is_ok())
     }
 }

@@ -338,10 +338,10 @@ impl<'a, T: TableMut> Machine<'a, T> {
                 tokens.drain(..tokens.len().saturating_sub(TOKENS_MAX));
                 Ok(())
             }),
-            Command::NoteFirstSync { database, history, position } => self.edit(database, |_, entry| {
+            Command::RaiseFramesFrom { database, history, position } => self.edit(database, |_, entry| {
                 require(entry.row.history() == history)?;
-                let first = &mut entry.row.extras.first_sync;
-                *first = first.filter(|first| first.0 == history).or(Some((history, position)));
+                let from = &mut entry.row.extras.frames_from;
+                *from = from.filter(|from| from.0 == history).max(Some((history, position)));
                 Ok(())
             }),
             Command::MoveHome { database, from, to } => {

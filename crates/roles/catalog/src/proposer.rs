@@ -104,7 +104,7 @@ fn lane(op: &Op) -> Lane {
         | Command::Configure { .. }
         | Command::Meter { .. }
         | Command::NoteKeysOff { .. }
-        | Command::NoteFirstSync { .. }
+        | Command::RaiseFramesFrom { .. }
         | Command::MoveHome { .. }
         | Command::NoteCopier { .. }
         | Command::Audit(_)

@@ -42,7 +42,7 @@ pub enum Grant {
         name: String,
         id: u64,
         epoch: u32,
-        /// Drawn for each token, so that a compute can tell one from another.
+        /// See [`mark`].
         mark: u64,
         /// Absent for a token that the admin made for the team.
         scope: Option<Box<Scope>>,
@@ -59,6 +59,11 @@ pub enum Grant {
         /// The named token that made it, with which it ends.
         maker: Option<Standing>,
     },
+}
+
+/// A token's mark: the second by which it was issued, and then bits by which a compute tells it from others.
+fn mark(issued: Timestamp, drawn: u32) -> u64 {
+    issued.0.div_ceil(1000).min(u32::MAX.into()) << 32 | u64::from(drawn)
 }
 
 /// What a team's [`Revocations`] know a token by.
@@ -130,7 +135,7 @@ impl From<&Row> for Tenancy {
 
 impl Grant {
     pub fn for_team(name: &str, id: u64, epoch: u32) -> Self {
-        Self::Team { name: name.into(), id, epoch, mark: rand::random(), scope: None }
+        Self::Team { name: name.into(), id, epoch, mark: mark(Timestamp::now(), rand::random()), scope: None }
     }
 
     pub fn within(team: &Team, scope: Scope) -> Self {
@@ -138,7 +143,7 @@ impl Grant {
             name: team.name.clone(),
             id: team.id,
             epoch: team.token_epoch,
-            mark: rand::random(),
+            mark: mark(Timestamp::now(), rand::random()),
             scope: Some(scope.into()),
         }
     }
@@ -151,7 +156,7 @@ impl Grant {
             read_only,
             expires,
             owner: row.team.clone(),
-            mark: rand::random(),
+            mark: mark(Timestamp::now(), rand::random()),
             maker: None,
         }
     }
@@ -206,6 +211,12 @@ impl Grant {
     /// An application's token and its users' may not, since a team has only a few turns at exports.
     pub fn may_export(&self) -> bool {
         self.access() != Access::ReadWrite && !matches!(self.reach(), Reach::Database(_))
+    }
+
+    /// When it was issued, unless it may read all history. That is 0 for one from before any local copy could be made.
+    pub fn history_from(&self) -> Option<Timestamp> {
+        let (Self::Team { mark, .. } | Self::Database { mark, .. }) = self else { return None };
+        (self.access() != Access::Manage).then_some(Timestamp((mark >> 32) * 1000))
     }
 
     pub fn expires(&self) -> Option<Timestamp> {
@@ -304,6 +315,8 @@ pub fn bearer_in(authorization: &[u8]) -> Option<&str> {
 pub struct Authority {
     admin_tokens: Vec<String>,
     signer: Signer,
+    /// For the positions that local copies hold.
+    pub revisions: Signer,
     teams: TeamEpochs,
     pub own_signed: OwnSigned,
 }
@@ -313,6 +326,7 @@ impl Authority {
         Self {
             admin_tokens: credentials.admin_tokens().into_iter().map(Into::into).collect(),
             signer: Signer::new(&credentials.signing_secrets(), "tidewell token"),
+            revisions: Signer::new(&credentials.signing_secrets(), "tidewell revision"),
             own_signed: OwnSigned::new(catalog.clone(), options.jwks_allow.clone()),
             teams: TeamEpochs::new(catalog),
         }

@@ -91,6 +91,13 @@ fn holds(copy: &LocalCopy, text: &str) -> bool {
     copy.file.windows(text.len()).any(|bytes| bytes == text.as_bytes())
 }
 
+/// The copy's revision, with another position put in.
+fn revision_at(copy: &LocalCopy, position: u64) -> String {
+    let mut parts = Vec::from_iter(copy.request.held_revision.split('.').map(String::from));
+    parts[2] = position.to_string();
+    parts.join(".")
+}
+
 fn repeated(word: &str, times: u32) -> String {
     format!("replace(hex(zeroblob({times})), '00', '{word}')")
 }
@@ -184,8 +191,7 @@ async fn a_copy_has_no_deleted_rows_and_gets_a_page_that_comes_back_unchanged() 
     assert!(!holds(&copies[0], "secret"));
 
     let [_, mut older] = LocalCopy::both();
-    let (lineage, _) = copies[1].request.held_revision.rsplit_once('.').unwrap();
-    older.request.wanted_revision = format!("{lineage}.{before}");
+    older.request.wanted_revision = revision_at(&copies[1], before);
     assert_eq!(refusal(&older, &shop.reader().await).await, "START_AFRESH");
 
     for _ in 0..2 {
@@ -197,15 +203,30 @@ async fn a_copy_has_no_deleted_rows_and_gets_a_page_that_comes_back_unchanged() 
 }
 
 #[tokio::test]
-#[should_panic(expected = "the end of an overflow page has deleted text")]
 async fn a_page_that_one_transaction_frees_and_uses_again_has_no_deleted_text() {
     let shop = Shop::open().await;
-    shop.add(3, &repeated("secret", 4000)).await;
-    let insert = format!("INSERT INTO notes (text) VALUES ({})", repeated("x", 4100));
+    let long = repeated("x", 4100);
     shop.database
-        .run(&format!("BEGIN; SELECT max(text) FROM notes; DELETE FROM notes WHERE id > 0; {insert}; COMMIT"))
+        .run(&format!("{}; INSERT INTO spare VALUES (1, {long})", TABLE.replace("notes", "spare")))
         .await;
-    assert!(!holds(&shop.copies().await[0], "secret"), "the end of an overflow page has deleted text");
+    // SQLite copies a whole table's cells by a path of its own.
+    for rows in [&*format!("VALUES (1, {long})"), "SELECT * FROM spare"] {
+        shop.add(3, &repeated("secret", 4000)).await;
+        let replace = format!("DELETE FROM notes WHERE id > 0; INSERT INTO notes {rows}");
+        shop.database.run(&format!("BEGIN; SELECT max(text) FROM notes; {replace}; COMMIT")).await;
+        assert!(!holds(&shop.copies().await[0], "secret"), "the end of an overflow page has deleted text");
+    }
+}
+
+#[tokio::test]
+async fn an_imported_files_overflow_pages_lose_their_deleted_text() {
+    let shop = Shop::open().await;
+    let [old, new] = [repeated("secret", 12_000), repeated("x", 4100)]
+        .map(|text| format!("INSERT INTO notes (text) VALUES ({text})"));
+    let file = sqlite_file(&format!("{TABLE}; BEGIN; {old}; DELETE FROM notes WHERE id > 0; {new}; COMMIT"));
+    shop.api.erase("shop").await;
+    shop.api.import("shop", file).await.unwrap();
+    assert!(!holds(&shop.copies().await[0], "secret"));
 }
 
 #[tokio::test]
@@ -262,7 +283,7 @@ async fn imports_and_branches_are_copied_and_the_rest_is_refused_with_its_reason
 async fn a_pull_ends_although_commits_come_between_all_its_requests() {
     let shop = Shop::open().await;
     let [mut copy, _] = shop.copies().await;
-    for commits in [3, 5, 64] {
+    for commits in [1, 3, 5, 30] {
         let owed = shop.add(1, "'owed'").await;
         eventually("the pull's end", async || {
             shop.commit(commits).await;
@@ -272,4 +293,62 @@ async fn a_pull_ends_although_commits_come_between_all_its_requests() {
         assert!(copy.position >= owed);
     }
     shop.catch_up(&mut [copy]).await;
+}
+
+#[tokio::test]
+async fn a_pull_that_follows_a_cancelled_one_shows_every_commit() {
+    let shop = Shop::open().await;
+    let [mut copy, _] = shop.copies().await;
+    for (requests, commits) in (1..12).map(|requests| (requests, 3)).chain([(3, 64), (4, 64)]) {
+        for _ in 0..requests {
+            shop.commit(commits).await;
+            copy.ask_for_frames(&shop.client, "shop").await.unwrap();
+        }
+        let owed = shop.add(1, "'owed'").await;
+        copy.pull(&shop.client, "shop").await.unwrap();
+        assert_eq!(copy.position, owed, "after {requests} requests");
+    }
+}
+
+/// With `offline: true`, the connection of libSQL's timer counts that frame, and pushes it instead of pulling.
+#[tokio::test]
+#[should_panic(expected = "a frame follows the last commit")]
+async fn a_pull_that_chases_a_writer_leaves_an_offline_copys_timer_nothing_to_push() {
+    let shop = Shop::open().await;
+    let [mut copy, _] = shop.copies().await;
+    for _ in 0..20 {
+        shop.commit(1).await;
+        copy.ask_for_frames(&shop.client, "shop").await.unwrap();
+        assert_eq!(copy.loose_frames, 0, "a frame follows the last commit");
+    }
+}
+
+#[tokio::test]
+async fn a_token_gets_no_rows_that_were_deleted_before_it_was_made() {
+    let shop = Shop::open().await;
+    let mut copies = shop.copies().await;
+    let with_secret = shop.add(1, "'secret'").await;
+    shop.commit(130).await;
+    shop.database.run("DELETE FROM notes WHERE text = 'secret'").await;
+    let reader = shop.reader().await;
+
+    let mut partial = copies[1].clone();
+    partial.request.wanted_revision = std::mem::take(&mut partial.request.held_revision);
+    partial.clone().pull(&reader, "shop").await.unwrap();
+    partial.request.wanted_revision = revision_at(&copies[1], with_secret);
+    assert_eq!(refusal(&partial, &reader).await, "START_AFRESH");
+
+    let mut behind = copies[0].clone();
+    while behind.ask_for_frames(&reader, "shop").await.unwrap() {
+        assert!(!holds(&behind, "secret"));
+        // A token that may read history takes over, wherever the pull was cut.
+        shop.catch_up(&mut [behind.clone()]).await;
+    }
+    shop.add(1, "'secret'").await;
+    shop.commit(63).await;
+    shop.database.run("DELETE FROM notes WHERE text = 'secret'").await;
+    let export = shop.reader().await.request("GET", &format!("/db/shop/export/{}", behind.generation + 1));
+    behind.file = Api::send(export).await.unwrap().bytes().await.unwrap().into();
+    assert!(!holds(&behind, "secret"));
+    shop.catch_up(&mut copies).await;
 }

@@ -23,6 +23,8 @@ pub struct LocalCopy {
     pub position: u64,
     pub generation: u64,
     pub frames: usize,
+    /// Frames after the last commit, which a client forgets when its pull ends.
+    pub loose_frames: usize,
     pub request: PullRequest,
     /// How many it has been sent in all, without padding.
     pub pages_received: usize,
@@ -63,13 +65,23 @@ impl LocalCopy {
 
     pub fn new(protocol: Protocol) -> Self {
         let (file, request) = Default::default();
-        Self { protocol, file, position: 0, generation: 0, frames: 0, request, pages_received: 0 }
+        Self {
+            protocol,
+            file,
+            position: 0,
+            generation: 0,
+            frames: 0,
+            loose_frames: 0,
+            request,
+            pages_received: 0,
+        }
     }
 
     /// One that fails may have applied some commits.
     pub async fn pull(&mut self, client: &Client, name: &str) -> Result<(), Failure> {
         match self.protocol {
             Protocol::Frames => {
+                self.loose_frames = 0;
                 while self.ask_for_frames(client, name).await? {}
                 Ok(())
             }
@@ -88,7 +100,7 @@ impl LocalCopy {
             (self.generation, self.position) = (generation, position);
             self.pages_received += self.file.len() / PAGE_BYTES;
         }
-        let first = self.frames + 1;
+        let first = self.frames + std::mem::take(&mut self.loose_frames) + 1;
         let response = get(&format!("sync/{}/{first}/{}", self.generation, first + 128)).send().await?;
         if response.status() == 400 {
             let has_next = number(response, "generation").await? > self.generation;
@@ -100,12 +112,13 @@ impl LocalCopy {
         let response = accept(response).await?;
         let (position, body) = (position(&response)?, response.bytes().await?);
         let word = |frame: &[u8], at: usize| u32::from_be_bytes(frame.as_chunks().0[at]);
-        let (frames @ [others @ .., last], []) = body.as_chunks::<FRAME_BYTES>() else {
+        let (all, []) = body.as_chunks::<FRAME_BYTES>() else {
             return Err(malformed("an answer is not whole frames"));
         };
-        if word(last, 1) == 0 || others.iter().any(|frame| word(frame, 1) != 0) {
-            return Err(malformed("an answer is not one commit"));
-        }
+        let commits = Vec::from_iter((0..all.len()).filter(|at| word(&all[*at], 1) != 0));
+        let [end] = commits[..] else { return Err(malformed("an answer is not one commit")) };
+        let (frames, last) = (&all[..=end], &all[end]);
+        self.loose_frames = all.len() - frames.len();
         let pages = frames.iter().map(|frame| Page { index: word(frame, 0) - 1, bytes: frame[24..].into() });
         self.apply(position, word(last, 1), pages);
         self.frames += frames.len();

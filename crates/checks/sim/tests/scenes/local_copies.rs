@@ -99,3 +99,26 @@ fn a_waiting_poll_lets_its_database_sleep_and_hears_of_each_commit() {
         scene.conclude().await;
     });
 }
+
+#[test]
+fn a_copy_that_keeps_its_token_gets_only_what_changed_in_each_generation() {
+    play_with(&[AWAKE], async |scene| {
+        let (lab, shop) = (&scene.lab, create(&scene.lab, "shop").await);
+        shop.run("CREATE TABLE large AS SELECT zeroblob(800000)").await;
+        let token = api(lab, 0).post("databases/shop/tokens", json!({"access": "read_only"})).await;
+        let reader = lab.session.client.with_token(token["token"].as_str().unwrap());
+        let [mut copy, _] = new_copies(lab).await;
+        sleep_ms(2000).await;
+        for sleeps in [false, true] {
+            for _ in 0..70 {
+                shop.run(SMALL).await;
+            }
+            if sleeps {
+                api(lab, 0).evict("shop").await;
+            }
+            copy.pages_received = 0;
+            copy.pull(&reader, "shop").await.unwrap();
+            assert!((1..100).contains(&copy.pages_received), "{}", copy.pages_received);
+        }
+    });
+}

@@ -40,7 +40,7 @@ fn commands_keep_their_numbers_and_fields() {
     let note = Command::NoteKeysOff { database, version: 7, token: 300, is_off: true };
     is_stored_as(note, &[&[0, 41], DB_BYTES, &[7, 0xac, 2, 1]]);
     let first =
-        Command::NoteFirstSync { database, history: Row::new(DB, name()).history(), position: Position(7) };
+        Command::RaiseFramesFrom { database, history: Row::new(DB, name()).history(), position: Position(7) };
     is_stored_as(first, &[&[0, 49], DB_BYTES, &[0, 7]]);
     let move_home = Command::MoveHome { database, from: Some("a".into()), to: "b".into() };
     is_stored_as(move_home, &[&[0, 43], DB_BYTES, b"\x01\x01a\x01b"]);
@@ -82,6 +82,15 @@ fn the_time_of_an_undeletion_is_read() {
     let key = b"w\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\x01";
     let table = MemoryTable::from([(key.into(), b"\0\0\0\0\0\0\x01\x2c".into())]);
     assert_eq!(read::named_at(&table, DB), Timestamp(300));
+}
+
+#[test]
+fn the_numbers_of_changes_and_the_start_of_frames_keep_their_bytes() {
+    let table = MemoryTable::from([(b"I".into(), b"\0\0\0\0\0\0\x01\x2c".into())]);
+    assert_eq!(tidewell_catalog_state::changes::last_change(&table), 300);
+    let mut row = Row::new(DB, "db".into());
+    (row.extras.frames_from, row.extras.change) = (Some((row.history(), Position(7))), 300);
+    assert!(append_postcard(&row, Vec::new()).ends_with(&[2, 2, 36, 3, 1, 0, 7, 37, 2, 0xac, 2]));
 }
 
 #[test]

@@ -81,6 +81,10 @@ fn refused(why: impl std::fmt::Display) -> Failure {
     Failure::unauthorized(AUTH_JWT_INVALID, why)
 }
 
+fn time_in(claims: &Value, claim: &str) -> Option<Timestamp> {
+    claims[claim].as_f64().map(|seconds| Timestamp((seconds * 1000.0) as u64))
+}
+
 /// The team that a token claims to be of, and what it claims to open.
 fn read_claims(claims: &Value) -> Result<(&str, Terms)> {
     let name = |claim: &str| {
@@ -89,7 +93,7 @@ fn read_claims(claims: &Value) -> Result<(&str, Terms)> {
             refused(format_args!("the token is not valid for this cluster: its claims name no `{claim}`"))
         })
     };
-    let time = |claim: &str| claims[claim].as_f64().map(|seconds| Timestamp((seconds * 1000.0) as u64));
+    let time = |claim: &str| time_in(claims, claim);
     let (team, reach) = (name("team")?, Reach::Database(name("database")?.into()));
     let access = match claims["a"].as_str() {
         Some("ro") => Access::ReadOnly,
@@ -141,13 +145,15 @@ impl OwnSigned {
             .map(jsonwebtoken::dangerous::insecure_decode::<Value>);
         let unchecked = unchecked.and_then(Result::ok).ok_or_else(invalid)?;
         let (team, terms) = read_claims(&unchecked.claims)?;
+        let issued = time_in(&unchecked.claims, "iat").unwrap_or(Timestamp(u64::MAX));
         let grant = |Reading { team_id, verifiers, .. }: &Reading| {
             let Key { name, serial, epoch, .. } =
                 &verifiers.iter().find(|it| it.has_signed(token, &unchecked.header))?.key;
             let scope =
                 Some(Scope { key: name.clone(), serial: *serial, terms: terms.clone(), maker: None }.into());
-            let mark =
+            let digest =
                 token.bytes().rev().take(32).fold(1, |mark, byte| tidewell_core::mix(mark ^ u64::from(byte)));
+            let mark = super::mark(issued, digest as u32);
             Some(Grant::Team { name: team.into(), id: *team_id, epoch: *epoch, mark, scope })
         };
         // The same key may have been registered again.

@@ -3,25 +3,30 @@
 //! A client fetches the file once, as of a generation's start. To pull, it asks for WAL frames until it gets status 400.
 //! If that names a later generation, it checkpoints, and goes on with the next.
 //!
-//! A copy from before the oldest position counts as holding anything at all. It is led through the generations without
-//! frames, and then gets every page. So does a first copy, if its generation's start is too old.
+//! A pull owes only the commits from before it began, and must end although more keep coming. So a pull that is chasing
+//! a writer gets one frame after the newest commit. A client saves its count only at a commit, and SQLite ignores that
+//! frame. Only the same pull can therefore ask for the next one, and it is told that nothing is new.
+//!
+//! A copy that crosses a generation's end gets the pages of that earlier position, if they are kept and its token may read
+//! them. If not, it is led through the generations without frames, and then gets every page. So a copy at the start of a
+//! generation from before the oldest position counts as holding anything at all.
 
 use std::ops::Range;
-use std::time::Duration;
 
 use axum::Json;
-use axum::http::StatusCode;
+use axum::http::request::Parts;
+use axum::http::{StatusCode, Version, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use serde_json::json;
 use tidewell_core::{DatabaseId, Position};
 use tidewell_transfer::LocalCopy;
+use tidewell_wire::catalog::Command;
 use tidewell_wire::row::Row;
-use tokio::time::Instant;
 
-use super::numbering::{Mark, Numbering, commits_in, padding};
+use super::numbering::{Numbering, commits_in, padding};
 use super::update::Wanted;
-use super::{PAGE_BYTES, Puller, foreign_copy};
+use super::{PAGE_BYTES, Puller, Tip, foreign_copy};
 use crate::failure::{Failure, Result};
 use crate::server::Place;
 use crate::sql::POSITION;
@@ -32,37 +37,35 @@ const FRAME_BYTES: usize = 24 + PAGE_BYTES;
 const FIRST_PADDING_PAGE: u32 = 1 << 30;
 /// Where a first pull will bring every page anyway, a larger database's file is empty. A smaller one's can be read at once.
 const SENT_TWICE_PAGES_MAX: u32 = (64 << 20) / PAGE_BYTES as u32;
-/// A pull that has had this many answers may be chasing a writer.
-const CHASING_FROM_ANSWERS: u32 = 3;
-/// A request that comes later than this after the last begins another pull.
-const PULL_PAUSE_MAX: Duration = Duration::from_secs(1);
+const CHASING_FROM_ANSWERS: u32 = 8;
 
-/// What a connection remembers of its last answer.
+/// A guess at whether a connection's pulls are chasing a writer. A wrong one makes no pull miss a commit.
 ///
-/// A client asks until nothing is new, so it would never finish with a database that commits faster than that. A pull
-/// owes only the commits from before it began, but its last request looks just like the next pull's first. So one that is
-/// chasing a writer is left short of the newest position: it can't have stopped there, so its next request is part of it.
-///
-/// It is first left one commit short, at an odd position, and then ended at a later, even one. A proxy may send another
-/// copy's request on this connection, but whichever pull has been led to that even position has all that it is owed.
-pub struct Pulling {
-    next: (DatabaseId, Mark),
-    answered: Instant,
+/// Other pulls get no frame after their commit, since the timer of an `offline` client takes that for a write of its own.
+#[derive(Default)]
+pub struct Chase {
+    database: Option<DatabaseId>,
+    /// Those that reached the newest position, since a copy of that database last found nothing new.
     answers: u32,
-    /// The newest position at some time during this pull, if it is sure to go on.
-    goal: Option<Position>,
 }
 
-/// Where to leave a pull that is chasing a writer, if anywhere short of `newest`.
-fn short_of(newest: Position, is_one_short: bool) -> Option<Position> {
-    match is_one_short {
-        true => Some(Position(newest.previous().0 & !1)),
-        false => is_even(newest).then(|| newest.previous()),
+impl Chase {
+    /// Counts an answer, and says whether its pull must be ended.
+    fn goes_on(&mut self, database: DatabaseId, head: &Parts) -> bool {
+        *self = Self { database: Some(database), answers: self.answers.saturating_add(1) };
+        // Some proxies open a connection for each request.
+        let closes = head
+            .headers
+            .get(header::CONNECTION)
+            .is_some_and(|it| it.as_bytes().eq_ignore_ascii_case(b"close"));
+        self.answers >= CHASING_FROM_ANSWERS || closes || head.version < Version::HTTP_11
     }
-}
 
-fn is_even(position: Position) -> bool {
-    position.0.is_multiple_of(2)
+    fn catch_up(&mut self, database: DatabaseId) {
+        if self.database == Some(database) {
+            self.answers = 0;
+        }
+    }
 }
 
 pub fn no_pushes() -> Failure {
@@ -83,23 +86,21 @@ impl Puller<'_> {
     }
 
     pub(super) async fn export(self, row: Row, generation: u32) -> Result<Response> {
-        let tip = self.tip(row).await?;
-        let bounds = Numbering::of(&tip.row).bounds(generation);
-        let (start, _) = bounds.filter(|(start, _)| *start <= tip.newest).ok_or_else(foreign_copy)?;
-        if start < tip.oldest && tip.page_count > SENT_TWICE_PAGES_MAX {
+        let bounds = |tip: &Tip| Numbering::of(&tip.row).bounds(generation);
+        let (tip, oldest) = self.reach_back(row, |tip| Some(bounds(tip)?.0)).await?;
+        let (start, _) = bounds(&tip).filter(|(start, _)| *start <= tip.newest).ok_or_else(foreign_copy)?;
+        if start < oldest && tip.page_count > SENT_TWICE_PAGES_MAX {
             return Ok(LocalCopy::empty().into_response());
         }
-        let update = self
-            .gateway
-            .update(&tip.row, Wanted { from: None, to: start.max(tip.oldest), only: Bytes::new() })
-            .await?;
+        let to = if start < oldest { tip.newest } else { start };
+        let update = self.gateway.update(&tip.row, Wanted { from: None, to, only: Bytes::new() }).await?;
         let length = update.pages().len() * PAGE_BYTES as u64;
-        self.send(&tip.row, update, (Vec::new(), length), |_, _| {}).await
+        self.send(&tip.row, update, Default::default(), length, |_, _| {}).await
     }
 
     pub(super) async fn frames(
         self,
-        place: &Place,
+        (place, head): (&Place, &Parts),
         row: Row,
         generation: u32,
         asked: Range<u32>,
@@ -108,53 +109,81 @@ impl Puller<'_> {
             let why = "this client takes one frame at a time, and Tidewell sends whole commits: upgrade it";
             return Err(Failure::conflict("CONFLICT", why));
         }
-        let mark = Mark { generation, frames: asked.start - 1 };
-        let goes_on = |it: &Pulling| it.next == (row.id, mark) && it.answered.elapsed() < PULL_PAUSE_MAX;
-        let pulling = place.pulling.lock().take().filter(goes_on);
-        let (answers, goal) = pulling.map_or((0, None), |it| (it.answers, it.goal));
-
-        let tip = self.tip(row).await?;
-        let (start, end) = Numbering::of(&tip.row).bounds(generation).ok_or_else(foreign_copy)?;
-        let at = Position(start.0 + commits_in(mark.frames));
-        let remember = |next: Mark, position: Position| {
-            *place.pulling.lock() = Some(Pulling {
-                next: (tip.row.id, next),
-                answered: Instant::now(),
-                answers: answers + 1,
-                goal: (position < tip.newest).then_some(goal.unwrap_or(tip.newest)),
-            });
+        let Some(commits) = commits_in(asked.start - 1) else {
+            return Ok(no_frames(generation).into_response());
         };
-        let is_short = goal.is_some() && start < at && at < end;
-        // A copy that stays whole generations behind never gets the chance to be left short.
-        let is_outrun = at == start && end < tip.newest;
-        let may_end =
-            goal.is_some_and(|goal| at >= goal.max(tip.oldest)) && (is_short && is_even(at) || is_outrun);
+        let bounds = |tip: &Tip| Numbering::of(&tip.row).bounds(generation);
+        let unreached_end =
+            |tip: &Tip| bounds(tip).filter(|(start, end)| start.0 + commits < end.0).map(|it| it.1);
+        let (tip, oldest) = self.reach_back(row, unreached_end).await?;
+        let (start, end) = bounds(&tip).ok_or_else(foreign_copy)?;
+        let at = Position(start.0 + commits);
         if at > tip.newest {
             return Err(foreign_copy());
-        } else if at == tip.newest || may_end {
-            return Ok(no_frames(generation, at));
-        } else if at == end || end < tip.oldest {
-            remember(Mark { generation: generation + 1, frames: 0 }, end);
-            return Ok(no_frames(generation + 1, at));
+        } else if at == tip.newest {
+            place.chase.lock().catch_up(tip.row.id);
+            return Ok(([(POSITION, at.0)], no_frames(generation)).into_response());
+        } else if at == end || end < oldest {
+            return Ok(no_frames(generation + 1).into_response());
         }
 
-        let short = short_of(tip.newest, is_short).filter(|short| *short > at && *short >= tip.oldest);
-        let to = end.min(short.filter(|_| answers >= CHASING_FROM_ANSWERS).unwrap_or(tip.newest));
-        let wanted = Wanted { from: (at >= tip.oldest).then_some(at), to, only: Bytes::new() };
-        let update = self.gateway.update(&tip.row, wanted).await?;
+        let is_known = at >= if commits == 0 { oldest } else { tip.row.floor() };
+        let to = end.min(tip.newest);
+        let update = self
+            .gateway
+            .update(&tip.row, Wanted { from: is_known.then_some(at), to, only: Bytes::new() })
+            .await?;
         let (pages, last, page_count) = (update.pages().len(), update.pages().max(), update.page_count());
-        let padding = padding(to.0 - at.0, pages);
-        let mut opening = Vec::with_capacity(padding as usize * FRAME_BYTES);
-        for page in (FIRST_PADDING_PAGE..).take(padding as usize) {
-            write_header(&mut opening, page, 0);
-            opening.extend_from_slice(&[0; PAGE_BYTES]);
-        }
-        remember(Mark { generation, frames: mark.frames.wrapping_add((padding + pages) as u32) }, to);
+        let ends_pull = to == tip.newest && place.chase.lock().goes_on(tip.row.id, head);
+        let around = [padding(to.0 - at.0, pages), ends_pull.into()].map(padding_frames);
         let header = move |bytes: &mut Vec<u8>, page| {
             write_header(bytes, page, if Some(page) == last { page_count } else { 0 });
         };
-        self.send(&tip.row, update, (opening, (padding + pages) * FRAME_BYTES as u64), header).await
+        self.send(&tip.row, update, around, pages * FRAME_BYTES as u64, header).await
     }
+
+    /// The tip, and the oldest position that a copy may be brought to. That is past `wanted` unless the token may read it.
+    ///
+    /// It is the same for every token and never falls within a history, since a copy can change its token between requests.
+    async fn reach_back(
+        self,
+        mut row: Row,
+        wanted: impl Fn(&Tip) -> Option<Position>,
+    ) -> Result<(Tip, Position)> {
+        loop {
+            let tip = self.tip(row).await?;
+            let (database, history) = (tip.row.id, tip.row.history());
+            if let Some((_, from)) = tip.row.extras.frames_from.filter(|from| from.0 == history) {
+                let oldest = from.max(tip.row.floor());
+                match wanted(&tip).filter(|wanted| (oldest..tip.newest).contains(wanted)) {
+                    Some(earlier) if !self.may_read_earlier(&tip.row, earlier).await? => {}
+                    _ => return Ok((tip, oldest)),
+                }
+            }
+            let raise = Command::RaiseFramesFrom { database, history, position: tip.newest };
+            self.gateway.node.catalog.call(&raise).await?;
+            row = self.gateway.reread(&tip.row).await?;
+        }
+    }
+
+    /// A token that can't export history gets only a state that it could have read while that was the present one.
+    async fn may_read_earlier(self, row: &Row, position: Position) -> Result<bool> {
+        let Some(issued) = self.grant.history_from() else { return Ok(true) };
+        let gateway = self.gateway;
+        let ended = |row: Row| async move {
+            Ok(gateway.source(&row).await?.describe(position.next()).await?.timestamp)
+        };
+        Ok(gateway.patiently(row, ended).await? >= issued)
+    }
+}
+
+fn padding_frames(count: u64) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(count as usize * FRAME_BYTES);
+    for page in (FIRST_PADDING_PAGE..).take(count as usize) {
+        write_header(&mut bytes, page, 0);
+        bytes.extend_from_slice(&[0; PAGE_BYTES]);
+    }
+    bytes
 }
 
 /// `page_count` is 0 but in a commit's last frame. The client fills in the salt and the checksum.
@@ -162,7 +191,6 @@ fn write_header(bytes: &mut Vec<u8>, page: u32, page_count: u32) {
     bytes.extend_from_slice([page, page_count, 0, 0, 0, 0].map(u32::to_be_bytes).as_flattened());
 }
 
-fn no_frames(generation: u32, position: Position) -> Response {
-    (StatusCode::BAD_REQUEST, [(POSITION, position.0)], Json(json!({"generation": generation})))
-        .into_response()
+fn no_frames(generation: u32) -> impl IntoResponse {
+    (StatusCode::BAD_REQUEST, Json(json!({"generation": generation})))
 }

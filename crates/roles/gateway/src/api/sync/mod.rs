@@ -19,10 +19,9 @@ use axum::http::{Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use tidewell_core::Position;
 use tidewell_hrana::code;
-use tidewell_wire::catalog::Command;
 use tidewell_wire::row::Row;
 
-pub use self::frames::Pulling;
+pub use self::frames::Chase;
 use super::state::Present;
 use crate::auth::{Grant, bearer};
 use crate::body::Lingering;
@@ -103,7 +102,7 @@ pub async fn answer(
         Endpoint::Info => puller.info(row).await,
         Endpoint::Export { generation } => puller.export(row, generation).await,
         Endpoint::Frames { generation, first, end } => {
-            puller.frames(place, row, generation, first..end).await
+            puller.frames((place, head), row, generation, first..end).await
         }
         _ => puller.pull_updates(row, body).await,
     }
@@ -124,35 +123,25 @@ fn foreign_copy() -> Failure {
     start_afresh("the local copy is of another database, or of a history that this one no longer has")
 }
 
-/// The positions that a copy may be brought to.
+/// The newest position that a copy may be brought to.
 #[derive(Clone)]
 struct Tip {
     row: Row,
-    /// Never falls within a history.
-    oldest: Position,
     /// Covers every commit that was acknowledged before the row was read.
     newest: Position,
     page_count: u32,
 }
 
 impl Gateway {
-    async fn tip(&self, mut row: Row) -> Result<Tip> {
-        loop {
-            if let Some(damage) = row.damage() {
-                return Err(Failure::damaged(damage));
-            }
-            let Present { row: present, inspection, .. } = self.confirm(row).await?;
-            let (database, history, position) = (present.id, present.history(), inspection.position);
-            if let Some((_, first)) = present.extras.first_sync.filter(|first| first.0 == history) {
-                return Ok(Tip {
-                    oldest: first.max(present.floor()),
-                    newest: position,
-                    page_count: inspection.page_count,
-                    row: present,
-                });
-            }
-            self.node.catalog.call(&Command::NoteFirstSync { database, history, position }).await?;
-            row = self.reread(&present).await?;
+    async fn tip(&self, row: Row) -> Result<Tip> {
+        if let Some(damage) = row.damage() {
+            return Err(Failure::damaged(damage));
+        }
+        let Present { row, inspection, .. } = self.confirm(row).await?;
+        // A take-over that was waited out may have found a loss.
+        match row.damage() {
+            Some(damage) => Err(Failure::damaged(damage)),
+            None => Ok(Tip { newest: inspection.position, page_count: inspection.page_count, row }),
         }
     }
 }

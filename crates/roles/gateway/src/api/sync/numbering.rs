@@ -2,32 +2,26 @@
 //!
 //! ```text
 //! generation = the history's first generation + position / 63
-//! frames     ≡ 7 × (the commits since the generation's start)    modulo 64
+//! frames     ≡ 6 × (the commits since the generation's start)    modulo 128
 //! ```
 //!
 //! An answer has each changed page once, however many commits it covers, and is padded until the count is right. So
 //! nothing is stored for the numbering, and no fault can make a node forget it. Clients hold these numbers, so the
-//! constants never change. journal/local-copies.md has the alternatives.
+//! constants never change. An odd count names no position, and marks the end of a pull.
+//! journal/local-copies.md has the alternatives.
 
 use tidewell_core::{Position, checksum};
 use tidewell_wire::row::Row;
 
 const COMMITS_A_GENERATION: u64 = 63;
-/// A copy can stand at either end of a generation.
-const MODULUS: u64 = COMMITS_A_GENERATION + 1;
+/// A copy can stand at either end of a generation, and only at an even count.
+const MODULUS: u64 = 2 * (COMMITS_A_GENERATION + 1);
 /// Most commits change no more pages than this, and so need little padding.
-const FRAMES_A_COMMIT: u64 = 7;
-/// Undoes a multiplication by that.
-const INVERSE: u64 = 55;
+const FRAMES_A_COMMIT: u64 = 6;
+/// Undoes a multiplication by half of that.
+const INVERSE: u64 = 43;
 /// Leaves room for 67 billion commits.
 const FIRST_GENERATION_MAX: u32 = 3 << 30;
-
-/// Where a client says that it is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Mark {
-    pub generation: u32,
-    pub frames: u32,
-}
 
 #[derive(Clone, Copy)]
 pub struct Numbering {
@@ -52,9 +46,9 @@ impl Numbering {
     }
 }
 
-/// How many of its generation's commits a copy with so many frames has.
-pub fn commits_in(frames: u32) -> u64 {
-    u64::from(frames) * INVERSE % MODULUS
+/// How many of its generation's commits a copy with so many frames has. Absent if the last frame ends no commit.
+pub fn commits_in(frames: u32) -> Option<u64> {
+    frames.is_multiple_of(2).then(|| u64::from(frames) * INVERSE % MODULUS / 2)
 }
 
 /// How many frames must go with these pages, for them to stand for so many commits.
@@ -75,7 +69,7 @@ mod tests {
         {
             for pages in 1..200 {
                 let frames = pages + padding(first, pages) + 3 + padding(second, 3);
-                assert_eq!(commits_in(frames as u32), first + second);
+                assert_eq!([0, 1].map(|more| commits_in(frames as u32 + more)), [Some(first + second), None]);
             }
         }
     }
@@ -85,6 +79,6 @@ mod tests {
         let row = Row::new(DatabaseId(1), "shop".into());
         let rebuilt = Row { term: Term(LEAP), ..row.clone() };
         let generations = [row, rebuilt].map(|row| Numbering::of(&row).generation_at(Position(126)));
-        assert_eq!((generations, padding(1, 3), commits_in(71)), ([1_051_995_747, 111_493_583], 4, 1));
+        assert_eq!((generations, padding(1, 3), commits_in(134)), ([1_051_995_747, 111_493_583], 3, Some(1)));
     }
 }

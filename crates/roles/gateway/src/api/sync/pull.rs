@@ -11,6 +11,7 @@ use prost::encoding::{WireType, encode_key, encode_varint, encoded_len_varint};
 use roaring::RoaringBitmap;
 use tidewell_core::{DatabaseId, Position};
 use tidewell_wire::row::Row;
+use tidewell_wire::signed::Signer;
 
 use super::update::{BYTES, Wanted};
 use super::{PAGE_BYTES, Puller, Tip, foreign_copy, start_afresh};
@@ -46,13 +47,14 @@ struct Header {
     is_raw: Option<()>,
 }
 
-/// Clients hold it as `ID.HISTORY.POSITION`.
+/// Clients hold it as `ID.HISTORY.POSITION.SIGNATURE`. The signature shows that the copy was given that position, so
+/// nobody else can ask for its pages once it has passed.
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Revision(DatabaseId, u64, Position);
 
 impl Revision {
     fn parse(text: &str) -> Result<Option<Self>> {
-        let mut parts = text.splitn(3, '.');
+        let mut parts = text.split('.');
         let mut read = || {
             Some(Self(
                 parts.next()?.parse().ok()?,
@@ -73,11 +75,11 @@ impl Revision {
         if self.0 != tip.row.id || is_of_this_history && self.2 > tip.newest {
             return Err(foreign_copy());
         }
-        Ok(Some(self.2).filter(|position| is_of_this_history && *position >= tip.oldest))
+        Ok(Some(self.2).filter(|position| is_of_this_history && *position >= tip.row.floor()))
     }
 
-    fn header(self, page_count: u32) -> Vec<u8> {
-        let revision = format!("{}.{}.{}", self.0, self.1, self.2);
+    fn header(self, signer: &Signer, page_count: u32) -> Vec<u8> {
+        let revision = signer.sign(format!("{}.{}.{}", self.0, self.1, self.2));
         Header { revision, page_count, is_raw: Some(()) }.encode_length_delimited_to_vec()
     }
 }
@@ -106,18 +108,24 @@ impl Puller<'_> {
         };
         let expired = || start_afresh("the position that this partial copy stands at is no longer kept");
         let to = wanted.map_or(Ok(tip.newest), |wanted| wanted.within(&tip)?.ok_or_else(expired))?;
+        let signer = &self.gateway.authority.revisions;
+        if to < tip.newest && !signer.has_signed(&wanted_revision) {
+            return Err(start_afresh(
+                "this partial copy's revision is not one that the cluster's secret has signed",
+            ));
+        }
         let from = held.map_or(Ok(None), |held| held.within(&tip))?.filter(|from| *from <= to);
         let revision = Revision::of(&tip.row, to);
         if from == Some(tip.newest) {
-            return Ok(respond(to, BYTES, revision.header(tip.page_count.max(1)).into()));
+            return Ok(respond(to, BYTES, revision.header(signer, tip.page_count.max(1)).into()));
         }
         let update = self.gateway.update(&tip.row, Wanted { from, to, only }).await?;
         if let Some(poll) = poll {
             poll.await_turn(update.pages().len() as u32).await;
         }
-        let header = revision.header(update.page_count());
-        let length = header.len() + update.pages().iter().map(|page| 2 + message_bytes(page)).sum::<usize>();
-        self.send(&tip.row, update, (header, length as u64), write_start).await
+        let header = revision.header(signer, update.page_count());
+        let length = update.pages().iter().map(|page| 2 + message_bytes(page)).sum::<usize>();
+        self.send(&tip.row, update, [header, Vec::new()], length as u64, write_start).await
     }
 }
 

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tidewell_core::{DatabaseId, NodeName, PageNo, Position, TeamId, Timestamp};
 use tidewell_layer_reader::{Head, Store, changed_pages};
 use tidewell_wire::Call;
-use tidewell_wire::page::{Describe, PageError};
+use tidewell_wire::page::{Describe, Description, PageError};
 use tidewell_wire::row::Row;
 use tidewell_wire::sync::{ChangedPages, CopyPages};
 use tokio::sync::Semaphore;
@@ -83,17 +83,18 @@ impl Gateway {
 }
 
 impl Source<'_> {
-    pub async fn page_count(&self, position: Position) -> Result<u32> {
+    pub async fn describe(&self, position: Position) -> Result<Description> {
         let Self { gateway, row, .. } = *self;
         match &self.origin {
             Origin::Server(server) => {
                 let describe = Describe { database: row.id, history: row.history(), position };
-                Ok(self.ask(server, describe).await?.page_count)
+                self.ask(server, describe).await
             }
             Origin::Stored { head, .. } => {
-                Ok(gateway.read_stored(row, head.view(position)).await?.page_count())
+                let view = gateway.read_stored(row, head.view(position)).await?;
+                Ok(Description { page_count: view.page_count(), timestamp: view.point().timestamp })
             }
-            Origin::Nothing => Ok(0),
+            Origin::Nothing => Ok(Description { page_count: 0, timestamp: Timestamp(0) }),
         }
     }
 

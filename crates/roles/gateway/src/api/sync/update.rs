@@ -132,18 +132,21 @@ impl Gateway {
     pub(super) async fn update(&self, row: &Row, wanted: Wanted) -> Result<Update> {
         let (shared, _) =
             self.copies.updates.shared.join((row.id, row.history(), wanted.clone()), OnceCell::new);
-        shared
-            .get_or_init(|| Box::pin(self.make_patiently(row, &wanted)))
-            .await
-            .as_ref()
-            .map_err(Failure::clone)?;
+        let wanted = &wanted;
+        let make = |row: Row| async move { self.make(&row, wanted).await };
+        shared.get_or_init(|| Box::pin(self.patiently(row, make))).await.as_ref().map_err(Failure::clone)?;
         Ok(Update(shared))
     }
 
-    async fn make_patiently(&self, first: &Row, wanted: &Wanted) -> Result<Contents> {
+    /// Reads again through passing failures, with the newest row of the same history.
+    pub(super) async fn patiently<T, F: Future<Output = Result<T>>>(
+        &self,
+        first: &Row,
+        read: impl Fn(Row) -> F,
+    ) -> Result<T> {
         let (backoff, mut row) = (Backoff::new(self.hold_time()), first.clone());
         loop {
-            match self.make(&row, wanted).await {
+            match read(row.clone()).await {
                 Err(failure) if failure.code == OUTSIDE_HISTORY => return Err(overtaken()),
                 Err(failure) if failure.is_transient() && backoff.pause().await => {}
                 outcome => return outcome,
@@ -236,7 +239,7 @@ fn overtaken() -> Failure {
 /// With its page count. Absent if that is 0.
 async fn copy_at(source: &Source<'_>, position: Position) -> Result<Option<(LocalCopy, u32)>> {
     let read = |page| async move { source.read(position, vec![page]).await.map(|mut pages| pages.remove(0)) };
-    match source.page_count(position).await? {
+    match source.describe(position).await?.page_count {
         0 => Ok(None),
         page_count => Ok(Some((LocalCopy::at(position, page_count, read).await?, page_count))),
     }
@@ -253,26 +256,29 @@ async fn changes(source: &Source<'_>, wanted: &Wanted) -> Result<Option<(LocalCo
 }
 
 impl Puller<'_> {
-    /// Answers with `opening`, and then each page after what `write_start` puts before it: `length` bytes in all.
+    /// Answers with `opening`, each page after what `write_start` puts before it, and `closing`. `length` leaves out those two.
     pub(super) async fn send(
         self,
         row: &Row,
         update: Update,
-        (opening, length): (Vec<u8>, u64),
+        [opening, closing]: [Vec<u8>; 2],
+        length: u64,
         write_start: impl Fn(&mut Vec<u8>, u32) + Copy + Send + 'static,
     ) -> Result<Response> {
-        let opening = stream::iter((!opening.is_empty()).then(|| Ok(Bytes::from(opening))));
+        let length = length + (opening.len() + closing.len()) as u64;
+        let [opening, closing] =
+            [opening, closing].map(|bytes| stream::iter((!bytes.is_empty()).then(|| Ok(Bytes::from(bytes)))));
         let body: Body = if let Images::Held(_) = update.contents().images {
             let chunks =
                 update.in_chunks(HELD_CHUNK_PAGES).map(move |(it, pages)| Ok(it.chunk(&pages, write_start)?));
-            streamed(opening.chain(stream::iter(chunks)))
+            streamed(opening.chain(stream::iter(chunks)).chain(closing))
         } else {
             self.gateway.check_still(self.grant).await?;
             let read = move |(it, pages): (Update, Vec<u32>)| blocking(move || it.chunk(&pages, write_start));
             let chunks = stream::iter(update.in_chunks(SPOOLED_CHUNK_PAGES)).map(read).buffered(CHUNKS_AHEAD);
             let chunks =
                 self.gateway.while_granted(self.grant.clone(), row, chunks.map_err(io::Error::other));
-            streamed(opening.chain(chunks.map_err(Failure::unavailable)))
+            streamed(opening.chain(chunks.map_err(Failure::unavailable)).chain(closing))
         };
         let mut response = respond(update.contents().position, BYTES, body);
         response.headers_mut().insert(header::CONTENT_LENGTH, length.into());
