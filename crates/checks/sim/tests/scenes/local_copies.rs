@@ -122,3 +122,24 @@ fn a_copy_that_keeps_its_token_gets_only_what_changed_in_each_generation() {
         }
     });
 }
+
+#[test]
+fn a_waiting_poll_ends_when_its_database_loses_the_name() {
+    play_with(&[AWAKE], async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        for (method, path, body) in [
+            ("POST", "databases/shop/rename", json!({"name": "other"})),
+            ("DELETE", "databases/shop", json!(null)),
+        ] {
+            create(lab, "shop").await;
+            let [_, mut copy] = new_copies(lab).await;
+            copy.request.wait_ms = 20_000;
+            let change = async {
+                sleep_ms(1000).await;
+                api.call(method, path, body).await.unwrap();
+            };
+            let (outcome, ()) = tokio::join!(copy.pull(&lab.session.client, "shop"), change);
+            assert_eq!(outcome.unwrap_err().code, "NOT_FOUND", "{path}");
+        }
+    });
+}

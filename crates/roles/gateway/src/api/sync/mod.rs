@@ -27,6 +27,7 @@ use crate::auth::{Grant, bearer};
 use crate::body::Lingering;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
+use crate::routing::Destination;
 use crate::server::Place;
 use crate::sql::{Address, admit};
 
@@ -97,7 +98,7 @@ pub async fn answer(
     let body = gateway.bodies.read(gateway.bodies.payer(to), body, REQUEST_BYTES_MAX).await;
     let body = body.map_err(|unread| unread.failure)?;
     let row = gateway.routes.row(to).await?;
-    let puller = Puller { gateway, grant };
+    let puller = Puller { gateway, grant, to };
     match endpoint {
         Endpoint::Info => puller.info(row).await,
         Endpoint::Export { generation } => puller.export(row, generation).await,
@@ -151,6 +152,7 @@ impl Gateway {
 struct Puller<'a> {
     gateway: &'a Arc<Gateway>,
     grant: &'a Grant,
+    to: Destination<'a>,
 }
 
 impl Puller<'_> {

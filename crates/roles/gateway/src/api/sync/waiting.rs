@@ -15,7 +15,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::sharing::{Shared, Sharing};
-use super::{Puller, Tip};
+use super::{Puller, Tip, foreign_copy};
 use crate::failure::Result;
 use crate::gateway::Gateway;
 
@@ -74,6 +74,7 @@ impl Puller<'_> {
         let (gateway, deadline) = (self.gateway, Instant::now() + patience);
         let (watch, is_new) = gateway.copies.watches.join(row.id, Watch::default);
         let (mut looks, earlier) = (watch.seen.subscribe(), *watch.looks_begun.lock());
+        let mut resolved = row.version;
         match is_new {
             true => gateway.node.network.executor().spawn(keep(gateway.clone(), watch.clone(), row)),
             false => watch.look_wanted.notify_one(),
@@ -81,6 +82,11 @@ impl Puller<'_> {
         drop(looks.wait_for(|look| look.as_ref().is_some_and(|(number, _)| *number > earlier)).await);
         loop {
             let tip = looks.borrow_and_update().clone().expect("there has been a look").1?;
+            // A watch follows an id, but a request reaches only the database that has its name.
+            if tip.row.version > resolved && gateway.routes.row(self.to).await?.id != tip.row.id {
+                return Err(foreign_copy());
+            }
+            resolved = tip.row.version;
             self.require_readable(&tip.row).await?;
             let next = timeout_at(deadline, gateway.leaving.run_until_cancelled(looks.changed()));
             if is_news(&tip) || !matches!(next.await, Ok(Some(_))) {
