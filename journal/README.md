@@ -45,6 +45,7 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [One database's writers, back to back](lines.md)
 - [The work around a commit, every interface, and a budget](request-cost.md)
 - [A thread for a busy line](busy-lines.md)
+- [Writers in line while the store is down](writers-in-an-outage.md)
 - [A crowd of readers](crowds.md)
 - [A commit's CPU is the cold memory that it touches](cold-memory.md)
 - [When to poll instead of sleeping](polling.md)

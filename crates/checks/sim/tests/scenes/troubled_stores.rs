@@ -70,3 +70,27 @@ fn writes_to_one_database_are_all_soon_refused_in_an_outage() {
         assert_eq!(database.value("SELECT x FROM t").await, 16_000_000);
     });
 }
+
+#[test]
+fn a_writer_that_queued_in_an_outage_waits_for_a_slow_store_that_has_returned() {
+    play_without_detours(&[], async |scene| {
+        let api = api(&scene.lab, 0);
+        let database = api.create("shop").await;
+        database.run("CREATE TABLE t AS SELECT randomblob(8000000) AS x").await;
+        api.evict("shop").await;
+        let (mut first, mut second) = (database.stream(), database.stream());
+        first.rows("BEGIN IMMEDIATE").await;
+        scene.lab.store_faults(json!({"error_rate": 1})).await;
+        let refused = async {
+            let refusal = first.execute("UPDATE t SET x = hex(x)", &[]).await.unwrap_err();
+            assert!(refusal.message.contains("object store"), "{refusal:?}");
+            _ = first.execute("ROLLBACK", &[]).await;
+        };
+        tokio::join!(refused, second.rows("BEGIN IMMEDIATE"));
+
+        scene.lab.store_faults(json!({"error_rate": 0, "latency_ms": [200, 300]})).await;
+        second.rows("UPDATE t SET x = length(hex(x))").await;
+        second.rows("COMMIT").await;
+        assert_eq!(database.value("SELECT x FROM t").await, 16_000_000);
+    });
+}

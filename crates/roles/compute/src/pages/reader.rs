@@ -144,9 +144,12 @@ impl tidewell_engine::Snapshot for View {
         Box::pin(async move {
             match found {
                 Ok(image) => Ok(image),
-                Err(fetch) => {
-                    self.pages.outages.wait_for(&fetch, class).await.map_err(failure::for_statement)
-                }
+                Err(fetch) => self
+                    .pages
+                    .outages
+                    .wait_for(&self.pages.claim, &fetch, class)
+                    .await
+                    .map_err(failure::for_statement),
             }
         })
     }

@@ -105,22 +105,27 @@ where
     }
 }
 
-/// Returns once a call has failed, and the store then fails its page server and another one too, so that no move can
-/// help. A store that is only slow is waited for.
+/// Returns once a call has failed, and the store is then found to be down.
 async fn until_store_is_down(claim: &Claim, failed: &Notify) {
     loop {
         failed.notified().await;
-        let (own, fleet) = (claim.row().page_server.clone(), claim.context.node.fleet());
-        let servers = fleet.nodes.values().filter(|node| node.info.role == Role::Page && node.alive);
-        let others = servers.map(|node| &node.info.name).filter(|name| Some(*name) != own.as_ref());
-        let asked = own.iter().chain(others.choose(&mut rand::rng()));
-        let probes: Vec<_> =
-            asked.map(|server| claim.context.page_link(server).call(&ProbeStore(PATIENCE))).collect();
-        let answers = timeout(WITNESS_TIME, join_all(probes)).await.unwrap_or_default();
-        if !answers.is_empty() && answers.iter().all(|answer| *answer == Ok(false)) {
+        if is_store_down(claim).await {
             return;
         }
     }
+}
+
+/// Whether the store fails the database's page server and another one too, so that no move can help. A store that is
+/// only slow isn't down.
+pub(super) async fn is_store_down(claim: &Claim) -> bool {
+    let (own, fleet) = (claim.row().page_server.clone(), claim.context.node.fleet());
+    let servers = fleet.nodes.values().filter(|node| node.info.role == Role::Page && node.alive);
+    let others = servers.map(|node| &node.info.name).filter(|name| Some(*name) != own.as_ref());
+    let asked = own.iter().chain(others.choose(&mut rand::rng()));
+    let probes: Vec<_> =
+        asked.map(|server| claim.context.page_link(server).call(&ProbeStore(PATIENCE))).collect();
+    let answers = timeout(WITNESS_TIME, join_all(probes)).await.unwrap_or_default();
+    !answers.is_empty() && answers.iter().all(|answer| *answer == Ok(false))
 }
 
 /// Gives `NotHere` if the server can't be reached.
