@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use futures::future::join_all;
 
 use crate::check::{Report, check};
 use crate::client::Client;
@@ -33,6 +34,8 @@ pub async fn under_faults(
     lab.session.record.note(format!("seed {}", load.seed));
     let recovered = Nemesis::new(lab, &workload).run(load.seed, load.seconds).await;
     workload.stop().await;
+    let early = |node| lab.metric(node, "tidewell_compute_early_requests_total");
+    let early: f64 = join_all(lab.role("compute").into_iter().map(early)).await.into_iter().flatten().sum();
     if recovered && lab.options.rebuild_catalog {
         lab.rebuild_catalog(&workload.databases()).await;
     }
@@ -44,7 +47,9 @@ pub async fn under_faults(
     if deletes_all && verdict(lab)?.passed() {
         lab.require_no_leftovers().await;
     }
-    close(lab).await
+    let mut report = close(lab).await?;
+    report.counts.insert("requests beside a busy line, since the computes' last starts".into(), early as u64);
+    Ok(report)
 }
 
 async fn start(session: Session, load: &workload::Options) -> Result<Workload> {

@@ -91,7 +91,7 @@ impl Recipe {
         };
         let drawn = NODE_OPTIONS.map(|(option, values)| format!("{option}={}", rng.choice(values).unwrap()));
         let episodes = or(&overrides.episodes, vec![episode]);
-        let lab = lab::Options {
+        let mut lab = lab::Options {
             log_disk_limit_mb: rng.choice([4, 4, 32]).unwrap(),
             power_loss: true,
             detours_everywhere: overrides.detours_everywhere,
@@ -114,7 +114,12 @@ impl Recipe {
         };
         let surges =
             SURGES.into_iter().filter(|(_, share)| rng.f64() < *share).map(|(surge, _)| surge).collect();
-        Self { lab, load, surges: or(&overrides.surges, surges), deletes_all: rng.u8(..4) == 0 }
+        let surges = or(&overrides.surges, surges);
+        // A crowd's line gets its own thread only where spinning is allowed, which it isn't by default on so few cores.
+        if surges.contains(&Surge::Crowds) && !seed.is_multiple_of(3) {
+            lab.node_option.insert(0, "compute=--spin-us=500".into());
+        }
+        Self { lab, load, surges, deletes_all: rng.u8(..4) == 0 }
     }
 
     /// Runs inside [`crate::simulate`].

@@ -38,6 +38,13 @@ fn moves_for_balance_keep_the_promises() {
 }
 
 #[test]
+fn crowds_on_one_database_keep_the_promises() {
+    let threads = "--node-option=compute=--threads=3";
+    let output = simulate(&["--seeds=4", "--jobs=4", "--surges=crowds", "--seconds=8", threads]);
+    assert!(output.starts_with("4 seeds kept every promise"));
+}
+
+#[test]
 fn tenants_tokens_migrations_and_resets_keep_the_promises() {
     assert!(
         simulate(&["--seeds=4", "--jobs=4", "--surges=tokens"]).starts_with("4 seeds kept every promise")
