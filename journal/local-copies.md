@@ -35,6 +35,7 @@ Sending that frame in every last answer needed no memory at all, but Python's `o
 Accepting that push would leave the count one too high, and hide a real write of one page. So the frame goes only to a connection whose last eight answers all had news, and that mode keeps the fault beside a busy writer.
 
 A pull that stays whole generations behind is no longer ended. Both sides of a step between generations are saved counts, so no proof gets across one.
+In the test build on a loaded machine, `@libsql/client` took 30 ms a generation. Beside 12 s of 3,600 commits a second, one `sync()` took 27 s. The old ending had given 1, 3 and then 10 s, each further behind.
 
 ## Deleted text
 

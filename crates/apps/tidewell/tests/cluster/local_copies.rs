@@ -296,6 +296,20 @@ async fn a_pull_ends_although_commits_come_between_all_its_requests() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the pull goes on")]
+async fn a_pull_ends_although_a_whole_generation_comes_between_its_requests() {
+    let shop = Shop::open().await;
+    let [mut copy, _] = shop.copies().await;
+    for _ in 0..10 {
+        shop.commit(64).await;
+        if !copy.ask_for_frames(&shop.client, "shop").await.unwrap() {
+            return;
+        }
+    }
+    panic!("the pull goes on");
+}
+
+#[tokio::test]
 async fn a_pull_that_follows_a_cancelled_one_shows_every_commit() {
     let shop = Shop::open().await;
     let [mut copy, _] = shop.copies().await;
