@@ -111,8 +111,26 @@ So a wake that finds old entries lists its keys beside its reads, uploads a miss
 | a commit in the wake's first moments | waits for the listing | Acknowledging it leaves the first test's loss, if the tier goes before the upload ends |
 | a template's branches | share a listing for 5 s, which is renewed at half of that | One each would add a round to every branch's first write |
 
-The price is that a plain suspend's next wake, if it writes at once, commits after one round of the store. 3674eee took two once its memory had turned over, and none before.
 A loss within 5 s of a fetch, or during a wake, is found at the next listing. Memory hid as much in 3674eee.
+
+### A store that can't be asked has lost nothing
+
+The flag at first meant both "lost" and "not checked", and any failed listing raised it. So it cost far more than one round for a wake.
+These runs had databases of 6 MB on the default store, at a load of about 120. The last two columns are test builds.
+
+| | 3674eee | the tier, before the check | one flag | **now** |
+| --- | --- | --- | --- | --- |
+| a write 7 s after a plain suspend: median and slowest of 24, in ms | 10, 18 | 13, 25 | 200, 305 | 20, 114; and again 17, 35 |
+| an awake database's write, after its page server restarts in an outage | commits | commits | 503 | commits |
+| a wake's write, while only listings fail | commits | commits | 503 after 25 s | commits |
+| six branches and their parent miss a pack of 21 MB: MB uploaded | | | 145 | 22 |
+| a restart cuts an upload short, and the database is later erased: MB of parts left | | | 16 | 0 |
+
+A reply now tells the two apart, and "not checked" holds up only a wake's first commit. A server remembers a good check across a suspend, for the 15 minutes that it would have counted in mid-wake.
+Such a wake still lists its keys, so a loss is found and repaired as soon as before, but a commit in its first moments is acknowledged.
+
+Letting every commit through when the store doesn't answer would be simpler, and would let residents wake and write in an outage. It was not chosen, since a pack that was lost a month ago would then take commits.
+The price that remains is one round for a wake that writes at once, after over 15 minutes or a restart. 3674eee took two once its caches had turned over, and none before.
 
 ## A storm on a quiet machine
 

@@ -122,8 +122,17 @@ pub struct Pages {
     pub pages: Vec<(PageNo, Position, Bytes)>,
     /// Pages that weren't asked for, each with the committed position at which it was read.
     pub onward: Vec<(PageNo, Position, Bytes)>,
-    /// The server's disk may have the only copy of some of the database's pages, so ask [`Vouch`] before a commit.
-    pub is_in_doubt: bool,
+    pub doubt: Doubt,
+}
+
+/// Whether a server's disk may have the only copy of some of a database's pages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Doubt {
+    None,
+    /// The server hasn't had the store's word, so a wake asks [`Vouch`] before its first commit.
+    Unchecked,
+    /// The store has lost an object, so even a later commit asks.
+    Loss,
 }
 
 /// Answers once the store is known to have the objects that the server's disk has of a database.

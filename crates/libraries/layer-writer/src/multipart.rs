@@ -60,6 +60,8 @@ pub async fn put_back(store: &Store, key: &str, length: u64) -> Result<bool> {
     if length <= PART_BYTES as u64 {
         return store.put(key, read(0).await?).await.map(|()| true);
     }
+    // An earlier try may have been cut short, and only its marker knows of its parts.
+    delete_listed(store, vec![marker(key)]).await?;
     let (upload, mut parts) = (begin_parts(store, key).await?, Vec::new());
     let send = async {
         for start in (0..length).step_by(PART_BYTES) {
@@ -69,7 +71,8 @@ pub async fn put_back(store: &Store, key: &str, length: u64) -> Result<bool> {
     };
     let sent = send.await;
     if sent.is_err() {
-        delete_listed(store, vec![marker(key)]).await.ok();
+        // By now the marker may be another server's, so it stays.
+        store.call(key, store.client().abort_multipart(key, &upload)).await.ok();
     }
     sent.map(|()| true)
 }

@@ -85,6 +85,7 @@ impl Notes {
 impl Database {
     pub fn attach(server: &Arc<Server>, row: Row) -> Arc<Self> {
         let (demands, wanted, holds, upload_failure) = Default::default();
+        let verdict = server.listings.first_verdict(row.id);
         let database = Arc::new(Self {
             id: row.id,
             history: row.history(),
@@ -96,7 +97,7 @@ impl Database {
             load_is_awaited: Notify::new(),
             share: server.memory.share(),
             pupil: server.lessons.pupil(),
-            verdict: Verdict::default(),
+            verdict,
             rehearsals: Default::default(),
             notes: Mutex::new(Notes { demands, wanted, holds, period_began: Instant::now(), upload_failure }),
         });

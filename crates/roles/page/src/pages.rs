@@ -99,8 +99,8 @@ async fn serve(
             continue;
         }
         unsent -= pages.len();
-        let is_in_doubt = database.verdict.is_in_doubt();
-        replies.send(&Ok(Pages { database: database.id, pages, onward: Vec::new(), is_in_doubt }));
+        let doubt = database.verdict.doubt();
+        replies.send(&Ok(Pages { database: database.id, pages, onward: Vec::new(), doubt }));
         if unsent > 0 {
             tokio::task::yield_now().await;
         }

@@ -66,8 +66,8 @@ pub async fn serve(
         onward.push((page, view.point().position, image));
     }
     server.metrics.pages.inc_by(onward.len() as u64);
-    let (pages, is_in_doubt) = (vec![(page, position, image)], database.verdict.is_in_doubt());
-    replies.send(&Ok(Pages { database: database.id, pages, onward, is_in_doubt }));
+    let (pages, doubt) = (vec![(page, position, image)], database.verdict.doubt());
+    replies.send(&Ok(Pages { database: database.id, pages, onward, doubt }));
     if let Some(read) = unfinished {
         timeout(request.patience, read).await.ok();
     }

@@ -1,21 +1,21 @@
 //! Keeps commits from resting on an object that the store has lost, and that the tier goes on serving.
 //!
 //! If the tier has any of a waking database's objects from earlier, the store's keys are listed beside the wake. Reads
-//! never wait for that, and a commit waits only if it comes before the answer. A lost object is uploaded again if the tier
-//! has all of it. Otherwise commits are refused, and the tier keeps what is left.
+//! never wait for that. A wake's first commit does, unless this server has found the database whole lately. A lost object
+//! is uploaded again if the tier has all of it. Otherwise commits are refused, and the tier keeps what is left.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use tidewell_core::{DatabaseId, Timestamp};
 use tidewell_layer_format::{Error, ObjectId, ObjectName, Result, prefix};
 use tidewell_layer_reader::Head;
 use tidewell_layer_writer::{Timeline, put_back};
-use tidewell_wire::page::{PageError, Vouch};
+use tidewell_wire::page::{Doubt, PageError, Vouch};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout};
 
@@ -26,16 +26,23 @@ use crate::server::Server;
 
 /// The store's word counts for so long. It covers a wake's own fetches, and lets a template's branches share a listing.
 const FRESH_TIME: Duration = Duration::from_secs(5);
-/// While a database stays awake. After a failure the store is asked sooner, and at once for a commit.
+/// Commits go on for so long after a look, even if their database sleeps meanwhile.
 const ASK_EVERY: Duration = Duration::from_secs(15 * 60);
+/// After a failure. A commit that waits has the store asked at once.
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(30);
 /// Short, so that a compute soon looks into whether the store is down.
 const PATIENCE: Duration = Duration::from_millis(2500);
 const LISTINGS_KEPT: usize = 256;
+const LOOKS_KEPT: usize = 16_384;
+const SUSPECTS_AT_ONCE: usize = 16;
 
 /// The latest listings, by the database that owns the keys.
 pub struct Listings {
     by_owner: Cache<DatabaseId, Arc<Lister>>,
+    /// When each of some databases was last found whole.
+    whole_at: Cache<DatabaseId, Instant>,
+    /// Many branches may miss one pack, and an upload in parts must have its key to itself.
+    repair_turn: tokio::sync::Mutex<()>,
     started_at: Timestamp,
 }
 
@@ -47,13 +54,15 @@ struct Lister {
 }
 
 /// What came of the last look at one database's objects.
-#[derive(Default)]
 pub struct Verdict {
+    /// A look that gets no answer leaves this as it is.
+    doubt: Mutex<Doubt>,
     latest: watch::Sender<Option<Result<(), PageError>>>,
     is_awaited: Notify,
 }
 
 /// An object that the tier has some of.
+#[derive(Clone, Copy)]
 struct Kept {
     owner: DatabaseId,
     id: ObjectId,
@@ -63,13 +72,24 @@ struct Kept {
 
 impl Listings {
     pub fn new() -> Self {
-        Self { by_owner: Cache::new(LISTINGS_KEPT), started_at: Timestamp::now() }
+        let (by_owner, whole_at) = (Cache::new(LISTINGS_KEPT), Cache::new(LOOKS_KEPT));
+        Self { by_owner, whole_at, repair_turn: Default::default(), started_at: Timestamp::now() }
+    }
+
+    pub fn first_verdict(&self, id: DatabaseId) -> Verdict {
+        let is_recent = self.whole_at.get(&id).is_some_and(|at| at.elapsed() < ASK_EVERY);
+        let doubt = if is_recent { Doubt::None } else { Doubt::Unchecked };
+        Verdict { doubt: doubt.into(), latest: Default::default(), is_awaited: Notify::new() }
+    }
+
+    pub fn forget(&self, id: DatabaseId) {
+        self.whole_at.remove(&id);
     }
 }
 
 impl Verdict {
-    pub fn is_in_doubt(&self) -> bool {
-        !matches!(*self.latest.borrow(), Some(Ok(())))
+    pub fn doubt(&self) -> Doubt {
+        *self.doubt.lock()
     }
 
     pub fn is_loss(&self) -> bool {
@@ -81,7 +101,7 @@ pub async fn vouch(server: Arc<Server>, Vouch(id): Vouch) -> Result<(), PageErro
     let work = async {
         let database = server.find(id).await?;
         let mut latest = database.verdict.latest.subscribe();
-        if !database.verdict.is_in_doubt() {
+        if database.verdict.doubt() == Doubt::None {
             return Ok(());
         }
         database.applied(Default::default()).await?;
@@ -99,6 +119,14 @@ pub async fn watch(server: &Arc<Server>, database: &Database, timeline: &Timelin
             Some(head) => Box::pin(look(server, database, head)).await,
             None => Ok(()),
         };
+        match verdict {
+            Ok(()) => {
+                *database.verdict.doubt.lock() = Doubt::None;
+                server.listings.whole_at.insert(database.id, Instant::now());
+            }
+            Err(PageError::Damaged(_)) => stop_commits(server, database),
+            Err(_) => {}
+        }
         let pause = if verdict.is_ok() { ASK_EVERY } else { ASK_AGAIN_AFTER };
         let awaited = database.verdict.is_awaited.notified();
         database.verdict.latest.send_replace(Some(verdict));
@@ -106,22 +134,36 @@ pub async fn watch(server: &Arc<Server>, database: &Database, timeline: &Timelin
     }
 }
 
+fn stop_commits(server: &Server, database: &Database) {
+    *database.verdict.doubt.lock() = Doubt::Loss;
+    server.listings.forget(database.id);
+}
+
 async fn look(server: &Arc<Server>, database: &Database, head: Head) -> Result<(), PageError> {
     let object = Some(head.reference.object.clone());
     let find = async {
-        let suspects = unlisted(server, kept_earlier(server, &head).await?, database.id, FRESH_TIME).await?;
-        unlisted(server, suspects, database.id, Duration::ZERO).await
+        let suspects = unlisted(server, kept_earlier(server, &head).await?, database.id).await;
+        let mut lost = Vec::new();
+        for some in suspects.chunks(SUSPECTS_AT_ONCE) {
+            let answers = try_join_all(some.iter().map(|it| is_missing(server, it))).await?;
+            lost.extend(some.iter().zip(answers).filter_map(|(it, is_missing)| is_missing.then_some(*it)));
+        }
+        Ok(lost)
     };
     let lost = match find.await {
         Ok(lost) => lost,
         Err(error) => return Err(damage::judge(server, database, object, error).await),
     };
     let mut verdict = Ok(());
-    for Kept { owner, id, length } in lost {
-        let key = id.key(owner);
+    for kept @ Kept { owner, id, length } in lost {
+        let (key, _turn) = (id.key(owner), server.listings.repair_turn.lock().await);
+        if !is_missing(server, &kept).await.map_err(page_error)? {
+            continue;
+        }
         let loss =
             damage::judge(server, database, object.clone(), Error::Missing(ObjectName::of(&key))).await;
         let PageError::Damaged(_) = loss else { return Err(loss) };
+        stop_commits(server, database);
         server.tier.set_last_copy(&key, true);
         if let Some(length) = length
             && put_back(&server.store, &key, length).await.map_err(page_error)?
@@ -155,23 +197,26 @@ async fn kept_earlier(server: &Server, head: &Head) -> Result<Vec<Kept>> {
     Ok(all.into_iter().map(|((owner, id), length)| Kept { owner, id, length }).filter(is_old).collect())
 }
 
-/// Those of a database's objects that are missing from listings no older than `age_max`.
-async fn unlisted(
-    server: &Arc<Server>,
-    mut objects: Vec<Kept>,
-    database: DatabaseId,
-    age_max: Duration,
-) -> Result<Vec<Kept>> {
+/// Those of a database's objects that no fresh listing shows. A listing may be short, or fail.
+async fn unlisted(server: &Arc<Server>, mut objects: Vec<Kept>, database: DatabaseId) -> Vec<Kept> {
     let owners: BTreeSet<_> = objects.iter().map(|it| it.owner).collect();
-    let listings = try_join_all(owners.iter().map(|&owner| list(server.clone(), owner, age_max))).await?;
+    let listings = join_all(owners.iter().map(|&owner| list(server.clone(), owner, FRESH_TIME))).await;
     for (owner, listed) in owners.into_iter().zip(listings) {
+        let Ok(listed) = listed else { continue };
         objects.retain(|it| it.owner != owner || !listed.contains(&it.id));
         // So that the next branch doesn't have to wait.
-        if owner != database && !age_max.is_zero() {
-            tokio::spawn(list(server.clone(), owner, age_max / 2));
+        if owner != database {
+            tokio::spawn(list(server.clone(), owner, FRESH_TIME / 2));
         }
     }
-    Ok(objects)
+    objects
+}
+
+async fn is_missing(server: &Server, object: &Kept) -> Result<bool> {
+    match server.store.length(&object.id.key(object.owner)).await {
+        Err(Error::Missing(_)) => Ok(true),
+        answer => answer.map(|_| false),
+    }
 }
 
 async fn list(server: Arc<Server>, owner: DatabaseId, age_max: Duration) -> Result<Arc<BTreeSet<ObjectId>>> {

@@ -1,5 +1,7 @@
 //! Residents and their homes, through restarts, drains and deaths.
 
+mod lost_objects;
+
 use object_store::ObjectStoreExt;
 use object_store::path::Path as Key;
 use serde_json::{Value, json};

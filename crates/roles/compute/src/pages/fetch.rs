@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 use tidewell_core::{PageNo, Position, ReadClass};
 use tidewell_net::{CallError, Link};
 use tidewell_wire::compute::ComputeError;
-use tidewell_wire::page::{self, PageError, ReadPages, Vouch};
+use tidewell_wire::page::{self, PageError, ReadPages};
 use tokio::sync::SetOnce;
 use tokio::time::timeout;
 
@@ -101,6 +101,7 @@ impl Pages {
             Err(PageError::NotHere)
         };
         claim.context.metrics.fetch_seconds.observe(started.elapsed().as_secs_f64());
+        self.ask_ahead_of_commits();
         if let Err(error) = outcome {
             let (mut fetching, failure) = (self.fetching.lock(), server::refusal(error));
             // A more urgent call may yet bring it.
@@ -109,16 +110,6 @@ impl Pages {
                 end(&mut fetching, *version, fetch, Err(failure.clone()));
             }
         }
-    }
-
-    /// Waits until the pages that a commit builds on are known to be in the store, and not just on a page server's disk.
-    pub async fn require_stored(&self) -> Result<(), ComputeError> {
-        if self.versions().is_in_doubt() {
-            let request = Vouch(self.claim.database());
-            Box::pin(server::ask(&self.claim, &request)).await.map_err(server::refusal)?;
-            self.versions().set_doubt(false);
-        }
-        Ok(())
     }
 
     /// Makes one call, and takes in its replies.
@@ -168,7 +159,7 @@ impl Pages {
         unasked.extend(reply.onward.iter().map(|&(page, ..)| page).take(room));
         drop(unasked);
         let (mut fetching, mut versions) = (self.fetching.lock(), self.versions());
-        versions.set_doubt(reply.is_in_doubt);
+        versions.hear(reply.doubt);
         for (page, at, image) in
             reply.onward.iter().filter(|(.., image)| image.len() == self.page_size.bytes())
         {

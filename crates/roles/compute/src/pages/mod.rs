@@ -11,6 +11,7 @@ mod resident;
 pub mod server;
 mod trail;
 mod versions;
+mod vouching;
 
 pub use cache::Cache;
 pub use lateness::Lateness;

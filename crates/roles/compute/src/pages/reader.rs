@@ -1,7 +1,7 @@
 //! Snapshots as the engine reads them.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -34,6 +34,7 @@ pub struct Pages {
     pub(super) unasked: Mutex<Vec<PageNo>>,
     /// How many pages have come from page servers.
     pub fetched: AtomicU64,
+    pub(super) has_asked_ahead: AtomicBool,
 }
 
 impl Pages {
@@ -48,6 +49,7 @@ impl Pages {
             trail: Trail::default(),
             unasked: Mutex::default(),
             fetched: AtomicU64::new(0),
+            has_asked_ahead: AtomicBool::new(false),
         })
     }
 

@@ -20,6 +20,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use tidewell_core::{PageNo, Position};
+use tidewell_wire::page::Doubt;
 
 use super::resident::Resident;
 
@@ -66,6 +67,8 @@ impl Changes {
 }
 
 pub struct Versions {
+    /// This wake has been free to commit, so only a known loss stops it. Its page server may change during an outage.
+    is_cleared: bool,
     tip: Snapshot,
     committed: Position,
     merged: Position,
@@ -87,6 +90,7 @@ pub struct Versions {
 impl Versions {
     pub fn new(start: Snapshot, resident: Resident) -> Self {
         Self {
+            is_cleared: false,
             tip: start,
             committed: start.position,
             merged: start.position,
@@ -124,8 +128,18 @@ impl Versions {
         self.resident.is_in_doubt
     }
 
-    pub fn set_doubt(&mut self, is_in_doubt: bool) {
-        self.resident.is_in_doubt = is_in_doubt;
+    pub fn hear(&mut self, doubt: Doubt) {
+        match doubt {
+            Doubt::None => (self.resident.is_in_doubt, self.is_cleared) = (false, true),
+            Doubt::Unchecked if self.is_cleared => {}
+            Doubt::Unchecked | Doubt::Loss => self.resident.is_in_doubt = true,
+        }
+    }
+
+    /// Gives false if the page server must be asked first.
+    pub fn clear_for_commit(&mut self) -> bool {
+        self.is_cleared |= !self.is_in_doubt();
+        !self.is_in_doubt()
     }
 
     /// Takes a snapshot at the tip, until [`Versions::close`].

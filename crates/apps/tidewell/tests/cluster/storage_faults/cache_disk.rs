@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use nix::sys::stat::Mode;
 use object_store::ObjectStoreExt;
+use object_store::multipart::MultipartStore;
 use object_store::path::Path;
 use serde_json::json;
 use tidewell_testkit::{Cluster, eventually};
@@ -143,6 +144,27 @@ async fn commits_are_refused_while_the_tier_has_the_last_parts_of_a_pack() {
     cluster.api().database("shop").run(write).await;
     cluster.api().evict("shop").await;
     assert_eq!(cluster.api().database("shop").value(read).await, 1);
+}
+
+#[tokio::test]
+async fn branches_put_a_pack_back_once_and_leave_no_parts_of_an_earlier_try() {
+    let mut cluster = with_rows(2 * ROWS, &[]).await;
+    let names = ["one", "two", "three"];
+    for name in names {
+        cluster.api().post("databases", json!({"name": name, "from": {"database": "shop"}})).await;
+    }
+    cluster.api().post("databases/shop/warm", json!({})).await;
+    settle(&cluster).await;
+    let (pack, _) = restart_and_lose_pack(&mut cluster).await;
+    let (api, store) = (cluster.api(), cluster.store());
+    let bucket = store.bucket();
+    let cut_short = bucket.create_multipart(&pack).await.unwrap();
+    bucket.put(&format!("{pack}.parts").into(), cut_short.clone().into()).await.unwrap();
+
+    let write = async |name| _ = api.database(name).run("UPDATE t SET x = 1 WHERE rowid = 3000").await;
+    futures::future::join_all(names.map(write)).await;
+    assert_eq!(cluster.metric(PAGE, "tidewell_page_objects_put_back_total").await, Some(1.0));
+    assert!(bucket.put_part(&pack, &cut_short, 0, "x".into()).await.is_err(), "its parts are still stored");
 }
 
 async fn restart_and_lose_pack(cluster: &mut Cluster) -> (Path, Vec<u8>) {

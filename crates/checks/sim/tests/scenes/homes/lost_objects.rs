@@ -1,0 +1,92 @@
+//! Which commits the search for objects that only a tier has holds up.
+
+use object_store::ObjectStoreExt;
+use serde_json::json;
+use tidewell_faults::lab::NodeId;
+use tidewell_faults::{patiently, sleep_ms};
+
+use super::{NAME, PATIENT, Shop, play};
+
+impl Shop<'_> {
+    async fn write(&self, id: u64) {
+        self.api.database(NAME).run(&format!("UPDATE a SET pad = random() WHERE id = {id}")).await;
+    }
+
+    /// By then its entries are written, and old enough to be checked.
+    async fn warm_and_rest(&self) -> NodeId {
+        let home = self.warm().await;
+        sleep_ms(6000).await;
+        home
+    }
+}
+
+#[test]
+fn an_awake_database_commits_after_its_page_server_restarts_in_an_outage() {
+    play(PATIENT, async |shop| {
+        let home = shop.warm_and_rest().await;
+        for other in shop.lab.role("page").into_iter().filter(|it| *it != home) {
+            shop.lab.kill(other);
+        }
+        // Its last page comes before the listing does.
+        shop.lab.store_faults(json!({"latency_ms": [900, 900], "error_rate": 0.0})).await;
+        shop.api.database(NAME).run("SELECT twice FROM a WHERE id = 200").await;
+        sleep_ms(1500).await;
+        shop.lab.store_faults(json!({"latency_ms": [1, 1], "error_rate": 1.0})).await;
+        shop.lab.restart(home).await;
+        // A read that comes before the tier is open goes to the store.
+        let read =
+            || async { shop.api.database(NAME).script("SELECT twice FROM b WHERE id = 900").await.ok() };
+        patiently(read).await.expect("the tier has that page");
+        shop.write(200).await;
+        shop.lab.store_faults(json!({"error_rate": 0.0})).await;
+    });
+}
+
+#[test]
+fn a_wake_soon_after_another_commits_without_the_store() {
+    play(PATIENT, async |shop| {
+        shop.warm_and_rest().await;
+        shop.write(200).await;
+        shop.api.suspend(NAME).await;
+        sleep_ms(10_000).await;
+        shop.lab.store_faults(json!({"error_rate": 1.0})).await;
+        // Its own look fails meanwhile.
+        for step in 1..15 {
+            shop.write(100 * step).await;
+            sleep_ms(1000).await;
+        }
+        shop.lab.store_faults(json!({"error_rate": 0.0})).await;
+    });
+}
+
+#[test]
+fn a_resident_commits_while_only_listings_fail() {
+    play(PATIENT, async |shop| {
+        let home = shop.warm_and_rest().await;
+        shop.lab.store_faults(json!({"lacks": "ListObjectsV2"})).await;
+        shop.write(200).await;
+        assert_eq!(shop.lab.metric(home, "tidewell_page_objects_put_back_total").await, Some(0.0));
+        shop.lab.store_faults(json!({"lacks": null})).await;
+    });
+}
+
+#[test]
+fn a_loss_that_is_found_after_a_wake_has_committed_stops_its_later_commits() {
+    play(PATIENT, async |shop| {
+        shop.write(200).await;
+        shop.api.suspend(NAME).await;
+        sleep_ms(10_000).await;
+        let (pack, bytes) = shop.objects().await.into_iter().max_by_key(|(_, bytes)| bytes.len()).unwrap();
+        shop.warm_and_rest().await;
+        shop.lab.bucket().delete(&pack).await.unwrap();
+        shop.lab.store_faults(json!({"put_error_rate": 1.0, "put_error_keys": pack.as_ref()})).await;
+        shop.write(200).await;
+        sleep_ms(5000).await;
+        shop.api.database(NAME).run("SELECT twice FROM a WHERE id = 1400").await;
+        let refused = shop.api.database(NAME).script("UPDATE a SET pad = 0 WHERE id = 1400").await;
+        refused.expect_err("it rests on a lost pack");
+        shop.lab.store_faults(json!({"put_error_rate": 0.0})).await;
+        shop.lab.bucket().put(&pack, bytes.into()).await.unwrap();
+        shop.write(1400).await;
+    });
+}
