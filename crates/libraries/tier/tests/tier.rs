@@ -260,3 +260,44 @@ async fn room_is_made_around_a_residents_ranges_and_they_outlast_a_restart() {
         tier = open(folder.path(), 16).await;
     }
 }
+
+#[tokio::test]
+async fn files_of_different_ages_give_no_wrong_byte_of_entries_that_were_joined_and_cut_down() {
+    let (folder, mut random) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(1));
+    let (tier, mut old_index) = (open(folder.path(), 8).await, Vec::new());
+    let (mut used, mut hits) = (Vec::new(), 0);
+    for round in 0..16 {
+        let pack = Object(1, round);
+        let ranges = Vec::from_iter(
+            (0..8).map(|n| n * 130_000 + random.random_range(0..9000)).map(|at| at..at + 9000),
+        );
+        tier.protect(DatabaseId(round.into()), [(pack.key(), ranges.clone())]);
+        used.extend(ranges.into_iter().map(|range| (pack, range)));
+        let mut start = 0;
+        while start < 2 * MB {
+            let end = start + random.random_range(1..300_000);
+            assert!(pack.keep(&tier, start..end).await);
+            start = end;
+        }
+        let crashed = tempfile::tempdir().unwrap();
+        fs::copy(folder.path().join("ranges"), crashed.path().join("ranges")).unwrap();
+        fs::write(crashed.path().join("index"), &old_index).unwrap();
+        let survivor = open(crashed.path(), 8).await;
+        for (pack, start) in
+            (0..round).flat_map(|it| (0..2 * MB).step_by(50_000).map(move |at| (Object(1, it), at)))
+        {
+            hits += u32::from(pack.is_in(&survivor, start..start + 5000).await);
+        }
+        flush(&tier).await;
+        old_index = fs::read(folder.path().join("index")).unwrap();
+    }
+    assert!(hits > 0 && tier.counters().written_bytes.load(Relaxed) > 8 * MB);
+    close(tier).await;
+    let tier = open(folder.path(), 8).await;
+    for (pack, range) in used {
+        assert!(pack.is_in(&tier, range).await);
+    }
+    tier.purge(DatabaseId(1));
+    flush(&tier).await;
+    assert!(!has_bytes_of(folder.path(), 1));
+}
