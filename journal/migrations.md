@@ -21,8 +21,14 @@ A walk in order of name misses a branch that is made behind the cursor, of a tem
 So the catalog queues each database that gets a selected name, or is restored, while the job runs. The job ends after a round of those in which none needed the script. An empty queue would never come under steady sign-ups.
 
 That still missed a branch that had read its template before the script, and was recorded after the job's end. Reopening the job would make `done` untrue for a while, and a pause only makes the case rarer.
-Each round now raises a number that a branch reads first and the catalog checks last, and a refused branch begins again. That costs each branch one more read of the catalog, and two in a team that has ever migrated.
+Each round now raises a number that a branch reads first and the catalog checks last, and a refused branch begins again. The read of that number also gives the source's row, so it runs beside the branch's first look-up and adds no wait.
 Without the check, the scene of steady sign-ups finds a tenant that lacks the script.
+
+## Scripts that ended `done` and wrong
+
+Refusing only updates and deletions where a mixed script has foreign keys on was too little: an `INSERT`, an upsert and a `DROP TABLE` each left an orphan. Refusing all of those would refuse a file with two rebuilds, of which only the first has keys off. So a rebuild is allowed, and its keys are checked after it. Switching keys within the transaction would be exact, but the engine's replays and checks of drops assume that they stay as they are, so that wasn't tried.
+
+`drizzle-kit push --force` dropped the record, and a second run then applied the script again. A name that starts with `libsql_` would hide the table from that one tool. The engine refuses the drop instead, which covers every tool.
 
 ## Speed
 
