@@ -22,8 +22,6 @@ const ENTRY_OVERHEAD_BYTES: usize = 96;
 const PACKED_OVERHEAD_BYTES: usize = 32;
 /// Records are packed once they take this much.
 const LOOSE_BYTES_MAX: usize = 2 << 20;
-/// A smaller record may have been left as it is for its size alone.
-const NOISE_FROM_BYTES: usize = 32 << 10;
 /// Entries are slices of their record, and keep its header alive too.
 const RECORD_OVERHEAD_BYTES: usize = 80;
 
@@ -71,8 +69,6 @@ struct Index {
     /// The loose records that are worth packing, and what they take.
     to_pack: VecDeque<usize>,
     to_pack_bytes: usize,
-    /// The large records that their writer couldn't compress, in order.
-    noise: Vec<u32>,
 }
 
 #[derive(Clone, Copy)]
@@ -133,16 +129,7 @@ impl Records {
         if was_compressed {
             index.to_pack.push_back(record);
             index.to_pack_bytes += bytes;
-        } else if bytes >= NOISE_FROM_BYTES {
-            index.noise.push(record as u32);
         }
-    }
-
-    /// Whether all of a page came in one record that didn't compress, so that trying again would gain little.
-    pub fn is_noise(&self, page: PageNo) -> bool {
-        let index = self.index.read();
-        let is_noise = |versions: &[Version]| matches!(versions, [only] if index.noise.binary_search(&only.record).is_ok());
-        !index.noise.is_empty() && index.pages.get(&page).is_some_and(|versions| is_noise(versions))
     }
 
     pub fn needs_packing(&self) -> bool {

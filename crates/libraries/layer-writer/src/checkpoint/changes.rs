@@ -71,8 +71,7 @@ impl Changes {
                     if entry.kind != Kind::Image && entry.bytes.len() >= PACK_DIFFERENCE_FROM_BYTES {
                         packed.extend(Some((page, entry.clone().pack())).filter(|(_, it)| it.packed));
                     }
-                    let may_compress = entry.kind == Kind::Image && !records.is_noise(page);
-                    entries.push((page, if may_compress { entry.pack() } else { entry }));
+                    entries.push((page, if entry.kind == Kind::Image { entry.pack() } else { entry }));
                 }
                 Ok((entries, packed, links, borrowers))
             })
