@@ -37,7 +37,7 @@ pub struct StoreOptions {
     pub memory_bytes: u64,
     /// The most of that which the cache takes.
     pub cache_bytes: u64,
-    /// The most of it that large checkpoints take.
+    /// The most of it that large checkpoints take. All that they leave to their successors takes half as much again.
     pub work_bytes: u64,
     /// How many chunks and snapshots of history make a volume of a ledger.
     pub volume_entries: usize,
@@ -102,6 +102,7 @@ struct Shared {
     budget: Arc<Budget>,
     background: Semaphore,
     work_mib: Semaphore,
+    kept_bytes: Arc<Semaphore>,
     prefetched: Arc<Totals>,
     warm_ups: WarmUps,
     recent: RecentReads,
@@ -134,6 +135,7 @@ impl Store {
             budget,
             background: Semaphore::new(BACKGROUND_CALLS),
             work_mib: Semaphore::new((options.work_bytes >> 20) as usize),
+            kept_bytes: Semaphore::new(options.work_bytes as usize / 2).into(),
             prefetched: Arc::default(),
             recent: RecentReads::default(),
             options,
@@ -307,6 +309,14 @@ impl Store {
         let mut share = self.share();
         share.set(mib << 20);
         (turn, share)
+    }
+
+    /// Takes memory for what a checkpoint leaves to the next, if there is enough.
+    pub fn reserve_kept(&self, bytes: usize) -> Option<Box<dyn Send>> {
+        let permit = self.shared.kept_bytes.clone().try_acquire_many_owned(bytes.try_into().ok()?).ok()?;
+        let mut share = self.share();
+        share.set(bytes as u64);
+        Some(Box::new((permit, share)))
     }
 
     /// Makes a call about `key` that the scheduler has no say in.

@@ -79,8 +79,8 @@ struct State {
     open: Arc<Records>,
     /// The checkpoint of the first closed span.
     ready: Option<Arc<Snapshot>>,
-    /// What the last checkpoint left for the next, as of this position.
-    interiors: Option<(Position, Images)>,
+    /// What the last checkpoint left for the next, as of this position, and the memory reserved for it.
+    interiors: Option<(Position, Images, Box<dyn Send>)>,
     unuploaded: VecDeque<Unuploaded>,
     unuploaded_bytes: usize,
     unuploaded_memory_bytes: usize,

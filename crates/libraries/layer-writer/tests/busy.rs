@@ -4,12 +4,12 @@ mod shop;
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use rand::prelude::*;
 use shop::*;
+use tidewell_layer_reader::StoreOptions;
 use tidewell_layer_writer::Depth;
 
-#[tokio::test(start_paused = true)]
-async fn only_the_first_checkpoint_reads_a_whole_tree_to_place_its_pages() {
-    let mut shop = Shop::new(4096, Some(SHAPE), true);
+async fn bytes_read_by_three_checkpoints(shop: &mut Shop) -> Vec<u64> {
     shop.write(150_000, 0);
     shop.import().await;
     let mut read_bytes = Vec::new();
@@ -25,10 +25,24 @@ async fn only_the_first_checkpoint_reads_a_whole_tree_to_place_its_pages() {
         shop.commit(Depth::Checkpoint).await;
         read_bytes.push(shop.store.counters().bytes_read.load(Relaxed) - before);
     }
-    assert!(read_bytes[2] < read_bytes[0] / 3, "{read_bytes:?}");
     for _ in 0..50 {
         shop.cold_read(&[2, 3]).await;
     }
+    read_bytes
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_first_checkpoint_reads_a_whole_tree_to_place_its_pages() {
+    let read_bytes = bytes_read_by_three_checkpoints(&mut Shop::new(4096, Some(SHAPE), true)).await;
+    assert!(read_bytes[2] < read_bytes[0] / 3, "{read_bytes:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_interior_pages_are_kept_while_other_databases_have_the_memory_for_that() {
+    let mut shop = Shop::new(4096, Some(SHAPE), true);
+    let _others = shop.store.reserve_kept(StoreOptions::default().work_bytes as usize / 2).unwrap();
+    let read_bytes = bytes_read_by_three_checkpoints(&mut shop).await;
+    assert!(read_bytes[2] > read_bytes[0] / 2, "{read_bytes:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -54,4 +68,23 @@ async fn groups_that_split_are_read_side_by_side() {
     let began = tokio::time::Instant::now();
     shop.upload(Depth::Checkpoint).await;
     assert!(began.elapsed() <= 8 * TICK, "{:?}", began.elapsed());
+}
+
+/// The record looks like noise to its writer, which only samples it.
+#[tokio::test(start_paused = true)]
+async fn pages_are_compressed_though_their_record_was_not() {
+    let mut shop = Shop::new(4096, Some(SHAPE), true);
+    shop.import().await;
+    let mut blob = vec![0; 600_000];
+    shop.rng.fill_bytes(&mut blob);
+    shop.sql.execute("INSERT INTO orders (note) VALUES (?)", [blob]).unwrap();
+    let rows = "WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 1600) SELECT ? FROM n";
+    shop.sql.execute(&format!("INSERT INTO orders (note) {rows}"), [Vec::from_iter(0..=u8::MAX)]).unwrap();
+    shop.apply().await;
+    let written = |shop: &Shop| shop.store.counters().bytes_written.load(Relaxed);
+    shop.upload(Depth::Log).await;
+    let record_bytes = written(&shop);
+    shop.upload(Depth::Checkpoint).await;
+    let page_bytes = written(&shop) - record_bytes;
+    assert!(record_bytes > 1_000_000 && page_bytes < 900_000, "{record_bytes} and {page_bytes}");
 }

@@ -118,14 +118,17 @@ impl Timeline {
             Span::Restore(..) => checkpoint.run().await?,
             _ => self.run_despite_damage(checkpoint).await?,
         };
-        self.state.lock().interiors = Some((span.end().position, interiors.take_kept()));
+        let kept = interiors.take_kept();
+        let memory = self.shelf.store.reserve_kept(kept.values().map(|image| image.bytes.len()).sum());
+        self.state.lock().interiors = memory.map(|memory| (span.end().position, kept, memory));
         Ok(snapshot.into())
     }
 
     fn interiors_for(&self, span: &Span, depth: Depth) -> Interiors {
         let left = self.state.lock().interiors.take();
         let Span::Records(records) = span else { return Interiors::default() };
-        let (_, before) = left.filter(|(at, _)| *at == records.after.position).unwrap_or_default();
+        let left = left.filter(|(at, ..)| *at == records.after.position);
+        let before = left.map(|(_, images, _)| images).unwrap_or_default();
         let bytes = if depth == Depth::Settle { 0 } else { records.memory_bytes() + records.saved_bytes() };
         Interiors::new(before, bytes / RECORD_BYTES_AN_INTERIOR_BYTE)
     }
