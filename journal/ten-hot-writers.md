@@ -64,7 +64,7 @@ The changes were measured together, so a gain by itself is a fall in the profile
 | --- | --- |
 | Prefetch a cached page beside its count of references, the next old image while comparing, and the allocator's next block. Look a commit's pages up all together before merging them | the five functions that waited: 14.1, 6.7 (with the lookup that now does) |
 | Don't tokenize a short `INSERT` that has no `SELECT` in it | 2.7, 0.3 |
-| Don't try to compress the pages of a record that didn't compress | blobs: 0.5, 0 |
+| Don't try to compress the pages of a record that didn't compress | blobs: 0.5, 0. [Taken out again](#what-a-test-found) |
 | Upload records 12 MiB at a time, not 4 | PUTs: 0.67, 0.51 |
 | [Stamps share an entry](disk-stamps.md#one-entry-for-all). A message's answer acknowledges it, a short last piece goes with the one before, and a log node writes up to 256 KiB on the receiving thread | not seen apart, and less than was guessed |
 | The page server reuses freed blocks, and doesn't copy a record again | not seen apart |
@@ -90,3 +90,30 @@ The goal for rows needs 11 ms more, and that for blobs 3. What could give it, wi
 | A journal that refers to cached images; no zeroing before a read | about 2 each | Not tried |
 | SQLite's cache drops written leaves first | about 1 | Another patch |
 | Store a blob once | at most 2.4 of the page server's 4.8 | It needs blocks that point into chunks, and alone wouldn't reach the goal |
+
+## What a test found
+
+**Pages were stored uncompressed.** A record's writer calls it noise from 256 bytes and its middle 16 KiB, and the checkpoint then skipped all its pages. Twelve commits, each of a 600 KB blob and 2,000 like rows, stored 25.0 MB with their history, against 19.0 before.
+With 800 KB blobs beside JSON rows it was 24.2 against 22.2. Each page is tried again, which gives back the 0.5 ms above. The first table was measured before that.
+
+**Kept interior pages had no limit across databases.** Each could hold a quarter of its last checkpoint's records until its next. They now share a quarter of `--ingest-mb`, and count against the cache.
+Counting them as records would have made checkpoints due that have nothing to fold. In the cache itself, they might not last from one checkpoint to the next.
+
+The limit was found by reading, and the process's size is too noisy to show it. 24 databases wrote 29 MB of 900-byte keys each, in turn, on a page server with a budget of 96 MB and 32 cores.
+It ended at 537 and 504 MB without the limit, and at 505 and 497 with it. Before any change in this file it ended at 400 and 403. That difference shows from the sixth database on, and its cause wasn't isolated.
+
+**The blobs' p99 still has no known cause.** One cluster ran the blobs for 12 and then 22 s, on a machine and disk that other work shared. The load averages were about 110, 80 and 20.
+
+| | commit p99, ms |
+| --- | --- |
+| 3674eee | 36, not run, 16 |
+| now, with a tier of 2,000 MB | 67, 43, 21 |
+| with a tier of 500 MB, which fills | not run, 34, 27 |
+| with no tier | 39, 135, 40 |
+
+So the tier isn't needed for a bad run. Nor is the new code: in a shorter pair of runs, 3674eee had 780 ms against 92.
+The page server now writes 51 MB/s to its disk, where 3674eee's wrote nothing. Within one run, a log node's mean sync is 5 to 40% longer in the moments when the tier writes, which is under 0.4 ms.
+With the larger uploads, the log nodes held 89 files against 40, and still recycled nearly all of them.
+
+**What held.** Four databases at a time took about 2,600 random steps beside plain SQLite, on page servers with 8 MB for records: inserts, deletes, 46 vacuums, 88 rebuilt indexes and 84 restores.
+One cluster had logs of 16 MiB, and the other's nodes were killed. Every export matched, and so did reads from cold. A stale interior page, when planted, failed its difference's checksum, and the checkpoint's next try read the store.
