@@ -102,17 +102,17 @@ Counting them as records would have made checkpoints due that have nothing to fo
 The limit was found by reading, and the process's size is too noisy to show it. 24 databases wrote 29 MB of 900-byte keys each, in turn, on a page server with a budget of 96 MB and 32 cores.
 It ended at 537 and 504 MB without the limit, and at 505 and 497 with it. Before any change in this file it ended at 400 and 403. That difference shows from the sixth database on, and its cause wasn't isolated.
 
-**The blobs' p99 still has no known cause.** One cluster ran the blobs for 12 and then 22 s, on a machine and disk that other work shared. The load averages were about 110, 80 and 20.
+**The blobs' p99 still has no known cause.** One cluster ran the blobs for 12 and then 22 s, on a machine and disk that other work shared. The load averages were about 110, 80, 20, 70 and 100.
 
 | | commit p99, ms |
 | --- | --- |
-| 3674eee | 36, not run, 16 |
-| now, with a tier of 2,000 MB | 67, 43, 21 |
-| with a tier of 500 MB, which fills | not run, 34, 27 |
-| with no tier | 39, 135, 40 |
+| 3674eee | 36, not run, 16, 33, 38 |
+| now, with a tier of 2,000 MB | 67, 43, 21, 31, 45 |
+| with a tier of 500 MB, which fills | 34 and 27, in the second and third rounds |
+| with no tier | 39, 135, 40, 35, 25 |
 
 So the tier isn't needed for a bad run. Nor is the new code: in a shorter pair of runs, 3674eee had 780 ms against 92.
-The page server now writes 51 MB/s to its disk, where 3674eee's wrote nothing. Within one run, a log node's mean sync is 5 to 40% longer in the moments when the tier writes, which is under 0.4 ms.
+The page server now writes 51 MB/s to its disk, where 3674eee's wrote nothing. Within one run, a log node's mean sync is 5 to 60% longer in the moments when the tier writes, which is under 1 ms.
 With the larger uploads, the log nodes held 89 files against 40, and still recycled nearly all of them.
 
 **What held.** Four databases at a time took about 2,600 random steps beside plain SQLite, on page servers with 8 MB for records: inserts, deletes, 46 vacuums, 88 rebuilt indexes and 84 restores.
