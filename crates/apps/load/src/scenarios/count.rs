@@ -73,9 +73,13 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
         drop(fast);
 
         let (prefix, template) = (format!("{}-db-", team.name), &chain[options.depth]);
-        let (name, known) = (|number| format!("{prefix}{number}"), team.api().names(&prefix).await?);
-        let (missing, start) =
-            (Vec::from_iter((0..count).filter(|it| !known.contains(&name(*it)))), Instant::now());
+        let list = async || {
+            let start = Instant::now();
+            team.api().names(&prefix).await.map(|names| (names, start.elapsed()))
+        };
+        let (name, known) = (|number| format!("{prefix}{number}"), list().await?);
+        let missing = Vec::from_iter((0..count).filter(|it| !known.0.contains(&name(*it))));
+        let (adds, start) = (!missing.is_empty(), Instant::now());
         new += missing.len();
         for_each(missing, CREATIONS_AT_ONCE, async |number| {
             if number % 100_000 == 0 {
@@ -84,9 +88,9 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
             team.branch(&name(number), template).await
         })
         .await?;
-        let made = Instant::now();
-        let names = team.api().names(&prefix).await?;
-        (making, listing) = (making + (made - start), listing + made.elapsed());
+        making += start.elapsed();
+        let (names, took) = if adds { list().await? } else { known };
+        listing += took;
         let is_whole = names.len() == count && (0..count).all(|number| names.contains(&name(number)));
         ensure!(is_whole, "the list has {} names, which aren't the {count} that were made", names.len());
 

@@ -32,6 +32,8 @@ use crate::disk::{Image, LogStore, Pairs, Transfer, nearly_applied};
 
 /// Far above Raft's own deadlines, so that a slow disk slows replication and doesn't stop it.
 const CALL_TIME: Duration = Duration::from_secs(10);
+/// Enough to slow a leader to a follower's pace, but a follower whose table's disk hangs still makes a quorum.
+const APPLY_WAIT_MAX: Duration = Duration::from_millis(500);
 const SNAPSHOT_CALL_TIME: Duration = Duration::from_secs(60);
 /// How long the news of a commit waits for the next entry to carry it. Followers answer nobody, so nothing waits for
 /// them to apply, and a message of its own would double an entry's packets.
@@ -171,7 +173,7 @@ async fn append(gate: Arc<Gate>, To(id, request): To<AppendEntriesRequest<Types>
         if let Ok(Ok(matched)) = appended
             && let Some(known) = committed.min(matched)
         {
-            tokio::time::timeout(CALL_TIME / 2, nearly_applied(&gate.log, &gate.state, known.index))
+            tokio::time::timeout(APPLY_WAIT_MAX, nearly_applied(&gate.log, &gate.state, known.index))
                 .await
                 .ok();
         }
