@@ -43,6 +43,8 @@ const UNAPPLIED_BYTES_MAX: u64 = 2 << 20;
 fn open(folder: &Path, name: &str, cache_bytes: usize) -> io::Result<Database> {
     let path = folder.join(name);
     tidewell_node::create_atomically(&path, |draft| Database::create(draft).map(drop).or_io())?;
+    // The check below follows the tree a page at a time, which from a cold disk is several times slower than this.
+    io::copy(&mut io::BufReader::with_capacity(1 << 20, std::fs::File::open(&path)?), &mut io::sink())?;
     let file = checked::CheckedFile::new(paced::PacedFile::open(&path)?);
     let mut builder = Database::builder();
     builder.set_cache_size(cache_bytes).set_check_integrity_on_open(true).create_with_backend(file).or_io()
