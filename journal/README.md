@@ -117,6 +117,7 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [Backing up and rebuilding the catalog](catalog-backup.md)
 - [One kind of note on log nodes](one-kind-of-note.md)
 - [A backup and a rebuild for ten million databases](large-rebuilds.md)
+- [Ten million databases in one Raft group](ten-million.md)
 - [A rebuild fails closed](rebuild-fails-closed.md)
 - [Restarting one member while another is away](absent-members.md)
 - [Knowing that the catalog is behind](catalog-behind.md)
