@@ -1,6 +1,6 @@
 # Residents by levels, and what limits a cold session
 
-All runs here were on 32 cores at a load average of 55 to 165, with the `optimized` profile. Each is a single run unless it says otherwise. Times are p50/p99 in ms.
+All runs but [the last section's](#on-a-quiet-machine) were on 32 cores at a load average of 55 to 165, with the `optimized` profile. Each is a single run unless it says otherwise. Times are p50/p99 in ms.
 
 ## A week's first pages
 
@@ -95,3 +95,57 @@ With a store that takes one second, on an import of 130 MB with rows of 30 KB an
 | sequels | the blob | 2.1 | 9.2 |
 
 Both stay. So does fetching a head's parts, which [halved a wake at 50 GiB](head-and-group-sizes.md). That was not run again, since a fully cold head never meets the tier.
+
+## On a quiet machine
+
+These are release builds of 7cce06f and 3674eee on 32 idle AMD EPYC cores with one disk, both driven by the newer generator. No answer was wrong or missing.
+
+```sh
+GOALS=week PROFILES=flat SEEDS=1 taskset -c 0-7 crates/apps/load/cold-goals BINARY
+```
+
+Runs went four at a time, on eight cores each, except that 7cce06f's `cold` had the machine to itself. On `s3`, 3674eee was given `--store-from` the newer binary.
+
+| `week` | store, seed | first page | within 300 ms, by wake and by database | requests, MB | later page | write |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3674eee, three days | flat, 1 | 311/1,672 | 48.4%, 19% | 87, 77 | 9/758 | 11/706 |
+| 7cce06f, seven days | flat, 1 | 63/872 | 83.1%, 50% | 27, 24 | 14/500 | 124/819 |
+| | flat, 2 | 62/839 | 83.8%, 46% | 27, 26 | 13/537 | 143/825 |
+| the same, `flat-week` | flat, 1 | 239/1,599 | 58.3%, 48% | 84, 75 | 28/680 | 232/944 |
+| 3674eee, three days | s3, 1 | 122/681 | 93.0%, 87% | 56, 88 | 9/221 | 8/219 |
+| 7cce06f, seven days | s3, 1 | 57/338 | 98.0%, 95% | 16, 16 | 13/206 | 32/310 |
+
+So the load was not what kept the week under 85%. **That goal is missed,** and the one of 40 MB is met. The median write is over ten times slower than 3674eee's.
+
+Each `cold` run has 24 sessions a case, so a first page's p99 is the slowest one.
+
+| `cold`, after an import | store, seed | first page | later page | later visitor | write | requests, MB |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3674eee | flat, 1 | 1,105/1,669 | 476/1,846 | 1,366/2,501 | 377/739 | 464, 337 |
+| 7cce06f | flat, 1 | 1,117/1,865 | 97/845 | 33/672 | 10/434 | 330, 490 |
+| | flat, 2 | 835/1,860 | 21/693 | 31/470 | 9/24 | 297, 477 |
+| | flat, 3 | 935/1,720 | 15/654 | 33/468 | 13/433 | 328, 497 |
+| 3674eee | s3, 1 | 609/2,051 | 160/695 | 510/1,107 | 118/369 | 279, 248 |
+| 7cce06f | s3, 1 | 477/2,738 | 26/440 | 35/257 | 13/107 | 230, 454 |
+
+| `cold`, a new user | store, seed | first page | later page | later visitor | write | requests, MB |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3674eee | flat, 1 | 690/1,160 | 531/1,796 | 1,711/3,774 | 524/1,198 | 469, 316 |
+| 7cce06f | flat, 1 | 771/1,386 | 192/697 | 42/596 | 16/253 | 225, 469 |
+| | flat, 2 | 710/1,261 | 163/658 | 31/396 | 12/287 | 238, 471 |
+| | flat, 3 | 610/1,448 | 147/612 | 31/445 | 12/370 | 227, 462 |
+| 3674eee | s3, 1 | 393/815 | 193/723 | 646/1,240 | 174/412 | 286, 232 |
+| 7cce06f | s3, 1 | 383/2,169 | 64/239 | 33/243 | 14/130 | 191, 469 |
+
+**Both first pages miss 1,000 ms,** and their slowest are no quicker than 3674eee's. Visitors and writes meet 100/800. A new user's later pages miss the median, and the bytes are over twice the budget.
+
+| `resident` | store, seed | first page | later page | write | requests, MB |
+| --- | --- | --- | --- | --- | --- |
+| 3674eee | flat, 1 | 639/969 | 185/924 | 123/389 | 113, 176 |
+| 7cce06f | flat, 1 | 66/94 | 11/51 | 9/23 | 3.9, 0 |
+| | flat, 2 | 70/98 | 11/49 | 11/36 | 4.0, 0 |
+| | flat, 3 | 62/98 | 12/56 | 8/25 | 4.5, 0 |
+| 3674eee | s3, 1 | 393/2,038 | 63/926 | 37/234 | 84, 158 |
+| 7cce06f | s3, 1 | 71/111 | 11/45 | 10/21 | 4.0, 0 |
+
+The p99 meets 150 ms, and the median misses 60 by 2 to 11. The host withheld a mean of 1.1 cores during 7cce06f's weeks, and under 0.4 during the other runs.
