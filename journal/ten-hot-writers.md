@@ -117,3 +117,8 @@ With the larger uploads, the log nodes held 89 files against 40, and still recyc
 
 **What held.** Four databases at a time took about 2,600 random steps beside plain SQLite, on page servers with 8 MB for records: inserts, deletes, 46 vacuums, 88 rebuilt indexes and 84 restores.
 One cluster had logs of 16 MiB, and the other's nodes were killed. Every export matched, and so did reads from cold. A stale interior page, when planted, failed its difference's checksum, and the checkpoint's next try read the store.
+
+## The question for real machines
+
+Does a storage machine carry ten realistic writers, with a commit p99 under 100 ms and uploads keeping up for five minutes? One machine has shown 15.5 ms for 90 s, with free packets and one disk under every role.
+Three storage machines are the fewest that hold a log, so the run has 30 writers on three, each with a log node and a page server.

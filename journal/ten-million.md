@@ -54,6 +54,23 @@ Five teams had two million each. Each list was whole, and took two to three minu
 | store requests for a branch | 8 | 7.0. The bucket levelled off within a minute |
 | a member restarts, with nothing cached | 30 s | 38 and 46 s. Reading the file in order first made the second 17 s, so a member now does that |
 | a member restarts on an empty disk | | 50 s |
+| a rebuild with every catalog disk empty, on a slower member | 10 minutes | **missed:** 15 min 10 s, with no findings and 1.1 GB of memory |
 | the table on one member | 1 KB a database on all three | 3.1 GB, or 978 bytes on three. The leader's file had grown to 7.3 GB |
 
 A file grows while a base or a snapshot is read from it, since no page that was freed meanwhile can be used again. It keeps that room.
+
+The rebuild took 290 s to read and replay the backup and pass over it, 118 to list the store, 78 to choose where to look, 206 to raise each row, 191 to load the members and 27 for its first base. All but the last two ran on one thread.
+
+## One group, or several?
+
+One group holds ten million and the fleet's 3,000 wakes a second. It has no slack at 1,000 branches a second, and doesn't carry 6,000 wakes. Three smaller changes come before a split, and none is built:
+
+| limit | change | expected |
+| --- | --- | --- |
+| a branch's life is 16 commands, and one thread applies 16,000 a second | six of them are the audit log's. Write routine calls to the store in batches | 1,600 branches a second |
+| a wake and its suspend each rewrite a page of the table, and a member flushes about 9,000 such pages a second | keep awake databases' rows in a small range of their own, and write a row home only when it suspends | 8,000 wakes a second, by then at the applier's limit |
+| a rebuild passes over the table eight times on one thread | give ranges of ids to several threads, and send the members a snapshot | 5 minutes |
+
+Beyond those, the catalog must be split. A hash of the database's id would spread one team evenly, but a branch, its ancestors' pins, its name and its team's quota change in one command.
+Groups that each own whole teams keep every command within one group, and a token already names its team, so URLs and tokens needn't change. The admin's names and the fleet would stay in a small first group.
+A hundred million databases would then be ten such groups. One team would still be limited to one group's rate, so a split doesn't replace the first change above.
