@@ -85,7 +85,10 @@ So a database with 15 digits now reads literals, text and JSON with its source's
 
 Against 3.46.1 and 3.51.2 on x86-64, `quote()` and `round()` agree bit for bit on 100,000 reals, and four ways of reading agree on 40,000 texts. The first misreads 17 of those texts, and the second 2,634.
 
-The fear was that a dump's values would change as it loads. A literal is read when its statement is prepared, and `round()` and casts when it runs. So the loader prepares each `INSERT` with exact reading, and does all else the older way.
-A literal in a generated column's expression is then read exactly during the load, which matters only if the source misread that very literal.
+The fear was that a dump's values would change as it loads. A literal is read when its statement is prepared, and `round()` and casts when it runs. So at first the loader prepared each `INSERT` with exact reading.
+That also read the literals of generated columns and checks exactly, which gave other stored values than the source's. The loader now binds the few literals that would be misread, and does all else the older way.
+
+One case has no right answer. `quote()` in libSQL writes `958.447699` for 958.4476990000001, and a dump in shortest digits writes the same bytes for the real just below. Two tests load that dump and want opposite values.
+The loader serves the second kind, which is what any correct printer gives.
 
 The price: a source whose arithmetic we guess wrongly, such as libSQL on ARM, can now differ in reading as well as in writing. libSQL quotes infinity as `Inf`, and 3.46.1 as `9.0e+999`. The two share a mark, so the second stays.

@@ -32,7 +32,7 @@ mod vector;
 pub use budget::process_memory_bytes;
 pub use config::Config;
 pub use database::Database;
-pub use ffi::{add_functions, crash, prepare_exactly, use_digits};
+pub use ffi::{add_functions, crash, use_digits};
 pub use files::{ChangedPage, Commit, Digits, recycle_page};
 pub use memory::MemoryStorage;
 pub use monitor::Monitor;

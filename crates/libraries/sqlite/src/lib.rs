@@ -21,7 +21,7 @@ pub type Read = extern "C" fn(digits: u64, power: c_int) -> f64;
 pub type MayMatch = unsafe extern "C" fn(context: *mut sqlite3_context, work: u64) -> c_int;
 
 unsafe extern "C" {
-    pub fn tidewell_fifteen_digits(db: *mut sqlite3, scale: Scale, read: Option<Read>);
+    pub fn tidewell_fifteen_digits(db: *mut sqlite3, scale: Scale, read: Read);
 
     pub fn tidewell_set_changes(db: *mut sqlite3, changes: i64, total_changes: i64);
     pub fn tidewell_defers_keys(db: *mut sqlite3) -> c_int;

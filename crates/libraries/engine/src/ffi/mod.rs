@@ -29,7 +29,7 @@ use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ptr;
 
 pub use codes::SqliteError;
-pub use digits::{prepare_exactly, use_digits};
+pub use digits::use_digits;
 pub use functions::add_functions;
 pub use handle::Handle;
 pub use rusqlite::ffi as sys;

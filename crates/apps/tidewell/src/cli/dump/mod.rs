@@ -140,12 +140,15 @@ async fn making_own_tables<T: Default>(sql: &str, run: &mut impl AsyncFnMut(&str
 }
 
 fn run(database: &Connection, digits: Digits, sql: &str) -> Result<()> {
+    let (sql, values) = match digits != Digits::Seventeen && inserted_table(sql).is_some() {
+        true => reals::bind_misread(database, sql)?,
+        false => (sql.into(), Vec::new()),
+    };
     let all_rows = || {
-        // A dump writes each stored real so that an exact reading gives it back.
-        let mut statement = match inserted_table(sql) {
-            Some(_) => tidewell_engine::prepare_exactly(database, digits, sql)?,
-            None => database.prepare(sql)?,
-        };
+        let mut statement = database.prepare(&sql)?;
+        for (index, value) in (1..).zip(&values) {
+            statement.raw_bind_parameter(index, value)?;
+        }
         let mut rows = statement.raw_query();
         while rows.next()?.is_some() {}
         Ok(())

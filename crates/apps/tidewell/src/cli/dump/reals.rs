@@ -1,11 +1,11 @@
-//! Finds out how many digits a dump's source gave a real that it turned into text.
+//! Finds out how many digits a dump's source gave a real that it turned into text, and keeps its values exact.
 
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, ErrorCode};
-use tidewell_engine::quoted;
+use tidewell_engine::{quoted, tokens};
 
 use super::rows;
 
@@ -43,6 +43,23 @@ pub fn has_fifteen_digits(database: &Connection) -> Result<bool> {
         }
     }
     Ok(lead > 0)
+}
+
+/// A dump writes each stored real so that an exact reading gives it back. This puts a parameter in place of each literal
+/// that an older SQLite's arithmetic would misread, and gives their values.
+pub fn bind_misread(database: &Connection, sql: &str) -> Result<(String, Vec<f64>)> {
+    let mut misreads = database.prepare("SELECT 1 WHERE CAST(?1 AS REAL) != ?2")?;
+    let (mut text, mut copied, mut values) = (String::new(), 0, Vec::new());
+    for token in tokens(sql).filter(|token| token.text.parse::<i64>().is_err()) {
+        if let Some(exact) = token.text.parse::<f64>().ok().filter(|it| it.is_finite())
+            && misreads.exists((token.text, exact))?
+        {
+            text.extend([&sql[copied..token.start], "?"]);
+            copied = token.end();
+            values.push(exact);
+        }
+    }
+    Ok((text + &sql[copied..], values))
 }
 
 /// A dump carries a full-text index as it was stored, and its source may have indexed other digits of a real number.
