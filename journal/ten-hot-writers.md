@@ -122,3 +122,23 @@ One cluster had logs of 16 MiB, and the other's nodes were killed. Every export 
 
 Does a storage machine carry ten realistic writers, with a commit p99 under 100 ms and uploads keeping up for five minutes? One machine has shown 15.5 ms for 90 s, with free packets and one disk under every role.
 Three storage machines are the fewest that hold a log, so the run has 30 writers on three, each with a log node and a page server.
+
+One run, at 0b05299 without link-time optimization. Each storage machine had eight cores. Three more such machines each ran a generator, a gateway and a compute with an 8 GB cache.
+The hosts withheld 2 to 26% of the cores' time in the samples taken under load, and 56% on one compute's machine afterwards. Links were judged bad and good again throughout.
+
+| on the three generators | |
+| --- | --- |
+| rows | 20 MB/s each, with no failure, and every commit read back from cold |
+| upload lag in the second half, p50 and longest | 4.1 to 4.5 s, and 14 s |
+| a storage machine's busy cores | 1.5 to 2.4, tunnels included |
+| commit p50 | 16, 24 and 117 ms |
+| commit p99 | 3.6, 4.9 and 3.2 s: **missed** |
+| the first minute from cold, p99 | 35 s |
+
+So the machines carry the bytes, and the wait is unsettled. The cause wasn't isolated. Besides the withheld time, there were 20 moves between page servers and 5 between computes, and a moved writer starts with a cold cache.
+The next run should turn moves off, and check the withheld time first.
+
+## Back to 4 MiB
+
+With uploads of 12 MiB, a transaction of 7 MB waited two minutes for its upload. That made the test of refused heads fail about one time in four, since it waits just as long.
+The larger size was also one suspect for the blobs' worse p99. So it is 4 MiB again, which gives up the saving in PUTs above. The CPU figures in this file were taken with 12.

@@ -17,11 +17,8 @@ const CHECKPOINT_BYTES_MAX: usize = 112 << 20;
 const BESIDE_FROM_BYTES: usize = 4 << 20;
 /// While log nodes are short of room, checkpoints free none of it, so they wait for this many chunks.
 const PRESSED_CHUNKS_MAX: usize = 256;
-/// Records are uploaded once there are about this many bytes, so that a busy database's log is trimmed in steps.
-/// Each step takes a head, a command and three log nodes' syncs, which cost as much CPU as a few hundred KB of blobs.
-const UPLOAD_BYTES: usize = 12 << 20;
-/// The most that an upload takes while the store's pace isn't known.
-const FIRST_UPLOAD_BYTES_MAX: usize = 8 << 20;
+/// Records are uploaded once there are about this many bytes, so that a busy database's log is trimmed in small steps.
+const UPLOAD_BYTES: usize = 4 << 20;
 /// An upload of records is sized to take about this long, within these bounds.
 const UPLOAD_MS: u64 = 2000;
 const UPLOAD_BYTES_MIN: usize = 256 << 10;
@@ -114,13 +111,13 @@ pub fn log_bytes_max(backlog: &Backlog, demands: &Demands) -> usize {
     if demands.flush > backlog.uploaded {
         return UPLOAD_BYTES_MAX;
     }
-    worth_a_head(backlog, demands.pace.unwrap_or(FIRST_UPLOAD_BYTES_MAX).max(backlog.unuploaded_bytes / 32))
+    worth_a_head(backlog, demands.pace.unwrap_or(2 * UPLOAD_BYTES).max(backlog.unuploaded_bytes / 32))
 }
 
 /// The pace after an upload of so many bytes of records. A small and quick one says nothing new.
 pub fn paced(pace: Option<usize>, bytes: usize, took_ms: u64) -> Option<usize> {
     let seen = (bytes as u64 * UPLOAD_MS / took_ms.max(1)) as usize;
-    let pace = if took_ms > UPLOAD_MS { seen } else { seen.max(pace.unwrap_or(FIRST_UPLOAD_BYTES_MAX)) };
+    let pace = if took_ms > UPLOAD_MS { seen } else { seen.max(pace.unwrap_or(2 * UPLOAD_BYTES)) };
     Some(pace.clamp(UPLOAD_BYTES_MIN, UPLOAD_BYTES_MAX))
 }
 
