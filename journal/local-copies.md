@@ -66,6 +66,20 @@ Polls for one database share a watch on each gateway, which waits on the primary
 
 The wrong guess was that a poll's cost is its request. Writers that touch all of a 1 MB table made each answer 1 MB. With the spreading, each of those 1,000 copies waits up to 8 s for its update.
 
+## On a quiet machine
+
+A release build of 0b05299 ran `tidewell-load --tidewell BINARY sync` three times on 32 idle AMD EPYC cores.
+
+| | goal | first run | second | third |
+| --- | --- | --- | --- | --- |
+| up-to-date polls for each core-second | 5,000 | 12,433 | 11,652 | 12,467 |
+| from a write to a waiting copy, p50/p99 ms | p99 50 | 8.7/10.8 | 9.2/11.4 | 9.0/11.1 |
+| a first copy of 1 GB and an export, median seconds | no slower | 2.97, 2.94 | 2.93, 3.04 | 2.93, 2.98 |
+| commits beside 1,000 copies, as a share of the rate, in each round | 0.8 | 0.963, 0.810, 0.913 | 0.906, 0.767, 0.796 | 0.836, 0.783, 0.788 |
+| those copies' polls, p50/p99 seconds | | 2.0/5.8 | 2.9/5.9 | 2.3/5.9 |
+
+The share's median is 0.81, and four rounds of nine are under the goal. Without copies, the database took 12,600 to 16,600 commits a second.
+
 ## Turso's suites
 
 Each ran through a proxy that only adds a token.

@@ -42,7 +42,16 @@ A job starts with one database, and each success lets three more run at once, up
 | 10,000 | 77 | 941 | 399/630 | 65 | 6.1 |
 | 10,000 | 178 | 538 | 478/823 | 144 | 7.0 |
 
-A visit takes about half a second, so 512 at once allows about 1,000 a second.
+Under that load a visit took about half a second, so 512 at once allowed about 1,000 a second.
+
+On 32 idle AMD EPYC cores, a release build of 0b05299 ran `tidewell-load --tidewell BINARY migrate --databases 10000 --seconds 10 --cold-rate 50 --population 500` three times.
+The job took under 4 s, so the others' figures include 6 s without it.
+
+| databases a second | others' cold wake, p50/p99 ms | others' commit, p99 ms | CPU ms for each |
+| --- | --- | --- | --- |
+| 2,567 | 323/505 | 11 | 6.3 |
+| 2,659 | 319/499 | 19 | 6.0 |
+| 2,575 | 317/531 | 10 | 6.3 |
 
 ## Queries
 

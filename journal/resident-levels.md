@@ -104,7 +104,7 @@ These are release builds of 7cce06f and 3674eee on 32 idle AMD EPYC cores with o
 GOALS=week PROFILES=flat SEEDS=1 taskset -c 0-7 crates/apps/load/cold-goals BINARY
 ```
 
-Runs went four at a time, on eight cores each, except that 7cce06f's `cold` had the machine to itself. On `s3`, 3674eee was given `--store-from` the newer binary.
+Runs went four at a time, on eight cores each, except that 7cce06f's `cold` had the machine to itself. The rows marked "alone" ran later, on another such machine. On `s3`, 3674eee was given `--store-from` the newer binary.
 
 | `week` | store, seed | first page | within 300 ms, by wake and by database | requests, MB | later page | write |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -122,6 +122,9 @@ Each `cold` run has 24 sessions a case, so a first page's p99 is the slowest one
 | `cold`, after an import | store, seed | first page | later page | later visitor | write | requests, MB |
 | --- | --- | --- | --- | --- | --- | --- |
 | 3674eee | flat, 1 | 1,105/1,669 | 476/1,846 | 1,366/2,501 | 377/739 | 464, 337 |
+| the same, alone | flat, 1 | 1,165/1,930 | 686/2,460 | 1,870/3,725 | 401/939 | 526, 347 |
+| | flat, 2 | 1,236/1,996 | 509/1,733 | 1,626/3,289 | 563/948 | 490, 341 |
+| | flat, 3 | 1,080/1,942 | 583/2,092 | 1,390/3,457 | 419/837 | 502, 349 |
 | 7cce06f | flat, 1 | 1,117/1,865 | 97/845 | 33/672 | 10/434 | 330, 490 |
 | | flat, 2 | 835/1,860 | 21/693 | 31/470 | 9/24 | 297, 477 |
 | | flat, 3 | 935/1,720 | 15/654 | 33/468 | 13/433 | 328, 497 |
@@ -131,13 +134,16 @@ Each `cold` run has 24 sessions a case, so a first page's p99 is the slowest one
 | `cold`, a new user | store, seed | first page | later page | later visitor | write | requests, MB |
 | --- | --- | --- | --- | --- | --- | --- |
 | 3674eee | flat, 1 | 690/1,160 | 531/1,796 | 1,711/3,774 | 524/1,198 | 469, 316 |
+| the same, alone | flat, 1 | 1,697/3,023 | 636/1,847 | 2,437/3,543 | 498/1,183 | 629, 343 |
+| | flat, 2 | 678/1,197 | 584/2,077 | 2,476/3,961 | 549/1,085 | 537, 319 |
+| | flat, 3 | 689/1,004 | 676/1,777 | 2,327/4,192 | 439/1,423 | 581, 323 |
 | 7cce06f | flat, 1 | 771/1,386 | 192/697 | 42/596 | 16/253 | 225, 469 |
 | | flat, 2 | 710/1,261 | 163/658 | 31/396 | 12/287 | 238, 471 |
 | | flat, 3 | 610/1,448 | 147/612 | 31/445 | 12/370 | 227, 462 |
 | 3674eee | s3, 1 | 393/815 | 193/723 | 646/1,240 | 174/412 | 286, 232 |
 | 7cce06f | s3, 1 | 383/2,169 | 64/239 | 33/243 | 14/130 | 191, 469 |
 
-**Both first pages miss 1,000 ms,** and their slowest are no quicker than 3674eee's. Visitors and writes meet 100/800. A new user's later pages miss the median, and the bytes are over twice the budget.
+**Both first pages miss 1,000 ms,** and a new user's slowest is slower than in three of 3674eee's four runs on `flat`. Visitors and writes meet 100/800. A new user's later pages miss the median, and the bytes are over twice the budget.
 
 | `resident` | store, seed | first page | later page | write | requests, MB |
 | --- | --- | --- | --- | --- | --- |
@@ -149,3 +155,10 @@ Each `cold` run has 24 sessions a case, so a first page's p99 is the slowest one
 | 7cce06f | s3, 1 | 71/111 | 11/45 | 10/21 | 4.0, 0 |
 
 The p99 meets 150 ms, and the median misses 60 by 2 to 11. The host withheld a mean of 1.1 cores during 7cce06f's weeks, and under 0.4 during the other runs.
+
+At 8 GiB, 0b05299 ran alone, once each, on `flat`, with 12 sessions. Both first pages meet their goals. 3674eee was not run.
+
+| | goal | first page | later page | write | requests, MB |
+| --- | --- | --- | --- | --- | --- |
+| `cold-8` | 1,200/2,000 | 1,051/1,384 | 299/686 | 210/637 | 376, 673 |
+| `resident-8` | 150/300 | 82/109 | 13/59 | 12/18 | 4.8, 0 |

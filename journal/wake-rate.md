@@ -29,4 +29,20 @@ One page server with 576 MiB, at a mean of 300 wakes a second, has the same pres
 | before | 3,178, 3,807, 3,574 | 2,058, 2,556, 2,591 | 543 to 547 | 1.30 to 1.33 |
 | stretched | 2,067, 819, 1,312 | 1,723, 749, 1,326 | 540 to 543 | 1.31 to 1.40 |
 
-The full storm at 2,000 has not been run with this change. Its peak should need about 27 cores, so the gateway's limit on late pings may be the next to bind.
+## On a quiet machine
+
+A release build of 0b05299 holds 2,000 a second on 32 idle AMD EPYC cores, which the store and the generator share. No answer was wrong or missing. No higher rate was tried.
+
+```sh
+storm="tidewell-load --connections 15000 --tidewell BINARY --dir DIR storm --streamed --sizes-mb 1024 --population 25000"
+$storm --set-up-only
+$storm --wakes 24000 --seconds 12 --writers 1000 --follow-ups 1 --no-scan
+```
+
+| wakes a second | by key, p50/p99 ms | by index | transaction | writers' commits | CPU ms, requests and MB for a wake | core-seconds withheld by the host |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2,000 | 390/674 | 440/775 | 451/701 | 4.7/27 | 6.1, 4.9, 1.32 | 20 |
+| 2,000 | 371/626 | 421/734 | 424/661 | 2.8/13 | 4.8, 4.9, 1.33 | 1 |
+| 2,000 | 370/613 | 423/709 | 423/652 | 3.0/15 | 5.1, 5.0, 1.32 | 3 |
+| 1,500 | 355/592 | 404/662 | 408/612 | 2.8/14 | 5.5, 5.8, 1.48 | 1 |
+| 1,500 | 358/591 | 409/657 | 414/620 | 2.8/13 | 5.3, 5.9, 1.44 | 0 |
