@@ -63,7 +63,10 @@ pub async fn transfer_piece<T>(
     if let Some(piece) = Box::pin(transfer.store.warmed(database, &key, extent)).await {
         return decode(piece).map_err(in_object(&key));
     }
-    let fetch = transfer.fetch_range(&key, extent.range());
+    let fetch = async {
+        let fetched = transfer.fetch_range(&key, extent.range()).await;
+        transfer.store.or_remnants((&key, extent.range()), fetched).await
+    };
     transfer.store.kept_or((&key, extent.range()), fetch, |sealed| decode(extent.unseal(sealed)?)).await
 }
 
@@ -104,7 +107,10 @@ pub async fn fetch_many<T>(
         };
         let pieces =
             |bytes| members.iter().map(|&extent| piece(&bytes, extent)).collect::<Result<Vec<_>, _>>();
-        store.kept_or((&key, run.clone()), store.fetch_range(&key, run.clone()), pieces).await
+        let fetch = async {
+            store.or_remnants((&key, run.clone()), store.fetch_range(&key, run.clone()).await).await
+        };
+        store.kept_or((&key, run.clone()), fetch, pieces).await
     });
     Ok(try_join_all(fetches).await?.into_iter().flatten().collect())
 }

@@ -52,11 +52,10 @@ pub(crate) async fn end_parts(store: &Store, key: &str, upload: &str, parts: Vec
 
 /// Uploads an object that the store has lost from the tier. Gives false if the tier lacks any of it.
 pub async fn put_back(store: &Store, key: &str, length: u64) -> Result<bool> {
-    let Some(tier) = store.tier().filter(|tier| tier.has(key, 0..length)) else { return Ok(false) };
-    let read = async |start: u64| {
-        let part = tier.get(key, start..length.min(start + PART_BYTES as u64)).await;
-        part.ok_or_else(|| Error::Unavailable("the page server's disk has failed a read".into()))
-    };
+    if !store.tier().is_some_and(|tier| tier.has(key, 0..length)) {
+        return Ok(false);
+    }
+    let read = |start: u64| store.last_copy(key, start..length.min(start + PART_BYTES as u64));
     if length <= PART_BYTES as u64 {
         return store.put(key, read(0).await?).await.map(|()| true);
     }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use futures::future::OptionFuture;
 use tidewell_core::{DatabaseId, Generation, Lent, PinId};
 use tidewell_layer_format::{Ledger, ObjectId, Result, prefix, upload_pin};
-use tidewell_layer_reader::{Head, Store};
+use tidewell_layer_reader::{Head, Store, remnant_of};
 
 use crate::multipart::{delete_listed, marked};
 
@@ -20,7 +20,8 @@ pub async fn delete_database(store: &Store, database: DatabaseId) -> Result<usiz
 pub async fn delete_all_but(store: &Store, database: DatabaseId, lent: &Lent) -> Result<usize> {
     let mut keys = store.list(&prefix(database)).await?;
     let is_unused = |key: &String| {
-        ObjectId::parse(database, key).is_none_or(|id| !lent.contains_key(&(id.generation, id.nonce)))
+        ObjectId::parse(database, remnant_of(key))
+            .is_none_or(|id| !lent.contains_key(&(id.generation, id.nonce)))
     };
     keys.retain(is_unused);
     let (count, prefix) = (keys.len(), prefix(database));
@@ -70,7 +71,9 @@ impl Listing {
             let is_listed = |ledger: &Option<Ledger>| ledger.as_ref().is_some_and(|ledger| ledger.knows(id));
             head.is_none_or(|head| id != head.root.id) && ledger.as_ref().is_some_and(|it| !is_listed(it))
         };
-        let id = |key: &str| ObjectId::parse(self.database, marked(key).map_or(key, |(object, _)| object));
+        let id = |key: &str| {
+            ObjectId::parse(self.database, marked(key).map_or(remnant_of(key), |(object, _)| object))
+        };
         let stray = |key: &String| match (id(key), upload_pin(self.database, key)) {
             (Some(id), _) => generations.contains(&id.generation) && unknown(id),
             (None, pin) => pin.is_some_and(|pin| !pins.contains(&pin)),

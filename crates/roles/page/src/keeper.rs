@@ -219,10 +219,20 @@ impl<'a> Keeper<'a> {
         let (began, pins) = (Timestamp::now(), self.pins_to_delete_by().await?);
         let (retention, premises) = self.retention(&pins);
         let upload = self.plan(depth, &retention, lesson);
-        // The recorded head's garbage goes meanwhile. If that fails, it stays listed.
-        let (head, _) = tokio::join!(timeline.upload(upload), self.delete_garbage(&pins));
-        drop(turn);
-        let mut head = head?;
+        let send = async {
+            // The recorded head's garbage goes meanwhile. If that fails, it stays listed.
+            let (head, _) = tokio::join!(timeline.upload(upload), self.delete_garbage(&pins));
+            drop(turn);
+            head
+        };
+        // A settled head may take the database away, and then nobody would save what its commits rest on.
+        let vouch = async {
+            if depth == Depth::Settle {
+                station.database.verdict.cover(timeline.applied().timestamp).await;
+            }
+            Ok(())
+        };
+        let (mut head, ()) = tokio::try_join!(send, vouch)?;
 
         let now = Timestamp::now().0;
         let sweep_soon = schedule::covers_an_upload(&pins, head.reference().position);

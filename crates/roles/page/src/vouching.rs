@@ -1,8 +1,11 @@
 //! Keeps commits from resting on an object that the store has lost, and that the tier goes on serving.
 //!
 //! If the tier has any of a waking database's objects from earlier, the store's keys are listed beside the wake. Reads
-//! never wait for that. A wake's first commit does, unless this server has found the database whole lately. A lost object
-//! is uploaded again if the tier has all of it. Otherwise commits are refused, and the tier keeps what is left.
+//! never wait for that. A wake's first commit does, unless this server has found the database whole lately. So a commit
+//! can come between a loss and its discovery, and a wake whose commits came after its last look ends with another.
+//!
+//! Whatever the tier has of a lost object goes back to the store, so such a commit outlives the tier. If that is only a
+//! part, further commits are refused.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -57,6 +60,8 @@ struct Lister {
 pub struct Verdict {
     /// A look that gets no answer leaves this as it is.
     doubt: Mutex<Doubt>,
+    /// When the last look that got one began.
+    looked_at: Mutex<Timestamp>,
     latest: watch::Sender<Option<Result<(), PageError>>>,
     is_awaited: Notify,
 }
@@ -79,7 +84,8 @@ impl Listings {
     pub fn first_verdict(&self, id: DatabaseId) -> Verdict {
         let is_recent = self.whole_at.get(&id).is_some_and(|at| at.elapsed() < ASK_EVERY);
         let doubt = if is_recent { Doubt::None } else { Doubt::Unchecked };
-        Verdict { doubt: doubt.into(), latest: Default::default(), is_awaited: Notify::new() }
+        let (looked_at, latest, is_awaited) = Default::default();
+        Verdict { doubt: doubt.into(), looked_at, latest, is_awaited }
     }
 
     pub fn forget(&self, id: DatabaseId) {
@@ -94,6 +100,17 @@ impl Verdict {
 
     pub fn is_loss(&self) -> bool {
         matches!(*self.latest.borrow(), Some(Err(PageError::Damaged(_))))
+    }
+
+    /// Waits for a look whose word counts at this time, or for one to fail. The first may have begun too early.
+    pub async fn cover(&self, time: Timestamp) {
+        for _ in 0..2 {
+            let mut latest = self.latest.subscribe();
+            if self.looked_at.lock().0 + (FRESH_TIME.as_millis() as u64) < time.0 {
+                self.is_awaited.notify_waiters();
+                latest.changed().await.ok();
+            }
+        }
     }
 }
 
@@ -115,6 +132,7 @@ pub async fn vouch(server: Arc<Server>, Vouch(id): Vouch) -> Result<(), PageErro
 /// Runs for as long as the database is loaded.
 pub async fn watch(server: &Arc<Server>, database: &Database, timeline: &Timeline) -> ! {
     loop {
+        let began = Timestamp::now();
         let verdict = match timeline.head() {
             Some(head) => Box::pin(look(server, database, head)).await,
             None => Ok(()),
@@ -126,6 +144,9 @@ pub async fn watch(server: &Arc<Server>, database: &Database, timeline: &Timelin
             }
             Err(PageError::Damaged(_)) => stop_commits(server, database),
             Err(_) => {}
+        }
+        if matches!(verdict, Ok(()) | Err(PageError::Damaged(_))) {
+            *database.verdict.looked_at.lock() = began;
         }
         let pause = if verdict.is_ok() { ASK_EVERY } else { ASK_AGAIN_AFTER };
         let awaited = database.verdict.is_awaited.notified();
@@ -175,6 +196,7 @@ async fn look(server: &Arc<Server>, database: &Database, head: Head) -> Result<(
             if !database.verdict.is_loss() {
                 tracing::error!(database = %database.id, key, "the store has lost an object, of which the disk tier has the last parts");
             }
+            server.store.save_remnants(&key).await.map_err(page_error)?;
             verdict = Err(loss);
         }
     }

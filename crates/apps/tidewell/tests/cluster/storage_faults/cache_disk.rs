@@ -147,6 +147,29 @@ async fn commits_are_refused_while_the_tier_has_the_last_parts_of_a_pack() {
 }
 
 #[tokio::test]
+async fn the_last_parts_of_a_pack_outlast_the_tier_and_their_owner_until_no_branch_uses_them() {
+    let mut cluster = with_rows(2 * ROWS, &["--node-option", "page=--warm-mb=0"]).await;
+    let (read, id) = ("SELECT hex(x) FROM t WHERE rowid = 3000", id_of(&cluster, "shop").await);
+    cluster.api().post("databases", json!({"name": "twig", "from": {"database": "shop"}})).await;
+    let row = cluster.api().database("twig").value(read).await;
+    cluster.api().suspend("twig").await;
+    settle_over(&cluster, 0).await;
+    restart_and_lose_pack(&mut cluster).await;
+    let (api, twig) = (cluster.api(), cluster.api().database("twig"));
+    assert_eq!(twig.script("UPDATE t SET x = 1 WHERE rowid = 3000").await.unwrap_err().code, "DAMAGED");
+    api.erase("shop").await;
+    eventually("only what the branch uses is left", async || {
+        objects(&cluster, &id).await.iter().all(|it| it.location.as_ref().contains(".saved/"))
+    })
+    .await;
+    api.evict("twig").await;
+    is_wiped(&cluster).await;
+    assert_eq!(twig.value(read).await, row);
+    api.erase("twig").await;
+    eventually("nothing is left", async || objects(&cluster, &id).await.is_empty()).await;
+}
+
+#[tokio::test]
 async fn branches_put_a_pack_back_once_and_leave_no_parts_of_an_earlier_try() {
     let mut cluster = with_rows(2 * ROWS, &[]).await;
     let names = ["one", "two", "three"];

@@ -1,4 +1,4 @@
-//! Which commits the search for objects that only a tier has holds up.
+//! Which commits the search for objects that only a tier has holds up, and what becomes of the others.
 
 use object_store::ObjectStoreExt;
 use serde_json::json;
@@ -17,6 +17,42 @@ impl Shop<'_> {
         let home = self.warm().await;
         sleep_ms(6000).await;
         home
+    }
+
+    /// Leaves the database awake and found whole, with a part of a pack in a tier. The store then loses that pack.
+    async fn lose_a_partly_kept_pack(&self) {
+        let (pack, _) = self.objects().await.into_iter().max_by_key(|(_, bytes)| bytes.len()).unwrap();
+        let read = async || self.api.database(NAME).run("SELECT twice FROM c WHERE id = 200").await;
+        read().await;
+        self.api.suspend(NAME).await;
+        sleep_ms(6000).await;
+        self.api.database(NAME).run("SELECT twice FROM c WHERE id = 210").await;
+        sleep_ms(7000).await;
+        self.lab.bucket().delete(&pack).await.unwrap();
+    }
+
+    async fn commit_to_that_part(&self) {
+        self.api.database(NAME).run("UPDATE c SET twice = 401 WHERE id = 200").await;
+    }
+
+    async fn lose_every_cache(&self) {
+        let nodes = [self.lab.role("page"), self.lab.role("compute")].concat();
+        nodes.iter().for_each(|node| self.lab.kill(*node));
+        for node in nodes {
+            self.lab.wipe(node);
+            self.lab.start_node(node).await;
+        }
+        assert!(self.lab.require_health().await);
+    }
+
+    async fn require_that_commit(&self) {
+        let (database, sql) = (self.api.database(NAME), "SELECT twice FROM c WHERE id = 200");
+        let read = || async {
+            Some(database.script(sql).await)
+                .filter(|it| it.as_ref().err().is_none_or(|it| it.code == "DAMAGED"))
+        };
+        patiently(read).await.unwrap().expect("the commit has gone with the tier");
+        assert_eq!(database.value(sql).await, 401);
     }
 }
 
@@ -88,5 +124,45 @@ fn a_loss_that_is_found_after_a_wake_has_committed_stops_its_later_commits() {
         shop.lab.store_faults(json!({"put_error_rate": 0.0})).await;
         shop.lab.bucket().put(&pack, bytes.into()).await.unwrap();
         shop.write(1400).await;
+    });
+}
+
+#[test]
+fn a_commit_between_a_loss_and_its_discovery_outlives_the_tier_at_a_wakes_start() {
+    play(PATIENT, async |shop| {
+        shop.lose_a_partly_kept_pack().await;
+        shop.api.suspend(NAME).await;
+        // The commit comes before the listing does.
+        shop.lab.store_faults(json!({"latency_ms": [900, 900], "error_rate": 0.0})).await;
+        shop.commit_to_that_part().await;
+        shop.lab.store_faults(json!({"latency_ms": [1, 1]})).await;
+        shop.api.evict(NAME).await;
+        shop.lose_every_cache().await;
+        shop.require_that_commit().await;
+    });
+}
+
+#[test]
+fn a_commit_between_a_loss_and_its_discovery_outlives_the_tier_in_mid_wake() {
+    play(PATIENT, async |shop| {
+        shop.lose_a_partly_kept_pack().await;
+        shop.commit_to_that_part().await;
+        shop.api.evict(NAME).await;
+        shop.lose_every_cache().await;
+        shop.require_that_commit().await;
+        let rest = shop.api.database(NAME).script("SELECT sum(twice) FROM d").await;
+        assert_eq!(rest.unwrap_err().code, "DAMAGED");
+    });
+}
+
+/// Only a trip to the store in every commit would tell this from a loss just after the commit.
+#[test]
+#[should_panic(expected = "the commit has gone with the tier")]
+fn a_commit_between_a_loss_and_its_discovery_outlives_a_tier_that_goes_before_that() {
+    play(PATIENT, async |shop| {
+        shop.lose_a_partly_kept_pack().await;
+        shop.commit_to_that_part().await;
+        shop.lose_every_cache().await;
+        shop.require_that_commit().await;
     });
 }

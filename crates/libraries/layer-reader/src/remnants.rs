@@ -1,0 +1,103 @@
+//! What a tier had of an object that the store has lost, saved in the store as *remnants*.
+//!
+//! A remnant is a range of the object's bytes, at `KEY.saved/START_END`. It never changes, so any number of servers may save
+//! theirs. The object's own key stays empty, so checks still show the loss, and the object can be put back.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use tidewell_layer_format::{Error, Result};
+
+use crate::Store;
+
+const FOLDER: &str = ".saved/";
+const REMNANT_BYTES_MAX: u64 = 4 << 20;
+const UPLOADS_AT_ONCE: usize = 8;
+
+/// The key of the object that a remnant is of. Any other key comes back as it is.
+pub fn remnant_of(key: &str) -> &str {
+    key.split_once(FOLDER).map_or(key, |(object, _)| object)
+}
+
+fn name(key: &str, Range { start, end }: &Range<u64>) -> String {
+    format!("{key}{FOLDER}{start}_{end}")
+}
+
+fn range_of(name: &str) -> Option<Range<u64>> {
+    let (start, end) = name.split_once(FOLDER)?.1.split_once('_')?;
+    Some(start.parse().ok()?..end.parse().ok()?)
+}
+
+impl Store {
+    async fn remnants(&self, key: &str) -> Result<Vec<Range<u64>>> {
+        Ok(self.list(&format!("{key}{FOLDER}")).await?.iter().filter_map(|name| range_of(name)).collect())
+    }
+
+    /// Uploads all that the tier has of an object, unless that has been done.
+    pub async fn save_remnants(&self, key: &str) -> Result<()> {
+        let Some(tier) = self.tier() else { return Ok(()) };
+        let (saved, mut kept, mut reached) = (self.remnants(key).await?, Vec::new(), 0);
+        for gap in tier.missing(key, 0..u32::MAX.into()) {
+            let starts = (reached..gap.start).step_by(REMNANT_BYTES_MAX as usize);
+            kept.extend(starts.map(|start| start..gap.start.min(start + REMNANT_BYTES_MAX)));
+            reached = gap.end;
+        }
+        kept.retain(|range| !saved.contains(range));
+        let save = |range: Range<u64>| async move {
+            self.put(&name(key, &range), self.last_copy(key, range).await?).await
+        };
+        stream::iter(kept).map(Ok).try_for_each_concurrent(UPLOADS_AT_ONCE, save).await
+    }
+
+    /// Bytes that only the tier has.
+    pub async fn last_copy(&self, key: &str, range: Range<u64>) -> Result<Bytes> {
+        let failed = || Error::Unavailable("the page server's disk has failed a read".into());
+        self.kept(key, range).await.ok_or_else(failed)
+    }
+
+    /// A range as it was fetched, or else from remnants. Reads past the tier pass over those too.
+    pub(crate) async fn or_remnants(
+        &self,
+        (key, range): (&str, Range<u64>),
+        fetched: Result<Bytes>,
+    ) -> Result<Bytes> {
+        match fetched {
+            Err(loss @ Error::Missing(_)) if self.tier().is_some() => {
+                Box::pin(self.read_remnants(key, range)).await?.ok_or(loss)
+            }
+            fetched => fetched,
+        }
+    }
+
+    async fn read_remnants(&self, key: &str, mut range: Range<u64>) -> Result<Option<Bytes>> {
+        // The loss is certain, even if the store can't list.
+        let (saved, mut bytes) = (self.remnants(key).await.unwrap_or_default(), Vec::new());
+        while !range.is_empty() {
+            let longest = saved.iter().filter(|it| it.contains(&range.start)).max_by_key(|it| it.end);
+            let Some(remnant) = longest else { return Ok(None) };
+            let end = remnant.end.min(range.end);
+            let within = range.start - remnant.start..end - remnant.start;
+            bytes.extend_from_slice(&self.fetch_range(&name(key, remnant), within).await?);
+            range.start = end;
+        }
+        Ok(Some(bytes.into()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_range_is_put_together_from_several_servers_remnants_unless_it_has_a_gap() {
+        let store = Store::in_memory();
+        for (name, bytes) in [("2_5", "cde"), ("3_4", "d"), ("4_8", "efgh"), ("9_11", "jk")] {
+            store.put(&format!("db/1/2-3.saved/{name}"), bytes.into()).await.unwrap();
+        }
+        for (range, bytes) in [(3..7, Some("defg")), (9..11, Some("jk")), (1..3, None), (7..10, None)] {
+            assert_eq!(store.read_remnants("db/1/2-3", range).await.unwrap(), bytes.map(Bytes::from));
+        }
+        assert_eq!(["db/1/2-3.saved/2_5", "db/1/2-3"].map(remnant_of), ["db/1/2-3"; 2]);
+    }
+}
