@@ -132,6 +132,31 @@ Such a wake still lists its keys, so a loss is found and repaired as soon as bef
 Letting every commit through when the store doesn't answer would be simpler, and would let residents wake and write in an outage. It was not chosen, since a pack that was lost a month ago would then take commits.
 The price that remains is one round for a wake that writes at once, after over 15 minutes or a restart. 3674eee took two once its caches had turned over, and none before.
 
+### A commit between a loss and its discovery
+
+For 15 minutes after a good check, commits to a lost pack's rows were accepted. If the tier had only a part of that pack, they gave `DAMAGED` once its copy went.
+
+3674eee promised only that the store "must keep what it has acknowledged", and that a missing object is refused by name. It never checked. Whatever its memory, its disk cache or a compute held took commits for as long as it stayed there.
+The tier holds far more, so the same hole was wider. This is an import of 12 MB on real processes. A row was read, its pack was deleted 7 s later in the same wake, and the row was then updated, evicted and read.
+
+| | 3674eee | df1fb434 | now |
+| --- | --- | --- | --- |
+| the update | commits | commits | commits |
+| the read | `DAMAGED` | `DAMAGED` | the new value |
+
+| design | verdict |
+| --- | --- |
+| log a page whole if its base came from the tier | Not built. The row also needs its leaf's parent, which lies in the same block, and a read fetches all of a group's blocks. So every page that a transaction read would be logged, in every wake |
+| put the part back under the object's key, with zeros in the gaps | Not built. Seals would refuse the zeros, but listings would show a whole database, and a bucket's replication would overwrite a good copy |
+| wait for a listing in every wake | That was the first design. It took the week's median write from 11 ms to 124, and leaves the hole in mid-wake |
+| **save the part beside the key, and look again before a wake's last head is recorded** | Chosen. No commit waits. A wake that commits over 5 s after its last look costs one more listing, which runs beside its upload |
+
+Each saved range is an object of its own, named by its bounds. So the servers of two branches need no turn-taking, and a second look uploads nothing.
+
+**What remains is inherent.** Take two histories, in which the store loses a pack just before a commit and just after it. They differ only in what the store would have answered during the commit.
+So a commit that doesn't ask must be accepted in both, and its rows are gone in both if every cache goes before anyone asks. Asking would only move the moment.
+The scene `…outlives_a_tier_that_goes_before_that` is the expected failure. Its two neighbours failed before this change, and pass seeds 0 to 29.
+
 ## A storm on a quiet machine
 
 Release builds on 32 idle cores, three runs each in turn, of `storm --streamed --sizes-mb 32 --population 1500 --wakes 900 --seconds 6 --writers 50`.
