@@ -7,9 +7,21 @@ use tidewell_core::DatabaseId;
 use tidewell_wire::row::{History, Row};
 use tokio::sync::watch;
 
-use crate::Key;
 use crate::context::Context;
 use crate::ownership::{Event, Ownership, Phase};
+
+/// A database's primary and its replica can be on one compute, and share nothing there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Key {
+    pub database: DatabaseId,
+    pub replica: bool,
+}
+
+impl Key {
+    pub fn both(database: DatabaseId) -> [Self; 2] {
+        [false, true].map(|replica| Self { database, replica })
+    }
+}
 
 pub struct Claim {
     pub context: Arc<Context>,

@@ -77,9 +77,8 @@ impl Pages {
         // Another term may fill an uncommitted position with other changes, and older snapshots share what is fetched.
         let unchanged_until = snapshot.position.min(self.versions().committed());
         // The page may be part of a chain. If the cache turned the rest down, each of those would bring them again.
-        let follows_chains = class.blocks_a_statement()
-            && wanted.len() == 1
-            && !claim.context.cache.budget().is_far_exceeded();
+        let follows_chains =
+            class.blocks_a_statement() && wanted.len() == 1 && !self.paging.cache.budget().is_far_exceeded();
         let route = route.or(follows_chains.then(Bytes::new));
         let call = |link, patience| {
             let left = wanted.iter().filter(|(_, fetch)| !fetch.image.initialized());
@@ -92,7 +91,7 @@ impl Pages {
             let ended_elsewhere = join_all(wanted.iter().map(|(_, fetch)| fetch.image.wait()));
             tokio::select! {
                 biased;
-                outcome = server::persist(claim, Some(unchanged_until), call) => outcome,
+                outcome = server::persist(&self.paging, claim, Some(unchanged_until), call) => outcome,
                 _ = ended_elsewhere => Ok(()),
             }
         } else if let Some(server) = &claim.row().page_server {

@@ -1,11 +1,13 @@
 //! A database's pages: their versions, the shared cache, and reads from its page server.
 
 mod ahead;
+mod budget;
 mod cache;
 mod fetch;
 mod lateness;
 mod meter;
 mod outage;
+mod paging;
 mod reader;
 mod resident;
 pub mod server;
@@ -14,7 +16,7 @@ mod versions;
 mod vouching;
 
 pub use cache::Cache;
-pub use lateness::Lateness;
 pub use meter::Meter;
+pub use paging::Paging;
 pub use reader::Pages;
 pub use versions::Snapshot;

@@ -14,6 +14,7 @@ use tidewell_hrana::Error;
 use super::ahead::Ahead;
 use super::fetch::{Fetching, Version};
 use super::outage::Outages;
+use super::paging::Paging;
 use super::trail::Trail;
 use super::versions::{Found, Snapshot, Versions};
 use crate::claim::Claim;
@@ -24,6 +25,7 @@ const FETCHING_BYTES_MAX: usize = 32 << 20;
 
 pub struct Pages {
     pub claim: Arc<Claim>,
+    pub paging: Arc<Paging>,
     pub page_size: PageSize,
     pub outages: Outages,
     versions: Arc<Mutex<Versions>>,
@@ -38,11 +40,12 @@ pub struct Pages {
 }
 
 impl Pages {
-    pub fn new(claim: Arc<Claim>, start: Snapshot) -> Arc<Self> {
-        let versions = claim.context.cache.attach(claim.key, claim.history, start);
+    pub fn new(paging: &Arc<Paging>, claim: Arc<Claim>, start: Snapshot) -> Arc<Self> {
+        let versions = paging.cache.attach(claim.key, claim.history, start);
         Arc::new(Self {
             page_size: claim.row().page_size,
             claim,
+            paging: paging.clone(),
             outages: Outages::default(),
             versions,
             fetching: Mutex::default(),
@@ -179,7 +182,7 @@ impl tidewell_engine::Snapshot for View {
         let room = (FETCHING_BYTES_MAX / page_bytes).saturating_sub(fetching.len());
         let missing: Vec<_> = self.missing(pages.iter().copied()).collect();
         self.pages.fetch(&mut fetching, self.at, &missing, ReadClass::Prefetch, room, None);
-        let (mut ahead, all) = (self.ahead.lock(), &self.pages.claim.context.cache.room_ahead);
+        let (mut ahead, all) = (self.ahead.lock(), &self.pages.paging.cache.room_ahead);
         for (version, fetch) in missing.iter().filter_map(|version| fetching.get_key_value(version)) {
             ahead.keep(version.0, fetch.clone(), page_bytes, all);
         }

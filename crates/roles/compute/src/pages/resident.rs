@@ -10,7 +10,7 @@ use tidewell_allocator::prefetch;
 use tidewell_core::{PageNo, Position};
 use tidewell_engine::recycle_page;
 
-use super::cache::Budget;
+use super::budget::Budget;
 
 /// What a page costs beyond its image, in the map, the ring and the allocator.
 const ENTRY_BYTES: usize = 112;

@@ -21,8 +21,8 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::lateness::Read;
+use super::paging::Paging;
 use crate::claim::Claim;
-use crate::context::Context;
 use crate::failure;
 
 /// How long a read may go without an answer.
@@ -37,16 +37,17 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 const WITNESS_TIME: Duration = Duration::from_secs(5);
 const PAUSE_MAX: Duration = Duration::from_millis(500);
 
-pub async fn ask<T, C>(claim: &Claim, request: &C) -> Result<T, PageError>
+pub async fn ask<T, C>(paging: &Arc<Paging>, claim: &Claim, request: &C) -> Result<T, ComputeError>
 where
     C: Call<Reply = Result<T, PageError>>,
 {
-    persist(claim, None, |link, _| link.call(request)).await
+    persist(paging, claim, None, |link, _| link.call(request)).await.map_err(refusal)
 }
 
 /// `call` is told how long the server has, so that it answers with its reason before this gives up. `position` is
 /// the latest that a read of pages needs.
 pub async fn persist<T, F>(
+    paging: &Arc<Paging>,
     claim: &Claim,
     position: Option<Position>,
     call: impl Fn(Link, Duration) -> F,
@@ -64,6 +65,7 @@ where
                 match &row.page_server {
                     Some(server) => {
                         match wait_for(
+                            paging,
                             claim,
                             server,
                             position,
@@ -130,16 +132,17 @@ pub(super) async fn is_store_down(claim: &Claim) -> bool {
 
 /// Gives `NotHere` if the server can't be reached.
 async fn wait_for<T>(
+    paging: &Arc<Paging>,
     claim: &Claim,
     server: &NodeName,
     position: Option<Position>,
     reply: impl Future<Output = Result<Result<T, PageError>, CallError>>,
 ) -> Result<T, PageError> {
-    let mut timed = Timed::begin(claim, server);
+    let mut timed = Timed::begin(paging, claim, server);
     let reply = tokio::select! {
         biased;
         reply = reply => reply,
-        never = worry(claim, server, position) => match never {},
+        never = worry(paging, claim, server, position) => match never {},
     };
     timed.is_answered = matches!(reply, Ok(Ok(_)));
     reply.unwrap_or_else(|_| {
@@ -149,8 +152,13 @@ async fn wait_for<T>(
 }
 
 /// Looks for a better server while a read waits. If the row then names one, the read starts again there.
-async fn worry(claim: &Claim, server: &NodeName, position: Option<Position>) -> Infallible {
-    let (Context { node, lateness, .. }, mut suspect_at) = (&*claim.context, Instant::now() + SUSPECT_AFTER);
+async fn worry(
+    paging: &Arc<Paging>,
+    claim: &Claim,
+    server: &NodeName,
+    position: Option<Position>,
+) -> Infallible {
+    let (node, mut suspect_at) = (&claim.context.node, Instant::now() + SUSPECT_AFTER);
     loop {
         sleep(LOOK_EVERY).await;
         let row = claim.row();
@@ -158,10 +166,10 @@ async fn worry(claim: &Claim, server: &NodeName, position: Option<Position>) -> 
         // Another server would first have to read whatever hasn't been uploaded, which may be why this one is late.
         let is_cheap = position.is_some_and(|position| position <= row.uploaded());
         if is_cheap && !claim.has_left_page_server.load(Relaxed) {
-            hear_witness(&claim.context, server);
+            hear_witness(paging, claim, server);
         }
         let should_leave =
-            || is_dead || is_cheap && lateness.lock().grant_move(server, Instant::now().into_std());
+            || is_dead || is_cheap && paging.lateness.lock().grant_move(server, Instant::now().into_std());
         if !claim.has_left_page_server.load(Relaxed)
             && should_leave()
             && !claim.has_left_page_server.swap(true, Relaxed)
@@ -176,13 +184,13 @@ async fn worry(claim: &Claim, server: &NodeName, position: Option<Position>) -> 
 }
 
 /// Has another server time the store, if the case against this one needs that. Returns at once.
-fn hear_witness(context: &Arc<Context>, server: &NodeName) {
+fn hear_witness(paging: &Arc<Paging>, claim: &Claim, server: &NodeName) {
     let asked = Instant::now().into_std();
-    let Some(witness) = context.lateness.lock().call_witness(server, asked) else { return };
-    let (context, server, link) = (context.clone(), server.clone(), context.page_link(&witness));
+    let Some(witness) = paging.lateness.lock().call_witness(server, asked) else { return };
+    let (paging, server, link) = (paging.clone(), server.clone(), claim.context.page_link(&witness));
     tokio::spawn(async move {
         let is_answered = timeout(WITNESS_TIME, link.call(&ProbeStore(WITNESS_TIME))).await == Ok(Ok(true));
-        context.lateness.lock().testify(&server, asked, is_answered, Instant::now().into_std());
+        paging.lateness.lock().testify(&server, asked, is_answered, Instant::now().into_std());
     });
 }
 
@@ -196,29 +204,31 @@ async fn leave(claim: &Claim, row: &Row) {
 
 /// A read that counts towards its server's lateness.
 struct Timed<'a> {
-    context: &'a Context,
+    paging: &'a Paging,
     server: &'a NodeName,
     read: Read,
     is_answered: bool,
 }
 
 impl<'a> Timed<'a> {
-    fn begin(claim: &'a Claim, server: &'a NodeName) -> Self {
-        let read = claim.context.lateness.lock().begin(server, claim.database(), Instant::now().into_std());
-        Self { context: &claim.context, server, read, is_answered: false }
+    fn begin(paging: &'a Paging, claim: &Claim, server: &'a NodeName) -> Self {
+        let read = paging.lateness.lock().begin(server, claim.database(), Instant::now().into_std());
+        Self { paging, server, read, is_answered: false }
     }
 }
 
 impl Drop for Timed<'_> {
     fn drop(&mut self) {
-        self.context.lateness.lock().end(self.server, self.read, self.is_answered, Instant::now().into_std());
+        self.paging.lateness.lock().end(self.server, self.read, self.is_answered, Instant::now().into_std());
     }
 }
 
-pub async fn describe(claim: &Claim, position: Position) -> Result<Description, ComputeError> {
-    ask(claim, &Describe { database: claim.database(), history: claim.history, position })
-        .await
-        .map_err(refusal)
+pub async fn describe(
+    paging: &Arc<Paging>,
+    claim: &Claim,
+    position: Position,
+) -> Result<Description, ComputeError> {
+    ask(paging, claim, &Describe { database: claim.database(), history: claim.history, position }).await
 }
 
 pub fn refusal(error: PageError) -> ComputeError {

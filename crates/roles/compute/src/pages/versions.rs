@@ -358,7 +358,7 @@ mod tests {
     use rand::rngs::StdRng;
     use rand::{RngExt, SeedableRng};
 
-    use super::super::cache::Budget;
+    use super::super::budget::Budget;
     use super::*;
 
     const PAGES: u32 = 8;

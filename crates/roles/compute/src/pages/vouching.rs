@@ -13,7 +13,7 @@ impl Pages {
     pub async fn require_stored(&self) -> Result<(), ComputeError> {
         if !self.versions().clear_for_commit() {
             let request = Vouch(self.claim.database());
-            Box::pin(server::ask(&self.claim, &request)).await.map_err(server::refusal)?;
+            Box::pin(server::ask(&self.paging, &self.claim, &request)).await?;
             self.versions().hear(Doubt::None);
         }
         Ok(())

@@ -11,6 +11,7 @@ use tidewell_engine::{ChangedPage, Commit, Snapshot, WriteLock};
 use tidewell_hrana::Error;
 use tidewell_wire::compute::ComputeError;
 
+use super::requester::Requester;
 use super::{Effect, Turn};
 use crate::failure;
 
@@ -28,7 +29,7 @@ struct Encoded {
     images: Vec<(PageNo, Bytes)>,
 }
 
-impl WriteLock for Turn {
+impl<R: Requester> WriteLock for Turn<R> {
     fn is_awaited(&self) -> bool {
         self.primary.writer_waits()
     }
@@ -38,7 +39,7 @@ impl WriteLock for Turn {
     }
 }
 
-impl Turn {
+impl<R: Requester> Turn<R> {
     async fn publish(self, mut commit: Commit) -> Result<Arc<dyn Snapshot>, ComputeError> {
         let pages = &self.primary.pages;
         let base = pages.versions().tip();

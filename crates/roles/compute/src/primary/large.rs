@@ -23,11 +23,11 @@ use tidewell_wire::row::{Pin, PinPurpose};
 use tokio::time::timeout;
 
 use super::commit::off_thread;
-use super::{Effect, Turn};
+use super::requester::Requester;
+use super::{DURABLE_WAIT_MAX, Effect, Turn};
 use crate::claim::Claim;
 use crate::failure;
 use crate::pages::{Pages, Snapshot};
-use crate::requests::DURABLE_WAIT_MAX;
 
 /// A transaction's uploads are stuck if they don't move for this long, or longer if many bytes are under way.
 const STILL_TIME_MAX: Duration = Duration::from_secs(20);
@@ -35,7 +35,7 @@ const STILL_TIME_MAX: Duration = Duration::from_secs(20);
 const PIN_WAIT_MAX: Duration = Duration::from_secs(2);
 const BATCH_PAGES: usize = 512;
 
-impl Turn {
+impl<R: Requester> Turn<R> {
     pub(super) async fn publish_large(
         self,
         mut record: Record,
@@ -49,7 +49,7 @@ impl Turn {
         let _uploading = context.node.catalog.uploading(record.database);
         let writer = LargeWriter::new(&context.store, record.database, pin.id, pages.page_size);
         let prefix = upload_prefix(record.database, pin.id);
-        let mut changed = (bytes <= context.cache.budget().bytes_max() as u64 / 2).then(Vec::new);
+        let mut changed = (bytes <= pages.paging.cache.budget().bytes_max() as u64 / 2).then(Vec::new);
         let (manifest, commit) = tokio::select! {
             uploaded = upload(&context.store, &prefix, writer, commit, changed.as_mut()) => uploaded?,
             () = pages.claim.ended() => return Err(ComputeError::NotHere),

@@ -11,9 +11,11 @@ mod keys_off;
 mod large;
 mod line;
 mod quota;
+mod requester;
 mod restore;
 mod tally;
 
+use std::marker::PhantomData;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
@@ -32,10 +34,13 @@ use tokio::sync::{OwnedMutexGuard, OwnedSemaphorePermit};
 use tokio::time::timeout;
 
 use self::line::{Denial, Line};
+pub use self::requester::Requester;
 use self::tally::Tally;
-use crate::failure;
 use crate::pages::{Pages, Snapshot};
+use crate::{bulk, failure};
 
+/// How long an answer waits for the log before its request is refused, or its commit is called unknown.
+pub const DURABLE_WAIT_MAX: Duration = Duration::from_secs(25);
 /// How long a write waits for room on the log nodes. Less than a writer behind it waits for the lock.
 const ADMISSION_WAIT_MAX: Duration = Duration::from_secs(10);
 /// Page images can far outweigh their records, so the log's allowance alone wouldn't bound them.
@@ -89,8 +94,8 @@ impl Primary {
         })
     }
 
-    pub fn storage(self: &Arc<Self>) -> Arc<dyn Storage> {
-        Arc::new(PrimaryStorage(self.clone()))
+    pub fn storage<R: Requester>(self: &Arc<Self>) -> Arc<dyn Storage> {
+        Arc::new(PrimaryStorage::<R>(self.clone(), PhantomData))
     }
 
     pub fn writer_waits(&self) -> bool {
@@ -156,7 +161,7 @@ impl Primary {
         self.tail.lock().page_count
     }
 
-    async fn take_turn(self: &Arc<Self>) -> Result<Turn, ComputeError> {
+    async fn take_turn<R>(self: &Arc<Self>) -> Result<Turn<R>, ComputeError> {
         let _waiter = self.line.is_held().then(|| self.pages.note_waiter());
         let reach_front = self.pages.outages.join_line();
         let permit = self.line.lock().await.map_err(|denial| match denial {
@@ -167,7 +172,7 @@ impl Primary {
             Denial::Closed => ComputeError::NotHere,
         })?;
         reach_front();
-        Ok(Turn { primary: self.clone(), resizing: OnceLock::new(), _permit: permit })
+        Ok(Turn { primary: self.clone(), resizing: OnceLock::new(), _permit: permit, requester: PhantomData })
     }
 
     fn lock_timed_out(&self) -> ComputeError {
@@ -180,14 +185,15 @@ impl Primary {
 }
 
 /// The write lock. While it is held, the tip stays where it is.
-struct Turn {
+struct Turn<R> {
     primary: Arc<Primary>,
     /// Set once its commit sets out to change the page count.
     resizing: OnceLock<OwnedMutexGuard<()>>,
     _permit: OwnedSemaphorePermit,
+    requester: PhantomData<R>,
 }
 
-impl Turn {
+impl<R: Requester> Turn<R> {
     /// The next record, with no changes yet. It gets its time when it is queued.
     fn blank_record(&self, page_count: u32) -> Record {
         let primary = &self.primary;
@@ -207,7 +213,7 @@ impl Turn {
     async fn admit(&self, record_bytes: usize) -> Result<(), ComputeError> {
         self.primary.pages.claim.context.node.until_clock_is_set().await;
         self.room_for(record_bytes).await?;
-        crate::permit::allow_commit().await
+        R::allow_commit().await
     }
 
     /// Waits for room on the log nodes, and in memory.
@@ -263,9 +269,9 @@ impl Turn {
     }
 }
 
-struct PrimaryStorage(Arc<Primary>);
+struct PrimaryStorage<R>(Arc<Primary>, PhantomData<R>);
 
-impl Storage for PrimaryStorage {
+impl<R: Requester> Storage for PrimaryStorage<R> {
     fn page_size(&self) -> PageSize {
         self.0.pages.page_size
     }
@@ -283,21 +289,21 @@ impl Storage for PrimaryStorage {
         Box::pin(async {
             let turn = tokio::select! {
                 biased;
-                turn = self.0.take_turn() => turn,
-                Err(refusal) = crate::requests::step_aside(&self.0.pages.claim.context) => Err(refusal),
+                turn = self.0.take_turn::<R>() => turn,
+                Err(refusal) = bulk::step_aside(&self.0.pages.claim.context.bulk) => Err(refusal),
             };
             Ok(Box::new(turn.map_err(failure::for_statement)?) as _)
         })
     }
 
     fn client_has_keys_off(&self) -> bool {
-        keys_off::is_noted(&self.0.pages.claim)
+        keys_off::is_noted::<R>(&self.0.pages.claim)
     }
 
     fn note_keys_off(&self, is_off: bool) -> BoxFuture<'_, Result<(), Error>> {
-        Box::pin(
-            async move { keys_off::note(&self.0.pages.claim, is_off).await.map_err(failure::for_statement) },
-        )
+        Box::pin(async move {
+            keys_off::note::<R>(&self.0.pages.claim, is_off).await.map_err(failure::for_statement)
+        })
     }
 
     fn has_concurrent_transactions(&self) -> bool {

@@ -16,6 +16,7 @@ use tidewell_wire::team::ReadTeam;
 use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 
+use super::requester::Requester;
 use super::{Primary, Turn};
 use crate::failure;
 
@@ -44,7 +45,7 @@ pub(super) struct Quota {
     giving_back: Mutex<()>,
 }
 
-impl Turn {
+impl<R: Requester> Turn<R> {
     /// Sees to the quota for a commit that will leave the database with `page_count` pages.
     pub(super) async fn resize(&self, from: u32, page_count: u32) -> Result<(), ComputeError> {
         let primary = &self.primary;

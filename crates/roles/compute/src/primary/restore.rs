@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep};
 
 use super::Primary;
 use super::large::Pinned;
+use super::requester::Requester;
 use crate::pages::server;
 
 /// A rehearsal is stuck if it gets no further for this long.
@@ -22,7 +23,7 @@ impl Primary {
     ///
     /// A caller that has gone may write on, and the restore mustn't undo that. So it is given up then, and
     /// `is_abandoned` is asked for the last time with the write lock held.
-    pub async fn restore(
+    pub async fn restore<R: Requester>(
         self: &Arc<Self>,
         target: Position,
         is_abandoned: impl Fn() -> bool,
@@ -31,7 +32,7 @@ impl Primary {
             let purpose = PinPurpose::Restore { position: target, term: self.term };
             let pin = Pinned::new(&self.pages.claim, purpose).await?;
             let Some(rehearsed) = self.rehearse(target, pin.id).await? else { return Ok(None) };
-            Ok::<_, ComputeError>(Some((pin, rehearsed.page_count, self.take_turn().await?)))
+            Ok::<_, ComputeError>(Some((pin, rehearsed.page_count, self.take_turn::<R>().await?)))
         };
         let abandoned = async {
             while !is_abandoned() {
@@ -62,7 +63,7 @@ impl Primary {
         };
         let (mut furthest, mut since) = (0, Instant::now());
         while since.elapsed() < STILL_TIME_MAX {
-            match server::ask(claim, &rehearsal).await.map_err(server::refusal)? {
+            match server::ask(&self.pages.paging, claim, &rehearsal).await? {
                 Rehearsed::Whole(description) => return Ok(Some(description)),
                 Rehearsed::SoFar { reads } if reads > furthest => (furthest, since) = (reads, Instant::now()),
                 Rehearsed::SoFar { .. } => {}

@@ -14,15 +14,19 @@ use tidewell_engine::{CursorChunk, Outcome, Session};
 use tidewell_executor::{enter_line, leave_line};
 use tidewell_hrana::{Batch, CursorEntry, CursorRequest, CursorResponse, Form, write_entry, write_json_line};
 use tidewell_net::Link;
+use tidewell_wire::baton::BatonKey;
 use tidewell_wire::compute::{ComputeError, Sql};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::body::parse;
+use super::desk::Desk;
 use super::exchange::{Cut, Exchange};
+use super::guess::{self, leave_line_unless};
 use super::parts::{Outlet, PART_BYTES, Reply};
-use super::{guess, leave_line_unless, parse};
+use crate::bulk::Paid;
 use crate::failure;
-use crate::host::Host;
+use crate::host::send_clues;
 use crate::streams::{BLOCKING_IDLE_MAX, TRANSACTION_IDLE_MAX};
 
 /// What may gather unread for the sake of a request that waits its turn. A pipeline's answer may be as large.
@@ -31,20 +35,21 @@ const GATHERED_BYTES_MAX: usize = 160 << 20;
 const STANDOFF_TIME_MAX: Duration = Duration::from_secs(2);
 const UNREAD: &str = "its cursor was not read to the end";
 
-pub async fn answer(host: &Arc<Host>, sql: Sql, gateway: Link, paid: super::bulk::Paid) -> Reply {
-    let CursorRequest { baton, batch } = parse(sql.body.clone()).await?;
+pub async fn answer(desk: &Arc<Desk>, sql: Sql, gateway: Link, paid: Paid) -> Reply {
+    let CursorRequest { baton, batch } = parse(&sql.body).await?;
     batch.validate().map_err(failure::for_request)?;
-    crate::wake::send_clues(&host.context, &sql.target, batch.steps.iter().map(|step| &step.stmt));
+    send_clues(&desk.host.context, &sql.target, batch.steps.iter().map(|step| &step.stmt));
     leave_line_unless(guess::likely_to_write(batch.steps.iter().map(|step| &step.stmt))).await;
     let likely_to_commit = |open| guess::likely_to_commit(open, batch.steps.iter().map(|step| &step.stmt));
     let (exchange, session) =
-        Exchange::begin(host, &sql, gateway, (baton.as_deref(), Form::Cursor(&batch)), likely_to_commit)
+        Exchange::begin(desk, &sql, gateway, (baton.as_deref(), Form::Cursor(&batch)), likely_to_commit)
             .await?;
-    let (context, (first, reply)) = (host.context.clone(), oneshot::channel());
+    let (kept, (first, reply)) = (desk.clone(), oneshot::channel());
     let responding = Box::pin(async move {
         let response = Response {
             exchange,
-            outlet: context.parts.outlet(first),
+            batons: &kept.batons,
+            outlet: kept.parts.outlet(first),
             outcome: None,
             unsent: Vec::new(),
             counted: None,
@@ -58,7 +63,7 @@ pub async fn answer(host: &Arc<Host>, sql: Sql, gateway: Link, paid: super::bulk
     let reply = match select(responding, reply).await {
         Either::Left(((), reply)) => reply.await,
         Either::Right((reply, rest)) => {
-            host.context.spawn(rest);
+            desk.host.context.spawn(rest);
             reply
         }
     };
@@ -67,6 +72,7 @@ pub async fn answer(host: &Arc<Host>, sql: Sql, gateway: Link, paid: super::bulk
 
 struct Response<'a> {
     exchange: Exchange,
+    batons: &'a BatonKey,
     outlet: Outlet<'a>,
     outcome: Option<Box<Outcome>>,
     unsent: Vec<u8>,
@@ -132,7 +138,7 @@ impl Response<'_> {
             }
         } else {
             concluded.or_else(|cut| self.cut(cut, &batch)).and_then(|position| {
-                let baton = self.exchange.hand_on(session, position)?;
+                let baton = self.exchange.hand_on(self.batons, session, position)?;
                 Ok((position, self.take(baton)))
             })
         };
@@ -213,7 +219,13 @@ impl Response<'_> {
         } else {
             self.exchange.unlist();
         }
-        Ok(self.exchange.baton(&outcome.state, outcome.needs_connection, outcome.stream_state, position))
+        Ok(self.exchange.baton(
+            self.batons,
+            &outcome.state,
+            outcome.needs_connection,
+            outcome.stream_state,
+            position,
+        ))
     }
 
     fn gather(&mut self, entries: &[CursorEntry]) {

@@ -9,16 +9,16 @@ use tidewell_engine::{Access, CommitMark, Session, SessionState};
 use tidewell_hrana::{Dialect, Error, Form, Manner, Standing, StreamState, code};
 use tidewell_log_client::End;
 use tidewell_net::Link;
-use tidewell_wire::baton::Baton;
+use tidewell_wire::baton::{Baton, BatonKey};
 use tidewell_wire::compute::{ComputeError, Sql};
 use tokio::time::timeout;
 
-use super::DURABLE_WAIT_MAX;
+use super::desk::Desk;
 use super::resume::{Resumed, resume};
 use crate::database::{Side, Visit};
 use crate::failure;
-use crate::host::Host;
 use crate::permit::{self, Permit};
+use crate::primary::DURABLE_WAIT_MAX;
 use crate::streams::{GATEWAY_LOST, Lineage, Ticket};
 
 enum Confirmation {
@@ -56,14 +56,14 @@ pub struct Cut {
 impl Exchange {
     /// `likely_to_commit` is told whether a transaction is open.
     pub async fn begin(
-        host: &Arc<Host>,
+        Desk { host, batons, .. }: &Desk,
         sql: &Sql,
         gateway: Link,
         (baton, form): (Option<&str>, Form<'_>),
         likely_to_commit: impl FnOnce(bool) -> bool,
     ) -> Result<(Self, Session), ComputeError> {
         let context = &host.context;
-        let baton = baton.map(|text| context.batons.open(text, sql.target.database)).transpose();
+        let baton = baton.map(|text| batons.open(text, sql.target.database)).transpose();
         let baton = baton.map_err(|error| failure::invalid(400, code::STREAM_EXPIRED, error))?;
         // Even `COMMIT`, `ROLLBACK` or a PRAGMA would decide what becomes of a writer's transaction.
         let outranked = baton.as_ref().filter(|baton| baton.writable && sql.read_only);
@@ -252,6 +252,7 @@ impl Exchange {
     /// Keeps what the stream needs until its next request, and gives that request's baton.
     pub fn hand_on(
         &mut self,
+        batons: &BatonKey,
         mut session: Session,
         position: Position,
     ) -> Result<Option<String>, ComputeError> {
@@ -270,7 +271,7 @@ impl Exchange {
         }
         let held = self.listed && session.holds_connection() && !session.is_closed();
         let baton = (!session.is_closed())
-            .then(|| self.baton(session.state(), held, session.stream_state(), position));
+            .then(|| self.baton(batons, session.state(), held, session.stream_state(), position));
         if held {
             self.park(session);
         } else {
@@ -281,13 +282,14 @@ impl Exchange {
 
     pub fn baton(
         &self,
+        batons: &BatonKey,
         session: &SessionState,
         held: bool,
         state: StreamState,
         position: Position,
     ) -> String {
         let context = self.visit.context();
-        context.batons.seal(&Baton {
+        batons.seal(&Baton {
             database: self.visit.claim().database(),
             stream: self.ticket.stream,
             sequence: self.ticket.sequence,

@@ -34,6 +34,13 @@ pub fn likely_to_write<'a>(stmts: impl IntoIterator<Item = &'a Stmt>) -> bool {
     })
 }
 
+/// So that one database's readers can use many threads.
+pub async fn leave_line_unless(is_writing: bool) {
+    if !is_writing {
+        tokio::task::yield_now().await;
+    }
+}
+
 pub fn statements(requests: &[StreamRequest]) -> impl Iterator<Item = &Stmt> {
     requests.iter().flat_map(|request| {
         let (one, steps) = match request {

@@ -12,11 +12,13 @@ use tidewell_net::Link;
 use tidewell_wire::compute::{ComputeError, Sql, SqlAnswer};
 use tokio::sync::oneshot;
 
+use super::body::parse;
+use super::desk::Desk;
 use super::exchange::{Cut, Exchange};
+use super::guess::{self, leave_line_unless};
 use super::parts::{PART_BYTES, Reply};
-use super::{guess, leave_line_unless, parse};
 use crate::failure;
-use crate::host::Host;
+use crate::host::send_clues;
 
 const SMALL_ANSWER_BYTES: usize = 512;
 
@@ -33,17 +35,17 @@ struct Ran {
     is_script: bool,
 }
 
-async fn run(host: &Arc<Host>, sql: Sql, gateway: Link) -> Result<Box<Ran>, ComputeError> {
-    let request: PipelineRequest = parse(sql.body.clone()).await?;
+async fn run(desk: &Desk, sql: Sql, gateway: Link) -> Result<Box<Ran>, ComputeError> {
+    let request: PipelineRequest = parse(&sql.body).await?;
     request.validate().map_err(failure::for_request)?;
-    crate::wake::send_clues(&host.context, &sql.target, guess::statements(&request.requests));
+    send_clues(&desk.host.context, &sql.target, guess::statements(&request.requests));
     leave_line_unless(guess::likely_to_write(guess::statements(&request.requests))).await;
     let form = Form::Pipeline(&request.requests);
     let likely_to_commit = |open| guess::likely_to_commit(open, guess::statements(&request.requests));
     let (exchange, mut session) =
-        Exchange::begin(host, &sql, gateway, (request.baton.as_deref(), form), likely_to_commit).await?;
+        Exchange::begin(desk, &sql, gateway, (request.baton.as_deref(), form), likely_to_commit).await?;
     let is_futile = async {
-        host.abandoned.wait(sql.id).await;
+        desk.abandoned.wait(sql.id).await;
         guess::leaves_nothing(&request.requests)
     };
     enter_line().await;
@@ -72,8 +74,8 @@ async fn run(host: &Arc<Host>, sql: Sql, gateway: Link) -> Result<Box<Ran>, Comp
     }))
 }
 
-pub async fn answer(host: &Arc<Host>, sql: Sql, gateway: Link) -> Reply {
-    let mut ran = Box::pin(run(host, sql, gateway)).await?;
+pub async fn answer(desk: &Arc<Desk>, sql: Sql, gateway: Link) -> Reply {
+    let mut ran = Box::pin(run(desk, sql, gateway)).await?;
     let position = match ran.exchange.conclude(&mut ran.session).await {
         Ok(position) => position,
         Err(Cut { kept: None, failure }) => return Err(failure),
@@ -92,15 +94,15 @@ pub async fn answer(host: &Arc<Host>, sql: Sql, gateway: Link) -> Reply {
     };
     let Ran { mut exchange, session, encoded, counted, .. } = *ran;
     let spent = session.spent();
-    let body = response(exchange.hand_on(session, position)?, &encoded);
+    let body = response(exchange.hand_on(&desk.batons, session, position)?, &encoded);
     if body.len() <= PART_BYTES {
         return Ok(SqlAnswer { position, body, more: None, spent });
     }
     drop(encoded);
-    let (first, reply) = oneshot::channel();
-    host.context.spawn(async move {
+    let (kept, (first, reply)) = (desk.clone(), oneshot::channel());
+    desk.host.context.spawn(async move {
         exchange.visit.buffer(body.len());
-        let mut outlet = exchange.visit.context().parts.outlet(first);
+        let mut outlet = kept.parts.outlet(first);
         outlet.spent = spent;
         if !outlet.finish(position, body).await {
             exchange

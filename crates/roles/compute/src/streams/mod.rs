@@ -12,17 +12,19 @@ use tidewell_core::Position;
 use tidewell_engine::Session;
 use tidewell_hrana::Standing;
 use tidewell_net::Link;
+use tidewell_node::metrics::{Counter, Gauge};
+use tidewell_shares::Shares;
 use tidewell_wire::compute::{ComputeError, Sql, Token};
+use tidewell_wire::names::READ_LEASE;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use self::carriers::Carriers;
-pub use self::carriers::Gateways;
+use self::carriers::{Carriers, Gateways};
 use self::endings::Endings;
 pub use self::endings::Fate;
-use crate::context::Context;
+use crate::bulk::Holding;
 use crate::failure;
-use crate::lease::LEASE;
+use crate::metrics::Metrics;
 
 pub const TRANSACTION_IDLE_MAX: Duration = Duration::from_secs(60);
 /// For one that holds the write lock while another writer waits.
@@ -80,13 +82,6 @@ struct Held {
     _counted: Option<tidewell_shares::Permit>,
 }
 
-/// The most that a held stream keeps between its requests.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub enum Holding {
-    Connection,
-    WriteLock,
-}
-
 /// The baton has been used before.
 pub struct Replayed;
 
@@ -97,8 +92,28 @@ struct Table {
     watched: bool,
 }
 
+/// What the streams of all databases share.
+pub struct AllStreams {
+    gateways: Gateways,
+    /// Each team's streams that are held.
+    shares: Shares,
+    held_streams: Gauge,
+    aborted_transactions: Counter,
+}
+
+impl AllStreams {
+    pub fn new(metrics: &Metrics) -> Arc<Self> {
+        Arc::new(Self {
+            gateways: Gateways::default(),
+            shares: Shares::default(),
+            held_streams: metrics.held_streams.clone(),
+            aborted_transactions: metrics.aborted_transactions.clone(),
+        })
+    }
+}
+
 pub struct Streams {
-    context: Arc<Context>,
+    all: Arc<AllStreams>,
     /// Its team's.
     share: Option<tidewell_shares::Share>,
     table: Mutex<Table>,
@@ -114,11 +129,11 @@ pub struct Census {
 
 impl Streams {
     /// For a database that woke at `position`.
-    pub fn new(context: Arc<Context>, group: Option<tidewell_core::TeamId>, position: Position) -> Self {
+    pub fn new(all: Arc<AllStreams>, group: Option<tidewell_core::TeamId>, position: Position) -> Self {
         let table = Table { held: FxHashMap::default(), endings: Endings::new(position), watched: false };
         Self {
-            share: group.map(|team| context.streams.of(team)),
-            context,
+            share: group.map(|team| all.shares.of(team)),
+            all,
             table: Mutex::new(table),
             changed: Notify::new(),
             needs_watching: Notify::new(),
@@ -177,10 +192,10 @@ impl Streams {
         };
         if let Some(carriers) = suspects
             && (carriers.any_has_ended()
-                || !Box::pin(carriers.others_answer(gateway, &self.context.gateways)).await)
+                || !Box::pin(carriers.others_answer(gateway, &self.all.gateways)).await)
         {
             session.abort(GATEWAY_LOST);
-            self.context.metrics.aborted_transactions.inc();
+            self.all.aborted_transactions.inc();
         }
         Ok(Some((session, token)))
     }
@@ -192,7 +207,7 @@ impl Streams {
         let Some(held) = table.held.get_mut(&stream) else { return false };
         let may = now < held.inherit_until;
         if !may {
-            held.inherit_until = now + LEASE;
+            held.inherit_until = now + READ_LEASE;
         }
         may
     }
@@ -218,7 +233,7 @@ impl Streams {
     ) -> Result<(), ComputeError> {
         let mut table = self.table.lock();
         let teams = self.share.as_ref().map(|share| share.held());
-        let max = streams_max(teams, self.context.metrics.held_streams.get() as usize);
+        let max = streams_max(teams, self.all.held_streams.get() as usize);
         if table.held.len() >= max {
             let why =
                 if max == STREAMS_MAX { "" } else { ", and its team has no room for more on its compute" };
@@ -238,11 +253,11 @@ impl Streams {
                 token: token.clone(),
                 writable,
                 carriers: Carriers::new(gateway),
-                inherit_until: Instant::now() + LEASE,
+                inherit_until: Instant::now() + READ_LEASE,
                 _counted: self.share.as_ref().map(|share| share.count(1)),
             },
         );
-        self.context.metrics.held_streams.inc();
+        self.all.held_streams.inc();
         if !std::mem::replace(&mut table.watched, true) {
             self.needs_watching.notify_one();
         }
@@ -303,7 +318,7 @@ impl Streams {
             session.abort(reason);
             held.aborted = true;
             endings.note_rollback(Ticket { stream, sequence: held.sequence });
-            self.context.metrics.aborted_transactions.inc();
+            self.all.aborted_transactions.inc();
         }
     }
 
@@ -336,7 +351,7 @@ impl Streams {
     /// The caller drops the stream, once it has let go of the table.
     fn remove(&self, table: &mut Table, stream: u64) -> Option<Held> {
         let held = table.held.remove(&stream)?;
-        self.context.metrics.held_streams.dec();
+        self.all.held_streams.dec();
         if held.awaited {
             self.changed.notify_waiters();
         }
@@ -349,7 +364,7 @@ impl Streams {
         let parked: Vec<_> = table.held.extract_if(|_, held| held.parked.is_some()).collect();
         table.held.values_mut().for_each(|running| running.given_up = true);
         drop(table);
-        self.context.metrics.held_streams.dec_by(parked.len() as i64);
+        self.all.held_streams.dec_by(parked.len() as i64);
         self.changed.notify_waiters();
     }
 
@@ -382,7 +397,7 @@ impl Streams {
             // The baton is enough to keep it failed. While there is room, it stays to tell the reason.
             !held.aborted || has_connection || before <= STREAMS_FEW
         });
-        self.context.metrics.held_streams.dec_by((before - table.held.len()) as i64);
+        self.all.held_streams.dec_by((before - table.held.len()) as i64);
         table.watched = !table.held.is_empty();
         Census { taken_at: Instant::now(), streams: table.held.len(), transactions }
     }
@@ -394,7 +409,7 @@ impl Streams {
 
 impl Drop for Streams {
     fn drop(&mut self) {
-        self.context.metrics.held_streams.dec_by(self.table.get_mut().held.len() as i64);
+        self.all.held_streams.dec_by(self.table.get_mut().held.len() as i64);
     }
 }
 

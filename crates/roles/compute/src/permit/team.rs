@@ -7,12 +7,10 @@
 
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use tidewell_node::TeamReading;
 use tidewell_wire::compute::ComputeError;
 use tidewell_wire::keyring::{ReadRevocations, Revocations};
 use tidewell_wire::team::VouchForTeam;
-use tokio::sync::SetOnce;
 use tokio::time::{sleep, timeout};
 
 use crate::database::Database;
@@ -23,25 +21,6 @@ const RETRY_PAUSE: Duration = Duration::from_millis(250);
 const READ_AGAIN_EVERY: Duration = Duration::from_secs(60);
 const FIRST_READ_WAIT_MAX: Duration = Duration::from_secs(1);
 const VOUCH_TIME_MAX: Duration = Duration::from_secs(5);
-
-/// What a primary knows of its team.
-#[derive(Default)]
-pub struct KnownTeam {
-    /// Set by the first read. Until then `revoked` may lack a revocation from before the wake.
-    id: SetOnce<u64>,
-    revoked: Mutex<Revocations>,
-}
-
-impl KnownTeam {
-    pub fn note(&self, news: &Revocations) {
-        self.revoked.lock().merge(news);
-    }
-
-    /// Whether such a token is revoked, if this is a primary that has read its team.
-    pub fn has_revoked(&self, team: u64, epoch: u32, serial: u64) -> Option<bool> {
-        (self.id.get() == Some(&team)).then(|| self.revoked.lock().cover(epoch, Some(serial)))
-    }
-}
 
 /// Keeps a primary's knowledge up, from when it is listed as awake.
 pub async fn follow(database: &Database) -> ! {
@@ -60,7 +39,7 @@ pub async fn follow(database: &Database) -> ! {
     known.id.set(id).expect("only this sets it");
     loop {
         sleep(READ_AGAIN_EVERY).await;
-        if let Ok(revoked) = Box::pin(context.teams.leased(&name, id)).await {
+        if let Ok(revoked) = Box::pin(database.commons.teams.leased(&name, id)).await {
             known.note(&revoked);
         }
     }
@@ -81,7 +60,7 @@ pub async fn has_revoked(
     epoch: u32,
     serial: Option<u64>,
 ) -> Result<bool, ComputeError> {
-    let teams = &database.context().teams;
+    let teams = &database.commons.teams;
     let TeamReading { revoked: last, is_leased } = teams.unless_silent(name, id).await;
     if is_leased {
         database.team.note(&last);
@@ -110,5 +89,5 @@ async fn ask_primary(database: &Database, team: u64) -> Option<Revocations> {
 pub async fn vouch(database: &Database, team: u64) -> Option<Revocations> {
     let primary = database.primary().filter(|_| database.team.id.get() == Some(&team))?;
     primary.writer.confirm().await.ok()?;
-    Some(database.team.revoked.lock().clone())
+    Some(database.team.revocations())
 }

@@ -3,18 +3,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use tidewell_net::Link;
 use tidewell_wire::balance::MoveLog;
 use tidewell_wire::catalog::Command;
 use tidewell_wire::compute::{ComputeError, Target};
-use tidewell_wire::fleet::{Fleet, NodeState, Role, UNSETTLED_ROUTE_LASTS};
+use tidewell_wire::fleet::{NodeState, Role, UNSETTLED_ROUTE_LASTS};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::database::Database;
 use crate::failure;
 use crate::host::Host;
 use crate::ownership::Event;
+use crate::requests::Desk;
 use crate::supervisor::TRANSACTION_GRACE;
 
 const POLL_EVERY: Duration = Duration::from_millis(10);
@@ -22,24 +21,6 @@ const STEP: Duration = Duration::from_millis(250);
 const ELECTION_TIME_MAX: Duration = Duration::from_secs(3);
 /// More than a suspend gives the requests in progress.
 const REQUESTS_TIME_MAX: Duration = Duration::from_secs(7);
-const CUT_GATEWAY_COUNTS_FOR: Duration = Duration::from_secs(10);
-
-/// When a request last came from a gateway that the catalog takes for dead. Such a gateway can wake nothing, so it reaches
-/// a database only where that is now.
-#[derive(Default)]
-pub struct CutGateways(Mutex<Option<Instant>>);
-
-impl CutGateways {
-    pub fn note_request(&self, fleet: &Fleet, gateway: &Link) {
-        if gateway.peer().is_some_and(|peer| !fleet.nodes.get(&peer.node).is_some_and(|it| it.alive)) {
-            *self.0.lock() = Some(Instant::now());
-        }
-    }
-
-    fn are_in_use(&self) -> bool {
-        self.0.lock().is_some_and(|last| last.elapsed() < CUT_GATEWAY_COUNTS_FOR)
-    }
-}
 
 async fn until(mut is_so: impl FnMut() -> bool) {
     while !is_so() {
@@ -72,9 +53,10 @@ impl Cause {
 
 /// Suspends a database at a moment when it has no request in progress. It fails, and leaves the database serving,
 /// if there is no such moment soon.
-pub async fn hand_on(host: Arc<Host>, target: Target, cause: Cause) -> Result<(), ComputeError> {
+pub async fn hand_on(desk: Arc<Desk>, target: Target, cause: Cause) -> Result<(), ComputeError> {
+    let Desk { host, cut_gateways, .. } = &*desk;
     let (database, [wait_max, pause_max]) = (host.find(&target).await?, cause.patience());
-    if cause == Cause::Balance && host.cut_gateways.are_in_use() {
+    if cause == Cause::Balance && cut_gateways.are_in_use() {
         return Err(failure::unavailable("a gateway that is cut from the catalog couldn't follow it"));
     }
     let busy = |_| failure::unavailable("the database has a long request or a kept stream");

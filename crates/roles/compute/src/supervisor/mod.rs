@@ -2,6 +2,8 @@
 //!
 //! Requests don't signal it. It sleeps until the earliest moment at which anything could be due, and looks.
 
+mod playbook;
+
 use std::sync::LazyLock;
 use std::time::Duration;
 
@@ -10,8 +12,10 @@ use tidewell_wire::catalog::Command;
 use tidewell_wire::row::{Row, Usage};
 use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::batches::Batches;
 use crate::database::{Database, Side};
 use crate::ownership::{Event, Phase};
+use crate::permit::team;
 use crate::replica::Replica;
 
 /// The most usage that a crash can leave uncounted.
@@ -28,10 +32,10 @@ const STOP_GRACE: Duration = Duration::from_millis(500);
 const POLL_EVERY: Duration = Duration::from_millis(5);
 
 /// Serves until the database is suspended, which gives true, or taken away.
-pub async fn supervise(database: &Database) -> bool {
+pub async fn supervise(database: &Database, batches: &Batches) -> bool {
     let life = async {
         tokio::select! {
-            () = until_idle(database) => {}
+            () = until_idle(database, batches) => {}
             () = database.ownership().closing() => Box::pin(wind_down(database)).await,
         }
     };
@@ -40,8 +44,8 @@ pub async fn supervise(database: &Database) -> bool {
         () = database.claim().ended() => Event::Superseded,
         () = follow_log(database) => Event::Superseded,
         () = meter(database) => Event::Superseded,
-        never = crate::playbook::follow(database) => match never {},
-        never = crate::team::follow(database) => never,
+        never = playbook::follow(database) => match never {},
+        never = team::follow(database) => never,
     };
     database.ownership().note(end);
     database.engine.stop();
@@ -52,7 +56,7 @@ pub async fn supervise(database: &Database) -> bool {
 }
 
 /// Returns once the database is leaving, with no request in progress and no transaction open.
-async fn until_idle(database: &Database) {
+async fn until_idle(database: &Database, batches: &Batches) {
     let (mut rows, mut has_turn) = (database.claim().watch_row(), false);
     loop {
         let census = database.streams.expire(database.writer_waits());
@@ -75,7 +79,7 @@ async fn until_idle(database: &Database) {
         };
         has_turn = left.is_zero();
         if has_turn {
-            database.context().batches.turn_to_suspend(timeout).await;
+            batches.turn_to_suspend(timeout).await;
             continue;
         }
         let left = if census.streams > 0 { left.min(STREAM_CHECK_EVERY) } else { left };

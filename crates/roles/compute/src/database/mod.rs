@@ -1,5 +1,10 @@
 //! One database while it is awake on this compute.
 
+mod activity;
+mod commons;
+mod known_team;
+mod scales;
+
 use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Instant;
@@ -12,17 +17,21 @@ use tidewell_wire::catalog::Placement;
 use tidewell_wire::compute::{ComputeError, Target};
 use tidewell_wire::names::Naming;
 use tidewell_wire::row::{Row, Usage};
+use tokio::time::timeout;
 
-use crate::activity::Activity;
+use self::activity::Activity;
+pub use self::commons::Commons;
+use self::known_team::KnownTeam;
+pub use self::scales::Counts;
+use self::scales::Scales;
 use crate::claim::Claim;
 use crate::context::Context;
+use crate::failure;
 use crate::ownership::Ownership;
-use crate::pages::Pages;
-use crate::primary::Primary;
+use crate::pages::{Pages, Snapshot};
+use crate::primary::{DURABLE_WAIT_MAX, Primary, Requester};
 use crate::replica::Replica;
 use crate::streams::Streams;
-use crate::team::KnownTeam;
-use crate::weighing::Scales;
 
 pub enum Side {
     Primary(Arc<Primary>),
@@ -30,6 +39,7 @@ pub enum Side {
 }
 
 pub struct Database {
+    pub commons: Arc<Commons>,
     pub side: Side,
     pub pages: Arc<Pages>,
     pub engine: tidewell_engine::Database,
@@ -51,21 +61,22 @@ struct Named {
 }
 
 impl Database {
-    pub fn new(side: Side) -> Arc<Self> {
+    pub fn new<R: Requester>(commons: &Arc<Commons>, side: Side) -> Arc<Self> {
         let (pages, storage) = match &side {
-            Side::Primary(primary) => (primary.pages.clone(), primary.storage()),
+            Side::Primary(primary) => (primary.pages.clone(), primary.storage::<R>()),
             Side::Replica(replica) => (replica.pages.clone(), replica.storage()),
         };
-        let context = pages.claim.context.clone();
         let position = pages.versions().tip().position;
-        let team = pages.claim.row().team.clone();
-        let group = team.is_some().then(|| TeamId::of(team.as_deref()));
+        let row = pages.claim.row();
+        let team = row.team.as_deref();
+        let group = team.is_some().then(|| TeamId::of(team));
         Arc::new(Self {
+            commons: commons.clone(),
             side,
             pages,
             group,
-            engine: tidewell_engine::Database::sharing(context.spares.clone(), team.as_deref(), storage),
-            streams: Streams::new(context, group, position),
+            engine: tidewell_engine::Database::sharing(commons.spares.clone(), team, storage),
+            streams: Streams::new(commons.streams.clone(), group, position),
             team: KnownTeam::default(),
             activity: Mutex::new(Activity::new()),
             scales: Mutex::new(Scales::new(tokio::time::Instant::now())),
@@ -104,6 +115,20 @@ impl Database {
 
     pub fn writer_waits(&self) -> bool {
         self.primary().is_some_and(|primary| primary.writer_waits())
+    }
+
+    /// A primary gives its tip once that has committed, and its log nodes have confirmed that it hasn't been replaced.
+    pub async fn confirmed_tip(&self) -> Result<Snapshot, ComputeError> {
+        let Some(primary) = self.primary() else { return Ok(self.pages.versions().tip()) };
+        let (tip, confirmed) = (primary.dated_tip(), primary.writer.confirm());
+        let released = async {
+            primary.durable(tip.position).await?;
+            confirmed.await.map_err(|_| ComputeError::NotHere)
+        };
+        timeout(DURABLE_WAIT_MAX, released)
+            .await
+            .map_err(|_| failure::unavailable(primary.writer.waiting_for()))??;
+        Ok(tip)
     }
 
     /// The claim's total so far.
@@ -146,7 +171,7 @@ impl Database {
     /// Admits a request, which keeps the database awake. `stream` is the held one that it continues, if any.
     pub fn enter(self: &Arc<Self>, stream: Option<u64>, is_confirmed: bool) -> Result<Visit, ComputeError> {
         let continues = stream.is_some_and(|stream| self.streams.holds(stream));
-        let _cohort = self.activity.lock().enter(self.claim(), continues)?;
+        let _cohort = self.activity.lock().enter(self.claim(), &self.commons, continues)?;
         Ok(Visit { database: self.clone(), _cohort, buffered_bytes: 0, is_confirmed })
     }
 }
@@ -166,7 +191,7 @@ impl Visit {
         let bytes = if bytes < 16 << 10 { 0 } else { bytes };
         if bytes != self.buffered_bytes {
             let before = std::mem::replace(&mut self.buffered_bytes, bytes);
-            self.activity.lock().buffer(self.context(), bytes, before);
+            self.activity.lock().buffer(&self.commons, bytes, before);
         }
     }
 }

@@ -2,11 +2,16 @@
 //!
 //! A database is absent, starting or awake. Whoever asks for one that is starting, or on its way out, waits.
 
+mod memory;
+mod pulse;
+mod slot;
+mod wake;
+
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
@@ -15,7 +20,7 @@ use tidewell_core::DatabaseId;
 use tidewell_core::TeamId;
 use tidewell_engine::crash::blamed;
 use tidewell_log_client::Writer;
-use tidewell_shares::{Permit, Share};
+use tidewell_shares::{Permit, Share, Shares};
 use tidewell_wire::catalog::Placement;
 use tidewell_wire::compute::{ComputeError, Target};
 use tidewell_wire::fleet::Vitals;
@@ -24,16 +29,20 @@ use tidewell_wire::row::{Row, Usage};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use self::memory::Memory;
+use self::pulse::Pulse;
+use self::slot::{Slot, Start};
+pub use self::wake::send_clues;
+use crate::batches::Batches;
+use crate::claim::Key;
 use crate::context::Context;
-use crate::database::{Database, Visit};
-use crate::departure::CutGateways;
-use crate::insight::Memory;
+use crate::database::{Commons, Database, Visit};
+use crate::failure;
 use crate::ownership::{Event, Ownership};
+use crate::pages::Paging;
+use crate::permit::Running;
 use crate::replica::Replica;
-use crate::requests::Abandoned;
-use crate::slow::SlowRequests;
 use crate::supervisor::supervise;
-use crate::{Key, failure, wake};
 
 /// How long a request waits for a wake, a take-over or a suspend. They go on without it.
 const WAIT_MAX: Duration = Duration::from_secs(20);
@@ -44,57 +53,37 @@ const SLOW_START: Duration = Duration::from_secs(5);
 const KEPT_PLACES_ONE_IN: usize = 16;
 const TIDY_AFTER: Duration = Duration::from_millis(500);
 
-#[derive(Clone)]
-enum Slot {
-    Starting(Arc<Start>),
-    Awake(Arc<Database>),
-}
-
-struct Start {
-    /// Absent for a replica.
-    writer: Option<Writer>,
-    /// The newest row that has arrived meanwhile.
-    news: Mutex<Option<Row>>,
-    ownership: Arc<Ownership>,
-    began: tokio::time::Instant,
-}
-
 pub struct Host {
     pub context: Arc<Context>,
-    pub abandoned: Abandoned,
+    pub paging: Arc<Paging>,
     pub memory: Memory,
-    pub slow: SlowRequests,
-    pub cut_gateways: CutGateways,
+    commons: Arc<Commons>,
+    batches: Arc<Batches>,
+    /// Each team's databases that are listed.
+    places: Shares,
     slots: RwLock<FxHashMap<Key, Slot>>,
     /// Those that are awake, for gateways that can't ask the catalog.
     names: Mutex<HashMap<FindAwake, DatabaseId>>,
-    /// Counted apart from `slots`, for the heartbeat, which must not wait for its lock.
-    listed: AtomicUsize,
-    waking: AtomicUsize,
-    /// A running estimate of the p99 of wakes.
-    slow_wake_us: AtomicUsize,
+    pulse: Pulse,
     is_leaving: AtomicBool,
     ending: CancellationToken,
 }
 
 impl Host {
-    pub fn new(context: Arc<Context>) -> Arc<Self> {
-        let (abandoned, memory, slow, slots, names, listed, waking, slow_wake_us, is_leaving, ending) =
-            Default::default();
-        Arc::new(Self {
+    pub fn new(context: Arc<Context>) -> anyhow::Result<Arc<Self>> {
+        Ok(Arc::new(Self {
+            batches: Batches::start(&context.node),
+            paging: Paging::new(context.options.cache_mb << 20),
+            commons: Commons::new(&context)?,
             context,
-            abandoned,
-            memory,
-            slow,
-            cut_gateways: CutGateways::default(),
-            slots,
-            names,
-            listed,
-            waking,
-            slow_wake_us,
-            is_leaving,
-            ending,
-        })
+            memory: Memory::default(),
+            places: Shares::default(),
+            slots: RwLock::default(),
+            names: Mutex::default(),
+            pulse: Pulse::default(),
+            is_leaving: false.into(),
+            ending: CancellationToken::new(),
+        }))
     }
 
     /// Admits a request to a database, which it wakes or takes over if the target has a placement.
@@ -156,7 +145,7 @@ impl Host {
     pub async fn find_awake(self: &Arc<Self>, name: FindAwake) -> Option<(Row, Naming)> {
         let id = *self.names.lock().get(&name)?;
         let database = self.find(&Target::awake(id, name.replica)).await.ok()?;
-        crate::requests::confirmed_tip(&database).await.ok()?;
+        database.confirmed_tip().await.ok()?;
         Some((Row::clone(&database.claim().row()), database.naming()))
     }
 
@@ -245,13 +234,13 @@ impl Host {
         }
         // A take-over is never refused: the database can't even go idle without one.
         let is_take_over = !key.replica && placement.row.open_segment().is_some();
-        let share =
-            placement.row.team.as_deref().map(|team| self.context.databases.of(TeamId::of(Some(team))));
+        let share = placement.row.team.as_deref().map(|team| self.places.of(TeamId::of(Some(team))));
         if !is_take_over {
             self.check_room(listed, share.as_ref())?;
         }
         let counted = share.map(|share| share.count(1));
-        let writer = (!key.replica).then(|| wake::begin(&self.context, placement));
+        let writer =
+            (!key.replica).then(|| wake::begin(&self.context, &self.paging.cache, &self.batches, placement));
         let start = Arc::new(Start {
             writer,
             news: Mutex::default(),
@@ -259,8 +248,8 @@ impl Host {
             began: tokio::time::Instant::now(),
         });
         vacant.insert(Slot::Starting(start.clone()));
-        self.listed.fetch_add(1, Relaxed);
-        self.waking.fetch_add(1, Relaxed);
+        self.pulse.listed.fetch_add(1, Relaxed);
+        self.pulse.waking.fetch_add(1, Relaxed);
         let stay = self.clone().keep(key, start, Box::new(placement.clone()), counted);
         self.context.node.network.executor().spawn(blamed(key.database, stay));
         Ok(())
@@ -288,12 +277,17 @@ impl Host {
         _counted: Option<Permit>,
     ) {
         let (started, metrics) = (Instant::now(), &self.context.metrics);
-        let side =
-            Box::pin(wake::finish(&self.context, start.ownership.clone(), start.writer.clone(), &placement))
-                .await;
-        self.waking.fetch_sub(1, Relaxed);
+        let side = Box::pin(wake::finish(
+            &self.context,
+            &self.paging,
+            start.ownership.clone(),
+            start.writer.clone(),
+            &placement,
+        ))
+        .await;
+        self.pulse.waking.fetch_sub(1, Relaxed);
         let database = match side {
-            Ok(side) => Database::new(side),
+            Ok(side) => Database::new::<Running>(&self.commons, side),
             Err(failure) => {
                 self.unlist(key);
                 let may_be_named = matches!(
@@ -317,13 +311,15 @@ impl Host {
             slots.insert(key, Slot::Awake(database.clone()));
         }
         drop(start);
-        self.note_wake(started.elapsed());
+        let took = started.elapsed();
+        metrics.wake_seconds.observe(took.as_secs_f64());
+        self.pulse.note_wake(took);
 
         let names =
             database.claim().row().names().into_iter().map(|name| FindAwake { name, replica: key.replica });
         let names = Vec::from_iter(names);
         self.names.lock().extend(names.iter().map(|name| (name.clone(), key.database)));
-        let suspended = supervise(&database).await;
+        let suspended = supervise(&database, &self.batches).await;
         for name in names {
             if let Entry::Occupied(named) = self.names.lock().entry(name)
                 && *named.get() == key.database
@@ -340,14 +336,14 @@ impl Host {
         self.memory.keep(&database);
         self.unlist(key);
         if database.claim().row().deleted {
-            self.context.cache.evict(key);
+            self.paging.cache.evict(key);
         }
         database.ownership().note(Event::Unlisted { was_suspended: suspended });
     }
 
     fn unlist(&self, key: Key) {
         self.slots.write().remove(&key);
-        self.listed.fetch_sub(1, Relaxed);
+        self.pulse.listed.fetch_sub(1, Relaxed);
     }
 
     /// Suspends a database, and returns once its row no longer names this compute.
@@ -385,7 +381,7 @@ impl Host {
             let slots = self.slots.read();
             match slots.get(&key) {
                 Some(slot) => slot.observe(row),
-                None if row.deleted => self.context.cache.evict(key),
+                None if row.deleted => self.paging.cache.evict(key),
                 None if self.is_named(row, key) => self.tidy_soon(key),
                 None => {}
             }
@@ -399,7 +395,7 @@ impl Host {
     }
 
     pub fn evict(&self, database: DatabaseId) {
-        Key::both(database).into_iter().for_each(|key| self.context.cache.evict(key));
+        Key::both(database).into_iter().for_each(|key| self.paging.cache.evict(key));
     }
 
     fn is_named(&self, row: &Row, key: Key) -> bool {
@@ -438,52 +434,13 @@ impl Host {
         });
     }
 
-    /// Steps up by 99 times as much as it steps down, so it levels off where one wake in a hundred is slower.
-    fn note_wake(&self, took: Duration) {
-        self.context.metrics.wake_seconds.observe(took.as_secs_f64());
-        let (estimate, took_us) = (self.slow_wake_us.load(Relaxed), took.as_micros() as usize);
-        let next = if took_us > estimate {
-            took_us.min(estimate + estimate / 2 + 10_000)
-        } else {
-            estimate - estimate / 200
-        };
-        self.slow_wake_us.store(next, Relaxed);
-    }
-
     pub fn vitals(&self) -> Vitals {
-        let Context { metrics, options, cache, spares, .. } = &*self.context;
-        let (databases, waking) = (self.listed.load(Relaxed), self.waking.load(Relaxed));
-        metrics.databases.set(databases as i64);
-        metrics.cache_bytes.set(cache.budget().used_bytes() as i64);
-        metrics.opened_connections.inner().store(spares.opened(), Relaxed);
-        let pressure = 1000 * databases / options.databases_max.max(1);
-        Vitals {
-            ready: !self.ending.is_cancelled(),
-            databases: databases as u64,
-            pressure: pressure.min(1000) as u16,
-            waking: waking as u64,
-            wake_p99_ms: (self.slow_wake_us.load(Relaxed) / 1000) as u32,
-            ..Vitals::default()
-        }
-    }
-}
-
-impl Slot {
-    fn awake(&self) -> Option<&Arc<Database>> {
-        if let Self::Awake(database) = self { Some(database) } else { None }
-    }
-
-    fn observe(&self, row: &Row) {
-        match self {
-            Self::Awake(database) => database.observe(row),
-            Self::Starting(start) => {
-                let mut news = start.news.lock();
-                if news.as_ref().is_none_or(|known| known.version < row.version) {
-                    *news = Some(row.clone());
-                    start.writer.as_ref().inspect(|writer| writer.row_changed(row.clone()));
-                }
-            }
-        }
+        let Context { metrics, options, .. } = &*self.context;
+        let vitals = self.pulse.vitals(options.databases_max);
+        metrics.databases.set(vitals.databases as i64);
+        metrics.cache_bytes.set(self.paging.cache.budget().used_bytes() as i64);
+        metrics.opened_connections.inner().store(self.commons.spares.opened(), Relaxed);
+        Vitals { ready: !self.ending.is_cancelled(), ..vitals }
     }
 }
 

@@ -8,8 +8,8 @@ use tidewell_wire::compute::ComputeError;
 use tidewell_wire::row::Usage;
 use tokio::time::Instant;
 
+use super::commons::Commons;
 use crate::claim::Claim;
-use crate::context::Context;
 use crate::failure;
 use crate::ownership::Event;
 
@@ -45,16 +45,20 @@ impl Activity {
     }
 
     /// A request that `continues` a held stream passes every limit, since it may be the one that frees the rest.
-    pub fn enter(&mut self, claim: &Claim, continues: bool) -> Result<Arc<()>, ComputeError> {
+    pub fn enter(
+        &mut self,
+        claim: &Claim,
+        commons: &Commons,
+        continues: bool,
+    ) -> Result<Arc<()>, ComputeError> {
         claim.ownership.admit(continues)?;
-        let context = &claim.context;
         if !continues {
             if self.requests >= REQUESTS_MAX {
                 return Err(failure::overloaded(format_args!(
                     "the database has {REQUESTS_MAX} requests in progress"
                 )));
             }
-            let spent = || context.buffered_bytes.load(Relaxed) > context.options.buffer_mb << 20;
+            let spent = || commons.buffered_bytes.load(Relaxed) > claim.context.options.buffer_mb << 20;
             if self.buffered_bytes > BUFFERED_BYTES_MAX
                 || (self.buffered_bytes > BUFFERED_BYTES_SMALL && spent())
             {
@@ -90,9 +94,9 @@ impl Activity {
         }
     }
 
-    pub fn buffer(&mut self, context: &Context, added: usize, removed: usize) {
+    pub fn buffer(&mut self, commons: &Commons, added: usize, removed: usize) {
         self.buffered_bytes = self.buffered_bytes + added - removed;
-        context.buffered_bytes.fetch_add(added.wrapping_sub(removed), Relaxed);
+        commons.buffered_bytes.fetch_add(added.wrapping_sub(removed), Relaxed);
     }
 
     /// When the last request ended, unless one is in progress.

@@ -4,6 +4,8 @@
 //! never waits for a page server, and never fills the cache with pages that nobody reads here.
 //! Its `lease` keeps it from answering when it is far behind.
 
+mod lease;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,12 +22,12 @@ use tidewell_wire::row::{self, Row, Usage};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
+use self::lease::{Current, Lease};
 use crate::claim::Claim;
 use crate::context::Context;
 use crate::failure;
-use crate::lease::{self, Current, Lease};
 use crate::ownership::Ownership;
-use crate::pages::{Pages, Snapshot, server};
+use crate::pages::{Pages, Paging, Snapshot, server};
 
 /// How long a start waits for the primary, or for the end of its take-over.
 const START_TIME_MAX: Duration = Duration::from_secs(15);
@@ -69,7 +71,11 @@ impl Replica {
     }
 
     /// Starts with every commit acknowledged so far. The claim's row was read after `registered`.
-    pub async fn start(claim: Arc<Claim>, registered: Instant) -> Result<Arc<Self>, ComputeError> {
+    pub async fn start(
+        paging: &Arc<Paging>,
+        claim: Arc<Claim>,
+        registered: Instant,
+    ) -> Result<Arc<Self>, ComputeError> {
         let row = claim.row();
         let current = match row.open_segment() {
             None => Current { at: registered, position: row.position },
@@ -77,11 +83,11 @@ impl Replica {
                 failure::unavailable("the replica can't start yet: its primary isn't answering")
             })?,
         };
-        let start = newest(&claim, current.position).await?;
+        let start = newest(paging, &claim, current.position).await?;
         // The claim's newest row may be of another history than `start`.
         let follower = claim.context.log.follow_closely(Row::clone(&row), start.position);
         Ok(Arc::new(Self {
-            pages: Pages::new(claim, start),
+            pages: Pages::new(paging, claim, start),
             follower,
             applied: watch::Sender::new(start.position),
             lease: Lease::new(current.at),
@@ -205,7 +211,7 @@ impl Replica {
     /// Starts again, with an empty cache, from a committed position at or after `position`.
     async fn skip_to(&self, position: Position) {
         while self.pages.versions().tip().position < position {
-            let found = newest(&self.pages.claim, position).await;
+            let found = newest(&self.pages.paging, &self.pages.claim, position).await;
             *self.damage.lock() = found.clone().err().filter(|it| matches!(it, ComputeError::Damaged(_)));
             match found {
                 Ok(newest) => self.pages.versions().jump(newest),
@@ -215,10 +221,9 @@ impl Replica {
     }
 }
 
-async fn newest(claim: &Claim, at_least: Position) -> Result<Snapshot, ComputeError> {
-    let database = claim.database();
-    let answer = server::ask(claim, &Newest { database, history: claim.history, at_least }).await;
-    let (position, description) = answer.map_err(server::refusal)?;
+async fn newest(paging: &Arc<Paging>, claim: &Claim, at_least: Position) -> Result<Snapshot, ComputeError> {
+    let request = Newest { database: claim.database(), history: claim.history, at_least };
+    let (position, description) = server::ask(paging, claim, &request).await?;
     Ok(Snapshot { position, page_count: description.page_count })
 }
 

@@ -14,30 +14,31 @@ use tidewell_wire::page::{Clues, Description, Prepare};
 use tidewell_wire::row::{Row, Usage};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::claim::Claim;
+use crate::batches::Batches;
+use crate::claim::{Claim, Key};
 use crate::context::Context;
 use crate::database::Side;
+use crate::failure;
 use crate::ownership::Ownership;
-use crate::pages::{Pages, Snapshot, server};
+use crate::pages::{Cache, Pages, Paging, Snapshot, server};
 use crate::primary::Primary;
 use crate::replica::Replica;
-use crate::{Key, failure};
 
 const HOPE_LASTS: Duration = Duration::from_millis(250);
 const LOOK_FOR_LOSS_EVERY: Duration = Duration::from_secs(1);
 const LAST_RECORD_TIME_MAX: Duration = Duration::from_secs(25);
 
 /// Starts a primary's term: at once, unless it must wait for the store anyway.
-pub fn begin(context: &Arc<Context>, placement: &Placement) -> Writer {
+pub fn begin(context: &Context, cache: &Cache, batches: &Arc<Batches>, placement: &Placement) -> Writer {
     let row = &placement.row;
     let is_cold = row.head.is_some()
         && row.open_segment().is_none()
-        && !context.cache.holds(Key { database: row.id, replica: false });
+        && !cache.holds(Key { database: row.id, replica: false });
     let mut prepared = prepare(context, placement, is_cold);
     let writer = context.log.writer(row.clone(), placement.page_server.clone());
     if is_cold {
-        context.batches.begin_later(writer.clone());
-        let (batches, writer) = (context.batches.clone(), writer.clone());
+        batches.begin_later(writer.clone());
+        let (batches, writer) = (batches.clone(), writer.clone());
         context.spawn(async move {
             tokio::select! {
                 _ = prepared.next() => batches.hurry(&writer),
@@ -78,18 +79,20 @@ pub fn send_clues<'a>(context: &Context, target: &Target, statements: impl Itera
 /// Waits until the database can be served: by `writer`, or else as a replica.
 pub async fn finish(
     context: &Arc<Context>,
+    paging: &Arc<Paging>,
     ownership: Arc<Ownership>,
     writer: Option<Writer>,
     placement: &Placement,
 ) -> Result<Side, ComputeError> {
     match writer {
-        Some(writer) => primary(context, ownership, writer, placement).await.map(Side::Primary),
-        None => replica(context, ownership, placement.clone()).await.map(Side::Replica),
+        Some(writer) => primary(context, paging, ownership, writer, placement).await.map(Side::Primary),
+        None => replica(context, paging, ownership, placement.clone()).await.map(Side::Replica),
     }
 }
 
 async fn primary(
     context: &Arc<Context>,
+    paging: &Arc<Paging>,
     ownership: Arc<Ownership>,
     writer: Writer,
     placement: &Placement,
@@ -114,14 +117,15 @@ async fn primary(
                 writer.suspend(claim.row().page_count, Usage::default()).await.ok();
                 return Err(ComputeError::Damaged(damage));
             }
-            described = describe(&claim, position) => described?,
+            described = describe(paging, &claim, position) => described?,
         }
     } else {
         // The wake succeeded in the very term after this row's, so nothing was committed in between.
         assert_eq!(position, placement.row.position, "a wake starts where the row ends");
         Description { page_count: claim.row().page_count, timestamp: Timestamp(0) }
     };
-    let primary = Primary::new(Pages::new(claim, Snapshot { position, page_count }), writer, timestamp);
+    let primary =
+        Primary::new(Pages::new(paging, claim, Snapshot { position, page_count }), writer, timestamp);
     primary.start_quota(placement);
     Ok(primary)
 }
@@ -137,8 +141,12 @@ async fn until_lost(claim: &Claim) -> String {
     }
 }
 
-async fn describe(claim: &Claim, position: Position) -> Result<Description, ComputeError> {
-    match server::describe(claim, position).await {
+async fn describe(
+    paging: &Arc<Paging>,
+    claim: &Claim,
+    position: Position,
+) -> Result<Description, ComputeError> {
+    match server::describe(paging, claim, position).await {
         // Unless it starts, it can never be suspended. Its reads meet the damage, as they do after a wake.
         Err(damage @ ComputeError::Damaged(_)) => describe_from_log(claim, position).await.ok_or(damage),
         described => described,
@@ -170,13 +178,14 @@ async fn describe_from_log(claim: &Claim, position: Position) -> Option<Descript
 
 async fn replica(
     context: &Arc<Context>,
+    paging: &Arc<Paging>,
     ownership: Arc<Ownership>,
     placement: Placement,
 ) -> Result<Arc<Replica>, ComputeError> {
     drop(prepare(context, &placement, false));
     let registered = Instant::now();
     let claim = Replica::register(context, ownership, placement.row, placement.page_server).await?;
-    let replica = Replica::start(claim.clone(), registered).await;
+    let replica = Replica::start(paging, claim.clone(), registered).await;
     if replica.is_err() {
         Replica::unregister(context, claim.database(), claim.id, Usage::default()).await;
     }

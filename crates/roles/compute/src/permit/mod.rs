@@ -5,6 +5,8 @@
 //! permit that has lapsed is cut off, so that it can't keep the write lock or a thread. So is a transaction that
 //! waits for its next request.
 
+pub mod team;
+
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
@@ -14,12 +16,13 @@ use parking_lot::Mutex;
 use tidewell_core::{Position, Timestamp};
 use tidewell_hrana::code;
 use tidewell_wire::compute::{ComputeError, Token};
+use tidewell_wire::names::READ_LEASE;
 use tokio::time::{Instant, sleep};
 
 use crate::database::{Database, Side};
-use crate::lease::LEASE;
+use crate::failure;
+use crate::primary::Requester;
 use crate::streams::Lineage;
-use crate::{failure, team};
 
 pub const TOKEN_ENDED: &str = "its token expired or was revoked";
 
@@ -40,24 +43,32 @@ pub struct Permit {
     lineage: OnceLock<Lineage>,
 }
 
-/// The last check before a record of the running request goes to the log.
-pub async fn allow_commit() -> Result<(), ComputeError> {
-    let permit = RUNNING.with(Arc::clone);
-    permit.check().await?;
-    if let Some(setting) = permit.database.claim().limits().block_on_writes() {
-        return Err(blocked(setting));
-    }
-    // Noted now, since the request may be cut off at any moment after its record is queued.
-    if let Some(lineage) = permit.lineage.get() {
-        let position = permit.database.pages.versions().tip().position.next();
-        permit.database.streams.note_commit(*lineage, position, !permit.has_allowed_commit.load(Relaxed))?;
-    }
-    permit.has_allowed_commit.store(true, Relaxed);
-    Ok(())
-}
+/// The request whose work runs in this task, under [`Permit::over`].
+pub struct Running;
 
-pub fn running_token() -> Token {
-    RUNNING.with(|permit| permit.token.clone())
+impl Requester for Running {
+    async fn allow_commit() -> Result<(), ComputeError> {
+        let permit = RUNNING.with(Arc::clone);
+        permit.check().await?;
+        if let Some(setting) = permit.database.claim().limits().block_on_writes() {
+            return Err(blocked(setting));
+        }
+        // Noted now, since the request may be cut off at any moment after its record is queued.
+        if let Some(lineage) = permit.lineage.get() {
+            let position = permit.database.pages.versions().tip().position.next();
+            permit.database.streams.note_commit(
+                *lineage,
+                position,
+                !permit.has_allowed_commit.load(Relaxed),
+            )?;
+        }
+        permit.has_allowed_commit.store(true, Relaxed);
+        Ok(())
+    }
+
+    fn token() -> Token {
+        RUNNING.with(|permit| permit.token.clone())
+    }
 }
 
 /// Whether a request under the token `next` may continue a transaction whose last request came under `last`.
@@ -174,8 +185,8 @@ impl Permit {
             Side::Replica(replica) => Box::pin(replica.reach(Position(0))).await?,
             Side::Primary(_) => {
                 let now = Instant::now();
-                if now - *self.vouched.lock() >= LEASE {
-                    Box::pin(crate::requests::confirmed_tip(&self.database)).await?;
+                if now - *self.vouched.lock() >= READ_LEASE {
+                    Box::pin(self.database.confirmed_tip()).await?;
                     *self.vouched.lock() = now;
                 }
             }

@@ -9,19 +9,12 @@ use std::cell::RefCell;
 use std::time::Duration;
 
 use tidewell_core::TeamId;
-use tidewell_hrana::{baton_of, code, json_parts};
 use tidewell_shares::{Permit, Shares};
-use tidewell_wire::compute::{ComputeError, Sql};
+use tidewell_wire::compute::ComputeError;
 use tokio::time::timeout;
 
-use super::INLINE_BYTES_MAX;
-use crate::context::Context;
 use crate::failure;
-use crate::host::Host;
-use crate::streams::Holding;
 
-/// Fewer are bounded by the number of requests.
-const PARTS_FEW: usize = 1024;
 /// A part takes about a quarter of this: parsed, in the results, and in their JSON.
 const UNIT_BYTES: usize = 1024;
 const PARTS_A_UNIT: usize = 4;
@@ -32,6 +25,13 @@ const STEP_ASIDE_TIME_MAX: Duration = Duration::from_secs(2);
 tokio::task_local! {
     /// The engine asks for the write lock in the request's own task.
     static PAID: RefCell<Option<Box<Room>>>;
+}
+
+/// The most that a held stream keeps between its requests.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Holding {
+    Connection,
+    WriteLock,
 }
 
 /// Room in units, by what a request's stream holds.
@@ -58,6 +58,8 @@ struct Size {
 }
 
 impl Paid {
+    pub const NOTHING: Self = Self(None);
+
     /// Keeps the room for as long as `work` has the parsed request.
     pub fn over<T>(self, work: impl Future<Output = T>) -> impl Future<Output = T> {
         PAID.scope(RefCell::new(self.0), work)
@@ -70,43 +72,24 @@ impl Bulk {
         let lane = || Shares::new(2 * team_max, team_max);
         Self { team_max, nothing: lane(), connection: lane(), write_lock: lane() }
     }
-}
 
-fn look<T>(sql: &Sql, read: impl FnOnce(&[u8]) -> T) -> T {
-    if sql.body.len() > INLINE_BYTES_MAX {
-        tidewell_executor::block_in_place(|| read(&sql.body))
-    } else {
-        read(&sql.body)
+    pub async fn pay(
+        &self,
+        holding: Option<Holding>,
+        team: TeamId,
+        parts: usize,
+    ) -> Result<Paid, ComputeError> {
+        Ok(Paid(Some(Room::take(self, holding, Size { team, parts }, WAIT_MAX).await?)))
     }
-}
-
-pub async fn pay(host: &Host, sql: &Sql) -> Result<Paid, ComputeError> {
-    let too_many =
-        |why| failure::invalid(400, code::PROTOCOL_ERROR, format_args!("the body is not valid: {why}"));
-    match look(sql, json_parts).map_err(too_many)? {
-        ..=PARTS_FEW => Ok(Paid(None)),
-        parts => Box::pin(wait_for_room(host, sql, parts)).await,
-    }
-}
-
-async fn wait_for_room(host: &Host, sql: &Sql, parts: usize) -> Result<Paid, ComputeError> {
-    let (context, target) = (&host.context, &sql.target);
-    let baton = look(sql, baton_of).and_then(|baton| context.batons.read(&baton));
-    let holding =
-        baton.and_then(|baton| host.awake(target.database).find_map(|it| it.streams.holding(baton.stream)));
-    let placed = || Some(TeamId::of(Some(target.placement.as_ref()?.row.team.as_ref()?)));
-    let team = host.group(target).or_else(placed).unwrap_or(TeamId::alone(target.database));
-    Ok(Paid(Some(Room::take(context, holding, Size { team, parts }, WAIT_MAX).await?)))
 }
 
 /// For the running request, when it waits for a write lock. It must stop waiting if this fails.
-pub async fn step_aside(context: &Context) -> Result<(), ComputeError> {
+pub async fn step_aside(bulk: &Bulk) -> Result<(), ComputeError> {
     let among_holders = |paid: &RefCell<Option<Box<Room>>>| {
         paid.borrow().as_ref().filter(|room| room.holding == Some(Holding::WriteLock)).map(|room| room.size)
     };
     if let Ok(Some(size)) = PAID.try_with(among_holders) {
-        let room =
-            Box::pin(Room::take(context, Some(Holding::Connection), size, STEP_ASIDE_TIME_MAX)).await?;
+        let room = Box::pin(Room::take(bulk, Some(Holding::Connection), size, STEP_ASIDE_TIME_MAX)).await?;
         PAID.with(|paid| paid.replace(Some(room)));
     }
     Ok(())
@@ -114,17 +97,17 @@ pub async fn step_aside(context: &Context) -> Result<(), ComputeError> {
 
 impl Room {
     async fn take(
-        context: &Context,
+        bulk: &Bulk,
         holding: Option<Holding>,
         size: Size,
         patience: Duration,
     ) -> Result<Box<Self>, ComputeError> {
         let lane = match holding {
-            None => &context.bulk.nothing,
-            Some(Holding::Connection) => &context.bulk.connection,
-            Some(Holding::WriteLock) => &context.bulk.write_lock,
+            None => &bulk.nothing,
+            Some(Holding::Connection) => &bulk.connection,
+            Some(Holding::WriteLock) => &bulk.write_lock,
         };
-        let (share, units) = (lane.of(size.team), (size.parts / PARTS_A_UNIT).min(context.bulk.team_max));
+        let (share, units) = (lane.of(size.team), (size.parts / PARTS_A_UNIT).min(bulk.team_max));
         let refusal = |_| {
             failure::overloaded("the team has too many requests of many statements or values in progress")
         };

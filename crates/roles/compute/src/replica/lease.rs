@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::claim::Claim;
 
 /// With [`RENEW_AFTER`], it lets a replica in use ride out a take-over or an election.
-pub const LEASE: Duration = tidewell_wire::names::READ_LEASE;
+const LEASE: Duration = tidewell_wire::names::READ_LEASE;
 const RENEW_AFTER: Duration = Duration::from_secs(2);
 const CALL_TIME: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);

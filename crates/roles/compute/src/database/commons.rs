@@ -1,0 +1,36 @@
+//! What all of a compute's databases share.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+
+use tidewell_engine::{Config, Spares};
+use tidewell_node::TeamEpochs;
+
+use crate::context::Context;
+use crate::pages::Meter;
+use crate::streams::AllStreams;
+
+pub struct Commons {
+    pub spares: Arc<Spares>,
+    /// Only for requests that outlast what their gateway could vouch for.
+    pub teams: TeamEpochs,
+    pub(super) streams: Arc<AllStreams>,
+    /// Large requests in progress and answers not yet read.
+    pub(super) buffered_bytes: AtomicUsize,
+}
+
+impl Commons {
+    pub fn new(Context { node, options, metrics, .. }: &Context) -> anyhow::Result<Arc<Self>> {
+        let engine = Config {
+            process_memory_bytes_max: options.sql_memory_mb << 20,
+            prefetch_meter: Some(Arc::new(Meter::new(&node.metrics))),
+            ..Config::new(&node.args.data_dir)
+        };
+        Ok(Arc::new(Self {
+            spares: Spares::new(engine.with_threads(node.args.thread_count()?).into()),
+            teams: TeamEpochs::new(node.catalog.clone()),
+            streams: AllStreams::new(metrics),
+            buffered_bytes: AtomicUsize::new(0),
+        }))
+    }
+}

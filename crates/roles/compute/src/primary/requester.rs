@@ -1,0 +1,11 @@
+//! What a primary asks of the request that it works for.
+
+use tidewell_wire::compute::{ComputeError, Token};
+
+/// The engine calls its storage in the request's own task, so the request needn't be passed along.
+pub trait Requester: Send + Sync + 'static {
+    fn token() -> Token;
+
+    /// The last check before a record goes to the log.
+    fn allow_commit() -> impl Future<Output = Result<(), ComputeError>> + Send;
+}
