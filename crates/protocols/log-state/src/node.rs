@@ -3,34 +3,34 @@
 //! A handle lives only in memory, so a restart seals every segment, and a node that has forgotten a database
 //! still refuses its zombie. Nothing but records is ever written to the log.
 
+mod allowance;
+mod append;
 mod read;
 mod reclaim;
 mod repair;
+mod seal;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rustc_hash::FxHashMap;
 use tidewell_core::{DatabaseId, DiskId, Handle, Incarnation, Position, SegmentId, Term};
-use tidewell_wire::log::{FromLog, HURRY_LASTS, Reply, Request, SealAnswer, ToLog};
-use tidewell_wire::rebuild::{HeldSegment, Uploaded, lineage};
+use tidewell_wire::log::{FromLog, HURRY_LASTS, Reply, Request, ToLog};
+use tidewell_wire::rebuild::Uploaded;
 
 pub use self::read::{Damage, DiskRead};
 pub use self::reclaim::{Concern, Full};
 use crate::admission::{Credit, SLOW_FROM};
-use crate::files::{Batch, Claim, DiskOp, Extent, FileId, Files};
+use crate::files::{Claim, Extent, FileId, Files};
 use crate::frame::{Frame, Scan};
 use crate::index::{Index, Stored};
-use crate::segment::{Ack, Address, Database, Grant, Segment, Want};
+use crate::segment::{Address, Database, Grant, Segment};
 use crate::{Config, Stamps};
 
-/// A writer that still waits repeats its `Want` well within this.
-const WANT_LASTS: Duration = Duration::from_secs(10);
 /// How often waiting writers' credit is looked at.
 const GRANT_EVERY: Duration = Duration::from_millis(5);
 /// Writers are told to prefer other nodes once a sync has taken this long.
@@ -153,40 +153,6 @@ impl<P: Clone + PartialEq> LogNode<P> {
         std::mem::take(&mut self.outputs)
     }
 
-    /// Seals every segment, and lists them.
-    pub fn seal_all(&mut self) -> Vec<HeldSegment> {
-        let ids: Vec<_> = self.segments.keys().copied().collect();
-        ids.into_iter().for_each(|id| self.stop_appends(id));
-        // The rebuild may lose those uploads, and then needs whatever the log still has of them.
-        for database in self.databases.values_mut() {
-            database.uploaded = Uploaded::default();
-            database.sealed_lineage =
-                database.segments.iter().map(|id| lineage(self.segments[id].term.0)).max();
-        }
-        self.list_segments()
-    }
-
-    /// Seals those of the segments that it has, and lists all.
-    pub fn seal_some(&mut self, ids: &[SegmentId]) -> Vec<HeldSegment> {
-        ids.iter().for_each(|id| self.stop_appends(*id));
-        self.list_segments()
-    }
-
-    pub fn has_nameless_damage(&self) -> bool {
-        self.has_nameless_damage
-    }
-
-    /// Every segment, without its stamps.
-    pub fn list_segments(&self) -> Vec<HeldSegment> {
-        let list = |(&id, segment): (&SegmentId, &Segment<P>)| {
-            let Segment { database, term, commit, ref grant, ref records, .. } = *segment;
-            let handle = grant.as_ref().map(|grant| grant.handle);
-            let (held, unreadable) = (records.ranges(), segment.unreadable.clone());
-            HeldSegment { database, id, term, handle, commit, held, unreadable, stamps: Vec::new() }
-        };
-        self.segments.iter().map(list).collect()
-    }
-
     pub fn stats(&self) -> Stats {
         Stats {
             databases: self.databases.len() as u64,
@@ -283,67 +249,6 @@ impl<P: Clone + PartialEq> LogNode<P> {
         }
     }
 
-    pub fn has_batch(&self) -> bool {
-        self.files.has_queued()
-    }
-
-    /// The frames that are queued, or in a batch that is not yet synced.
-    pub fn unsynced_bytes(&self) -> u64 {
-        self.files.unsynced_bytes
-    }
-
-    /// Everything queued for the disk so far. Take the next only after this one is synced.
-    pub fn take_batch(&mut self) -> Option<Batch> {
-        if !self.has_batch() {
-            return None;
-        }
-        let acks = self.dirty.drain(..).filter_map(|segment| {
-            let grant = self.segments.get_mut(&segment)?.grant.as_mut()?;
-            let bytes = grant.queued_bytes.take()?;
-            Some(Ack { segment, handle: grant.handle, position: grant.next.previous(), bytes })
-        });
-        Some(Batch { acks: acks.collect(), ops: self.files.take_queue() })
-    }
-
-    /// The batch is durable: acknowledges its appends.
-    pub fn synced(&mut self, now: Duration, batch: &Batch) {
-        self.files.synced(&batch.ops);
-        if batch.ops.iter().any(|op| matches!(op, DiskOp::Write { .. })) {
-            self.stamps.renew();
-        }
-        self.syncing_since = (self.files.unsynced_bytes > 0).then_some(now);
-        while let Some(file) = self.files.file_to_uncache() {
-            self.uncache_oldest(file);
-        }
-        for ack in &batch.acks {
-            // A seal since then is no reason to hold back: its answer covered these appends.
-            let Some(grant) = self.grant_mut(ack.segment).filter(|grant| grant.handle == ack.handle) else {
-                continue;
-            };
-            grant.synced = ack.position;
-            grant.unsynced_bytes -= ack.bytes;
-            let writer = grant.writer.clone();
-            let reply = self.progress(now, ack.segment);
-            self.reply(writer, ack.segment, reply);
-        }
-    }
-
-    /// Drops a file's oldest recent record from memory. Gives `None` if there are no more, and otherwise its frame,
-    /// if that is still live there.
-    fn uncache_oldest(&mut self, file: u64) -> Option<Option<Frame>> {
-        let recent = self.files.take_recent(file)?;
-        let mut live = || {
-            let Segment { database, term, commit, ref mut records, .. } =
-                *self.segments.get_mut(&recent.segment)?;
-            let stored =
-                records.get_mut(recent.position).filter(|stored| stored.extent == recent.extent(file))?;
-            let record = stored.cached.clone()?;
-            self.files.uncache(stored);
-            Some(Frame { database, segment: recent.segment, term, position: recent.position, commit, record })
-        };
-        Some(live())
-    }
-
     /// When [`Self::tick`] next has something to do.
     pub fn deadline(&self) -> Duration {
         let read = self.read_deadlines.first().map(|(deadline, _)| *deadline);
@@ -394,172 +299,6 @@ impl<P: Clone + PartialEq> LogNode<P> {
 
     fn has_synced_nothing_for(&self, time: Duration, now: Duration) -> bool {
         self.syncing_since.is_some_and(|since| since + time <= now)
-    }
-
-    /// Tells a writer that has been refused if the cause is this node's own disk, and not a lag of uploads.
-    fn tell_if_cramped(&mut self, now: Duration, id: SegmentId) {
-        if self.files.is_cramped() || self.has_synced_nothing_for(OVERDUE_AFTER, now) {
-            let writer = self.grant_mut(id).expect("the handle is open").writer.clone();
-            self.reply(writer, id, Reply::Cramped);
-        }
-    }
-
-    /// What became of the append at a position. One that is still on its way to the disk is answered by that sync.
-    fn fate(&mut self, now: Duration, id: SegmentId, position: Position) -> Option<Reply> {
-        let Grant { next, synced, .. } = *self.grant_mut(id).expect("the handle is open");
-        if position >= next {
-            return Some(Reply::Behind { next });
-        }
-        (position <= synced).then(|| self.progress(now, id))
-    }
-
-    /// It stops at the first record that is dropped.
-    fn append_all(
-        &mut self,
-        now: Duration,
-        id: SegmentId,
-        first: Position,
-        records: Vec<Bytes>,
-    ) -> Option<Reply> {
-        let mut progress = None;
-        for (position, record) in (first.0..).map(Position).zip(records) {
-            match self.append(now, id, position, record) {
-                None => {}
-                synced @ Some(Reply::Synced { .. }) => progress = synced,
-                refusal => {
-                    let writer = self.grant_mut(id).expect("the handle is open").writer.clone();
-                    progress.into_iter().for_each(|synced| self.reply(writer.clone(), id, synced));
-                    return refusal;
-                }
-            }
-        }
-        progress
-    }
-
-    fn append(&mut self, now: Duration, id: SegmentId, position: Position, record: Bytes) -> Option<Reply> {
-        let Segment { database, term, commit, ref grant, .. } = self.segments[&id];
-        let Grant { next, recovering_to, .. } = *grant.as_ref().expect("the handle is open");
-        if position != next {
-            return self.fate(now, id, position);
-        }
-        let bytes = record.len() as u64;
-        let claim = if Some(position) <= recovering_to {
-            Claim::TakeOver
-        } else if bytes > self.earn(now, id).max(self.config.burst_bytes_min) {
-            Claim::Overdrawn
-        } else {
-            Claim::Append
-        };
-        let queue_bytes_max =
-            self.config.unsynced_bytes_max << u32::from(bytes <= self.config.burst_bytes_min);
-        let frame = Frame { database, segment: id, term, position, commit, record };
-        let frame_bytes = frame.bytes();
-        if self.files.unsynced_bytes >= queue_bytes_max || !self.store(now, frame, claim) {
-            self.counts.busy_appends += 1;
-            self.tell_if_cramped(now, id);
-            return Some(Reply::Busy { next });
-        }
-        self.counts.appends += 1;
-        self.counts.appended_bytes += bytes;
-        if claim != Claim::TakeOver {
-            self.database_mut(database).credit.spend(frame_bytes);
-        }
-        let grant = self.grant_mut(id).expect("the handle is open");
-        grant.next = position.next();
-        grant.unsynced_bytes += bytes;
-        grant.want.take_if(|want| want.granted);
-        let queued = grant.queued_bytes;
-        grant.queued_bytes = Some(queued.unwrap_or(0) + bytes);
-        if queued.is_none() {
-            self.dirty.push(id);
-        }
-        None
-    }
-
-    fn seal(&mut self, id: SegmentId, handle: Handle) -> SealAnswer {
-        self.stop_appends(id);
-        let segment = self.segments.get(&id);
-        let grant = segment.and_then(|segment| segment.grant.as_ref());
-        SealAnswer {
-            trusted: grant.is_some_and(|grant| grant.handle == handle),
-            disk: self.disk(),
-            held: segment.map(|segment| segment.records.ranges()).unwrap_or_default(),
-            synced: segment
-                .map(|segment| segment.records.ranges_where(|extent| self.files.is_synced(extent)))
-                .unwrap_or_default(),
-            unreadable: segment.map(|segment| segment.unreadable.clone()).unwrap_or_default(),
-            has_nameless_damage: self.has_nameless_damage && grant.is_none(),
-            commit: segment.map_or(Position(0), |segment| segment.commit),
-        }
-    }
-
-    fn stop_appends(&mut self, id: SegmentId) {
-        if let Some(grant) = self.grant_mut(id) {
-            grant.sealed = true;
-        }
-        self.wake_readers(id);
-    }
-
-    fn want(&mut self, now: Duration, id: SegmentId, bytes: u64) -> Reply {
-        let bytes = bytes.min(self.config.record_bytes_max + self.config.allowance_bytes_max);
-        self.grant_mut(id).expect("the handle is open").want =
-            Some(Want { bytes, expires: now + WANT_LASTS, granted: false });
-        if !self.try_grant(now, id) {
-            self.wanting.insert(id);
-            self.tell_if_cramped(now, id);
-        }
-        self.progress(now, id)
-    }
-
-    /// Whether the segment's allowance now covers what its writer wants.
-    fn try_grant(&mut self, now: Duration, id: SegmentId) -> bool {
-        let allowance_bytes = self.allowance_bytes(now, id);
-        let want = self.grant_mut(id).and_then(|grant| grant.want.as_mut());
-        want.is_some_and(|want| {
-            want.granted = allowance_bytes >= want.bytes;
-            want.granted
-        })
-    }
-
-    fn grant_wants(&mut self, now: Duration) {
-        for id in std::mem::take(&mut self.wanting) {
-            let Some(grant) = self.grant_mut(id).filter(|grant| !grant.sealed) else { continue };
-            grant.want.take_if(|want| want.expires <= now);
-            if grant.want.is_none() {
-                continue;
-            }
-            let writer = grant.writer.clone();
-            if self.try_grant(now, id) {
-                let reply = self.progress(now, id);
-                self.reply(writer, id, reply);
-            } else {
-                self.wanting.insert(id);
-            }
-        }
-    }
-
-    /// The up-to-date credit of the database that a segment with a grant belongs to.
-    fn earn(&mut self, now: Duration, id: SegmentId) -> u64 {
-        let segment = &self.segments[&id];
-        let want = segment.grant.as_ref().and_then(|grant| grant.want);
-        let database = self.databases.get_mut(&segment.database).expect("a segment's database is known");
-        let pressure = self.files.fill() + self.files.share(database.live_bytes);
-        database.credit.earn(&self.config, now, pressure, want.map_or(0, |want| want.bytes))
-    }
-
-    /// The writer counts its unsynced appends against the allowance, and they are already paid for.
-    fn allowance_bytes(&mut self, now: Duration, id: SegmentId) -> u64 {
-        let mut credit = self.earn(now, id);
-        if self.files.unsynced_bytes > self.config.unsynced_bytes_max / 4 {
-            // The disk is the limit. A longer queue would only make light writers wait behind it.
-            credit = credit.min(self.config.burst_bytes_min);
-        }
-        credit + self.grant_mut(id).map_or(0, |grant| grant.unsynced_bytes)
-    }
-
-    fn progress(&mut self, now: Duration, id: SegmentId) -> Reply {
-        let synced = self.grant_mut(id).expect("only a writer is told of progress").synced;
-        Reply::Synced { synced, allowance_bytes: self.allowance_bytes(now, id) }
     }
 
     /// Queues a frame for the disk and makes it the segment's record, if there is room.

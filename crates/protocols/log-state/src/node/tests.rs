@@ -1,5 +1,6 @@
 //! Space and admission, which the simulator exercises but doesn't measure. It checks the protocol's rules.
 
+use bytes::Bytes;
 use std::collections::BTreeMap;
 
 use tidewell_wire::log::Until;
