@@ -37,6 +37,43 @@ Accepting that push would leave the count one too high, and hide a real write of
 A pull that stays whole generations behind is no longer ended. Both sides of a step between generations are saved counts, so no proof gets across one.
 In the test build on a loaded machine, `@libsql/client` took 30 ms a generation. Beside 12 s of 3,600 commits a second, one `sync()` took 27 s. The old ending had given 1, 3 and then 10 s, each further behind.
 
+### An ending for every pull
+
+That left two faults. The client's loop and `sqlite3PagerWalInsert` allow these ways out of the first, the offline timer.
+
+| design | against it |
+| --- | --- |
+| end a pull by its connection, or by the time since its last answer | A cancelled pull, or a proxy, makes it stale again |
+| repeat a page in each generation's first answer, so that the count is always one above the WAL's | A client that dies between a commit and saving its count compares the resent frames with its WAL by number. They would be off by one, for every client |
+| accept the push, and move the client to generations of its own | It doubles the chance that another database's copy passes for this one's |
+| **accept the push, and give each position three counts** | The largest padding grows from 127 frames to 194. The timer spends one tick of each generation on the push |
+
+The ending is now one page twice, so the client counts two frames and its WAL holds one. The timer pushes that one and saves the count plus one, which names the same position. Only the count plus two ends a pull.
+The earlier objection was that such a count hides a local write of one page. So the file now has write version 3, which SQLite opens read-only, while frames go in beneath that check. An offline write fails at once, where it used to strand the copy.
+Every pull now gets an ending, and the memory on each connection is gone. A generation has 64 commits, since 6 frames a commit need an odd number of positions. The hash of the first generation changed too, so a copy with the old numbers starts afresh. No release had them.
+
+Two stops of the timer remain, and neither sends a request. `@libsql/client` 0.18.0 starts no timer with `offline`. In Python, a `sync()` that crosses a generation leaves the timer's connection with the old WAL's length. Both are the same before and after this change.
+
+### A pull that can't reach the newest generation
+
+I looked for one rule for both faults, and found none. Every position needs numbers of its own, and a client reaches only generations × counts of them for its requests and frames. So any numbering that stores nothing has a highest rate.
+
+| design | against it |
+| --- | --- |
+| generations of 4,096 commits | Up to 50 MB of padding for one commit, and the rate is still bounded |
+| cut generations in the catalog as pulls need them | A Raft command for every 64 commits, and a list in the row that must expire. The fastest copy sets the pace, so a slow one still never arrives |
+| let the numbers name only a lower bound, and always send the newest pages | Catching up is quadratic |
+| **give a losing pull the newest commit where it stands, and stop believing its numbers** | Every page, for it and for others that are behind. The generations that it skipped are still owed, at one request each |
+
+The last needed no new state: the row's oldest position already marks copies that may hold anything. A pull counts as losing if the database made three commits for every four that it passed. That is judged only after it has passed a commit for each page, so a burst costs a large database nothing.
+
+Python `libsql`, 20 ms from the gateway, beside 12 s of 12 writers on a tiny database, on a loaded machine, one run each. Before, the script hadn't ended after 150 s. After, in the test build at 8,400 commits a second, 14 calls of `sync()` took 0.26 to 0.40 s, and each had every earlier commit.
+The first call after the writers stopped took 50 s, for the 1,500 generations that it owed.
+
+### A write that gets `START_AFRESH`
+
+The write's request is an ordinary pipeline, on another connection, with nothing of the copy in it. So the server can't refuse it, and the pull's message says that it has run.
+
 ## Deleted text
 
 A read-only token may not export history, and exports are wiped, so raw pages would have undone both.

@@ -1,5 +1,5 @@
-// Keeps a local copy with the package that the first argument names. Each line of input is `sync` or a statement, and
-// is answered with a line of JSON: the rows, or the error's message.
+// Keeps a local copy of the kind that the first argument names: `libsql` or `turso`. Each line of input is
+// `sync`, `pull` or a statement, and is answered with a line of JSON: the rows, or the error's message.
 import { createInterface } from "node:readline";
 
 const { DATABASE_URL, DATABASE_TOKEN } = process.env;
@@ -7,20 +7,25 @@ const { DATABASE_URL, DATABASE_TOKEN } = process.env;
 async function withLibsql() {
   const { createClient } = await import("@libsql/client");
   const db = createClient({ url: "file:local.db", syncUrl: DATABASE_URL, authToken: DATABASE_TOKEN });
-  return { sync: () => db.sync(), run: async (sql) => (await db.execute(sql)).rows.map((row) => Array.from(row)) };
+  const pull = async () => {
+    if (!(await db.sync()).frames_synced) throw new Error("the gateway was not reached");
+  };
+  return { sync: pull, pull, run: async (sql) => (await db.execute(sql)).rows.map((row) => Array.from(row)) };
 }
 
 async function withTurso() {
   const { connect } = await import("@tursodatabase/sync");
   const db = await connect({ path: "local.db", url: DATABASE_URL, authToken: DATABASE_TOKEN });
-  return { sync: () => db.push().then(() => db.pull()), run: async (sql) => (await db.prepare(sql)).raw().all() };
+  const pull = () => db.pull();
+  return { sync: () => db.push().then(pull), pull, run: async (sql) => (await db.prepare(sql)).raw().all() };
 }
 
 let copy;
 for await (const line of createInterface({ input: process.stdin })) {
   try {
-    copy ??= await (process.argv[2] === "libsql" ? withLibsql() : withTurso());
-    console.log(JSON.stringify(line === "sync" ? await copy.sync().then(() => []) : await copy.run(line)));
+    copy ??= await (process.argv[2] === "turso" ? withTurso() : withLibsql());
+    const answer = ["sync", "pull"].includes(line) ? copy[line]().then(() => []) : copy.run(line);
+    console.log(JSON.stringify(await answer));
   } catch (error) {
     console.log(JSON.stringify(error.message));
   }

@@ -1,4 +1,4 @@
-"""Does what replica.js does, with Python's packages."""
+"""Does what replica.js does, with Python's packages. The kind `offline` is libSQL's, with a timer."""
 
 import json
 import os
@@ -10,24 +10,25 @@ URL, TOKEN = os.environ["DATABASE_URL"], os.environ["DATABASE_TOKEN"]
 def with_libsql():
     import libsql
 
-    db = libsql.connect("local.db", sync_url=URL, auth_token=TOKEN)
-    return db, [db.sync]
+    options = {"offline": True, "sync_interval": 0.05} if sys.argv[1] == "offline" else {}
+    db = libsql.connect("local.db", sync_url=URL, auth_token=TOKEN, **options)
+    return db, {"sync": [db.sync], "pull": [db.sync]}
 
 
 def with_turso():
     import turso.sync
 
     db = turso.sync.connect("local.db", remote_url=URL, auth_token=TOKEN)
-    return db, [db.push, db.pull]
+    return db, {"sync": [db.push, db.pull], "pull": [db.pull]}
 
 
 db = None
 for line in sys.stdin:
     try:
         if db is None:
-            db, steps = with_libsql() if sys.argv[1] == "libsql" else with_turso()
-        if line.strip() == "sync":
-            for step in steps:
+            db, steps = with_turso() if sys.argv[1] == "turso" else with_libsql()
+        if line.strip() in steps:
+            for step in steps[line.strip()]:
                 step()
             answer = []
         else:

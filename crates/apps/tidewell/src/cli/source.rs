@@ -20,7 +20,7 @@ pub const DATABASE_MAGIC: &[u8] = b"SQLite format 3\0";
 const HEADER_BYTES: usize = 100;
 const SNIFF_BYTES: u64 = 512;
 /// The byte of the header that says whether a file is in WAL mode, and its value if so.
-const WRITE_VERSION_AT: usize = 18;
+const READ_VERSION_AT: usize = 19;
 const WAL_VERSION: u8 = 2;
 /// The bytes that SQLite's readers lock, and that a writer must have to itself before it changes the file.
 const SHARED_LOCK_AT: libc::off_t = (1 << 30) + 2;
@@ -54,15 +54,13 @@ impl Source {
         if let Some(real) = path.canonicalize().ok().filter(|_| has_place) {
             let mut source = committed(source.file, &real)?;
             // It has all that its log had, so the gateway needn't warn of that.
-            for version in
-                source.start.iter_mut().skip(WRITE_VERSION_AT).take(2).filter(|it| **it == WAL_VERSION)
-            {
-                *version = 1;
+            if source.start.get(READ_VERSION_AT) == Some(&WAL_VERSION) {
+                source.start[READ_VERSION_AT - 1..=READ_VERSION_AT].fill(1);
             }
             return Ok(source);
         }
         ensure!(
-            source.start.get(WRITE_VERSION_AT) != Some(&WAL_VERSION),
+            source.start.get(READ_VERSION_AT) != Some(&WAL_VERSION),
             "this database is in WAL mode, and a pipe leaves out the commits that are still in its -wal file. \
             Give the file's name, or pipe a copy that `VACUUM INTO` has made"
         );

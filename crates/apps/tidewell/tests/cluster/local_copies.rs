@@ -78,9 +78,9 @@ impl Shop {
     }
 }
 
-/// Leaves out the schema version, which tells when page 1 was last sent.
-fn unstamped(copy: &LocalCopy) -> [&[u8]; 2] {
-    [&copy.file[..40], &copy.file[44..]]
+/// Leaves out the write version, and the schema version, which tells when page 1 was last sent.
+fn unstamped(copy: &LocalCopy) -> [&[u8]; 3] {
+    [&copy.file[..18], &copy.file[19..40], &copy.file[44..]]
 }
 
 async fn refusal(copy: &LocalCopy, client: &Client) -> String {
@@ -296,17 +296,31 @@ async fn a_pull_ends_although_commits_come_between_all_its_requests() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the pull goes on")]
 async fn a_pull_ends_although_a_whole_generation_comes_between_its_requests() {
     let shop = Shop::open().await;
     let [mut copy, _] = shop.copies().await;
-    for _ in 0..10 {
-        shop.commit(64).await;
-        if !copy.ask_for_frames(&shop.client, "shop").await.unwrap() {
-            return;
+    let mut cut = vec![copy.clone()];
+    'pulls: for _ in 0..2 {
+        let owed = shop.database.run("UPDATE notes SET text = hex(randomblob(200))").await;
+        for _ in 0..10 {
+            shop.commit(64).await;
+            let before = copy.position;
+            let goes_on = copy.ask_for_frames(&shop.client, "shop").await.unwrap();
+            assert!(copy.position >= if goes_on { before } else { owed });
+            cut.push(copy.clone());
+            if !goes_on {
+                continue 'pulls;
+            }
         }
+        panic!("the pull goes on");
     }
-    panic!("the pull goes on");
+    let reached = copy.position;
+    while copy.ask_for_frames(&shop.client, "shop").await.unwrap() {
+        assert!(copy.position >= reached, "the copy went back in time");
+    }
+    shop.catch_up(&mut cut).await;
+    shop.commit(1).await;
+    assert!(shop.catch_up(&mut cut).await < 5);
 }
 
 #[tokio::test]
@@ -321,19 +335,6 @@ async fn a_pull_that_follows_a_cancelled_one_shows_every_commit() {
         let owed = shop.add(1, "'owed'").await;
         copy.pull(&shop.client, "shop").await.unwrap();
         assert_eq!(copy.position, owed, "after {requests} requests");
-    }
-}
-
-/// With `offline: true`, the connection of libSQL's timer counts that frame, and pushes it instead of pulling.
-#[tokio::test]
-#[should_panic(expected = "a frame follows the last commit")]
-async fn a_pull_that_chases_a_writer_leaves_an_offline_copys_timer_nothing_to_push() {
-    let shop = Shop::open().await;
-    let [mut copy, _] = shop.copies().await;
-    for _ in 0..20 {
-        shop.commit(1).await;
-        copy.ask_for_frames(&shop.client, "shop").await.unwrap();
-        assert_eq!(copy.loose_frames, 0, "a frame follows the last commit");
     }
 }
 

@@ -51,9 +51,10 @@ impl Header {
             largest_root: word(52),
             encoding: word(56),
             has_descending: word(44) == 4,
-            is_in_wal_mode: bytes[18] == 2,
+            is_in_wal_mode: bytes[19] == 2,
         };
-        if bytes[18] > 2 || bytes[19] > 2 || word(44) > 4 {
+        // An embedded replica has the write version 3.
+        if bytes[18] > 3 || bytes[19] > 2 || word(44) > 4 {
             return Err(Error::Invalid(
                 "the database file has a format version that SQLite 3 doesn't write".into(),
             ));

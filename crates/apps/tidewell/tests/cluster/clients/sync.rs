@@ -25,15 +25,18 @@ struct Replica {
 impl Replica {
     /// One for each client, with libSQL's first.
     async fn all(api: &Api, name: &'static str) -> Vec<Self> {
+        Self::of_kinds(api, name, &["libsql", "turso"]).await
+    }
+
+    async fn of_kinds(api: &Api, name: &'static str, kinds: &[&str]) -> Vec<Self> {
         static INSTALLED: OnceCell<PathBuf> = OnceCell::const_new();
         let clients = INSTALLED.get_or_init(|| install("sync")).await.display();
         let programs = [
             format!("node {clients}/replica.js"),
             format!("{clients}/.venv/bin/python {clients}/replica.py"),
         ];
-        let lines =
-            ["libsql", "turso"].map(|package| programs.each_ref().map(|it| format!("{it} {package}")));
-        join_all(lines.concat().into_iter().map(async |line| {
+        let lines = kinds.iter().flat_map(|kind| programs.each_ref().map(|it| format!("{it} {kind}")));
+        join_all(lines.map(async |line| {
             let folder = TempDir::new().unwrap();
             let application = Application::on_existing(api, name, "http", folder.path(), &line).await;
             Self { line, application, folder }
@@ -133,6 +136,44 @@ async fn every_client_keeps_its_copy_through_kills_pauses_and_restores() {
     cluster.restart("gateway-1").await;
     api.wait_until_healthy().await;
     join_all(replicas.iter_mut().map(|replica| replica.catches_up(NOTES, &rows))).await;
+}
+
+#[tokio::test]
+async fn an_offline_copys_timer_follows_a_busy_writer_and_its_own_writes_are_refused() {
+    let cluster = start(&[]).await;
+    let api = cluster.api();
+    let shop = api.create("shop").await;
+    shop.run(SCHEMA).await;
+    // JavaScript's package starts no timer in this mode.
+    let mut replica = Replica::of_kinds(&api, "shop", &["offline"]).await.pop().unwrap();
+    for commits in [1, 1, 150, 1, 1] {
+        for _ in 0..commits {
+            shop.run(&add_notes(1, 20)).await;
+        }
+        let rows = shop.rows(NOTES).await;
+        eventually("the timer's pull", async || replica.ask(NOTES).await == rows).await;
+    }
+    replica.fails("UPDATE notes SET text = 'mine' WHERE id = 1", "readonly").await;
+}
+
+#[tokio::test]
+async fn a_write_through_a_replica_from_before_a_reset_says_that_it_has_run() {
+    let cluster = start(&[]).await;
+    let api = cluster.api();
+    api.create("parent").await.run(SCHEMA).await;
+    api.post("databases", json!({"name": "shop", "from": {"database": "parent"}})).await;
+    let mut replicas = Replica::of_kinds(&api, "shop", &["libsql"]).await;
+    all_catch_up(&mut replicas, &api, NOTES).await;
+    api.post("databases/shop/reset", Value::Null).await;
+    let shop = api.database("shop");
+    for replica in &mut replicas {
+        replica.fails("INSERT INTO notes (text) VALUES ('mine')", "has already run it").await;
+        // JavaScript's has committed, and Python's was to follow a BEGIN.
+        assert_eq!(shop.value("SELECT count(*) FROM notes").await, 1);
+    }
+
+    api.import("saved", std::fs::read(replicas[0].folder.path().join("local.db")).unwrap()).await.unwrap();
+    api.database("saved").run(&add_notes(1, 20)).await;
 }
 
 #[tokio::test]

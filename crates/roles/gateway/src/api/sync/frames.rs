@@ -3,23 +3,25 @@
 //! A client fetches the file once, as of a generation's start. To pull, it asks for WAL frames until it gets status 400.
 //! If that names a later generation, it checkpoints, and goes on with the next.
 //!
-//! A pull owes only the commits from before it began, and must end although more keep coming. So a pull that is chasing
-//! a writer gets one frame after the newest commit. A client saves its count only at a commit, and SQLite ignores that
-//! frame. Only the same pull can therefore ask for the next one, and it is told that nothing is new.
+//! A pull owes only the commits from before it began, and must end although more keep coming. So the newest commit is
+//! followed by an ending: two frames that SQLite ignores. A client saves its count only at a commit. Only the same pull can
+//! therefore ask for the frame after an ending, and it is told that nothing is new.
 //!
 //! A copy that crosses a generation's end gets the pages of that earlier position, if they are kept and its token may read
 //! them. If not, it is led through the generations without frames, and then gets every page. So a copy at the start of a
 //! generation from before the oldest position counts as holding anything at all.
+//!
+//! A pull that can't reach the newest generation gets the newest commit where it stands. The oldest position is first raised
+//! to that commit, so that the copy's numbers are never believed again.
 
 use std::ops::Range;
 
 use axum::Json;
-use axum::http::request::Parts;
-use axum::http::{StatusCode, Version, header};
+use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use serde_json::json;
-use tidewell_core::{DatabaseId, Position};
+use tidewell_core::Position;
 use tidewell_transfer::LocalCopy;
 use tidewell_wire::catalog::Command;
 use tidewell_wire::row::Row;
@@ -28,7 +30,6 @@ use super::numbering::{Numbering, commits_in, padding};
 use super::update::Wanted;
 use super::{PAGE_BYTES, Puller, Tip, foreign_copy};
 use crate::failure::{Failure, Result};
-use crate::server::Place;
 use crate::sql::POSITION;
 
 const FRAME_BYTES: usize = 24 + PAGE_BYTES;
@@ -37,43 +38,32 @@ const FRAME_BYTES: usize = 24 + PAGE_BYTES;
 const FIRST_PADDING_PAGE: u32 = 1 << 30;
 /// Where a first pull will bring every page anyway, a larger database's file is empty. A smaller one's can be read at once.
 const SENT_TWICE_PAGES_MAX: u32 = (64 << 20) / PAGE_BYTES as u32;
-const CHASING_FROM_ANSWERS: u32 = 8;
+/// Its second frame overwrites its first, so the client counts two and its WAL holds one.
+const ENDING: [u32; 2] = [FIRST_PADDING_PAGE; 2];
 
-/// A guess at whether a connection's pulls are chasing a writer. A wrong one makes no pull miss a commit.
+/// The timer of an `offline` client finds an ending in its WAL, and pulls no more until it has pushed that.
 ///
-/// Other pulls get no frame after their commit, since the timer of an `offline` client takes that for a write of its own.
-#[derive(Default)]
-pub struct Chase {
-    database: Option<DatabaseId>,
-    /// Those that reached the newest position, since a copy of that database last found nothing new.
-    answers: u32,
+/// Its count is then one more than its WAL holds, so it overlooks the generation's later endings. It would overlook a local
+/// write too, but its file is read-only.
+pub fn push(generation: u32, pushed: Range<u32>, frames: &[u8]) -> Result<Response> {
+    let is_ending = frames.len() == FRAME_BYTES && frames[..8] == padding_frames(ENDING)[..8];
+    if !is_ending || pushed.start == 0 || commits_in(pushed.start - 1) != commits_in(pushed.start) {
+        return Err(Failure::forbidden(
+            "Tidewell takes no frames from a local copy, since they would replace pages unchecked. Without `offline`, \
+             writes go to the server, and @tursodatabase/sync and pyturso can write offline. This copy can't sync again: \
+             save what only it has, and delete its files",
+        ));
+    }
+    Ok(Json(json!({"status": "ok", "generation": generation, "max_frame_no": pushed.start})).into_response())
 }
 
-impl Chase {
-    /// Counts an answer, and says whether its pull must be ended.
-    fn goes_on(&mut self, database: DatabaseId, head: &Parts) -> bool {
-        *self = Self { database: Some(database), answers: self.answers.saturating_add(1) };
-        // Some proxies open a connection for each request.
-        let closes = head
-            .headers
-            .get(header::CONNECTION)
-            .is_some_and(|it| it.as_bytes().eq_ignore_ascii_case(b"close"));
-        self.answers >= CHASING_FROM_ANSWERS || closes || head.version < Version::HTTP_11
-    }
-
-    fn catch_up(&mut self, database: DatabaseId) {
-        if self.database == Some(database) {
-            self.answers = 0;
-        }
-    }
-}
-
-pub fn no_pushes() -> Failure {
-    Failure::forbidden(
-        "Tidewell takes no frames from a local copy, since they would replace pages unchecked. Without `offline`, \
-         writes go to the server, and @tursodatabase/sync and pyturso can write offline. This copy can't sync again: \
-         save what only it has, and delete its files",
-    )
+/// A client pulls after each statement that it sends, and reports that pull's failure as the statement's. The statement's own
+/// request says nothing of the copy, so it can't be refused.
+fn foreign_replica() -> Failure {
+    let mut failure = foreign_copy();
+    failure.message += ". If a COMMIT, or a write outside a transaction, gave this error, the server has already run \
+        it, so don't repeat it. A batch is inside a transaction, and by default so are Python's writes";
+    failure
 }
 
 impl Puller<'_> {
@@ -81,30 +71,28 @@ impl Puller<'_> {
     pub(super) async fn info(self, row: Row) -> Result<Response> {
         self.gateway.authority.check(self.grant).await?;
         let present = self.gateway.glance(row).await?;
-        let generation = Numbering::of(&present.row).generation_at(present.inspection.position);
-        Ok(Json(json!({"current_generation": generation})).into_response())
+        let position = present.inspection.position;
+        let generation = Numbering::of(&present.row).generation_at(position);
+        Ok(([(POSITION, position.0)], Json(json!({"current_generation": generation}))).into_response())
     }
 
     pub(super) async fn export(self, row: Row, generation: u32) -> Result<Response> {
         let bounds = |tip: &Tip| Numbering::of(&tip.row).bounds(generation);
         let (tip, oldest) = self.reach_back(row, |tip| Some(bounds(tip)?.0)).await?;
-        let (start, _) = bounds(&tip).filter(|(start, _)| *start <= tip.newest).ok_or_else(foreign_copy)?;
+        let (start, _) =
+            bounds(&tip).filter(|(start, _)| *start <= tip.newest).ok_or_else(foreign_replica)?;
         if start < oldest && tip.page_count > SENT_TWICE_PAGES_MAX {
-            return Ok(LocalCopy::empty().into_response());
+            let mut file = Vec::from(LocalCopy::empty());
+            LocalCopy::forbid_writes(&mut file);
+            return Ok(file.into_response());
         }
         let to = if start < oldest { tip.newest } else { start };
-        let update = self.gateway.update(&tip.row, Wanted { from: None, to, only: Bytes::new() }).await?;
+        let update = self.gateway.update(&tip.row, wanted(None, to)).await?;
         let length = update.pages().len() * PAGE_BYTES as u64;
         self.send(&tip.row, update, Default::default(), length, |_, _| {}).await
     }
 
-    pub(super) async fn frames(
-        self,
-        (place, head): (&Place, &Parts),
-        row: Row,
-        generation: u32,
-        asked: Range<u32>,
-    ) -> Result<Response> {
+    pub(super) async fn frames(self, row: Row, generation: u32, asked: Range<u32>) -> Result<Response> {
         if asked.start == 0 || asked.len() < 2 {
             let why = "this client takes one frame at a time, and Tidewell sends whole commits: upgrade it";
             return Err(Failure::conflict("CONFLICT", why));
@@ -116,26 +104,27 @@ impl Puller<'_> {
         let unreached_end =
             |tip: &Tip| bounds(tip).filter(|(start, end)| start.0 + commits < end.0).map(|it| it.1);
         let (tip, oldest) = self.reach_back(row, unreached_end).await?;
-        let (start, end) = bounds(&tip).ok_or_else(foreign_copy)?;
+        let (start, end) = bounds(&tip).ok_or_else(foreign_replica)?;
         let at = Position(start.0 + commits);
         if at > tip.newest {
-            return Err(foreign_copy());
+            return Err(foreign_replica());
         } else if at == tip.newest {
-            place.chase.lock().catch_up(tip.row.id);
             return Ok(([(POSITION, at.0)], no_frames(generation)).into_response());
+        }
+        let leaps = at < end && end < tip.newest && self.gateway.copies.chases.is_lost(&tip, generation, at);
+        if leaps {
+            self.raise_oldest(&tip).await?;
         } else if at == end || end < oldest {
             return Ok(no_frames(generation + 1).into_response());
         }
 
-        let is_known = at >= if commits == 0 { oldest } else { tip.row.floor() };
-        let to = end.min(tip.newest);
-        let update = self
-            .gateway
-            .update(&tip.row, Wanted { from: is_known.then_some(at), to, only: Bytes::new() })
-            .await?;
+        let is_known = end >= oldest && at >= if commits == 0 { oldest } else { tip.row.floor() };
+        let to = if leaps { tip.newest } else { end.min(tip.newest) };
+        let update = self.gateway.update(&tip.row, wanted(is_known.then_some(at), to)).await?;
         let (pages, last, page_count) = (update.pages().len(), update.pages().max(), update.page_count());
-        let ends_pull = to == tip.newest && place.chase.lock().goes_on(tip.row.id, head);
-        let around = [padding(to.0 - at.0, pages), ends_pull.into()].map(padding_frames);
+        let padding = padding(to.min(end).0 - start.0, u64::from(asked.start - 1) + pages);
+        let ending = if to == tip.newest { padding_frames(ENDING) } else { Vec::new() };
+        let around = [padding_frames((FIRST_PADDING_PAGE..).take(padding as usize)), ending];
         let header = move |bytes: &mut Vec<u8>, page| {
             write_header(bytes, page, if Some(page) == last { page_count } else { 0 });
         };
@@ -152,18 +141,22 @@ impl Puller<'_> {
     ) -> Result<(Tip, Position)> {
         loop {
             let tip = self.tip(row).await?;
-            let (database, history) = (tip.row.id, tip.row.history());
-            if let Some((_, from)) = tip.row.extras.frames_from.filter(|from| from.0 == history) {
+            if let Some((_, from)) = tip.row.extras.frames_from.filter(|from| from.0 == tip.row.history()) {
                 let oldest = from.max(tip.row.floor());
                 match wanted(&tip).filter(|wanted| (oldest..tip.newest).contains(wanted)) {
                     Some(earlier) if !self.may_read_earlier(&tip.row, earlier).await? => {}
                     _ => return Ok((tip, oldest)),
                 }
             }
-            let raise = Command::RaiseFramesFrom { database, history, position: tip.newest };
-            self.gateway.node.catalog.call(&raise).await?;
+            self.raise_oldest(&tip).await?;
             row = self.gateway.reread(&tip.row).await?;
         }
+    }
+
+    async fn raise_oldest(self, Tip { row, newest, .. }: &Tip) -> Result<()> {
+        let raise = Command::RaiseFramesFrom { database: row.id, history: row.history(), position: *newest };
+        self.gateway.node.catalog.call(&raise).await?;
+        Ok(())
     }
 
     /// A token that can't export history gets only a state that it could have read while that was the present one.
@@ -177,9 +170,13 @@ impl Puller<'_> {
     }
 }
 
-fn padding_frames(count: u64) -> Vec<u8> {
-    let mut bytes = Vec::with_capacity(count as usize * FRAME_BYTES);
-    for page in (FIRST_PADDING_PAGE..).take(count as usize) {
+fn wanted(from: Option<Position>, to: Position) -> Wanted {
+    Wanted { from, to, only: Bytes::new(), is_read_only: true }
+}
+
+fn padding_frames(pages: impl IntoIterator<Item = u32>) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    for page in pages {
         write_header(&mut bytes, page, 0);
         bytes.extend_from_slice(&[0; PAGE_BYTES]);
     }

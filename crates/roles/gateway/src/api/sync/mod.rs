@@ -4,6 +4,7 @@
 //! `update` for the pages that lead from there to a later one. Those come from a `source`. `waiting` holds long polls.
 //! No node stores anything about any one copy.
 
+mod chases;
 mod frames;
 mod numbering;
 mod pull;
@@ -21,7 +22,6 @@ use tidewell_core::Position;
 use tidewell_hrana::code;
 use tidewell_wire::row::Row;
 
-pub use self::frames::Chase;
 use super::state::Present;
 use crate::auth::{Grant, bearer};
 use crate::body::Lingering;
@@ -71,6 +71,7 @@ impl Endpoint {
 /// What the requests of local copies share.
 #[derive(Default)]
 pub struct Copies {
+    chases: chases::Chases,
     updates: update::Updates,
     stores: source::Stores,
     watches: waiting::Watches,
@@ -86,7 +87,7 @@ pub async fn answer(
     let method = if endpoint == Endpoint::PullUpdates { Method::POST } else { Method::GET };
     match endpoint {
         Endpoint::Grpc => return Ok(no_grpc()),
-        Endpoint::Frames { .. } if head.method == Method::POST => return Err(frames::no_pushes()),
+        Endpoint::Frames { .. } if head.method == Method::POST => {}
         _ if head.method != method => {
             let why = format_args!("this endpoint takes {method}");
             return Err(Failure::new(StatusCode::METHOD_NOT_ALLOWED, "METHOD_NOT_ALLOWED", why));
@@ -102,9 +103,10 @@ pub async fn answer(
     match endpoint {
         Endpoint::Info => puller.info(row).await,
         Endpoint::Export { generation } => puller.export(row, generation).await,
-        Endpoint::Frames { generation, first, end } => {
-            puller.frames((place, head), row, generation, first..end).await
+        Endpoint::Frames { generation, first, end } if head.method == Method::POST => {
+            frames::push(generation, first..end, &body)
         }
+        Endpoint::Frames { generation, first, end } => puller.frames(row, generation, first..end).await,
         _ => puller.pull_updates(row, body).await,
     }
 }

@@ -119,7 +119,7 @@ impl Puller<'_> {
         if from == Some(tip.newest) {
             return Ok(respond(to, BYTES, revision.header(signer, tip.page_count.max(1)).into()));
         }
-        let update = self.gateway.update(&tip.row, Wanted { from, to, only }).await?;
+        let update = self.gateway.update(&tip.row, Wanted { from, to, only, is_read_only: false }).await?;
         if let Some(poll) = poll {
             poll.await_turn(update.pages().len() as u32).await;
         }

@@ -56,6 +56,7 @@ pub struct Wanted {
     pub to: Position,
     /// A [`selection`], as it was sent.
     pub only: Bytes,
+    pub is_read_only: bool,
 }
 
 type Key = (DatabaseId, History, Wanted);
@@ -106,16 +107,20 @@ impl Update {
 
     fn chunk(&self, pages: &[u32], write_start: impl Fn(&mut Vec<u8>, u32)) -> Result<Bytes, Error> {
         let mut bytes = Vec::with_capacity(pages.len() * (PAGE_BYTES + 24));
+        let (_, _, wanted) = &self.0.key;
         for &page in pages {
             write_start(&mut bytes, page);
+            let (start, number) = (bytes.len(), PageNo(page));
             match &self.contents().images {
                 Images::Held(images) => bytes.extend_from_slice(&images[&page]),
                 Images::Spooled(spool, copy) => {
-                    let (start, number) = (bytes.len(), PageNo(page));
                     bytes
                         .extend_from_slice(&spool.read(number)?.ok_or_else(|| Error::never_written(number))?);
                     copy.present(page, &mut bytes[start..]);
                 }
+            }
+            if page == 1 && wanted.is_read_only {
+                LocalCopy::forbid_writes(&mut bytes[start..]);
             }
         }
         Ok(bytes.into())
