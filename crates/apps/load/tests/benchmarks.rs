@@ -56,7 +56,16 @@ async fn a_storm_of_faults_keeps_to_its_timetable_or_says_that_it_cannot() {
 
     let now = || std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
     let peak = now() + 15;
-    let figures = load(&mock, &format!("{faults} --cases page-store --peak-at {peak}")).await.unwrap();
+    let dir = tempfile::tempdir().unwrap();
+    let files = [0, 1].map(|shard| dir.path().join(format!("{shard}.json")).display().to_string());
+    let [first, second] = [0, 1].map(|shard| {
+        format!(
+            "{faults} --cases page-store --peak-at {peak} --run one --shard {shard}/2 --json {}",
+            files[shard]
+        )
+    });
+    tokio::try_join!(load(&mock, &first), load(&mock, &second)).unwrap();
+    let figures = load(&mock, &format!("merge {}", files.join(" "))).await.unwrap();
     assert!(now() + 1 >= peak && figures.contains("page-store, wake: n 24 "), "{figures}");
     assert!(figures.contains("take-overs 0"), "{figures}");
 }

@@ -65,7 +65,7 @@ struct Search<'a> {
 
 pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
     options.population.ensure(bench).await?;
-    let rng = bench.plan.seed.map_or_else(fastrand::Rng::new, fastrand::Rng::with_seed);
+    let rng = bench.rng();
     let mut search = Search { options, bench, rng };
     let cpu_s_a_wake = search.calm().await?;
     if options.trials == 0 {

@@ -82,6 +82,12 @@ impl Bench {
         }
     }
 
+    /// It follows `--seed`, and differs between shards.
+    fn rng(&self) -> fastrand::Rng {
+        let seeded = |seed| fastrand::Rng::with_seed(seed ^ self.plan.shard.index as u64);
+        self.plan.seed.map_or_else(fastrand::Rng::new, seeded)
+    }
+
     fn say(&self, step: impl std::fmt::Display) {
         eprintln!("[{:6.1} s] {step}", self.began.elapsed().as_secs_f64());
     }

@@ -138,10 +138,7 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
         return Ok(());
     }
 
-    let rng = &mut bench
-        .plan
-        .seed
-        .map_or_else(fastrand::Rng::new, |seed| fastrand::Rng::with_seed(seed ^ shard.index as u64));
+    let rng = &mut bench.rng();
     let mut numbers: Vec<_> = shard.members(population.count).collect();
     rng.shuffle(&mut numbers);
     let mut sample = |count: usize, requests: &[Request]| -> Vec<Visit> {

@@ -1,7 +1,7 @@
 //! Storms in which a node, a link or a disk fails at the peak, wholly or in part.
 //!
 //! On one machine the faults are made here (`harm`). For a cluster elsewhere the storms keep to a timetable, and
-//! whoever runs the machines makes them.
+//! whoever runs the machines makes them. Commits are then checked whether or not the fault has ended.
 
 mod harm;
 mod stragglers;
@@ -80,11 +80,10 @@ impl Options {
 }
 
 pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
-    let population = &options.population;
+    let (population, shard) = (&options.population, bench.plan.shard);
     ensure!(population.count >= options.wakes, "--population must be at least --wakes");
-    ensure!(bench.plan.shard.count == 1, "this benchmark can't be split");
     ensure!(
-        bench.cluster.rig().is_some() || options.peak_at.is_some() || options.set_up_only,
+        bench.cluster.rig().is_some() && shard.count == 1 || options.peak_at.is_some() || options.set_up_only,
         "give --tidewell to have the faults made on this machine, or --peak-at to make them yourself"
     );
     heal(bench).await?;
@@ -94,13 +93,13 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
         return Ok(());
     }
     let _balancer = bench.cluster.watch_gateways();
-    let rng = &mut bench.plan.seed.map_or_else(fastrand::Rng::new, fastrand::Rng::with_seed);
-    let mut numbers: Vec<_> = (0..population.count).collect();
+    let rng = &mut bench.rng();
+    let mut numbers: Vec<_> = shard.members(population.count).collect();
     let cases = if options.cases.is_empty() { Case::value_variants() } else { &options.cases };
     for (turn, &case) in (0..).zip(cases) {
         rng.shuffle(&mut numbers);
         let requests = [Request::Key, Request::Index, Request::Transaction].into_iter().cycle();
-        let chosen = numbers[..options.wakes].iter().zip(requests);
+        let chosen = numbers[..shard.share(options.wakes)].iter().zip(requests);
         let visits: Vec<_> =
             chosen.map(|(number, request)| Visit::draw(bench, population, *number, request, rng)).collect();
         if turn == 0 {
@@ -127,7 +126,8 @@ impl Storm<'_> {
         let (report, length) = (&bench.report, options.seconds);
         let name = self.case.to_possible_value().expect("every case has a name").get_name().to_owned();
         // New ones each time, since the last fault crowded the old ones onto its survivors.
-        let writers = Crowd::create(bench, options.writers, 1000, Work::Update).await?;
+        let writers =
+            Crowd::create(bench, bench.plan.shard.share(options.writers), 1000, Work::Update).await?;
         visitors.copy(bench).await?;
         let terms = writers.terms(bench).await?;
         let strike = match (peak_at, bench.cluster.rig()) {
@@ -135,6 +135,7 @@ impl Storm<'_> {
             _ => None,
         };
         if let Some(peak_at) = peak_at {
+            bench.say("ready");
             let wait = (peak_at - length / 2).duration_since(SystemTime::now());
             sleep(wait.with_context(|| {
                 format!("too late for {name}: give a later --peak-at, or a longer --every")
@@ -164,7 +165,10 @@ impl Storm<'_> {
             async { tokio::try_join!(waking, writing, visitors.come(bench, length, first_pages.clone())) };
         self.strike_during(strike, async { load.await.map(drop) }).await?;
 
-        heal(bench).await?;
+        if peak_at.is_none() {
+            heal(bench).await?;
+        }
+        bench.meet().await?;
         let figures = [
             ("wake p99", wakes.quantile_ms(0.99)),
             ("longest", wakes.quantile_ms(1.0).max(commits.quantile_ms(1.0))),

@@ -34,8 +34,8 @@ impl Visitors {
                 template: template.clone(),
             }))
         };
-        tokio::task::block_in_place(|| (0..count).into_par_iter().map(tenant).collect::<Result<_>>())
-            .map(Self)
+        let numbers = Vec::from_iter(bench.plan.shard.members(count as usize).map(|number| number as u64));
+        tokio::task::block_in_place(|| numbers.into_par_iter().map(tenant).collect::<Result<_>>()).map(Self)
     }
 
     pub async fn copy(&self, bench: &Bench) -> Result<()> {
