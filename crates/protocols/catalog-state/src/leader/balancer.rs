@@ -22,8 +22,8 @@ pub use self::workers::Workers;
 const STRAINED_ABOVE: f64 = 1.2;
 const RELIEVED_BELOW: f64 = 1.08;
 const AIM: f64 = 1.04;
-/// As for a wake.
-const LEAVES_HOME_ABOVE: f64 = 2.4;
+/// For a database that would then read from the store. A wake leaves its home at the same load.
+const LEAVES_ITS_PAGES_ABOVE: f64 = 2.4;
 const STRAINED_ROUNDS_MIN: u32 = 3;
 /// The databases that seem busiest go first, so a relief is smaller than it seems. The lower limit holds until that shows.
 const RELIEF_SETTLES_ROUNDS: u64 = 6;
@@ -200,9 +200,7 @@ impl Plan<'_> {
                 })
                 && self.workers.may_replace(from, to, beside)
         };
-        let may_roam = !reads_from_disk
-            || home.as_ref() != Some(from)
-            || self.loads[from] > LEAVES_HOME_ABOVE * self.mean;
+        let may_roam = !reads_from_disk || self.loads[from] > LEAVES_ITS_PAGES_ABOVE * self.mean;
         let emptiest_neighbour = || {
             self.workers
                 .neighbourhoods(self.role, compute)

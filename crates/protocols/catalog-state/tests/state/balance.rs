@@ -237,3 +237,11 @@ fn databases_go_home_first_and_one_that_reads_from_its_homes_disk_stays() {
     model.run(ROUNDS_IN_TWO_MINUTES);
     model.assert_level();
 }
+
+#[test]
+fn a_database_with_no_home_stays_with_the_pages_that_it_is_reading() {
+    let mut model = Model::new("compute-1 page-1 page-2 page-3 log-1 log-2 log-3");
+    model.add(9, 100.0, FIRSTS).iter_mut().for_each(|it| it.reads_from_disk = true);
+    model.run(ROUNDS_IN_TWO_MINUTES);
+    assert_eq!(model.load("page-1"), 700.0, "it sheds only what is over 2.4 times the mean");
+}
