@@ -71,7 +71,13 @@ impl KeySource {
                 "the profile that AWS_CONFIG_FILE and AWS_PROFILE name has no credential_process",
             ),
         };
-        found.context(lack)
+        let found = found.context(lack)?;
+        // The provider's library takes a time that it can't read for none.
+        anyhow::ensure!(
+            found.session_token.is_none() || found.expires_in.is_some(),
+            "keys with a SessionToken need an Expiration, written like 2030-01-31T12:00:00Z"
+        );
+        Ok(found)
     }
 
     /// The renewals end once the provider is dropped.

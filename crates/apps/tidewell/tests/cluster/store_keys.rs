@@ -129,6 +129,12 @@ async fn each_provider_gives_keys_that_the_store_takes_and_only_when_it_is_named
         succeeds(&mut mock.check(&cluster, &["--store-keys", source])).await;
         assert_eq!(asked(), [source]);
     }
+
+    let keys = json!({"Version": 1, "AccessKeyId": file["store_access_key"], "SecretAccessKey": file["store_secret_key"], "SessionToken": "session", "Expiration": "at noon"});
+    std::fs::write(mock.folder.path().join("the keys"), keys.to_string()).unwrap();
+    let output = mock.check(&cluster, &["--store-keys", "process"]).output().await.unwrap();
+    let complaint = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && complaint.contains("need an Expiration"), "{complaint}");
 }
 
 /// The mock is the store too, and fails every request, so the node keeps signing new ones.
