@@ -21,6 +21,7 @@ mod regexp;
 mod sandbox;
 mod snippet;
 mod statement;
+mod table;
 mod text;
 pub mod vector;
 mod vfs;
