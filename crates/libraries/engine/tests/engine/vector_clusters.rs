@@ -107,3 +107,22 @@ async fn rows_that_form_no_clusters_get_none() {
     stream.script(&format!("ROLLBACK; {INDEX}")).await;
     assert!(stream.ok(DEFINITION).await.contains("'tidewell=1 "));
 }
+
+#[tokio::test]
+async fn an_index_stays_dense_as_its_rows_go() {
+    let mut stream = TestDb::new(&format!("{TABLE}; {INDEX}")).await.stream();
+    let mut topics = Topics::new(300, 4);
+    topics.fill(&mut stream, 5).await;
+    let fill =
+        "SELECT 100 - 100 * sum(unused) / sum(pgsize) FROM dbstat WHERE name = 'i' AND pagetype = 'leaf'";
+    for change in [
+        "DELETE FROM t WHERE id % 2",
+        "UPDATE t SET v = NULL WHERE id % 4",
+        "REPLACE INTO t SELECT id, NULL FROM t WHERE id % 8",
+    ] {
+        stream.ok(change).await;
+        let percent: usize = stream.ok(fill).await.parse().unwrap();
+        assert!(percent >= 72, "{percent}% after {change}");
+        assert_eq!(stream.ok("PRAGMA integrity_check").await, "ok");
+    }
+}
