@@ -7,6 +7,7 @@ again with its coordinates shifted round, which gives rows of the same structure
 import argparse
 import base64
 import http.client
+import itertools
 import json
 import statistics
 import tempfile
@@ -22,7 +23,6 @@ VECTOR_BYTES = 384 * 4
 QUERIES = 200
 TABLE = "CREATE TABLE t (id INTEGER PRIMARY KEY, v F32_BLOB(384))"
 INDEX = "CREATE INDEX i ON t (libsql_vector_idx(v))"
-INDEX_WITHOUT_CLUSTERS = "CREATE INDEX i ON t (libsql_vector_idx(v, 'tidewell=1 F32_BLOB(384) cosine'))"
 PUT = "REPLACE INTO t VALUES (?, ?)"
 SEARCH = "SELECT id FROM vector_top_k('i', ?, 10)"
 SCAN = "SELECT id FROM t ORDER BY vector_distance_cos(v, ?) LIMIT 10"
@@ -77,13 +77,10 @@ class Database:
             raise RuntimeError(errors[0])
         return [int(row[0]["value"]) for row in results["results"][-2]["response"]["result"]["rows"]]
 
-    def put(self, rows: list[tuple[int, bytes]]) -> None:
-        for start in range(0, len(rows), ROWS_A_COMMIT):
-            self.run(
-                ("BEGIN IMMEDIATE",),
-                *((PUT, *row) for row in rows[start : start + ROWS_A_COMMIT]),
-                ("COMMIT",),
-            )
+    def put(self, rows: Iterable[tuple[int, bytes]]) -> None:
+        statements = ((PUT, *row) for row in rows)
+        while some := [*itertools.islice(statements, ROWS_A_COMMIT)]:
+            self.run(("BEGIN IMMEDIATE",), *some, ("COMMIT",))
 
     def evict(self) -> None:
         self.call("POST", f"/api/v1/databases/{self.name}/suspend", {"evict": True})
@@ -113,10 +110,34 @@ def fill(local: Any, vectors: Vectors, rows: int) -> None:
         local.commit()
 
 
-def measure_libsql(folder: Path, vectors: Vectors, table: Any, graph_rows: int) -> None:
+def local_table(path: Path, vectors: Vectors, rows: int) -> Any:
+    table = libsql.connect(str(path))
+    table.executescript(f"PRAGMA synchronous = OFF; {TABLE}")
+    fill(table, vectors, rows)
+    return table
+
+
+def load(database: Database, vectors: Vectors, rows: int) -> None:
+    with tempfile.TemporaryDirectory() as scratch:
+        path = Path(scratch) / "table.db"
+        local_table(path, vectors, rows).close()
+        with path.open("rb") as file:
+            database.call("PUT", f"/api/v1/databases/{database.name}/file", file)
+    print(f"{rows} rows in {database.name}, indexed in {seconds(database.run, (INDEX,)):.1f} s", flush=True)
+
+
+def grow(database: Database, vectors: Vectors, rows: int) -> None:
+    database.call("POST", "/api/v1/databases", {"name": database.name, "history_ms": 0})
+    database.run((TABLE,), (INDEX,))
+    took = seconds(database.put, ((at, vectors[at]) for at in range(rows)))
+    print(f"{rows} rows in {database.name}, at {rows / took:.0f} inserts a second", flush=True)
+
+
+def measure_libsql(folder: Path, vectors: Vectors, rows: int, graph_rows: int) -> None:
     def ask(local: Any, sql: str, query: bytes) -> None:
         local.execute(sql, (query,)).fetchall()
 
+    table = local_table(folder / "table.db", vectors, rows)
     table.execute("PRAGMA cache_size = -4000000")
     ask(table, SCAN, vectors.queries[0])
     report("libSQL's scan", (seconds(ask, table, SCAN, query) for query in vectors.queries[:20]))
@@ -150,25 +171,17 @@ def main() -> None:
     parser.add_argument("--rows", type=int, default=100_000)
     parser.add_argument("--cold", type=int, default=QUERIES, help="how many cold queries")
     parser.add_argument("--graph-rows", type=int, default=3000, help="in libSQL's index, at 84 KB each")
-    parser.add_argument("--no-clusters", action="store_true", help="as if the index had grown from empty")
+    parser.add_argument("--grown", action="store_true", help="create the index first, as frameworks do")
     steps = ["libsql", "warm", "cold", "recall", "replace"]
     parser.add_argument("--steps", nargs="+", choices=steps, default=steps)
     options = parser.parse_args()
     vectors, rows = Vectors(options.vectors), options.rows
     database = Database(options.cluster, f"vectors-{time.time_ns()}")
 
-    with tempfile.TemporaryDirectory() as scratch:
-        path = Path(scratch) / "table.db"
-        table = libsql.connect(str(path))
-        table.executescript(f"PRAGMA synchronous = OFF; {TABLE}")
-        fill(table, vectors, rows)
-        if "libsql" in options.steps:
-            measure_libsql(Path(scratch), vectors, table, options.graph_rows)
-        table.close()
-        with path.open("rb") as file:
-            database.call("PUT", f"/api/v1/databases/{database.name}/file", file)
-    index = INDEX_WITHOUT_CLUSTERS if options.no_clusters else INDEX
-    print(f"{rows} rows in {database.name}, indexed in {seconds(database.run, (index,)):.1f} s", flush=True)
+    if "libsql" in options.steps:
+        with tempfile.TemporaryDirectory() as scratch:
+            measure_libsql(Path(scratch), vectors, rows, options.graph_rows)
+    (grow if options.grown else load)(database, vectors, rows)
 
     if "warm" in options.steps:
         for name in ["a query's first time", "warm"]:
@@ -189,7 +202,7 @@ def main() -> None:
         measure_quality(database, vectors, "with half replaced")
         added = [(rows + at, vectors[2 * rows + at]) for at in range(20_000)]
         print(f"inserts a second: {len(added) / seconds(database.put, added):.0f}")
-    database.call("DELETE", f"/api/v1/databases/{database.name}")
+    database.call("DELETE", f"/api/v1/databases/{database.name}?erase=true")
 
 
 if __name__ == "__main__":
