@@ -148,6 +148,7 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [The stand-in store: an index of shared blobs, served by `sendfile`](stand-in-store.md)
 - [Runs on many machines](many-machines.md)
 - [Stricter checks](stricter-checks.md)
+- [Tests that waited, or died, for no known reason](waiting-tests.md)
 - [Can one database make a page server panic?](panics-in-checkpoints.md)
 
 ## Bugs

@@ -106,6 +106,15 @@ impl Api {
         self.show(name).await["compute"].as_str().expect("it is awake").into()
     }
 
+    /// Waits until this many of its statements are in a state, such as `running` or `lock`.
+    pub async fn until_statements(&self, name: &str, state: &str, count: usize) {
+        eventually(&format!("{count} of {name}'s statements are in the state {state}"), async || {
+            let list = self.get(&format!("databases/{name}/running")).await;
+            list["running"].as_array().unwrap().iter().filter(|it| it["state"] == state).count() >= count
+        })
+        .await;
+    }
+
     pub async fn delete(&self, name: &str) {
         self.call("DELETE", &format!("databases/{name}"), Value::Null).await.unwrap();
     }

@@ -155,6 +155,11 @@ impl Cluster {
         self.dir.path()
     }
 
+    /// All that a node has logged, in any of its runs.
+    pub fn log(&self, name: &str) -> String {
+        fs::read_to_string(self.dir().join(format!("logs/{name}.log"))).unwrap()
+    }
+
     pub fn manifest(&self) -> Manifest {
         serde_json::from_slice(&fs::read(self.dir().join("cluster.json")).unwrap()).unwrap()
     }
@@ -295,6 +300,18 @@ impl Cluster {
         })
         .await;
         leader.unwrap()
+    }
+
+    /// Waits until every catalog member and log node has written down how far the catalog has come by now.
+    pub async fn until_progress_is_known(&self) {
+        const APPLIED: &str = "tidewell_catalog_applied_index";
+        let goal = self.metric(&self.catalog_leader().await, APPLIED).await.expect("the leader answers");
+        for (role, metric) in [("catalog", APPLIED), ("log", "tidewell_log_noted_catalog_index")] {
+            for name in self.names(role) {
+                eventually(&format!("{name} knows"), async || self.metric(&name, metric).await >= Some(goal))
+                    .await;
+            }
+        }
     }
 
     /// The sum of the node's series whose name and labels start with `prefix`, if it answers and has any.

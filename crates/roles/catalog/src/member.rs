@@ -1,9 +1,12 @@
 //! A member of the catalog whose Raft is running.
 
+use std::fmt;
 use std::sync::{Arc, OnceLock};
 
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::RwLock;
+use prometheus_client::encoding::{EncodeMetric, MetricEncoder};
+use prometheus_client::metrics::MetricType;
 use tidewell_layer_reader::{Store, StoreOptions};
 use tidewell_node::Node;
 use tidewell_node::metrics::{Counter, Family, Gauge};
@@ -58,10 +61,32 @@ pub struct Metrics {
     pub segments_copied: Counter,
 }
 
+/// A gauge that is read when it is asked for.
+#[derive(Clone)]
+struct AppliedIndex(State);
+
+impl EncodeMetric for AppliedIndex {
+    fn encode(&self, mut encoder: MetricEncoder<'_>) -> fmt::Result {
+        encoder.encode_gauge(&(self.0.applied_index() as i64))
+    }
+
+    fn metric_type(&self) -> MetricType {
+        MetricType::Gauge
+    }
+}
+
+impl fmt::Debug for AppliedIndex {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.applied_index().fmt(out)
+    }
+}
+
 impl Member {
     pub fn start(gate: &Arc<Gate>, raft: Raft, options: Options, slot: &Slot) -> anyhow::Result<Arc<Self>> {
         let node = gate.node.clone();
         let registry = &node.metrics;
+        let applied = AppliedIndex(gate.state.clone());
+        registry.register("catalog_applied_index", "The last entry that this member has applied", applied);
         let metrics = Metrics {
             leading: registry.gauge("catalog_leader", "1 while this member leads a majority"),
             databases: registry.gauge("catalog_databases", "Databases that exist"),

@@ -4,7 +4,7 @@ use std::fs;
 
 use serde_json::{Value, json};
 use tidewell_testkit::{Cluster, eventually};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use crate::catalog::{A_WHILE, copy_folder, members, names, whole_backup};
 use crate::start;
@@ -28,8 +28,7 @@ async fn begin() -> Cluster {
     cluster.api().create("old").await.run("CREATE TABLE t AS SELECT 1 AS x").await;
     cluster.api().evict("old").await;
     whole_backup(&cluster).await;
-    // The members' disks are a second behind their memory.
-    sleep(A_WHILE / 2).await;
+    cluster.until_progress_is_known().await;
     cluster
 }
 
@@ -134,8 +133,7 @@ async fn with_old_disks() -> Cluster {
     }
     work(&cluster).await;
     whole_backup(&cluster).await;
-    // So that the log nodes hear of it, and write it down.
-    sleep(A_WHILE).await;
+    cluster.until_progress_is_known().await;
     for name in cluster.names("catalog") {
         cluster.wipe(&name).await;
         fs::rename(old(&cluster, &name), cluster.node(&name).data_dir).unwrap();

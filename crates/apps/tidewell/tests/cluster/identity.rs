@@ -117,7 +117,7 @@ async fn a_whole_cluster_may_move_to_a_copy_of_its_store_unless_that_is_old() {
     cluster.api().evict("shop").await;
     whole_backup(&cluster).await;
     // So that the members' disks know how far the backup reaches.
-    tokio::time::sleep(Duration::from_secs(3)).await;
+    cluster.until_progress_is_known().await;
     for name in cluster.names("catalog") {
         cluster.kill(&name).await;
     }

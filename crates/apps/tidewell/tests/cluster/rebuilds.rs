@@ -192,8 +192,10 @@ async fn a_rebuild_waits_for_log_nodes_and_one_that_went_without_them_can_be_don
     assert_eq!(api.database("old").rows("SELECT x FROM t").await, json!([[1]]));
     // The log nodes ask about their segments after 3 s.
     sleep(2 * A_WHILE).await;
+    eventually("the new catalog is backed up", async || keys(&bucket, BACKUP).await.len() > backup.len())
+        .await;
     let later = keys(&bucket, BACKUP).await;
-    assert!(later.len() > backup.len() && backup.iter().all(|key| later.contains(key)), "{later:?}");
+    assert!(backup.iter().all(|key| later.contains(key)), "{later:?}");
     end(&cluster, members).await;
 
     restart_all(&mut cluster, "compute").await;

@@ -145,7 +145,7 @@ async fn transactions_that_queued_through_a_dead_gateway_do_not_keep_the_lock() 
         (0..5).map(async |_| doomed.stream().execute("BEGIN IMMEDIATE", &[]).await),
     );
     let kill = async {
-        tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+        api.until_statements("shop", "lock", 5).await;
         cluster.kill("gateway-2").await;
     };
     assert!(tokio::join!(queued, kill).0.iter().all(Result::is_err));

@@ -37,6 +37,7 @@ mod rebuilds;
 mod slow_logs;
 mod snapshots;
 mod sound_restarts;
+mod space;
 mod stalled_storage;
 mod storms;
 mod templates;

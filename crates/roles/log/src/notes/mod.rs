@@ -136,9 +136,14 @@ impl Notes {
     /// Each heartbeat's answer has the latest marks, so they outlast the log nodes that first took them.
     async fn follow_leader(self: Arc<Self>, node: Arc<Node>) {
         let mut heard = node.witness.watch_notes();
+        let noted = node
+            .metrics
+            .gauge("log_noted_catalog_index", "The catalog's last entry that this node has noted");
         while heard.changed().await.is_ok() {
             let notes = heard.borrow_and_update().clone();
-            self.clone().add(notes).await.ok();
+            if self.clone().add(notes).await.is_ok() {
+                noted.set(self.sheet.lock().mark(Mark::Heard).map_or(0, |heard| heard.index as i64));
+            }
             sleep(PAUSE).await;
         }
     }

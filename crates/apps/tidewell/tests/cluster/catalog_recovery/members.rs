@@ -48,7 +48,8 @@ async fn without_an_id() -> Cluster {
     }
     fail_writes(&cluster, Some("catalog/marker/")).await;
     restart_all(&mut cluster, "catalog").await;
-    sleep(A_WHILE).await;
+    let has_tried = |name: &String| cluster.log(name).contains("can't write the cluster's marker");
+    eventually("the catalog is founded", async || cluster.names("catalog").iter().any(has_tried)).await;
     kill_all(&cluster, "catalog").await;
     fail_writes(&cluster, None).await;
     for role in ["log", "page", "compute", "gateway"] {

@@ -41,8 +41,7 @@ async fn with_old_disks() -> Cluster {
     for x in 2..=4 {
         add(&api, "shop", x).await;
     }
-    // So that the log nodes hear of it, and write it down.
-    sleep(A_WHILE / 2).await;
+    cluster.until_progress_is_known().await;
     put_disks_back(&cluster).await;
     kill_all(&cluster, "log").await;
     for role in ["compute", "page"] {

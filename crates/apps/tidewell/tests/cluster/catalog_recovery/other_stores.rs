@@ -6,11 +6,11 @@ use object_store::ObjectStoreExt;
 use serde_json::json;
 use tempfile::TempDir;
 use tidewell_testkit::{PATIENCE, eventually};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::{backup, head_of, id_of};
-use crate::catalog::{A_WHILE, keys};
-use crate::identity::{COPY, TAKE_OVER, command, copy_bucket, second_cluster, spawn, with_a_row};
+use crate::catalog::keys;
+use crate::identity::{COPY, TAKE_OVER, copy_bucket, second_cluster, spawn, with_a_row};
 use crate::rebuilds::{kill_all, restart_all, until_it_serves};
 use crate::{sqlite_file, start};
 
@@ -48,12 +48,12 @@ async fn a_drills_bucket_is_refused(goes_on: bool) {
     }
     kill_all(&cluster, "catalog").await;
 
-    let members = cluster.names("catalog").into_iter();
-    let ends = members.map(|name| Box::pin(command(&cluster, &name, &[COPY]).output()));
-    let (first, _, others) = timeout(PATIENCE, futures::future::select_all(ends)).await.expect("one ends");
-    assert_eq!(first.as_ref().unwrap().status.code(), Some(2), "{first:?}");
-    drop(others);
-    sleep(A_WHILE / 4).await;
+    let mut members =
+        Vec::from_iter(cluster.names("catalog").iter().map(|name| spawn(&cluster, name, &[COPY])));
+    let ends = members.iter_mut().map(|member| Box::pin(member.wait()));
+    let first = timeout(PATIENCE, futures::future::select_all(ends)).await.expect("one ends").0;
+    assert_eq!(first.unwrap().code(), Some(2));
+    futures::future::try_join_all(members.iter_mut().map(|member| member.kill())).await.unwrap();
     restart_all(&mut cluster, "catalog").await;
     api.wait_until_healthy().await;
     assert_eq!(api.database("shop").rows("SELECT x FROM t").await, json!([[1]]));

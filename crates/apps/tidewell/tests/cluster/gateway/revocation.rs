@@ -145,7 +145,7 @@ async fn a_cursor_whose_query_has_finished_writes_nothing() {
         let request = tenant.api.request("POST", &format!("/db/{}/v3/cursor", tenant.name));
         let (answer, ()) =
             tokio::join!(Api::send(request.json(&json!({"batch": {"steps": steps}}))), async {
-                tokio::time::sleep(Duration::from_millis(300)).await;
+                tenant.admin.until_statements(&tenant.name, "lock", 1).await;
                 tenant.end_token().await;
                 holder.rows("ROLLBACK").await;
             });
@@ -163,7 +163,7 @@ async fn a_request_that_waits_for_the_lock_commits_nothing() {
         let mut holder = tenant.admin.database(&tenant.name).stream();
         holder.rows("BEGIN IMMEDIATE").await;
         let release = async {
-            tokio::time::sleep(Duration::from_millis(300)).await;
+            tenant.admin.until_statements(&tenant.name, "lock", 1).await;
             tenant.end_token().await;
             holder.rows("INSERT INTO t VALUES ('after')").await;
             holder.rows("COMMIT").await;
@@ -186,7 +186,7 @@ async fn a_long_batch_is_cut_off_and_frees_the_lock() {
         let script = ["BEGIN", "DELETE FROM t"].into_iter().chain([endless; 100]).chain(["COMMIT"]);
         let mut stream = tenant.api.database(&tenant.name).stream();
         let end_token = async {
-            tokio::time::sleep(Duration::from_millis(300)).await;
+            tenant.admin.until_statements(&tenant.name, "running", 1).await;
             tenant.end_token().await;
         };
         let (ran, ()) = tokio::join!(stream.send(script.map(execute).collect()), end_token);

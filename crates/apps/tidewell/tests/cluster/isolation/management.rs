@@ -63,6 +63,7 @@ async fn a_call_on_a_node_is_recorded_though_its_client_hangs_up() {
     let (api, members) = (cluster.api(), cluster.names("catalog"));
     members.iter().for_each(|member| cluster.pause(member));
     let call = send_head(&api, "POST /api/v1/nodes/compute-2/drain", 0).await;
+    super::until_read(&call).await;
     tokio::time::sleep(Duration::from_secs(1)).await;
     drop(call);
     tokio::time::sleep(Duration::from_millis(300)).await;
@@ -97,15 +98,14 @@ async fn a_setting_that_has_been_recorded_is_not_reported_as_refused() {
     cluster.pause("compute-1");
     let members = cluster.names("catalog");
     let faults = async {
-        // The call is waiting to tell the compute by then.
-        tokio::time::sleep(Duration::from_millis(150)).await;
+        // The call then waits to tell the compute.
+        eventually("it is recorded", async || api.show("shop").await["history_ms"] == 7).await;
         members.iter().for_each(|member| cluster.pause(member));
         cluster.kill("compute-1").await;
     };
     let (outcome, ()) = tokio::join!(api.call("PATCH", "databases/shop", json!({"history_ms": 7})), faults);
     members.iter().for_each(|member| cluster.resume(member));
-    let is_refused = outcome.is_err_and(|failure| failure.status == 503);
-    assert!(!is_refused || api.show("shop").await["history_ms"] != 7);
+    assert!(!outcome.is_err_and(|failure| failure.status == 503));
 }
 
 #[tokio::test]

@@ -14,7 +14,7 @@ mod team_tokens;
 mod tokens;
 
 use serde_json::{Value, json};
-use tidewell_testkit::{Api, Cluster};
+use tidewell_testkit::{Api, Cluster, eventually};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 
@@ -51,6 +51,17 @@ async fn send_head(api: &Api, call: &str, body_bytes: usize) -> TcpStream {
     );
     socket.write_all(head.as_bytes()).await.unwrap();
     socket
+}
+
+/// Waits until the gateway has read all that was sent to it.
+async fn until_read(socket: &TcpStream) {
+    let ports = [socket.local_addr(), socket.peer_addr()].map(|end| format!(":{:04X} ", end.unwrap().port()));
+    let is_empty_end =
+        |line: &&str| ports.iter().all(|port| line.contains(port)) && line.contains(" 01 00000000:00000000 ");
+    eventually("the gateway has read the request", async || {
+        std::fs::read_to_string("/proc/net/tcp").unwrap().lines().filter(is_empty_end).count() == 2
+    })
+    .await;
 }
 
 /// A node's peak of memory so far.

@@ -8,7 +8,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
-use super::{delete, granted, send_head};
+use super::{delete, granted, send_head, until_read};
 use crate::start;
 
 const EMPTYING: &str = r#"{"requests":[{"type":"execute","stmt":{"sql":"DELETE FROM t"}}]}"#;
@@ -58,6 +58,8 @@ async fn a_held_request_does_not_reach_an_undeleted_namesake() {
     let branch = r#"{"name":"branch","from":{"database":"shop"}}"#;
     let sql = send_head(&holder, "POST /db/shop/v3/pipeline", EMPTYING.len()).await;
     let call = send_head(&holder, "POST /api/v1/databases", branch.len()).await;
+    tokio::join!(until_read(&sql), until_read(&call));
+    // Clocks can't tell the order of two events that are closer.
     sleep(Duration::from_millis(500)).await;
     api.delete("shop").await;
     api.post(&undelete, json!({})).await;
@@ -72,6 +74,7 @@ async fn a_small_request_is_dated_from_its_first_byte() {
     let api = cluster.api();
     api.create("shop").await;
     let held = send_head(&api, "POST /db/shop/v3/pipeline", EMPTYING.len()).await;
+    until_read(&held).await;
     sleep(Duration::from_millis(400)).await;
     api.erase("shop").await;
     create_shop(&api, "new").await;

@@ -13,9 +13,11 @@ async fn shrinks_after(script: &str) {
     let cluster = start(&SHORT_GRACE).await;
     let api = cluster.api();
     let shop = api.import("shop", random_file(12_000)).await.unwrap();
-    api.call("PATCH", "databases/shop", json!({"history_ms": 0})).await.unwrap();
+    api.call("PATCH", "databases/shop", json!({"history_ms": 1})).await.unwrap();
     shop.run(script).await;
     api.suspend("shop").await;
+    // A checkpoint that ended before the suspend keeps an awake database's 75 s of history, unless the window shrinks.
+    api.call("PATCH", "databases/shop", json!({"history_ms": 0})).await.unwrap();
     let id = id_of(&cluster, "shop").await;
     eventually("the space comes back", async || stored_bytes(&cluster, &id).await < 6_000_000).await;
 }
