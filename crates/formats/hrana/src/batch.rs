@@ -46,14 +46,32 @@ pub struct BatchResult {
     pub step_errors: Vec<Option<Error>>,
 }
 
+impl BatchResult {
+    /// The results of the steps that ran, or the first error.
+    pub fn whole(self) -> Result<Vec<StmtResult>, Error> {
+        match self.step_errors.into_iter().flatten().next() {
+            Some(error) => Err(error),
+            None => Ok(self.step_results.into_iter().flatten().collect()),
+        }
+    }
+}
+
 impl Batch {
+    /// Each statement runs only if the one before it has succeeded.
+    pub fn chain(stmts: impl IntoIterator<Item = Stmt>) -> Self {
+        let step = |(stmt, at): (Stmt, u32)| Step {
+            condition: at.checked_sub(1).map(|step| Condition::Ok { step }),
+            stmt,
+        };
+        Self { steps: stmts.into_iter().zip(0..).map(step).collect() }
+    }
+
     /// All of `stmts` or none, the way that `@libsql/client` sends it. Statement `n` is step `n + 1`.
     pub fn transaction(begin: &str, stmts: impl IntoIterator<Item = Stmt>) -> Self {
-        let chain = [Stmt::new(begin)].into_iter().chain(stmts).chain([Stmt::new("COMMIT")]);
-        let after = |index: usize| index.checked_sub(1).map(|step| Condition::Ok { step: step as u32 });
-        let mut steps: Vec<_> =
-            chain.enumerate().map(|(index, stmt)| Step { condition: after(index), stmt }).collect();
-        let condition = after(steps.len()).map(|committed| Condition::Not { cond: committed.into() });
+        let Self { mut steps } =
+            Self::chain([Stmt::new(begin)].into_iter().chain(stmts).chain([Stmt::new("COMMIT")]));
+        let committed = Condition::Ok { step: steps.len() as u32 - 1 };
+        let condition = Some(Condition::Not { cond: committed.into() });
         steps.push(Step { condition, stmt: Stmt::new("ROLLBACK") });
         Self { steps }
     }

@@ -8,6 +8,7 @@ use reqwest::Method;
 use serde_json::{Value, json};
 
 use super::print::Report;
+use super::token::{Terms, token};
 use super::{Client, files, losses, teams};
 
 #[derive(clap::Subcommand)]
@@ -130,11 +131,8 @@ pub enum Command {
     /// Make a token that reaches only this database's SQL
     Token {
         name: String,
-        #[arg(long)]
-        read_only: bool,
-        /// [default: never]
-        #[arg(long, value_name = "SECONDS")]
-        expires_in_s: Option<u64>,
+        #[command(flatten)]
+        terms: Terms,
     },
     /// Revoke every token made for a database so far
     RevokeTokens { name: String },
@@ -368,10 +366,8 @@ pub async fn run(command: Command, client: &Client) -> Result<Report> {
             let request = client.api(Method::PUT, &["databases", &name, "expiry"])?;
             Report::fields(client.json(request.json(&json!({"expires_in_s": seconds}))).await?)
         }
-        Command::Token { name, read_only, expires_in_s } => {
-            let access = if read_only { "read_only" } else { "read_write" };
-            let body = json!({"access": access, "expires_in_s": expires_in_s});
-            token(client.post(&["databases", &name, "tokens"], body).await?)
+        Command::Token { name, terms } => {
+            token(client.post(&["databases", &name, "tokens"], terms.body()).await?)
         }
         Command::RevokeTokens { name } => {
             let answer = client.json(client.api(Method::DELETE, &["databases", &name, "tokens"])?).await?;
@@ -472,10 +468,4 @@ fn located(client: &Client, name: &str, verb: &str, mut answer: Value) -> Result
     let url = client.url(&["db", answer["name"].as_str().unwrap_or(name), ""])?;
     answer["url"] = url.as_str().into();
     Ok(Report::new(answer, format!("{verb} {name}, at {url}")))
-}
-
-/// The token alone, so that a script can capture it.
-pub fn token(answer: Value) -> Report {
-    let token = answer["token"].as_str().unwrap_or_default().to_owned();
-    Report::new(answer, token)
 }

@@ -7,8 +7,8 @@ use reqwest::Method;
 use serde_json::{Value, json};
 
 use super::Client;
-use super::db::token;
 use super::print::Report;
+use super::token::{Terms, token};
 
 #[derive(clap::Subcommand)]
 pub enum Groups {
@@ -21,11 +21,8 @@ pub enum Groups {
     /// Make a token for the SQL of every database in a group
     Token {
         name: String,
-        #[arg(long)]
-        read_only: bool,
-        /// [default: never]
-        #[arg(long, value_name = "SECONDS")]
-        expires_in_s: Option<u64>,
+        #[command(flatten)]
+        terms: Terms,
     },
     /// Revoke every token made so far for a group, and for its databases
     RevokeTokens { name: String },
@@ -104,9 +101,8 @@ pub async fn groups(command: Groups, client: &Client) -> Result<Report> {
         )),
         Groups::List => list(client, "groups", &["name"]).await,
         Groups::Delete { name } => delete(client, &["groups", &name], "Deleted").await,
-        Groups::Token { name, read_only, expires_in_s } => {
-            let body = json!({"access": if read_only { "read_only" } else { "read_write" }, "expires_in_s": expires_in_s});
-            post(client, &["groups", &name, "tokens"], body).await.map(token)
+        Groups::Token { name, terms } => {
+            post(client, &["groups", &name, "tokens"], terms.body()).await.map(token)
         }
         Groups::RevokeTokens { name } => {
             delete(client, &["groups", &name, "tokens"], "Revoked the tokens of").await

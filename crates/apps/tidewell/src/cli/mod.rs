@@ -20,6 +20,7 @@ mod source;
 mod statements;
 pub mod teams;
 mod time;
+mod token;
 pub mod top;
 pub mod upgrade;
 pub mod usage;

@@ -5,8 +5,8 @@ use reqwest::Method;
 use serde_json::json;
 
 use super::Client;
-use super::db::token;
 use super::print::Report;
+use super::token::token;
 
 #[derive(clap::Subcommand)]
 pub enum Command {

@@ -35,10 +35,15 @@ pub(super) fn has_table(connection: &Connection, schema: &str, table: &str) -> R
     Ok(!connection.run_own(&find, &[table.into()])?.is_empty())
 }
 
+/// From rows of `table_xinfo`, in lower case.
+pub(super) fn column_names(columns: &Rows) -> Vec<String> {
+    columns.iter().map(|column| text(&column[1]).to_ascii_lowercase()).collect()
+}
+
 /// In lower case.
 pub(super) fn columns(connection: &Connection, schema: &str, table: &str) -> Result<Vec<String>, Error> {
     let columns = inspect(connection, schema, "table_xinfo", table)?;
-    Ok(columns.iter().map(|column| text(&column[1]).to_ascii_lowercase()).collect())
+    Ok(column_names(&columns))
 }
 
 /// Its columns in order, and in lower case.
@@ -46,7 +51,7 @@ pub(super) fn primary_key(connection: &Connection, schema: &str, table: &str) ->
     let mut columns = inspect(connection, schema, "table_xinfo", table)?;
     columns.retain(|column| column[5].as_integer() > Some(0));
     columns.sort_by_key(|column| column[5].as_integer());
-    Ok(columns.iter().map(|column| text(&column[1]).to_ascii_lowercase()).collect())
+    Ok(column_names(&columns))
 }
 
 pub(super) fn checks_keys(connection: &Connection) -> Result<bool, Error> {

@@ -47,7 +47,7 @@ impl<'a> Definition<'a> {
             if depth == 0 && (token.is(")") || begins_constraints) {
                 break;
             }
-            depth += i32::from(token.is("(")) - i32::from(token.is(")"));
+            depth += token.nesting();
             match spans.last_mut() {
                 _ if depth == 0 && token.is(",") => is_next = true,
                 Some(span) if !is_next => span.end = token.end(),
@@ -88,7 +88,7 @@ impl<'a> Definition<'a> {
                 }
                 _ => terms.push(token),
             }
-            depth += i32::from(token.is("(")) - i32::from(token.is(")"));
+            depth += token.nesting();
         }
         terms.windows(2).filter(|pair| pair[0].is(keyword)).map(|pair| pair[1].text).collect()
     }

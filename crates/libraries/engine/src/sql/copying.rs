@@ -70,7 +70,7 @@ impl Copying {
         let (mut terms, mut depth) = (vec![Vec::new()], 0);
         loop {
             let token = rest.next()?;
-            depth += i32::from(token.is("(")) - i32::from(token.is(")"));
+            depth += token.nesting();
             let term = terms.last_mut()?;
             match depth {
                 0 if token.is("FROM") && !term.last().is_some_and(|it: &Token<'_>| it.is("DISTINCT")) => {
@@ -132,7 +132,7 @@ pub fn updated_columns(update: &str) -> Option<(String, Vec<String>)> {
     rest.find(|token| token.is("SET"))?;
     let (mut columns, mut depth, mut is_left_side) = (Vec::new(), 0, true);
     for token in rest {
-        depth += i32::from(token.is("(")) - i32::from(token.is(")"));
+        depth += token.nesting();
         is_left_side = if is_left_side { !token.is("=") } else { depth == 0 && token.is(",") };
         if is_left_side && columns.len() < 4096 {
             columns.push(lower(&token));

@@ -103,7 +103,7 @@ fn end_of_value<'a>(tokens: &mut Tokens<'a>) -> Option<Token<'a>> {
     let mut depth = 0;
     tokens.find(|token| {
         let is_end = depth == 0 && token.is_any(&[",", ")"]);
-        depth += i32::from(token.is("(")) - i32::from(token.is(")"));
+        depth += token.nesting();
         is_end
     })
 }

@@ -115,7 +115,7 @@ impl Kind {
                     verb = token;
                     break;
                 }
-                depth += i32::from(token.is("(")) - i32::from(token.is(")"));
+                depth += token.nesting();
                 verb = token;
             }
         }

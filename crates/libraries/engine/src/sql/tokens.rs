@@ -15,6 +15,11 @@ impl Token<'_> {
         words.iter().any(|word| self.is(word))
     }
 
+    /// What it adds to the depth of parentheses.
+    pub fn nesting(&self) -> i32 {
+        i32::from(self.is("(")) - i32::from(self.is(")"))
+    }
+
     pub fn end(&self) -> usize {
         self.start + self.text.len()
     }

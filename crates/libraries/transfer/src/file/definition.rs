@@ -21,7 +21,7 @@ pub fn entries_query(table: &str, definition: &str, fields: impl Iterator<Item =
     while depth > 0
         && let Some(token) = rest.next()
     {
-        depth += i32::from(token.is("(")) - i32::from(token.is(")"));
+        depth += token.nesting();
         if depth == 0 || depth == 1 && token.is(",") {
             term.pop_if(|last: &mut Token| last.is_any(&["ASC", "DESC"]));
             terms.push(text(&std::mem::take(&mut term)));

@@ -10,7 +10,7 @@ use tidewell_core::PageNo;
 
 use super::tree_page::{Payload, TreePage};
 use super::verify::{DEPTH_MAX, Pages, SCHEMA_BYTES_MAX};
-use super::{Header, SchemaRow, u32_at};
+use super::{Header, SchemaRow, free_trunk, u32_at};
 use crate::Error;
 
 /// What a page is, unless it is so many bytes that are used, plus [`PREFIX`].
@@ -37,11 +37,10 @@ impl Leftovers {
         let mut trunk = this.header.first_free_trunk;
         while this.claim(trunk, WHOLE) {
             let bytes = pages.read(PageNo(trunk))?;
-            let words: Vec<u32> = bytes.as_chunks().0.iter().copied().map(u32::from_be_bytes).collect();
-            let Some(leaves) = words[2..].get(..words[1] as usize) else { break };
-            leaves.iter().for_each(|&leaf| _ = this.claim(leaf, PREFIX));
+            let Some((next, leaves)) = free_trunk(&bytes) else { break };
             this.uses[trunk as usize].store(this.prefix(8 + 4 * leaves.len()), Relaxed);
-            trunk = words[0];
+            leaves.for_each(|leaf| _ = this.claim(leaf, PREFIX));
+            trunk = next;
         }
         Ok(this)
     }

@@ -39,6 +39,12 @@ fn u32_at(bytes: &[u8], at: usize) -> Option<u32> {
     Some(u32::from_be_bytes(*bytes.get(at..)?.first_chunk()?))
 }
 
+/// A trunk page of the free list: the next trunk, and its own leaves.
+fn free_trunk(page: &[u8]) -> Option<(u32, impl ExactSizeIterator<Item = u32>)> {
+    let leaves = page.get(8..)?.as_chunks().0.get(..u32_at(page, 4)? as usize)?;
+    Some((u32_at(page, 0)?, leaves.iter().copied().map(u32::from_be_bytes)))
+}
+
 /// Takes one of SQLite's variable-length integers off the front of `bytes`.
 fn take_varint(bytes: &mut &[u8]) -> Option<u64> {
     let (value, length) = tidewell_engine::read_varint(bytes)?;

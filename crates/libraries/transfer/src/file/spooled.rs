@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, ready};
 use tidewell_core::{PageNo, PageSize, Position, ReadClass};
 use tidewell_engine::{Access, Commit, Config, Database, SessionState, Snapshot, Storage, WriteLock};
-use tidewell_hrana::{Batch, Condition, CursorEntry, Error, Step, Stmt, Value, code};
+use tidewell_hrana::{Batch, CursorEntry, Error, Stmt, Value, code};
 use tidewell_layer_writer::Spool;
 
 use super::Pages;
@@ -41,11 +41,7 @@ pub async fn run(
     access: Access,
     mut take: impl FnMut(Vec<Value>),
 ) -> Result<(), Error> {
-    let step = |(at, sql): (u32, &&str)| Step {
-        condition: at.checked_sub(1).map(|step| Condition::Ok { step }),
-        stmt: Stmt::new(*sql),
-    };
-    let batch = Batch { steps: (0..).zip(statements).map(step).collect() };
+    let batch = Batch::chain(statements.iter().copied().map(Stmt::new));
     let mut outcome = Ok(());
     let mut read = |entries: Vec<CursorEntry>| {
         for entry in entries {

@@ -18,7 +18,7 @@ use super::record::{self, Value};
 use super::schema::{self, SchemaRow};
 use super::tree_page::{Payload, TreePage};
 use super::vector::VectorIndexes;
-use super::{Header, damaged, u32_at};
+use super::{Header, damaged, free_trunk, u32_at};
 use crate::{Error, in_parallel};
 
 /// SQLite's own limit.
@@ -291,11 +291,10 @@ impl Walk<'_> {
         while trunk != 0 {
             self.claim(trunk, Link::Free, 0)?;
             let bytes = self.read(trunk)?;
-            let words: Vec<u32> = bytes.as_chunks().0.iter().copied().map(u32::from_be_bytes).collect();
-            let leaves =
-                words[2..].get(..words[1] as usize).ok_or_else(|| damaged("its free list is malformed"))?;
-            leaves.iter().try_for_each(|&leaf| self.claim(leaf, Link::Free, 0))?;
-            (trunk, found) = (words[0], found + 1 + words[1]);
+            let (next, mut leaves) =
+                free_trunk(&bytes).ok_or_else(|| damaged("its free list is malformed"))?;
+            (trunk, found) = (next, found + 1 + leaves.len() as u32);
+            leaves.try_for_each(|leaf| self.claim(leaf, Link::Free, 0))?;
         }
         if found != self.header.free_pages {
             return Err(damaged("its free list has the wrong length"));

@@ -20,6 +20,7 @@ use super::usage::Usage;
 use super::warm::Resident;
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
+use crate::gateway::Gateway;
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 const IDLE_TIMEOUT_MS_MAX: u64 = 366 * DAY_MS;
@@ -211,6 +212,12 @@ pub(super) fn size_bytes(row: &Row, page_count: u32) -> u64 {
 }
 
 impl DatabaseDetail {
+    /// The change has been made, so nothing may fail the call now.
+    pub(super) async fn after_change(gateway: &Gateway, after: Row, grant: &Grant) -> Json<Self> {
+        let present = gateway.glance(after.clone()).await.unwrap_or_else(|_| after.into());
+        Self::new(present, grant)
+    }
+
     pub fn with_resident(self, resident: Resident) -> Self {
         Self { resident: Some(resident), ..self }
     }
@@ -337,7 +344,5 @@ pub async fn configure(
         Ok(after)
     };
     let after = gateway.durably(change).await?;
-    // The change has been made, so nothing may fail the call now.
-    let present = gateway.glance(after.clone()).await.unwrap_or_else(|_| after.into());
-    Ok(DatabaseDetail::new(present, &grant))
+    Ok(DatabaseDetail::after_change(&gateway, after, &grant).await)
 }

@@ -109,8 +109,7 @@ pub async fn set_expiry(
 ) -> Result<Json<DatabaseDetail>> {
     let command = Command::SetExpiry { database: row.id, version: row.version, at: expiry(expires_in_s)? };
     let after = gateway.durably(gateway.command(&command)).await?.unwrap_or(row);
-    let present = gateway.glance(after.clone()).await.unwrap_or_else(|_| after.into());
-    Ok(DatabaseDetail::new(present, &grant))
+    Ok(DatabaseDetail::after_change(&gateway, after, &grant).await)
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -7,7 +7,9 @@ use base64::engine::general_purpose::STANDARD_NO_PAD;
 use serde::{Deserialize, Serialize, Serializer};
 use serde_json::{Value as Json, json};
 use tidewell_engine::verb;
-use tidewell_hrana::{Batch, NamedArg, Step, Stmt, StmtResult, Value, Verb, from_json, json_parts, to_json};
+use tidewell_hrana::{
+    Batch, Col, NamedArg, Step, Stmt, StmtResult, Value, Verb, from_json, json_parts, to_json,
+};
 
 use super::http::{JSON, respond};
 use super::translate::Translator;
@@ -57,7 +59,7 @@ fn statement(json: Json) -> Result<Stmt> {
 }
 
 /// A value as plain JSON.
-pub struct Plain(pub Value);
+struct Plain(Value);
 
 impl Serialize for Plain {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
@@ -76,6 +78,21 @@ impl Serialize for Plain {
     }
 }
 
+/// A statement's result as plain JSON.
+#[derive(Serialize)]
+pub struct PlainTable {
+    columns: Vec<Option<String>>,
+    rows: Vec<Vec<Plain>>,
+}
+
+impl PlainTable {
+    pub fn new(cols: Vec<Col>, rows: Vec<Vec<Value>>) -> Self {
+        let columns = cols.into_iter().map(|col| col.name).collect();
+        let rows = rows.into_iter().map(|row| row.into_iter().map(Plain).collect()).collect();
+        Self { columns, rows }
+    }
+}
+
 #[derive(Serialize)]
 struct Outcome {
     results: Rows,
@@ -83,17 +100,17 @@ struct Outcome {
 
 #[derive(Serialize)]
 struct Rows {
-    columns: Vec<Option<String>>,
-    rows: Vec<Vec<Plain>>,
+    #[serde(flatten)]
+    table: PlainTable,
     rows_read: u64,
     rows_written: u64,
     query_duration_ms: f64,
 }
 
 fn outcome(StmtResult { cols, rows, rows_read, rows_written, query_duration_ms, .. }: StmtResult) -> Outcome {
-    let columns = cols.into_iter().map(|col| col.name).collect();
-    let rows = rows.into_iter().map(|row| row.into_iter().map(Plain).collect()).collect();
-    Outcome { results: Rows { columns, rows, rows_read, rows_written, query_duration_ms } }
+    Outcome {
+        results: Rows { table: PlainTable::new(cols, rows), rows_read, rows_written, query_duration_ms },
+    }
 }
 
 /// A value needs no object of its own here, so each comma may be a part.

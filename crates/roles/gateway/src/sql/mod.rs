@@ -19,7 +19,7 @@ mod stranded;
 mod translate;
 
 pub use address::Address;
-pub use first_api::Plain;
+pub use first_api::PlainTable;
 pub use forward::trivial_query;
 pub use http::{MIN_POSITION, POSITION, admit, answer, identified, pass_through, relay, respond, streamed};
 pub use slow::TRACES_AT_ONCE;

@@ -187,10 +187,7 @@ impl Translator<'_> {
     /// Runs a batch on a stream of its own. Gives the results of the steps that ran, unless any failed.
     pub async fn whole_batch(self, batch: Batch, charge: &mut Charge) -> Result<(Position, Vec<StmtResult>)> {
         let (position, result) = self.batch(batch, charge).await?;
-        match result.step_errors.into_iter().flatten().next() {
-            Some(error) => Err(Failure::of_statement(error)),
-            None => Ok((position, result.step_results.into_iter().flatten().collect())),
-        }
+        Ok((position, result.whole().map_err(Failure::of_statement)?))
     }
 
     pub async fn batch(self, batch: Batch, charge: &mut Charge) -> Result<(Position, BatchResult)> {

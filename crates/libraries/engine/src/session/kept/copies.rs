@@ -7,7 +7,7 @@ use tidewell_hrana::Error;
 
 use crate::connection::Connection;
 use crate::session::references::involving;
-use crate::session::schema::{text, value_of};
+use crate::session::schema::{column_names, value_of};
 use crate::sql::{Copying, Term, quoted};
 
 /// For each of a copy's columns that came straight from the dropped table, the name that it had there.
@@ -74,5 +74,5 @@ pub(super) fn stored_columns(connection: &Connection, table: &str) -> Result<Vec
 fn names(connection: &Connection, table: &str, is_such: fn(i64) -> bool) -> Result<Vec<String>, Error> {
     let mut columns = connection.run_own(&format!("PRAGMA table_xinfo({})", quoted(table)), &[])?;
     columns.retain(|column| column[6].as_integer().is_some_and(is_such));
-    Ok(columns.iter().map(|column| text(&column[1]).to_ascii_lowercase()).collect())
+    Ok(column_names(&columns))
 }

@@ -9,7 +9,7 @@ use super::copies::{Fill, count, stored_columns};
 use crate::connection::Connection;
 use crate::session::rebuild::violation;
 use crate::session::references::{Action, involving};
-use crate::session::schema::{self, inspect, primary_key, text, value_of};
+use crate::session::schema::{self, column_names, inspect, primary_key, value_of};
 use crate::sql::{Copying, quoted};
 
 /// Due before each try at an `INSERT` that may write.
@@ -70,7 +70,7 @@ fn doubles_every_row(connection: &Connection, mut copying: Copying) -> Result<bo
     // A temporary copy may have that table's name.
     let mut stored = inspect(connection, "main", "table_xinfo", &copying.into)?;
     stored.retain(|column| column[6] == Value::Integer(0));
-    let stored: Vec<_> = stored.iter().map(|column| text(&column[1]).to_ascii_lowercase()).collect();
+    let stored = column_names(&stored);
     if copying.columns.is_empty() {
         copying.columns.clone_from(&stored);
     }

@@ -26,7 +26,7 @@ use crate::auth::Grant;
 use crate::body::Charge;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
-use crate::sql::Plain;
+use crate::sql::PlainTable;
 
 /// About how much the answers under way may add up to, which leaves most of the team's share to its applications.
 const HELD_BYTES: usize = 16 << 20;
@@ -47,8 +47,8 @@ pub struct QueryOnEach {
 struct Rows<'a> {
     database: &'a str,
     position: u64,
-    columns: Vec<Option<String>>,
-    rows: Vec<Vec<Plain>>,
+    #[serde(flatten)]
+    table: PlainTable,
 }
 
 fn line(value: &impl Serialize) -> Vec<u8> {
@@ -66,12 +66,8 @@ impl Gateway {
     ) -> Result<(Position, StmtResult, Charge)> {
         let (batch, mut charge) = (Batch::transaction("BEGIN READONLY", [Stmt::new(sql)]), Charge::default());
         let (position, result) = self.run_batch(grant, &row, batch, &mut charge).await?;
-        match result.step_errors.into_iter().flatten().next() {
-            Some(error) => Err(Failure::of_statement(error)),
-            None => {
-                Ok((position, result.step_results.into_iter().flatten().nth(1).unwrap_or_default(), charge))
-            }
-        }
+        let results = result.whole().map_err(Failure::of_statement)?;
+        Ok((position, results.into_iter().nth(1).unwrap_or_default(), charge))
     }
 
     /// Fails only if the token has ended.
@@ -79,11 +75,11 @@ impl Gateway {
         let ((grant, sql), database) = (&*asked, row.own_name());
         match self.visit(row.clone(), |row, _| self.read(grant, row, sql)).await {
             Ok(None) => Ok(Bytes::new()),
-            Ok(Some((position, StmtResult { cols, rows, .. }, charge))) => {
-                let columns = cols.into_iter().map(|col| col.name).collect();
-                let rows = rows.into_iter().map(|row| row.into_iter().map(Plain).collect()).collect();
-                Ok(charge.attach(line(&Rows { database, position: position.0, columns, rows })))
-            }
+            Ok(Some((position, StmtResult { cols, rows, .. }, charge))) => Ok(charge.attach(line(&Rows {
+                database,
+                position: position.0,
+                table: PlainTable::new(cols, rows),
+            }))),
             Err(failure) if failure.status == StatusCode::UNAUTHORIZED => Err(failure),
             Err(Failure { code, message, .. }) => {
                 Ok(line(&json!({"database": database, "code": code, "message": message})).into())

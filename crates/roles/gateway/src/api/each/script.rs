@@ -5,7 +5,7 @@
 
 use sha2::{Digest, Sha256};
 use tidewell_engine::{MIGRATIONS_TABLE as TABLE, statements, tokens, verb};
-use tidewell_hrana::{Batch, BatchResult, Condition, Step, Stmt, Value, Verb, code};
+use tidewell_hrana::{Batch, BatchResult, Stmt, Value, Verb, code};
 
 use super::foreign_keys::{Statement, settle};
 use crate::failure::{Failure, Result};
@@ -90,10 +90,8 @@ impl Script {
             own.extend(rebuilt.as_deref().map(check_keys));
             purposes.extend(rebuilt.clone().map(Purpose::Check));
         }
-        let chain = opening.into_iter().chain(own).chain([Stmt::new("COMMIT")]).zip(0u32..);
-        let steps = chain
-            .map(|(stmt, at)| Step { condition: at.checked_sub(1).map(|step| Condition::Ok { step }), stmt });
-        Ok(Self { batch: Batch { steps: steps.collect() }, digest, purposes })
+        let batch = Batch::chain(opening.into_iter().chain(own).chain([Stmt::new("COMMIT")]));
+        Ok(Self { batch, digest, purposes })
     }
 
     /// Gives whether this batch applied it, rather than an earlier one.
