@@ -1,14 +1,15 @@
-//! The databases on this compute. It merges their wakes, and keeps the catalog's rows and its own list in step.
+//! The databases on this compute. It merges their wakes.
 //!
 //! A database is absent, starting or awake. Whoever asks for one that is starting, or on its way out, waits.
 
 mod memory;
 mod pulse;
+mod rows;
 mod slot;
+mod stay;
 mod wake;
 
 use std::collections::HashMap;
-use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -18,40 +19,33 @@ use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use tidewell_core::DatabaseId;
 use tidewell_core::TeamId;
-use tidewell_engine::crash::blamed;
 use tidewell_log_client::Writer;
-use tidewell_shares::{Permit, Share, Shares};
+use tidewell_shares::Shares;
 use tidewell_wire::catalog::Placement;
 use tidewell_wire::compute::{ComputeError, Target};
 use tidewell_wire::fleet::Vitals;
 use tidewell_wire::names::{FindAwake, Naming};
-use tidewell_wire::row::{Row, Usage};
-use tokio::time::{Instant, sleep, timeout};
+use tidewell_wire::row::Row;
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use self::memory::Memory;
 use self::pulse::Pulse;
-use self::slot::{Slot, Start};
+use self::slot::Slot;
 pub use self::wake::send_clues;
 use crate::batches::Batches;
 use crate::claim::Key;
 use crate::context::Context;
 use crate::database::{Commons, Database, Visit};
 use crate::failure;
-use crate::ownership::{Event, Ownership};
+use crate::ownership::Event;
 use crate::pages::Paging;
-use crate::permit::Running;
-use crate::replica::Replica;
-use crate::supervisor::supervise;
 
 /// How long a request waits for a wake, a take-over or a suspend. They go on without it.
 const WAIT_MAX: Duration = Duration::from_secs(20);
 /// After a start has taken this long, a gateway that comes by a cached route is sent to the catalog, which may know
 /// that the wait is in vain.
 const SLOW_START: Duration = Duration::from_secs(5);
-/// By then the catalog already sends wakes to any compute that has more room.
-const KEPT_PLACES_ONE_IN: usize = 16;
-const TIDY_AFTER: Duration = Duration::from_millis(500);
 
 pub struct Host {
     pub context: Arc<Context>,
@@ -218,134 +212,6 @@ impl Host {
         }
     }
 
-    /// Starts the database unless it is here already.
-    fn start(self: &Arc<Self>, key: Key, placement: &Placement) -> Result<(), ComputeError> {
-        let mut slots = self.slots.write();
-        let listed = slots.len();
-        let vacant = match slots.entry(key) {
-            Entry::Occupied(slot) => {
-                slot.get().observe(&placement.row);
-                return Ok(());
-            }
-            Entry::Vacant(vacant) => vacant,
-        };
-        if self.is_leaving.load(Relaxed) || !self.context.node.has_said_ready() {
-            return Err(ComputeError::NotHere);
-        }
-        // A take-over is never refused: the database can't even go idle without one.
-        let is_take_over = !key.replica && placement.row.open_segment().is_some();
-        let share = placement.row.team.as_deref().map(|team| self.places.of(TeamId::of(Some(team))));
-        if !is_take_over {
-            self.check_room(listed, share.as_ref())?;
-        }
-        let counted = share.map(|share| share.count(1));
-        let writer =
-            (!key.replica).then(|| wake::begin(&self.context, &self.paging.cache, &self.batches, placement));
-        let start = Arc::new(Start {
-            writer,
-            news: Mutex::default(),
-            ownership: Ownership::new().into(),
-            began: tokio::time::Instant::now(),
-        });
-        vacant.insert(Slot::Starting(start.clone()));
-        self.pulse.listed.fetch_add(1, Relaxed);
-        self.pulse.waking.fetch_add(1, Relaxed);
-        let stay = self.clone().keep(key, start, Box::new(placement.clone()), counted);
-        self.context.node.network.executor().spawn(blamed(key.database, stay));
-        Ok(())
-    }
-
-    /// The last places are kept for teams that have few.
-    fn check_room(&self, listed: usize, share: Option<&Share>) -> Result<(), ComputeError> {
-        let max = self.context.options.databases_max;
-        let few = max / KEPT_PLACES_ONE_IN;
-        if listed >= max {
-            Err(failure::overloaded("too many databases are awake"))
-        } else if listed >= max - few && share.is_some_and(|it| it.held() >= few) {
-            Err(failure::overloaded("the team has its share of the databases that a compute can keep awake"))
-        } else {
-            Ok(())
-        }
-    }
-
-    /// A database's whole stay on this compute.
-    async fn keep(
-        self: Arc<Self>,
-        key: Key,
-        start: Arc<Start>,
-        placement: Box<Placement>,
-        _counted: Option<Permit>,
-    ) {
-        let (started, metrics) = (Instant::now(), &self.context.metrics);
-        let side = Box::pin(wake::finish(
-            &self.context,
-            &self.paging,
-            start.ownership.clone(),
-            start.writer.clone(),
-            &placement,
-        ))
-        .await;
-        self.pulse.waking.fetch_sub(1, Relaxed);
-        let database = match side {
-            Ok(side) => Database::new::<Running>(&self.commons, side),
-            Err(failure) => {
-                self.unlist(key);
-                let may_be_named = matches!(
-                    failure,
-                    ComputeError::Unavailable { .. } | ComputeError::StoreDown | ComputeError::Damaged(_)
-                ) || start.news.lock().as_ref().is_some_and(|row| self.is_named(row, key));
-                start.ownership.note(Event::StartFailed(failure));
-                if may_be_named {
-                    self.tidy_soon(key);
-                }
-                return;
-            }
-        };
-        database.note_naming(&placement);
-        drop(placement);
-        {
-            // Under one lock, so that no request finds it before a revocation that came meanwhile.
-            let mut slots = self.slots.write();
-            start.news.lock().take().inspect(|row| database.observe(row));
-            start.ownership.note(Event::Started);
-            slots.insert(key, Slot::Awake(database.clone()));
-        }
-        drop(start);
-        let took = started.elapsed();
-        metrics.wake_seconds.observe(took.as_secs_f64());
-        self.pulse.note_wake(took);
-
-        let names =
-            database.claim().row().names().into_iter().map(|name| FindAwake { name, replica: key.replica });
-        let names = Vec::from_iter(names);
-        self.names.lock().extend(names.iter().map(|name| (name.clone(), key.database)));
-        let suspended = supervise(&database, &self.batches).await;
-        for name in names {
-            if let Entry::Occupied(named) = self.names.lock().entry(name)
-                && *named.get() == key.database
-            {
-                named.remove();
-            }
-        }
-        if suspended {
-            metrics.suspends.inc();
-        } else {
-            metrics.fenced.inc();
-            tracing::info!(database = %key.database, replica = key.replica, "the database was taken away");
-        }
-        self.memory.keep(&database);
-        self.unlist(key);
-        if database.claim().row().deleted {
-            self.paging.cache.evict(key);
-        }
-        database.ownership().note(Event::Unlisted { was_suspended: suspended });
-    }
-
-    fn unlist(&self, key: Key) {
-        self.slots.write().remove(&key);
-        self.pulse.listed.fetch_sub(1, Relaxed);
-    }
-
     /// Suspends a database, and returns once its row no longer names this compute.
     pub async fn suspend(self: &Arc<Self>, mut target: Target) -> Result<(), ComputeError> {
         // Nothing is woken just to be suspended, but a dead owner's database has to be taken over.
@@ -376,18 +242,6 @@ impl Host {
         Ok(())
     }
 
-    pub fn row_changed(self: &Arc<Self>, row: &Row) {
-        for key in Key::both(row.id) {
-            let slots = self.slots.read();
-            match slots.get(&key) {
-                Some(slot) => slot.observe(row),
-                None if row.deleted => self.paging.cache.evict(key),
-                None if self.is_named(row, key) => self.tidy_soon(key),
-                None => {}
-            }
-        }
-    }
-
     pub async fn quota_set(self: &Arc<Self>, database: DatabaseId) -> bool {
         let Ok(database) = self.find(&Target::awake(database, false)).await else { return false };
         let Some(primary) = database.primary() else { return false };
@@ -396,42 +250,6 @@ impl Host {
 
     pub fn evict(&self, database: DatabaseId) {
         Key::both(database).into_iter().for_each(|key| self.paging.cache.evict(key));
-    }
-
-    fn is_named(&self, row: &Row, key: Key) -> bool {
-        let process = self.context.node.process();
-        match key.replica {
-            true => row.replicas.iter().any(|replica| replica.process == *process),
-            false => row.owner.as_ref().is_some_and(|owner| owner.process == *process),
-        }
-    }
-
-    /// Gives up a database whose row names this process although it isn't here. Nobody else would, since the
-    /// process is alive.
-    fn tidy_soon(self: &Arc<Self>, key: Key) {
-        let host = self.clone();
-        tokio::spawn(async move {
-            let node = &host.context.node;
-            let row = loop {
-                sleep(TIDY_AFTER).await;
-                if let Ok(row) = node.catalog.row(key.database).await {
-                    break row;
-                }
-            };
-            let absent = |row: &Row| host.is_named(row, key) && !host.slots.read().contains_key(&key);
-            let Some(row) = row.filter(absent) else { return };
-            if key.replica {
-                for replica in row.replicas.iter().filter(|replica| replica.process == *node.process()) {
-                    Replica::unregister(&host.context, row.id, replica.claim, Usage::default()).await;
-                }
-            } else if let Some(page_server) = row.page_server.clone() {
-                // Clients may come before it leaves again, and its team may have a quota.
-                let storage_room = row.team.as_ref().map(|_| 0);
-                let (compute, naming) = (node.info.name.clone(), Default::default());
-                let placement = Placement { row, compute, page_server, storage_room, naming };
-                host.recover(placement).await.ok();
-            }
-        });
     }
 
     pub fn vitals(&self) -> Vitals {
