@@ -56,6 +56,11 @@ impl StoreArgs {
         Client::connect(&self.bucket(credentials)?)
     }
 
+    /// Fails with the provider's reason if it gives no keys. A node logs that instead, and asks again.
+    pub async fn require_keys(&self, credentials: &Credentials) -> anyhow::Result<()> {
+        (self.bucket(credentials)?.keys)().await.map(drop).map_err(anyhow::Error::msg)
+    }
+
     pub fn has_keys_in_file(&self) -> bool {
         self.store_keys == KeySource::File
     }

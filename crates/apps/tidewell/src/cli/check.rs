@@ -105,6 +105,7 @@ pub async fn run(Options { name, json, mut credentials, mut store, target }: Opt
         credentials.get_or_insert(credentials_path(&dir));
     }
     let credentials = Credentials::load(&credentials.context("--credentials is needed")?)?;
+    store.require_keys(&credentials).await?;
     let store = Store::new(store.connect(&credentials)?, StoreOptions::default());
     let (mut subject, mut audit) = (Subject::find(target.connect()?, &store, &name).await?, Audit::default());
     let temp_dir = std::env::temp_dir();
