@@ -24,6 +24,8 @@ const HELPING_BYTES: u64 = 512 << 20;
 /// With requests of 8 MiB, that is about 200 MB/s from a slow store.
 const REQUESTS_AT_ONCE: usize = 6;
 const YIELD_PAUSE: Duration = Duration::from_millis(50);
+/// A request gives way for no longer than keeps this pace. Warm-ups would otherwise hold up the copies that end them.
+const BYTES_PER_S_MIN: f64 = 16e6;
 /// A store that has failed counts as strained until it has answered some reads, and these may be the only ones.
 const STRAINED_PAUSE: Duration = Duration::from_secs(2);
 /// The pause after a failure doubles so many times.
@@ -204,11 +206,12 @@ async fn copy(server: &Server, store: Store, mut requests: Vec<(String, Range<u6
     });
     let fetch = |(key, range): (String, Range<u64>)| async move {
         // Even a warm-up has a session that is about to wait for it.
-        let began = Instant::now();
-        while store.load_now().waiting > 0 || store.spare_bytes() == 0 && began.elapsed() < STRAINED_PAUSE {
+        let (began, bytes) = (Instant::now(), range.end - range.start);
+        while store.load_now().waiting > 0 && began.elapsed().as_secs_f64() < bytes as f64 / BYTES_PER_S_MIN
+            || store.client().is_strained() && began.elapsed() < STRAINED_PAUSE
+        {
             sleep(YIELD_PAUSE).await;
         }
-        let bytes = range.end - range.start;
         store.copy_to_tier(&key, range).await?;
         server.residents.metrics.copied_bytes.inc_by(bytes);
         Ok(())
