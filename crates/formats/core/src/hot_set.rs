@@ -61,6 +61,8 @@ pub enum Habit {
 pub struct Reads {
     pub pages: Vec<PageNo>,
     pub writes: bool,
+    /// The application is known to have finished its first page.
+    pub is_later: bool,
 }
 
 impl Habit {

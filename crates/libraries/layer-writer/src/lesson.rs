@@ -17,10 +17,12 @@ const SESSION_STATEMENTS: usize = 5;
 const FIRST_STATEMENTS: usize = 16;
 const LATER_WEIGHT: f32 = 0.25;
 const WRITE_WEIGHT: f32 = 0.1;
-/// Groups take far more room than pages, so their heat favours the first page more. That has at least so many statements,
-/// and each further one is less likely to belong to it.
+/// Groups take far more room than pages, so their heat favours the first page more. That has at least so many statements.
+/// Until it is known to have ended, each further one is less likely to belong to it.
 const SURE_STATEMENTS: usize = 8;
-const LATER_HEAT: f32 = 0.2;
+const LATER_HEAT: f32 = 0.05;
+/// A write holds the lock while it waits, and nothing foresees its pages.
+const WRITE_HEAT: f32 = 0.2;
 /// The slowest of several requests takes about twice as long as one.
 const SEVERAL_GROUPS_WEIGHT: f32 = 2.0;
 /// A write of more pages is taken for a bulk job, which will land on others next time.
@@ -35,8 +37,10 @@ const REFRESH_BYTES_MAX: u64 = 24 << 20;
 
 #[derive(Default)]
 pub struct Lesson {
-    /// The weight of each statement, and the groups that it was the first to need.
+    /// The heat of each statement, and the groups that it was the first to need.
     statements: Vec<(f32, Vec<GroupKey>)>,
+    /// How many of those only read.
+    reads: usize,
     groups: BTreeSet<GroupKey>,
     pages: Vec<HotPage>,
     /// How many of them came from the hot set, and how many from groups.
@@ -51,7 +55,7 @@ pub struct Lesson {
 
 impl Lesson {
     /// Takes in a statement that has just ended, while its blocks are still cached.
-    pub fn note(&mut self, reader: &Reader, Reads { pages, writes }: &Reads, may_copy: bool) {
+    pub fn note(&mut self, reader: &Reader, Reads { pages, writes, is_later }: &Reads, may_copy: bool) {
         let weight = match (writes, self.statements.len()) {
             (true, _) => WRITE_WEIGHT,
             (false, ..FIRST_STATEMENTS) => 1.0,
@@ -74,7 +78,10 @@ impl Lesson {
             }
             is_beyond_head |= needs_group;
         }
-        self.statements.extend(is_beyond_head.then_some((weight, groups)));
+        if is_beyond_head {
+            self.statements.push((heat_of(self.statements.len(), *writes, *is_later), groups));
+            self.reads += usize::from(!writes);
+        }
     }
 
     pub fn is_session(&self) -> bool {
@@ -83,9 +90,8 @@ impl Lesson {
 
     /// A wake that mostly writes may be a loader's, which says little of the next wake.
     pub fn habit_after(&self, before: Habit) -> Habit {
-        let reads = self.statements.iter().filter(|&&(weight, _)| weight > WRITE_WEIGHT).count();
         match self.is_session() {
-            true if reads >= SESSION_STATEMENTS => Habit::Sessions,
+            true if self.reads >= SESSION_STATEMENTS => Habit::Sessions,
             true => before.max(Habit::Unknown),
             false if self.was_in_vain => before.faded(),
             false => before,
@@ -104,10 +110,7 @@ impl Lesson {
     /// A statement waits once for each tree, if it lacks any of that tree's groups.
     fn warm(&self, heat: &mut Heat, forest: &Forest) {
         let places = forest.places(&self.groups);
-        heat.add_session(self.statements.iter().enumerate().flat_map(|(number, &(weight, ref groups))| {
-            let is_first =
-                FIRST_STATEMENTS.saturating_sub(number) as f32 / (FIRST_STATEMENTS - SURE_STATEMENTS) as f32;
-            let weight = weight * is_first.clamp(LATER_HEAT, 1.0);
+        heat.add_session(self.statements.iter().flat_map(|&(weight, ref groups)| {
             let mut farthest = BTreeMap::new();
             for &(tree, band) in groups.iter().filter_map(|group| places.get(group)) {
                 let reach_to = |reach: &mut (_, usize, _)| {
@@ -117,6 +120,17 @@ impl Lesson {
             }
             farthest.into_values()
         }));
+    }
+}
+
+/// What a session's statement of this number counts for.
+fn heat_of(number: usize, writes: bool, is_later: bool) -> f32 {
+    let is_first =
+        FIRST_STATEMENTS.saturating_sub(number) as f32 / (FIRST_STATEMENTS - SURE_STATEMENTS) as f32;
+    match (writes, is_later) {
+        (true, _) => WRITE_HEAT,
+        (false, true) => LATER_HEAT,
+        (false, false) => is_first.clamp(LATER_HEAT, 1.0),
     }
 }
 

@@ -350,7 +350,7 @@ impl World {
         let usual = (1..).zip(pages.iter()).skip(260).step_by(7).take(40);
         for (number, page) in (1..).zip(pages.iter()).sample(&mut self.rng, 40).into_iter().chain(usual) {
             assert_eq!(view.read(PageNo(number)).await.unwrap(), page, "page {number} at {position}");
-            let reads = Reads { pages: vec![PageNo(number)], writes: false };
+            let reads = Reads { pages: vec![PageNo(number)], writes: false, is_later: false };
             database.lesson.get_or_insert_default().note(&view.reader, &reads, self.rng.random());
         }
     }

@@ -24,6 +24,10 @@ const UNSENT_MAX: usize = 5;
 const WAKES_A_SAMPLE: u64 = 8;
 /// A suspend waits no longer for its wake's lesson to be stored.
 const LESSON_TIME_MAX: Duration = Duration::from_secs(2);
+/// A lookup through an index reads at least so many pages. A small table of settings has fewer.
+const LOOKUP_PAGES_MIN: usize = 4;
+/// A first page has at least so many statements, and may well repeat its first among them.
+const FIRST_PAGE_STATEMENTS_MIN: usize = 8;
 
 #[derive(Default)]
 pub struct Trail {
@@ -37,10 +41,29 @@ struct State {
     seen: FxHashSet<PageNo>,
     unsent: Vec<Reads>,
     statements: usize,
+    first_page: FirstPage,
     has_ended_a_transaction: bool,
     /// It has missed a page other than the first.
     has_missed: bool,
     is_reporting: bool,
+}
+
+/// Each of an application's pages begins by looking up its user. So the first has ended when that lookup comes again.
+#[derive(Default)]
+struct FirstPage {
+    /// Where the wake's first lookup ended.
+    opening_leaf: Option<PageNo>,
+    statements: usize,
+    has_ended: bool,
+}
+
+impl FirstPage {
+    fn note(&mut self, pages: &[PageNo]) {
+        let leaf = pages.last().copied().filter(|_| pages.len() >= LOOKUP_PAGES_MIN);
+        self.has_ended |= self.statements >= FIRST_PAGE_STATEMENTS_MIN && leaf == self.opening_leaf;
+        self.opening_leaf = self.opening_leaf.or(leaf);
+        self.statements += usize::from(self.opening_leaf.is_some());
+    }
 }
 
 impl Pages {
@@ -61,9 +84,10 @@ impl Pages {
         }
         let state = &mut *self.trail.state.lock();
         state.has_ended_a_transaction |= ends_transaction;
+        state.first_page.note(pages);
         let pages: Vec<_> = pages.iter().copied().filter(|&page| state.seen.insert(page)).collect();
         if !pages.is_empty() {
-            state.unsent.push(Reads { pages, writes });
+            state.unsent.push(Reads { pages, writes, is_later: state.first_page.has_ended });
             if state.is_reporting || state.unsent.len() > UNSENT_MAX {
                 self.report(state);
             }
@@ -110,5 +134,24 @@ impl Pages {
             let end = EndWake { trail, position: self.versions().tip().position };
             timeout(LESSON_TIME_MAX, self.claim.context.page_link(server).call(&end)).await.ok();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_first_page_ends_when_its_first_lookup_comes_again_unless_that_is_soon() {
+        let (settings, sign_in, other) = (&[1, 2][..], &[3, 40, 4, 50][..], &[5, 60, 6, 70][..]);
+        let first =
+            [&[], settings, sign_in, other, sign_in, other, other, other, other, other, settings, other];
+        let mut page = FirstPage::default();
+        let mut has_ended = |pages: &[u32]| {
+            page.note(&Vec::from_iter(pages.iter().copied().map(PageNo)));
+            page.has_ended
+        };
+        assert_eq!(first.map(&mut has_ended), [false; 12]);
+        assert_eq!([sign_in, other].map(has_ended), [true; 2]);
     }
 }
