@@ -7,6 +7,7 @@
 //! Pages ascend. `end` is where an entry's bytes stop, counted from where the first one's start.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use bytes::Bytes;
 use tidewell_core::{FormatError, PageNo};
@@ -23,6 +24,31 @@ pub const SLOT_BYTES: usize = 13;
 pub struct Block {
     slots: Bytes,
     body: Bytes,
+}
+
+/// A block without its entries' bytes, which says where each lies.
+pub struct Slots(Block);
+
+impl Slots {
+    pub fn bytes_for(count: usize) -> usize {
+        HEADER_BYTES + count * SLOT_BYTES
+    }
+
+    pub fn decode(block_length: usize, bytes: Bytes) -> Result<Self, FormatError> {
+        Block::decode_start(block_length, bytes).map(Self)
+    }
+
+    /// Where a page's bytes lie in the block, and what makes a block of just that page from them.
+    pub fn locate(&self, page: PageNo) -> Option<(Range<usize>, impl FnOnce(Bytes) -> Block + use<>)> {
+        let (slots, body) = (self.0.slots(), HEADER_BYTES + self.0.slots.len());
+        let index = slots.binary_search_by_key(&page.0, |slot| word(slot, 0)).ok()?;
+        let (start, mut slot) = (slots[..index].last().map_or(0, |before| word(before, 4)), slots[index]);
+        let range = body + start as usize..body + word(&slot, 4) as usize;
+        Some((range, move |body: Bytes| {
+            slot[4..8].copy_from_slice(&(body.len() as u32).to_le_bytes());
+            Block { slots: Bytes::copy_from_slice(&slot), body }
+        }))
+    }
 }
 
 /// The little-endian `u32` at `offset`.
@@ -60,7 +86,12 @@ impl Block {
         Self { slots: body.split_to(entries.len() * SLOT_BYTES), body }
     }
 
-    pub fn decode(mut bytes: Bytes) -> Result<Self, FormatError> {
+    pub fn decode(bytes: Bytes) -> Result<Self, FormatError> {
+        Self::decode_start(bytes.len(), bytes)
+    }
+
+    /// The bytes begin a block of this length, and have at least its slots.
+    fn decode_start(length: usize, mut bytes: Bytes) -> Result<Self, FormatError> {
         const MALFORMED: FormatError = FormatError::Malformed("block");
         if bytes.len() < HEADER_BYTES || !bytes.starts_with(MAGIC) && !bytes.starts_with(MAGIC_V1) {
             return Err(FormatError::Magic("block"));
@@ -78,7 +109,7 @@ impl Block {
             Entry::tagged(slot[12], 0, Bytes::new())?;
             (page, end) = (word(slot, 0), word(slot, 4));
         }
-        if end as usize == block.body.len() { Ok(block) } else { Err(MALFORMED) }
+        if HEADER_BYTES + slot_bytes + end as usize == length { Ok(block) } else { Err(MALFORMED) }
     }
 
     fn slots(&self) -> &[[u8; SLOT_BYTES]] {

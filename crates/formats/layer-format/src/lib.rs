@@ -32,7 +32,7 @@ mod records;
 pub mod signposts;
 mod table;
 
-pub use block::{Block, SLOT_BYTES, word};
+pub use block::{Block, SLOT_BYTES, Slots, word};
 pub use directory::{Directory, Role, Sheet};
 pub use entry::{Byte, Entry, Kind};
 pub use error::{Error, ObjectName, Result};

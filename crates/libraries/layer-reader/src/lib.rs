@@ -12,6 +12,7 @@ mod head_bytes;
 mod holdings;
 pub mod large;
 mod parts;
+mod picks;
 mod pieces;
 mod reader;
 mod recent;

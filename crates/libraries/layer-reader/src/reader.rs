@@ -171,7 +171,7 @@ impl Reader {
         }
     }
 
-    fn is_cached(&self, block: Extent) -> bool {
+    pub(crate) fn is_cached(&self, block: Extent) -> bool {
         self.store.cache().has::<Block>(block.cache_key(self.database))
     }
 
@@ -194,13 +194,12 @@ impl Reader {
         self.snapshot.table.stack(group).map(|row| self.snapshot.layer(row).extent)
     }
 
-    async fn block(&self, extent: Extent) -> Result<Arc<Block>> {
+    pub(crate) async fn block(&self, extent: Extent) -> Result<Arc<Block>> {
         load_piece(extent, &self.store, self.database, Block::decode).await
     }
 
     /// Fetches a group's whole stack in one round.
     async fn stack(&self, group: GroupKey) -> Result<Vec<Arc<Block>>> {
-        self.load_rows(group).await?;
         let extents: Vec<_> = self.extents(group).collect();
         try_join_all(extents.into_iter().map(|extent| self.block(extent))).await
     }
@@ -221,7 +220,11 @@ impl Reader {
     }
 
     async fn search(&self, group: GroupKey, page: PageNo) -> Result<Option<Entry>> {
-        let found = self.find_in(&self.stack(group).await?, page)?;
+        self.load_rows(group).await?;
+        let found = match self.pick(group, page).await {
+            None => self.find_in(&self.stack(group).await?, page)?,
+            picked => picked,
+        };
         if found.is_some() {
             self.note_found(page, group);
             self.count(|usage| usage.read(self.extents(group)));

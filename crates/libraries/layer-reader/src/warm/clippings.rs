@@ -190,7 +190,9 @@ impl Reader {
         let group =
             found.or_else(|| self.snapshot.habits.parents_group(page)).or_else(|| self.group_led_by(page))?;
         self.snapshot.missing_part_for_group(group).is_none().then_some(())?;
-        let cached = |extent: Extent| self.store.cache().get(extent.cache_key(self.database));
+        let cached = |extent: Extent| {
+            self.store.cache().get(extent.cache_key(self.database)).or_else(|| self.picked(extent, page))
+        };
         Some(Recalled { group, clipping: self.clip(page, group, cached), was_hot: false })
     }
 
@@ -209,7 +211,7 @@ impl Reader {
         Some(Clipping::new(group.0, source.into(), (*extents.last()?).into(), image))
     }
 
-    pub(super) fn has_cached(&self, extent: Extent) -> bool {
+    pub(crate) fn has_cached(&self, extent: Extent) -> bool {
         let (cache, key) = (self.store.cache(), extent.cache_key(self.database));
         cache.has::<Block>(key)
             || cache.has::<Sheet>(key)

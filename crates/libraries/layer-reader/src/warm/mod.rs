@@ -158,6 +158,11 @@ impl Store {
         self.warm_ups().get(database).is_some_and(|warm_up| warm_up.is_speculating.load(Relaxed))
     }
 
+    /// Whether its wake has its hot set and has sent for no groups, as a resident's does.
+    pub(crate) fn relies_on_tier(&self, database: DatabaseId) -> bool {
+        self.warm_ups().get(database).is_some_and(|warm_up| !warm_up.is_speculating.load(Relaxed))
+    }
+
     /// Whether the database's statements have needed the store since this was last asked.
     pub fn take_was_cold(&self, database: DatabaseId) -> bool {
         self.warm_ups().get(database).is_none_or(|warm_up| warm_up.was_cold.swap(false, Relaxed))
