@@ -1,6 +1,6 @@
 //! What a page server must hold on disk for a database's sessions never to wait for the store.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use tidewell_layer_format::{HotPart, Result};
@@ -17,8 +17,8 @@ const STAGE_BYTES: u64 = 128 << 20;
 /// Where the second level and the third end, as shares of the waits that sessions would have without any group.
 const WAITS_SPARED: [f32; 2] = [0.9, 0.98];
 
-/// What sessions use, in levels: a head with its records and its hot set; the groups that first pages need; those that
-/// most later pages need; and the rest of the used trees. It has their ranges by level, stage and key.
+/// What sessions use, in levels: a head with its records, directory and hot set; the groups that first pages need; those that
+/// writes and many later pages need; and the rest of the used trees. It has their ranges by level, stage and key.
 #[derive(Default)]
 pub struct Holdings(BTreeMap<(usize, u64, String), Vec<Range<u64>>>);
 
@@ -53,10 +53,11 @@ impl Holdings {
         blocking(move || {
             let used = Forest::of(&reader.snapshot).used(&heat);
             let (all_waits, mut spared) = (used.iter().map(|it| it.1).sum::<f32>(), 0.0);
+            let sheets = BTreeSet::from_iter(reader.snapshot.sheet_extents().into_values());
             let groups = used.into_iter().map(|(extent, waits)| {
                 let level = 1 + WAITS_SPARED.partition_point(|share| share * all_waits <= spared);
                 spared += waits;
-                (level, extent)
+                (if sheets.contains(&extent) { 0 } else { level }, extent)
             });
             let mut before = 0;
             for (level, extent) in extents.into_iter().map(|extent| (0, extent)).chain(groups) {

@@ -166,3 +166,100 @@ async fn a_transfer_outlives_its_caller_unless_its_database_is_evicted() {
     tokio::time::sleep(TICK).await;
     assert_eq!(store.cached_bytes(), 0);
 }
+
+mod resident {
+    use tidewell_layer_format::{Block, Extent, SLOT_BYTES, Slots};
+    use tidewell_layer_reader::{Holdings, Store, Tier, TierOptions, View};
+
+    use super::*;
+
+    async fn shop() -> (Shop, tempfile::TempDir) {
+        let (mut shop, folder) = (Shop::new(4096, Some(SHAPE), true), tempfile::tempdir().unwrap());
+        let tier = Tier::start(TierOptions {
+            folder: folder.path().into(),
+            limit_bytes: Some(64 << 20),
+            write_bytes_per_s: 1 << 30,
+            queue_bytes: 64 << 20,
+        })
+        .unwrap();
+        while !tier.scrub().await {}
+        // It takes bytes once its first round is over.
+        while !tier.scrub().await {}
+        shop.store = Store::in_memory().with_tier(tier.into());
+        shop.write(60_000, 0);
+        shop.import().await;
+        (shop, folder)
+    }
+
+    async fn wake(shop: &Shop) -> View {
+        let head = shop.head.as_ref().unwrap();
+        shop.store.cache().evict(ID);
+        shop.store.recall_pages(ID, head);
+        Head::open(&shop.store, ID, head).await.unwrap().view(head.position).await.unwrap()
+    }
+
+    /// A group's bottom block from the middle of the file, where the head carries no pages, with its pages.
+    async fn some_block(shop: &Shop, view: &View) -> (Extent, Vec<PageNo>) {
+        let bottoms = view.reader.snapshot.groups().into_values().map(|stack| stack[0].extent);
+        let extent = bottoms.skip(3).max_by_key(|it| it.length).unwrap();
+        let sealed = shop.store.get_range(&extent.key(ID), extent.range()).await.unwrap();
+        (extent, Block::decode(Extent::inside(&sealed)).unwrap().entries().map(|it| it.0).collect())
+    }
+
+    #[tokio::test]
+    async fn the_first_level_has_the_directory() {
+        let (shop, _folder) = shop().await;
+        let head = Head::open(&shop.store, ID, shop.head.as_ref().unwrap()).await.unwrap();
+        let (holdings, sheet) =
+            (Holdings::of(&head).await.unwrap(), wake(&shop).await.reader.snapshot.sheet_extent(0).unwrap());
+        assert!(holdings.ranges(1)[&*sheet.key(ID)].contains(&sheet.range()));
+    }
+
+    /// The clock stands still, so the disk is never late.
+    #[tokio::test(start_paused = true)]
+    async fn a_few_pages_of_a_group_are_read_singly_and_more_bring_all_of_it() {
+        let (_stops_the_clock, held) = std::sync::mpsc::channel::<()>();
+        tokio::task::spawn_blocking(move || held.recv());
+        let (mut shop, _folder) = shop().await;
+        let view = wake(&shop).await;
+        let (block, pages) = some_block(&shop, &view).await;
+        let read = &shop.store.tier().unwrap().counters().read_bytes;
+        read.store(0, Relaxed);
+        for (count, tenths) in [(3, 0), (pages.len(), 10)] {
+            join_all(pages[..count].iter().map(|&page| shop.checked(&view, page))).await;
+            assert_ne!(read.load(Relaxed), 0);
+            assert_eq!(10 * read.load(Relaxed) / u64::from(block.length), tenths);
+        }
+
+        shop.write(500, 500);
+        shop.commit(Depth::Checkpoint).await;
+        for first in 1..=50 {
+            let view = wake(&shop).await;
+            join_all((first..=view.page_count()).step_by(50).map(|page| shop.checked(&view, PageNo(page))))
+                .await;
+        }
+    }
+
+    #[tokio::test]
+    async fn no_changed_bit_of_a_blocks_slots_gives_a_wrong_page() {
+        let (shop, _folder) = shop().await;
+        let view = wake(&shop).await;
+        let (block, pages) = some_block(&shop, &view).await;
+        let images = join_all(pages[..3].iter().map(|&page| shop.checked(&view, page))).await;
+        let (key, slot) = (block.key(ID), block.offset as usize + Slots::bytes_for(1));
+        let good = shop.store.get(&key).await.unwrap();
+        for bit in (0..8 * SLOT_BYTES).filter(|bit| bit % 8 < 2) {
+            let mut bad = good.to_vec();
+            bad[slot + bit / 8] ^= 1 << (bit % 8);
+            shop.store.delete(vec![key.clone()]).await.unwrap();
+            shop.store.put(&key, bad.into()).await.unwrap();
+            let view = wake(&shop).await;
+            let reads = join_all(pages[..3].iter().map(|&page| view.read(page))).await;
+            assert!(reads[1].as_ref().is_err_and(Error::is_damage), "bit {bit}");
+            assert!(
+                reads.iter().zip(&images).all(|(read, image)| read.iter().all(|it| it == image)),
+                "bit {bit}"
+            );
+        }
+    }
+}

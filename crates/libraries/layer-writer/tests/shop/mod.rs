@@ -158,7 +158,7 @@ impl Shop {
         timeline.backlog().settled
     }
 
-    async fn checked(&self, view: &View, page: PageNo) -> Bytes {
+    pub async fn checked(&self, view: &View, page: PageNo) -> Bytes {
         let image = view.read(page).await.unwrap();
         assert!(Some(&image[..]) == self.file.chunks(self.size.bytes()).nth(page.0 as usize - 1));
         image
