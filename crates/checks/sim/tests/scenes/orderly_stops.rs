@@ -269,3 +269,21 @@ fn sigterm_of_the_only_compute_leaves_no_write_in_doubt() {
         });
     });
 }
+
+#[test]
+fn a_drained_leader_shows_no_databases_only_once_another_member_leads() {
+    crate::play(async |scene| {
+        let (lab, api) = (&scene.lab, crate::api(&scene.lab, 0));
+        let mut members = lab.role("catalog");
+        let leader = lab.leader_among(&members).await.unwrap();
+        members.retain(|member| *member != leader);
+        let name = lab.nodes[leader].name.as_str();
+        api.post(&format!("nodes/{name}/drain"), Default::default()).await;
+        let is_empty = async || {
+            let listed = api.get("nodes").await;
+            listed["nodes"].as_array().unwrap().iter().any(|it| it["name"] == name && it["databases"] == 0)
+        };
+        tidewell_testkit::eventually("it may be stopped", is_empty).await;
+        assert!(lab.leader_among(&members).await.is_some());
+    });
+}

@@ -207,9 +207,11 @@ impl Leader {
                 && answering.get(name) == Some(incarnation);
             let is_hampered = peer.measure > Some(Measure::PassedOver);
             let is_unrepaired = unrepaired.contains(name) || *role == Role::Log && !peer.judged;
+            // To stop this member before it has handed over would cost an election.
+            let still_leads = peer.state.draining && *name == self.member.node.info.name;
             NodeReport {
                 state: peer.state.clone(),
-                vitals: Vitals { databases: peer.databases(), ..peer.vitals.clone() },
+                vitals: Vitals { databases: peer.databases().max(still_leads.into()), ..peer.vitals.clone() },
                 changed: peer.changed,
                 healthy: present && !is_unrepaired && !is_hampered && !peer.vitals.is_unsound,
                 is_unrepaired,
