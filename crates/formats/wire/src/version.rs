@@ -32,7 +32,7 @@ impl fmt::Display for Version {
 pub struct ClusterVersion {
     /// A release that doesn't know this version may not run. Finalizing raises it.
     pub required: Version,
-    /// The newest that anything may be sent or stored in. It follows `required` once every node has recorded that.
+    /// The newest that anything may be sent or stored in. It follows `required` once every node and the backup have that.
     pub in_use: Version,
 }
 

@@ -104,6 +104,18 @@ mod tests {
 
     use super::*;
 
+    /// Two releases share a connection during an upgrade.
+    #[test]
+    fn a_frames_bytes_never_change() {
+        let mut bytes = Vec::new();
+        encode(&mut bytes, Header { kind: Kind::Call, method: 0x0304, call: 5 }, Piece::Last, b"x");
+        let rest = b"\x01\x02\x04\x03\x05\0\0\0\0\0\0\0x";
+        assert_eq!(bytes, [&[1, 0, 0, 0], &checksum(rest).to_le_bytes(), &rest[..]].concat());
+        let kinds = [Kind::Notice, Kind::Call, Kind::Reply, Kind::Unserved, Kind::Withheld];
+        assert_eq!(kinds.map(|kind| kind as u8), [0, 1, 2, 3, 4]);
+        assert_eq!([Piece::Whole, Piece::More, Piece::Last].map(|piece| piece as u8), [0, 1, 2]);
+    }
+
     proptest! {
         #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..Default::default() })]
 

@@ -54,8 +54,12 @@ fn advice(status: &Value) -> String {
     };
     let (required, newest) = (&status["required_version"], &status["newest_version"]);
     let ailing = names(&|node| node["healthy"] == false && node["retired"] == false);
-    if is_finalizing(status) {
-        let late = names(&|node| node["required_version"] != *required);
+    let late = names(&|node| node["required_version"] != *required && node["retired"] == false);
+    if is_finalizing(status) && late.is_empty() {
+        format!(
+            "Version {required} is final, and comes into use once the store has taken the catalog's backup."
+        )
+    } else if is_finalizing(status) {
         format!(
             "Version {required} is final, and comes into use once these nodes have recorded it: {late}. \
              Each must run the new release with room on its disk, or be retired."

@@ -50,6 +50,7 @@ impl Musts {
                 self.changed = at
             }
             Op::Command(command) if is_replayed(command) => self.changed = at,
+            Op::RaiseVersion(to) if to.required > to.in_use => self.changed = at,
             _ => {}
         }
     }

@@ -5,6 +5,7 @@ use openraft::{EntryPayload, RaftLogReader};
 use tidewell_catalog_state::{Backup, Op, read};
 use tidewell_store_client::{Client, Result};
 use tidewell_wire::fleet::Progress;
+use tidewell_wire::version::Misfit;
 use tokio::time::sleep;
 
 use super::read::{newest_base, reach_of, restore};
@@ -37,11 +38,13 @@ pub async fn secure(member: &Member, Backup { era, .. }: Backup) -> anyhow::Resu
     for attempt in 0.. {
         let keys = insist("look for a backup", || member.store.list(FOLDER)).await;
         let mut table = Scratch::new(&member.node.args.data_dir)?;
-        let reached = match apart(restore(&member.store, &keys, &mut table)).await {
-            Ok(restored) if restored.reached >= Some(decided) => break,
-            Err(damage) if newest_base(&keys).and_then(reach_of) > Some(decided) => return Err(damage),
-            restored => restored.ok().and_then(|restored| restored.reached),
-        };
+        let reached =
+            match apart(restore(&member.store, &keys, &mut table, member.node.versions().newest)).await {
+                Ok(restored) if restored.reached >= Some(decided) => break,
+                Err(misfit) if misfit.is::<Misfit>() => return Err(misfit),
+                Err(damage) if newest_base(&keys).and_then(reach_of) > Some(decided) => return Err(damage),
+                restored => restored.ok().and_then(|restored| restored.reached),
+            };
         // Entries are better than a base. This member may have some that never counted, where the backup has those that did.
         let first = reached.filter(|it| it.era == era && attempt == 0).map(|it| it.index + 1);
         if let Some(first) = first

@@ -5,11 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Context;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewell_catalog_state::backup::is_replayed;
-use tidewell_catalog_state::{Op, apply};
+use tidewell_catalog_state::{Op, apply, read};
 use tidewell_core::{DatabaseId, Format, FormatError, Position, Timestamp};
 use tidewell_layer_reader::Store;
 use tidewell_wire::catalog::Command;
 use tidewell_wire::fleet::Progress;
+use tidewell_wire::version::{Misfit, Version};
 
 use super::{FOLDER, Piece, Stored, insist, part_key};
 use crate::disk::{Block, Scratch};
@@ -62,8 +63,20 @@ pub fn newest_base(keys: &[String]) -> Option<&str> {
     keys.iter().map(String::as_str).filter(|key| key.ends_with("-end")).max()
 }
 
-/// Fills an empty `table`.
-pub async fn restore(store: &Store, keys: &[String], table: &mut Scratch) -> anyhow::Result<Restored> {
+/// Fills an empty `table`. Fails with a [`Misfit`] where the backup comes to require a version after `newest`, since
+/// what follows would pass for damage.
+pub async fn restore(
+    store: &Store,
+    keys: &[String],
+    table: &mut Scratch,
+    newest: Version,
+) -> anyhow::Result<Restored> {
+    let require_fit = |table: &Scratch| match read::version(table).map(|it| it.required) {
+        Some(required) if required > newest => {
+            Err(Misfit::TooOld { newest, required }).context("this node can't read the catalog's backup")
+        }
+        _ => Ok(()),
+    };
     let mut restored = Restored::default();
     if let Some(stem) = newest_base(keys).and_then(|key| key.strip_suffix("-end")) {
         restored.reached = Some(place(stem).with_context(|| format!("{stem} is a malformed key"))?);
@@ -73,6 +86,7 @@ pub async fn restore(store: &Store, keys: &[String], table: &mut Scratch) -> any
                  there is, move {stem}-end out of {FOLDER}"
             )
         })?;
+        require_fit(table)?;
     }
     let later = keys.iter().filter(|key| key.ends_with("-log") && place(key) > restored.reached);
     let logs: Vec<_> = later.map(|key| async move { (key, get(store, key).await) }).collect();
@@ -100,6 +114,7 @@ pub async fn restore(store: &Store, keys: &[String], table: &mut Scratch) -> any
                 None => drop(late.insert(Progress { era, index }, (now, commands(ops)))),
             }
         }
+        require_fit(table)?;
         restored.reached = reached.map(|_| Progress { era, index: last }).or(restored.reached);
     }
 
@@ -218,9 +233,9 @@ impl Restored {
 mod tests {
     use std::time::Duration;
 
-    use tidewell_catalog_state::read;
     use tidewell_core::DatabaseId;
     use tidewell_wire::row::Row;
+    use tidewell_wire::version::ClusterVersion;
 
     use super::*;
     use crate::backup::stem;
@@ -266,7 +281,7 @@ mod tests {
         let store = Store::in_memory();
         let (keys, left) = store_most(&store).await;
         let mut table = scratch();
-        let mut reading = Box::pin(restore(&store, &keys, &mut table));
+        let mut reading = Box::pin(restore(&store, &keys, &mut table, Version::NEWEST));
         assert!(tokio::time::timeout(Duration::from_secs(1), &mut reading).await.is_err());
         store.put(&left.key, left.encode().into()).await.unwrap();
         let Restored { findings, .. } = reading.await.unwrap();
@@ -279,7 +294,8 @@ mod tests {
         let store = Store::in_memory();
         let (mut keys, left) = store_most(&store).await;
         store.put(&left.key, left.encode()[1..].to_vec().into()).await.unwrap();
-        let Restored { late, findings, has_gap, .. } = restore(&store, &keys, &mut scratch()).await.unwrap();
+        let Restored { late, findings, has_gap, .. } =
+            restore(&store, &keys, &mut scratch(), Version::NEWEST).await.unwrap();
         assert!(has_gap && findings[0].contains(&left.key), "{findings:?}");
         assert_eq!(late, [(Timestamp(3), Command::Delete { database: SHOP })]);
 
@@ -291,9 +307,27 @@ mod tests {
         keys.push(format!("{}-log", stem(0, 4)));
         store.put(&keys[4], Stored { key: keys[4].clone(), piece }.encode().into()).await.unwrap();
         let mut table = scratch();
-        let Restored { late, findings, has_gap, .. } = restore(&store, &keys, &mut table).await.unwrap();
+        let Restored { late, findings, has_gap, .. } =
+            restore(&store, &keys, &mut table, Version::NEWEST).await.unwrap();
         assert!(!has_gap && late.is_empty() && findings.is_empty(), "{findings:?}");
         assert!(read::lookup(&table, "other").is_some());
+    }
+
+    #[tokio::test]
+    async fn what_follows_an_upgrade_to_an_unknown_version_is_no_gap() {
+        let store = Store::in_memory();
+        let (keys, Stored { key, .. }) = store_most(&store).await;
+        let (newest, required) = (Version(6), Version(7));
+        let ops = vec![
+            Op::BackedUp(Default::default()),
+            Op::RaiseVersion(ClusterVersion { required, in_use: newest }),
+        ];
+        let piece = Piece::Log { first: 2, last: 2, batches: vec![(2, Batch { now: Timestamp(2), ops })] };
+        store.put(&keys[2], Stored { key, piece }.encode().into()).await.unwrap();
+        store.put(&keys[3], "only the next release reads this".into()).await.unwrap();
+        let refusal = restore(&store, &keys, &mut scratch(), newest).await.err().expect("it is refused");
+        assert_eq!(refusal.downcast_ref(), Some(&Misfit::TooOld { newest, required }));
+        assert!(restore(&store, &keys, &mut scratch(), required).await.unwrap().has_gap);
     }
 
     #[tokio::test]
@@ -302,9 +336,9 @@ mod tests {
         let (mut keys, left) = store_most(&store).await;
         store.put(&left.key, left.encode().into()).await.unwrap();
         keys.push(part_key(&stem(0, 9), 0));
-        let restored = restore(&store, &keys, &mut scratch()).await.unwrap();
+        let restored = restore(&store, &keys, &mut scratch(), Version::NEWEST).await.unwrap();
         assert_eq!((restored.has_gap, restored.reached), (false, Some(Progress { era: 0, index: 3 })));
         keys.push(format!("{}-done", stem(0, 9)));
-        assert!(restore(&store, &keys, &mut scratch()).await.unwrap().has_gap);
+        assert!(restore(&store, &keys, &mut scratch(), Version::NEWEST).await.unwrap().has_gap);
     }
 }

@@ -50,7 +50,7 @@ pub async fn from(member: &Member, keys: &[String]) -> anyhow::Result<u64> {
     let mut table = Scratch::new(&member.node.args.data_dir)?;
     tracing::info!("the rebuild reads the backup");
     let Restored { changed, reached, has_gap, late, traces, findings } =
-        restore(&member.store, keys, &mut table).await?;
+        restore(&member.store, keys, &mut table, member.node.versions().newest).await?;
     crate::identity::claim_store(member, &table).await;
     let now = changed.unwrap_or_else(Timestamp::now);
     drop_intentions(&mut table, now);

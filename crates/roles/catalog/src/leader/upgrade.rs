@@ -45,7 +45,10 @@ impl Leader {
     pub(super) async fn settle_version(&self) {
         let Some(present) = self.version() else { return };
         let settled = self.desk.lock().fleet.settled(present);
-        self.raise_version(present, settled).await.ok();
+        // A rebuild must meet the first step in a piece of the backup that the older release can still read.
+        if settled.in_use == present.in_use || crate::backup::catch_up(&self.member).await.is_ok() {
+            self.raise_version(present, settled).await.ok();
+        }
     }
 
     async fn raise_version(&self, from: ClusterVersion, to: ClusterVersion) -> Answer<()> {
