@@ -15,7 +15,7 @@ const REQUEST_BYTES_MAX: u64 = 8 << 20;
 const STAGE_BYTES: u64 = 128 << 20;
 
 /// Where the second level and the third end, as shares of the waits that sessions would have without any group.
-const WAITS_SPARED: [f32; 2] = [0.9, 0.98];
+const WAITS_SPARED: [f32; 2] = [0.93, 0.98];
 
 /// What sessions use, in levels: a head with its records, directory and hot set; the groups that first pages need; those that
 /// writes and many later pages need; and the rest of the used trees. It has their ranges by level, stage and key.
