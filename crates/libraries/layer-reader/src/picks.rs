@@ -64,8 +64,8 @@ impl Reader {
         let is_worthwhile = bottom.extent.length >= BLOCK_BYTES_MIN
             && !self.is_cached(bottom.extent)
             && self.store.class().serves_a_statement()
-            && self.store.relies_on_tier(self.database)
-            && self.extents(group).chain(self.sheet_of(page)).all(|extent| self.has_cached(extent));
+            && self.extents(group).chain(self.sheet_of(page)).all(|extent| self.has_cached(extent))
+            && self.store.allow_pick(self.database);
         if is_worthwhile { Box::pin(self.pick_from(bottom, group, page)).await } else { None }
     }
 

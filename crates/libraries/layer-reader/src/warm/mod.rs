@@ -14,7 +14,7 @@ mod runs;
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
@@ -34,6 +34,8 @@ const KEEP_TIME: Duration = Duration::from_secs(600);
 const FIRST_PAGE_TIME: Duration = Duration::from_secs(2);
 /// Requests of all databases for the [`rest`] of their plans. Each holds its bytes until the tier takes them.
 const COPIES_AT_ONCE: usize = 24;
+/// A few sessions' worth. A wake that reads more is scanning or busy, and is better off with whole groups.
+const PICKS_A_WAKE: u64 = 1024;
 
 /// Every database's warm-up.
 pub(crate) struct WarmUps {
@@ -54,6 +56,7 @@ struct WarmUp {
     /// A piece has been needed that neither the cache nor the tier had.
     was_cold: AtomicBool,
     is_copying: AtomicBool,
+    picks: AtomicU64,
 }
 
 impl WarmUps {
@@ -79,6 +82,7 @@ impl WarmUps {
                 is_planned,
                 was_cold,
                 is_copying,
+                picks: AtomicU64::new(0),
             });
             head.hot_pages().inspect(|&object| new.fetch_clippings(store, object));
             new
@@ -158,9 +162,10 @@ impl Store {
         self.warm_ups().get(database).is_some_and(|warm_up| warm_up.is_speculating.load(Relaxed))
     }
 
-    /// Whether its wake has its hot set and has sent for no groups, as a resident's does.
-    pub(crate) fn relies_on_tier(&self, database: DatabaseId) -> bool {
-        self.warm_ups().get(database).is_some_and(|warm_up| !warm_up.is_speculating.load(Relaxed))
+    /// Counts a pick, if the wake has one left and has sent for no groups, as a resident's hasn't.
+    pub(crate) fn allow_pick(&self, database: DatabaseId) -> bool {
+        let warm_up = self.warm_ups().get(database).filter(|it| !it.is_speculating.load(Relaxed));
+        warm_up.is_some_and(|it| it.picks.fetch_add(1, Relaxed) < PICKS_A_WAKE)
     }
 
     /// Whether the database's statements have needed the store since this was last asked.
