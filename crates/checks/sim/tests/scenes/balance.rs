@@ -126,6 +126,35 @@ fn a_database_keeps_its_compute_while_a_stream_has_a_transaction_or_a_temporary_
 }
 
 #[test]
+fn a_primary_with_a_large_cache_stays_on_a_compute_that_has_cores_to_spare() {
+    const ROOMY: &[&str] = &[OPTIONS[0], "catalog=--balance-above=5", "compute=--cache-mb=512"];
+    stage(
+        0..1,
+        |_| false,
+        ROOMY,
+        async |scene| {
+            let api = &api(&scene.lab, 0);
+            let names = &crowd(api, 3).await;
+            let (large, small) = names.split_at(2);
+            for database in large.iter().map(|name| api.database(name)) {
+                database.run("CREATE TABLE bulk (x)").await;
+                for _ in 0..18 {
+                    database.run("INSERT INTO bulk VALUES (zeroblob(4000000))").await;
+                }
+            }
+            let watch = async {
+                sleep_ms(TWO_MINUTES_MS).await;
+                set_drains(api, "DELETE").await;
+                sleep_ms(TWO_MINUTES_MS).await;
+                assert_eq!(shares(api, small).await.get("compute-1"), None);
+                assert_eq!(shares(api, large).await["compute-1"], 2);
+            };
+            beside_load(api, names, false, watch).await;
+        },
+    );
+}
+
+#[test]
 fn databases_stay_with_their_caches_while_the_store_is_down() {
     play(async |scene| {
         let api = &api(&scene.lab, 0);

@@ -24,6 +24,10 @@ const CONFIRMATIONS: f64 = 4.0;
 const CANDIDATES_MAX: usize = 512;
 /// In pages a second.
 const STEADY_FETCHING: f64 = 1.0;
+/// About half of what a core can do. Below it, a primary would lose more with its cache than a move could give it.
+const BUSY_CORE_LOAD: f64 = 0.5e6 / SQL_US;
+/// Pages that would be fetched again in this time anyway are no loss.
+const TURNOVER_S: f64 = 60.0;
 
 fn counts(database: &Database) -> Counts {
     let (usage, requests) = (database.usage(), database.activity.lock().admitted() as f64);
@@ -39,7 +43,7 @@ fn counts(database: &Database) -> Counts {
 }
 
 pub async fn weigh(host: Arc<Host>, Weigh { round, strained }: Weigh) -> Burdens {
-    let mut burdens = Burdens::new();
+    let (mut burdens, mut warm, me) = (Burdens::new(), Vec::new(), &host.context.node);
     for database in host.all_awake() {
         tokio::task::coop::consume_budget().await;
         let (row, counts) = (database.claim().row(), counts(&database));
@@ -60,7 +64,10 @@ pub async fn weigh(host: Arc<Host>, Weigh { round, strained }: Weigh) -> Burdens
             let reads_from_disk = bytes > SMALL_DATABASE_BYTES && fetched > STEADY_FETCHING;
             Candidate { database: row.id, load, bytes, beside, home, reads_from_disk }
         };
-        let duties = [(Role::Compute, &host.context.node.info.name, on_compute)]
+        let cached = database.pages.versions().cached_bytes() as f64;
+        let is_warm =
+            cached - TURNOVER_S * fetched * row.page_size.bytes() as f64 > SMALL_DATABASE_BYTES as f64;
+        let duties = [(Role::Compute, &me.info.name, on_compute)]
             .into_iter()
             .chain(row.page_server.iter().map(|server| (Role::Page, server, on_pages)))
             .chain(members().map(|member| (Role::Log, member, on_log)));
@@ -68,9 +75,14 @@ pub async fn weigh(host: Arc<Host>, Weigh { round, strained }: Weigh) -> Burdens
             let burden = burdens.entry(node.clone()).or_default();
             burden.total += Total::of_one(load);
             if is_primary && is_steady && strained.contains(node) {
-                burden.candidates.push(candidate(role, node, load));
+                let list = if role == Role::Compute && is_warm { &mut warm } else { &mut burden.candidates };
+                list.push(candidate(role, node, load));
             }
         }
+    }
+    let cores = me.args.thread_count().map_or(1, usize::from) as f64;
+    if let Some(own) = burdens.get_mut(&me.info.name).filter(|own| own.total.load > BUSY_CORE_LOAD * cores) {
+        own.candidates.append(&mut warm);
     }
     for (node, burden) in &mut burdens {
         burden.candidates.sort_by(|a, b| a.cmp_for_leaving(b, node));

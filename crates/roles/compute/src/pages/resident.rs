@@ -61,6 +61,10 @@ impl Resident {
         &self.budget
     }
 
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     pub fn is_empty(&self) -> bool {
         self.pages.is_empty()
     }

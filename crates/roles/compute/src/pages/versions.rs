@@ -119,6 +119,10 @@ impl Versions {
         self.start
     }
 
+    pub fn cached_bytes(&self) -> usize {
+        self.resident.bytes()
+    }
+
     /// The memory that unmerged changes take.
     pub fn recent_bytes(&self) -> usize {
         self.recent_bytes
