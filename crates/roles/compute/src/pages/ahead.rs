@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use tidewell_core::PageNo;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use super::fetch::Fetch;
+use super::fetching::Fetch;
 
 /// Twice what a scan reads ahead.
 const BYTES_MAX: usize = 4 << 20;

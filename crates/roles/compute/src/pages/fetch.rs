@@ -11,15 +11,12 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::join_all;
-use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 use tidewell_core::{PageNo, Position, ReadClass};
 use tidewell_net::{CallError, Link};
-use tidewell_wire::compute::ComputeError;
 use tidewell_wire::page::{self, PageError, ReadPages};
-use tokio::sync::SetOnce;
 use tokio::time::timeout;
 
+use super::fetching::{Fetch, Fetching, Version, end};
 use super::versions::Snapshot;
 use super::{Pages, server};
 
@@ -27,18 +24,6 @@ use super::{Pages, server};
 const PREFETCH_PATIENCE: Duration = Duration::from_secs(10);
 
 const UNASKED_MAX: usize = 4096;
-
-/// A page, and the committed position to read it at.
-pub type Version = (PageNo, Position);
-
-pub type Fetching = FxHashMap<Version, Arc<Fetch>>;
-
-#[derive(Default)]
-pub struct Fetch {
-    pub image: SetOnce<Result<Bytes, ComputeError>>,
-    /// The most urgent class in which it has been asked for.
-    class: Mutex<Option<ReadClass>>,
-}
 
 impl Pages {
     /// Asks in this class for up to `room` of these, in their order, unless they are on their way as urgently already.
@@ -171,14 +156,5 @@ impl Pages {
             }
         }
         Ok(())
-    }
-}
-
-/// A fetch is listed until it ends, and ends only under the list's lock.
-fn end(fetching: &mut Fetching, version: Version, fetch: &Fetch, outcome: Result<Bytes, ComputeError>) {
-    fetch.image.set(outcome).expect("a fetch ends once");
-    fetching.remove(&version);
-    if fetching.is_empty() {
-        fetching.shrink_to(16);
     }
 }

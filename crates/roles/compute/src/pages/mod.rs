@@ -4,6 +4,7 @@ mod ahead;
 mod budget;
 mod cache;
 mod fetch;
+mod fetching;
 mod lateness;
 mod meter;
 mod outage;

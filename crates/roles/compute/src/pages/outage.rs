@@ -12,7 +12,7 @@ use tidewell_core::ReadClass;
 use tidewell_wire::compute::ComputeError;
 use tokio::time::sleep;
 
-use super::fetch::Fetch;
+use super::fetching::Fetch;
 use super::server::is_store_down;
 use crate::claim::Claim;
 

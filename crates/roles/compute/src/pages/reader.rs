@@ -12,7 +12,7 @@ use tidewell_core::{HeadRef, PageNo, PageSize, Position, ReadClass};
 use tidewell_hrana::Error;
 
 use super::ahead::Ahead;
-use super::fetch::{Fetching, Version};
+use super::fetching::{Fetching, Version};
 use super::outage::Outages;
 use super::paging::Paging;
 use super::trail::Trail;

@@ -7,10 +7,15 @@ use std::collections::VecDeque;
 
 use tidewell_core::Position;
 
-use super::Ticket;
-
 /// Of each kind. A busy database spends 8 KiB on them, and one that holds no streams nothing.
 const REMEMBERED_MAX: usize = 256;
+
+/// Names a held stream, and the one baton that may continue it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Ticket {
+    pub stream: u64,
+    pub sequence: u64,
+}
 
 /// What became of a transaction that has no connection any more.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -21,7 +21,7 @@ use tokio::time::Instant;
 
 use self::carriers::{Carriers, Gateways};
 use self::endings::Endings;
-pub use self::endings::Fate;
+pub use self::endings::{Fate, Ticket};
 use crate::bulk::Holding;
 use crate::failure;
 use crate::metrics::Metrics;
@@ -46,13 +46,6 @@ fn streams_max(teams: Option<usize>, all: usize) -> usize {
 }
 
 pub const GATEWAY_LOST: &str = "a gateway that carried it was lost";
-
-/// Names a held stream, and the one baton that may continue it.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub struct Ticket {
-    pub stream: u64,
-    pub sequence: u64,
-}
 
 /// The stream that a request's commits count for.
 #[derive(Clone, Copy)]
