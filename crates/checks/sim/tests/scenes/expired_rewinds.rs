@@ -5,11 +5,11 @@ use tidewell_faults::lab::{Lab, NodeId};
 use tidewell_faults::sleep_ms;
 use tidewell_testkit::Database;
 
-use crate::forgotten_rewinds::{rebuild_with, stop_backups};
-use crate::lost_copies::{rows, start};
+use crate::forgotten_rewinds::{rebuild_with, rewind_with_no_backup};
+use crate::lost_copies::rows;
 use crate::lost_uploads::{back_up, rebuild};
 use crate::slow_logs::{AWAKE, members};
-use crate::two_histories::{commit_what_will_be_lost, go_on, set_up, store_an_unrecorded_head};
+use crate::two_histories::{commit_what_will_be_lost, set_up, store_an_unrecorded_head};
 use crate::{api, play_with};
 
 const LATER: &str = "INSERT INTO later VALUES (0)";
@@ -38,12 +38,7 @@ async fn rewind(lab: &Lab, past: Past) -> (Database, NodeId) {
     }
     [&two[..], &[page_server]].concat().into_iter().for_each(|node| lab.kill(node));
     lab.network.heal();
-    stop_backups(lab).await;
-    two.iter().for_each(|node| lab.swap_disk(*node));
-    start(lab, &lab.role("log")).await;
-    go_on(lab).await;
-    lab.start_node(page_server).await;
-    assert_eq!(rows(&shop).await, 0);
+    rewind_with_no_backup(lab, &shop, &two, page_server).await;
     (shop, two[0])
 }
 

@@ -3,6 +3,7 @@
 use serde_json::{Value, json};
 use tidewell_faults::lab::{Lab, NodeId};
 use tidewell_faults::sleep_ms;
+use tidewell_testkit::Database;
 
 use crate::holes::{accept_loss, make_hole};
 use crate::lost_copies::{rows, start};
@@ -13,6 +14,25 @@ use crate::{api, play_with};
 
 pub async fn stop_backups(lab: &Lab) {
     lab.store_faults(json!({"put_error_rate": 1.0, "put_error_keys": "catalog/backup"})).await;
+}
+
+/// Goes on from the other disks of `two` log nodes. They and the page server must be down.
+pub async fn rewind_with_no_backup(lab: &Lab, shop: &Database, two: &[NodeId], page_server: NodeId) {
+    stop_backups(lab).await;
+    two.iter().for_each(|node| lab.swap_disk(*node));
+    start(lab, &lab.role("log")).await;
+    go_on(lab).await;
+    lab.start_node(page_server).await;
+    assert_eq!(rows(shop).await, 0);
+}
+
+async fn commit_later(lab: &Lab, shop: &Database, later: u32, is_uploaded: bool) {
+    for _ in 0..later {
+        shop.run("INSERT INTO later VALUES (0)").await;
+    }
+    if is_uploaded {
+        api(lab, 0).evict("shop").await;
+    }
 }
 
 /// Rebuilds the catalog from a backup that lacks the rewind, with a disk that has the lost commits.
@@ -30,18 +50,8 @@ async fn counts_after_a_forgotten_rewind(lab: &Lab, later: u32, is_uploaded: boo
     let two = commit_what_will_be_lost(lab, &shop).await;
     back_up(&api(lab, 0)).await;
     [&two[..], &[page_server]].concat().into_iter().for_each(|node| lab.kill(node));
-    stop_backups(lab).await;
-    two.iter().for_each(|node| lab.swap_disk(*node));
-    start(lab, &lab.role("log")).await;
-    go_on(lab).await;
-    lab.start_node(page_server).await;
-    assert_eq!(rows(&shop).await, 0);
-    for _ in 0..later {
-        shop.run("INSERT INTO later VALUES (0)").await;
-    }
-    if is_uploaded {
-        api(lab, 0).evict("shop").await;
-    }
+    rewind_with_no_backup(lab, &shop, &two, page_server).await;
+    commit_later(lab, &shop, later, is_uploaded).await;
     rebuild_with(lab, two[0]).await;
     (rows(&shop).await, shop.value("SELECT count(*) FROM later").await)
 }
@@ -68,12 +78,7 @@ async fn counts_after_a_forgotten_acceptance(lab: &Lab, later: u32, is_uploaded:
     accept_loss(lab).await.unwrap();
     assert_eq!(rows(&shop).await, 3);
     shop.run("CREATE TABLE later (x)").await;
-    for _ in 0..later {
-        shop.run("INSERT INTO later VALUES (0)").await;
-    }
-    if is_uploaded {
-        api(lab, 0).evict("shop").await;
-    }
+    commit_later(lab, &shop, later, is_uploaded).await;
     rebuild_with(lab, two[0]).await;
     (rows(&shop).await, shop.value("SELECT count(*) FROM later").await)
 }
@@ -102,12 +107,7 @@ fn it_passes_over_a_head_of_the_lost_commits() {
         store_an_unrecorded_head(lab, page_server).await;
         [&two[..], &[page_server]].concat().into_iter().for_each(|node| lab.kill(node));
         lab.network.heal();
-        stop_backups(lab).await;
-        two.iter().for_each(|node| lab.swap_disk(*node));
-        start(lab, &lab.role("log")).await;
-        go_on(lab).await;
-        lab.start_node(page_server).await;
-        assert_eq!(rows(&shop).await, 0);
+        rewind_with_no_backup(lab, &shop, &two, page_server).await;
         shop.run("INSERT INTO later VALUES (0)").await;
         rebuild_with(lab, two[0]).await;
         assert_eq!(rows(&shop).await, 0, "it takes the lost commits");
@@ -126,12 +126,7 @@ fn after_a_rewind_it_puts_no_lost_commit_on_a_head_whose_history_has_expired() {
         let two = commit_what_will_be_lost(lab, &shop).await;
         back_up(&api).await;
         [&two[..], &[page_server]].concat().into_iter().for_each(|node| lab.kill(node));
-        stop_backups(lab).await;
-        two.iter().for_each(|node| lab.swap_disk(*node));
-        start(lab, &lab.role("log")).await;
-        go_on(lab).await;
-        lab.start_node(page_server).await;
-        assert_eq!(rows(&shop).await, 0);
+        rewind_with_no_backup(lab, &shop, &two, page_server).await;
         for _ in 0..3 {
             shop.run("UPDATE later SET x = randomblob(3000000)").await;
         }
