@@ -188,6 +188,8 @@ pub struct Settings {
     /// How far back a branch or a restore can reach.
     pub history_ms: u64,
     /// A plain `BEGIN` means `BEGIN CONCURRENT`.
+    // Off by default, since the application must then retry conflicts. Turn it on where transactions of several requests
+    // wait for the lock. See journal/overlap-by-default.md.
     pub concurrent_transactions: bool,
     pub delete_protection: bool,
     pub limits: Limits,

@@ -38,7 +38,7 @@ const SHORT_SEGMENTS_QUEUED_MAX: usize = 4096;
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
     /// The most that the data folder may take on disk, in MiB
-    #[arg(long, alias = "disk-limit-mb", value_name = "MB", default_value_t = 2048)]
+    #[arg(long, value_name = "MB", default_value_t = 2048)]
     #[arg(value_parser = clap::value_parser!(u64).range(Config::DISK_LIMIT_BYTES_MIN >> 20..1 << 30))]
     pub log_disk_limit_mb: u64,
 }

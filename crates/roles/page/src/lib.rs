@@ -63,6 +63,8 @@ pub struct Options {
     #[arg(long, value_name = "MS", default_value_t = 600_000, value_parser = clap::value_parser!(u64).range(1000..=1 << 40))]
     pub rehome_after_ms: u64,
     /// Send each read of the store once, not twice at once
+    // It saves requests and bytes. Off by default, since one stalled read then holds up a wake for seconds. Turn it on
+    // where the store's bill matters more than the slowest wakes. See journal/store-client.md.
     #[arg(long)]
     pub no_hedge: bool,
 }
