@@ -68,7 +68,7 @@ fn main() {
         let mut passes = 0;
         while passes == 0 || search.go_on() {
             passes += 1;
-            search.offer(&codes, |at| Some(entries[at].1)).expect("they are entries");
+            search.offer(&codes.as_slice(), |at| Some(entries[at].1)).expect("they are entries");
         }
         let mut known = Known { distances: &distances, batches: 0, fetched: 0, read: 0 };
         let Ok(nearest) = search.shortlist().nearest(&mut known);

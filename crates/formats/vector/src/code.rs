@@ -64,15 +64,25 @@ impl Layout {
         1 + usize::from(self.dimensions <= REFINED_DIMENSIONS_MAX)
     }
 
-    /// `None` if it isn't one of this layout's.
+    /// A code's signs, and what follows them. `None` if it isn't one of this layout's.
+    #[inline(always)]
+    pub(crate) fn split_signs(self, code: &[u8]) -> Option<(&[[u8; 8]], &[u8])> {
+        let bytes = 8 * self.planes() * self.words() + if self.metric == Metric::L2 { 6 } else { 2 };
+        let [FORMAT, rest @ ..] = code else { return None };
+        if rest.len() != bytes {
+            return None;
+        }
+        let (signs, rest) = rest.split_at(8 * self.words());
+        Some((signs.as_chunks().0, rest))
+    }
+
     #[inline(always)]
     pub(crate) fn read(self, code: &[u8]) -> Option<Code<'_>> {
-        let (planes, rest) =
-            code.strip_prefix(&[FORMAT])?.split_at_checked(8 * self.planes() * self.words())?;
-        let (signs, refinements) = planes.as_chunks().0.split_at(self.words());
+        let (signs, rest) = self.split_signs(code)?;
+        let (refinements, rest) = rest.as_chunks();
         let (stretch, rest) = rest.split_first_chunk()?;
         let length = match self.metric {
-            Metric::Cosine => rest.is_empty().then_some(0.0)?,
+            Metric::Cosine => 0.0,
             Metric::L2 => f32::from_le_bytes(rest.try_into().ok()?),
         };
         let stretch = f32::from(u16::from_le_bytes(*stretch)) / STRETCH_UNIT;

@@ -4,16 +4,13 @@
 //! as a code is of one or two, so their product takes a few counts of differing bits. The cosine that follows is right on
 //! average, and its error is close to normal, with a deviation that the code gives: about 0.02 at 384 dimensions.
 
-use std::array::from_fn;
-
 use multiversion::multiversion;
 
 use crate::code::Code;
-use crate::encoding::bits;
+use crate::corners::Corners;
 use crate::rotation::{Rotated, WORD_BITS, rotate};
-use crate::{Kind, Layout, Metric, Vector};
+use crate::{Entries, Kind, Layout, Metric, Vector};
 
-const PLANES: usize = 4;
 /// The best distance between 16 levels for normal values, in their deviations.
 const LEVEL_STEP: f32 = 0.335;
 /// What the stretch of signs alone is close to: the root of half of pi.
@@ -21,29 +18,9 @@ const SIGNS_STRETCH: f32 = 1.2533;
 /// Signs alone rule a row out only if it would take an error of this many deviations to bring it in.
 const SIGNS_DOUBT: f32 = 3.5;
 
-/// The words in the widest register.
-const LANES: usize = 8;
-
-/// Some words of each of the four corners.
-type Block = [[u64; LANES]; PLANES];
-
-/// Calls a function with the remainder of a count of words for its constant.
-macro_rules! with_tail {
-    ($words:expr, $function:ident $arguments:tt) => {
-        with_tail!($words, $function $arguments, 0 1 2 3 4 5 6 7)
-    };
-    ($words:expr, $function:ident $arguments:tt, $($tail:literal)*) => {
-        match $words % LANES {
-            $($tail => $function::<$tail> $arguments,)*
-            _ => unreachable!(),
-        }
-    };
-}
-
 pub(crate) struct Estimator {
     layout: Layout,
-    /// The last is filled up with zeros.
-    planes: Vec<Block>,
+    corners: Corners,
     /// Its product with a corner that agrees with all four, and what each weighted difference takes from that.
     product_max: f32,
     product_step: f32,
@@ -76,13 +53,9 @@ impl Estimator {
         let step = 1.0 / direction.iter().fold(f32::MIN_POSITIVE, |sum, it| sum + steps(it) * it);
         let step = if has_direction { step } else { 0.0 };
         let rounding = |value: &f32| steps(value) * step - value;
-        let planes = |block: &[f32]| {
-            let word = |lane| block.chunks(WORD_BITS).nth(lane).unwrap_or_default();
-            from_fn(|plane| from_fn(|lane| bits(word(lane).iter().map(|it| level(*it) >> plane & 1 == 1))))
-        };
         Self {
             layout,
-            planes: direction.chunks(LANES * WORD_BITS).map(planes).collect(),
+            corners: Corners::new(&direction, level),
             product_max: 7.5 * step * count.sqrt(),
             product_step: step / count.sqrt(),
             variance_a_stretch: 1.0 / (count - 1.0),
@@ -99,7 +72,7 @@ impl Estimator {
     }
 
     fn product(&self, corner: &[[u8; 8]]) -> f32 {
-        self.product_for(weighted_differences(corner, &self.planes))
+        self.product_for(differences(&self.corners, corner))
     }
 
     /// The lowest rank that a row could have, by its signs alone. That rules out most rows at half the cost.
@@ -109,9 +82,18 @@ impl Estimator {
         self.rank_with(Estimate { cosine, stretch, length }, self.signs_error)
     }
 
-    /// How many entries in a row have this prefix and then a code that can't beat the bar. That is most of a search's work.
-    pub fn ruled_out(&self, entries: &[&[u8]], prefix: Option<[u8; 2]>, bar: f64) -> usize {
-        ruled_out(self, entries, prefix, bar)
+    /// No row with more differences has a rough rank below the bar. The margin covers rounding.
+    fn hopeless_beyond(&self, bar: f64) -> u32 {
+        let product = (1.0 - bar as f32 - self.signs_error) / SIGNS_STRETCH;
+        match self.layout.metric {
+            Metric::Cosine => ((self.product_max - product) / self.product_step + 2.0) as u32,
+            Metric::L2 => u32::MAX,
+        }
+    }
+
+    /// How many entries from there on have this prefix and then a code that can't beat the bar. That is most of a search's work.
+    pub fn ruled_out(&self, entries: &impl Entries, from: usize, prefix: Option<[u8; 2]>, bar: f64) -> usize {
+        first_hopeful(self, entries, from, prefix, bar) - from
     }
 
     pub fn estimate(&self, Code { signs, refinements, stretch, length }: Code<'_>) -> Estimate {
@@ -167,54 +149,36 @@ impl Estimator {
 }
 
 #[multiversion(targets("x86_64+avx512f+avx512vl+avx512vpopcntdq", "x86_64+avx2+popcnt", "x86_64+popcnt"))]
-fn weighted_differences(words: &[[u8; 8]], planes: &[Block]) -> u32 {
-    with_tail!(words.len(), differences_with_tail(words, planes))
+fn differences(corners: &Corners, words: &[[u8; 8]]) -> u32 {
+    corners.differences(words)
 }
 
 #[multiversion(targets("x86_64+avx512f+avx512vl+avx512vpopcntdq", "x86_64+avx2+popcnt", "x86_64+popcnt"))]
-fn ruled_out(estimator: &Estimator, entries: &[&[u8]], prefix: Option<[u8; 2]>, bar: f64) -> usize {
-    #[inline(always)]
-    fn count<const TAIL: usize>(
-        estimator: &Estimator,
-        entries: &[&[u8]],
-        prefix: Option<[u8; 2]>,
-        bar: f64,
-    ) -> usize {
-        for (at, entry) in entries.iter().enumerate() {
-            let code = prefix.map_or(Some(*entry), |prefix| entry.strip_prefix(&prefix));
-            let Some(code) = code.and_then(|code| estimator.layout.read(code)) else { return at };
-            if estimator.rough_rank(code, differences_with_tail::<TAIL>(code.signs, &estimator.planes)) < bar
-            {
-                return at;
-            }
+fn first_hopeful<E: Entries>(
+    estimator: &Estimator,
+    entries: &E,
+    from: usize,
+    prefix: Option<[u8; 2]>,
+    bar: f64,
+) -> usize {
+    let hopeless = estimator.hopeless_beyond(bar);
+    for at in from..entries.count() {
+        let code = match (entries.entry(at), prefix) {
+            (Some(code), None) => code,
+            (Some([high, low, code @ ..]), Some(prefix)) if prefix == [*high, *low] => code,
+            _ => return at,
+        };
+        let Some((signs, _)) = estimator.layout.split_signs(code) else { return at };
+        let differences = estimator.corners.differences(signs);
+        if differences > hopeless {
+            continue;
         }
-        entries.len()
-    }
-    with_tail!(estimator.layout.words(), count(estimator, entries, prefix, bar))
-}
-
-/// `TAIL` is how many words follow the whole blocks. With that known, no loop is left in a block's work.
-#[inline(always)]
-fn differences_with_tail<const TAIL: usize>(words: &[[u8; 8]], planes: &[Block]) -> u32 {
-    #[inline(always)]
-    fn add(sums: &mut [u64; LANES], words: &[[u8; 8]; LANES], planes: &Block) {
-        for (weight, plane) in planes.iter().enumerate() {
-            for lane in 0..LANES {
-                sums[lane] +=
-                    u64::from((u64::from_le_bytes(words[lane]) ^ plane[lane]).count_ones()) << weight;
-            }
+        let Some(code) = estimator.layout.read(code) else { return at };
+        if estimator.rough_rank(code, differences) < bar {
+            return at;
         }
     }
-    let ((blocks, tail), mut sums) = (words.as_chunks(), [0; LANES]);
-    for (words, planes) in blocks.iter().zip(planes) {
-        add(&mut sums, words, planes);
-    }
-    if TAIL > 0 {
-        let mut words = [[0; 8]; LANES];
-        words[..TAIL].copy_from_slice(tail);
-        add(&mut sums, &words, &planes[blocks.len()]);
-    }
-    sums.iter().sum::<u64>() as u32
+    entries.count()
 }
 
 #[cfg(test)]

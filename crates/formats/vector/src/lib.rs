@@ -9,6 +9,7 @@
 
 mod clusters;
 mod code;
+mod corners;
 mod distance;
 mod encoding;
 mod estimate;
@@ -25,7 +26,7 @@ pub use encoding::{DIMENSIONS_MAX, Kind, Vector};
 pub use format::Format;
 pub use layout::Layout;
 pub use sample::Sample;
-pub use search::{Rows, Search, Shortlist};
+pub use search::{Entries, Rows, Search, Shortlist};
 
 /// A message for the user, in libSQL's words where it has any.
 #[derive(Debug, PartialEq, Eq)]

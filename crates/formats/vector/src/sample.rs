@@ -161,7 +161,7 @@ fn try_search(
             nearest[place..].rotate_right(1);
             nearest[place] = (rank, clusters[at]);
         }
-        at += 1 + query.ruled_out(&codes[at + 1..], None, nearest[NEAREST - 1].0);
+        at += 1 + query.ruled_out(&codes, at + 1, None, nearest[NEAREST - 1].0);
     }
     let (mut found, mut read) = (0, 0);
     loop {

@@ -22,6 +22,24 @@ const LONG_SHOTS_MAX: usize = 10;
 const EXACT_ENTRIES_MAX: usize = 256;
 const BATCH_ROWS_MAX: usize = 1024;
 
+/// Neighbours in an index. A search asks for each as it gets to it, so that finding one overlaps the work on the last.
+pub trait Entries {
+    fn count(&self) -> usize;
+
+    /// Empty for a row that has no vector. `None` if it makes no sense.
+    fn entry(&self, at: usize) -> Option<&[u8]>;
+}
+
+impl Entries for &[&[u8]] {
+    fn count(&self) -> usize {
+        self.len()
+    }
+
+    fn entry(&self, at: usize) -> Option<&[u8]> {
+        self.get(at).copied()
+    }
+}
+
 /// Where a search gets true distances. `K` is a row's key.
 pub trait Rows<K> {
     type Error;
@@ -99,21 +117,27 @@ impl<K> Search<K> {
 
     /// Takes the index's next entries, but for those that are no part of this pass. `key` takes a place among them.
     /// `None` if one is no entry of this format, or has no key.
-    pub fn offer(&mut self, entries: &[&[u8]], mut key: impl FnMut(usize) -> Option<K>) -> Option<()> {
+    pub fn offer(&mut self, entries: &impl Entries, mut key: impl FnMut(usize) -> Option<K>) -> Option<()> {
         let mut at = 0;
-        while let Some(entry) = entries.get(at) {
-            let start = *entry.first_chunk()?;
+        while at < entries.count() {
+            let entry = entries.entry(at)?;
+            if entry.is_empty() {
+                at += 1;
+                continue;
+            }
+            let start = *entry.split_first_chunk().filter(|(_, code)| !code.is_empty())?.0;
             let (cluster, prefix) = (u16::from_be_bytes(start), self.passes.is_some().then_some(start));
             if self.next_wanted(cluster) != Some(cluster) {
                 at += 1;
                 continue;
             }
             if self.entries >= self.worst.count.max(EXACT_ENTRIES_MAX) {
-                let passed = self.estimator.ruled_out(&entries[at..], prefix, self.bar);
+                let passed = self.estimator.ruled_out(entries, at, prefix, self.bar);
                 (at, self.entries) = (at + passed, self.entries + passed);
             }
-            if let Some(code) =
-                entries.get(at).and_then(|it| it.strip_prefix(prefix.as_slice().as_flattened()))
+            if at < entries.count()
+                && let Some(code @ [_, ..]) =
+                    entries.entry(at)?.strip_prefix(prefix.as_slice().as_flattened())
             {
                 self.entries += 1;
                 self.consider(code, || key(at))?;

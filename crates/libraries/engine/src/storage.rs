@@ -52,6 +52,9 @@ pub trait Snapshot: Send + Sync {
     /// The page, if it can be had without waiting.
     fn cached(&self, page: PageNo) -> Option<Bytes>;
 
+    /// [`Self::cached`] is about to be asked for these. Looking them up together waits for memory once, and not for each.
+    fn preload(&self, _pages: &[PageNo]) {}
+
     /// A read in a class that blocks no statement may fail where another would wait.
     fn read(&self, page: PageNo, class: ReadClass) -> BoxFuture<'_, Result<Bytes, Error>>;
 

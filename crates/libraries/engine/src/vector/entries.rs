@@ -5,8 +5,7 @@
 //! cell: | record's length | header's length | code's type | key's type | code, or NULL | key |
 //! ```
 
-use bytes::Bytes;
-use tidewell_vector::Search;
+use tidewell_vector::{Entries, Search};
 
 use super::Key;
 use crate::ffi::vector::{CACHE_LINE_BYTES, preload};
@@ -25,52 +24,80 @@ impl Scan<'_> {
         self.search.bytes() + self.key_bytes
     }
 
-    /// Takes a leaf's usable bytes, and the cell that follows it in the index.
-    ///
-    /// Cells lie in no order, so a scan would mostly wait for memory. A part of `next_leaf` is preloaded with each.
-    pub fn offer_leaf(&mut self, leaf: &[u8], next: Option<&Bytes>, next_leaf: &[u8]) -> Option<()> {
-        let local_bytes_max = (leaf.len() - 12) * 64 / 255 - 23;
-        let count = usize::from(u16::from_be_bytes([leaf[3], leaf[4]]));
-        let mut parts =
-            next_leaf.chunks((leaf.len() / count.max(1)).max(1).next_multiple_of(CACHE_LINE_BYTES));
-        let pointers = leaf.get(8..8 + 2 * count).filter(|_| leaf[0] == INDEX_LEAF)?.as_chunks().0;
-        let (mut entries, mut records) = (Vec::with_capacity(count + 1), Vec::with_capacity(count + 1));
-        for at in 0..count + usize::from(next.is_some()) {
-            preload(parts.next().unwrap_or_default());
-            let cell = match pointers.get(at) {
-                Some(pointer) => leaf.get(usize::from(u16::from_be_bytes(*pointer))..)?,
-                None => next?,
-            };
-            let (length, rest) = split_varint(cell).filter(|(length, _)| *length <= local_bytes_max)?;
-            let record = rest.get(..length)?;
-            let (header_bytes, types) = record.split_first()?;
-            let body = record.get(usize::from(*header_bytes)..)?;
-            entries.push(match split_varint(types)?.0 {
-                0 => continue,
-                kind @ 12.. if kind % 2 == 0 => body.get(..(kind - 12) / 2)?,
-                _ => return None,
-            });
-            records.push(record);
-        }
+    /// Takes a leaf's usable bytes, the cell that follows it in the index, and a leaf that is soon to come.
+    pub fn offer_leaf(&mut self, bytes: &[u8], next: Option<&[u8]>, later: &[u8]) -> Option<()> {
+        let count = usize::from(u16::from_be_bytes([bytes[3], bytes[4]]));
+        let later = later.as_chunks().0;
+        let leaf = Leaf {
+            bytes,
+            pointers: bytes.get(8..8 + 2 * count).filter(|_| bytes[0] == INDEX_LEAF)?.as_chunks().0,
+            next,
+            local_bytes_max: (bytes.len() - 12) * 64 / 255 - 23,
+            later,
+        };
+        later.iter().skip(count).for_each(|part| preload(part));
         let key =
-            |at: usize| key_of(records[at], self.is_utf8).inspect(|key| self.key_bytes += key.heap_bytes());
-        self.search.offer(&entries, key)
+            |at| key_of(leaf.record(at)?, self.is_utf8).inspect(|key| self.key_bytes += key.heap_bytes());
+        self.search.offer(&leaf, key)
     }
 }
 
-/// The short forms are spelled out, since each entry has two.
+struct Leaf<'a> {
+    bytes: &'a [u8],
+    pointers: &'a [[u8; 2]],
+    next: Option<&'a [u8]>,
+    local_bytes_max: usize,
+    /// Cells lie in no order, so a scan would mostly wait for memory. A part of this leaf is preloaded with each.
+    later: &'a [[u8; 2 * CACHE_LINE_BYTES]],
+}
+
+impl Leaf<'_> {
+    #[inline(always)]
+    fn record(&self, at: usize) -> Option<&[u8]> {
+        let cell = match self.pointers.get(at) {
+            Some(pointer) => self.bytes.get(usize::from(u16::from_be_bytes(*pointer))..)?,
+            None => self.next?,
+        };
+        let (length, rest) = split_varint(cell)?;
+        if length <= self.local_bytes_max { rest.get(..length) } else { None }
+    }
+}
+
+impl Entries for Leaf<'_> {
+    #[inline(always)]
+    fn count(&self) -> usize {
+        self.pointers.len() + usize::from(self.next.is_some())
+    }
+
+    #[inline(always)]
+    fn entry(&self, at: usize) -> Option<&[u8]> {
+        if let Some(part) = self.later.get(at) {
+            preload(part);
+        }
+        let record = self.record(at)?;
+        let (header_bytes, types) = record.split_first()?;
+        let body = record.get(usize::from(*header_bytes)..)?;
+        match split_varint(types)?.0 {
+            0 => Some(&[]),
+            kind @ 14.. if kind % 2 == 0 => body.get(..(kind - 12) / 2),
+            _ => None,
+        }
+    }
+}
+
+/// Only the short forms, so that a scan makes no call. An entry that needs a longer one is left to SQLite.
 #[inline(always)]
 fn split_varint(bytes: &[u8]) -> Option<(usize, &[u8])> {
     match bytes {
         [low @ ..0x80, rest @ ..] => Some((usize::from(*low), rest)),
         [high, low @ ..0x80, rest @ ..] => Some((usize::from(high & 0x7f) << 7 | usize::from(*low), rest)),
-        _ => read_varint(bytes).and_then(|(value, length)| Some((value.try_into().ok()?, &bytes[length..]))),
+        _ => None,
     }
 }
 
 /// The first two bytes of a cell's entry, which are on its page even if it overflows. NULLs come first.
 pub fn cluster_in(cell: &[u8]) -> Option<u16> {
-    let record = split_varint(cell)?.1;
+    let record = &cell[read_varint(cell)?.1..];
     let (header_bytes, types) = record.split_first()?;
     if *types.first()? == 0 { Some(0) } else { cluster_of(record.get(usize::from(*header_bytes)..)?) }
 }

@@ -7,7 +7,7 @@ use super::Key;
 use super::entries::cluster_in;
 use super::pages::{DEPTH_MAX, Pages};
 use crate::ffi::SqliteError;
-use crate::ffi::vector::Charge;
+use crate::ffi::vector::{Charge, preload};
 use crate::prefetch::Interior;
 
 /// Pages are asked for in stretches of this size, one ahead of their reading.
@@ -70,7 +70,8 @@ impl Node {
     /// Those that the search wants. `None` unless it is a sound interior page of an index.
     fn children(&self, image: &Bytes, search: &Search<Key>) -> Option<Vec<Self>> {
         let interior = Interior::new(self.page, image).filter(|it| !it.is_table())?;
-        let (mut children, [mut first, end]) = (Vec::new(), self.clusters);
+        preload(image);
+        let (mut children, [mut first, end]) = (Vec::with_capacity(interior.child_count()), self.clusters);
         for (at, page) in interior.children().enumerate() {
             let cell = if at + 1 < interior.child_count() { Some(interior.key(at)?) } else { None };
             let last = cell.map_or(Some(end), cluster_in)?;

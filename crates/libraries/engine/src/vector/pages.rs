@@ -74,7 +74,7 @@ impl<'a> Pages<'a> {
         let reserved_bytes = usize::from(self.header_byte(RESERVED_BYTES_OFFSET)?);
         let key_bytes = search.keys().map(Key::heap_bytes).sum();
         let mut scan = Scan { search, is_utf8: self.header_byte(ENCODING_OFFSET)? == 1, key_bytes };
-        let (mut next, mut asked) = (read(0)?, outline.stretch);
+        let (mut coming, mut asked) = ([read(0)?, read(1)?], outline.stretch);
         for (at, leaf) in leaves.iter().enumerate() {
             // Asking would double a warm scan's looks into the cache.
             while asked <= at + outline.stretch && self.handle.hooks.file.borrow().is_cold() {
@@ -85,11 +85,18 @@ impl<'a> Pages<'a> {
             if at % LEAVES_A_LOOK == 0 {
                 charge.set(scan.bytes())?;
                 self.go_on()?;
+                let soon = Vec::from_iter(
+                    leaves.iter().skip(at + coming.len()).take(LEAVES_A_LOOK).map(|leaf| PageNo(leaf.page)),
+                );
+                self.handle.hooks.file.borrow().snapshot().preload(&soon);
             }
-            let Some(image) = next else { return Ok(false) };
-            next = read(at + 1)?;
+            let [Some(image), next] = coming else { return Ok(false) };
+            coming = [next, read(at + 2)?];
             let usable = &image[..image.len() - reserved_bytes];
-            if scan.offer_leaf(usable, leaf.next.as_ref(), next.as_deref().unwrap_or_default()).is_none() {
+            if scan
+                .offer_leaf(usable, leaf.next.as_deref(), coming[1].as_deref().unwrap_or_default())
+                .is_none()
+            {
                 return Ok(false);
             }
         }

@@ -71,7 +71,7 @@ fn scan(entries: Entries<'_>, search: &mut Search<Key>, charge: &mut Charge) -> 
         }
         let key = rows.value(1)?;
         search
-            .offer(&[entry], |_| Key::of(key).inspect(|key| key_bytes += key.heap_bytes()))
+            .offer(&[entry].as_slice(), |_| Key::of(key).inspect(|key| key_bytes += key.heap_bytes()))
             .ok_or_else(damage)?;
         charge.set(search.bytes() + key_bytes)?;
     }

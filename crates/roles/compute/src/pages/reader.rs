@@ -137,6 +137,11 @@ impl tidewell_engine::Snapshot for View {
         self.find(page).ok()
     }
 
+    fn preload(&self, pages: &[PageNo]) {
+        let versions = self.pages.versions();
+        pages.iter().filter_map(|page| versions.peek(*page)?.first()).for_each(tidewell_allocator::prefetch);
+    }
+
     fn read(&self, page: PageNo, class: ReadClass) -> BoxFuture<'_, Result<Bytes, Error>> {
         let mut fetching = self.pages.fetching.lock();
         let found = self.find(page).map_err(|version| {

@@ -41,9 +41,9 @@ impl Drop for Charge {
 }
 
 /// Starts to bring these bytes into the processor's cache.
-#[inline]
+#[inline(always)]
 pub fn preload(bytes: &[u8]) {
-    for line in bytes.chunks(CACHE_LINE_BYTES) {
+    for line in bytes.as_chunks::<CACHE_LINE_BYTES>().0 {
         // SAFETY: the instruction is only a hint, and every such processor has it.
         #[cfg(target_arch = "x86_64")]
         unsafe {
