@@ -17,7 +17,7 @@ async fn run_of(episode: Episode, load: workload::Options) -> Report {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn real_clients_commit_whole_transactions_while_their_gateways_are_killed() {
-    let (node, _) = tokio::join!(install("node"), install("python"));
+    let (node, ..) = tokio::join!(install("node"), install("python"), install("sync"));
     let load = workload::Options { clients: node.parent().map(Into::into), ..short_load(1) };
     let report = run_of(Episode::LostGateways, load).await;
     let published = ["Python libsql", "@libsql/client", "@libsql/client on a WebSocket"];
@@ -25,6 +25,9 @@ async fn real_clients_commit_whole_transactions_while_their_gateways_are_killed(
         for outcome in ["ok", "NO_ANSWER"] {
             assert!(report.counts.contains_key(&format!("write through {client}: {outcome}")), "{report}");
         }
+    }
+    for client in ["@libsql/client", "Python libsql", "@tursodatabase/sync", "pyturso"] {
+        assert!(report.counts.contains_key(&format!("pull through {client}: ok")), "{report}");
     }
 }
 

@@ -60,7 +60,7 @@ pub fn check(events: &[Event], report: &mut Report) {
             What::Grow { failure, .. } => ("write under a quota", failure.as_ref()),
             What::Window { failure, .. } => ("history window", failure.as_ref()),
             What::Read { how, failure, .. }
-                if ["export", "slow cursor", "join", What::PULL].contains(&&**how) =>
+                if ["export", "slow cursor", "join"].contains(&&**how) || how.starts_with(What::PULL) =>
             {
                 (&**how, failure.as_ref())
             }

@@ -149,6 +149,24 @@ impl LocalCopy {
     }
 }
 
+/// The position that an embedded replica's two numbers stand for, as docs/formats.md defines them.
+pub async fn position_of_frames(
+    client: &Client,
+    name: &str,
+    generation: u64,
+    frames: u64,
+) -> Result<u64, Failure> {
+    const COMMITS: u64 = 64;
+    let info = send(client.request("GET", &format!("/db/{name}/info"))).await?;
+    let passed = position(&info)? / COMMITS;
+    let first = number(info, "current_generation").await? - passed;
+    let commits = (0..=COMMITS).find(|commits| commits * 6 % 195 == frames % 195);
+    match generation.checked_sub(first).filter(|index| *index < passed + 10_000) {
+        Some(index) => Ok(index * COMMITS + commits.ok_or_else(|| malformed("the count names no position"))?),
+        None => Err(Failure::local(Failure::TOO_OLD, "another history has begun since the pull")),
+    }
+}
+
 async fn number(response: Response, field: &str) -> Result<u64, Failure> {
     let body = parse(&response.bytes().await?)?;
     body[field].as_u64().ok_or_else(|| malformed(body))

@@ -46,6 +46,8 @@ pub struct Operator {
     pub clocks_agree: bool,
     /// Its databases' windows change, and are never shorter than `history_ms`.
     pub(super) windows_change: bool,
+    /// Its databases lack the trigger that libSQL's older SQLite can't parse, and take no doomed writes.
+    pub(super) suits_libsql: bool,
     /// Names with a call that may still be on its way.
     pub doubtful: Vec<String>,
 }
@@ -59,6 +61,7 @@ impl Operator {
             team: None,
             clocks_agree: true,
             windows_change: false,
+            suits_libsql: false,
             doubtful: Vec::new(),
         }
     }
@@ -105,6 +108,9 @@ impl Operator {
         let new_library = matches!(origin, Origin::Library(_));
         let database = Database::new(name, life, source.map_or(new_library, |source| source.is_library));
         let mut setup = source.map_or_else(|| model::schema(life), |source| model::adopt(life, source.life));
+        if self.suits_libsql {
+            setup.retain(|statement| !statement.sql.contains("INSERT ON doomed"));
+        }
         if new_library {
             setup.extend(library::schema());
         }

@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::ops::Range;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -395,6 +396,10 @@ pub(super) fn query_file(bytes: &[u8], position: u64, statement: Statement) -> a
     let dir = tempfile::tempdir()?;
     let path = dir.path().join("export.db");
     std::fs::write(&path, bytes)?;
+    query_path(&path, position, statement)
+}
+
+pub(super) fn query_path(path: &Path, position: u64, statement: Statement) -> anyhow::Result<String> {
     let sql = statement.sql.replace("tidewell_position()", &position.to_string());
     let arguments = rusqlite::params_from_iter(statement.arguments.iter().map(|number| *number as i64));
     Ok(rusqlite::Connection::open(path)?.query_row(&sql, arguments, |row| row.get(0))?)

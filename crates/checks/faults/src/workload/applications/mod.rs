@@ -4,6 +4,9 @@
 //! for the commit, and answers each with `{"Ok": VALUE}` or `{"Err": TEXT}`. After an error it has done what its client does to
 //! end a transaction, and the next statement begins the next try. Each try is a write of its own in the record.
 
+mod copies;
+
+use std::fmt::Display;
 use std::path::Path;
 use std::process::Stdio;
 use std::sync::Arc;
@@ -12,6 +15,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use anyhow::{Context, Result};
 use fastrand::Rng;
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
 use tokio::process::{Child, ChildStdout, Command};
@@ -62,17 +66,14 @@ impl Workload {
                 let token = self.session.issue(&format!("databases/{name}/tokens")).await;
                 let url = format!("{}/db/{name}/", gateway.trim_end_matches('/')).replacen("http", scheme, 1);
                 let mut command = Command::new(program);
-                command.args(arguments).current_dir(clients.join("node")).kill_on_drop(true);
+                command.args(arguments).current_dir(clients.join("node"));
                 command.env("DATABASE_URL", url).env("DATABASE_TOKEN", token.context("no token was issued")?);
-                let child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn();
-                let mut child =
-                    child.with_context(|| format!("can't start {label} in {}", clients.display()))?;
-                let output = BufReader::new(child.stdout.take().unwrap()).lines();
                 family.lock().live.push(database.clone());
-                self.keep_running(Application { label, child, output }, database, rng.fork());
+                self.keep_running(Application::start(label, &mut command)?, database, rng.fork());
             }
         }
         self.resting.push(family);
+        self.add_published_copies(&clients.join("sync"), rng).await?;
         Ok(self)
     }
 
@@ -93,18 +94,25 @@ impl Workload {
         });
     }
 
-    /// Requires one more commit of each application.
+    /// Requires one more commit or pull of each application.
     pub async fn require_applications(&self) -> bool {
         let commit = async |(database, commits): &(Arc<Database>, Arc<AtomicU64>)| {
             let before = commits.load(Relaxed);
             let done = patiently(|| async { (commits.load(Relaxed) > before).then_some(()) });
-            self.session.require(database, "an application's commit", done.await)
+            self.session.require(database, "an application's commit or pull", done.await)
         };
         futures::future::join_all(self.applications.iter().map(commit)).await.into_iter().all(|done| done)
     }
 }
 
 impl Application {
+    fn start(label: &'static str, command: &mut Command) -> Result<Self> {
+        let child = command.kill_on_drop(true).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn();
+        let mut child = child
+            .with_context(|| format!("can't start {label} with {:?}", command.as_std().get_program()))?;
+        Ok(Self { label, output: BufReader::new(child.stdout.take().unwrap()).lines(), child })
+    }
+
     /// Makes one try, and says whether its commit was acknowledged.
     async fn transact(&mut self, session: &Session, database: &Database, mut rng: Rng) -> Result<bool> {
         let change = |first| Change { keys: first..first + 1, bytes: 40 };
@@ -126,7 +134,7 @@ impl Application {
                 sleep_ms(rng.u64(..THINK_MS_MAX)).await;
             }
             commit_sent = line.is_null();
-            match self.ask(line).await? {
+            match self.ask::<Result<String, String>>(line).await? {
                 Ok(value) => values.push(value),
                 Err(text) => {
                     failure = Some(interpret(&text));
@@ -144,7 +152,7 @@ impl Application {
         Ok(acknowledged)
     }
 
-    async fn ask(&mut self, line: Value) -> Result<Result<String, String>> {
+    async fn ask<T: DeserializeOwned>(&mut self, line: impl Display) -> Result<T> {
         self.child.stdin.as_mut().unwrap().write_all(format!("{line}\n").as_bytes()).await?;
         let answer = tokio::time::timeout(PATIENCE, self.output.next_line()).await??;
         Ok(serde_json::from_str(&answer.context("its process ended")?)?)

@@ -1,0 +1,175 @@
+//! Local copies that the published clients keep of one database, while it is written, restored, vacuumed and evicted.
+//!
+//! After each pull the client's file is read whole, and recorded as a read at the position that the client's own notes name.
+//! A client that fails is started again on the same files, so a copy that is stuck breaks the promise of progress.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use anyhow::{Context, Result};
+use fastrand::Rng;
+use parking_lot::Mutex;
+use serde_json::Value;
+use tempfile::TempDir;
+use tokio::process::Command;
+
+use super::{Application, RETRY_MS};
+use crate::check::Promise;
+use crate::client::local_copy::position_of_frames;
+use crate::client::malformed;
+use crate::model::{self, KEYS};
+use crate::record::{Failure, Source, Target, What};
+use crate::sleep_ms;
+use crate::workload::operator::Point;
+use crate::workload::session::query_path;
+use crate::workload::{Database, Family, Operator, Origin, Session, Workload};
+
+const IDLE_TIMEOUT_MS: u64 = 400;
+const HISTORY_MS: u64 = 4000;
+const NODE: [&str; 2] = ["node", "replica.js"];
+const PYTHON: [&str; 2] = [".venv/bin/python", "replica.py"];
+/// This client's `sync()` doesn't say whether it reached the gateway. The pull after a write does.
+const EMPTY_WRITE: &str = "DELETE FROM identity WHERE 0";
+/// Each has a label, a program and its script, the script's argument, and the line that makes it pull.
+const KINDS: [(&str, [&str; 2], &str, &str); 4] = [
+    ("@libsql/client", NODE, "libsql", "pull"),
+    ("Python libsql", PYTHON, "libsql", EMPTY_WRITE),
+    ("@tursodatabase/sync", NODE, "turso", "pull"),
+    ("pyturso", PYTHON, "turso", "pull"),
+];
+
+struct Follower {
+    session: Session,
+    database: Arc<Database>,
+    label: &'static str,
+    line: &'static str,
+    command: Command,
+    application: Option<Application>,
+    /// Absent until a pull has succeeded.
+    folder: Option<TempDir>,
+}
+
+impl Workload {
+    /// `scripts` is a copy of `clients/sync` with its packages installed.
+    pub(super) async fn add_published_copies(&mut self, scripts: &Path, mut rng: Rng) -> Result<()> {
+        let mut operator = Operator::new(self.session.clone(), IDLE_TIMEOUT_MS, HISTORY_MS);
+        operator.suits_libsql = true;
+        let name = format!("c{:x}", fastrand::u32(..));
+        let database = operator.create(&name, Origin::Empty).await.context("a create failed")?;
+        let token =
+            self.session.issue(&format!("databases/{name}/tokens")).await.context("no token was issued")?;
+        self.resting.push(Arc::new(Mutex::new(Family { live: vec![database.clone()], ..Family::default() })));
+        let gateways = self.session.client.gateways().to_vec();
+        for ((label, [program, script], kind, line), gateway) in
+            KINDS.into_iter().zip(gateways.iter().cycle())
+        {
+            let mut command =
+                Command::new(if program == NODE[0] { PathBuf::from(program) } else { scripts.join(program) });
+            command.arg(scripts.join(script)).arg(kind).env("DATABASE_TOKEN", &token);
+            command.env("DATABASE_URL", format!("{}/db/{name}", gateway.trim_end_matches('/')));
+            let (session, database) = (self.session.clone(), database.clone());
+            self.keep_following(
+                Follower { session, database, label, line, command, application: None, folder: None },
+                rng.fork(),
+            );
+        }
+        let stop = self.stop.clone();
+        self.spawn(async move {
+            while !stop.is_cancelled() {
+                change(&mut operator, &database, &mut rng).await;
+            }
+        });
+        Ok(())
+    }
+
+    fn keep_following(&mut self, mut follower: Follower, mut rng: Rng) {
+        let (stop, pulls) = (self.stop.clone(), Arc::<AtomicU64>::default());
+        self.applications.push((follower.database.clone(), pulls.clone()));
+        self.spawn(async move {
+            while !stop.is_cancelled() {
+                match follower.pull().await {
+                    Ok(pulled) => _ = pulls.fetch_add(pulled.into(), Relaxed),
+                    Err(error) => {
+                        let evidence = format!("{} stopped: {error:#}", follower.label);
+                        return follower.session.record.broken(
+                            follower.database.life,
+                            Promise::Progress,
+                            evidence,
+                        );
+                    }
+                }
+                // Some pauses outlast the history window.
+                sleep_ms(RETRY_MS + (rng.f64().powi(16) * 6000.0) as u64).await;
+            }
+        });
+    }
+}
+
+async fn change(operator: &mut Operator, database: &Database, rng: &mut Rng) {
+    for _ in 0..rng.u8(1..40) {
+        if operator.session.touch(database).await.is_err() {
+            break;
+        }
+    }
+    match (rng.u8(..6), database.past().iter().nth_back(rng.usize(..4))) {
+        (0 | 1, Some(&(position, since))) => {
+            operator.restore(database, Point { target: Target::Position(position), since }).await;
+        }
+        (2, _) => operator.vacuum(database).await,
+        (3, _) => _ = operator.session.suspend(database, rng.bool()).await,
+        _ => {}
+    }
+    sleep_ms(rng.u64(RETRY_MS..800)).await;
+}
+
+impl Follower {
+    /// Says whether it succeeded.
+    async fn pull(&mut self) -> Result<bool> {
+        let is_new = self.folder.is_none();
+        let folder = self.folder.take().map_or_else(TempDir::new, Ok)?;
+        let spawn = || Application::start(self.label, self.command.current_dir(&folder));
+        let mut application = self.application.take().map_or_else(spawn, Ok)?;
+        let Self { session, database, .. } = &*self;
+        let (start, statement) = (session.record.now(), model::view(0..KEYS, database.known(), true));
+        let position = match application.ask(self.line).await? {
+            Value::String(text) if text.contains("START_AFRESH") => {
+                Err(Failure::local(Failure::TOO_OLD, text))
+            }
+            Value::String(text) => Err(Failure::local(Failure::NO_ANSWER, text)),
+            _ => self.position(folder.path()).await?,
+        };
+        let seen = match position {
+            Ok(position) => {
+                // The client holds locks on its own files.
+                let twin = TempDir::new()?;
+                for name in ["local.db", "local.db-wal"] {
+                    tokio::fs::copy(folder.path().join(name), twin.path().join(name)).await?;
+                }
+                let query = move || query_path(&twin.path().join("local.db"), position, statement);
+                let json = tokio::task::spawn_blocking(query).await?.map_err(malformed);
+                json.and_then(|json| session.seen(database, &json, None))
+            }
+            Err(failure) => Err(failure),
+        };
+        let how = format!("{} through {}", What::PULL, self.label);
+        let failure = session.record_read(database, start, how, Source::Primary, vec![seen]).err();
+        self.application = failure.is_none().then_some(application);
+        self.folder =
+            failure.as_ref().is_none_or(|it| !is_new && it.code != Failure::TOO_OLD).then_some(folder);
+        Ok(failure.is_none())
+    }
+
+    async fn position(&self, folder: &Path) -> Result<Result<u64, Failure>> {
+        let notes: Value = serde_json::from_slice(&tokio::fs::read(folder.join("local.db-info")).await?)?;
+        if let Some((generation, frames)) =
+            notes["generation"].as_u64().zip(notes["durable_frame_num"].as_u64())
+        {
+            return Ok(
+                position_of_frames(&self.session.client, &self.database.name, generation, frames).await
+            );
+        }
+        let position = notes["synced_revision"]["revision"].as_str().and_then(|it| it.split('.').nth(2));
+        Ok(Ok(position.with_context(|| format!("{notes} names no position"))?.parse()?))
+    }
+}
