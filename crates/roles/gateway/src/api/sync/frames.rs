@@ -22,17 +22,16 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use serde_json::json;
 use tidewell_core::Position;
-use tidewell_transfer::LocalCopy;
 use tidewell_wire::catalog::Command;
 use tidewell_wire::row::Row;
 
+use super::layout::{FRAME_BYTES, Layout};
 use super::numbering::{Numbering, commits_in, padding};
 use super::update::Wanted;
 use super::{PAGE_BYTES, Puller, Tip, foreign_copy};
 use crate::failure::{Failure, Result};
 use crate::sql::POSITION;
 
-const FRAME_BYTES: usize = 24 + PAGE_BYTES;
 /// Padding is pages from this number on, which are far past any database's end. SQLite never reads or checkpoints them.
 /// A repeated page would overwrite its earlier frame, and the client's count would be wrong.
 const FIRST_PADDING_PAGE: u32 = 1 << 30;
@@ -82,14 +81,12 @@ impl Puller<'_> {
         let (start, _) =
             bounds(&tip).filter(|(start, _)| *start <= tip.newest).ok_or_else(foreign_replica)?;
         if start < oldest && tip.page_count > SENT_TWICE_PAGES_MAX {
-            let mut file = Vec::from(LocalCopy::empty());
-            LocalCopy::forbid_writes(&mut file);
-            return Ok(file.into_response());
+            return Ok(Layout::File.empty_copy().into_response());
         }
         let to = if start < oldest { tip.newest } else { start };
-        let update = self.gateway.update(&tip.row, wanted(None, to)).await?;
-        let length = update.pages().len() * PAGE_BYTES as u64;
-        self.send(&tip.row, update, Default::default(), length, |_, _| {}).await
+        let wanted = Wanted { from: None, to, only: Bytes::new(), layout: Layout::File };
+        let update = self.gateway.update(&tip.row, wanted).await?;
+        self.send(&tip.row, update, Default::default()).await
     }
 
     pub(super) async fn frames(self, row: Row, generation: u32, asked: Range<u32>) -> Result<Response> {
@@ -120,15 +117,12 @@ impl Puller<'_> {
 
         let is_known = end >= oldest && at >= if commits == 0 { oldest } else { tip.row.floor() };
         let to = if leaps { tip.newest } else { end.min(tip.newest) };
-        let update = self.gateway.update(&tip.row, wanted(is_known.then_some(at), to)).await?;
-        let (pages, last, page_count) = (update.pages().len(), update.pages().max(), update.page_count());
-        let padding = padding(to.min(end).0 - start.0, u64::from(asked.start - 1) + pages);
+        let wanted = Wanted { from: is_known.then_some(at), to, only: Bytes::new(), layout: Layout::Frames };
+        let update = self.gateway.update(&tip.row, wanted).await?;
+        let padding = padding(to.min(end).0 - start.0, u64::from(asked.start - 1) + update.pages().len());
         let ending = if to == tip.newest { padding_frames(ENDING) } else { Vec::new() };
         let around = [padding_frames((FIRST_PADDING_PAGE..).take(padding as usize)), ending];
-        let header = move |bytes: &mut Vec<u8>, page| {
-            write_header(bytes, page, if Some(page) == last { page_count } else { 0 });
-        };
-        self.send(&tip.row, update, around, pages * FRAME_BYTES as u64, header).await
+        self.send(&tip.row, update, around).await
     }
 
     /// The tip, and the oldest position that a copy may be brought to. That is past `wanted` unless the token may read it.
@@ -170,22 +164,12 @@ impl Puller<'_> {
     }
 }
 
-fn wanted(from: Option<Position>, to: Position) -> Wanted {
-    Wanted { from, to, only: Bytes::new(), is_read_only: true }
-}
-
 fn padding_frames(pages: impl IntoIterator<Item = u32>) -> Vec<u8> {
     let mut bytes = Vec::new();
     for page in pages {
-        write_header(&mut bytes, page, 0);
-        bytes.extend_from_slice(&[0; PAGE_BYTES]);
+        Layout::Frames.append(&mut bytes, page, 0, &[0; PAGE_BYTES], |_| {});
     }
     bytes
-}
-
-/// `page_count` is 0 but in a commit's last frame. The client fills in the salt and the checksum.
-fn write_header(bytes: &mut Vec<u8>, page: u32, page_count: u32) {
-    bytes.extend_from_slice([page, page_count, 0, 0, 0, 0].map(u32::to_be_bytes).as_flattened());
 }
 
 fn no_frames(generation: u32) -> impl IntoResponse {

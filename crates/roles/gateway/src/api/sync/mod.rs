@@ -6,6 +6,7 @@
 
 mod chases;
 mod frames;
+mod layout;
 mod numbering;
 mod pull;
 mod sharing;

@@ -7,14 +7,14 @@ use std::time::Duration;
 use axum::response::Response;
 use bytes::Bytes;
 use prost::Message;
-use prost::encoding::{WireType, encode_key, encode_varint, encoded_len_varint};
 use roaring::RoaringBitmap;
 use tidewell_core::{DatabaseId, Position};
 use tidewell_wire::row::Row;
 use tidewell_wire::signed::Signer;
 
+use super::layout::Layout;
 use super::update::{BYTES, Wanted};
-use super::{PAGE_BYTES, Puller, Tip, foreign_copy, start_afresh};
+use super::{Puller, Tip, foreign_copy, start_afresh};
 use crate::failure::{Failure, Result};
 use crate::sql::respond;
 
@@ -119,26 +119,12 @@ impl Puller<'_> {
         if from == Some(tip.newest) {
             return Ok(respond(to, BYTES, revision.header(signer, tip.page_count.max(1)).into()));
         }
-        let update = self.gateway.update(&tip.row, Wanted { from, to, only, is_read_only: false }).await?;
+        let update =
+            self.gateway.update(&tip.row, Wanted { from, to, only, layout: Layout::Messages }).await?;
         if let Some(poll) = poll {
             poll.await_turn(update.pages().len() as u32).await;
         }
         let header = revision.header(signer, update.page_count());
-        let length = update.pages().iter().map(|page| 2 + message_bytes(page)).sum::<usize>();
-        self.send(&tip.row, update, [header, Vec::new()], length as u64, write_start).await
+        self.send(&tip.row, update, [header, Vec::new()]).await
     }
-}
-
-/// Two keys, the page's number, and the page after two bytes of length.
-fn message_bytes(page: u32) -> usize {
-    2 + encoded_len_varint(u64::from(page) - 1) + 2 + PAGE_BYTES
-}
-
-/// Writes a page's message up to the page's own bytes.
-fn write_start(bytes: &mut Vec<u8>, page: u32) {
-    encode_varint(message_bytes(page) as u64, bytes);
-    encode_key(1, WireType::Varint, bytes);
-    encode_varint(u64::from(page) - 1, bytes);
-    encode_key(2, WireType::LengthDelimited, bytes);
-    encode_varint(PAGE_BYTES as u64, bytes);
 }

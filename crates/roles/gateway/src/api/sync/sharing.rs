@@ -12,7 +12,7 @@ type Register<K, V> = Arc<Mutex<HashMap<K, Weak<Shared<K, V>>>>>;
 pub struct Sharing<K: Hash + Eq, V>(Register<K, V>);
 
 pub struct Shared<K: Hash + Eq, V> {
-    pub key: K,
+    key: K,
     value: V,
     register: Register<K, V>,
 }

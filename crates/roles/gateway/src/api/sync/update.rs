@@ -1,9 +1,8 @@
 //! The pages that take a local copy from one position to another, and the answer that carries them.
 //!
-//! A small update is held in memory. A large one goes through a spool, as an export does. Either is whole before its answer
-//! begins, and that states its length, so no cut answer can pass for a whole one.
+//! A small update is laid out once in memory, for all who want it. A large one goes through a spool, as an export does.
+//! Either is whole before its answer begins, and that states its length, so no cut answer can pass for a whole one.
 
-use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 
@@ -24,6 +23,7 @@ use tidewell_wire::row::{History, Row};
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
+use super::layout::Layout;
 use super::pull::selection;
 use super::sharing::{Shared, Sharing};
 use super::source::Source;
@@ -45,7 +45,6 @@ const SPOOLS_MAX: usize = 32;
 /// A spooled update with over this share of the pages reads the whole database, in its stored order.
 const SCAN_FROM_ONE_IN: u64 = 4;
 const TEAMS_SERVED_MIN: usize = 4;
-const HELD_CHUNK_PAGES: usize = 16;
 const SPOOLED_CHUNK_PAGES: usize = 256;
 const CHUNKS_AHEAD: usize = 4;
 
@@ -56,7 +55,7 @@ pub struct Wanted {
     pub to: Position,
     /// A [`selection`], as it was sent.
     pub only: Bytes,
-    pub is_read_only: bool,
+    pub layout: Layout,
 }
 
 type Key = (DatabaseId, History, Wanted);
@@ -88,8 +87,30 @@ struct Contents {
 }
 
 enum Images {
-    Held(HashMap<u32, Vec<u8>>),
-    Spooled(Arc<Spool>, LocalCopy),
+    Held(Bytes),
+    Spooled(Arc<Spool>, Arc<Encoder>),
+}
+
+struct Encoder {
+    layout: Layout,
+    copy: LocalCopy,
+    page_count: u32,
+    last_page: Option<u32>,
+}
+
+impl Encoder {
+    fn encode(
+        &self,
+        pages: &[PageNo],
+        images: impl Iterator<Item = Result<Bytes, Error>>,
+    ) -> Result<Bytes, Error> {
+        let mut bytes = Vec::with_capacity(pages.iter().map(|page| self.layout.bytes_of(page.0)).sum());
+        for (&PageNo(page), image) in pages.iter().zip(images) {
+            let page_count = if Some(page) == self.last_page { self.page_count } else { 0 };
+            self.layout.append(&mut bytes, page, page_count, &image?, |image| self.copy.present(page, image));
+        }
+        Ok(bytes.into())
+    }
 }
 
 impl Update {
@@ -105,31 +126,26 @@ impl Update {
         self.contents().page_count
     }
 
-    fn chunk(&self, pages: &[u32], write_start: impl Fn(&mut Vec<u8>, u32)) -> Result<Bytes, Error> {
-        let mut bytes = Vec::with_capacity(pages.len() * (PAGE_BYTES + 24));
-        let (_, _, wanted) = &self.0.key;
-        for &page in pages {
-            write_start(&mut bytes, page);
-            let (start, number) = (bytes.len(), PageNo(page));
-            match &self.contents().images {
-                Images::Held(images) => bytes.extend_from_slice(&images[&page]),
-                Images::Spooled(spool, copy) => {
-                    bytes
-                        .extend_from_slice(&spool.read(number)?.ok_or_else(|| Error::never_written(number))?);
-                    copy.present(page, &mut bytes[start..]);
-                }
-            }
-            if page == 1 && wanted.is_read_only {
-                LocalCopy::forbid_writes(&mut bytes[start..]);
-            }
-        }
-        Ok(bytes.into())
+    /// Keeps the update, and so its room, for as long as the chunks are read.
+    fn into_chunks(self) -> impl Iterator<Item = Vec<PageNo>> {
+        let mut next = 0;
+        std::iter::from_fn(move || {
+            let chunk = Vec::from_iter(self.pages().range(next..).take(SPOOLED_CHUNK_PAGES).map(PageNo));
+            next = chunk.last()?.0 + 1;
+            Some(chunk)
+        })
     }
+}
 
-    fn in_chunks(&self, count: usize) -> impl Iterator<Item = (Self, Vec<u32>)> + use<> {
-        let (update, mut pages) = (self.clone(), self.pages().clone().into_iter());
-        std::iter::repeat_with(move || (update.clone(), Vec::from_iter(pages.by_ref().take(count))))
-            .take_while(|(_, pages)| !pages.is_empty())
+/// Keeps an update's room until a connection has written the last of its bytes.
+struct Lent {
+    bytes: Bytes,
+    _update: Update,
+}
+
+impl AsRef<[u8]> for Lent {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
     }
 }
 
@@ -170,7 +186,7 @@ impl Gateway {
         let source = self.source(row).await?;
         let (now, earlier) = tokio::try_join!(copy_at(&source, position), changes(&source, wanted))?;
         let Some((copy, page_count)) = now else {
-            let images = Images::Held([(1, LocalCopy::empty().into())].into());
+            let images = Images::Held(wanted.layout.empty_copy().into());
             return Ok(Contents { position, page_count: 1, pages: [1].into(), images, _room: None });
         };
         let mut pages = RoaringBitmap::new();
@@ -183,6 +199,7 @@ impl Gateway {
         if let Some(selection) = selection {
             pages &= RoaringBitmap::from_iter(selection.range(..page_count).map(|page| page + 1));
         }
+        let encoder = Encoder { layout: wanted.layout, copy, page_count, last_page: pages.max() };
         if pages.len() > HELD_PAGES_MAX {
             drop(turn);
             let room = self.turn(spools.of(team), "large pulls").await?;
@@ -195,19 +212,15 @@ impl Gateway {
                 position,
                 page_count,
                 pages,
-                images: Images::Spooled(spool, copy),
+                images: Images::Spooled(spool, encoder.into()),
                 _room: Some(room),
             });
         }
         let room = timeout(self.hold_time(), held_pages.of(team).take(pages.len() as usize)).await;
         let room = room.map_err(|_| Failure::overloaded("too many pulls are being read slowly", 5000))?;
-        let images = source.read(position, pages.iter().map(PageNo).collect()).await?;
-        let present = |(page, image): (u32, Bytes)| {
-            let mut image = image.to_vec();
-            copy.present(page, &mut image);
-            (page, image)
-        };
-        let images = Images::Held(pages.iter().zip(images).map(present).collect());
+        let numbers = Vec::from_iter(pages.iter().map(PageNo));
+        let stored = source.read(position, numbers.clone()).await?;
+        let images = Images::Held(encoder.encode(&numbers, stored.into_iter().map(Ok))?);
         Ok(Contents { position, page_count, pages, images, _room: Some(room) })
     }
 
@@ -261,29 +274,37 @@ async fn changes(source: &Source<'_>, wanted: &Wanted) -> Result<Option<(LocalCo
 }
 
 impl Puller<'_> {
-    /// Answers with `opening`, each page after what `write_start` puts before it, and `closing`. `length` leaves out those two.
+    /// Answers with `opening`, the pages, and `closing`.
     pub(super) async fn send(
         self,
         row: &Row,
         update: Update,
         [opening, closing]: [Vec<u8>; 2],
-        length: u64,
-        write_start: impl Fn(&mut Vec<u8>, u32) + Copy + Send + 'static,
     ) -> Result<Response> {
-        let length = length + (opening.len() + closing.len()) as u64;
+        let mut length = opening.len() + closing.len();
         let [opening, closing] =
             [opening, closing].map(|bytes| stream::iter((!bytes.is_empty()).then(|| Ok(Bytes::from(bytes)))));
-        let body: Body = if let Images::Held(_) = update.contents().images {
-            let chunks =
-                update.in_chunks(HELD_CHUNK_PAGES).map(move |(it, pages)| Ok(it.chunk(&pages, write_start)?));
-            streamed(opening.chain(stream::iter(chunks)).chain(closing))
-        } else {
-            self.gateway.check_still(self.grant).await?;
-            let read = move |(it, pages): (Update, Vec<u32>)| blocking(move || it.chunk(&pages, write_start));
-            let chunks = stream::iter(update.in_chunks(SPOOLED_CHUNK_PAGES)).map(read).buffered(CHUNKS_AHEAD);
-            let chunks =
-                self.gateway.while_granted(self.grant.clone(), row, chunks.map_err(io::Error::other));
-            streamed(opening.chain(chunks.map_err(Failure::unavailable)).chain(closing))
+        let body: Body = match &update.contents().images {
+            Images::Held(bytes) => {
+                length += bytes.len();
+                let pages = Bytes::from_owner(Lent { bytes: bytes.clone(), _update: update.clone() });
+                streamed(opening.chain(stream::iter([Ok(pages)])).chain(closing))
+            }
+            Images::Spooled(spool, encoder) => {
+                self.gateway.check_still(self.grant).await?;
+                length += update.pages().iter().map(|page| encoder.layout.bytes_of(page)).sum::<usize>();
+                let parts = (spool.clone(), encoder.clone());
+                let read = move |pages: Vec<PageNo>| {
+                    let (spool, encoder) = parts.clone();
+                    let read =
+                        move |&page: &PageNo| spool.read(page)?.ok_or_else(|| Error::never_written(page));
+                    blocking(move || encoder.encode(&pages, pages.iter().map(read)))
+                };
+                let chunks = stream::iter(update.clone().into_chunks()).map(read).buffered(CHUNKS_AHEAD);
+                let chunks =
+                    self.gateway.while_granted(self.grant.clone(), row, chunks.map_err(io::Error::other));
+                streamed(opening.chain(chunks.map_err(Failure::unavailable)).chain(closing))
+            }
         };
         let mut response = respond(update.contents().position, BYTES, body);
         response.headers_mut().insert(header::CONTENT_LENGTH, length.into());
