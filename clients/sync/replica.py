@@ -5,6 +5,8 @@ import os
 import sys
 
 URL, TOKEN = os.environ["DATABASE_URL"], os.environ["DATABASE_TOKEN"]
+# The timer would log a checkpoint that met a reader among the answers.
+os.environ["RUST_LOG"] = "off"
 
 
 def with_libsql():
