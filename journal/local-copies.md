@@ -50,6 +50,7 @@ That left two faults. The client's loop and `sqlite3PagerWalInsert` allow these 
 
 The ending is now one page twice, so the client counts two frames and its WAL holds one. The timer pushes that one and saves the count plus one, which names the same position. Only the count plus two ends a pull.
 The earlier objection was that such a count hides a local write of one page. So the file now has write version 3, which SQLite opens read-only, while frames go in beneath that check. An offline write fails at once, where it used to strand the copy.
+So do `VACUUM` and `ANALYZE`, which the client runs locally even without `offline`. Before, each later pull failed with "WAL frame insert conflict".
 Every pull now gets an ending, and the memory on each connection is gone. A generation has 64 commits, since 6 frames a commit need an odd number of positions. The hash of the first generation changed too, so a copy with the old numbers starts afresh. No release had them.
 
 Two stops of the timer remain, and neither sends a request. `@libsql/client` 0.18.0 starts no timer with `offline`. In Python, a `sync()` that crosses a generation leaves the timer's connection with the old WAL's length. Both are the same before and after this change.
@@ -69,6 +70,7 @@ The last needed no new state: the row's oldest position already marks copies tha
 
 Python `libsql`, 20 ms from the gateway, beside 12 s of 12 writers on a tiny database, on a loaded machine, one run each. Before, the script hadn't ended after 150 s. After, in the test build at 8,400 commits a second, 14 calls of `sync()` took 0.26 to 0.40 s, and each had every earlier commit.
 The first call after the writers stopped took 50 s, for the 1,500 generations that it owed.
+Optimized and with no delay, calls took at most 0.24 s beside 39,500 commits a second. On 20 MB they took 1.4 to 4.1 s beside 18,500. The first quiet calls took 41 and 20 s. An offline timer followed in all three runs.
 
 ### A write that gets `START_AFRESH`
 
@@ -117,19 +119,40 @@ A release build of 0b05299 ran `tidewell-load --tidewell BINARY sync` three time
 
 The share's median is 0.81, and four rounds of nine are under the goal. Without copies, the database took 12,600 to 16,600 commits a second.
 
+A profile of the rounds with and without copies, on a loaded machine, put the extra CPU in three places. The catalog confirms its leader for each poll, which no commit waits for. The load generator receives each 1 MB answer on
+the threads that drive its writers, and I left that as it is. The gateway copied every page again for each answer.
+
+So a small update is now laid out once, and its answers share the bytes. With 300 waiting polls and 1.1 MB each, the gateway's CPU for an answer went from 1,040, 1,020 and 1,080 µs to 826, 873 and 866, in alternate loaded runs.
+The share of commits was not measured again, since it varied from 0.60 to 1.02 on that machine. Spreading the answers further would raise it too, but only by making the copies staler.
+
 ## Turso's suites
 
-Each ran through a proxy that only adds a token.
+The first and last ran through a proxy that adds a token and the database's path.
 
 | suite | passed | exceptions |
 | --- | --- | --- |
-| JavaScript, `promise.test.ts` at v0.7.2, with its partial-sync tests switched on | 34 of 36 | `persistence-offline` dials another host, and wasn't run. The query bootstrap gets every page, where the test allows ten |
+| JavaScript, `promise.test.ts` at v0.7.2, with its partial-sync tests switched on | 35 of 36 | The query bootstrap gets every page, where the test allows ten. `persistence-offline` names a host that doesn't exist, and was given a path at which the proxy hangs up |
+| JavaScript, `remote-write.test.ts` at v0.7.2 | 16 of 16 | |
 | Python, `test_database_sync.py` at v0.8.4 | 11 of 11 | |
 
 To find a query's pages, a compute would have to wake, or a gateway would run any token's SQL with none of a compute's defences. Every page is a right answer, though a dear one. Use a prefix for a large database.
 
 Rust's `libsql` 0.10.0 passed 200 writes and a reopening by hand. It takes three minutes of CPU to build, and the JavaScript and Python packages wrap the same crate, so CI leaves it out.
-The four other clients ran for 150 s through 20 kills, 18 pauses and 17 restores, and each of 770 local files matched an export of its position.
+
+## The published clients in the fault run
+
+Four clients follow one database that is written, restored, vacuumed and evicted. After each pull the run copies the client's files, takes the position from its `-info` file, and checks the whole state as it would a read of the primary.
+
+- libSQL's `sync()` hides a gateway that it can't reach, which would look like a stale pull. JavaScript's result shows it. Python's doesn't, so that client pulls through a write of no rows.
+- libSQL's SQLite 3.45 couldn't parse the workload's `RAISE` with an expression, so that database goes without the trigger.
+- A client's errors are only text, and the run accepts any. A copy that can't recover on the same files breaks the promise of progress.
+
+| run | files checked | result |
+| --- | --- | --- |
+| 300 s of `mixed,lost-gateways`: 22 kills and 7 pauses | 1,173 | every promise held |
+| 300 s of `mixed`, with 5 losses of the catalog and 3 pairs of old log disks: 21 kills and 9 pauses | 2,051 | every promise held, with 18 `START_AFRESH` |
+| a gateway that sends no pages where any may have changed, as after a restore | | all four clients had damaged files, and `Contents` broke 296 times |
+| a gateway that stops one commit short of the newest | | `RealTime` broke 58 times |
 
 ## The list of changed databases
 
