@@ -12,7 +12,9 @@ os.environ["RUST_LOG"] = "off"
 def with_libsql():
     import libsql
 
-    options = {"offline": True, "sync_interval": 0.05} if sys.argv[1] == "offline" else {}
+    options = (
+        {"offline": True, "sync_interval": 0.05} if sys.argv[1] == "offline" else {}
+    )
     db = libsql.connect("local.db", sync_url=URL, auth_token=TOKEN, **options)
     return db, {"sync": [db.sync], "pull": [db.sync]}
 
