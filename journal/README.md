@@ -149,6 +149,8 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [Runs on many machines](many-machines.md)
 - [Stricter checks](stricter-checks.md)
 - [Tests that waited, or died, for no known reason](waiting-tests.md)
+- [The compute in layers](compute-layers.md)
+- [Repeated code, dead code, and switches that are off](repeats-and-switches.md)
 - [Can one database make a page server panic?](panics-in-checkpoints.md)
 
 ## Bugs
