@@ -60,7 +60,15 @@ pub async fn transfer_piece<T>(
     key: String,
     decode: impl Decode<T>,
 ) -> Result<T> {
-    if let Some(piece) = Box::pin(transfer.store.warmed(database, &key, extent)).await {
+    let warmed = async {
+        let overtaking = async { extent.unseal(transfer.overtake_warm_up(&key, extent.range()).await?).ok() };
+        tokio::select! {
+            biased;
+            piece = transfer.store.warmed(database, &key, extent) => piece,
+            Some(piece) = overtaking => Some(piece),
+        }
+    };
+    if let Some(piece) = Box::pin(warmed).await {
         return decode(piece).map_err(in_object(&key));
     }
     let fetch = async {

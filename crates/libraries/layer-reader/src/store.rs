@@ -72,6 +72,7 @@ pub struct Store {
     tier: Option<Arc<Tier>>,
     tenant: TeamId,
     class: ReadClass,
+    hedges: bool,
     writes: Writes,
     pub packs_in_flight: usize,
 }
@@ -127,7 +128,7 @@ impl Store {
     pub fn new(client: impl Into<Client>, options: StoreOptions) -> Self {
         let cache = Arc::new(Cache::new(options.cache_bytes));
         let budget = Budget::new(options.memory_bytes, cache.clone());
-        let client = client.into();
+        let (client, hedges) = (client.into(), options.hedge);
         let shared = Shared {
             client: client.clone(),
             scheduler: Scheduler::new(&budget, move || client.line_of_reads()),
@@ -146,6 +147,7 @@ impl Store {
             tier: None,
             tenant: TeamId::NONE,
             class: ReadClass::Demand,
+            hedges,
             writes: Writes::Sent,
             packs_in_flight: PACKS_IN_FLIGHT_MAX,
         }
@@ -163,6 +165,14 @@ impl Store {
     #[must_use]
     pub fn in_class(&self, class: ReadClass) -> Self {
         Self { class, ..self.clone() }
+    }
+
+    pub(crate) fn unhedged(&self) -> Self {
+        Self { hedges: false, ..self.clone() }
+    }
+
+    pub(crate) fn hedges(&self) -> bool {
+        self.hedges
     }
 
     /// The same store and cache, for work that nobody is waiting for.
@@ -358,14 +368,42 @@ impl Store {
         range: Range<u64>,
     ) -> Result<Bytes> {
         let Shared { client, options, scheduler, .. } = &*self.shared;
-        let may_hedge = options.hedge && class.serves_a_statement() && scheduler.has_slack(self.tenant);
-        let urgency = if may_hedge { Urgency::Awaited } else { Urgency::Background };
+        let may_hedge = options.hedge
+            && (class.serves_a_statement()
+                || self.packs_in_flight == 1 && crate::probe::knob("HEDGE", 0) == 1)
+            && scheduler.has_slack(self.tenant);
+        let urgency = match self.hedges && class != ReadClass::Background {
+            true if class.serves_a_statement() && scheduler.has_slack(self.tenant) => {
+                if scheduler.is_crowded() && crate::probe::knob("CUT", 0) == 1 {
+                    Urgency::Crowded
+                } else {
+                    Urgency::Awaited
+                }
+            }
+            true => Urgency::Expected,
+            false => Urgency::Background,
+        };
         let (request, joined, sent) = (Request { class, ..ticket.request }, ticket.joined, Instant::now());
         let mut succeeded = scopeguard::guard(false, |succeeded| {
             self.shared.recent.note(Read { request, joined, sent, ended: Instant::now(), succeeded });
         });
+        let (load, strained) = (scheduler.load(), client.is_strained());
         let answer = client.get_range(key, range.clone(), urgency).await.map_err(about(key))?;
         *succeeded = true;
+        crate::probe::trace(format!(
+            "R {} {} {key} {} {} {} {} {} {} {} {} {}",
+            request.database,
+            if self.packs_in_flight == 1 { "Run".into() } else { format!("{class:?}") },
+            range.start,
+            range.end - range.start,
+            (sent - joined).as_millis(),
+            sent.elapsed().as_millis(),
+            answer.body_time.as_millis(),
+            u8::from(may_hedge && !strained),
+            load.window_bytes >> 20,
+            load.in_flight_bytes >> 20,
+            client.lateness().as_millis()
+        ));
         ticket.finish(answer.body_time, client.lateness());
         self.keep_fetched(key, range.start, &answer.bytes, joined, class);
         Ok(answer.bytes)

@@ -130,8 +130,22 @@ impl Transfer {
         self.store.kept_or((key, range.clone()), self.fetch_range(key, range), Ok).await
     }
 
+    /// Asks once for bytes that a warm-up has sent for, when that is late and a statement is blocked on them.
+    pub(crate) async fn overtake_warm_up(&self, key: &str, range: Range<u64>) -> Option<Bytes> {
+        (self.store.hedges() && crate::probe::knob("RACE", 1) == 1).then_some(())?;
+        self.store.until_warm_up_is_late(self.place.0.database).await?;
+        while !self.shared.class.lock().blocks_a_statement() {
+            self.shared.promoted.notified().await;
+        }
+        self.fetch_from(&self.store.unhedged(), key, range).await.ok()
+    }
+
     pub async fn fetch_range(&self, key: &str, range: Range<u64>) -> Result<Bytes> {
-        let Self { store, place, shared } = self;
+        self.fetch_from(&self.store, key, range).await
+    }
+
+    async fn fetch_from(&self, store: &Store, key: &str, range: Range<u64>) -> Result<Bytes> {
+        let Self { place, shared, .. } = self;
         let class = || *shared.class.lock();
         let mut ticket = store.join(class(), place.0.database, &range);
         loop {

@@ -4,7 +4,8 @@
 //! allocator keeps. So that rest is measured, and takes its share of the budget like any other.
 //!
 //! Freed memory stays resident until it is used again, so the rest is taken to grow only by as much as the process does.
-//! Otherwise all that the cache gave up would count against it, and it would shrink to its least.
+//! Otherwise all that the cache gave up would count against it, and it would shrink to its least. What the rest itself frees
+//! stays resident too, so a large rest dwindles until the process grows again.
 
 use std::time::Duration;
 
@@ -13,6 +14,10 @@ use tidewell_layer_reader::Share;
 /// One part in this many stays free, for what arrives between two looks. Halfway into it, the allocator must give back
 /// what it has kept, which is dear to get again.
 const PARTS: u64 = 8;
+/// A rest of more than one part in this many, with the free one, is large.
+const LARGE_REST_PARTS: u64 = 3;
+/// Of its excess, one part in this many goes at each look.
+const DWINDLING_PARTS: u64 = 64;
 /// As fast as a server can fill memory, which sets how often it must look.
 const FILL_BYTES_PER_S: f64 = 4e9;
 const PAUSE_MIN: Duration = Duration::from_millis(20);
@@ -27,10 +32,13 @@ pub fn watch(mut rest: Share, budget_bytes: u64) -> std::io::Result<()> {
         if resident > ceiling {
             mimalloc::collect(true);
             resident = resident_bytes()?;
+            tidewell_layer_reader::probe::trace(format!("C - {} {}", resident >> 20, rest.bytes() >> 20));
         }
         let wanted = resident + free_bytes;
         let growth = wanted.saturating_sub(std::mem::replace(&mut before, wanted));
         rest.set_to_rest_of(wanted, growth.max(resident.saturating_sub(ceiling)));
+        let excess = rest.bytes().saturating_sub(budget_bytes / LARGE_REST_PARTS);
+        rest.set(rest.bytes() - excess / tidewell_layer_reader::probe::knob("DWINDLE", DWINDLING_PARTS));
         Some(Duration::from_secs_f64(budget_bytes.saturating_sub(wanted) as f64 / FILL_BYTES_PER_S))
     };
     let work = move || {

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use tidewell_core::PageNo;
 
+use super::playbook::Reach;
 use crate::{Config, Predictor};
 
 /// A page that takes this long has probably come from the store.
@@ -25,7 +26,8 @@ pub(crate) struct Allowance {
     has_waited: AtomicBool,
     /// Spares a warm statement the lock.
     has_unread: AtomicBool,
-    spent: Mutex<Spent>,
+    /// By [`Reach`], so that guesses for a next page take nothing from the others.
+    spent: Mutex<[Spent; 2]>,
 }
 
 #[derive(Default)]
@@ -54,9 +56,13 @@ impl Allowance {
     /// A statement has read this page.
     pub fn note_read(&self, page: PageNo, config: &Config) {
         if self.has_unread.load(Relaxed) {
-            let mut spent = self.spent.lock();
-            if spent.unread.remove(&page) {
-                config.prefetch_meter.iter().for_each(|it| it.count(Predictor::Keys, spent.page_bytes, 0));
+            for spent in &mut *self.spent.lock() {
+                if spent.unread.remove(&page) {
+                    config
+                        .prefetch_meter
+                        .iter()
+                        .for_each(|it| it.count(Predictor::Keys, spent.page_bytes, 0));
+                }
             }
         }
     }
@@ -74,30 +80,30 @@ impl Allowance {
         self.has_waited.load(Relaxed)
     }
 
-    pub(super) fn is_left(&self) -> bool {
-        let spent = self.spent.lock();
+    pub(super) fn is_left(&self, reach: Reach) -> bool {
+        let spent = &self.spent.lock()[reach as usize];
         spent.unread.len() < UNREAD_PAGES_MAX && spent.cpu < CPU_MAX
     }
 
-    pub(super) fn spend_time(&self, cpu: Duration) {
-        self.spent.lock().cpu += cpu;
+    pub(super) fn spend_time(&self, reach: Reach, cpu: Duration) {
+        self.spent.lock()[reach as usize].cpu += cpu;
     }
 
     /// Leaves a guess those of its missed pages that it may ask for.
-    pub(super) fn spend_pages(&self, missed: &mut Vec<PageNo>, page_bytes: usize) {
-        let mut spent = self.spent.lock();
+    pub(super) fn spend_pages(&self, reach: Reach, missed: &mut Vec<PageNo>, page_bytes: usize) {
+        let spent = &mut self.spent.lock()[reach as usize];
         missed.truncate(UNREAD_PAGES_MAX - spent.unread.len());
         spent.unread.extend(&*missed);
         spent.page_bytes = page_bytes as u64;
-        self.has_unread.store(!spent.unread.is_empty(), Relaxed);
+        self.has_unread.fetch_or(!spent.unread.is_empty(), Relaxed);
     }
 
     /// Ends a period. What is still unread counts as wasted.
     pub fn renew(&self, config: &Config) {
         let mut spent = self.spent.lock();
-        let Spent { unread, page_bytes, .. } = std::mem::take(&mut *spent);
+        let wasted =
+            std::mem::take(&mut *spent).iter().map(|it| it.unread.len() as u64 * it.page_bytes).sum();
         if self.has_unread.swap(false, Relaxed) {
-            let wasted = unread.len() as u64 * page_bytes;
             config.prefetch_meter.iter().for_each(|it| it.count(Predictor::Keys, 0, wasted));
         }
     }

@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use tidewell_core::{PageNo, ReadClass};
 
 use super::Guess;
+use super::playbook::Reach;
 use super::shape::Lookup;
 use super::trial::Trials;
 use crate::ffi::fiber;
@@ -32,13 +33,16 @@ impl Database {
     /// Runs the guesses that are waiting, and all that follow from them. One call at a time is enough.
     pub async fn follow_keys(&self) {
         // A wake whose pages all come quickly only learns.
-        let is_cold = self.budget().guesses.has_waited();
-        let has_work = self.following(|state| {
-            state.spell.waiting.retain(|it| is_cold || state.playbook.needs_vetting(it.lookup.shape));
-            !state.spell.waiting.is_empty()
-        });
-        if has_work && self.run_guesses().await.is_none() {
-            self.following(|state| state.spell.waiting.clear());
+        let is_cold = self.budget().guesses.has_waited() && std::env::var("K_NO_KEYS").is_err();
+        for reach in [Reach::ThisPage, Reach::NextPage] {
+            let has_work = self.following(|state| {
+                let waiting = &mut state.spell.waiting[reach as usize];
+                waiting.retain(|it| is_cold || state.playbook.needs_vetting(it.lookup.shape));
+                !waiting.is_empty()
+            });
+            if has_work && self.run_guesses(reach).await.is_none() {
+                self.following(|state| state.spell.waiting[reach as usize].clear());
+            }
         }
     }
 
@@ -51,16 +55,24 @@ impl Database {
     }
 
     /// `None` if it gave up.
-    async fn run_guesses(&self) -> Option<()> {
+    async fn run_guesses(&self, reach: Reach) -> Option<()> {
         let (allowance, storage, mut cpu) = (&self.budget().guesses, self.storage(), Duration::ZERO);
-        let may_go_on = || allowance.is_left() && !self.budget().is_stopped.load(Relaxed);
+        let may_go_on = || allowance.is_left(reach) && !self.budget().is_stopped.load(Relaxed);
         may_go_on().then_some(())?;
         let mut trials = Trials::begin(self, &mut cpu).await?;
-        allowance.spend_time(cpu);
+        allowance.spend_time(reach, cpu);
         let (mut open, mut due, budget) = (Vec::new(), BTreeSet::new(), trials.budget());
         let (mut arriving, mut waiters) = (FuturesUnordered::new(), FxHashMap::<_, Vec<usize>>::default());
-        while may_go_on() {
-            for guess in self.following(|state| std::mem::take(&mut state.spell.waiting)) {
+        let queries_before = self.following(|state| state.queries);
+        let is_outdated = || {
+            reach == Reach::NextPage
+                && self.following(|state| {
+                    state.queries != queries_before
+                        || !state.spell.waiting[Reach::ThisPage as usize].is_empty()
+                })
+        };
+        while may_go_on() && !is_outdated() {
+            for guess in self.following(|state| std::mem::take(&mut state.spell.waiting[reach as usize])) {
                 due.insert(open.len());
                 open.push(Open { guess, missed: BTreeSet::new() });
             }
@@ -98,7 +110,7 @@ impl Database {
                     missed.retain(|&page| before.len() < PAGES_A_GUESS_MAX && before.insert(page));
                     // A real query's own pages are no guess.
                     if guess.rank.depth > 0 {
-                        allowance.spend_pages(&mut missed, storage.page_size().bytes());
+                        allowance.spend_pages(reach, &mut missed, storage.page_size().bytes());
                     }
                     for page in missed {
                         wanted.extend((!waiters.contains_key(&page)).then_some(page));
@@ -110,11 +122,17 @@ impl Database {
                 }
             };
             fiber::run(&budget, &mut cpu, try_some).await.ok()?;
-            allowance.spend_time(cpu - cpu_before);
-            real.prefetch(&wanted);
+            allowance.spend_time(reach, cpu - cpu_before);
+            let class = match reach {
+                Reach::ThisPage => {
+                    real.prefetch(&wanted);
+                    ReadClass::Prefetch
+                }
+                Reach::NextPage => ReadClass::Speculative,
+            };
             for page in wanted {
                 let real = real.clone();
-                arriving.push(async move { real.read(page, ReadClass::Prefetch).map(|_| page).await });
+                arriving.push(async move { real.read(page, class).map(|_| page).await });
             }
             tokio::task::yield_now().await;
         }

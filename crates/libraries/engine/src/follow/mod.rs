@@ -4,13 +4,15 @@
 //! each waits for the store once or twice, though few of them depend on each other. So while a database is cold, its
 //! queries are taken apart into [`shape`]s, their keys are traced among the [`recent`] ones, and what follows from what goes
 //! into a [`playbook`]. When a key next shows, the queries that should follow become [`guesses`], which run at once and show
-//! keys in turn. Where nothing has been learned yet, the [`schema`] says where a key may lead.
+//! keys in turn. Where nothing has been learned yet, the [`schema`] says where a key may lead. When the application pauses, the
+//! same is done for its [`next_page`].
 //!
 //! A guess runs on the scout's storage, which can't commit and has no lock. Its rows go nowhere but here. All that comes of
 //! it is prefetches, within an [`allowance`], and its time is no part of the database's. Writes are not foreseen.
 
 mod allowance;
 mod guesses;
+mod next_page;
 mod playbook;
 mod quotes;
 mod recent;
@@ -30,7 +32,7 @@ use tokio::time::Instant;
 
 pub(crate) use self::allowance::Allowance;
 use self::allowance::QUERIES_A_PERIOD;
-use self::playbook::{Constant, Playbook, Port, Side, Source};
+use self::playbook::{Constant, Playbook, Port, Reach, Side, Source};
 use self::recent::Recent;
 use self::shape::{KEYS_MAX, Lookup, Query, ShapeId, if_short};
 use crate::Database;
@@ -50,6 +52,7 @@ pub(crate) struct Follower {
     state: Mutex<Option<Box<State>>>,
     has_guesses: Notify,
     has_learned: Notify,
+    has_leads: Notify,
 }
 
 #[derive(Default)]
@@ -67,7 +70,12 @@ struct Spell {
     recent: Recent,
     /// At the ports that rules watch.
     latest: BTreeMap<Port, Value>,
-    waiting: VecDeque<Guess>,
+    /// By [`Reach`].
+    waiting: [VecDeque<Guess>; 2],
+    /// What the next page may begin with.
+    leads: Vec<Lookup>,
+    /// The query that began last has ended, or another has since.
+    is_answered: bool,
     /// The real queries of this period, and the identities of those and of its guesses.
     queries: u32,
     asked: FxHashSet<u64>,
@@ -88,14 +96,24 @@ struct Rank {
     depth: u8,
     /// It stands for the first key of its list. A rule that takes one row takes the first.
     is_first: bool,
+    reach: Reach,
 }
 
 impl Rank {
-    const REAL: Self = Self { depth: 0, is_first: true };
+    const REAL: Self = Self { depth: 0, is_first: true, reach: Reach::ThisPage };
 
     /// That of one of its lookups or rows.
     fn at(self, index: usize) -> Self {
         Self { is_first: self.is_first && index == 0, ..self }
+    }
+}
+
+/// The value at each port, among a shape's arguments or in one of its rows.
+fn shown(shape: ShapeId, side: fn(u8) -> Side, values: &[Value]) -> impl Fn(Port) -> Option<Value> {
+    move |port| {
+        let (Side::Slot(at) | Side::Column(at)) = port.side;
+        let value = values.get(usize::from(at)).filter(|_| port == Port { shape, side: side(at) });
+        value.map(if_short).filter(|value| *value != Value::Null)
     }
 }
 
@@ -106,28 +124,32 @@ impl State {
 
     fn guess(&mut self, lookup: Lookup, rank: Rank) {
         let guessed = &mut self.spell.guessed;
-        let identity = lookup.identity() ^ u64::from(rank.is_first);
-        let is_full = guessed.len() >= GUESSES_MAX || self.spell.waiting.len() >= WAITING_MAX;
+        let identity = lookup.identity() ^ u64::from(rank.is_first) ^ (rank.reach as u64) << 1;
+        let is_full =
+            guessed.len() >= GUESSES_MAX || self.spell.waiting[rank.reach as usize].len() >= WAITING_MAX;
         if rank.depth > DEPTH_MAX || is_full || !guessed.insert(identity) {
             return;
         }
         // An index shows some of a real query's keys a round before its rows do.
-        let shows_keys =
-            || self.playbook.after(lookup.shape).any(|it| matches!(it.0.from.side, Side::Column(_)));
+        let shows_keys = || {
+            self.playbook
+                .after(lookup.shape, Reach::ThisPage)
+                .any(|it| matches!(it.0.from.side, Side::Column(_)))
+        };
         let asks_schema = rank.depth == 0 && self.is_unknown(lookup.shape);
         if rank.depth > 0 || asks_schema || shows_keys() || self.playbook.needs_vetting(lookup.shape) {
-            self.spell.waiting.push_back(Guess { lookup: lookup.clone(), rank, asks_schema });
+            self.spell.waiting[rank.reach as usize].push_back(Guess {
+                lookup: lookup.clone(),
+                rank,
+                asks_schema,
+            });
         }
         self.show(lookup.shape, Side::Slot, &lookup.args, rank);
     }
 
     /// Follows the keys in a shape's arguments, or in one of its rows.
     fn show(&mut self, shape: ShapeId, side: fn(u8) -> Side, values: &[Value], rank: Rank) {
-        let value_at = |port: Port| {
-            let (Side::Slot(at) | Side::Column(at)) = port.side;
-            let value = values.get(usize::from(at)).filter(|_| port == Port { shape, side: side(at) });
-            value.map(if_short).filter(|value| *value != Value::Null)
-        };
+        let value_at = shown(shape, side, values);
         if rank.is_first {
             self.spell
                 .latest
@@ -137,11 +159,24 @@ impl State {
     }
 
     fn follow(&mut self, shape: ShapeId, value_at: impl Fn(Port) -> Option<Value>, rank: Rank) {
-        let rules = self.playbook.after(shape).filter(|(rule, _)| rank.is_first || rule.takes_all);
+        for lookup in self.lookups(shape, value_at, Reach::ThisPage, rank.is_first) {
+            self.guess(lookup, Rank { depth: rank.depth + 1, ..rank });
+        }
+    }
+
+    /// Those that a shape's rules lead to from these values.
+    fn lookups(
+        &self,
+        shape: ShapeId,
+        value_at: impl Fn(Port) -> Option<Value>,
+        reach: Reach,
+        is_first: bool,
+    ) -> Vec<Lookup> {
+        let rules = self.playbook.after(shape, reach).filter(|(rule, _)| is_first || rule.takes_all);
         let lookups = rules.filter_map(|(rule, sql)| {
             let key = value_at(rule.from)?;
             let value = |source: &Source| match source {
-                Source::Key => Some(key.clone()),
+                Source::Key | Source::EarlierKey => Some(key.clone()),
                 Source::Latest(port) => value_at(*port).or_else(|| self.spell.latest.get(port).cloned()),
                 Source::Constant(Constant(value)) => Some(value.clone()),
             };
@@ -151,9 +186,7 @@ impl State {
                 args: rule.sources.iter().map(value).collect::<Option<_>>()?,
             })
         });
-        for lookup in lookups.collect::<Vec<_>>() {
-            self.guess(lookup, Rank { depth: rank.depth + 1, ..rank });
-        }
+        lookups.collect()
     }
 
     fn show_rows(&mut self, shape: ShapeId, rows: &[Vec<Value>], rank: Rank) {
@@ -166,8 +199,9 @@ impl State {
     fn begin(&mut self, query: &Query) -> bool {
         self.queries = self.queries.saturating_add(1);
         let is_new = self.spell.asked.insert(query.identity());
-        let lesson = self.spell.recent.begin(query, is_new, Instant::now());
-        let (rules, key) = lesson.unwrap_or_default();
+        let (rules, key) = self.spell.recent.begin(query, is_new, Instant::now());
+        self.spell.is_answered = false;
+        self.spell.waiting[Reach::NextPage as usize].clear();
         let chosen = rules.first().map(|rule| rule.from);
         rules.into_iter().for_each(|rule| self.playbook.confirm(rule, &query.sql));
         self.spell.running = query.lookups().collect();
@@ -177,6 +211,7 @@ impl State {
         }
         // The application may have chosen another row than the first, and its next queries will keep to that one.
         if let Some(from @ Port { side: Side::Column(_), .. }) = chosen
+            && let Some(key) = key
             && let [key] = &query.slots[key].values[..]
         {
             self.spell.latest.entry(from).and_modify(|latest| latest.clone_from(key));
@@ -197,7 +232,7 @@ impl Database {
         let mut state = self.follower().state.lock();
         let state = state.get_or_insert_default();
         let outcome = change(state);
-        if !state.spell.waiting.is_empty() {
+        if !state.spell.waiting[Reach::ThisPage as usize].is_empty() {
             self.follower().has_guesses.notify_one();
         }
         outcome
@@ -217,7 +252,7 @@ impl Database {
             *queries += 1;
             if *queries > QUERIES_A_PERIOD {
                 (*queries, *asked, *guessed) = Default::default();
-                state.spell.waiting.clear();
+                state.spell.waiting = Default::default();
                 allowance.renew(config);
             }
             if state.begin(&query) {
@@ -230,8 +265,16 @@ impl Database {
     pub(crate) fn end_query(&self, query: &Query, rows: &[Vec<Value>]) {
         self.following(|state| {
             state.show_rows(query.shape, rows, Rank::REAL);
-            if state.spell.recent.end(query, rows, Instant::now()) && !rows.is_empty() {
+            let is_new = state.spell.recent.end(query, rows, Instant::now());
+            if is_new && self.budget().guesses.has_waited() {
+                state.note_leads(query, rows);
+            }
+            if is_new && !rows.is_empty() {
                 state.playbook.count_chance(query.shape, |side| matches!(side, Side::Column(_)));
+            }
+            state.spell.is_answered = true;
+            if !state.spell.leads.is_empty() {
+                self.follower().has_leads.notify_one();
             }
         });
     }
@@ -256,7 +299,7 @@ impl Database {
     pub fn recall(&self, playbook: &[u8], may_ask_schema: bool) {
         self.following(|state| {
             state.playbook.add_earlier(Playbook::decode(playbook).unwrap_or_default());
-            state.may_ask_schema = may_ask_schema;
+            state.may_ask_schema = may_ask_schema && std::env::var("K_NO_SCHEMA").is_err();
             state.spell.guessed.clear();
             state.guess_running();
         });

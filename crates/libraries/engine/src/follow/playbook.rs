@@ -42,6 +42,15 @@ pub enum Source {
     Latest(Port),
     /// The value that it had last time.
     Constant(Constant),
+    /// The key that its rule follows, which an earlier page showed.
+    EarlierKey,
+}
+
+/// Which of an application's pages a rule or a guess is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Reach {
+    ThisPage,
+    NextPage,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -96,10 +105,23 @@ pub struct Rule {
 
 impl Rule {
     /// One that follows an answer must come true one time in three, and one that follows an argument two: a query such as
-    /// a user's look-up is part of many pages.
+    /// a user's look-up is part of many pages. One for a next page delays nobody, so one time in nine is enough.
     pub fn pays(&self) -> bool {
-        let thirds = if matches!(self.from.side, Side::Slot(_)) { 2 } else { 1 };
-        3 * u32::from(self.hits) >= thirds * u32::from(self.chances)
+        let ninths = match (self.reach(), self.from.side) {
+            (Reach::NextPage, _) => 1,
+            (Reach::ThisPage, Side::Column(_)) => 3,
+            (Reach::ThisPage, Side::Slot(_)) => 6,
+        };
+        9 * u32::from(self.hits) >= ninths * u32::from(self.chances)
+    }
+
+    fn reach(&self) -> Reach {
+        let is_earlier = self.sources.iter().any(|source| matches!(source, Source::EarlierKey));
+        if is_earlier { Reach::NextPage } else { Reach::ThisPage }
+    }
+
+    fn is_same(&self, other: &Self) -> bool {
+        (self.from, self.to) == (other.from, other.to) && self.reach() == other.reach()
     }
 
     /// One that has come true once counts for less than one that mostly does.
@@ -132,8 +154,11 @@ impl Format for Playbook {
 
 impl Playbook {
     /// The rules that are worth following from a shape, each with the text that it leads to.
-    pub fn after(&self, shape: ShapeId) -> impl Iterator<Item = (&Rule, &Arc<str>)> {
-        let paying = self.rules.iter().filter(move |rule| rule.from.shape == shape && rule.pays());
+    pub fn after(&self, shape: ShapeId, reach: Reach) -> impl Iterator<Item = (&Rule, &Arc<str>)> {
+        let paying = self
+            .rules
+            .iter()
+            .filter(move |rule| rule.from.shape == shape && rule.reach() == reach && rule.pays());
         paying.filter_map(|rule| Some((rule, &self.texts.get(&rule.to)?.sql)))
     }
 
@@ -156,7 +181,7 @@ impl Playbook {
 
     /// Takes in a rule that has just come true. Its `hits` are zero if that run of `from` has been counted already.
     pub fn confirm(&mut self, seen: Rule, sql: &Arc<str>) {
-        match self.rules.iter_mut().find(|rule| (rule.from, rule.to) == (seen.from, seen.to)) {
+        match self.rules.iter_mut().find(|rule| rule.is_same(&seen)) {
             Some(rule) => {
                 rule.hits = rule.hits.saturating_add(seen.hits).min(rule.chances);
                 rule.takes_all |= seen.takes_all;
@@ -215,7 +240,7 @@ impl Playbook {
             self.texts.entry(shape).or_insert(text);
         }
         for rule in rules {
-            if !self.rules.iter().any(|known| (known.from, known.to) == (rule.from, rule.to)) {
+            if !self.rules.iter().any(|known| known.is_same(&rule)) {
                 self.rules.push(rule);
             }
         }

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewell_core::{Habit, HeadRef, HotObject, PageNo, ReadClass};
-use tidewell_layer_format::{Block, Clipping, Entry, Extent, GroupKey, HotPart, Result, Sheet};
+use tidewell_layer_format::{Block, Clipping, Entry, Extent, GroupKey, Heat, HotPart, Result, Sheet};
 use tokio::sync::watch;
 
 use super::WarmUp;
@@ -36,6 +36,8 @@ struct Landed {
     parts: Vec<Slot>,
     places: HashMap<PageNo, (u16, u16)>,
     bytes: u64,
+    /// It outlasts the pages, since a later plan needs it.
+    heat: Heat,
 }
 
 /// What is known of a page that was lately read.
@@ -59,11 +61,17 @@ impl Clippings {
     }
 
     pub fn clear(&self) {
-        self.landed.send_replace(Landed::default());
+        self.landed
+            .send_modify(|it| *it = Landed { heat: std::mem::take(&mut it.heat), ..Landed::default() });
         *self.found.lock() = HashMap::new();
     }
 
-    pub async fn first_part(&self) -> Option<Arc<HotPart>> {
+    pub async fn heat(&self) -> Heat {
+        self.first_part().await;
+        self.landed.borrow().heat.clone()
+    }
+
+    async fn first_part(&self) -> Option<Arc<HotPart>> {
         let is_ready = |landed: &Landed| landed.parts.first().is_none_or(Option::is_some);
         self.landed.subscribe().wait_for(is_ready).await.ok()?.parts.first()?.clone()?
     }
@@ -91,6 +99,9 @@ impl WarmUp {
                     let Some(slot) = landed.parts.get_mut(number) else { return };
                     let pages = part.iter().flat_map(|part| (0..=u16::MAX).zip(&part.pages));
                     landed.places.extend(pages.map(|(index, hot)| (hot.page, (number as u16, index))));
+                    if let Some(first) = part.as_ref().filter(|_| number == 0) {
+                        landed.heat.clone_from(&first.heat);
+                    }
                     landed.bytes += u64::from(extent.length);
                     *slot = Some(part.map(Arc::new));
                 });
@@ -151,7 +162,8 @@ impl Reader {
     ) -> Result<Entry> {
         let Some(warm_up) = self.store.warm_ups().get(self.database) else { return from_group.await };
         let clipped = async {
-            let clipping = warm_up.clippings.get(page).await?;
+            let clipping =
+                warm_up.clippings.get(page).await.filter(|_| crate::probe::knob("NO_PAGES", 0) == 0)?;
             self.load_rows(GroupKey(clipping.group)).await.ok()?;
             self.is_current(&clipping).then_some(clipping)
         };

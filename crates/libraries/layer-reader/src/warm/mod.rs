@@ -12,6 +12,7 @@ mod plan;
 mod rest;
 mod runs;
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -19,21 +20,21 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use tidewell_core::{DatabaseId, HeadRef};
-use tokio::sync::Semaphore;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
 use self::clippings::Clippings;
 pub use self::clippings::Recalled;
 pub use self::plan::{Forest, Plan};
+use self::rest::Backlog;
 use self::runs::Runs;
 use crate::{Head, Reader, Share, Store, blocking};
 
 /// Unread bytes are dropped after this long, even if nothing needs their memory.
 const KEEP_TIME: Duration = Duration::from_secs(600);
+/// By then a warm-up that nothing held up has landed.
+const ROUND_TIME: Duration = Duration::from_millis(350);
 /// About how long after a wake its first page has ended.
 const FIRST_PAGE_TIME: Duration = Duration::from_secs(2);
-/// Requests of all databases for the [`rest`] of their plans. Each holds its bytes until the tier takes them.
-const COPIES_AT_ONCE: usize = 24;
 /// A few sessions' worth. A wake that reads more is scanning or busy, and is better off with whole groups.
 const PICKS_A_WAKE: u64 = 1024;
 
@@ -41,7 +42,7 @@ const PICKS_A_WAKE: u64 = 1024;
 pub(crate) struct WarmUps {
     databases: RwLock<HashMap<DatabaseId, Arc<WarmUp>>>,
     memory: Mutex<Share>,
-    copies: Semaphore,
+    backlog: Backlog,
 }
 
 struct WarmUp {
@@ -61,7 +62,7 @@ struct WarmUp {
 
 impl WarmUps {
     pub fn new(memory: Share) -> Self {
-        Self { databases: RwLock::default(), memory: memory.into(), copies: Semaphore::new(COPIES_AT_ONCE) }
+        Self { databases: RwLock::default(), memory: memory.into(), backlog: Backlog::default() }
     }
 
     fn get(&self, database: DatabaseId) -> Option<Arc<WarmUp>> {
@@ -116,15 +117,23 @@ impl WarmUps {
                 held.push((now - asked, age_max, bytes, warm_up, Some(place)));
             });
         }
-        held.sort_by_key(|&(age, .., run)| (run.is_some() && age > FIRST_PAGE_TIME, age));
+        held.sort_by_key(|&(age, age_max, .., run)| {
+            (Reverse(age_max), run.is_some() && age > FIRST_PAGE_TIME, age)
+        });
         let mut kept = 0;
         for (age, age_max, bytes, warm_up, place) in held {
             match place {
                 _ if kept + bytes <= room && age < age_max => kept += bytes,
-                Some(place) => warm_up.runs.free(place),
+                Some(place) => {
+                    if age_max == KEEP_TIME {
+                        crate::probe::trace(format!("D {} {} {bytes}", warm_up.database, age.as_millis()));
+                    }
+                    warm_up.runs.free(place)
+                }
                 None => warm_up.clippings.clear(),
             }
         }
+        crate::probe::trace(format!("M - room {} kept {} {}", room >> 20, kept >> 20, memory.describe()));
         memory.set(kept);
     }
 }
@@ -156,6 +165,12 @@ impl Store {
         warm_up.fetch_runs(self, within_room);
         warm_up.is_planned.store(!hot_set.is_abridged, Relaxed);
         true
+    }
+
+    pub(crate) async fn until_warm_up_is_late(&self, database: DatabaseId) -> Option<()> {
+        let began = self.warm_ups().get(database)?.began;
+        sleep_until(began + ROUND_TIME).await;
+        Some(())
     }
 
     pub fn is_speculating(&self, database: DatabaseId) -> bool {
@@ -211,9 +226,14 @@ impl Reader {
 
     async fn plan(&self, warm_up: &WarmUp, bytes: u64) -> Option<Plan> {
         self.load_parts().await.ok()?;
-        let (first, reader) = (warm_up.clippings.first_part().await, self.clone());
-        let heat = first.map(|part| part.heat.clone()).unwrap_or_default();
-        let plan = move || Ok(Forest::of(&reader.snapshot).plan(&heat, bytes, |it| !reader.has_cached(it)));
+        let (heat, reader) = (warm_up.clippings.heat().await, self.clone());
+        let plan = move || {
+            let forest = Forest::of(&reader.snapshot);
+            if crate::probe::knob("DUMP", 0) == 1 {
+                forest.dump(&heat, reader.database);
+            }
+            Ok(forest.plan(&heat, bytes, |it| !reader.has_cached(it)))
+        };
         blocking(plan).await.ok()
     }
 }

@@ -142,12 +142,37 @@ impl<'a> Forest<'a> {
         pieces.into_iter().map(|(worth, extent, _)| (extent, worth * extent.length as f32)).collect()
     }
 
+    pub fn dump(&self, heat: &Heat, database: tidewell_core::DatabaseId) {
+        let mut all = Vec::new();
+        for (tree, groups) in &self.trees {
+            let mut bytes = [0; BANDS];
+            groups.iter().for_each(|(group, band)| bytes[*band] += bytes_of(&self.stacks[group]));
+            let worth = heat.worth(*tree, bytes);
+            for (group, band) in groups {
+                for layer in &self.stacks[group] {
+                    let key = layer.extent.key(database);
+                    all.push(format!(
+                        "{},{},{},{},{},{band},{}",
+                        &key[key.len() - 12..],
+                        layer.extent.offset,
+                        layer.extent.length,
+                        tree.root.0,
+                        u8::from(tree.grows_right),
+                        worth[*band]
+                    ));
+                }
+            }
+        }
+        crate::probe::trace(format!("F {database} {}", all.join(" ")));
+    }
+
     /// Chooses up to `bytes` of pieces, and gives the ranges that hold those which are wanted.
     pub fn plan(&self, heat: &Heat, bytes: u64, is_wanted: impl Fn(Extent) -> bool) -> Plan {
         let (mut pieces, mut room) = (self.ranked(heat, |_, _| true), bytes);
         let takes_all = pieces.iter().map(|it| u64::from(it.1.length)).sum::<u64>() <= WHOLE_BYTES_MAX;
+        let worth_min = WORTH_MIN * crate::probe::knob("WORTH", 10) as f32 / 10.0;
         let fits = |(worth, extent, _): &&(f32, Extent, u64)| {
-            (takes_all || *worth >= WORTH_MIN)
+            (takes_all || *worth >= worth_min)
                 && room.checked_sub(extent.length.into()).map(|left| room = left).is_some()
         };
         pieces.truncate(pieces.iter().take_while(fits).count());

@@ -99,7 +99,9 @@ impl Body for Answer {
     }
 
     async fn discard(self: Box<Self>) {
-        if self.content_length.is_some_and(|length| length <= DISCARD_BYTES_MAX) {
+        if self.content_length.is_some_and(|length| {
+            length <= std::env::var("K_DISCARD").map_or(DISCARD_BYTES_MAX, |it| it.parse().unwrap())
+        }) {
             self.receive(Sink { bytes: None, room: DISCARD_BYTES_MAX }).await.ok();
         }
     }

@@ -17,12 +17,15 @@ const JUDGE_EVERY: usize = 8;
 const GAIN_MIN: Duration = Duration::from_millis(20);
 /// Answers that usually take longer have stood in a queue, which more copies would only lengthen.
 const QUEUEING: Duration = Duration::from_millis(500);
+const STALLED_MIN: Duration = Duration::from_millis(300);
 const OVERDUE_MIN: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Timing {
     /// When to send the second copy of a read that somebody waits for.
     pub hedge: Option<Duration>,
+    /// When to send it for a read that isn't worth a hedge, since its request seems to have stalled.
+    pub stalled: Option<Duration>,
     /// When any request is so late that its connection may be dead.
     pub overdue: Duration,
 }
@@ -37,7 +40,7 @@ struct Window {
 
 impl Default for Latencies {
     fn default() -> Self {
-        let timing = Timing { hedge: Some(Duration::ZERO), overdue: OVERDUE_MIN };
+        let timing = Timing { hedge: Some(Duration::ZERO), stalled: None, overdue: OVERDUE_MIN };
         Self(Mutex::new(Window { samples: VecDeque::new(), noted: 0, timing }))
     }
 }
@@ -69,6 +72,7 @@ impl Latencies {
         let [lately] = percentiles(samples.iter().take(SAMPLES_MIN), [50]);
         let at_once = samples.len() < SAMPLES_MIN || (p90 - p10) / 5 >= GAIN_MIN;
         let hedge = (lately < QUEUEING).then_some(if at_once { Duration::ZERO } else { p90.max(GAIN_MIN) });
-        *timing = Timing { hedge, overdue: OVERDUE_MIN.max(2 * p99) };
+        let stalled = hedge.filter(|_| samples.len() >= SAMPLES_MIN).map(|_| STALLED_MIN.max(2 * p90));
+        *timing = Timing { hedge, stalled, overdue: OVERDUE_MIN.max(2 * p99) };
     }
 }

@@ -18,6 +18,7 @@ use self::latency::Latencies;
 pub use self::throttle::Line;
 use self::throttle::Throttle;
 use self::uploads::Uploads;
+use crate::Urgency;
 use crate::backend::{Attempt, Fault};
 
 /// Retries that the budget denies count too, so a call on a store that fails at once ends after about a second.
@@ -72,14 +73,24 @@ pub(crate) struct Pace {
 }
 
 impl Pace {
-    /// When to send the second copy of a read that somebody waits for, if at all.
-    pub fn hedge_delay(&self) -> Option<Duration> {
-        self.latencies.timing().hedge.filter(|_| !self.is_strained())
+    /// When to send the second copy of a read, if at all. Stalls are so rare that even a congested node answers them.
+    pub fn hedge_delay(&self, urgency: Urgency) -> Option<Duration> {
+        match urgency {
+            Urgency::Background => None,
+            _ if self.is_store_strained() => None,
+            Urgency::Awaited if !self.congestion.is_heavy() => self.latencies.timing().hedge,
+            Urgency::Crowded if !self.congestion.lacks_cores() => self.latencies.timing().hedge,
+            Urgency::Awaited | Urgency::Crowded | Urgency::Expected => self.latencies.timing().stalled,
+        }
     }
 
     pub fn is_strained(&self) -> bool {
+        self.is_store_strained() || self.congestion.is_heavy()
+    }
+
+    fn is_store_strained(&self) -> bool {
         let read = Access::Read as usize;
-        self.budgets[read].is_low() || !self.throttles[read].is_calm() || self.congestion.is_heavy()
+        self.budgets[read].is_low() || !self.throttles[read].is_calm()
     }
 
     pub fn line(&self, access: Access) -> Option<Line> {

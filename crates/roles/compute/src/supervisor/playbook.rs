@@ -19,7 +19,9 @@ const TELL_EVERY: Duration = Duration::from_secs(3);
 
 pub async fn follow(database: &Database) -> Infallible {
     database.pages.until_session().await;
-    Box::pin(futures::future::join(guess(database), carry(database))).await.0
+    Box::pin(futures::future::join3(guess(database), database.engine.watch_for_pauses(), carry(database)))
+        .await
+        .0
 }
 
 /// Guesses run on the threads for wakes, so no commit queues behind one.
