@@ -75,10 +75,15 @@ impl Heat {
         self.trees.truncate(TREES_MAX);
     }
 
+    /// Whether it has taken in no session's waits yet.
+    pub fn is_a_guess(&self) -> bool {
+        self.trees.is_empty()
+    }
+
     /// Whether recent sessions have used a tree. Before the first, any may be.
     pub fn may_use(&self, tree: Tree) -> bool {
         let seen = self.trees.iter().find(|&&(root, _)| root == tree.root);
-        self.trees.is_empty() || seen.is_some_and(|(_, bands)| bands.iter().sum::<f32>() >= USED_WAITS_MIN)
+        self.is_a_guess() || seen.is_some_and(|(_, bands)| bands.iter().sum::<f32>() >= USED_WAITS_MIN)
     }
 
     /// The waits that a session is spared for each MB of each band, given the bands' sizes. It never rises with distance,

@@ -91,22 +91,6 @@ impl Share {
         self.bytes
     }
 
-    pub fn describe(&self) -> String {
-        format!(
-            "others {} cache {} {:?}",
-            self.others_bytes() >> 20,
-            self.budget.cache.bytes() >> 20,
-            std::fs::read_to_string("/proc/self/statm")
-                .unwrap()
-                .split(' ')
-                .nth(1)
-                .unwrap()
-                .parse::<u64>()
-                .unwrap()
-                >> 8
-        )
-    }
-
     fn others_bytes(&self) -> u64 {
         self.budget.used_bytes.load(Relaxed) - self.bytes
     }

@@ -14,7 +14,6 @@ pub mod large;
 mod parts;
 mod picks;
 mod pieces;
-pub mod probe;
 mod reader;
 mod recent;
 mod remnants;

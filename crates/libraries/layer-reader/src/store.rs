@@ -367,19 +367,9 @@ impl Store {
         key: &str,
         range: Range<u64>,
     ) -> Result<Bytes> {
-        let Shared { client, options, scheduler, .. } = &*self.shared;
-        let may_hedge = options.hedge
-            && (class.serves_a_statement()
-                || self.packs_in_flight == 1 && crate::probe::knob("HEDGE", 0) == 1)
-            && scheduler.has_slack(self.tenant);
+        let Shared { client, scheduler, .. } = &*self.shared;
         let urgency = match self.hedges && class != ReadClass::Background {
-            true if class.serves_a_statement() && scheduler.has_slack(self.tenant) => {
-                if scheduler.is_crowded() && crate::probe::knob("CUT", 0) == 1 {
-                    Urgency::Crowded
-                } else {
-                    Urgency::Awaited
-                }
-            }
+            true if class.serves_a_statement() && scheduler.has_slack(self.tenant) => Urgency::Awaited,
             true => Urgency::Expected,
             false => Urgency::Background,
         };
@@ -387,23 +377,8 @@ impl Store {
         let mut succeeded = scopeguard::guard(false, |succeeded| {
             self.shared.recent.note(Read { request, joined, sent, ended: Instant::now(), succeeded });
         });
-        let (load, strained) = (scheduler.load(), client.is_strained());
         let answer = client.get_range(key, range.clone(), urgency).await.map_err(about(key))?;
         *succeeded = true;
-        crate::probe::trace(format!(
-            "R {} {} {key} {} {} {} {} {} {} {} {} {}",
-            request.database,
-            if self.packs_in_flight == 1 { "Run".into() } else { format!("{class:?}") },
-            range.start,
-            range.end - range.start,
-            (sent - joined).as_millis(),
-            sent.elapsed().as_millis(),
-            answer.body_time.as_millis(),
-            u8::from(may_hedge && !strained),
-            load.window_bytes >> 20,
-            load.in_flight_bytes >> 20,
-            client.lateness().as_millis()
-        ));
         ticket.finish(answer.body_time, client.lateness());
         self.keep_fetched(key, range.start, &answer.bytes, joined, class);
         Ok(answer.bytes)

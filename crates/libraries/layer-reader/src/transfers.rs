@@ -132,7 +132,7 @@ impl Transfer {
 
     /// Asks once for bytes that a warm-up has sent for, when that is late and a statement is blocked on them.
     pub(crate) async fn overtake_warm_up(&self, key: &str, range: Range<u64>) -> Option<Bytes> {
-        (self.store.hedges() && crate::probe::knob("RACE", 1) == 1).then_some(())?;
+        self.store.hedges().then_some(())?;
         self.store.until_warm_up_is_late(self.place.0.database).await?;
         while !self.shared.class.lock().blocks_a_statement() {
             self.shared.promoted.notified().await;

@@ -29,8 +29,6 @@ const LOG_EVERY: Duration = Duration::from_secs(1);
 pub enum Urgency {
     /// It may be hedged.
     Awaited,
-    /// The same, beside reads that want all of the link. The losing copy is cut off, which costs its connection.
-    Crowded,
     /// Somebody may come to wait for it. It is sent again only if it seems to have stalled.
     Expected,
     Background,

@@ -32,13 +32,12 @@ pub fn watch(mut rest: Share, budget_bytes: u64) -> std::io::Result<()> {
         if resident > ceiling {
             mimalloc::collect(true);
             resident = resident_bytes()?;
-            tidewell_layer_reader::probe::trace(format!("C - {} {}", resident >> 20, rest.bytes() >> 20));
         }
         let wanted = resident + free_bytes;
         let growth = wanted.saturating_sub(std::mem::replace(&mut before, wanted));
         rest.set_to_rest_of(wanted, growth.max(resident.saturating_sub(ceiling)));
         let excess = rest.bytes().saturating_sub(budget_bytes / LARGE_REST_PARTS);
-        rest.set(rest.bytes() - excess / tidewell_layer_reader::probe::knob("DWINDLE", DWINDLING_PARTS));
+        rest.set(rest.bytes() - excess / DWINDLING_PARTS);
         Some(Duration::from_secs_f64(budget_bytes.saturating_sub(wanted) as f64 / FILL_BYTES_PER_S))
     };
     let work = move || {

@@ -116,13 +116,6 @@ pub fn warm_up(
 
 /// Fetches beside the head whatever a database's habit justifies before its first request is known.
 pub fn prepare(server: &Server, row: &Row, head: &HeadRef) {
-    tidewell_layer_reader::probe::trace(format!(
-        "W {} {} {:?} {:?}",
-        row.id,
-        row.name,
-        head.habit(),
-        head.hot_set.as_ref().map(|it| (it.is_abridged, it.stretches.len()))
-    ));
     if head.habit().is_eager() {
         warm_up(server, (row.id, row.page_size), row.team.as_deref(), head);
     } else if head.hot_pages().is_some_and(|object| object.length <= FEW_PAGES_BYTES_MAX) {

@@ -46,31 +46,13 @@ pub struct Timing {
 }
 
 impl Tenant {
-    fn trace(&self, kind: &str, took: Duration, text: &str) {
-        if std::env::var("K_TRACE").is_ok() {
-            println!(
-                "@{} {kind} {} {} {text}",
-                std::time::UNIX_EPOCH.elapsed().unwrap().as_millis(),
-                self.database.name,
-                took.as_millis()
-            );
-        }
-    }
-
     fn connect(&self) -> Stream {
         Stream::new(&self.database, self.template.application.keeps_stream)
     }
 
     async fn send(&self, stream: &Mutex<Stream>, steps: &[Step]) -> Result<()> {
         for step in steps {
-            let began = Instant::now();
             let answer = stream.lock().await.execute(&step.statement).await?;
-            let sql = &step.statement.sql;
-            self.trace(
-                "S",
-                began.elapsed(),
-                &sql[sql.find("FROM").unwrap_or(0)..].chars().take(40).collect::<String>(),
-            );
             step.check(&answer.outcomes[0]).with_context(|| format!("database {}", self.database.name))?;
         }
         Ok(())
@@ -117,9 +99,6 @@ impl Tenant {
             timing.first_read.record(due.elapsed());
             self.send(&stream, rest).await?;
             let wait = due.elapsed();
-            if !pause.is_zero() {
-                self.trace("FIRST", wait, self.template.application.name);
-            }
             timing.first_page.iter().for_each(|waits| waits.record(wait));
             for page in &session.pages[1..] {
                 think().await;
@@ -150,10 +129,7 @@ impl Tenant {
         if due > Instant::now() {
             tokio::time::sleep_until(due.into()).await;
         }
-        self.send(stream, page).await.map(|()| {
-            self.trace("LATER", due.elapsed(), "");
-            waits.record(due.elapsed())
-        })
+        self.send(stream, page).await.map(|()| waits.record(due.elapsed()))
     }
 
     /// A day's later visitors, one after another and evenly spread over a time. They must come after its session.

@@ -1,6 +1,7 @@
 //! How many rounds of the store a cold application waits for. The store is so slow that nothing else counts.
 
 use std::cell::Cell;
+use std::ops::Range;
 use std::time::Instant;
 
 use futures::future::join_all;
@@ -47,9 +48,13 @@ async fn application(lab: &Lab, api: &Api) -> Database {
     import(api, &(0..TABLES).map(|number| table(&format!("t{number}"), ROWS)).collect::<String>()).await
 }
 
-/// Finds a session's user, and then that user's row in each other table. Only a fault may make it fail.
 async fn first_page(database: &Database, session: u64) -> Option<()> {
-    for (number, id) in (0..TABLES).zip([session].into_iter().chain(std::iter::repeat(ROWS - session))) {
+    page(database, session, 1..TABLES).await
+}
+
+/// Finds a session's user, and then that user's row in each of these tables. Only a fault may make it fail.
+async fn page(database: &Database, session: u64, tables: Range<u64>) -> Option<()> {
+    for (number, id) in [(0, session)].into_iter().chain(tables.map(|number| (number, ROWS - session))) {
         match database.execute(&format!("SELECT user FROM t{number} WHERE id = {id}"), &[]).await {
             Ok(answer) => assert_eq!(answer.rows, json!([[ROWS - id]])),
             Err(failure) => {
@@ -99,6 +104,43 @@ fn a_new_user_waits_for_one_chain_after_an_eviction_and_in_a_branch_or_a_copy() 
         patiently(|| async { keys(lab, "db").await.is_empty().then_some(()) })
             .await
             .expect("nothing is left");
+    });
+}
+
+#[test]
+fn a_next_page_is_fetched_while_its_user_looks_at_the_first() {
+    play_without_detours(OPTIONS, async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 1));
+        let app = application(lab, &api).await;
+        for (session, expected) in [(200, 2), (700, 0)] {
+            api.evict("app").await;
+            slow_store(lab, ROUND_MS).await;
+            page(&app, session, 1..TABLES - 2).await.unwrap();
+            sleep_ms(3 * ROUND_MS).await;
+            let next = async { page(&app, session, TABLES - 2..TABLES).await.unwrap() };
+            assert_eq!(rounds(next).await, expected);
+            slow_store(lab, 20).await;
+        }
+    });
+}
+
+#[test]
+fn a_statement_overtakes_a_warm_up_that_has_stalled() {
+    play_without_detours(&[], async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 1));
+        let app = application(lab, &api).await;
+        api.evict("app").await;
+        app.rows("SELECT user FROM t0 WHERE id = 700").await;
+        // A second miss begins the warm-up.
+        slow_store(lab, 20 * ROUND_MS).await;
+        let later = async {
+            sleep_ms(100).await;
+            slow_store(lab, 20).await;
+            let read =
+                async { assert_eq!(app.value("SELECT user FROM t4 WHERE id = 700").await, ROWS - 700) };
+            assert!(rounds(read).await <= 1);
+        };
+        tokio::join!(app.rows("SELECT user FROM t2 WHERE id = 700"), later);
     });
 }
 

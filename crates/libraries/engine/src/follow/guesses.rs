@@ -33,7 +33,7 @@ impl Database {
     /// Runs the guesses that are waiting, and all that follow from them. One call at a time is enough.
     pub async fn follow_keys(&self) {
         // A wake whose pages all come quickly only learns.
-        let is_cold = self.budget().guesses.has_waited() && std::env::var("K_NO_KEYS").is_err();
+        let is_cold = self.budget().guesses.has_waited();
         for reach in [Reach::ThisPage, Reach::NextPage] {
             let has_work = self.following(|state| {
                 let waiting = &mut state.spell.waiting[reach as usize];

@@ -299,7 +299,7 @@ impl Database {
     pub fn recall(&self, playbook: &[u8], may_ask_schema: bool) {
         self.following(|state| {
             state.playbook.add_earlier(Playbook::decode(playbook).unwrap_or_default());
-            state.may_ask_schema = may_ask_schema && std::env::var("K_NO_SCHEMA").is_err();
+            state.may_ask_schema = may_ask_schema;
             state.spell.guessed.clear();
             state.guess_running();
         });

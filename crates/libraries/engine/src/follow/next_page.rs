@@ -43,7 +43,7 @@ impl Database {
             follower.has_leads.notified().await;
             while timeout(PAUSE, follower.has_leads.notified()).await.is_ok() {}
             self.following(|state| {
-                if state.spell.is_answered && std::env::var("K_NO_NEXT").is_err() {
+                if state.spell.is_answered {
                     for lead in std::mem::take(&mut state.spell.leads) {
                         state.guess(lead, Rank { depth: 1, is_first: true, reach: Reach::NextPage });
                     }

@@ -286,6 +286,14 @@ mod tests {
     }
 
     #[test]
+    fn nor_do_those_of_a_rule_for_the_next_page() {
+        const STORED: &str = "5457706201002300000001e0b5f8940601c8b79eebe20b010301010101b79eebe20b0853454c454354203f01000a545ea9";
+        let stored = of([rule(0, vec![Source::EarlierKey], "SELECT ?")]).stored();
+        assert_eq!(data_encoding::HEXLOWER.encode(&stored), STORED);
+        assert!(Playbook::decode(&stored).unwrap().rules[0].reach() == Reach::NextPage);
+    }
+
+    #[test]
     fn the_largest_fits_in_a_hot_set() {
         let sources = vec![Source::Latest(rule(1, Vec::new(), "").0.from); 32];
         for width in [TEXT_BYTES_MAX / RULES_MAX, 16 << 10] {

@@ -56,6 +56,8 @@ async fn wake(db: &TestDb, playbook: Option<Bytes>) -> (TestDb, Arc<Meter>) {
     woken.conditions.lock().latency = Some(TRIP);
     playbook.inspect(|playbook| woken.database.recall(playbook, true));
     let database = woken.database.clone();
+    tokio::spawn(async move { database.watch_for_pauses().await });
+    let database = woken.database.clone();
     tokio::spawn(async move {
         loop {
             database.has_guesses().await;
@@ -150,6 +152,49 @@ async fn a_page_that_few_visitors_open_is_foreseen_from_its_first_query() {
     sleep(TRIP * 50).await;
     assert_eq!(pages(&woken), 5);
     assert_eq!((before, visit(&woken, 2000, true).await), (10, 4));
+}
+
+/// Lists a visitor's issues, pauses, and opens the one in this row, if any. Gives the trips of that second page.
+async fn list_and_open(db: &TestDb, visitor: u32, pause: Duration, row: Option<usize>) -> Option<u32> {
+    let token = [format!("secret{visitor}").into()];
+    let sign_in = || ask(db, "SELECT user FROM sessions WHERE token = ?", &token);
+    let issues = ask(db, "SELECT id, note FROM issues WHERE owner = ?", &sign_in().await).await;
+    sleep(pause).await;
+    let (issue, began) = (&issues[row?..=row?], Instant::now());
+    sign_in().await;
+    assert_eq!(ask(db, "SELECT id, note FROM details WHERE id = ?", issue).await, issue);
+    assert_eq!(ask(db, "SELECT issue, note FROM comments WHERE issue = ?", issue).await, issue);
+    Some(began.elapsed().div_duration_f64(TRIP).round() as u32)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pause_is_spent_on_whichever_row_the_next_page_opens() {
+    let db = tracker().await;
+    let (teacher, _) = wake(&db, None).await;
+    assert!(list_and_open(&teacher, 11, Duration::ZERO, Some(0)).await >= Some(5));
+    let playbook = playbook_of(&teacher).await;
+    for row in 0..5 {
+        let (woken, _) = wake(&db, playbook.clone()).await;
+        assert_eq!(list_and_open(&woken, 2500, TRIP * 10, Some(row)).await, Some(0), "row {row}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_is_fetched_for_a_next_page_before_a_pause_or_once_visitors_seldom_open_it() {
+    let db = tracker().await;
+    let pages_for_a_list = async |playbook, pause| {
+        let (woken, _) = wake(&db, playbook).await;
+        list_and_open(&woken, 2500, pause, None).await;
+        pages(&woken)
+    };
+    let (needed, (teacher, _)) = (pages_for_a_list(None, TRIP * 10).await, wake(&db, None).await);
+    list_and_open(&teacher, 11, Duration::ZERO, Some(0)).await;
+    assert_eq!(pages_for_a_list(playbook_of(&teacher).await, TRIP / 2).await, needed);
+    assert!(pages_for_a_list(playbook_of(&teacher).await, TRIP * 10).await > needed + 10);
+    for visitor in 12..22 {
+        list_and_open(&teacher, visitor, Duration::ZERO, None).await;
+    }
+    assert_eq!(pages_for_a_list(playbook_of(&teacher).await, TRIP * 10).await, needed);
 }
 
 #[tokio::test(start_paused = true)]

@@ -150,13 +150,6 @@ impl Scheduler {
         state.window.has_room_for_hedges() || state.has_hog_beside(tenant)
     }
 
-    /// Whether speculation would put to use whatever other reads leave of the link.
-    pub fn is_crowded(&self) -> bool {
-        let state = self.0.lock();
-        let needed: u64 = state.waiting_by_tenant.values().sum();
-        state.window.is_crowded() || state.waiting.len() as u64 > needed
-    }
-
     pub fn has_room_for(&self, tenant: TeamId, bytes: u64) -> bool {
         let state = self.0.lock();
         state.window.has_room_for(bytes) || state.has_hog_beside(tenant)

@@ -123,7 +123,7 @@ fn speculation_takes_only_what_is_spare_and_holds_nobody_up() {
     let is_called = |ticket: &mut Ticket| ticket.called().now_or_never().is_some();
     let mut guesses = [(); 4].map(|()| join(ReadClass::Speculative, WINDOW_BYTES / 2));
     assert_eq!(guesses.each_mut().map(is_called), [true, true, false, false]);
-    let mut needed = join(ReadClass::Demand, WINDOW_BYTES / 4);
+    let mut needed = join(ReadClass::Demand, WINDOW_BYTES / 2);
     assert!(is_called(&mut needed) && scheduler.has_slack(team(QUIET)));
 
     let [first, second, mut promoted, mut last] = guesses;

@@ -46,7 +46,6 @@ impl From<ReadClass> for Lane {
 }
 
 pub(super) struct Window {
-    headroom: u64,
     link_bytes: u64,
     link_bytes_max: u64,
     memory_bytes: u64,
@@ -61,7 +60,6 @@ impl Window {
         let link_bytes_max = bytes_max.max(BYTES_MIN);
         let link_bytes = RESTING_BYTES.min(link_bytes_max);
         Self {
-            headroom: crate::probe::knob("HEADROOM", HEADROOM),
             link_bytes,
             link_bytes_max,
             memory_bytes: u64::MAX,
@@ -105,16 +103,12 @@ impl Window {
         COPIES * self.needed_bytes <= self.bytes()
     }
 
-    pub fn is_crowded(&self) -> bool {
-        HEADROOM * self.speculative_bytes >= self.bytes()
-    }
-
     /// What is left for speculation.
     pub fn spare_bytes(&self) -> u64 {
         if self.places.is_some() {
             return 0;
         }
-        self.bytes().saturating_sub(self.headroom * self.needed_bytes + self.speculative_bytes)
+        self.bytes().saturating_sub(COPIES * self.needed_bytes + self.speculative_bytes)
     }
 
     fn lane(&mut self, lane: Lane) -> &mut u64 {

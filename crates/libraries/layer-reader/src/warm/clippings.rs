@@ -162,8 +162,7 @@ impl Reader {
     ) -> Result<Entry> {
         let Some(warm_up) = self.store.warm_ups().get(self.database) else { return from_group.await };
         let clipped = async {
-            let clipping =
-                warm_up.clippings.get(page).await.filter(|_| crate::probe::knob("NO_PAGES", 0) == 0)?;
+            let clipping = warm_up.clippings.get(page).await?;
             self.load_rows(GroupKey(clipping.group)).await.ok()?;
             self.is_current(&clipping).then_some(clipping)
         };
@@ -228,5 +227,20 @@ impl Reader {
         cache.has::<Block>(key)
             || cache.has::<Sheet>(key)
             || self.store.has_kept(&extent.key(self.database), extent.range())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewell_layer_format::Tree;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn the_heat_outlasts_the_pages() {
+        let (clippings, tree) = (Clippings::default(), Tree { root: PageNo(2), grows_right: true });
+        clippings.landed.send_modify(|it| it.heat.add_session([(tree, 0, 1.0)].into_iter()));
+        clippings.clear();
+        assert!(!clippings.heat().await.is_a_guess());
     }
 }

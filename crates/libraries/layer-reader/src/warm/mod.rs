@@ -124,16 +124,10 @@ impl WarmUps {
         for (age, age_max, bytes, warm_up, place) in held {
             match place {
                 _ if kept + bytes <= room && age < age_max => kept += bytes,
-                Some(place) => {
-                    if age_max == KEEP_TIME {
-                        crate::probe::trace(format!("D {} {} {bytes}", warm_up.database, age.as_millis()));
-                    }
-                    warm_up.runs.free(place)
-                }
+                Some(place) => warm_up.runs.free(place),
                 None => warm_up.clippings.clear(),
             }
         }
-        crate::probe::trace(format!("M - room {} kept {} {}", room >> 20, kept >> 20, memory.describe()));
         memory.set(kept);
     }
 }
@@ -227,13 +221,7 @@ impl Reader {
     async fn plan(&self, warm_up: &WarmUp, bytes: u64) -> Option<Plan> {
         self.load_parts().await.ok()?;
         let (heat, reader) = (warm_up.clippings.heat().await, self.clone());
-        let plan = move || {
-            let forest = Forest::of(&reader.snapshot);
-            if crate::probe::knob("DUMP", 0) == 1 {
-                forest.dump(&heat, reader.database);
-            }
-            Ok(forest.plan(&heat, bytes, |it| !reader.has_cached(it)))
-        };
+        let plan = move || Ok(Forest::of(&reader.snapshot).plan(&heat, bytes, |it| !reader.has_cached(it)));
         blocking(plan).await.ok()
     }
 }

@@ -9,9 +9,11 @@ use tidewell_layer_format::{BANDS, Extent, GroupKey, Heat, Layer, Manifest, Obje
 /// A database that is stored in no more than this is fetched whole.
 const WHOLE_BYTES_MAX: u64 = 64 << 20;
 /// What isn't expected to spare a session this many waits for each MB is left.
-const WORTH_MIN: f32 = 1.0 / 2000.0;
+const WORTH_MIN: f32 = 1.0 / 500.0;
+/// The same before any session, when the waits are spread over every tree, used or not.
+const GUESSED_WORTH_MIN: f32 = 1.0 / 2000.0;
 /// The directory is small, and any leaf may need it.
-const SHEETS_WORTH: f32 = 0.05;
+const SHEETS_WORTH: f32 = 0.2;
 /// A request costs about as much CPU as this many bytes, so a smaller gap is fetched too.
 const GAP_BYTES_MAX: u64 = 256 << 10;
 /// Neighbours in a pack stay apart if they are this far apart in rank, so that a link with room for only some of a plan
@@ -142,35 +144,11 @@ impl<'a> Forest<'a> {
         pieces.into_iter().map(|(worth, extent, _)| (extent, worth * extent.length as f32)).collect()
     }
 
-    pub fn dump(&self, heat: &Heat, database: tidewell_core::DatabaseId) {
-        let mut all = Vec::new();
-        for (tree, groups) in &self.trees {
-            let mut bytes = [0; BANDS];
-            groups.iter().for_each(|(group, band)| bytes[*band] += bytes_of(&self.stacks[group]));
-            let worth = heat.worth(*tree, bytes);
-            for (group, band) in groups {
-                for layer in &self.stacks[group] {
-                    let key = layer.extent.key(database);
-                    all.push(format!(
-                        "{},{},{},{},{},{band},{}",
-                        &key[key.len() - 12..],
-                        layer.extent.offset,
-                        layer.extent.length,
-                        tree.root.0,
-                        u8::from(tree.grows_right),
-                        worth[*band]
-                    ));
-                }
-            }
-        }
-        crate::probe::trace(format!("F {database} {}", all.join(" ")));
-    }
-
     /// Chooses up to `bytes` of pieces, and gives the ranges that hold those which are wanted.
     pub fn plan(&self, heat: &Heat, bytes: u64, is_wanted: impl Fn(Extent) -> bool) -> Plan {
         let (mut pieces, mut room) = (self.ranked(heat, |_, _| true), bytes);
         let takes_all = pieces.iter().map(|it| u64::from(it.1.length)).sum::<u64>() <= WHOLE_BYTES_MAX;
-        let worth_min = WORTH_MIN * crate::probe::knob("WORTH", 10) as f32 / 10.0;
+        let worth_min = if heat.is_a_guess() { GUESSED_WORTH_MIN } else { WORTH_MIN };
         let fits = |(worth, extent, _): &&(f32, Extent, u64)| {
             (takes_all || *worth >= worth_min)
                 && room.checked_sub(extent.length.into()).map(|left| room = left).is_some()

@@ -39,8 +39,7 @@ impl Backlog {
 
     async fn count_in_turn<'a>(&'a self, range: &Range<u64>) -> impl Sized + use<'a> {
         let _turn = self.turn.lock().await;
-        let most = crate::probe::knob("BACKLOG", BACKLOG_BYTES_MAX >> 20) << 20;
-        drop(self.bytes.subscribe().wait_for(|&all| all < most).await);
+        drop(self.bytes.subscribe().wait_for(|&all| all < BACKLOG_BYTES_MAX).await);
         self.count(range)
     }
 }
@@ -50,10 +49,8 @@ impl Reader {
     pub async fn copy_rest(self) -> Option<()> {
         let (store, warm_up) =
             (self.store.in_class(ReadClass::Speculative), self.store.warm_ups().get(self.database)?);
-        let bytes = crate::probe::knob("REST_N", WARM_UPS_MAX) * store.warm_bytes();
-        let is_due = warm_up.was_cold.load(Relaxed)
-            && warm_up.began.elapsed()
-                > Duration::from_millis(crate::probe::knob("REST_MS", AWAKE_TIME_MIN.as_millis() as u64));
+        let bytes = WARM_UPS_MAX * store.warm_bytes();
+        let is_due = warm_up.was_cold.load(Relaxed) && warm_up.began.elapsed() > AWAKE_TIME_MIN;
         let has_room =
             || store.tier().is_some_and(|tier| tier.capacity() > 4 * bytes) && store.spare_bytes() > 0;
         (is_due && has_room() && !warm_up.is_copying.swap(true, Relaxed)).then_some(())?;
@@ -72,5 +69,26 @@ impl Reader {
             store.copy_to_tier(&key, range).await
         };
         stream::iter(requests).map(Ok).try_for_each_concurrent(REQUESTS_AT_ONCE, copy).await.ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_copy_waits_for_the_runs_and_copies_that_the_tier_has_yet_to_take() {
+        let (backlog, half) = (Backlog::default(), 0..BACKLOG_BYTES_MAX / 2);
+        let [first, second, _third] = [(); 3].map(|()| backlog.count(&half));
+        let [mut copy, mut next] = [(); 2].map(|()| Box::pin(backlog.count_in_turn(&half)));
+        drop(first);
+        assert!((&mut copy).now_or_never().is_none());
+        drop(second);
+        let under_way = copy.now_or_never().unwrap();
+        assert!((&mut next).now_or_never().is_none());
+        drop(under_way);
+        assert!(next.now_or_never().is_some());
     }
 }

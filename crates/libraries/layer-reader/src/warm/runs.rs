@@ -22,8 +22,8 @@ use crate::usage::Predictor;
 const RUN_BYTES_MAX: u64 = 4 << 20;
 /// Fetching so much again is cheaper than another request.
 const KEPT_BYTES_MAX: u64 = 256 << 10;
-/// By then the statements have fetched for themselves what they needed.
-const QUEUE_TIME_MAX: Duration = Duration::from_millis(1500);
+/// A run that left later would land after the statements had fetched for themselves, and would hold up newer wakes.
+const QUEUE_TIME_MAX: Duration = Duration::from_millis(450);
 
 pub(super) type Place = (ObjectId, u64);
 
@@ -176,7 +176,7 @@ impl WarmUp {
             let key = object.key(pack.owner.unwrap_or(self.database));
             for gap in lacking(&mut runs, &store, (object, &key), range).into_iter().rev() {
                 let bytes = gap.end - gap.start;
-                let count = bytes.div_ceil(crate::probe::knob("RUN_KB", 4096) << 10);
+                let count = bytes.div_ceil(RUN_BYTES_MAX);
                 for number in (0..count).rev() {
                     let [start, end] = [number, number + 1].map(|number| gap.start + bytes * number / count);
                     let (state, totals) = (watch::Sender::new(State::Queued), store.prefetched().clone());
@@ -212,12 +212,7 @@ impl WarmUp {
     ) {
         let (place, asked) = ((object, range.start), ticket.joined);
         let _counted = store.warm_ups().backlog.count(&range);
-        if timeout(
-            Duration::from_millis(crate::probe::knob("QUEUE_MS", QUEUE_TIME_MAX.as_millis() as u64)),
-            ticket.called(),
-        )
-        .await
-        .is_ok()
+        if timeout(QUEUE_TIME_MAX, ticket.called()).await.is_ok()
             && self.runs.advance(place, State::Sent)
             && let Ok(bytes) =
                 store.past_tier().with_packs_in_flight(1).read_with(ticket, store.class(), &key, range).await
@@ -249,13 +244,6 @@ impl Store {
         let (used, is_kept) = (warm_up.runs.note_use(extent), self.has_kept(key, extent.range()));
         self.prefetched()[Predictor::HotGroups as usize].used.fetch_add(used, Relaxed);
         warm_up.was_cold.fetch_or(self.class().serves_a_statement() && (used > 0 || !is_kept), Relaxed);
-        crate::probe::trace(format!(
-            "P {database} {:?} {key} {} {} {used} {}",
-            self.class(),
-            extent.offset,
-            extent.length,
-            u8::from(is_kept)
-        ));
         let cut = warm_up.runs.cut(extent);
         let sealed = if is_kept { cut.now_or_never()? } else { cut.await }?;
         extent.unseal(sealed).ok()

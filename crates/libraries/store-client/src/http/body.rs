@@ -99,9 +99,7 @@ impl Body for Answer {
     }
 
     async fn discard(self: Box<Self>) {
-        if self.content_length.is_some_and(|length| {
-            length <= std::env::var("K_DISCARD").map_or(DISCARD_BYTES_MAX, |it| it.parse().unwrap())
-        }) {
+        if self.content_length.is_some_and(|length| length <= DISCARD_BYTES_MAX) {
             self.receive(Sink { bytes: None, room: DISCARD_BYTES_MAX }).await.ok();
         }
     }

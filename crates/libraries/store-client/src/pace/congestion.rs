@@ -42,12 +42,7 @@ pub(crate) struct Congestion {
 
 impl Congestion {
     pub fn is_heavy(&self) -> bool {
-        Duration::from_micros(self.lateness.0.load(Relaxed) + self.body_delay.0.load(Relaxed))
-            > std::env::var("K_HEAVY").map_or(DELAY_MAX, |it| Duration::from_millis(it.parse().unwrap()))
-    }
-
-    pub fn lacks_cores(&self) -> bool {
-        self.lateness() > DELAY_MAX
+        Duration::from_micros(self.lateness.0.load(Relaxed) + self.body_delay.0.load(Relaxed)) > DELAY_MAX
     }
 
     pub fn lateness(&self) -> Duration {

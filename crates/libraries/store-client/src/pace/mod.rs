@@ -79,8 +79,7 @@ impl Pace {
             Urgency::Background => None,
             _ if self.is_store_strained() => None,
             Urgency::Awaited if !self.congestion.is_heavy() => self.latencies.timing().hedge,
-            Urgency::Crowded if !self.congestion.lacks_cores() => self.latencies.timing().hedge,
-            Urgency::Awaited | Urgency::Crowded | Urgency::Expected => self.latencies.timing().stalled,
+            Urgency::Awaited | Urgency::Expected => self.latencies.timing().stalled,
         }
     }
 

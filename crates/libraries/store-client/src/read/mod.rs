@@ -19,9 +19,6 @@ use crate::backend::{Attempt, Body};
 use crate::pace::{Access, Pace, Tries};
 use crate::{Fetched, Urgency};
 
-/// Fewer bytes cost less than a new connection.
-const CUT_BYTES_MIN: u64 = 256 << 10;
-
 type Begun = Attempt<Box<dyn Body>>;
 
 /// Sends one copy of the request for a range, with its patience.
@@ -82,24 +79,13 @@ impl<S: Source> Read<'_, S> {
     fn send(&self) -> BoxFuture<'static, Begun> {
         let (pace, began) = (self.pace.clone(), Instant::now());
         let request = (self.source)(self.range.clone(), self.tries.patience());
-        // Winners alone would look quicker and steadier than the store is.
-        let is_sample = !self.cuts_off_loser();
         Box::pin(async move {
-            let begun = pace.attempt(Access::Read, request).await;
-            if is_sample && begun.is_ok() {
-                pace.latencies.note(began.elapsed());
-            }
-            begun
+            pace.attempt(Access::Read, request).await.inspect(|_| pace.latencies.note(began.elapsed()))
         })
     }
 
     fn hedge_delay(&self) -> Option<Duration> {
         self.pace.hedge_delay(self.urgency)
-    }
-
-    fn cuts_off_loser(&self) -> bool {
-        self.urgency == Urgency::Crowded
-            && self.range.as_ref().is_some_and(|it| it.end - it.start >= CUT_BYTES_MIN)
     }
 
     /// Gives the first answer to begin, or nothing if every copy has failed and the read may be tried again.
@@ -133,7 +119,6 @@ impl<S: Source> Read<'_, S> {
                 }
             };
             match outcome {
-                Ok(body) if self.cuts_off_loser() => return Ok(Some(body)),
                 Ok(body) => {
                     tokio::spawn(older.and_then(|loser| loser.discard().map(Ok)));
                     return Ok(Some(body));

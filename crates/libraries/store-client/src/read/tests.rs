@@ -140,6 +140,15 @@ async fn a_narrow_spread_has_only_its_tail_hedged_until_it_widens() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_expected_read_is_sent_again_only_if_it_stalls() {
+    let store = Store::new(skewed);
+    store.series(40, Urgency::Expected).await;
+    let (requests, times) = store.series(4000, Urgency::Expected).await;
+    assert!(requests < 1.02 && times[3997] < ms(500), "{requests} {:?}", times[3997]);
+    assert!(Store::new(flat).series(1000, Urgency::Expected).await.0 < 1.03);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_slow_store_is_waited_for_and_soon_sent_one_copy() {
     for latency in [ms(4100), ms(10_000), ms(25_000)] {
         let store = Store::new(move |_| (latency, None));
