@@ -26,6 +26,7 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [The disk tier: keep the bytes, and predict less](disk-tier.md)
 - [Homes and residents: which databases a page server copies to its disk](homes.md)
 - [Residents by levels, and what limits a cold session](resident-levels.md)
+- [Why residents still waited](first-pages-of-residents.md)
 - [Following keys ahead](following-keys.md)
 - [Databases share parsed schemas](shared-connections.md)
 - [What a session costs](session-cost.md)
