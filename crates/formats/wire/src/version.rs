@@ -16,7 +16,9 @@ pub struct Version(pub u16);
 impl Version {
     /// The newest of the release before this one, or else the first that can roll.
     pub const OLDEST: Self = Self(6);
-    pub const NEWEST: Self = Self(6);
+    /// [Usage](crate::row::Usage) counts requests and errors.
+    pub const COUNTS_REQUESTS: Self = Self(7);
+    pub const NEWEST: Self = Self(7);
 }
 
 impl fmt::Display for Version {
@@ -86,6 +88,11 @@ pub enum Misfit {
 }
 
 impl Versions {
+    /// Whether what `version` added may be sent and stored.
+    pub fn may_use(&self, version: Version) -> bool {
+        self.cluster.is_some_and(|cluster| cluster.in_use >= version)
+    }
+
     /// Whether this release can run in such a cluster.
     pub fn fit(&self, ClusterVersion { required, in_use }: ClusterVersion) -> Result<(), Misfit> {
         if self.newest < required {

@@ -27,6 +27,7 @@ struct Shared {
     rowids: Rowids,
     rows_read: AtomicU64,
     rows_written: AtomicU64,
+    failures: AtomicU64,
     pool: Pool,
 }
 
@@ -49,6 +50,7 @@ impl Database {
             rowids: Rowids::default(),
             rows_read: 0.into(),
             rows_written: 0.into(),
+            failures: 0.into(),
         }))
     }
 
@@ -103,6 +105,17 @@ impl Database {
     pub(crate) fn count_rows(&self, read: u64, written: u64) {
         self.0.rows_read.fetch_add(read, Relaxed);
         self.0.rows_written.fetch_add(written, Relaxed);
+    }
+
+    /// How many of its statements have failed.
+    pub fn failures(&self) -> u64 {
+        self.0.failures.load(Relaxed)
+    }
+
+    pub(crate) fn count_failures(&self, count: u64) {
+        if count > 0 {
+            self.0.failures.fetch_add(count, Relaxed);
+        }
     }
 
     pub(crate) fn storage(&self) -> &Arc<dyn Storage> {

@@ -40,6 +40,8 @@ pub(crate) fn combine(a: Usage, b: Usage, each: fn(u64, u64) -> u64) -> Usage {
         bytes_written: each(a.bytes_written, b.bytes_written),
         rows_read: each(a.rows_read, b.rows_read),
         rows_written: each(a.rows_written, b.rows_written),
+        requests: each(a.requests, b.requests),
+        errors: each(a.errors, b.errors),
     }
 }
 

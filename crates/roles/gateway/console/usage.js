@@ -8,6 +8,8 @@ const HOUR_MS = 3600_000;
 const MEASURES = {
   active_ms: ["Active time", duration],
   cpu_ms: ["CPU time", duration],
+  requests: ["Requests", count],
+  errors: ["Errors", count],
   commits: ["Commits", count],
   rows_read: ["Rows read", count],
   rows_written: ["Rows written", count],

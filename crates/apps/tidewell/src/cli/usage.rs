@@ -51,6 +51,8 @@ pub async fn run(Options { mut scope, json, csv, target }: Options) -> Result<()
         "stored_bytes",
         "rows_read",
         "rows_written",
+        "requests",
+        "errors",
     ];
     Report::list(client.json(request).await?, "hours", &columns).print(json)
 }

@@ -1,6 +1,7 @@
 //! What a database has used. It lies inside rows, commands and hours of usage, so it carries a version of its own.
 //!
 //! The first version is five numbers. The second sets the top bit of the first number, and adds the counts of rows.
+//! The third sets the next bit too, and adds requests and errors after those.
 
 use std::fmt;
 
@@ -8,6 +9,8 @@ use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 const HAS_ROWS: u64 = 1 << 63;
+const HAS_REQUESTS: u64 = 1 << 62;
+const ACTIVE_US_MAX: u64 = HAS_REQUESTS - 1;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Usage {
@@ -18,17 +21,30 @@ pub struct Usage {
     pub bytes_written: u64,
     pub rows_read: u64,
     pub rows_written: u64,
+    /// This and `errors` must stay 0 until the cluster uses [`crate::version::Version::COUNTS_REQUESTS`].
+    pub requests: u64,
+    /// The statements that failed.
+    pub errors: u64,
 }
 
 impl Serialize for Usage {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        let Self { active_us, cpu_us, wakes, commits, bytes_written, rows_read, rows_written } = *self;
-        let active_us = active_us.min(!HAS_ROWS);
-        if (rows_read, rows_written) == (0, 0) {
-            [active_us, cpu_us, wakes, commits, bytes_written].serialize(to)
-        } else {
-            [active_us | HAS_ROWS, cpu_us, wakes, commits, bytes_written, rows_read, rows_written]
-                .serialize(to)
+        let Self {
+            active_us,
+            cpu_us,
+            wakes,
+            commits,
+            bytes_written,
+            rows_read,
+            rows_written,
+            requests,
+            errors,
+        } = *self;
+        let first = |flags| [active_us.min(ACTIVE_US_MAX) | flags, cpu_us, wakes, commits, bytes_written];
+        match ([rows_read, rows_written], [requests, errors]) {
+            ([0, 0], [0, 0]) => first(0).serialize(to),
+            (rows, [0, 0]) => (first(HAS_ROWS), rows).serialize(to),
+            (rows, requests) => (first(HAS_ROWS | HAS_REQUESTS), rows, requests).serialize(to),
         }
     }
 }
@@ -47,30 +63,35 @@ impl<'de> Visitor<'de> for Numbers {
             || numbers.next_element::<u64>()?.ok_or_else(|| A::Error::custom("usage is cut short"));
         let (first, cpu_us, wakes, commits, bytes_written) = (next()?, next()?, next()?, next()?, next()?);
         let (rows_read, rows_written) = if first & HAS_ROWS == 0 { (0, 0) } else { (next()?, next()?) };
+        let (requests, errors) = if first & HAS_REQUESTS == 0 { (0, 0) } else { (next()?, next()?) };
         Ok(Usage {
-            active_us: first & !HAS_ROWS,
+            active_us: first & ACTIVE_US_MAX,
             cpu_us,
             wakes,
             commits,
             bytes_written,
             rows_read,
             rows_written,
+            requests,
+            errors,
         })
     }
 }
 
 impl<'de> Deserialize<'de> for Usage {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        from.deserialize_tuple(7, Numbers)
+        from.deserialize_tuple(9, Numbers)
     }
 }
 
 #[test]
-fn both_versions_keep_their_bytes() {
+fn every_version_keeps_its_bytes() {
     let first = Usage { active_us: 1, cpu_us: 2, wakes: 3, commits: 4, bytes_written: 5, ..Usage::default() };
     let second = Usage { rows_read: 6, rows_written: 7, ..first };
     let with_rows = b"\x81\x80\x80\x80\x80\x80\x80\x80\x80\x01\x02\x03\x04\x05\x06\x07\x4d";
-    for (usage, bytes) in [(first, &[1, 2, 3, 4, 5, 77][..]), (second, with_rows)] {
+    let third = Usage { requests: 8, errors: 9, ..second };
+    let with_requests = b"\x81\x80\x80\x80\x80\x80\x80\x80\xc0\x01\x02\x03\x04\x05\x06\x07\x08\x09\x4d";
+    for (usage, bytes) in [(first, &[1, 2, 3, 4, 5, 77][..]), (second, with_rows), (third, with_requests)] {
         assert_eq!(postcard::from_bytes(bytes), Ok((usage, 77_u8)));
         assert_eq!(tidewell_core::format::append_postcard(&(usage, 77_u8), Vec::new()), bytes);
     }

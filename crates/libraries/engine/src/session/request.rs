@@ -44,6 +44,8 @@ pub(super) struct Request<'a> {
     pub held_up: Option<Duration>,
     /// It has given way, and its answer so far is of no use.
     pub must_run_again: bool,
+    /// How many of its statements have failed. Only its last run counts as usage.
+    pub failures: u64,
     /// It arrived in a transaction, which none of its statements has succeeded in ending.
     pub continues_transaction: bool,
     /// The first failure in that transaction, unless it has committed nonetheless.
@@ -86,6 +88,7 @@ impl<'a> Request<'a> {
                 is_refusable,
                 held_up: held_up.take(),
                 must_run_again: false,
+                failures: 0,
                 continues_transaction: before.in_transaction,
                 setback: None,
                 trusts_savepoint: false,
@@ -95,6 +98,7 @@ impl<'a> Request<'a> {
             };
             let answer = respond(&mut request);
             if !request.must_run_again && !request.stream.has_given_way() {
+                request.stream.database.count_failures(request.failures);
                 break (answer, request.room);
             }
             assert!(is_refusable && stream.report().commits == 0, "a request that has left a trace gave way");

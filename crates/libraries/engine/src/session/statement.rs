@@ -56,6 +56,7 @@ impl Request<'_> {
             (result.rows_read, result.rows_written)
         });
         self.stream.database.count_rows(rows_read, rows_written);
+        self.failures += u64::from(result.is_err());
         watch.holds_lock.store(self.stream.holds_write_lock(), Relaxed);
         let cpu_us = fiber::cpu_time_at(ended).saturating_sub(cpu_before).as_micros() as u64;
         let failures = result.is_err().into();

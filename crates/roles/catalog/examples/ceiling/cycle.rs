@@ -157,6 +157,8 @@ impl Fleet {
             bytes_written: 200,
             rows_read: 10,
             rows_written: 1,
+            requests: 2,
+            errors: 0,
         };
         let end = position.next();
         let row = self

@@ -17,6 +17,7 @@ use tidewell_wire::catalog::Placement;
 use tidewell_wire::compute::{ComputeError, Target};
 use tidewell_wire::names::Naming;
 use tidewell_wire::row::{Row, Usage};
+use tidewell_wire::version::Version;
 use tokio::time::timeout;
 
 use self::activity::Activity;
@@ -135,7 +136,10 @@ impl Database {
     pub fn usage(&self) -> Usage {
         let (cpu_us, (rows_read, rows_written)) =
             (self.engine.cpu_time().as_micros() as u64, self.engine.rows_used());
-        let usage = Usage { cpu_us, rows_read, rows_written, ..self.activity.lock().usage() };
+        let mut usage = Usage { cpu_us, rows_read, rows_written, ..self.activity.lock().usage() };
+        if self.context().node.versions().may_use(Version::COUNTS_REQUESTS) {
+            (usage.requests, usage.errors) = (self.activity.lock().admitted(), self.engine.failures());
+        }
         self.primary().map_or(usage, |primary| primary.with_writes(usage))
     }
 

@@ -39,6 +39,10 @@ pub struct Usage {
     rows_read: u64,
     /// The sum of their `rows_written`, even if they were rolled back.
     rows_written: u64,
+    /// The requests that its computes took in. One may hold many statements.
+    requests: u64,
+    /// Its statements that failed.
+    errors: u64,
 }
 
 impl Usage {
@@ -56,6 +60,8 @@ impl Usage {
             stored_bytes,
             rows_read: usage.rows_read,
             rows_written: usage.rows_written,
+            requests: usage.requests,
+            errors: usage.errors,
         }
     }
 }
