@@ -19,6 +19,8 @@ pub async fn in_lab(dir: &Path, lab: &lab::Options, load: &workload::Options) ->
     let aimless = lab.episodes.contains(&Episode::LostGateways) && load.clients.is_none();
     ensure!(!aimless, "the episode lost-gateways needs --clients");
     ensure!(!lab.episodes.contains(&Episode::Gray), "the episode gray needs the simulator");
+    let is_unused = lab.older_tidewell.is_some() && !lab.episodes.contains(&Episode::Upgrades);
+    ensure!(!is_unused, "--older-tidewell needs the episode upgrades");
     let lab = Lab::start(dir, lab).await?;
     let workload = start(lab.session.clone(), load).await?;
     under_faults(&lab, workload, load, true).await

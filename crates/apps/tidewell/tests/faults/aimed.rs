@@ -59,3 +59,8 @@ async fn a_rebuild_from_an_old_bucket_fails_closed() {
     let report = run_of(Episode::OldBucket, short_load(3)).await;
     assert!(report.counts.contains_key("losses of the catalog"), "{report}");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_upgrade_among_faults_costs_no_commit_and_ends() {
+    run_of(Episode::Upgrades, short_load(6)).await;
+}

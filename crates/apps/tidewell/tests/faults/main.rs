@@ -24,6 +24,7 @@ static SLOTS: LazyLock<Semaphore> =
 fn lab_options() -> lab::Options {
     lab::Options {
         tidewell: env!("CARGO_BIN_EXE_tidewell").into(),
+        older_tidewell: None,
         log_disk_limit_mb: 32,
         power_loss: false,
         torn_writes: false,

@@ -32,7 +32,9 @@ pub struct Local {
 
 impl Local {
     pub async fn new(options: &Options) -> Result<Self> {
-        ensure!(options.tidewell.is_file(), "{} is missing: build it first", options.tidewell.display());
+        for binary in options.older_tidewell.iter().chain([&options.tidewell]) {
+            ensure!(binary.is_file(), "{} is missing: build it first", binary.display());
+        }
         let block = [fastrand::u8(1..255), fastrand::u8(..)];
         let local = Self { proxies: Proxies::default(), block, options: options.clone() };
         for node in every_node() {
@@ -82,7 +84,8 @@ impl Machines for Local {
                     self.listening(node),
                 )));
             }
-            let mut command = Command::new(&self.options.tidewell);
+            let older = self.options.older_tidewell.as_ref().filter(|_| launch.is_older);
+            let mut command = Command::new(older.unwrap_or(&self.options.tidewell));
             if let Some(library) = &self.options.faketime {
                 command.env("LD_PRELOAD", library).env("FAKETIME_DONT_FAKE_MONOTONIC", "1");
                 command.env("FAKETIME", format!("{:+}", launch.clock_ahead_s));

@@ -35,6 +35,8 @@ pub trait Machines: Send + Sync {
 pub struct Launch {
     pub node: NodeId,
     pub is_dialed: bool,
+    /// It is to run the older release, if the lab has one.
+    pub is_older: bool,
     /// Of `tidewell`.
     pub arguments: Vec<OsString>,
     pub clock_ahead_s: i32,

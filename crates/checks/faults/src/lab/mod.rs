@@ -53,6 +53,7 @@ const STORE: NodeId = 0;
 const STORE_ACCESS_KEY: &str = "lab";
 const SKEW_S_MAX: i32 = 300;
 const METRICS_PORT: u16 = 9503;
+const OLDEST_VERSION: u16 = 6;
 
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "lab")]
@@ -60,6 +61,9 @@ pub struct Options {
     /// The `tidewell` binary
     #[arg(long, value_name = "FILE", default_value = "target/release/tidewell")]
     pub tidewell: PathBuf,
+    /// The release that the episode `upgrades` starts from [default: --tidewell, told to know only its oldest version]
+    #[arg(long, value_name = "FILE")]
+    pub older_tidewell: Option<PathBuf>,
     /// Each log node's limit. A small one brings stalls, refusals and large transactions within reach
     #[arg(long, value_name = "MB", default_value_t = 32)]
     pub log_disk_limit_mb: u64,
@@ -127,6 +131,8 @@ pub struct Node {
     ran_out_of_space: AtomicBool,
     /// How often a newcomer has taken its place.
     replacements: AtomicU32,
+    /// It starts on the older release.
+    is_older: AtomicBool,
 }
 
 struct Running {
@@ -149,6 +155,15 @@ impl Node {
     /// From its next start it is a newcomer, on the same address.
     pub fn rename(&self) {
         self.replacements.fetch_add(1, Relaxed);
+    }
+
+    pub fn is_older(&self) -> bool {
+        self.is_older.load(Relaxed)
+    }
+
+    /// Chooses the release for its next start.
+    pub fn install(&self, older: bool) {
+        self.is_older.store(older, Relaxed);
     }
 
     /// Whether other nodes open links to it.
@@ -224,6 +239,7 @@ impl Lab {
                 full_since: Mutex::default(),
                 ran_out_of_space: false.into(),
                 replacements: 0.into(),
+                is_older: options.episodes.contains(&Episode::Upgrades).into(),
             });
         }
         let gateways = nodes.iter().filter(|node| node.role == "gateway").map(|node| node.url(LISTEN_PORT));
@@ -321,6 +337,9 @@ impl Lab {
         if node.name == "catalog-1" && self.rebuilding.load(Relaxed) {
             words.push("--rebuild".into());
         }
+        if node.is_older() && self.options.older_tidewell.is_none() {
+            words.push(format!("--newest-version={OLDEST_VERSION}"));
+        }
         let paths = [("--data-dir", node.dir.clone()), ("--credentials", self.dir.join("credentials.json"))];
         let paths = paths.into_iter().flat_map(|(option, path)| [option.into(), path.into()]);
         words.into_iter().map(OsString::from).chain(paths).collect()
@@ -348,7 +367,14 @@ impl Lab {
         let (arguments, clock_ahead_s) = (self.arguments(id), self.draw_clock_ahead_s());
         let process = self
             .machines
-            .start(Launch { node: id, is_dialed: node.is_dialed(), arguments, clock_ahead_s, log })
+            .start(Launch {
+                node: id,
+                is_dialed: node.is_dialed(),
+                is_older: node.is_older(),
+                arguments,
+                clock_ahead_s,
+                log,
+            })
             .await;
         let met_full_disk = node.full_since.lock().is_some();
         *node.running.lock() = Some(Running { process, asked_to_end: false, met_full_disk, log_offset });

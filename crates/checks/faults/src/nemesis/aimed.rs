@@ -46,6 +46,8 @@ pub enum Episode {
     Moves,
     /// Some machines don't return from a power cut, and the cluster goes on without them
     PowerCuts,
+    /// Nodes go forward and back between two releases. The upgrade is finalized after two thirds of the run
+    Upgrades,
 }
 
 /// The `kinds` take turns without end. The mixed episodes are those of `plan`, whatever comes between them.
@@ -67,6 +69,7 @@ pub fn schedule(kinds: &[Episode], mut plan: Plan, seed: u64) -> impl Iterator<I
         Episode::BadTiers => Some(bad_tiers(&mut rng)),
         Episode::Moves => Some(moves(&mut rng)),
         Episode::PowerCuts => Some(super::power_cuts::plan(round, &mut rng)),
+        Episode::Upgrades => Some(super::upgrades::plan(round, &mut rng)),
         Episode::Gray => Some(gray(&mut rng)),
         Episode::Undeletions => Some(errand(Errand::Undelete, &mut rng)),
         Episode::Cancellations => Some(errand(Errand::Cancel, &mut rng)),
@@ -219,7 +222,7 @@ fn errand(errand: Errand, rng: &mut Rng) -> Vec<Step> {
 }
 
 /// Up to four nodes fail, and then all is healed.
-fn mishaps(rng: &mut Rng) -> Vec<Step> {
+pub(super) fn mishaps(rng: &mut Rng) -> Vec<Step> {
     let nodes = nodes_of(&["catalog", "log", "page", "compute", "gateway"]);
     let mut meanwhile = Vec::new();
     for _ in 0..rng.u8(..5) {

@@ -7,6 +7,7 @@ mod errands;
 mod old_disks;
 mod plan;
 mod power_cuts;
+mod upgrades;
 mod zombie;
 
 use std::sync::Arc;
@@ -32,20 +33,38 @@ pub struct Nemesis<'a> {
     /// Made for this episode.
     databases: Vec<Arc<Database>>,
     traces: Option<catalog::Traces>,
+    is_finalized: bool,
 }
 
 impl<'a> Nemesis<'a> {
     pub fn new(lab: &'a Lab, workload: &'a Workload) -> Self {
         let operator = Operator::new(lab.session.clone(), 600_000, 1000);
-        Self { lab, workload, drained: Vec::new(), operator, databases: Vec::new(), traces: None }
+        Self {
+            lab,
+            workload,
+            drained: Vec::new(),
+            operator,
+            databases: Vec::new(),
+            traces: None,
+            is_finalized: false,
+        }
     }
 
     /// Leaves the cluster healed. Returns false if it didn't recover.
     pub async fn run(&mut self, seed: u64, seconds: u64) -> bool {
         let (end, options) = (Instant::now() + Duration::from_secs(seconds), &self.lab.options);
         let plan = Plan::new(seed, seconds, options.power_loss);
-        let episodes = aimed::schedule(&options.episodes, plan, seed).enumerate().skip(options.first_episode);
-        for (number, steps) in episodes.take_while(|_| Instant::now() < end) {
+        let mut drawn =
+            aimed::schedule(&options.episodes, plan, seed).enumerate().skip(options.first_episode).peekable();
+        let mut ending = options.episodes.contains(&Episode::Upgrades).then(|| upgrades::ending(seed));
+        // An upgrade's ending comes by the clock, so it shares the number of the episode that follows.
+        let episodes = std::iter::from_fn(|| {
+            match ending.take_if(|_| Instant::now() + Duration::from_secs(seconds) / 3 >= end) {
+                Some(steps) => Some((drawn.peek()?.0, steps)),
+                None => drawn.next().filter(|_| Instant::now() < end),
+            }
+        });
+        for (number, steps) in episodes {
             self.note(format!("episode {number}"));
             let tearing = options.torn_writes.then(|| plan::tearing(number)).into_iter().flatten();
             for step in steps.into_iter().chain(tearing).chain([Step::Heal]) {
@@ -137,20 +156,23 @@ impl<'a> Nemesis<'a> {
             Step::Errand { errand, seed, meanwhile } => {
                 self.note(format!("errand {errand:?}"));
                 let errand = errand.run(lab, self.workload, Rng::with_seed(seed));
-                let faults = async {
-                    for step in meanwhile {
-                        Box::pin(self.take(step, end)).await?;
-                    }
-                    Some(())
-                };
-                let (database, taken) = tokio::join!(errand, faults);
+                let (database, taken) = tokio::join!(errand, self.take_all(meanwhile, end));
                 self.databases.extend(database);
                 taken?
             }
+            Step::Roll { node, older, grace_ms } => self.roll(node, older, grace_ms).await,
+            Step::Finalize { meanwhile } => self.finalize(meanwhile, end).await?,
             Step::Heal => {
                 self.note("heal".into());
                 lab.heal().await;
             }
+        }
+        Some(())
+    }
+
+    async fn take_all(&mut self, steps: Vec<Step>, end: Instant) -> Option<()> {
+        for step in steps {
+            Box::pin(self.take(step, end)).await?;
         }
         Some(())
     }

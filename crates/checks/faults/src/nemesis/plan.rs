@@ -68,6 +68,17 @@ pub enum Step {
     PutBackDisk(NodeId),
     /// An operator gives up the silent nodes.
     GoOn,
+    /// A node is restarted on this release, unless it runs that or the upgrade is final.
+    Roll {
+        node: NodeId,
+        older: bool,
+        /// The time between SIGTERM and SIGKILL.
+        grace_ms: u64,
+    },
+    /// The other steps go on beside it.
+    Finalize {
+        meanwhile: Vec<Step>,
+    },
     /// Each database commits once more.
     AwaitCommits,
     /// The other steps go on beside it.

@@ -43,6 +43,7 @@ mod storms;
 mod templates;
 mod troubled_stores;
 mod two_histories;
+mod upgrades;
 mod vectors;
 mod zombies;
 
