@@ -104,6 +104,7 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [Holding and resending requests at the gateway](gateway-retries.md)
 - [Vector search](vector-search.md)
 - [Vector clusters, and the slowest cold searches](vector-clusters.md)
+- [A vector index that grows from empty](vector-scan.md)
 - [The functions that Turso preloads](added-functions.md)
 
 ## The catalog

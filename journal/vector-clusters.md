@@ -60,7 +60,7 @@ A rule that chose rows by their own distance from their centre reached 0.984 wit
 ## Keeping the recall
 
 - **Rows on new subjects.** Shifted glosses have a cosine of at most 0.2 with their nearest centre (p99), and real ones at least 0.28 (p1). So a row that is further off than 98% of the sample goes to a cluster that every search reads.
-  Replacing half of the rows so left a recall of 0.9915. It also left the old clusters' pages half empty, since SQLite merges pages only at a third, and the index took 11.2% where the goal is 10%. That is open.
+  Replacing half of the rows so left a recall of 0.9915. It also left the old clusters' pages half empty, since SQLite merges pages only at a third, and the index took 11.2% where the goal is 10%. [A later patch](vector-scan.md#the-size) mended that.
 - **Odd queries.** A second pass reads more clusters when the tenth row is distant. With a fixed margin of 2 deviations, shifted queries had a recall of 0.956. With a margin that grows as the cosine falls they have 0.985, and real ones 0.9915 either way.
 - **Data without clusters.** `CREATE INDEX` tries 512 searches in its sample. They read 27% of the glosses, 90% of noise and all of "one cap", so only the first gets clusters.
 
