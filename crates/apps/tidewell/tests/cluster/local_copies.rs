@@ -324,6 +324,24 @@ async fn a_pull_ends_although_a_whole_generation_comes_between_its_requests() {
 }
 
 #[tokio::test]
+async fn pulls_that_chase_a_writer_side_by_side_all_end() {
+    let shop = Shop::open().await;
+    let [copy, _] = shop.copies().await;
+    let (mut pulling, mut ended) = (vec![copy; 5], Vec::new());
+    let owed = shop.database.run("UPDATE notes SET text = hex(randomblob(200))").await;
+    for _ in 0..10 {
+        shop.commit(64).await;
+        for mut copy in std::mem::take(&mut pulling) {
+            let goes_on = copy.ask_for_frames(&shop.client, "shop").await.unwrap();
+            if goes_on { &mut pulling } else { &mut ended }.push(copy);
+        }
+    }
+    assert_eq!(pulling.len(), 0, "pulls go on");
+    assert!(ended.iter().all(|copy| copy.position >= owed));
+    shop.catch_up(&mut ended).await;
+}
+
+#[tokio::test]
 async fn a_pull_that_follows_a_cancelled_one_shows_every_commit() {
     let shop = Shop::open().await;
     let [mut copy, _] = shop.copies().await;

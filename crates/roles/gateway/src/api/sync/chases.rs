@@ -24,6 +24,7 @@ pub struct Chases(Cache<(DatabaseId, u32), Chase>);
 struct Chase {
     first: Sighting,
     last: Sighting,
+    is_lost: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -45,9 +46,12 @@ impl Chases {
     /// That costs the copy every page. So a pull is judged only once it has passed a commit for each page.
     pub fn is_lost(&self, tip: &Tip, generation: u32, copy: Position) -> bool {
         let last = Sighting { copy, newest: tip.newest, time: Instant::now() };
+        // Copies that pull side by side share one entry, which the first of them has already moved on.
         let first = (generation.saturating_sub(UNSEEN_GENERATIONS_MAX)..generation)
             .rev()
+            .chain([generation])
             .filter_map(|earlier| self.0.remove(&(tip.row.id, earlier)))
+            .filter(|((_, asked), chase)| *asked == generation || !chase.is_lost)
             .find(|(_, chase)| copy < chase.last.newest && chase.last.time.elapsed() < SILENCE_MAX)
             .map_or(last, |(_, chase)| chase.first);
         let (passed, made) =
@@ -55,9 +59,8 @@ impl Chases {
         let is_due = passed >= JUDGED_COMMITS_MIN.max(tip.page_count.into());
         // A narrow lead would take many times as long to close as it took to open.
         let is_lost = is_due && 4 * made >= 3 * passed;
-        if !is_lost {
-            self.0.insert((tip.row.id, generation), Chase { first: if is_due { last } else { first }, last });
-        }
+        let first = if is_due && !is_lost { last } else { first };
+        self.0.insert((tip.row.id, generation), Chase { first, last, is_lost });
         is_lost
     }
 }
