@@ -1,4 +1,7 @@
-"""Does what replica.js does, with Python's packages. The kind `offline` is libSQL's, with a timer."""
+"""Does what replica.js does, with Python's packages. The kind `offline` is libSQL's, with a timer.
+
+A line may also be `script` and several statements, or `hold` and a query whose cursor stays open.
+"""
 
 import json
 import os
@@ -10,7 +13,10 @@ os.environ["RUST_LOG"] = "off"
 
 
 def with_libsql():
-    import libsql
+    if sys.argv[1] == "experimental":
+        import libsql_experimental as libsql
+    else:
+        import libsql
 
     options = (
         {"offline": True, "sync_interval": 0.05} if sys.argv[1] == "offline" else {}
@@ -35,6 +41,12 @@ for line in sys.stdin:
             for step in steps[line.strip()]:
                 step()
             answer = []
+        elif line.startswith("script "):
+            db.executescript(line.removeprefix("script "))
+            answer = []
+        elif line.startswith("hold "):
+            cursor = db.execute(line.removeprefix("hold "))
+            answer = [cursor.fetchone()]
         else:
             answer = db.execute(line).fetchall() or []
             db.commit()

@@ -104,7 +104,9 @@ impl LocalCopy {
         let response = get(&format!("sync/{}/{first}/{}", self.generation, first + 128)).send().await?;
         if response.status() == 400 {
             let has_next = number(response, "generation").await? > self.generation;
-            if has_next {
+            if has_next && first > self.frames + 1 {
+                return Err(malformed("a generation ended without a commit"));
+            } else if has_next {
                 (self.generation, self.frames) = (self.generation + 1, 0);
             }
             return Ok(has_next);
@@ -121,7 +123,7 @@ impl LocalCopy {
         self.loose_frames = all.len() - frames.len();
         let pages = frames.iter().map(|frame| Page { index: word(frame, 0) - 1, bytes: frame[24..].into() });
         self.apply(position, word(last, 1), pages);
-        self.frames += frames.len();
+        self.frames = first - 1 + frames.len();
         Ok(true)
     }
 

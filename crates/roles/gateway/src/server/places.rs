@@ -53,6 +53,7 @@ pub struct Place {
     task: AtomicWaker,
     /// An answer has begun that only the connection's end delimits, so an early end must look like a failure.
     pub must_reset: AtomicBool,
+    pub streak: crate::api::sync::Streak,
     at_end: Mutex<Option<Box<dyn FnOnce() + Send>>>,
     _held: (OwnedSemaphorePermit, Counted),
 }
@@ -83,6 +84,7 @@ impl Places {
             is_cut_off: false.into(),
             task: AtomicWaker::new(),
             must_reset: false.into(),
+            streak: Default::default(),
             at_end: Mutex::default(),
             _held: (permit, Counted::by(&self.open)),
         });

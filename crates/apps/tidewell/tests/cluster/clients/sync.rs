@@ -156,6 +156,73 @@ async fn an_offline_copys_timer_follows_a_busy_writer_and_its_own_writes_are_ref
     replica.fails("UPDATE notes SET text = 'mine' WHERE id = 1", "readonly").await;
 }
 
+/// SQLAlchemy's driver has an older libSQL, which saves its count after every frame.
+#[tokio::test]
+async fn a_client_that_counts_an_ending_goes_on_following() {
+    let cluster = start(&[]).await;
+    let api = cluster.api();
+    let shop = api.create("shop").await;
+    shop.run(SCHEMA).await;
+    let mut replica = Replica::of_kinds(&api, "shop", &["experimental"]).await.pop().unwrap();
+    for commits in [1; 70].into_iter().chain([150, 1]) {
+        for _ in 0..commits {
+            shop.run(&add_notes(1, 20)).await;
+        }
+        replica.catches_up(NOTES, &shop.rows(NOTES).await).await;
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the pull isn't shown")]
+async fn python_shows_a_pull_beside_a_cursor_that_has_given_its_only_row() {
+    let cluster = start(&[]).await;
+    let api = cluster.api();
+    let shop = api.create("shop").await;
+    shop.run(SCHEMA).await;
+    let mut replica = Replica::of_kinds(&api, "shop", &["libsql"]).await.pop().unwrap();
+    replica.catches_up(NOTES, &json!([])).await;
+    replica.answers("hold SELECT count(*) FROM notes", &json!([[0]])).await;
+    shop.run(&add_notes(1, 20)).await;
+    replica.answers("sync", &json!([])).await;
+    assert_eq!(replica.ask("SELECT count(*) FROM notes").await, json!([[1]]), "the pull isn't shown");
+}
+
+#[tokio::test]
+#[should_panic(expected = "WAL frame insert conflict")]
+async fn a_replica_that_died_before_it_saved_its_count_pulls_again() {
+    let cluster = start(&[]).await;
+    let api = cluster.api();
+    let shop = api.create("shop").await;
+    shop.run(SCHEMA).await;
+    let mut replica = Replica::of_kinds(&api, "shop", &["libsql"]).await.pop().unwrap();
+    let folder = TempDir::new().unwrap();
+    for names in [&["local.db-info"][..], &["local.db", "local.db-wal"]] {
+        replica.answers("sync", &json!([])).await;
+        for name in names {
+            std::fs::copy(replica.folder.path().join(name), folder.path().join(name)).unwrap();
+        }
+        shop.run(&add_notes(1, 20)).await;
+    }
+    let application = Application::on_existing(&api, "shop", "http", folder.path(), &replica.line).await;
+    Replica { line: replica.line, application, folder }.catches_up(NOTES, &shop.rows(NOTES).await).await;
+}
+
+/// The client runs a script locally if it has such a PRAGMA, and a connection's `executescript` hides the refusal.
+#[tokio::test]
+#[should_panic(expected = "the script neither ran nor failed")]
+async fn pythons_script_with_a_local_pragma_runs_or_fails() {
+    let cluster = start(&[]).await;
+    let api = cluster.api();
+    let shop = api.create("shop").await;
+    shop.run(SCHEMA).await;
+    let mut replica = Replica::of_kinds(&api, "shop", &["libsql"]).await.pop().unwrap();
+    replica.answers("script INSERT INTO notes VALUES (1, 'mine')", &json!([])).await;
+    assert_eq!(shop.value("SELECT count(*) FROM notes").await, 1);
+    let answer = replica.ask("script PRAGMA journal_mode = WAL; INSERT INTO notes VALUES (2, 'mine')").await;
+    let has_run = shop.value("SELECT count(*) FROM notes").await == 2;
+    assert!(has_run || answer.is_string(), "the script neither ran nor failed");
+}
+
 #[tokio::test]
 async fn a_write_through_a_replica_from_before_a_reset_says_that_it_has_run() {
     let cluster = start(&[]).await;

@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use tidewell_core::{DatabaseId, Position};
 use tokio::time::Instant;
@@ -16,6 +17,25 @@ const CHASES_MAX: usize = 16_384;
 const UNSEEN_GENERATIONS_MAX: u32 = 16;
 const SILENCE_MAX: Duration = Duration::from_secs(30);
 const JUDGED_COMMITS_MIN: u64 = 3 * COMMITS_A_GENERATION;
+const STREAK_MAX: u32 = 8;
+
+/// Counts a connection's requests in a row that came after an ending, and found newer commits.
+#[derive(Default)]
+pub struct Streak(Mutex<Option<(DatabaseId, u32)>>);
+
+impl Streak {
+    /// Counts one, and says whether its pull must end.
+    pub fn is_too_long(&self, database: DatabaseId) -> bool {
+        let mut streak = self.0.lock();
+        let requests = streak.map_or(1, |(_, requests)| requests + 1);
+        *streak = (requests < STREAK_MAX).then_some((database, requests));
+        streak.is_none()
+    }
+
+    pub fn end(&self, database: DatabaseId) {
+        self.0.lock().take_if(|(last, _)| *last == database);
+    }
+}
 
 /// Each is under the generation that it last asked for.
 pub struct Chases(Cache<(DatabaseId, u32), Chase>);

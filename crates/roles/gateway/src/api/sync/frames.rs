@@ -5,7 +5,8 @@
 //!
 //! A pull owes only the commits from before it began, and must end although more keep coming. So the newest commit is
 //! followed by an ending: two frames that SQLite ignores. A client saves its count only at a commit. Only the same pull can
-//! therefore ask for the frame after an ending, and it is told that nothing is new.
+//! therefore ask for the frame after an ending, and it may be told that nothing is new. An older client saves its count after
+//! every frame, and begins each pull with that request. So only a long [`Streak`] of them gets that answer.
 //!
 //! A copy that crosses a generation's end gets the pages of that earlier position, if they are kept and its token may read
 //! them. If not, it is led through the generations without frames, and then gets every page. So a copy at the start of a
@@ -26,9 +27,9 @@ use tidewell_wire::catalog::Command;
 use tidewell_wire::row::Row;
 
 use super::layout::{FRAME_BYTES, Layout};
-use super::numbering::{Numbering, commits_in, padding};
+use super::numbering::{COMMITS_A_GENERATION, Numbering, commits_in, padding};
 use super::update::Wanted;
-use super::{PAGE_BYTES, Puller, Tip, foreign_copy};
+use super::{PAGE_BYTES, Puller, Streak, Tip, foreign_copy};
 use crate::failure::{Failure, Result};
 use crate::sql::POSITION;
 
@@ -89,14 +90,25 @@ impl Puller<'_> {
         self.send(&tip.row, update, Default::default()).await
     }
 
-    pub(super) async fn frames(self, row: Row, generation: u32, asked: Range<u32>) -> Result<Response> {
+    pub(super) async fn frames(
+        self,
+        row: Row,
+        generation: u32,
+        asked: Range<u32>,
+        streak: &Streak,
+    ) -> Result<Response> {
         if asked.start == 0 || asked.len() < 2 {
             let why = "this client takes one frame at a time, and Tidewell sends whole commits: upgrade it";
             return Err(Failure::conflict("CONFLICT", why));
         }
-        let Some(commits) = commits_in(asked.start - 1) else {
+        let follows_ending = commits_in(asked.start - 1).is_none();
+        let commits =
+            commits_in(asked.start - 1 - u32::from(follows_ending)).expect("two counts in three name one");
+        // Only a leap has an ending at its generation's end.
+        if follows_ending && commits == COMMITS_A_GENERATION {
+            streak.end(row.id);
             return Ok(no_frames(generation).into_response());
-        };
+        }
         let bounds = |tip: &Tip| Numbering::of(&tip.row).bounds(generation);
         let unreached_end =
             |tip: &Tip| bounds(tip).filter(|(start, end)| start.0 + commits < end.0).map(|it| it.1);
@@ -106,21 +118,30 @@ impl Puller<'_> {
         if at > tip.newest {
             return Err(foreign_replica());
         } else if at == tip.newest {
+            streak.end(tip.row.id);
             return Ok(([(POSITION, at.0)], no_frames(generation)).into_response());
+        } else if follows_ending && streak.is_too_long(tip.row.id) {
+            return Ok(no_frames(generation).into_response());
         }
         let leaps = at < end && end < tip.newest && self.gateway.copies.chases.is_lost(&tip, generation, at);
-        if leaps {
-            self.raise_oldest(&tip).await?;
-        } else if at == end || end < oldest {
+        let to = if leaps {
+            self.raise_oldest(&tip).await?
+        } else if at < end && end >= oldest {
+            end.min(tip.newest)
+        } else if !follows_ending {
             return Ok(no_frames(generation + 1).into_response());
-        }
+        } else if oldest < tip.newest && self.may_read_earlier(&tip.row, oldest).await? {
+            // A client can leave a generation only after a commit.
+            oldest
+        } else {
+            self.raise_oldest(&tip).await?
+        };
 
         let is_known = end >= oldest && at >= if commits == 0 { oldest } else { tip.row.floor() };
-        let to = if leaps { tip.newest } else { end.min(tip.newest) };
         let wanted = Wanted { from: is_known.then_some(at), to, only: Bytes::new(), layout: Layout::Frames };
         let update = self.gateway.update(&tip.row, wanted).await?;
         let padding = padding(to.min(end).0 - start.0, u64::from(asked.start - 1) + update.pages().len());
-        let ending = if to == tip.newest { padding_frames(ENDING) } else { Vec::new() };
+        let ending = if leaps || to < end { padding_frames(ENDING) } else { Vec::new() };
         let around = [padding_frames((FIRST_PADDING_PAGE..).take(padding as usize)), ending];
         self.send(&tip.row, update, around).await
     }
@@ -147,10 +168,10 @@ impl Puller<'_> {
         }
     }
 
-    async fn raise_oldest(self, Tip { row, newest, .. }: &Tip) -> Result<()> {
+    async fn raise_oldest(self, Tip { row, newest, .. }: &Tip) -> Result<Position> {
         let raise = Command::RaiseFramesFrom { database: row.id, history: row.history(), position: *newest };
         self.gateway.node.catalog.call(&raise).await?;
-        Ok(())
+        Ok(*newest)
     }
 
     /// A token that can't export history gets only a state that it could have read while that was the present one.
