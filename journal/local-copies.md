@@ -55,6 +55,15 @@ Every pull now gets an ending, and the memory on each connection is gone. A gene
 
 Two stops of the timer remain, and neither sends a request. `@libsql/client` 0.18.0 starts no timer with `offline`. In Python, a `sync()` that crosses a generation leaves the timer's connection with the old WAL's length. Both are the same before and after this change.
 
+### A client that counts the ending
+
+A trial with SQLAlchemy lost its first row: "Instance has been deleted". Its driver has libSQL 0.9.10, which saves its count after every frame, where 0.9.22 saves it only at a commit.
+So each pull began after an ending, and was told for ever that nothing is new. Its requests have the same paths as the newer client's.
+
+The ending still proves that a newer client's pull may end. But the request after it now gets the newer commits, unless it is the eighth in a row on its connection to find some.
+That costs a pull up to seven more answers beside a busy writer. Remembering each ending in the gateway instead would never end a pull whose requests alternate between two gateways.
+The request after a leap's ending is always told that nothing is new, since any other answer is every page again. The older client stops there.
+
 ### A pull that can't reach the newest generation
 
 I looked for one rule for both faults, and found none. Every position needs numbers of its own, and a client reaches only generations × counts of them for its requests and frames. So any numbering that stores nothing has a highest rate.
@@ -67,6 +76,7 @@ I looked for one rule for both faults, and found none. Every position needs numb
 | **give a losing pull the newest commit where it stands, and stop believing its numbers** | Every page, for it and for others that are behind. The generations that it skipped are still owed, at one request each |
 
 The last needed no new state: the row's oldest position already marks copies that may hold anything. A pull counts as losing if the database made three commits for every four that it passed. That is judged only after it has passed a commit for each page, so a burst costs a large database nothing.
+Copies that pulled side by side at first overwrote each other's starting point, so none of five was ever judged. They now share it, and the verdict.
 
 Python `libsql`, 20 ms from the gateway, beside 12 s of 12 writers on a tiny database, on a loaded machine, one run each. Before, the script hadn't ended after 150 s. After, in the test build at 8,400 commits a second, 14 calls of `sync()` took 0.26 to 0.40 s, and each had every earlier commit.
 The first call after the writers stopped took 50 s, for the 1,500 generations that it owed.
