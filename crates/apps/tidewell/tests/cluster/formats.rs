@@ -4,12 +4,14 @@
 //! says what plain SQLite made of the same statements. Its credentials open nothing else. Never replace one: when a
 //! format gets a new version, add the next with the command in `docs/formats.md`.
 
+mod features;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
 
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt};
 use object_store::ObjectStore;
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
@@ -20,10 +22,16 @@ use tokio::process::Command;
 
 use crate::catalog::BACKUP;
 use crate::catalog_recovery::{fail_writes, flip};
-use crate::{TIDEWELL, plain_rows, sqlite_file, start, succeeds};
+use crate::{TIDEWELL, plain_rows, sqlite_file, succeeds};
 
-/// A small log has small files.
-const FLAGS: [&str; 6] = ["--log-nodes", "3", "--log-disk-limit-mb", "16", "--no-restart", "--port=0"];
+/// A small log and a small tier have small files.
+const FLAGS: [&str; 5] = [
+    "--log-nodes=3",
+    "--log-disk-limit-mb=16",
+    "--node-option=page=--disk-cache-mb=64",
+    "--no-restart",
+    "--port=0",
+];
 /// The longest history there is. An archive older than this can't be asked for earlier positions.
 const TEN_YEARS_MS: u64 = 10 * 366 * 24 * 3_600_000;
 const ALL_ROWS: &str =
@@ -44,18 +52,25 @@ struct Expected {
     /// A database, one of its settings, and that setting's value.
     #[serde(default)]
     settings: Vec<(String, String, Value)>,
+    #[serde(default)]
+    features: features::Expected,
 }
 
 #[tokio::test]
 async fn every_stored_cluster_opens() {
     let archives = fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored")).unwrap();
     let archives: Vec<_> = archives.map(|entry| entry.unwrap().path()).collect();
-    for release in ["0.1.0.tar.gz", "0.1.0-a34308e.tar.gz", "0.1.0-73f3dc6.tar.gz", "0.2.0.tar.gz"] {
+    for release in [
+        "0.1.0.tar.gz",
+        "0.1.0-a34308e.tar.gz",
+        "0.1.0-73f3dc6.tar.gz",
+        "0.2.0.tar.gz",
+        "0.2.0-dfb80bb.tar.gz",
+        "0.2.0-b208504.tar.gz",
+    ] {
         assert!(archives.iter().any(|archive| archive.ends_with(release)), "{release} is gone");
     }
-    for archive in archives {
-        check(&archive).await;
-    }
+    futures::stream::iter(&archives).for_each_concurrent(2, |archive| check(archive)).await;
 }
 
 #[tokio::test]
@@ -106,7 +121,8 @@ fn take_port(port: u16) -> TcpSocket {
 }
 
 async fn check_databases(cluster: &Cluster, expected: &Expected) {
-    let (api, Expected { query, databases, history, tokens, deleted, settings }) = (cluster.api(), expected);
+    let (api, Expected { query, databases, history, tokens, deleted, settings, features }) =
+        (cluster.api(), expected);
     for name in deleted {
         let found = api.get(&format!("deleted?name={name}")).await;
         api.post(&format!("deleted/{}/undelete", found["deleted"][0]["id"].as_str().unwrap()), json!({}))
@@ -122,6 +138,7 @@ async fn check_databases(cluster: &Cluster, expected: &Expected) {
     for (name, token) in tokens {
         assert_eq!(api.with_token(token).database(name).rows(query).await, databases[name], "{name}");
     }
+    features.check(cluster).await;
     for (name, position, rows) in history {
         let branch = format!("{name}-at-{position}");
         api.post("databases", json!({"name": branch, "from": {"database": name, "position": position}}))
@@ -206,7 +223,12 @@ fn with_noise(round: u32) -> String {
 }
 
 async fn store(archive: &Path) {
-    let mut cluster = start(&FLAGS).await;
+    let mut cluster = Cluster::stopped(TIDEWELL, &FLAGS).await;
+    let faketime = std::env::var("TIDEWELL_FAKETIME").ok();
+    if let Some(library) = &faketime {
+        features::work_days_ago(&mut cluster, library).await;
+    }
+    cluster.start_again().await;
     let api = cluster.api();
     let expected = Expected { query: ALL_ROWS.into(), ..Expected::default() };
     let mut author = Author { api: api.clone(), scripts: BTreeMap::new(), expected };
@@ -258,6 +280,11 @@ async fn store(archive: &Path) {
     author.expected.settings = [("trashed", "concurrent_transactions"), ("imported", "delete_protection")]
         .map(|(name, setting)| (name.into(), setting.into(), json!(true)))
         .into();
+
+    author.use_features().await;
+    if faketime.is_some() {
+        author.note_stored_usage(&cluster).await;
+    }
 
     let team = api.post("teams", json!({"name": "red", "quota": {"databases": 100}})).await;
     author.create("logged", json!({"team": "red"})).await;
