@@ -133,6 +133,7 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [Defaults where a note stood in for a fix](safe-defaults.md)
 - [Is an idle database's memory a cache or a leak?](idle-memory.md)
 - [The cluster's version](cluster-version.md)
+- [Rolling between two commits](upgrades.md)
 - [Probes, orderly stops and rotated secrets](supervisors.md)
 
 ## Machines that half fail
