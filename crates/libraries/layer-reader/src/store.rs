@@ -368,10 +368,11 @@ impl Store {
         range: Range<u64>,
     ) -> Result<Bytes> {
         let Shared { client, scheduler, .. } = &*self.shared;
-        let urgency = match self.hedges && class != ReadClass::Background {
-            true if class.serves_a_statement() && scheduler.has_slack(self.tenant) => Urgency::Awaited,
-            true => Urgency::Expected,
-            false => Urgency::Background,
+        let urgency = match class {
+            _ if !self.hedges || !scheduler.has_slack(self.tenant) => Urgency::Background,
+            ReadClass::Background => Urgency::Background,
+            ReadClass::Speculative => Urgency::Expected,
+            _ => Urgency::Awaited,
         };
         let (request, joined, sent) = (Request { class, ..ticket.request }, ticket.joined, Instant::now());
         let mut succeeded = scopeguard::guard(false, |succeeded| {

@@ -89,6 +89,9 @@ struct State {
     last_number: Number,
     /// The waiting bytes that statements are blocked on.
     blocked_bytes: BTreeMap<TeamId, u64>,
+    /// How many reads those are, and how many others wait that aren't speculative.
+    blocked_reads: u64,
+    unawaited_reads: u64,
 }
 
 /// A place in the queue, which becomes room in the window. Dropping it gives up either.
@@ -113,6 +116,8 @@ impl Scheduler {
             waiting_by_tenant: BTreeMap::new(),
             last_number: 0,
             blocked_bytes: BTreeMap::new(),
+            blocked_reads: 0,
+            unawaited_reads: 0,
         })))
     }
 
@@ -172,6 +177,9 @@ impl Scheduler {
         let state = &mut *self.0.lock();
         let result = change(state);
         state.window.fit_memory(state.memory.room_for_transfers());
+        // More of a backlog of prefetches in flight would only stand ahead of others' wakes.
+        state.window.may_stretch =
+            state.unawaited_reads <= BACKLOG_READS_MIN + WAKE_READS * state.blocked_reads;
         let places = |line: client::Line| (2 + reads_within(line, LINE_TIME)).saturating_sub(line.waiting);
         state.window.fit_line((state.line)().map(places));
         state.call_waiters(Lane::Needed);
@@ -191,6 +199,9 @@ impl State {
         let Request { tenant, class, database, bytes } = request;
         if class.blocks_a_statement() {
             *self.blocked_bytes.entry(tenant).or_default() += bytes;
+            self.blocked_reads += 1;
+        } else if class != ReadClass::Speculative {
+            self.unawaited_reads += 1;
         }
         if class != ReadClass::Speculative {
             *self.waiting_by_tenant.entry(tenant).or_default() += 1;
@@ -207,6 +218,9 @@ impl State {
         }
         if request.class.blocks_a_statement() {
             take_off(&mut self.blocked_bytes, request.tenant, request.bytes);
+            self.blocked_reads -= 1;
+        } else if request.class != ReadClass::Speculative {
+            self.unawaited_reads -= 1;
         }
         Some((request, caller))
     }

@@ -202,6 +202,18 @@ fn needed_reads_stretch_the_window_past_its_usual_limit_and_leave_no_room_for_ot
 }
 
 #[test]
+fn a_backlog_of_wakes_stretches_the_window_and_one_of_prefetches_does_not() {
+    let windows = [ReadClass::Demand, ReadClass::Prefetch].map(|class| {
+        let scheduler = scheduler(WINDOW_BYTES);
+        let mut tickets: Vec<_> =
+            (0..500).map(|_| scheduler.join(request(NOISY, class, 1, 1 << 18))).collect();
+        tickets.drain(..200).for_each(|ticket| ticket.finish(Duration::ZERO, Duration::ZERO));
+        scheduler.load().window_bytes
+    });
+    assert_eq!(windows, [2 * WINDOW_BYTES, WINDOW_BYTES]);
+}
+
+#[test]
 fn a_steady_load_on_a_free_link_leaves_the_window_more_than_half_empty() {
     let mut window = Window::new(256 << 20);
     for _ in 0..5000 {

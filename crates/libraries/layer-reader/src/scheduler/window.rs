@@ -53,6 +53,7 @@ pub(super) struct Window {
     speculative_bytes: u64,
     /// How many more reads may start, while the store throttles.
     places: Option<u64>,
+    pub may_stretch: bool,
 }
 
 impl Window {
@@ -66,6 +67,7 @@ impl Window {
             needed_bytes: 0,
             speculative_bytes: 0,
             places: None,
+            may_stretch: true,
         }
     }
 
@@ -139,7 +141,8 @@ impl Window {
         let delay = (body_time.as_secs_f64() - bytes as f64 / BODY_BYTES_PER_S).max(for_cores.as_secs_f64());
         let target = DELAY_TARGET.as_secs_f64();
         let step = |of: f64| (bytes as f64 * (target - delay).abs() / of) as u64;
-        let limit = (self.needed_bytes * 3 / 2).clamp(self.link_bytes_max, STRETCH_MAX * self.link_bytes_max);
+        let stretch = if self.may_stretch { STRETCH_MAX } else { 1 };
+        let limit = (self.needed_bytes * 3 / 2).clamp(self.link_bytes_max, stretch * self.link_bytes_max);
         self.link_bytes = if delay > target {
             // A window that isn't in use comes down quickly, or it would take long to have any effect.
             let used = size.min((size / 2).max(COPIES * in_flight));
