@@ -28,6 +28,7 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [Residents by levels, and what limits a cold session](resident-levels.md)
 - [Why residents still waited](first-pages-of-residents.md)
 - [Following keys ahead](following-keys.md)
+- [What the slowest cold sessions wait for](cold-sessions.md)
 - [Databases share parsed schemas](shared-connections.md)
 - [What a session costs](session-cost.md)
 - [Few peers for each node, however large the fleet](few-peers.md)
