@@ -19,6 +19,13 @@ pub fn checksum(bytes: &[u8]) -> u32 {
     crc_fast::crc32_iscsi(bytes)
 }
 
+/// The [`checksum`] of the parts laid end to end.
+pub fn checksum_of_parts<'a>(parts: impl IntoIterator<Item = &'a [u8]>) -> u32 {
+    let mut digest = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc32Iscsi);
+    parts.into_iter().for_each(|part| digest.update(part));
+    digest.finalize() as u32
+}
+
 /// Half of a CRC-64/NVME, which tells apart bytes that may hold their own [`checksum`].
 pub fn fingerprint(bytes: &[u8]) -> u32 {
     crc_fast::crc64_nvme(bytes) as u32
@@ -113,6 +120,9 @@ pub fn append_postcard<T: Serialize + ?Sized>(value: &T, buffer: Vec<u8>) -> Vec
     postcard::serialize_with_flavor(value, Appending(buffer)).expect("writing to memory succeeds")
 }
 
+/// Room for the fields that follow a long one. The first of them would otherwise double the buffer, and copy it.
+const TRAILING_BYTES_MAX: usize = 1024;
+
 /// Postcard writes most fields a byte at a time, and as an `io::Write` a vector would call `memcpy` for each.
 struct Appending(Vec<u8>);
 
@@ -129,7 +139,12 @@ impl postcard::ser_flavors::Flavor for Appending {
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
         match bytes {
             [byte] => self.0.push(*byte),
-            _ => self.0.extend_from_slice(bytes),
+            _ => {
+                if bytes.len() > self.0.spare_capacity_mut().len() {
+                    self.0.reserve(bytes.len() + (bytes.len() / 16).min(TRAILING_BYTES_MAX));
+                }
+                self.0.extend_from_slice(bytes);
+            }
         }
         Ok(())
     }

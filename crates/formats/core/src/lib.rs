@@ -15,7 +15,7 @@ mod record;
 mod shape;
 mod team;
 
-pub use format::{Format, FormatError, checksum, fingerprint, mix};
+pub use format::{Format, FormatError, checksum, checksum_of_parts, fingerprint, mix};
 pub use hot_set::{Habit, HotObject, HotSet, PLAYBOOK_BYTES_MAX, Reads, Stretch};
 pub use ids::*;
 pub use loans::{Lent, Loans};

@@ -10,11 +10,15 @@
 use std::io;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
-use tidewell_core::checksum;
+use tidewell_core::{checksum, checksum_of_parts};
+
+use crate::rope::Rope;
 
 const HEADER_BYTES: usize = 20;
 /// The largest payload of one frame. It bounds how long a small message waits behind a large one.
 pub const PIECE_BYTES: usize = 128 << 10;
+/// Most large messages have no more, and are then gathered without growing their buffer.
+const PIECES_EXPECTED: usize = 4;
 /// Room for the largest answer that the engine gives, and what goes with it.
 pub const MESSAGE_BYTES_MAX: usize = 192 << 20;
 
@@ -43,17 +47,32 @@ pub struct Header {
     pub call: u64,
 }
 
-pub fn encode(out: &mut Vec<u8>, header: Header, piece: Piece, payload: &[u8]) {
-    let start = out.len();
-    out.put_u32_le(payload.len() as u32);
+/// With no checksum yet.
+fn put_header(out: &mut Vec<u8>, header: Header, piece: Piece, payload_bytes: usize) {
+    out.put_u32_le(payload_bytes as u32);
     out.put_u32_le(0);
     out.put_u8(header.kind as u8);
     out.put_u8(piece as u8);
     out.put_u16_le(header.method);
     out.put_u64_le(header.call);
+}
+
+pub fn encode(out: &mut Vec<u8>, header: Header, piece: Piece, payload: &[u8]) {
+    let start = out.len();
+    put_header(out, header, piece, payload.len());
     out.put_slice(payload);
     let sum = checksum(&out[start + 8..]);
     out[start + 4..start + 8].copy_from_slice(&sum.to_le_bytes());
+}
+
+/// The same, without copying a long payload.
+pub fn encode_shared(out: &mut Rope, header: Header, piece: Piece, payload: Bytes) {
+    let end = out.end();
+    let start = end.len();
+    put_header(end, header, piece, payload.len());
+    let sum = checksum_of_parts([&end[start + 8..], &payload]);
+    end[start + 4..start + 8].copy_from_slice(&sum.to_le_bytes());
+    out.push(payload);
 }
 
 /// Turns received bytes back into messages.
@@ -87,7 +106,12 @@ impl Decoder {
             let header = Header { kind, method: frame.get_u16_le(), call: frame.get_u64_le() };
             match piece.ok_or_else(|| invalid("unknown piece marker"))? {
                 Piece::Whole => return Ok(Some((header, frame.freeze()))),
-                Piece::More => self.pieces.extend_from_slice(&frame),
+                Piece::More => {
+                    if self.pieces.is_empty() {
+                        self.pieces.reserve(PIECES_EXPECTED * PIECE_BYTES);
+                    }
+                    self.pieces.extend_from_slice(&frame);
+                }
                 Piece::Last => {
                     self.pieces.extend_from_slice(&frame);
                     return Ok(Some((header, std::mem::take(&mut self.pieces).into())));
@@ -124,6 +148,9 @@ mod tests {
             let header = Header { kind: Kind::Call, method: 7, call };
             let mut bytes = Vec::new();
             encode(&mut bytes, header, Piece::Whole, &payload);
+            let mut shared = Rope::default();
+            encode_shared(&mut shared, header, Piece::Whole, payload.clone().into());
+            prop_assert_eq!(&Vec::from_iter(shared.slices(0)).concat(), &bytes);
             let decode = |bytes: &[u8]| Decoder { received: bytes.into(), ..Default::default() }.next();
             prop_assert_eq!(decode(&bytes).unwrap(), Some((header, payload.into())));
             prop_assert_eq!(decode(&bytes[..bytes.len() - 1]).unwrap(), None);

@@ -15,6 +15,7 @@ mod link;
 mod network;
 mod outbox;
 mod path;
+mod rope;
 mod router;
 
 pub use handshake::Identity;

@@ -4,7 +4,6 @@ use std::cell::Cell;
 use std::collections::hash_map::Entry;
 use std::future::poll_fn;
 use std::io;
-use std::pin::Pin;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
@@ -21,15 +20,16 @@ use tidewell_core::format::append_postcard;
 use tidewell_executor::Executor;
 use tidewell_wire::row::Process;
 use tidewell_wire::{Call, Notice, Ping};
-use tokio::io::{AsyncReadExt, AsyncWrite};
+use tokio::io::AsyncReadExt;
 use tokio::sync::{Notify, mpsc, oneshot};
 
 use crate::Router;
 use crate::frame::{Decoder, Header, Kind, PIECE_BYTES};
-use crate::handshake::{Reader, Writer};
+use crate::handshake::Reader;
 use crate::network::Flusher;
 use crate::outbox::Outbox;
-use crate::path::Way;
+use crate::path::{Sender, Way};
+use crate::rope::Rope;
 
 /// A call may wait longer than this to be written, so a hang-up that is so recent could be missed anyway.
 const HANG_UP_LOOK_LASTS: Duration = Duration::from_micros(300);
@@ -128,9 +128,8 @@ fn decode<T: DeserializeOwned>(method: u16, outcome: Outcome) -> Result<T, CallE
 }
 
 struct Sink {
-    writer: Writer,
-    batch: Vec<u8>,
-    written: usize,
+    writer: Sender,
+    batch: Rope,
     /// The link's own task, which carries on with whatever an inline flush leaves.
     task: Waker,
 }
@@ -289,7 +288,6 @@ impl Link {
         let scheduled = std::mem::replace(&mut state.scheduled, true);
         drop(state);
         payload.clear();
-        payload.shrink_to(PIECE_BYTES);
         SCRATCH.set(payload);
         if overfull {
             self.close(&io::Error::other("the peer has stopped reading"));
@@ -320,17 +318,10 @@ impl Link {
     }
 
     fn write_batch(&self, sink: &mut Sink, task: &mut Context<'_>) -> Poll<io::Result<()>> {
-        if sink.written == sink.batch.len() {
+        if sink.batch.is_empty() {
             self.0.state.lock().outbox.take(&mut sink.batch);
-            sink.written = 0;
         }
-        while sink.written < sink.batch.len() {
-            match ready!(Pin::new(&mut sink.writer).poll_write(task, &sink.batch[sink.written..]))? {
-                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
-                written => sink.written += written,
-            }
-        }
-        ready!(Pin::new(&mut sink.writer).poll_flush(task))?;
+        ready!(sink.writer.poll_send(task, &mut sink.batch))?;
         let mut state = self.0.state.lock();
         state.scheduled = !state.outbox.is_empty();
         if state.scheduled {
@@ -340,14 +331,14 @@ impl Link {
     }
 
     /// Carries the link's traffic until it breaks.
-    pub(crate) async fn run(&self, (peer, reader, writer): (Process, Reader, Writer), router: &Router) {
+    pub(crate) async fn run(&self, (peer, reader, writer): (Process, Reader, Sender), router: &Router) {
         self.0.peer.get_or_init(|| peer);
         let link = self.clone();
         let mut writer = Some(writer);
         self.executor().spawn_patient(poll_fn(move |task| {
             let mut sink = link.0.sink.lock();
             if let Some(writer) = writer.take().filter(|_| !link.is_closed()) {
-                *sink = Some(Sink { writer, batch: Vec::new(), written: 0, task: task.waker().clone() });
+                *sink = Some(Sink { writer, batch: Rope::default(), task: task.waker().clone() });
             }
             match sink.as_mut().map(|sink| link.write_batch(sink, task)) {
                 Some(Poll::Ready(Err(error))) => link.close(&error),

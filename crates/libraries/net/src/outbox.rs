@@ -2,19 +2,22 @@
 
 use std::collections::VecDeque;
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 
 use crate::frame::{self, Header, Kind, MESSAGE_BYTES_MAX, PIECE_BYTES, Piece};
+use crate::rope::{Rope, SHARED_FROM_BYTES};
 
 /// A large call or reply is refused rather than pass this, which leaves the rest of the queue for others.
 const SLOW_BYTES_MAX: usize = 512 << 20;
 /// A peer that leaves this much unread is stuck, and its connection is closed.
 const QUEUED_BYTES_MAX: usize = 768 << 20;
+/// A larger message's pieces are copied. A link keeps the last ones until it next writes, and they would hold all of it.
+const SHARED_BYTES_MAX: usize = 1 << 20;
 
 #[derive(Default)]
 pub struct Outbox {
     /// Whole frames, which go first.
-    ready: Vec<u8>,
+    ready: Rope,
     /// Large messages, and the small ones that must stay behind them.
     slow: VecDeque<Slow>,
     slow_bytes: usize,
@@ -24,6 +27,7 @@ struct Slow {
     header: Header,
     flow: Option<u64>,
     rest: Bytes,
+    is_shared: bool,
 }
 
 impl Outbox {
@@ -34,13 +38,15 @@ impl Outbox {
     }
 
     pub fn push(&mut self, header: Header, flow: Option<u64>, payload: &mut Vec<u8>) {
+        let is_long = payload.len() >= SHARED_FROM_BYTES;
         if payload.len() > PIECE_BYTES || (flow.is_some() && self.slow.iter().any(|slow| slow.flow == flow)) {
             self.slow_bytes += payload.len();
-            let is_large = payload.len() > PIECE_BYTES;
-            let rest = if is_large { std::mem::take(payload) } else { payload.clone() };
-            self.slow.push_back(Slow { header, flow, rest: rest.into() });
+            let rest = Bytes::from(if is_long { std::mem::take(payload) } else { payload.clone() });
+            self.slow.push_back(Slow { header, flow, is_shared: rest.len() <= SHARED_BYTES_MAX, rest });
+        } else if is_long {
+            frame::encode_shared(&mut self.ready, header, Piece::Whole, std::mem::take(payload).into());
         } else {
-            frame::encode(&mut self.ready, header, Piece::Whole, payload);
+            frame::encode(self.ready.end(), header, Piece::Whole, payload);
         }
     }
 
@@ -56,10 +62,8 @@ impl Outbox {
         self.ready.is_empty() && self.slow.is_empty()
     }
 
-    /// Replaces `batch` with every ready frame and one piece of the oldest slow message, or two if a short one ends it.
-    pub fn take(&mut self, batch: &mut Vec<u8>) {
-        batch.clear();
-        batch.shrink_to(4 * PIECE_BYTES);
+    /// Fills an empty `batch` with every ready frame and one piece of the oldest slow message, or two if a short one ends it.
+    pub fn take(&mut self, batch: &mut Rope) {
         std::mem::swap(batch, &mut self.ready);
         if self.take_piece(batch).is_some_and(|left| (1..=PIECE_BYTES / 2).contains(&left)) {
             self.take_piece(batch);
@@ -67,17 +71,31 @@ impl Outbox {
     }
 
     /// Gives how much is left of its message.
-    fn take_piece(&mut self, batch: &mut Vec<u8>) -> Option<usize> {
+    fn take_piece(&mut self, batch: &mut Rope) -> Option<usize> {
         let slow = self.slow.front_mut()?;
         let length = slow.rest.len().min(PIECE_BYTES);
         let piece = if length == slow.rest.len() { Piece::Last } else { Piece::More };
-        frame::encode(batch, slow.header, piece, &slow.rest[..length]);
-        slow.rest.advance(length);
+        let bytes = slow.rest.split_to(length);
+        let bytes = if slow.is_shared { bytes } else { Bytes::copy_from_slice(&bytes) };
+        frame::encode_shared(batch, slow.header, piece, bytes);
         self.slow_bytes -= length;
         let left = slow.rest.len();
         if piece == Piece::Last {
             self.slow.pop_front();
         }
         Some(left)
+    }
+}
+
+#[test]
+fn only_a_message_of_modest_size_is_held_by_its_written_pieces() {
+    for (bytes, is_held) in
+        [(SHARED_FROM_BYTES, true), (SHARED_BYTES_MAX, true), (2 * SHARED_BYTES_MAX, false)]
+    {
+        let (mut outbox, mut batch, mut payload) = (Outbox::default(), Rope::default(), vec![7; bytes]);
+        let memory = payload.as_ptr_range();
+        outbox.push(Header { kind: Kind::Call, method: 1, call: 1 }, None, &mut payload);
+        outbox.take(&mut batch);
+        assert_eq!(batch.slices(0).any(|slice| memory.contains(&slice.as_ptr())), is_held, "{bytes}");
     }
 }

@@ -20,7 +20,7 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::budget::Budget;
-use super::stream::Stream;
+use super::stream::{Sender, Stream};
 use super::watch::Watch;
 use crate::handshake::{Handshaker, Reader, Writer, tune};
 use crate::{Link, Network};
@@ -111,7 +111,7 @@ impl Connection {
 
 /// A new link's bytes, and on its dialer the watch over their way.
 pub struct Opened {
-    pub ends: (Process, Reader, Writer),
+    pub ends: (Process, Reader, Sender),
     pub watch: Option<(Watch, Way)>,
 }
 

@@ -14,3 +14,4 @@ mod watch;
 
 pub use connect::Atlas;
 pub(crate) use connect::{Bearings, Connector, Opened, Way};
+pub(crate) use stream::Sender;

@@ -9,7 +9,7 @@
 //! that is kept, and the reader skips what it already has. So the ends need agree on nothing in order to move.
 
 use std::collections::VecDeque;
-use std::io;
+use std::io::{self, IoSlice};
 use std::ops::Range;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -26,6 +26,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::handshake::{Reader, Writer};
+use crate::rope::Rope;
 
 const OFFSET_BYTES: usize = 8;
 const HEADER_BYTES: usize = 12;
@@ -37,8 +38,8 @@ const ACK_EVERY_BYTES: u64 = 64 << 10;
 const BURST_TIME: Duration = Duration::from_millis(2);
 /// A longer burst is acknowledged anyway, which bounds what the peer keeps.
 const BURST_BYTES_MAX: u64 = 512 << 10;
-/// A burst's buffer is given back once it is this much larger than what is kept.
-const SPARE_BYTES_MAX: usize = 1 << 20;
+/// In one system call.
+const SLICES_MAX: usize = 32;
 
 #[derive(Default)]
 pub struct Stream {
@@ -78,7 +79,7 @@ struct Output {
     writer: Option<Writer>,
     /// What is left to write of the connection's offset.
     offset: VecDeque<u8>,
-    kept: VecDeque<u8>,
+    kept: Rope,
     kept_from: u64,
     /// How much of `kept` this connection has been given.
     written: usize,
@@ -107,10 +108,10 @@ impl<const N: usize> Partial<N> {
 }
 
 impl Stream {
-    pub fn open(reader: Reader, writer: Writer) -> (Arc<Self>, Reader, Writer) {
+    pub fn open(reader: Reader, writer: Writer) -> (Arc<Self>, Reader, Sender) {
         let stream = Arc::new(Self::default());
         stream.move_to(0, reader, writer);
-        (stream.clone(), Box::new(Half(stream.clone())), Box::new(Half(stream)))
+        (stream.clone(), Box::new(Receiver(stream.clone())), Sender(stream))
     }
 
     /// Carries on over another connection, unless a later move has come first.
@@ -192,23 +193,23 @@ impl Stream {
         Ok(length)
     }
 
-    fn append(&self, output: &mut Output, bytes: &[u8]) {
+    /// Makes one chunk of the start of `bytes`.
+    fn append(&self, output: &mut Output, bytes: &mut Rope) {
+        let length = bytes.len().min(CHUNK_BYTES_MAX);
         let needless = self.acked.load(SeqCst).saturating_sub(output.kept_from).min(output.written as u64);
-        output.kept.drain(..needless as usize);
+        output.kept.advance(needless as usize);
         output.kept_from += needless;
         output.written -= needless as usize;
-        if output.kept.capacity() > 4 * (output.kept.len() + bytes.len()) + SPARE_BYTES_MAX {
-            output.kept.shrink_to(SPARE_BYTES_MAX);
-        }
 
         self.owes_ack.store(false, SeqCst);
         let probes = self.owes_probe.swap(false, SeqCst);
-        output.kept.extend(&(bytes.len() as u32 | if probes { PROBE } else { 0 }).to_le_bytes());
         let received = self.received.load(SeqCst);
         self.told.store(received, Relaxed);
-        output.kept.extend(&received.to_le_bytes());
-        output.kept.extend(bytes);
-        if probes || !bytes.is_empty() {
+        let header = output.kept.end();
+        header.extend((length as u32 | if probes { PROBE } else { 0 }).to_le_bytes());
+        header.extend(received.to_le_bytes());
+        bytes.move_to(&mut output.kept, length);
+        if probes || length > 0 {
             self.sent.store(output.kept_from + output.kept.len() as u64, SeqCst);
             if self.is_awaited.swap(false, SeqCst) {
                 self.wrote.notify_one();
@@ -235,13 +236,17 @@ impl Output {
     fn pump(&mut self, task: &mut Context<'_>) -> Poll<io::Result<()>> {
         let mut writer = Pin::new(self.writer.as_mut().expect("a stream has a connection"));
         while !self.offset.is_empty() || self.written < self.kept.len() {
-            let (front, back) = self.kept.as_slices();
-            let bytes = match self.written.checked_sub(front.len()) {
-                _ if !self.offset.is_empty() => self.offset.as_slices().0,
-                None => &front[self.written..],
-                Some(at) => &back[at..],
+            let written = match self.kept.slices(self.written).next() {
+                _ if !self.offset.is_empty() => writer.as_mut().poll_write(task, self.offset.as_slices().0),
+                Some(only) if self.written + only.len() == self.kept.len() => {
+                    writer.as_mut().poll_write(task, only)
+                }
+                _ => {
+                    let slices = self.kept.slices(self.written).take(SLICES_MAX).map(IoSlice::new);
+                    writer.as_mut().poll_write_vectored(task, &Vec::from_iter(slices))
+                }
             };
-            match ready!(writer.as_mut().poll_write(task, bytes))? {
+            match ready!(written)? {
                 0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
                 taken if self.offset.is_empty() => self.written += taken,
                 taken => self.offset.advance(taken),
@@ -251,9 +256,9 @@ impl Output {
     }
 }
 
-struct Half(Arc<Stream>);
+struct Receiver(Arc<Stream>);
 
-impl AsyncRead for Half {
+impl AsyncRead for Receiver {
     fn poll_read(
         self: Pin<&mut Self>,
         task: &mut Context<'_>,
@@ -276,38 +281,36 @@ impl AsyncRead for Half {
     }
 }
 
-/// Its owner flushes whenever it is woken, which is how acknowledgements, probes and a new connection's bytes go out.
-impl AsyncWrite for Half {
-    fn poll_write(self: Pin<&mut Self>, task: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        self.0.writing.register(task.waker());
-        let output = &mut *self.0.output.lock();
-        ready!(output.pump(task))?;
-        let bytes = &bytes[..bytes.len().min(CHUNK_BYTES_MAX)];
-        self.0.append(output, bytes);
-        Poll::Ready(Ok(bytes.len()))
-    }
+pub struct Sender(Arc<Stream>);
 
-    fn poll_flush(self: Pin<&mut Self>, task: &mut Context<'_>) -> Poll<io::Result<()>> {
+impl Sender {
+    /// Takes bytes as the connection has room for them, and is ready once all are written.
+    ///
+    /// Its owner calls this whenever it is woken, which is how acknowledgements, probes and a new connection's bytes go out.
+    pub fn poll_send(&self, task: &mut Context<'_>, bytes: &mut Rope) -> Poll<io::Result<()>> {
         let stream = &self.0;
         stream.writing.register(task.waker());
         let output = &mut *stream.output.lock();
+        while !bytes.is_empty() {
+            ready!(output.pump(task))?;
+            stream.append(output, bytes);
+        }
         if stream.owes_ack.load(SeqCst) || stream.owes_probe.load(SeqCst) {
-            stream.append(output, &[]);
+            stream.append(output, bytes);
         }
         ready!(output.pump(task))?;
         Pin::new(output.writer.as_mut().expect("a stream has a connection")).poll_flush(task)
-    }
-
-    fn poll_shutdown(self: Pin<&mut Self>, task: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.poll_flush(task)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::future::poll_fn;
+
+    use bytes::Bytes;
     use futures::FutureExt;
     use proptest::prelude::*;
-    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::io::AsyncReadExt;
 
     use super::*;
 
@@ -318,10 +321,26 @@ mod tests {
         })
     }
 
+    impl Sender {
+        async fn send(&self, bytes: &[u8]) {
+            let mut rope = Rope::default();
+            rope.push(Bytes::copy_from_slice(bytes));
+            poll_fn(|task| self.poll_send(task, &mut rope)).await.unwrap();
+        }
+
+        /// Gives how many it has taken.
+        fn try_send(&self, bytes: &[u8]) -> usize {
+            let mut rope = Rope::default();
+            rope.push(Bytes::copy_from_slice(bytes));
+            poll_fn(|task| self.poll_send(task, &mut rope)).now_or_never().transpose().unwrap();
+            bytes.len() - rope.len()
+        }
+    }
+
     struct End {
         stream: Arc<Stream>,
         reader: Reader,
-        writer: Writer,
+        writer: Sender,
         wrote: Vec<u8>,
         read: Vec<u8>,
     }
@@ -336,7 +355,7 @@ mod tests {
         }
 
         fn flush(&mut self) {
-            self.writer.flush().now_or_never().transpose().unwrap();
+            self.writer.try_send(&[]);
         }
     }
 
@@ -345,20 +364,21 @@ mod tests {
 
         /// The dialer moves at any byte, and the acceptor follows later, in any order.
         #[test]
-        fn every_byte_arrives_once_and_in_order(steps in prop::collection::vec((0..12u8, 0..2usize, 1..60usize), 0..200)) {
-            let mut ends = connection(20).map(|connection| {
+        fn every_byte_arrives_once_and_in_order(steps in prop::collection::vec((0..12u8, 0..2usize, 1..60usize), 0..200), is_long in prop::bool::weighted(0.05)) {
+            let scale = if is_long { 701 } else { 1 };
+            let mut ends = connection(20 * scale).map(|connection| {
                 let (reader, writer) = connection.unwrap();
                 let (stream, reader, writer) = Stream::open(reader, writer);
                 End { stream, reader, writer, wrote: Vec::new(), read: Vec::new() }
             });
             let (mut moves, mut to_follow) = (0, Vec::new());
             for (step, side, size) in steps {
-                let end = &mut ends[side];
+                let (end, size) = (&mut ends[side], size * scale);
                 match step {
                     0..3 => {
                         let bytes: Vec<_> = (end.wrote.len()..).take(size).map(|n| (n % 251) as u8).collect();
-                        let taken = end.writer.write(&bytes).now_or_never().transpose().unwrap();
-                        end.wrote.extend(&bytes[..taken.unwrap_or(0)]);
+                        let taken = end.writer.try_send(&bytes);
+                        end.wrote.extend(&bytes[..taken]);
                     }
                     3..5 => end.flush(),
                     5..9 => end.read(size),
@@ -382,7 +402,7 @@ mod tests {
             ends[0].stream.probe();
             for turn in 0..10_000 {
                 ends[turn % 2].flush();
-                ends[turn % 2].read(100);
+                ends[turn % 2].read(100 * scale);
             }
             prop_assert_eq!(&ends[0].wrote, &ends[1].read);
             prop_assert_eq!(&ends[1].wrote, &ends[0].read);
@@ -392,18 +412,17 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_peer_that_only_listens_still_frees_what_is_kept() {
-        let [(near, _, mut writer), (_, mut reader, mut acks)] =
+        let [(near, _, writer), (_, mut reader, acks)] =
             connection(4096).map(Option::unwrap).map(|(reader, writer)| Stream::open(reader, writer));
-        let mut hears = Half(near.clone());
+        let mut hears = Receiver(near.clone());
         // A slow link, and then a burst.
         for (pause_ms, kept_max) in
             [(1, ACK_EVERY_BYTES), (0, BURST_BYTES_MAX)].map(|pace| [pace; 2000]).concat()
         {
             tokio::time::advance(Duration::from_millis(pause_ms)).await;
-            writer.write_all(&[7; 1000]).await.unwrap();
-            writer.flush().await.unwrap();
+            writer.send(&[7; 1000]).await;
             reader.read_exact(&mut [0; 1000]).await.unwrap();
-            acks.flush().await.unwrap();
+            acks.send(&[]).await;
             assert!(hears.read_u8().now_or_never().is_none());
             assert!(near.output.lock().kept.len() < (kept_max + ACK_EVERY_BYTES) as usize);
         }
@@ -411,15 +430,13 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_large_message_that_comes_at_once_is_acknowledged_only_by_its_answer() {
-        let [(near, mut hears, mut writer), (far, mut reader, mut answers)] =
+        let [(near, mut hears, writer), (far, mut reader, answers)] =
             connection(1 << 20).map(Option::unwrap).map(|(reader, writer)| Stream::open(reader, writer));
         for _ in 0..20 {
-            writer.write_all(&vec![7; 100_000]).await.unwrap();
-            writer.flush().await.unwrap();
+            writer.send(&vec![7; 100_000]).await;
             reader.read_exact(&mut vec![0; 100_000]).await.unwrap();
             assert!(!far.owes_ack.load(SeqCst));
-            answers.write_u8(1).await.unwrap();
-            answers.flush().await.unwrap();
+            answers.send(&[1]).await;
             hears.read_u8().await.unwrap();
             assert!(!near.is_owed_an_ack());
             tokio::time::advance(Duration::from_millis(50)).await;

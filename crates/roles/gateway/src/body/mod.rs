@@ -65,6 +65,8 @@ impl Bodies {
             if gathered.is_empty() && body.0.is_end_stream() && chunk.len() <= SMALL_BYTES.min(bytes_max) {
                 return Ok(chunk);
             }
+            // Room for the rest spares a copy, but an announced length is believed only as far as bytes have come.
+            gathered.reserve(chunk.len() + body.bytes_left().min(chunk.len() as u64) as usize);
             gathered.extend_from_slice(&chunk);
             if (gathered.len() as u64).saturating_add(body.bytes_left()) > bytes_max as u64 {
                 return Err(Failure::too_large(format_args!(
