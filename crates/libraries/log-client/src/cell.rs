@@ -44,6 +44,8 @@ pub struct Cell<M> {
     tag: u64,
     database: DatabaseId,
     state: Mutex<State<M>>,
+    /// Taken under `state`, so that outputs leave in the order in which the machine made them.
+    sending: Mutex<()>,
     /// Follows the machine's, for those who needn't take the lock.
     mark: AtomicU64,
     progressed: Notify,
@@ -71,6 +73,7 @@ impl<M: Watched> Cell<M> {
                 is_due_a_tick: false,
                 waiting: VecDeque::new(),
             }),
+            sending: Mutex::new(()),
             progressed: Notify::new(),
         });
         shared.cells(cell.tag).write().insert(cell.tag, Arc::<Self>::downgrade(&cell));
@@ -96,9 +99,11 @@ impl<M: Watched> Cell<M> {
         let result = act(machine, &mut Context { now, fleet: &view.fleet, machines, out: &mut out });
         // Before any message can tell others of it.
         self.mark.store(machine.mark(), SeqCst);
-        // Still under the lock, so that messages leave in the order in which the machine made them.
-        out.drain(..).for_each(|output| self.carry_out(output));
-        OUT.set(out);
+        let sending = (!out.is_empty()).then(|| self.sending.lock());
+        // Messages to log nodes are encoded once `state` is free, since a busy database's next commit needs it.
+        if !out.iter().all(|output| matches!(output, Output::Log { .. })) {
+            out.drain(..).for_each(|output| self.carry_out(output));
+        }
         if let Some(at) = machine.deadline().filter(|at| alarms.note(*at, now)) {
             self.shared.timers.set(at, self.tag);
         }
@@ -106,6 +111,9 @@ impl<M: Watched> Cell<M> {
         let woken: Vec<_> = waiting.drain(..reached).collect();
         let progressed = machine.progress() != before;
         drop(state);
+        out.drain(..).for_each(|output| self.carry_out(output));
+        drop(sending);
+        OUT.set(out);
         tidewell_executor::wake_out_of_line(woken.into_iter().map(|(_, waker)| waker));
         if progressed {
             self.progressed.notify_waiters();
