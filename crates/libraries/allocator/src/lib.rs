@@ -63,11 +63,22 @@ fn own_list(index: usize) -> *const List {
 /// one waits for memory once, and not for each.
 #[inline]
 pub fn prefetch<T: ?Sized>(value: &T) {
+    for_each_line(value, prefetch_line);
+}
+
+/// The same for a value that is about to change. Other cores lose their copies now, so a write needn't wait for that.
+#[inline]
+pub fn prefetch_to_write<T: ?Sized>(value: &T) {
+    for_each_line(value, prefetch_line_to_write);
+}
+
+#[inline(always)]
+fn for_each_line<T: ?Sized>(value: &T, visit: impl Fn(*const u8)) {
     const LINE_BYTES: usize = 64;
     let start = ptr::from_ref(value).cast::<u8>();
     let mut line = start.wrapping_sub(2 * size_of::<usize>()).map_addr(|it| it - it % LINE_BYTES);
     while line < start.wrapping_add(size_of_val(value)) {
-        prefetch_line(line);
+        visit(line);
         line = line.wrapping_add(LINE_BYTES);
     }
 }
@@ -78,6 +89,15 @@ fn prefetch_line(_address: *const u8) {
     // SAFETY: it is only a hint, and takes any address.
     unsafe {
         std::arch::x86_64::_mm_prefetch(_address.cast(), std::arch::x86_64::_MM_HINT_T0)
+    };
+}
+
+#[inline(always)]
+fn prefetch_line_to_write(_address: *const u8) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: it is only a hint, and takes any address. The intrinsic would need a flag of the compiler's.
+    unsafe {
+        std::arch::asm!("prefetchw [{}]", in(reg) _address, options(nostack, readonly, preserves_flags))
     };
 }
 
@@ -113,7 +133,7 @@ unsafe impl<A: GlobalAlloc> GlobalAlloc for Reusing<A> {
             }
             list.first.set(block.cast::<*mut u8>().read());
             // A list goes cold while its thread sleeps.
-            prefetch_line(list.first.get());
+            prefetch_line_to_write(list.first.get());
             list.room_bytes.set(list.room_bytes.get() + layout.size());
             block
         }

@@ -5,9 +5,12 @@
 
 use std::cell::Cell;
 use std::ffi::{CStr, c_char, c_int, c_void};
+use std::mem::{self, MaybeUninit};
 use std::sync::Once;
 use std::time::{SystemTime, UNIX_EPOCH};
-use std::{mem, ptr, slice};
+use std::{ptr, slice};
+
+use tokio::io::ReadBuf;
 
 use super::{Handle, bytes_of, fiber, slice_of, sys};
 use crate::files::{File, Outcome, ScratchFile};
@@ -177,15 +180,20 @@ unsafe extern "C" fn read(
     length: c_int,
     offset: i64,
 ) -> c_int {
-    // SAFETY: see the module's promise. The buffer is initialized before it is borrowed, which also gives a short
-    // read the zeros that SQLite requires.
+    // SAFETY: see the module's promise.
     unsafe {
         // Opening reads at the file's start, before the handle has its connection.
         if let (Kind::Main(handle), 1..) = (&(*file.cast::<OpenFile>()).kind, offset) {
             (**handle).make_room_for_a_crowd();
         }
-        into.cast::<u8>().write_bytes(0, length as usize);
-        with(file, |file| file.read(offset as u64, slice::from_raw_parts_mut(into.cast(), length as usize)))
+        let into: &mut [MaybeUninit<u8>] = slice::from_raw_parts_mut(into.cast(), length as usize);
+        // SQLite reuses its oldest buffer, which can come from memory while the page is looked up.
+        tidewell_allocator::prefetch_to_write(into);
+        let mut into = ReadBuf::uninit(into);
+        let code = with(file, |file| file.read(offset as u64, &mut into));
+        // SQLite requires zeros after a short read.
+        into.initialize_unfilled();
+        code
     }
 }
 

@@ -10,6 +10,8 @@ mod write_buffer;
 
 use std::ffi::c_int;
 
+use tokio::io::ReadBuf;
+
 pub(crate) use database::{DatabaseFile, SchemaVersion};
 pub use digits::Digits;
 pub(crate) use scratch::ScratchFile;
@@ -20,8 +22,8 @@ pub use write_buffer::{ChangedPage, Commit};
 pub(crate) type Outcome<T = ()> = Result<T, c_int>;
 
 pub(crate) trait File {
-    /// `into` starts out as zeros.
-    fn read(&mut self, offset: u64, into: &mut [u8]) -> Outcome;
+    /// What it leaves of `into` reads as zeros.
+    fn read(&mut self, offset: u64, into: &mut ReadBuf<'_>) -> Outcome;
 
     fn write(&mut self, offset: u64, bytes: &[u8]) -> Outcome;
 

@@ -4,6 +4,8 @@ use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use tokio::io::ReadBuf;
+
 use super::spill::{SpillFile, is_damage};
 use super::{File, Outcome};
 use crate::budget::{Budget, Reservation};
@@ -98,7 +100,8 @@ impl Drop for ScratchFile {
 }
 
 impl File for ScratchFile {
-    fn read(&mut self, offset: u64, into: &mut [u8]) -> Outcome {
+    fn read(&mut self, offset: u64, into: &mut ReadBuf<'_>) -> Outcome {
+        let into = into.initialize_unfilled();
         let present = self.length.saturating_sub(offset).min(into.len() as u64) as usize;
         // Reading writes nothing, so that a full disk can't stop a rollback.
         let memory_start = self.length - self.memory.len() as u64;

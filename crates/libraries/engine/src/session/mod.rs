@@ -37,7 +37,7 @@ pub(crate) use rebuild::{Drops, KeysOff};
 pub(crate) use replay::stale;
 use request::Request;
 pub use standing::{script_verb, verb};
-use tidewell_allocator::prefetch;
+use tidewell_allocator::{prefetch, prefetch_to_write};
 use tidewell_core::Position;
 use tidewell_core::activity::{RequestId, Spent};
 use tidewell_hrana::{
@@ -214,8 +214,11 @@ impl Session {
         respond: impl Fn(&mut Request<'_>) -> Result<T, Error> + Send,
     ) -> Result<T, Error> {
         // Another core may have made these.
-        prefetch::<Self>(self);
-        prefetch(&*self.stream.lookout);
+        if let Work::Pipeline(requests) = work {
+            prefetch(&requests[..requests.len().min(2)]);
+        }
+        prefetch_to_write::<Self>(self);
+        prefetch_to_write(&*self.stream.lookout);
         (self.cpu, self.stream.report, self.stream.is_closed) = Default::default();
         self.stream.commit_marks.clear();
         self.stream.answer = None;

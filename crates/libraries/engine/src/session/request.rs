@@ -6,10 +6,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use tidewell_allocator::prefetch;
 use tidewell_core::Position;
 use tidewell_hrana::{
-    Batch, BatchResult, CursorEntry, Error, Standing, Stmt, StmtResult, StreamRequest, StreamResponse,
-    StreamResult, StreamState, code, is_script_in_a_batch,
+    Batch, BatchResult, CursorEntry, Error, Standing, Step, Stmt, StmtResult, StreamRequest, StreamResponse,
+    StreamResult, StreamState, Value, code, is_script_in_a_batch,
 };
 
 use super::cursor::{Cursor, Outcome};
@@ -205,6 +206,7 @@ impl<'a> Request<'a> {
         let mut succeeded = Vec::with_capacity(batch.steps.len());
         for step in &batch.steps {
             self.step = succeeded.len() as u32;
+            prefetch_steps(&batch.steps[succeeded.len() + 1..]);
             let runs =
                 step.condition.as_ref().is_none_or(|it| it.holds(&succeeded, self.stream.shows_autocommit()));
             let (result, error) = match runs.then(|| self.execute(&step.stmt, None)) {
@@ -391,6 +393,23 @@ impl Stream {
             self.database.pool().give_back(connection);
         }
     }
+}
+
+/// The pages that a long batch writes push its parsed steps out of the processor's cache.
+fn prefetch_steps(next: &[Step]) {
+    /// The processor fetches the rest by itself.
+    const TEXT_BYTES: usize = 512;
+    let [first, second, third, ..] = next else { return };
+    let texts = first
+        .stmt
+        .args
+        .iter()
+        .filter_map(|it| if let Value::Text(text) = it { Some(text.as_bytes()) } else { None });
+    for text in texts.chain(first.stmt.sql.as_deref().map(str::as_bytes)) {
+        prefetch(&text[..text.len().min(TEXT_BYTES)]);
+    }
+    prefetch(&second.stmt.args[..]);
+    prefetch(third);
 }
 
 fn text<'a>(sql: &'a Option<String>, stored: &'a Option<Arc<str>>) -> &'a str {

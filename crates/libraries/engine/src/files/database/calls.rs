@@ -3,6 +3,7 @@
 use std::ffi::c_int;
 
 use tidewell_hrana::{Error, code};
+use tokio::io::ReadBuf;
 
 use super::{DatabaseFile, spill_error};
 use crate::Access;
@@ -10,16 +11,16 @@ use crate::ffi::{fiber, sys};
 use crate::files::{Digits, File, Outcome, header};
 
 impl File for DatabaseFile {
-    fn read(&mut self, offset: u64, into: &mut [u8]) -> Outcome {
+    fn read(&mut self, offset: u64, into: &mut ReadBuf<'_>) -> Outcome {
         if !self.is_shared {
             // Only opening reads without a lock, to learn the page size.
-            into[header::LAYOUT].copy_from_slice(&header::layout(self.page_size));
+            into.initialize_unfilled()[header::LAYOUT].copy_from_slice(&header::layout(self.page_size));
             return Ok(());
         }
-        if (offset, into.len()) == (header::FILE_VERSION.start as u64, header::FILE_VERSION.len()) {
+        if (offset, into.remaining()) == (header::FILE_VERSION.start as u64, header::FILE_VERSION.len()) {
             let position = self.snapshot().position();
             let is_current = self.cached_at.replace(position) == Some(position);
-            into.copy_from_slice(&if is_current { self.file_version } else { [0xa5; 16] });
+            into.put_slice(&if is_current { self.file_version } else { [0xa5; 16] });
             return Ok(());
         }
         if offset >= self.length() {
@@ -36,8 +37,10 @@ impl File for DatabaseFile {
                 written.map_or_else(|| self.stored_page(page), Ok)
             })
             .map_err(|error| self.fail(error))?;
-        let part = image[(offset % page_bytes) as usize..].get(..into.len()).ok_or(sys::SQLITE_CORRUPT)?;
-        into.copy_from_slice(part);
+        let part =
+            image[(offset % page_bytes) as usize..].get(..into.remaining()).ok_or(sys::SQLITE_CORRUPT)?;
+        into.put_slice(part);
+        let into = into.filled_mut();
         if offset == 0 && into.len() == image.len() {
             // A file that was saved in WAL mode would not open.
             into[header::LAYOUT].copy_from_slice(&header::layout(self.page_size));
