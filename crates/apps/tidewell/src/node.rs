@@ -39,9 +39,6 @@ pub struct Arguments<O: clap::Args> {
     options: O,
     #[arg(skip)]
     never_preempts: bool,
-    /// For a role whose work is on tokio's threads. The executor's always do.
-    #[arg(skip)]
-    keeps_blocks: bool,
     #[arg(skip = 512usize)]
     blocking_threads_max: usize,
 }
@@ -73,13 +70,8 @@ pub fn serve(role: Role, terminated: impl Future<Output = ()>) -> Result<()> {
         // write lock held, so a page server keeps its share of the CPU. See journal/starvation.md.
         Role::Page(arguments) => {
             mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PAGE_PURGE_DELAY_MS);
-            Arguments {
-                never_preempts: true,
-                keeps_blocks: true,
-                blocking_threads_max: PAGE_BLOCKING_THREADS_MAX,
-                ..arguments
-            }
-            .run(async |node, options| tidewell_page::run(node, options, TREE_SHAPE, follow_route).await)
+            Arguments { never_preempts: true, blocking_threads_max: PAGE_BLOCKING_THREADS_MAX, ..arguments }
+                .run(async |node, options| tidewell_page::run(node, options, TREE_SHAPE, follow_route).await)
         }
         Role::Catalog(arguments) => arguments.run(tidewell_catalog::run),
         Role::Store(arguments) => arguments.run(tidewell_store::run),
@@ -98,7 +90,7 @@ fn widen_file_table() -> Result<()> {
 impl<O: clap::Args> Arguments<O> {
     fn run(self, role: impl AsyncFnOnce(NodeArgs, O) -> Result<()>) -> Result<()> {
         let threads = self.node.thread_count()?;
-        let Self { never_preempts, keeps_blocks, .. } = self;
+        let never_preempts = self.never_preempts;
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(threads.get())
             .max_blocking_threads(self.blocking_threads_max)
@@ -106,11 +98,7 @@ impl<O: clap::Args> Arguments<O> {
                 if never_preempts {
                     never_preempt();
                 }
-                if keeps_blocks {
-                    tidewell_allocator::keep_blocks();
-                }
             })
-            .on_thread_stop(tidewell_allocator::release_blocks)
             .enable_all()
             .build()?;
         let ended = runtime.block_on(role(self.node, self.options));
