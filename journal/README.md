@@ -55,6 +55,7 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [Why transactions don't overlap by default](overlap-by-default.md)
 - [Hot writers: differences between pages, and checkpoints by cost](hot-writers.md)
 - [Ten hot writers on one page server, and where their CPU still goes](ten-hot-writers.md)
+- [The blobs' slow commits, and the copies on a message's way](copies-on-the-way.md)
 - [SQLite on fibers](fibers.md)
 - [One small transport, not gRPC](transport.md)
 - [Where a writer's time goes when the cluster is short of CPU](starvation.md)
