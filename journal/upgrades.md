@@ -28,7 +28,7 @@ With that check taken out, the roll failed on the way back: the older member end
 ## The roll
 
 `deploy/test_upgrade.py` goes forward, back and forward, finalizes, and restarts six nodes more. Its clients are `@libsql/client` on HTTP and on a WebSocket, `@tursodatabase/serverless` and Python's `libsql`, behind HAProxy with no retries.
-These are single runs of test builds, on a machine whose load was well above its 32 cores. Every acknowledged commit read back from cold in both.
+These are single runs of test builds, on a shared machine of 32 cores, whose load passed 100 around the rehearsal. Every acknowledged commit read back from cold in both.
 
 | binaries | requests | commits | failed outside a transaction | open transactions failed | longest wait |
 | --- | --- | --- | --- | --- | --- |
@@ -47,7 +47,7 @@ Log nodes note that step too. Without the note, a backup from before `finalize` 
 ## Faults and stored clusters
 
 The fault run's episode `upgrades` leaves the cluster mixed for the other kinds. On the rehearsal's two binaries, 420 s of `upgrades`, `mixed`, `lost-catalog-disks` and `troubled-rebuild` kept every promise (seed 4201).
-So did 150 simulator seeds of `upgrades,mixed`, with one binary.
+So did the same run on 54e1c506 and b208504f (seed 4202), and 150 simulator seeds of `upgrades,mixed`, with one binary.
 
 The archive `0.2.0-dfb80bb` stands for 3674eee, whose formats are the same. A cluster that 3674eee's own binary stored also opened, as it was and rebuilt, and was not kept.
 `0.2.0-b208504` has the formats of version 7. It lacks a vector index with clusters, which needs 200,000 rows, and a local copy's revision.
