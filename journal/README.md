@@ -11,11 +11,9 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [What each predictor gains, and long statements](predictors.md)
 - [A cold join](joins.md)
 - [Placing wakes, and refusing them](hot-spots.md)
-- [Moving load without being asked](balance.md)
 - [Where a commit waits during a storm](commits-beside-wakes.md)
 - [One scheduler for the store's reads](read-scheduler.md)
 - [One store client](store-client.md)
-- [Keys to the store from a provider](store-keys.md)
 - [Admitting wakes in one place](admission.md)
 - [Wakes share their messages](batched-wakes.md)
 - [How large a head and a group should be](head-and-group-sizes.md)
@@ -40,6 +38,14 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [Tokens that are revoked singly, and the Platform API](keyring.md)
 - [One migration for every tenant](migrations.md)
 - [Resetting a branch](resets.md)
+- [Pacing a team's management calls](pace-of-calls.md)
+- [Undelete and the audit log](undelete.md)
+- [What the audit log keeps](audit-queues.md)
+- [Revoking a team, and sharing its quota](leases-and-reservations.md)
+- [One id for teams, and one type for their shares](team-shares.md)
+- [Sharing a gateway's connections out](connection-shares.md)
+- [What one request can make a node hold](what-one-request-can-hold.md)
+- [Seeing why a database is slow, and teams' turns](slow-databases.md)
 
 ## Commits
 
@@ -64,6 +70,7 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [Knowing that a log disk is old](disk-stamps.md)
 - [A position names one state: rewinds, holes and accepted losses](rewinds.md)
 - [Where a roll-over closes the old segment](roll-over.md)
+- [Splitting index pages in two](index-splits.md)
 
 ## Pages and history
 
@@ -78,9 +85,6 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [What a branch holds of its ancestors](branch-loans.md)
 - [Hundreds of branches a second](cheap-branches.md)
 - [Pieces of the backup that overlap](overlapping-backup.md)
-- [Pacing a team's management calls](pace-of-calls.md)
-- [Undelete and the audit log](undelete.md)
-- [Verifying an uploaded file without SQLite](verifying-imports.md)
 
 ## Clients
 
@@ -90,24 +94,23 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [A transaction ends at any sign of a lost request](lost-requests.md)
 - [Half transactions: refuse instead of guessing](half-transactions.md)
 - [A held request, and a name that is used again](reused-names.md)
-- [Databases that crash computes](crashes.md)
+- [Holding and resending requests at the gateway](gateway-retries.md)
+
+## SQL, imports and vectors
+
 - [An allow-list for SQL, and fuzzing the engine](sql-sandbox.md)
+- [A patched SQLite](patched-sqlite.md)
+- [The functions that Turso preloads](added-functions.md)
 - [A stream's data_version](data-version.md)
 - [What ALTER COLUMN has to read and write](alter-column.md)
 - [Dropping a table in the middle of a rebuild](table-rebuilds.md)
 - [The digits of a real's text](digits-of-reals.md)
-- [A patched SQLite](patched-sqlite.md)
-- [Splitting index pages in two](index-splits.md)
 - [Requests for protection](requests-for-protection.md)
+- [Verifying an uploaded file without SQLite](verifying-imports.md)
 - [What dumps and lone files leave out](what-dumps-and-lone-files-leave-out.md)
-- [Seeing why a database is slow, and teams' turns](slow-databases.md)
-- [Sharing a gateway's connections out](connection-shares.md)
-- [What one request can make a node hold](what-one-request-can-hold.md)
-- [Holding and resending requests at the gateway](gateway-retries.md)
 - [Vector search](vector-search.md)
 - [Vector clusters, and the slowest cold searches](vector-clusters.md)
 - [A vector index that grows from empty](vector-scan.md)
-- [The functions that Turso preloads](added-functions.md)
 
 ## The catalog
 
@@ -129,19 +132,19 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [Going on without nodes after a power cut](going-on-without-nodes.md)
 - [Tying nodes to their cluster and its store](cluster-identity.md)
 - [One clock for the cluster](cluster-clock.md)
-- [Revoking a team, and sharing its quota](leases-and-reservations.md)
-- [What the audit log keeps](audit-queues.md)
-- [One id for teams, and one type for their shares](team-shares.md)
-- [Defaults where a note stood in for a fix](safe-defaults.md)
 - [Is an idle database's memory a cache or a leak?](idle-memory.md)
-- [The cluster's version](cluster-version.md)
-- [Rolling between two commits](upgrades.md)
-- [Probes, orderly stops and rotated secrets](supervisors.md)
 
-## Machines that half fail
+## Running a cluster
 
 - [Health by links, and a leader that the fleet doesn't load](link-health.md)
 - [Going round a fault without a verdict](detours.md)
+- [Databases that crash computes](crashes.md)
+- [Moving load without being asked](balance.md)
+- [Keys to the store from a provider](store-keys.md)
+- [Probes, orderly stops and rotated secrets](supervisors.md)
+- [The cluster's version](cluster-version.md)
+- [Rolling between two commits](upgrades.md)
+- [Defaults where a note stood in for a fix](safe-defaults.md)
 
 ## Checking and measuring
 
@@ -151,12 +154,20 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [What the differential test found](differential-test.md)
 - [A load generator that can be believed](load-generator.md)
 - [The stand-in store: an index of shared blobs, served by `sendfile`](stand-in-store.md)
-- [Runs on many machines](many-machines.md)
 - [Stricter checks](stricter-checks.md)
 - [Tests that waited, or died, for no known reason](waiting-tests.md)
+- [Can one database make a page server panic?](panics-in-checkpoints.md)
+
+## Runs on many machines
+
+- [Runs on many machines](many-machines.md)
+- [Hot writers on many machines](hot-writers-on-many-machines.md)
+- [The whole, at full size](full-size.md)
+
+## The shape of the code
+
 - [The compute in layers](compute-layers.md)
 - [Repeated code, dead code, and switches that are off](repeats-and-switches.md)
-- [Can one database make a page server panic?](panics-in-checkpoints.md)
 
 ## Bugs
 
@@ -183,225 +194,152 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 
 ### Fixed
 
-- [Wakes were slow after a node died in a storm](bug-wakes-are-slow-after-a-death-in-a-storm.md)
-- [The serverless client committed half after a network error](bug-serverless-commits-half-after-a-network-error.md)
-- [The serverless client committed alone after five seconds](bug-serverless-commits-alone-after-five-seconds.md)
-- [The serverless client committed what was queued behind its `ROLLBACK`](bug-serverless-commits-what-is-queued-behind-its-rollback.md)
-- [The serverless client's second straggler committed alone](bug-serverless-second-straggler-commits-alone.md)
-- [The serverless client committed half when its `close` was late](bug-serverless-commits-half-when-its-close-is-late.md)
-- [The serverless client commits half under a tracer](bug-serverless-commits-half-under-a-tracer.md)
-- [Two log disks that went back lost commits with no report](bug-two-old-log-disks-lose-commits.md)
-- [A writer commits on top of commits that two old log disks have lost](bug-live-writer-commits-over-a-hole.md)
-- [A page server or a replica mixes lost commits with later ones](bug-followers-mix-two-histories.md)
-- [A take-over that lacked its head never ended](bug-take-over-without-a-head-never-ends.md)
-- [A proxy's 404 was taken for damage](bug-a-proxys-404-is-taken-for-damage.md)
-- [ALTER COLUMN misread a number that ends in a dot](bug-alter-column-misreads-a-trailing-dot.md)
-- [ALTER COLUMN missed a natural join](bug-alter-column-misses-a-natural-join.md)
-- [ALTER COLUMN spoiled a full-text index](bug-alter-column-spoils-a-text-index.md)
-- [ALTER COLUMN spoiled another column's Latin-1 default](bug-alter-column-spoils-latin1-in-other-columns.md)
-- [The audit log filed calls under the wrong team](bug-audit-log-files-calls-under-the-wrong-team.md)
-- [A team's token needed the catalog](bug-awake-database-needs-the-catalog.md)
-- [An awake database was unreachable without the catalog](bug-awake-database-unreachable-without-catalog.md)
-- [A batch that committed and waited again held up the next writer](bug-batch-after-a-commit-holds-up-the-next-writer.md)
-- [A batch committed half after its BEGIN had failed](bug-batch-commits-half-after-its-begin-times-out.md)
-- [A batch could conflict behind a `COMMIT` that failed](bug-batch-conflicts-behind-a-refused-commit.md)
-- [A deferred batch could still conflict](bug-batch-that-names-a-virtual-table-conflicts.md)
-- [A batch that optimized could conflict](bug-batch-that-optimizes-conflicts.md)
-- [A batch with a stored COMMIT conflicted](bug-batch-with-a-stored-commit-conflicts.md)
-- [A rebuild's blind pins filled another team's quota](bug-blind-pins-fill-another-teams-quota.md)
-- [A branch whose gateway died held all of its parent](bug-branch-of-a-dead-gateway-holds-all-of-its-parent.md)
-- [Branches made at once passed a page server's budget](bug-branches-pass-the-page-servers-budget.md)
+#### The log and take-overs
+
+- [A run of records on a slow link kept its writer rolling over](bug-a-run-of-records-outlasts-its-writers-patience.md)
 - [Slow and busy log nodes kept their writers rolling over](bug-busy-log-nodes-keep-writers-rolling-over.md)
 - [Bytes that end in their own checksum passed for one another](bug-bytes-with-their-own-checksum-pass-for-others.md)
-- [A cancelled write could still commit](bug-cancelled-write-commits-when-its-request-gives-way.md)
-- [A damaged ledger and a branch kept an idle database busy](bug-carried-ledger-keeps-an-idle-database-busy.md)
-- [changes() was wrong inside triggers](bug-changes-is-wrong-inside-triggers.md)
-- [changes() was zero after a wait for the lock](bug-changes-is-zero-after-a-wait-for-the-lock.md)
-- [changes() was zero on a database that had just woken](bug-changes-is-zero-on-a-cold-database.md)
-- [A check called a sound branch damaged](bug-check-calls-a-sound-branch-damaged.md)
-- [A check passed a database that could not be written](bug-check-passes-an-unreadable-database.md)
-- [A check called a sound database damaged](bug-check-reports-false-damage.md)
-- [The fault run's checker missed a namesake's cancel](bug-checker-blames-a-namesakes-cancel.md)
-- [A node trusted its own clock until its first reading](bug-clock-is-trusted-before-its-first-reading.md)
-- [A second member's fast clock moved the whole cluster](bug-clock-of-a-second-member-moves-the-cluster.md)
-- [One member's fast clock spread after a restart](bug-clock-of-one-member-spreads-after-a-restart.md)
-- [A starting node followed the clock of its only listed member](bug-clock-of-the-only-listed-member.md)
-- [A step of the leader's clock erased deleted databases](bug-clock-step-erases-deleted-databases.md)
-- [A step of a page server's clock expired history](bug-clock-step-expires-history.md)
-- [A step of the clock made a live database seem new](bug-clock-step-hides-a-live-database.md)
-- [A step of a compute's clock misdated all later commits](bug-clock-step-misdates-later-commits.md)
-- [A step of the clock revived the refusals](bug-clock-step-revives-the-refusals.md)
-- [A cluster that was started on a drill's bucket served the drill's data](bug-cluster-on-a-drills-bucket-is-not-refused.md)
-- [A commit after a read-only token was called aborted](bug-commit-after-a-read-only-token-is-called-aborted.md)
-- [A committed transaction was called aborted after a move](bug-committed-transaction-is-called-aborted-after-a-move.md)
-- [The comparison with SQLite looked away from lost transactions](bug-comparison-with-sqlite-skips-lost-transactions.md)
-- [Commits that compress well filled a page server's memory](bug-compressible-commits-fill-a-page-server.md)
 - [A flipped bit in a compute's spill file was committed](bug-compute-scratch-damage-is-committed.md)
-- [A compute that lost full packets kept its work](bug-compute-that-loses-large-packets-keeps-its-work.md)
-- [A conflict came as a plain SQLITE_BUSY](bug-conflict-is-a-plain-busy.md)
-- [A conflict over protobuf lacked its code](bug-conflict-over-protobuf-lacks-its-code.md)
-- [A connection failed for ever after a failed ROLLBACK](bug-connection-fails-for-ever-after-a-failed-rollback.md)
-- [The console didn't say that it had rolled a transaction back](bug-console-hides-a-rollback.md)
-- [Starting a copy of a local cluster's folder lost the original's commits](bug-copied-folder-loses-the-originals-commits.md)
-- [Starting a copy of a local cluster's folder stopped the original](bug-copied-folder-stops-its-original.md)
-- [Two copies of a local cluster that started together mixed](bug-copies-started-together-mix.md)
-- [A restart kept an erased parent in the store for ever](bug-crash-keeps-an-erased-parent.md)
+- [A take-over's dropped segments filled the log](bug-dropped-segments-fill-the-log.md)
+- [A gateway's own `close` woke an evicted database](bug-evicted-database-needs-its-log-disks.md)
+- [A page server or a replica mixes lost commits with later ones](bug-followers-mix-two-histories.md)
+- [Damage that a log node had found was never repaired](bug-found-log-damage-is-not-repaired.md)
+- [A large commit was sent many times](bug-large-commit-is-sent-many-times.md)
+- [A writer commits on top of commits that two old log disks have lost](bug-live-writer-commits-over-a-hole.md)
+- [A take-over never ended if its first record was slow to arrive](bug-log-node-forgets-a-slow-take-over.md)
+- [A lower disk limit stranded a database](bug-lower-log-limit-strands-a-database.md)
+- [A log node that missed a segment's close stayed healthy](bug-member-that-misses-a-close-stays-healthy.md)
+- [One stalled log disk had commits refused](bug-one-stalled-log-disk-refuses-commits.md)
+- [A writer's patience outlasted the slow spell that raised it](bug-patience-outlasts-a-slow-spell.md)
+- [A receipt was never asked for after a restart](bug-receipt-is-never-asked-for-after-a-restart.md)
+- [An orderly stop silenced a receipt](bug-receipt-is-silenced-by-an-orderly-stop.md)
+- [The repair of large records never ended](bug-repair-of-large-records-never-ends.md)
+- [A replaced compute began a stale transaction](bug-replaced-compute-begins-a-stale-transaction.md)
+- [A replaced compute served a concurrent transaction's first read](bug-replaced-compute-serves-a-concurrent-first-read.md)
+- [A log node that had just restarted took minutes to drain](bug-restarted-log-node-drains-slowly.md)
+- [Retiring a log node hid its missing copies](bug-retired-log-node-hides-missing-copies.md)
+- [A retired node that came back was listed as healthy](bug-retired-log-node-is-listed-as-healthy.md)
+- [A running log node could be retired without `--force`](bug-running-log-node-is-retired-without-force.md)
+- [Nothing committed while every sync took 1.5 s](bug-slow-log-disks-never-commit.md)
+- [A take-over that had been superseded opened segments for ever](bug-superseded-take-over-never-ends.md)
+- [On slow disks, a writer's tail outgrew a small log](bug-tail-outgrows-a-small-log.md)
+- [A take-over dropped a damaged commit without a word](bug-take-over-drops-a-damaged-commit-silently.md)
+- [A take-over missed a last frame whose salt was damaged](bug-take-over-misses-a-last-frames-lost-marker.md)
+- [The take-over of a large commit never ended](bug-take-over-of-a-large-commit-never-ends.md)
+- [A take-over that lacked its head never ended](bug-take-over-without-a-head-never-ends.md)
+- [Two damaged frame headers lost a commit with no report](bug-two-damaged-headers-lose-a-commit-unreported.md)
+- [Two full log disks stopped their databases](bug-two-full-log-disks-stop-their-databases.md)
+- [Two log disks that went back lost commits with no report](bug-two-old-log-disks-lose-commits.md)
+
+#### Pages, uploads and the store
+
+- [A proxy's 404 was taken for damage](bug-a-proxys-404-is-taken-for-damage.md)
+- [A branch whose gateway died held all of its parent](bug-branch-of-a-dead-gateway-holds-all-of-its-parent.md)
+- [Branches made at once passed a page server's budget](bug-branches-pass-the-page-servers-budget.md)
+- [A damaged ledger and a branch kept an idle database busy](bug-carried-ledger-keeps-an-idle-database-busy.md)
+- [Commits that compress well filled a page server's memory](bug-compressible-commits-fill-a-page-server.md)
 - [A cut upload emptied an object on SeaweedFS](bug-cut-put-empties-an-object-on-seaweedfs.md)
-- [A D1 dump with a NUL in a value could not be loaded](bug-d1-dump-with-a-nul-cannot-be-loaded.md)
-- [A D1 dump with ON CONFLICT REPLACE was refused](bug-d1-dump-with-on-conflict-replace-is-refused.md)
-- [A D1 script was committed at its first trigger](bug-d1-script-commits-at-its-first-trigger.md)
-- [A damaged backup brought revoked tokens back](bug-damaged-backup-brings-revoked-tokens-back.md)
-- [A damaged piece of the backup erased live databases](bug-damaged-backup-piece-erases-live-databases.md)
-- [A damaged piece of the backup undid a deletion](bug-damaged-backup-piece-undoes-a-deletion.md)
 - [A damaged block filled the store](bug-damaged-block-fills-the-store.md)
 - [A damaged ledger in a head stopped that database's uploads](bug-damaged-ledger-stops-its-uploads.md)
-- [defer_foreign_keys was forgotten before BEGIN](bug-deferral-of-keys-is-forgotten-before-begin.md)
-- [Deferred batches conflicted](bug-deferred-batches-conflict.md)
-- [Deleting one database erased another](bug-deletion-erases-another-database.md)
-- [A deletion erased a database that had just been given a window](bug-deletion-erases-what-was-just-given-a-window.md)
-- [A drain called a running `COMMIT` aborted](bug-drain-calls-a-running-commit-aborted.md)
-- [A drain failed long requests](bug-drain-fails-long-requests.md)
-- [A drain gave a database's place in the `awake` quota away](bug-drain-gives-away-an-awake-slot.md)
-- [After a rebuild, a page server's drain never ends](bug-drain-never-ends-after-a-rebuild.md)
-- [A drain never ended while kept streams were busy](bug-drain-never-ends-under-short-requests.md)
-- [A drained node showed no databases before it could be stopped](bug-drained-node-shows-no-databases-too-soon.md)
-- [A database on a draining compute needed the catalog](bug-draining-compute-needs-the-catalog.md)
-- [A drill didn't report a branch that lacked an ancestor's pack](bug-drill-misses-a-branchs-pack.md)
-- [DROP TABLE misjudged which rows have parents](bug-drop-misjudges-which-rows-have-parents.md)
-- [DROP TABLE missed a child whose name isn't UTF-8](bug-drop-misses-a-child-with-a-latin1-name.md)
-- [The drop of a missing table took the write lock](bug-drop-of-a-missing-table-takes-the-lock.md)
-- [The drop of a virtual table cascaded](bug-drop-of-a-virtual-table-cascades.md)
-- [DROP TABLE took any table for the copy](bug-drop-takes-any-table-for-the-copy.md)
-- [A dropped cursor skipped the rest of its batch](bug-dropped-cursor-commits-half-its-batch.md)
-- [A dropped table kept its violations](bug-dropped-table-keeps-its-violations.md)
-- [A dropped temporary table still expired its stream](bug-dropped-temporary-table-expires-its-stream.md)
-- [A dump lost its AUTOINCREMENT counters](bug-dump-loses-its-autoincrement-counters.md)
-- [A dump with an early NUL was called encrypted](bug-dump-with-a-nul-is-called-no-database.md)
-- [A compute whose folder was emptied could no longer spill](bug-emptied-compute-folder-fails-until-restart.md)
-- [Endless calls stopped a compute](bug-endless-calls-stop-a-compute.md)
-- [An erased branch and its parent still filled the quota](bug-erased-branch-and-parent-still-fill-the-quota.md)
-- [An erased database still filled the quota](bug-erased-database-still-fills-the-quota.md)
-- [An erasure that met a suspend dropped that wake's usage](bug-erasure-beside-a-suspend-drops-usage.md)
-- [Escaped text filled a compute's memory](bug-escaped-text-fills-a-computes-memory.md)
-- [A gateway's own `close` woke an evicted database](bug-evicted-database-needs-its-log-disks.md)
-- [An export replaced a file without `--force`](bug-export-overwrites-a-file-without-force.md)
-- [An INSERT that failed its foreign key was committed](bug-failed-insert-is-committed.md)
-- [A `REPLACE` that failed left its orphan](bug-failed-replace-leaves-its-orphan.md)
-- [Failed uploads left their packs in the store](bug-failed-upload-leaves-strays.md)
 - [Uploads that kept failing passed for progress](bug-failing-uploads-pass-for-progress.md)
-- [A page server deleted the head that a rebuild went back to](bug-fallback-head-is-deleted.md)
-- [A first quota overlooked recent growth](bug-first-quota-overlooks-recent-growth.md)
-- [A first start that was cut short never started again](bug-first-start-cut-short-never-starts-again.md)
-- [Damage that a log node had found was never repaired](bug-found-log-damage-is-not-repaired.md)
-- [Fragments between pongs escaped the limits](bug-fragments-between-pongs-escape-the-limits.md)
-- [A rebuild ignored what lay beyond the backup's gap about a missing head](bug-gap-drops-a-headless-branch.md)
-- [The first member of a grown catalog couldn't come back on an empty folder](bug-grown-catalog-refuses-its-first-member.md)
-- [A hang-up left the transaction open](bug-hang-up-leaves-the-transaction-open.md)
 - [A database that an old copy of the bucket lacks still takes commits](bug-headless-database-takes-commits.md)
 - [A database without its head waited for log disks that were given up](bug-headless-database-waits-for-given-up-log-nodes.md)
-- [A rebuild that found a head missing dropped the commits that only the log had](bug-headless-rebuild-drops-the-log.md)
-- [A held request reached an undeleted namesake](bug-held-request-reaches-an-undeleted-namesake.md)
 - [A hung cache disk stopped reads](bug-hung-cache-disk-stops-reads.md)
-- [Hung uploads excused each other](bug-hung-uploads-excuse-each-other.md)
-- [A run of records on a slow link kept its writer rolling over](bug-a-run-of-records-outlasts-its-writers-patience.md)
-- [A take-over's dropped segments filled the log](bug-dropped-segments-fill-the-log.md)
-- [A writer's patience outlasted the slow spell that raised it](bug-patience-outlasts-a-slow-spell.md)
-- [A slow store behind deep buffers counted as stalled](bug-slow-store-behind-buffers-counts-as-stalled.md)
 - [A hung large upload outlasted its 20 s beside other transfers](bug-hung-large-upload-outlasts-its-limit.md)
+- [Hung uploads excused each other](bug-hung-uploads-excuse-each-other.md)
 - [Uploads that hung raised no alert](bug-hung-uploads-raise-no-alert.md)
-- [Idle sockets held memory that no team paid for](bug-idle-sockets-hold-memory-that-no-team-pays-for.md)
-- [An import called a broken NOT NULL damage](bug-import-calls-a-broken-not-null-damage.md)
-- [An import could not read its standard input](bug-import-cannot-read-its-standard-input.md)
-- [An import dropped rows after a NUL](bug-import-drops-rows-after-a-nul.md)
-- [An import that a rebuild overtook got another name](bug-import-during-a-rebuild-gets-another-name.md)
-- [An import refused the file of a killed writer](bug-import-refuses-a-hot-journal.md)
-- [An import took half of an open transaction](bug-import-takes-half-of-an-open-transaction.md)
-- [An imported file's cache size made scans fail](bug-imported-cache-size-makes-scans-fail.md)
-- [An imported schema filled the gateway](bug-imported-schema-fills-the-gateway.md)
-- [An integrity check ended its transaction unseen](bug-integrity-check-ends-a-transaction-unseen.md)
-- [An integrity check reported damage that was not there](bug-integrity-check-reports-false-damage.md)
-- [Kept streams held uncounted SQL](bug-kept-streams-hold-uncounted-sql.md)
-- [Knex failed for ever after a failed COMMIT](bug-knex-fails-for-ever-after-a-failed-commit.md)
-- [Knex failed for ever after a statement of over 32 MiB](bug-knex-fails-for-ever-after-a-large-message.md)
-- [Knex failed for ever after one HTTP error](bug-knex-fails-for-ever-after-an-http-error.md)
-- [Knex hangs on a large result over HTTP](bug-knex-hangs-on-a-large-result.md)
-- [Knex lost acknowledged writes after a failed COMMIT](bug-knex-loses-writes-after-a-failed-commit.md)
-- [Knex's socket died while idle behind nginx](bug-knex-socket-dies-while-idle-behind-nginx.md)
-- [A large batch was refused for ever after a time-out](bug-large-batch-is-refused-for-ever-after-a-time-out.md)
-- [A commit that waited was dated before its wait](bug-large-commit-is-dated-early.md)
-- [A large commit was sent many times](bug-large-commit-is-sent-many-times.md)
-- [A large commit needed the catalog](bug-large-commit-needs-the-catalog.md)
-- [A large cursor forgot its temporary table](bug-large-cursor-forgets-its-temporary-table.md)
-- [A large cursor left a transaction that never was](bug-large-cursor-leaves-a-phantom-transaction.md)
 - [Another large transaction's manifest passed for the right one](bug-large-manifest-of-another-transaction-is-taken.md)
-- [Large WebSocket batches were refused](bug-large-socket-batches-are-refused.md)
-- [Large values skipped the teams' turns](bug-large-values-skip-the-teams-turns.md)
-- [The last listed member of the catalog never rejoined on an empty folder](bug-last-listed-member-never-rejoins.md)
-- [A table with no rowid left was blamed on temporary space](bug-last-rowid-is-blamed-on-temporary-space.md)
-- [The scene of late reads raced the leader's verdict](bug-late-reads-scene-races-a-verdict.md)
-- [A late `Trim` could drop records that a rebuild had found](bug-late-trim-drops-what-a-rebuild-found.md)
-- [A later rebuild took a head that had been given up](bug-later-rebuild-takes-a-head-that-was-given-up.md)
 - [A leader that was cut from the store kept leading](bug-leader-cut-from-the-store-keeps-leading.md)
-- [LIKE missed rows after another stream's PRAGMA](bug-like-misses-rows-after-another-streams-pragma.md)
-- [The lock holder's batch waited behind its waiters](bug-lock-holders-batch-waits-behind-its-waiters.md)
-- [A take-over never ended if its first record was slow to arrive](bug-log-node-forgets-a-slow-take-over.md)
-- [A log node that missed a rebuild trimmed new commits](bug-log-node-trims-commits-after-a-rebuild.md)
 - [A lone late read stayed on a slow page server](bug-lone-late-read-stays-on-its-page-server.md)
-- [A rebuild without the end of the backup brought revoked tokens back](bug-lost-end-of-the-backup-revives-tokens.md)
-- [A lost reader failed another's old connection](bug-lost-reader-fails-anothers-old-connection.md)
-- [A lower disk limit stranded a database](bug-lower-log-limit-strands-a-database.md)
-- [A lowered quota didn't hold](bug-lowered-quota-does-not-hold.md)
-- [A database that had been made was called unmade](bug-made-database-is-called-unmade.md)
-- [Many calls in one expression escaped the time limit](bug-many-calls-escape-the-time-limit.md)
-- [A request of many steps filled a node's memory](bug-many-steps-fill-a-nodes-memory.md)
-- [A log node that missed a segment's close stayed healthy](bug-member-that-misses-a-close-stays-healthy.md)
-- [A database that ran computes out of memory was never set aside](bug-memory-killer-blames-nobody.md)
-- [After a rebuild, putting a damaged ledger back deleted a branch's packs](bug-mended-ledger-deletes-a-branchs-packs.md)
 - [A missing volume stopped uploads when its history expired](bug-missing-history-stops-uploads-when-it-expires.md)
 - [Missing signposts failed every copy](bug-missing-signposts-fail-copies.md)
 - [A new cluster refused a store with short listing pages](bug-new-cluster-refuses-a-short-listing-page.md)
-- [New databases lost their names when one catalog disk was emptied](bug-new-databases-lose-their-names-with-one-disk.md)
-- [A gateway ended when it started on a new, full disk](bug-new-folder-on-a-full-disk.md)
-- [Behind nginx, a cut result passed for a whole one](bug-nginx-passes-a-cut-result-as-whole.md)
-- [The alert for no leader stayed silent without a majority](bug-no-leader-alert-stays-silent-without-a-majority.md)
-- [Calls on nodes escaped the audit log](bug-node-calls-escape-the-audit-log.md)
 - [A node that missed a move uploaded to the old bucket](bug-node-that-misses-a-move-uploads-to-the-old-bucket.md)
-- [A statement under an old baton was told that its committed transaction was aborted](bug-old-baton-is-called-aborted.md)
-- [Old catalog disks trusted a stale backup](bug-old-catalog-disks-trust-a-stale-backup.md)
-- [A rebuild on an old copy left an erased database unavailable](bug-old-copy-leaves-an-erased-database-unavailable.md)
 - [One bad read kept a large transaction from becoming a record](bug-one-bad-read-ends-an-unpacking.md)
-- [One damaged byte in a member's table lost commits](bug-one-damaged-catalog-byte-loses-commits.md)
 - [One damaged database took all of a page server's memory for records](bug-one-damaged-database-stops-its-neighbours.md)
-- [One stalled log disk had commits refused](bug-one-stalled-log-disk-refuses-commits.md)
-- [One team took all of a compute's SQL memory](bug-one-team-takes-all-sql-memory.md)
-- [One team could take all of a compute's places and kept streams](bug-one-team-takes-every-place-on-a-compute.md)
-- [One team could take all of a compute's spill disk](bug-one-team-takes-the-spill-disk.md)
-- [One team took the whole budget for requests](bug-one-team-takes-the-whole-request-budget.md)
 - [One update crashed every page server that was given its database](bug-one-update-crashes-every-page-server.md)
 - [Values that were overwritten with zeros stayed in the store](bug-overwritten-pages-stay-stored.md)
-- [The catalog dropped a whole table for a damaged backup](bug-own-rebuild-drops-a-whole-table-for-a-damaged-backup.md)
 - [A flipped bit in a spool was stored](bug-page-server-scratch-damage-is-stored.md)
-- [A past time meant two commits while a large one waited for the log](bug-past-time-means-two-commits.md)
-- [A paused compute served lost commits after a rebuild](bug-paused-compute-serves-lost-commits-after-a-rebuild.md)
-- [A piped import left the newest commits behind](bug-piped-import-leaves-its-wal-behind.md)
-- [A probe hung Python behind nginx](bug-probe-hangs-python-behind-nginx.md)
-- [A protobuf blob was called malformed](bug-protobuf-blob-is-called-malformed.md)
 - [A proxy's page was taken for a damaged object](bug-proxy-page-is-called-damage.md)
-- [Python's second commit() succeeded with nothing stored](bug-python-commit-again-reports-success-for-nothing.md)
-- [Python committed half a transaction after a failed COMMIT](bug-python-commits-half-after-a-failed-commit.md)
-- [Python's `connection.executescript` hid that its savepoint was refused](bug-python-connection-script-loses-its-savepoint.md)
-- [Python's script was refused after part of it had committed](bug-python-script-is-refused-after-part-committed.md)
-- [Python's script was unwatched on a new connection](bug-python-script-is-unwatched-on-a-new-connection.md)
-- [Python's script lost its savepoint](bug-python-script-loses-its-savepoint.md)
-- [Python's next write committed alone after a rollback in a cursor](bug-python-write-commits-alone-after-a-rollback-in-a-cursor.md)
-- [Python's write deadlocked with its own cursor](bug-python-write-deadlocks-with-its-own-cursor.md)
-- [A quota call aborted a transaction](bug-quota-call-aborts-a-transaction.md)
-- [A quota command undid another change](bug-quota-command-undoes-another-change.md)
-- [A quota that was set during a wake was missed](bug-quota-set-during-a-wake-is-missed.md)
-- [A read-only token ended a writer's transaction](bug-read-only-token-ends-a-writers-transaction.md)
-- [A read-only token turned off other streams' constraints](bug-read-only-token-turns-off-constraints.md)
-- [A reader was aborted because writers waited for each other](bug-reader-is-aborted-because-writers-wait-for-each-other.md)
-- [A transaction that only read took the write lock](bug-reading-transaction-takes-the-write-lock.md)
+- [A restore to damaged history stopped every later upload](bug-restore-to-damaged-history-stops-uploads.md)
+- [A second restore to one position skipped its rehearsal](bug-second-restore-skips-its-rehearsal.md)
+- [A restore was refused if its rehearsal took over 25 s](bug-slow-rehearsal-refuses-a-restore.md)
+- [A slow store behind deep buffers counted as stalled](bug-slow-store-behind-buffers-counts-as-stalled.md)
+- [Behind a slow store, changes of settings kept getting `OUTCOME_UNKNOWN`](bug-slow-store-fails-changes-of-settings.md)
+- [On a slow store, wakes left sound page servers](bug-slow-store-moves-lone-reads.md)
+- [A slow store never got a large checkpoint](bug-slow-store-never-gets-a-checkpoint.md)
+- [A slow store had large commits refused](bug-slow-store-refuses-large-commits.md)
+- [A slow store stopped pledges](bug-slow-store-stops-catalog-pledges.md)
+- [Slow wakes of large databases passed a page server's budget](bug-slow-wakes-pass-the-page-servers-budget.md)
+- [A restore whose reads hung wasn't refused](bug-stuck-restore-is-not-refused.md)
+- [A suspend waited for a page server that couldn't read the head](bug-suspend-waits-for-an-unreadable-head.md)
+- [Under systemd, nodes never saw new keys for the store](bug-systemd-unit-never-sees-new-store-keys.md)
+- [A proxy's 200 passed for a finished upload](bug-unfinished-upload-counts-as-complete.md)
+- [Wakes of small heads filled a page server's memory](bug-wakes-of-small-heads-fill-a-page-server.md)
+
+#### Replicas
+
+- [A replica shows commits that a rebuild has lost](bug-replica-outlasts-a-rebuild.md)
+- [A replica showed a restore before its busy primary](bug-replica-reads-ahead-of-a-busy-primary.md)
+- [A stalled disk kept a primary behind its replica](bug-replica-shows-a-restore-before-the-primary.md)
+- [A replica's stream went back after a cursor](bug-replica-stream-goes-back-after-a-cursor.md)
+- [A replica's transaction answered below the minimum position](bug-replica-transaction-answers-below-min-position.md)
+
+#### Deletion and erasure
+
+- [A restart kept an erased parent in the store for ever](bug-crash-keeps-an-erased-parent.md)
+- [Deleting one database erased another](bug-deletion-erases-another-database.md)
+- [A deletion erased a database that had just been given a window](bug-deletion-erases-what-was-just-given-a-window.md)
+- [A deletion waited while a take-over lacked its head](bug-deletion-waits-for-an-unreadable-head.md)
+- [Failed uploads left their packs in the store](bug-failed-upload-leaves-strays.md)
+- [A page server deleted the head that a rebuild went back to](bug-fallback-head-is-deleted.md)
+- [After a rebuild, putting a damaged ledger back deleted a branch's packs](bug-mended-ledger-deletes-a-branchs-packs.md)
+- [A repeated deletion returned while a replica could still answer](bug-repeated-deletion-returns-before-a-lease-ends.md)
+- [A resent `Create` made a gateway delete a database's objects](bug-resent-create-wipes-a-deleted-database.md)
+- [An undelete by id named the wrong database](bug-undelete-by-id-reports-another-database.md)
+
+#### The catalog
+
+- [A team's token needed the catalog](bug-awake-database-needs-the-catalog.md)
+- [An awake database was unreachable without the catalog](bug-awake-database-unreachable-without-catalog.md)
+- [A database on a draining compute needed the catalog](bug-draining-compute-needs-the-catalog.md)
+- [A first start that was cut short never started again](bug-first-start-cut-short-never-starts-again.md)
+- [The first member of a grown catalog couldn't come back on an empty folder](bug-grown-catalog-refuses-its-first-member.md)
+- [A large commit needed the catalog](bug-large-commit-needs-the-catalog.md)
+- [The last listed member of the catalog never rejoined on an empty folder](bug-last-listed-member-never-rejoins.md)
+- [A database that had been made was called unmade](bug-made-database-is-called-unmade.md)
+- [New databases lost their names when one catalog disk was emptied](bug-new-databases-lose-their-names-with-one-disk.md)
+- [The alert for no leader stayed silent without a majority](bug-no-leader-alert-stays-silent-without-a-majority.md)
+- [One damaged byte in a member's table lost commits](bug-one-damaged-catalog-byte-loses-commits.md)
+- [A member that was refused kept its vote](bug-refused-catalog-member-keeps-its-vote.md)
+- [A refused creation was said to be in force](bug-refused-creation-is-said-to-be-in-force.md)
+- [A setting that was refused took effect](bug-refused-setting-takes-effect.md)
+- [Requests missed the members that had joined since a node's start](bug-requests-miss-an-unlisted-leader.md)
+- [A gateway that restarted without the catalog reached no database](bug-restarted-gateway-needs-the-catalog.md)
+- [A short rollback of the catalog's disks lost a creation](bug-short-catalog-rollback-loses-a-creation.md)
+- [A short rollback of the catalog's disks lost commits](bug-short-catalog-rollback-loses-commits.md)
+- [Members that had been undrained wouldn't succeed a leader that was cut from the store](bug-undrained-members-refuse-to-succeed-a-cut-off-leader.md)
+- [An upgrade with a dead member never ended](bug-upgrade-with-a-dead-member-never-ends.md)
+
+#### Rebuilds and backups of the catalog
+
+- [A cluster that was started on a drill's bucket served the drill's data](bug-cluster-on-a-drills-bucket-is-not-refused.md)
+- [A damaged backup brought revoked tokens back](bug-damaged-backup-brings-revoked-tokens-back.md)
+- [A damaged piece of the backup erased live databases](bug-damaged-backup-piece-erases-live-databases.md)
+- [A damaged piece of the backup undid a deletion](bug-damaged-backup-piece-undoes-a-deletion.md)
+- [After a rebuild, a page server's drain never ends](bug-drain-never-ends-after-a-rebuild.md)
+- [A drill didn't report a branch that lacked an ancestor's pack](bug-drill-misses-a-branchs-pack.md)
+- [A rebuild ignored what lay beyond the backup's gap about a missing head](bug-gap-drops-a-headless-branch.md)
+- [A rebuild that found a head missing dropped the commits that only the log had](bug-headless-rebuild-drops-the-log.md)
+- [An import that a rebuild overtook got another name](bug-import-during-a-rebuild-gets-another-name.md)
+- [A late `Trim` could drop records that a rebuild had found](bug-late-trim-drops-what-a-rebuild-found.md)
+- [A later rebuild took a head that had been given up](bug-later-rebuild-takes-a-head-that-was-given-up.md)
+- [A log node that missed a rebuild trimmed new commits](bug-log-node-trims-commits-after-a-rebuild.md)
+- [A rebuild without the end of the backup brought revoked tokens back](bug-lost-end-of-the-backup-revives-tokens.md)
+- [Old catalog disks trusted a stale backup](bug-old-catalog-disks-trust-a-stale-backup.md)
+- [A rebuild on an old copy left an erased database unavailable](bug-old-copy-leaves-an-erased-database-unavailable.md)
+- [The catalog dropped a whole table for a damaged backup](bug-own-rebuild-drops-a-whole-table-for-a-damaged-backup.md)
+- [A paused compute served lost commits after a rebuild](bug-paused-compute-serves-lost-commits-after-a-rebuild.md)
 - [After a rebuild without the backup's base, a team was charged for ever for its trash](bug-rebuild-charges-for-the-trash.md)
 - [A second rebuild committed a transaction that had been called aborted](bug-rebuild-commits-an-aborted-transaction.md)
 - [A rebuild dropped the commits of a copy](bug-rebuild-drops-the-commits-of-a-copy.md)
@@ -439,74 +377,255 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A rebuild waited for log nodes that were removed from an idle cluster](bug-rebuild-waits-for-log-nodes-removed-while-idle.md)
 - [A rebuild whose store lacked the last era gave out its terms again](bug-rebuild-without-a-backup-takes-terms-back.md)
 - [`--rebuild-without` stayed in force](bug-rebuild-without-stays-in-force.md)
-- [A receipt was never asked for after a restart](bug-receipt-is-never-asked-for-after-a-restart.md)
-- [An orderly stop silenced a receipt](bug-receipt-is-silenced-by-an-orderly-stop.md)
 - [The recovery drill failed as written](bug-recovery-drill-fails-as-written.md)
-- [A refusal left a transaction open](bug-refusal-leaves-a-transaction-open.md)
-- [A member that was refused kept its vote](bug-refused-catalog-member-keeps-its-vote.md)
-- [A refused creation was said to be in force](bug-refused-creation-is-said-to-be-in-force.md)
-- [Refused requests held up the owner's wake](bug-refused-requests-hold-up-anothers-wake.md)
-- [A setting that was refused took effect](bug-refused-setting-takes-effect.md)
 - [Log nodes that had been removed stopped a rebuild](bug-removed-log-nodes-stop-a-rebuild.md)
-- [The repair of large records never ended](bug-repair-of-large-records-never-ends.md)
+- [A revocation after a rebuild missed tokens](bug-revocation-after-a-rebuild-misses-tokens.md)
+- [After a rebuild on an old copy of the bucket, a revocation ended nothing](bug-revocation-misses-tokens-after-an-old-copy.md)
+- [A second rebuild made a database unreadable](bug-second-rebuild-makes-a-database-unreadable.md)
+- [A second rebuild recovered too little](bug-second-rebuild-recovers-too-little.md)
+- [An unfinished backup made a rebuild drop new databases](bug-unfinished-backup-drops-new-databases.md)
+
+#### Nodes, drains and wakes
+
+- [A compute that lost full packets kept its work](bug-compute-that-loses-large-packets-keeps-its-work.md)
+- [A drain failed long requests](bug-drain-fails-long-requests.md)
+- [A drain never ended while kept streams were busy](bug-drain-never-ends-under-short-requests.md)
+- [A drained node showed no databases before it could be stopped](bug-drained-node-shows-no-databases-too-soon.md)
+- [A compute whose folder was emptied could no longer spill](bug-emptied-compute-folder-fails-until-restart.md)
+- [A gateway ended when it started on a new, full disk](bug-new-folder-on-a-full-disk.md)
+- [Restarting a drained compute left writes in doubt](bug-restart-of-a-drained-compute-leaves-writes-in-doubt.md)
+- [A restarted compute was given a write, and lost it at once](bug-restarted-compute-loses-its-first-write.md)
+- [SIGTERM of a compute left writes in doubt](bug-sigterm-leaves-writes-in-doubt.md)
+- [SIGTERM of the only compute left writes in doubt](bug-sigterm-of-the-only-compute-leaves-writes-in-doubt.md)
+- [One silent node used up all tries for detours](bug-silent-node-uses-up-the-detours.md)
+- [A slow compute was sometimes found late](bug-slow-compute-is-found-late.md)
+- [A segment never returned to a zone that had been slow](bug-slow-zone-is-never-returned-to.md)
+- [A stopped compute could blame a database](bug-stopped-compute-blames-a-database.md)
+- [The checker took a documented error for a breach](bug-suspend-interrupt-is-called-a-breach.md)
+- [Unknown fields in a query were ignored](bug-unknown-query-fields-are-ignored.md)
+- [A link that was turned back as unreachable took no detour](bug-unreachable-link-takes-no-detour.md)
+- [Refused wakes were told to return too soon](bug-wake-refusals-give-too-short-a-hint.md)
+- [Wakes were slow after a node died in a storm](bug-wakes-are-slow-after-a-death-in-a-storm.md)
+
+#### Clocks
+
+- [A node trusted its own clock until its first reading](bug-clock-is-trusted-before-its-first-reading.md)
+- [A second member's fast clock moved the whole cluster](bug-clock-of-a-second-member-moves-the-cluster.md)
+- [One member's fast clock spread after a restart](bug-clock-of-one-member-spreads-after-a-restart.md)
+- [A starting node followed the clock of its only listed member](bug-clock-of-the-only-listed-member.md)
+- [A step of the leader's clock erased deleted databases](bug-clock-step-erases-deleted-databases.md)
+- [A step of a page server's clock expired history](bug-clock-step-expires-history.md)
+- [A step of the clock made a live database seem new](bug-clock-step-hides-a-live-database.md)
+- [A step of a compute's clock misdated all later commits](bug-clock-step-misdates-later-commits.md)
+- [A step of the clock revived the refusals](bug-clock-step-revives-the-refusals.md)
+- [A commit that waited was dated before its wait](bug-large-commit-is-dated-early.md)
+- [A past time meant two commits while a large one waited for the log](bug-past-time-means-two-commits.md)
+- [One member's slow clock spread after a restart](bug-slow-clock-of-one-member-spreads-after-a-restart.md)
+
+#### Transactions and streams
+
+- [A batch that committed and waited again held up the next writer](bug-batch-after-a-commit-holds-up-the-next-writer.md)
+- [A batch committed half after its BEGIN had failed](bug-batch-commits-half-after-its-begin-times-out.md)
+- [A batch could conflict behind a `COMMIT` that failed](bug-batch-conflicts-behind-a-refused-commit.md)
+- [A deferred batch could still conflict](bug-batch-that-names-a-virtual-table-conflicts.md)
+- [A batch that optimized could conflict](bug-batch-that-optimizes-conflicts.md)
+- [A batch with a stored COMMIT conflicted](bug-batch-with-a-stored-commit-conflicts.md)
+- [A cancelled write could still commit](bug-cancelled-write-commits-when-its-request-gives-way.md)
+- [A committed transaction was called aborted after a move](bug-committed-transaction-is-called-aborted-after-a-move.md)
+- [A conflict came as a plain SQLITE_BUSY](bug-conflict-is-a-plain-busy.md)
+- [A conflict over protobuf lacked its code](bug-conflict-over-protobuf-lacks-its-code.md)
+- [A connection failed for ever after a failed ROLLBACK](bug-connection-fails-for-ever-after-a-failed-rollback.md)
+- [Deferred batches conflicted](bug-deferred-batches-conflict.md)
+- [A drain called a running `COMMIT` aborted](bug-drain-calls-a-running-commit-aborted.md)
+- [A dropped cursor skipped the rest of its batch](bug-dropped-cursor-commits-half-its-batch.md)
+- [A dropped temporary table still expired its stream](bug-dropped-temporary-table-expires-its-stream.md)
+- [A hang-up left the transaction open](bug-hang-up-leaves-the-transaction-open.md)
+- [A large batch was refused for ever after a time-out](bug-large-batch-is-refused-for-ever-after-a-time-out.md)
+- [A large cursor forgot its temporary table](bug-large-cursor-forgets-its-temporary-table.md)
+- [A large cursor left a transaction that never was](bug-large-cursor-leaves-a-phantom-transaction.md)
+- [Large WebSocket batches were refused](bug-large-socket-batches-are-refused.md)
+- [The lock holder's batch waited behind its waiters](bug-lock-holders-batch-waits-behind-its-waiters.md)
+- [A lost reader failed another's old connection](bug-lost-reader-fails-anothers-old-connection.md)
+- [A statement under an old baton was told that its committed transaction was aborted](bug-old-baton-is-called-aborted.md)
+- [A protobuf blob was called malformed](bug-protobuf-blob-is-called-malformed.md)
+- [A reader was aborted because writers waited for each other](bug-reader-is-aborted-because-writers-wait-for-each-other.md)
+- [A transaction that only read took the write lock](bug-reading-transaction-takes-the-write-lock.md)
+- [A refusal left a transaction open](bug-refusal-leaves-a-transaction-open.md)
 - [A repeated request ran again behind its ROLLBACK](bug-repeated-baton-runs-again-after-a-rollback.md)
 - [A repeated COMMIT found no transaction](bug-repeated-commit-finds-no-transaction.md)
 - [A repeated COMMIT was called aborted](bug-repeated-commit-is-called-aborted.md)
 - [A repeated `COMMIT` was refused, though it had committed](bug-repeated-commit-is-refused-though-it-committed.md)
-- [A repeated deletion returned while a replica could still answer](bug-repeated-deletion-returns-before-a-lease-ends.md)
-- [A replaced compute began a stale transaction](bug-replaced-compute-begins-a-stale-transaction.md)
-- [A replaced compute served a concurrent transaction's first read](bug-replaced-compute-serves-a-concurrent-first-read.md)
-- [A view of constants outlived its replacement](bug-replaced-view-gives-its-old-rows.md)
-- [A replica shows commits that a rebuild has lost](bug-replica-outlasts-a-rebuild.md)
-- [A replica showed a restore before its busy primary](bug-replica-reads-ahead-of-a-busy-primary.md)
-- [A stalled disk kept a primary behind its replica](bug-replica-shows-a-restore-before-the-primary.md)
-- [A replica's stream went back after a cursor](bug-replica-stream-goes-back-after-a-cursor.md)
-- [A replica's transaction answered below the minimum position](bug-replica-transaction-answers-below-min-position.md)
-- [Requests missed the members that had joined since a node's start](bug-requests-miss-an-unlisted-leader.md)
-- [A dump that an editor had saved as Windows-1252 was imported with spoiled text](bug-resaved-dump-is-imported-with-spoiled-text.md)
-- [A resent `Create` made a gateway delete a database's objects](bug-resent-create-wipes-a-deleted-database.md)
-- [Reserved rowids moved the counters beside a full-text index](bug-reserved-rowids-move-the-counters.md)
-- [Restarting a drained compute left writes in doubt](bug-restart-of-a-drained-compute-leaves-writes-in-doubt.md)
-- [A restarted compute was given a write, and lost it at once](bug-restarted-compute-loses-its-first-write.md)
-- [A gateway that restarted without the catalog reached no database](bug-restarted-gateway-needs-the-catalog.md)
-- [A log node that had just restarted took minutes to drain](bug-restarted-log-node-drains-slowly.md)
-- [A restore to damaged history stopped every later upload](bug-restore-to-damaged-history-stops-uploads.md)
-- [Retiring a log node hid its missing copies](bug-retired-log-node-hides-missing-copies.md)
-- [A retired node that came back was listed as healthy](bug-retired-log-node-is-listed-as-healthy.md)
-- [A revocation after a rebuild missed tokens](bug-revocation-after-a-rebuild-misses-tokens.md)
-- [After a rebuild on an old copy of the bucket, a revocation ended nothing](bug-revocation-misses-tokens-after-an-old-copy.md)
-- [A revocation returned while a compute could still serve the token](bug-revocation-returns-before-a-lease-ends.md)
-- [A team's revocation missed its trash](bug-revoked-tokens-return-with-an-undelete.md)
-- [A revoked token's transaction lived on](bug-revoked-tokens-transaction-lives-on.md)
 - [`ROLLBACK` failed on a forfeited stream](bug-rollback-fails-on-a-forfeited-stream.md)
-- [A temporary trigger fired after it was rolled back](bug-rolled-back-trigger-still-fires.md)
-- [A running log node could be retired without `--force`](bug-running-log-node-is-retired-without-force.md)
-- [One task's time-out aborted another's transaction](bug-rust-time-out-aborts-another-transaction.md)
-- [A time-out in an upload aborted another task's transaction](bug-rust-time-out-in-an-upload-aborts-another-transaction.md)
-- [A change of schema traded one orphan for another](bug-schema-change-trades-one-orphan-for-another.md)
 - [An error from the schema did not bind its transaction](bug-schema-error-escapes-the-snapshot.md)
 - [A script conflicted over what it was not told](bug-script-conflicts-over-what-it-was-not-told.md)
-- [A script's AUTOINCREMENT counter was dropped with status 0](bug-script-drops-a-counter-with-status-0.md)
-- [A script was refused after part of it had committed](bug-script-is-refused-after-part-committed.md)
-- [A script succeeded on a commit that was lost](bug-script-succeeds-on-a-commit-that-is-lost.md)
-- [A second rebuild made a database unreadable](bug-second-rebuild-makes-a-database-unreadable.md)
-- [A second rebuild recovered too little](bug-second-rebuild-recovers-too-little.md)
-- [A second restore to one position skipped its rehearsal](bug-second-restore-skips-its-rehearsal.md)
 - [A SELECT that writes was never replayed](bug-select-that-writes-is-never-replayed.md)
+- [A snapshot outlived its transaction](bug-snapshot-outlives-its-transaction.md)
+- [A used baton ran without a limit](bug-stale-baton-runs-without-a-limit.md)
+- [A statement that was prepared before `BEGIN` ended its transaction](bug-statement-prepared-before-begin-ends-the-transaction.md)
+- [Statements committed alone after SQLite had rolled back](bug-statements-commit-alone-after-sqlite-rolls-back.md)
+- [A steady reader of a cursor was cut off](bug-steady-reader-of-a-cursor-is-cut-off.md)
+- [Stored scripts were read without a limit](bug-stored-scripts-are-read-without-a-limit.md)
+- [Too many streams closed their whole socket](bug-too-many-streams-close-a-socket.md)
+- [Unchanged pages raised the position](bug-unchanged-pages-raise-the-position.md)
+- [A WebSocket's transactions deadlocked behind waiting writers](bug-websocket-transactions-deadlock-behind-waiting-writers.md)
+
+#### Clients and proxies
+
+- [Knex failed for ever after a failed COMMIT](bug-knex-fails-for-ever-after-a-failed-commit.md)
+- [Knex failed for ever after a statement of over 32 MiB](bug-knex-fails-for-ever-after-a-large-message.md)
+- [Knex failed for ever after one HTTP error](bug-knex-fails-for-ever-after-an-http-error.md)
+- [Knex hangs on a large result over HTTP](bug-knex-hangs-on-a-large-result.md)
+- [Knex lost acknowledged writes after a failed COMMIT](bug-knex-loses-writes-after-a-failed-commit.md)
+- [Knex's socket died while idle behind nginx](bug-knex-socket-dies-while-idle-behind-nginx.md)
+- [Behind nginx, a cut result passed for a whole one](bug-nginx-passes-a-cut-result-as-whole.md)
+- [A probe hung Python behind nginx](bug-probe-hangs-python-behind-nginx.md)
+- [Python's second commit() succeeded with nothing stored](bug-python-commit-again-reports-success-for-nothing.md)
+- [Python committed half a transaction after a failed COMMIT](bug-python-commits-half-after-a-failed-commit.md)
+- [Python's `connection.executescript` hid that its savepoint was refused](bug-python-connection-script-loses-its-savepoint.md)
+- [Python's script was refused after part of it had committed](bug-python-script-is-refused-after-part-committed.md)
+- [Python's script was unwatched on a new connection](bug-python-script-is-unwatched-on-a-new-connection.md)
+- [Python's script lost its savepoint](bug-python-script-loses-its-savepoint.md)
+- [Python's next write committed alone after a rollback in a cursor](bug-python-write-commits-alone-after-a-rollback-in-a-cursor.md)
+- [Python's write deadlocked with its own cursor](bug-python-write-deadlocks-with-its-own-cursor.md)
+- [One task's time-out aborted another's transaction](bug-rust-time-out-aborts-another-transaction.md)
+- [A time-out in an upload aborted another task's transaction](bug-rust-time-out-in-an-upload-aborts-another-transaction.md)
 - [A transaction that began after a PRAGMA was refused](bug-serverless-begin-after-a-pragma-is-refused.md)
 - [The serverless client committed alone after a drain](bug-serverless-commits-alone-after-a-drain.md)
 - [The serverless client committed alone after a second move](bug-serverless-commits-alone-after-a-second-move.md)
+- [The serverless client committed alone after five seconds](bug-serverless-commits-alone-after-five-seconds.md)
+- [The serverless client committed half after a network error](bug-serverless-commits-half-after-a-network-error.md)
+- [The serverless client commits half under a tracer](bug-serverless-commits-half-under-a-tracer.md)
+- [The serverless client committed half when its `close` was late](bug-serverless-commits-half-when-its-close-is-late.md)
 - [The serverless client committed its second orphan](bug-serverless-commits-its-second-orphan.md)
 - [The serverless client committed the rest of a Promise.all alone](bug-serverless-commits-the-rest-after-sqlite-rolls-back.md)
+- [The serverless client committed what was queued behind its `ROLLBACK`](bug-serverless-commits-what-is-queued-behind-its-rollback.md)
 - [An HTTP error took away PRAGMAs and temporary tables](bug-serverless-deletes-rows-after-an-http-error.md)
 - [A cancelled BEGIN left its connection failing for ever](bug-serverless-fails-for-ever-after-a-cancelled-begin.md)
 - [A second error hid that a COMMIT was aborted](bug-serverless-hides-that-a-commit-was-aborted.md)
 - [The serverless client was sent to a wrong URL](bug-serverless-is-sent-to-a-wrong-url.md)
 - [The serverless client got no mark after a large request](bug-serverless-is-unmarked-after-a-large-request.md)
 - [The serverless client's savepoint committed alone](bug-serverless-savepoint-commits-alone.md)
+- [The serverless client's second straggler committed alone](bug-serverless-second-straggler-commits-alone.md)
 - [The serverless client's straggler committed after a network error](bug-serverless-straggler-commits-after-a-network-error.md)
 - [The serverless client timed out after its first rollback](bug-serverless-times-out-after-its-first-rollback.md)
 - [The serverless client's write timed out after an earlier time-out](bug-serverless-write-times-out-after-a-time-out.md)
+- [A savepoint's first write committed alone](bug-sqlalchemy-savepoint-commits-its-first-write-alone.md)
+
+#### SQL
+
+- [ALTER COLUMN misread a number that ends in a dot](bug-alter-column-misreads-a-trailing-dot.md)
+- [ALTER COLUMN missed a natural join](bug-alter-column-misses-a-natural-join.md)
+- [ALTER COLUMN spoiled a full-text index](bug-alter-column-spoils-a-text-index.md)
+- [ALTER COLUMN spoiled another column's Latin-1 default](bug-alter-column-spoils-latin1-in-other-columns.md)
+- [changes() was wrong inside triggers](bug-changes-is-wrong-inside-triggers.md)
+- [changes() was zero after a wait for the lock](bug-changes-is-zero-after-a-wait-for-the-lock.md)
+- [changes() was zero on a database that had just woken](bug-changes-is-zero-on-a-cold-database.md)
+- [defer_foreign_keys was forgotten before BEGIN](bug-deferral-of-keys-is-forgotten-before-begin.md)
+- [DROP TABLE misjudged which rows have parents](bug-drop-misjudges-which-rows-have-parents.md)
+- [DROP TABLE missed a child whose name isn't UTF-8](bug-drop-misses-a-child-with-a-latin1-name.md)
+- [The drop of a missing table took the write lock](bug-drop-of-a-missing-table-takes-the-lock.md)
+- [The drop of a virtual table cascaded](bug-drop-of-a-virtual-table-cascades.md)
+- [DROP TABLE took any table for the copy](bug-drop-takes-any-table-for-the-copy.md)
+- [A dropped table kept its violations](bug-dropped-table-keeps-its-violations.md)
+- [An INSERT that failed its foreign key was committed](bug-failed-insert-is-committed.md)
+- [A `REPLACE` that failed left its orphan](bug-failed-replace-leaves-its-orphan.md)
+- [An integrity check ended its transaction unseen](bug-integrity-check-ends-a-transaction-unseen.md)
+- [An integrity check reported damage that was not there](bug-integrity-check-reports-false-damage.md)
+- [A table with no rowid left was blamed on temporary space](bug-last-rowid-is-blamed-on-temporary-space.md)
+- [LIKE missed rows after another stream's PRAGMA](bug-like-misses-rows-after-another-streams-pragma.md)
+- [A view of constants outlived its replacement](bug-replaced-view-gives-its-old-rows.md)
+- [Reserved rowids moved the counters beside a full-text index](bug-reserved-rowids-move-the-counters.md)
+- [A temporary trigger fired after it was rolled back](bug-rolled-back-trigger-still-fires.md)
+- [A change of schema traded one orphan for another](bug-schema-change-trades-one-orphan-for-another.md)
+- [A sound full-text table was called damaged](bug-sound-full-text-table-is-called-damaged.md)
+- [Undoing a restore gave an AUTOINCREMENT rowid twice](bug-undone-restore-gives-a-rowid-twice.md)
+- [Another stream's rollback ended a deferral of keys](bug-undone-schema-change-ends-a-deferral.md)
+- [`VACUUM` freed no space](bug-vacuum-frees-nothing.md)
+- [A table of 2,000 columns refused rows once rowids were reserved](bug-wide-table-refuses-reserved-rowids.md)
+
+#### Imports, exports and checks
+
+- [A check called a sound branch damaged](bug-check-calls-a-sound-branch-damaged.md)
+- [A check passed a database that could not be written](bug-check-passes-an-unreadable-database.md)
+- [A check called a sound database damaged](bug-check-reports-false-damage.md)
+- [A D1 dump with a NUL in a value could not be loaded](bug-d1-dump-with-a-nul-cannot-be-loaded.md)
+- [A D1 dump with ON CONFLICT REPLACE was refused](bug-d1-dump-with-on-conflict-replace-is-refused.md)
+- [A dump lost its AUTOINCREMENT counters](bug-dump-loses-its-autoincrement-counters.md)
+- [A dump with an early NUL was called encrypted](bug-dump-with-a-nul-is-called-no-database.md)
+- [An export replaced a file without `--force`](bug-export-overwrites-a-file-without-force.md)
+- [An import called a broken NOT NULL damage](bug-import-calls-a-broken-not-null-damage.md)
+- [An import could not read its standard input](bug-import-cannot-read-its-standard-input.md)
+- [An import dropped rows after a NUL](bug-import-drops-rows-after-a-nul.md)
+- [An import refused the file of a killed writer](bug-import-refuses-a-hot-journal.md)
+- [An import took half of an open transaction](bug-import-takes-half-of-an-open-transaction.md)
+- [An imported file's cache size made scans fail](bug-imported-cache-size-makes-scans-fail.md)
+- [An imported schema filled the gateway](bug-imported-schema-fills-the-gateway.md)
+- [A piped import left the newest commits behind](bug-piped-import-leaves-its-wal-behind.md)
+- [A dump that an editor had saved as Windows-1252 was imported with spoiled text](bug-resaved-dump-is-imported-with-spoiled-text.md)
+- [A dump with one Latin-1 value was refused](bug-sqlite3-dump-with-latin1-is-refused.md)
+- [A zeroed sector of a UTF-16 dump dropped rows](bug-zeroed-sector-of-a-utf16-dump-drops-rows.md)
+
+#### Tokens, names and the audit log
+
+- [The audit log filed calls under the wrong team](bug-audit-log-files-calls-under-the-wrong-team.md)
+- [A commit after a read-only token was called aborted](bug-commit-after-a-read-only-token-is-called-aborted.md)
+- [A held request reached an undeleted namesake](bug-held-request-reaches-an-undeleted-namesake.md)
+- [Calls on nodes escaped the audit log](bug-node-calls-escape-the-audit-log.md)
+- [A read-only token ended a writer's transaction](bug-read-only-token-ends-a-writers-transaction.md)
+- [A read-only token turned off other streams' constraints](bug-read-only-token-turns-off-constraints.md)
+- [A revocation returned while a compute could still serve the token](bug-revocation-returns-before-a-lease-ends.md)
+- [A team's revocation missed its trash](bug-revoked-tokens-return-with-an-undelete.md)
+- [A revoked token's transaction lived on](bug-revoked-tokens-transaction-lives-on.md)
+- [A small request was dated from its last byte](bug-slow-request-reaches-a-new-namesake.md)
+- [SQL ignored `Tidewell-Database-Id`](bug-sql-ignores-the-database-id.md)
+- [A remembered route followed a database to its new name](bug-stale-route-writes-to-a-renamed-database.md)
+
+#### Quotas, usage and shared resources
+
+- [A rebuild's blind pins filled another team's quota](bug-blind-pins-fill-another-teams-quota.md)
+- [A drain gave a database's place in the `awake` quota away](bug-drain-gives-away-an-awake-slot.md)
+- [Endless calls stopped a compute](bug-endless-calls-stop-a-compute.md)
+- [An erased branch and its parent still filled the quota](bug-erased-branch-and-parent-still-fill-the-quota.md)
+- [An erased database still filled the quota](bug-erased-database-still-fills-the-quota.md)
+- [An erasure that met a suspend dropped that wake's usage](bug-erasure-beside-a-suspend-drops-usage.md)
+- [Escaped text filled a compute's memory](bug-escaped-text-fills-a-computes-memory.md)
+- [A first quota overlooked recent growth](bug-first-quota-overlooks-recent-growth.md)
+- [Fragments between pongs escaped the limits](bug-fragments-between-pongs-escape-the-limits.md)
+- [Idle sockets held memory that no team paid for](bug-idle-sockets-hold-memory-that-no-team-pays-for.md)
+- [Kept streams held uncounted SQL](bug-kept-streams-hold-uncounted-sql.md)
+- [Large values skipped the teams' turns](bug-large-values-skip-the-teams-turns.md)
+- [A lowered quota didn't hold](bug-lowered-quota-does-not-hold.md)
+- [Many calls in one expression escaped the time limit](bug-many-calls-escape-the-time-limit.md)
+- [A request of many steps filled a node's memory](bug-many-steps-fill-a-nodes-memory.md)
+- [A database that ran computes out of memory was never set aside](bug-memory-killer-blames-nobody.md)
+- [One team took all of a compute's SQL memory](bug-one-team-takes-all-sql-memory.md)
+- [One team could take all of a compute's places and kept streams](bug-one-team-takes-every-place-on-a-compute.md)
+- [One team could take all of a compute's spill disk](bug-one-team-takes-the-spill-disk.md)
+- [One team took the whole budget for requests](bug-one-team-takes-the-whole-request-budget.md)
+- [A quota call aborted a transaction](bug-quota-call-aborts-a-transaction.md)
+- [A quota that was set during a wake was missed](bug-quota-set-during-a-wake-is-missed.md)
+- [Refused requests held up the owner's wake](bug-refused-requests-hold-up-anothers-wake.md)
+- [Slow schemas stalled other teams' transfers](bug-slow-schemas-stall-others-transfers.md)
+- [Translated requests filled the gateway](bug-translated-requests-fill-the-gateway.md)
+- [An undelete was refused to a team with nothing](bug-undelete-is-refused-to-a-team-with-nothing.md)
+- [Usage counted a commit that was lost](bug-usage-counts-a-lost-commit.md)
+- [A UTF-16 blob escaped the limit on NEAR](bug-utf16-blob-escapes-the-near-limit.md)
+- [Waiting statements used up a compute's mappings](bug-waiting-statements-use-up-a-computes-mappings.md)
+- [A team's quota was told to other teams](bug-wake-quota-is-told-to-other-teams.md)
+- [WebSocket pings filled the gateway](bug-websocket-pings-fill-the-gateway.md)
+- [A year's usage held only 92 days](bug-years-usage-holds-a-quarter.md)
+
+#### The command line and the console
+
+- [The console didn't say that it had rolled a transaction back](bug-console-hides-a-rollback.md)
+- [Starting a copy of a local cluster's folder lost the original's commits](bug-copied-folder-loses-the-originals-commits.md)
+- [Starting a copy of a local cluster's folder stopped the original](bug-copied-folder-stops-its-original.md)
+- [Two copies of a local cluster that started together mixed](bug-copies-started-together-mix.md)
+- [A D1 script was committed at its first trigger](bug-d1-script-commits-at-its-first-trigger.md)
+- [A quota command undid another change](bug-quota-command-undoes-another-change.md)
+- [A script's AUTOINCREMENT counter was dropped with status 0](bug-script-drops-a-counter-with-status-0.md)
+- [A script was refused after part of it had committed](bug-script-is-refused-after-part-committed.md)
+- [A script succeeded on a commit that was lost](bug-script-succeeds-on-a-commit-that-is-lost.md)
 - [The shell dropped lines that were typed ahead](bug-shell-drops-lines-typed-ahead.md)
 - [The shell dropped tabs, and the ends of long lines, from what was pasted](bug-shell-drops-tabs-from-a-paste.md)
 - [The shell failed after its idle connection closed](bug-shell-fails-after-its-idle-connection-closes.md)
@@ -516,73 +635,12 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [The shell saved a Ctrl-C for the next statement](bug-shell-saves-a-ctrl-c-for-the-next-statement.md)
 - [The shell called a commit rolled back](bug-shell-says-a-commit-was-rolled-back.md)
 - [The shell's BEGIN took its snapshot early](bug-shells-begin-takes-its-snapshot-early.md)
-- [A short rollback of the catalog's disks lost a creation](bug-short-catalog-rollback-loses-a-creation.md)
-- [A short rollback of the catalog's disks lost commits](bug-short-catalog-rollback-loses-commits.md)
-- [SIGTERM of a compute left writes in doubt](bug-sigterm-leaves-writes-in-doubt.md)
-- [SIGTERM of the only compute left writes in doubt](bug-sigterm-of-the-only-compute-leaves-writes-in-doubt.md)
-- [One silent node used up all tries for detours](bug-silent-node-uses-up-the-detours.md)
-- [One member's slow clock spread after a restart](bug-slow-clock-of-one-member-spreads-after-a-restart.md)
-- [A slow compute was sometimes found late](bug-slow-compute-is-found-late.md)
-- [Nothing committed while every sync took 1.5 s](bug-slow-log-disks-never-commit.md)
-- [A restore was refused if its rehearsal took over 25 s](bug-slow-rehearsal-refuses-a-restore.md)
-- [A small request was dated from its last byte](bug-slow-request-reaches-a-new-namesake.md)
-- [Slow schemas stalled other teams' transfers](bug-slow-schemas-stall-others-transfers.md)
-- [Behind a slow store, changes of settings kept getting `OUTCOME_UNKNOWN`](bug-slow-store-fails-changes-of-settings.md)
-- [On a slow store, wakes left sound page servers](bug-slow-store-moves-lone-reads.md)
-- [A slow store never got a large checkpoint](bug-slow-store-never-gets-a-checkpoint.md)
-- [A slow store had large commits refused](bug-slow-store-refuses-large-commits.md)
-- [A slow store stopped pledges](bug-slow-store-stops-catalog-pledges.md)
-- [Slow wakes of large databases passed a page server's budget](bug-slow-wakes-pass-the-page-servers-budget.md)
-- [A segment never returned to a zone that had been slow](bug-slow-zone-is-never-returned-to.md)
-- [A snapshot outlived its transaction](bug-snapshot-outlives-its-transaction.md)
-- [A sound full-text table was called damaged](bug-sound-full-text-table-is-called-damaged.md)
-- [SQL ignored `Tidewell-Database-Id`](bug-sql-ignores-the-database-id.md)
-- [A savepoint's first write committed alone](bug-sqlalchemy-savepoint-commits-its-first-write-alone.md)
-- [A dump with one Latin-1 value was refused](bug-sqlite3-dump-with-latin1-is-refused.md)
-- [A used baton ran without a limit](bug-stale-baton-runs-without-a-limit.md)
-- [A remembered route followed a database to its new name](bug-stale-route-writes-to-a-renamed-database.md)
-- [A statement that was prepared before `BEGIN` ended its transaction](bug-statement-prepared-before-begin-ends-the-transaction.md)
-- [Statements committed alone after SQLite had rolled back](bug-statements-commit-alone-after-sqlite-rolls-back.md)
-- [A steady reader of a cursor was cut off](bug-steady-reader-of-a-cursor-is-cut-off.md)
-- [A stopped compute could blame a database](bug-stopped-compute-blames-a-database.md)
-- [Stored scripts were read without a limit](bug-stored-scripts-are-read-without-a-limit.md)
-- [A restore whose reads hung wasn't refused](bug-stuck-restore-is-not-refused.md)
-- [A take-over that had been superseded opened segments for ever](bug-superseded-take-over-never-ends.md)
-- [The checker took a documented error for a breach](bug-suspend-interrupt-is-called-a-breach.md)
-- [A suspend waited for a page server that couldn't read the head](bug-suspend-waits-for-an-unreadable-head.md)
-- [A deletion waited while a take-over lacked its head](bug-deletion-waits-for-an-unreadable-head.md)
-- [Under systemd, nodes never saw new keys for the store](bug-systemd-unit-never-sees-new-store-keys.md)
-- [On slow disks, a writer's tail outgrew a small log](bug-tail-outgrows-a-small-log.md)
-- [A take-over dropped a damaged commit without a word](bug-take-over-drops-a-damaged-commit-silently.md)
-- [A take-over missed a last frame whose salt was damaged](bug-take-over-misses-a-last-frames-lost-marker.md)
-- [The take-over of a large commit never ended](bug-take-over-of-a-large-commit-never-ends.md)
-- [The test kit took a dying node for a dead one](bug-test-kit-takes-a-dying-node-for-dead.md)
-- [Too many streams closed their whole socket](bug-too-many-streams-close-a-socket.md)
-- [Translated requests filled the gateway](bug-translated-requests-fill-the-gateway.md)
-- [Two damaged frame headers lost a commit with no report](bug-two-damaged-headers-lose-a-commit-unreported.md)
-- [Two full log disks stopped their databases](bug-two-full-log-disks-stop-their-databases.md)
 - [Two local clusters could share a port](bug-two-local-clusters-share-a-port.md)
-- [Unchanged pages raised the position](bug-unchanged-pages-raise-the-position.md)
 - [An unclosed comment swallowed the rest of a script](bug-unclosed-comment-swallows-a-script.md)
-- [An undelete by id named the wrong database](bug-undelete-by-id-reports-another-database.md)
-- [An undelete was refused to a team with nothing](bug-undelete-is-refused-to-a-team-with-nothing.md)
-- [Undoing a restore gave an AUTOINCREMENT rowid twice](bug-undone-restore-gives-a-rowid-twice.md)
-- [Another stream's rollback ended a deferral of keys](bug-undone-schema-change-ends-a-deferral.md)
-- [Members that had been undrained wouldn't succeed a leader that was cut from the store](bug-undrained-members-refuse-to-succeed-a-cut-off-leader.md)
-- [An unfinished backup made a rebuild drop new databases](bug-unfinished-backup-drops-new-databases.md)
-- [A proxy's 200 passed for a finished upload](bug-unfinished-upload-counts-as-complete.md)
-- [Unknown fields in a query were ignored](bug-unknown-query-fields-are-ignored.md)
-- [A link that was turned back as unreachable took no detour](bug-unreachable-link-takes-no-detour.md)
-- [An upgrade with a dead member never ended](bug-upgrade-with-a-dead-member-never-ends.md)
-- [Usage counted a commit that was lost](bug-usage-counts-a-lost-commit.md)
-- [A UTF-16 blob escaped the limit on NEAR](bug-utf16-blob-escapes-the-near-limit.md)
-- [`VACUUM` freed no space](bug-vacuum-frees-nothing.md)
-- [Waiting statements used up a compute's mappings](bug-waiting-statements-use-up-a-computes-mappings.md)
-- [A team's quota was told to other teams](bug-wake-quota-is-told-to-other-teams.md)
-- [Refused wakes were told to return too soon](bug-wake-refusals-give-too-short-a-hint.md)
-- [Wakes of small heads filled a page server's memory](bug-wakes-of-small-heads-fill-a-page-server.md)
-- [WebSocket pings filled the gateway](bug-websocket-pings-fill-the-gateway.md)
-- [A WebSocket's transactions deadlocked behind waiting writers](bug-websocket-transactions-deadlock-behind-waiting-writers.md)
-- [A table of 2,000 columns refused rows once rowids were reserved](bug-wide-table-refuses-reserved-rowids.md)
-- [A year's usage held only 92 days](bug-years-usage-holds-a-quarter.md)
-- [A zeroed sector of a UTF-16 dump dropped rows](bug-zeroed-sector-of-a-utf16-dump-drops-rows.md)
+
+#### Tests and tools
+
+- [The fault run's checker missed a namesake's cancel](bug-checker-blames-a-namesakes-cancel.md)
+- [The comparison with SQLite looked away from lost transactions](bug-comparison-with-sqlite-skips-lost-transactions.md)
+- [The scene of late reads raced the leader's verdict](bug-late-reads-scene-races-a-verdict.md)
+- [The test kit took a dying node for a dead one](bug-test-kit-takes-a-dying-node-for-dead.md)
