@@ -153,6 +153,34 @@ async fn every_call_runs_once_through_a_cut_and_its_healing() {
     }
 }
 
+/// A link shares, splits and copies messages by their sizes. The direct way is plain, and the detour has TLS.
+#[tokio::test(flavor = "multi_thread")]
+async fn messages_of_every_size_arrive_whole_while_a_link_moves() {
+    let scene = Scene::new(true).await;
+    let link = scene.link();
+    let bytes = Bytes::from_iter((0..2 << 20).map(|n| (n % 251) as u8));
+    let sizes = [8, 16 << 10, 128 << 10, 1 << 20].into_iter().flat_map(|limit| limit - 6..limit);
+    let messages: Vec<_> = sizes.enumerate().map(|(start, size)| bytes.slice(start..start + size)).collect();
+    let mut runs = Vec::new();
+    for (ways, detour) in
+        [(vec![], None), (vec![Way::ToTarget, Way::Back], Some(&scene.go_between)), (vec![], None)]
+    {
+        let mut has_moved = false;
+        while !has_moved {
+            has_moved = link.detour().as_ref() == detour;
+            let replies: Vec<_> = messages.iter().map(|it| link.call(&Count(it.clone()))).collect();
+            for (reply, message) in replies.into_iter().zip(&messages) {
+                let (run, echo) = timeout(PATIENCE, reply).await.unwrap().unwrap();
+                assert!(echo == message, "a message of {} bytes has changed", message.len());
+                runs.push(run);
+                scene.cut.send_replace(ways.clone());
+            }
+        }
+    }
+    runs.sort_unstable();
+    assert!(runs.iter().copied().eq(0..runs.len() as u32));
+}
+
 #[tokio::test]
 async fn a_link_opens_while_its_way_is_cut() {
     let scene = Scene::new(true).await;
