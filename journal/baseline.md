@@ -38,7 +38,7 @@ limit ended it before the warm wakes and the final audit of its writers.
 
 ## The commit
 
-One run, on the same busy machine. [Performance](../docs/performance.md) has the comparison with PostgreSQL, and saturation.
+One run, on the same busy machine. [The earlier figures](earlier-figures.md) have the comparison with PostgreSQL, and saturation.
 
 ```sh
 load writers --databases 2000 --rate 1 --seconds 5

@@ -38,7 +38,7 @@ windows gave a compute up to 18 page servers. The leader's cost at rest rose alo
 
 ### Again, with room
 
-The figures in [docs/performance.md](../docs/performance.md#1000-nodes-on-one-machine) are from an idle machine's 32 cores, of which the run used about ten on average. Two more tries on 12 cores of a busy machine were starved, with wakes of 15 and 30 s and
+[The figures](earlier-figures.md#1000-nodes-on-one-machine) are from an idle machine's 32 cores, of which the run used about ten on average. Two more tries on 12 cores of a busy machine were starved, with wakes of 15 and 30 s and
 every answer right. A sixth of their CPU was the executor's watchdog, which ticks five times after each lone message. That matters only when hundreds of nearly idle processes share cores, and was left.
 
 The starved repeat's folder had grown from 151 MB to 4.9 GB. That is no fault. A log node allocates a whole file at its first record, 1/128 of its limit, and 300 files of 16 MiB are 4,800 MiB. The log folders held

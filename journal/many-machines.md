@@ -1,6 +1,6 @@
 # Runs on many machines
 
-The figures are in [docs/performance.md](../docs/performance.md#many-machines). The target ran three times over: on 111 machines with tiny databases, on 60 with the full sizes,
+The results are among [the earlier figures](earlier-figures.md#many-machines). The target ran three times over: on 111 machines with tiny databases, on 60 with the full sizes,
 and on 351, of which 300 were for storage. Each found a limit that the one before could not.
 
 ## The first runs (438d3a2)
