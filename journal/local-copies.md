@@ -82,6 +82,16 @@ Python `libsql`, 20 ms from the gateway, beside 12 s of 12 writers on a tiny dat
 The first call after the writers stopped took 50 s, for the 1,500 generations that it owed.
 Optimized and with no delay, calls took at most 0.24 s beside 39,500 commits a second. On 20 MB they took 1.4 to 4.1 s beside 18,500. The first quiet calls took 41 and 20 s. An offline timer followed in all three runs.
 
+### No endings, no leaps and a writable file
+
+The last three designs are removed, since each made a fault silent.
+
+- The read-only file made Python's `executescript` drop a script that runs locally, and no later call failed. With a writable file, the next pull that finds a commit fails. The older client is silent either way.
+- The older client begins a pull with the very request that follows an ending. So any rule that ends a pull early can hide a commit from it. Behind a proxy that closes connections, the streak left 9 of 120 pulls stale, and after a leap it never followed again.
+
+Only a copy with the newest commit is now told that nothing is new. With no ending, an offline timer has nothing to push, so every push is refused again. The numbering stays, since copies hold it.
+The price is that a pull goes on while commits come between all its requests. That is a wait, where the others were wrong answers. Three tests of a pull's end are expected failures.
+
 ### A write that gets `START_AFRESH`
 
 The write's request is an ordinary pipeline, on another connection, with nothing of the copy in it. So the server can't refuse it, and the pull's message says that it has run.

@@ -31,11 +31,6 @@ impl LocalCopy {
         page.into()
     }
 
-    /// SQLite opens a file read-only if its write version is above 2.
-    pub fn forbid_writes(first_page: &mut [u8]) {
-        first_page[18] = 3;
-    }
-
     /// Reads the list of free pages, of a database that has some pages.
     pub async fn at<E: From<Error>, F: Future<Output = Result<Bytes, E>>>(
         position: Position,

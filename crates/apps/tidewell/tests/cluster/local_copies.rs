@@ -78,9 +78,9 @@ impl Shop {
     }
 }
 
-/// Leaves out the write version, and the schema version, which tells when page 1 was last sent.
-fn unstamped(copy: &LocalCopy) -> [&[u8]; 3] {
-    [&copy.file[..18], &copy.file[19..40], &copy.file[44..]]
+/// Leaves out the schema version, which tells when page 1 was last sent.
+fn unstamped(copy: &LocalCopy) -> [&[u8]; 2] {
+    [&copy.file[..40], &copy.file[44..]]
 }
 
 async fn refusal(copy: &LocalCopy, client: &Client) -> String {
@@ -280,22 +280,26 @@ async fn imports_and_branches_are_copied_and_the_rest_is_refused_with_its_reason
 }
 
 #[tokio::test]
+#[should_panic(expected = "the pull goes on")]
 async fn a_pull_ends_although_commits_come_between_all_its_requests() {
     let shop = Shop::open().await;
     let [mut copy, _] = shop.copies().await;
     for commits in [1, 3, 5, 30] {
         let owed = shop.add(1, "'owed'").await;
-        eventually("the pull's end", async || {
+        for requests in 0.. {
+            assert!(requests < 40, "the pull goes on");
             shop.commit(commits).await;
-            !copy.ask_for_frames(&shop.client, "shop").await.unwrap()
-        })
-        .await;
+            if !copy.ask_for_frames(&shop.client, "shop").await.unwrap() {
+                break;
+            }
+        }
         assert!(copy.position >= owed);
     }
     shop.catch_up(&mut [copy]).await;
 }
 
 #[tokio::test]
+#[should_panic(expected = "the pull goes on")]
 async fn a_pull_ends_although_a_whole_generation_comes_between_its_requests() {
     let shop = Shop::open().await;
     let [mut copy, _] = shop.copies().await;
@@ -324,6 +328,7 @@ async fn a_pull_ends_although_a_whole_generation_comes_between_its_requests() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "pulls go on")]
 async fn pulls_that_chase_a_writer_side_by_side_all_end() {
     let shop = Shop::open().await;
     let [copy, _] = shop.copies().await;
@@ -339,6 +344,18 @@ async fn pulls_that_chase_a_writer_side_by_side_all_end() {
     assert_eq!(pulling.len(), 0, "pulls go on");
     assert!(ended.iter().all(|copy| copy.position >= owed));
     shop.catch_up(&mut ended).await;
+}
+
+#[tokio::test]
+async fn only_a_copy_with_the_newest_commit_is_told_that_nothing_is_new() {
+    let shop = Shop::open().await;
+    let [mut copy, _] = shop.copies().await;
+    for commits in [1; 20].into_iter().chain([64; 10]) {
+        shop.commit(commits).await;
+        assert!(copy.ask_for_frames(&shop.client, "shop").await.unwrap(), "a pull that began here is stale");
+        assert_eq!(copy.loose_frames, 0, "a frame follows the last commit");
+    }
+    shop.catch_up(&mut [copy]).await;
 }
 
 #[tokio::test]

@@ -53,7 +53,6 @@ pub struct Place {
     task: AtomicWaker,
     /// An answer has begun that only the connection's end delimits, so an early end must look like a failure.
     pub must_reset: AtomicBool,
-    pub streak: crate::api::sync::Streak,
     at_end: Mutex<Option<Box<dyn FnOnce() + Send>>>,
     _held: (OwnedSemaphorePermit, Counted),
 }
@@ -84,7 +83,6 @@ impl Places {
             is_cut_off: false.into(),
             task: AtomicWaker::new(),
             must_reset: false.into(),
-            streak: Default::default(),
             at_end: Mutex::default(),
             _held: (permit, Counted::by(&self.open)),
         });

@@ -153,12 +153,13 @@ async fn an_offline_copys_timer_follows_a_busy_writer_and_its_own_writes_are_ref
         let rows = shop.rows(NOTES).await;
         eventually("the timer's pull", async || replica.ask(NOTES).await == rows).await;
     }
-    replica.fails("UPDATE notes SET text = 'mine' WHERE id = 1", "readonly").await;
+    replica.answers("UPDATE notes SET text = 'mine' WHERE id = 1", &json!([])).await;
+    replica.fails("sync", "takes no frames").await;
 }
 
 /// SQLAlchemy's driver has an older libSQL, which saves its count after every frame.
 #[tokio::test]
-async fn a_client_that_counts_an_ending_goes_on_following() {
+async fn an_older_client_goes_on_following() {
     let cluster = start(&[]).await;
     let api = cluster.api();
     let shop = api.create("shop").await;
@@ -207,10 +208,9 @@ async fn a_replica_that_died_before_it_saved_its_count_pulls_again() {
     Replica { line: replica.line, application, folder }.catches_up(NOTES, &shop.rows(NOTES).await).await;
 }
 
-/// The client runs a script locally if it has such a PRAGMA, and a connection's `executescript` hides the refusal.
+/// The client runs a script locally if it has such a PRAGMA, and a connection's `executescript` would hide a refusal.
 #[tokio::test]
-#[should_panic(expected = "the script neither ran nor failed")]
-async fn pythons_script_with_a_local_pragma_runs_or_fails() {
+async fn pythons_script_with_a_local_pragma_keeps_its_write_and_fails_a_later_sync() {
     let cluster = start(&[]).await;
     let api = cluster.api();
     let shop = api.create("shop").await;
@@ -220,7 +220,11 @@ async fn pythons_script_with_a_local_pragma_runs_or_fails() {
     assert_eq!(shop.value("SELECT count(*) FROM notes").await, 1);
     let answer = replica.ask("script PRAGMA journal_mode = WAL; INSERT INTO notes VALUES (2, 'mine')").await;
     let has_run = shop.value("SELECT count(*) FROM notes").await == 2;
-    assert!(has_run || answer.is_string(), "the script neither ran nor failed");
+    if !has_run && !answer.is_string() {
+        replica.answers("SELECT count(*) FROM notes", &json!([[2]])).await;
+        shop.run(&add_notes(1, 20)).await;
+        replica.fails("sync", "WAL frame insert conflict").await;
+    }
 }
 
 #[tokio::test]

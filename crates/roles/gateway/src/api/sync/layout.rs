@@ -53,9 +53,6 @@ impl Layout {
         let start = bytes.len();
         bytes.extend_from_slice(image);
         present(&mut bytes[start..]);
-        if page == 1 && self != Self::Messages {
-            LocalCopy::forbid_writes(&mut bytes[start..]);
-        }
     }
 
     /// The only page of a copy that has nothing in it.

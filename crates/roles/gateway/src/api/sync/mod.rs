@@ -4,7 +4,6 @@
 //! `update` for the pages that lead from there to a later one. Those come from a `source`. `waiting` holds long polls.
 //! No node stores anything about any one copy.
 
-mod chases;
 mod frames;
 mod layout;
 mod numbering;
@@ -17,13 +16,12 @@ mod waiting;
 use std::sync::Arc;
 
 use axum::http::request::Parts;
-use axum::http::{Method, StatusCode, Version, header};
+use axum::http::{Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use tidewell_core::Position;
 use tidewell_hrana::code;
 use tidewell_wire::row::Row;
 
-pub use self::chases::Streak;
 use super::state::Present;
 use crate::auth::{Grant, bearer};
 use crate::body::Lingering;
@@ -73,9 +71,6 @@ impl Endpoint {
 /// What the requests of local copies share.
 #[derive(Default)]
 pub struct Copies {
-    chases: chases::Chases,
-    /// For the connections that carry only one request, as some proxies' do.
-    streak: Streak,
     updates: update::Updates,
     stores: source::Stores,
     watches: waiting::Watches,
@@ -107,16 +102,8 @@ pub async fn answer(
     match endpoint {
         Endpoint::Info => puller.info(row).await,
         Endpoint::Export { generation } => puller.export(row, generation).await,
-        Endpoint::Frames { generation, first, end } if head.method == Method::POST => {
-            frames::push(generation, first..end, &body)
-        }
-        Endpoint::Frames { generation, first, end } => {
-            let connection = head.headers.get(header::CONNECTION);
-            let closes = head.version < Version::HTTP_11
-                || connection.is_some_and(|it| it.as_bytes().eq_ignore_ascii_case(b"close"));
-            let streak = if closes { &gateway.copies.streak } else { &place.streak };
-            puller.frames(row, generation, first..end, streak).await
-        }
+        Endpoint::Frames { .. } if head.method == Method::POST => Err(frames::refusal_of_push()),
+        Endpoint::Frames { generation, first, end } => puller.frames(row, generation, first..end).await,
         _ => puller.pull_updates(row, body).await,
     }
 }

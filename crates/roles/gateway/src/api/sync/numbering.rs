@@ -7,7 +7,7 @@
 //!
 //! An answer has each changed page once, however many commits it covers, and is padded until the count is right. So
 //! nothing is stored for the numbering, and no fault can make a node forget it. Clients hold these numbers, so the
-//! constants never change. One frame more names the same position, and two more mark the end of a pull.
+//! constants never change. Two counts in three name no position.
 //! journal/local-copies.md has the alternatives.
 
 use tidewell_core::{Position, checksum};
@@ -51,7 +51,7 @@ impl Numbering {
 /// How many of its generation's commits a copy with so many frames has. Absent if the last frame ends no commit.
 pub fn commits_in(frames: u32) -> Option<u64> {
     let (whole, rest) = (u64::from(frames) / COUNTS_A_POSITION, u64::from(frames) % COUNTS_A_POSITION);
-    (rest < 2).then_some(whole * INVERSE % (COMMITS_A_GENERATION + 1))
+    (rest == 0).then_some(whole * INVERSE % (COMMITS_A_GENERATION + 1))
 }
 
 /// How many frames must be added to these, for them to stand for so many of a generation's commits.
@@ -67,14 +67,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_padded_count_names_its_position_until_two_more_frames_come() {
+    fn a_padded_count_names_its_position_and_the_next_two_name_none() {
         for commits in 0..=COMMITS_A_GENERATION {
             for frames in 1..3 * MODULUS {
                 let frames = (frames + padding(commits, frames)) as u32;
-                assert_eq!(
-                    [0, 1, 2].map(|more| commits_in(frames + more)),
-                    [Some(commits), Some(commits), None]
-                );
+                assert_eq!([0, 1, 2].map(|more| commits_in(frames + more)), [Some(commits), None, None]);
             }
         }
     }
