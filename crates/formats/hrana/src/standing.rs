@@ -5,7 +5,7 @@
 //! different things, one rule decides: a client that may still be in a failed transaction writes nothing outside a new one.
 //!
 //! Only [`StreamState::step`] changes a state, and it knows no time. The engine takes the steps for the statements that
-//! it runs, and the gateway for those that it must answer itself. docs/transactions.md gives them as a table.
+//! it runs, and the gateway for those that it must answer itself. docs/streams.md gives them as a table.
 
 use crate::{Dialect, Error, Form, Manner, StreamResponse, StreamResult};
 
