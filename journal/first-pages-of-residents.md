@@ -64,3 +64,10 @@ Such a read can't check the block's seal, and the tier keeps bytes as the store 
 Therefore the directory, which is sealed, must have the page in that group. The true slot is then there too, and a second one with its number breaks the slots' order. The seal's name of its place is compared as well.
 
 A scan at first read 12 pages of every group singly: 2,510 reads of the disk in place of 167. So a wake has about 1,000 in all.
+
+## Later runs
+
+Six days of seed 1 gave 86.9% of first pages within 300 ms, a median write of 14 ms and 27 MB a wake, in one run on a busy machine.
+
+On a quiet machine, with three clusters at once, a resident's first page at 1 GiB had a median of 69 ms (63 to 75 in nine samples), against df1fb43's 76 (63 to 90). The slowest was 139, against 113.
+That gain lies inside the old range, so single-page reads have shown fewer bytes from disk, but not less time. The goal of 60 is **missed**. Following keys on residents is the next design to try.

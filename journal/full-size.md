@@ -48,3 +48,6 @@ Each column is one run, as p50 / p99 / longest in ms. The lost zone's processes 
 
 The cause of neither is known. I gave the cluster back before I had read the generators' output, so those databases were never inspected, and the storage machines' logs are gone.
 The balancer began about 3,600 moves between log nodes in the half minute after the loss, but the traced waits had begun before its first.
+
+Two leads remain. The leader logged a stuck roll-over for four databases, 153 s after the loss. By reading, a writer's [audit of its old segment](../crates/protocols/writer/src/audit.rs) holds up both a roll-over and a suspend,
+and waits without limit for a silent holder. And with one member dead, a writer's new segment needs three answers from a fleet that is all rolling over at once. Neither has been tested.
