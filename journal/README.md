@@ -150,6 +150,7 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 
 - [The baseline: e808f55](baseline.md)
 - [Earlier figures](earlier-figures.md)
+- [The figures of 834c3bd](final-figures.md)
 - [What the simulators run, and what they found](simulator.md)
 - [The fault run, and what it found](fault-run.md)
 - [What the differential test found](differential-test.md)
