@@ -30,6 +30,6 @@ So writers left computes that were a sixth busy. Each then refilled its cache, t
 
 | option | verdict |
 | --- | --- |
-| never move a database of over 64 MiB | most of the brief's are larger, and light ones lose little |
+| never move a database of over 64 MiB | most of the workload's are larger, and light ones lose little |
 | a primary with over 64 MiB cached stays until its compute's cores are half busy (chosen) | no primary moved in the last run's five minutes. Pages that it would fetch again within a minute don't count, so a compute that is short of cache is still relieved |
 | any large database that is fetching stays with its page server up to 2.4 times the mean, as one at home did (chosen) | one rule fewer. The last run's 46 moves between page servers gave no wait over 0.83 s on the other 28 generators |
