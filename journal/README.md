@@ -178,6 +178,8 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 
 ### Open, in whole or in part
 
+- [Two log disks that went back lost commits with no report](bug-two-old-log-disks-lose-commits.md)
+- [Hung uploads excused each other](bug-hung-uploads-excuse-each-other.md)
 - [Python's first write can commit alone, and its PRAGMAs don't hold (open)](bug-python-first-write-commits-alone.md)
 - [Python's retry joined a transaction that a proxy had cut](bug-python-retry-joins-a-transaction-that-a-proxy-cut.md)
 - [After a power cut, a take-over waits for a log node that doesn't return](bug-take-over-waits-for-a-dead-log-node.md)
@@ -231,7 +233,6 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A take-over that lacked its head never ended](bug-take-over-without-a-head-never-ends.md)
 - [Two damaged frame headers lost a commit with no report](bug-two-damaged-headers-lose-a-commit-unreported.md)
 - [Two full log disks stopped their databases](bug-two-full-log-disks-stop-their-databases.md)
-- [Two log disks that went back lost commits with no report](bug-two-old-log-disks-lose-commits.md)
 
 #### Pages, uploads and the store
 
@@ -248,7 +249,6 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A database without its head waited for log disks that were given up](bug-headless-database-waits-for-given-up-log-nodes.md)
 - [A hung cache disk stopped reads](bug-hung-cache-disk-stops-reads.md)
 - [A hung large upload outlasted its 20 s beside other transfers](bug-hung-large-upload-outlasts-its-limit.md)
-- [Hung uploads excused each other](bug-hung-uploads-excuse-each-other.md)
 - [Uploads that hung raised no alert](bug-hung-uploads-raise-no-alert.md)
 - [Another large transaction's manifest passed for the right one](bug-large-manifest-of-another-transaction-is-taken.md)
 - [A leader that was cut from the store kept leading](bug-leader-cut-from-the-store-keeps-leading.md)
