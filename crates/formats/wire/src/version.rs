@@ -14,11 +14,13 @@ use crate::catalog::Answer;
 pub struct Version(pub u16);
 
 impl Version {
-    /// The newest of the release before this one, or else the first that can roll.
+    /// The oldest that a cluster of the release before this one can be at.
     pub const OLDEST: Self = Self(6);
     /// [Usage](crate::row::Usage) counts requests and errors.
     pub const COUNTS_REQUESTS: Self = Self(7);
-    pub const NEWEST: Self = Self(7);
+    /// What release 0.3.0 adds to messages, commands and stored types. `docs/formats.md` lists it.
+    pub const RELEASE_0_3: Self = Self(8);
+    pub const NEWEST: Self = Self(8);
 }
 
 impl fmt::Display for Version {
