@@ -31,6 +31,8 @@ CLIENTS = {
     "libsql-socket": ("node", ["node", "steady.js", "socket"]),
     "serverless": ("node", ["node", "steady.js", "serverless"]),
     "python": ("python", [".venv/bin/python", "steady.py"]),
+    "embedded-replica": ("sync", [".venv/bin/python", "steady.py", "libsql"]),
+    "turso-sync": ("sync", [".venv/bin/python", "steady.py", "turso"]),
 }
 # Each client has one busy database, and ten that go idle between their turns.
 LANES = {"busy": (1, 600_000), "waking": (10, 500)}
@@ -156,7 +158,8 @@ def start_load(cluster: Cluster, installed: Path, clients: list[str]) -> dict[st
                 cluster.tidewell("db", "create", name, f"--idle-timeout-ms={idle_ms}")
                 cluster.rows(name, "CREATE TABLE t (id, half, pad, PRIMARY KEY (id, half))")
             urls = ",".join(f"{cluster.url}/db/{name}/" for name in names)
-            options = {"cwd": installed / folder, "env": {**os.environ, "DATABASE_TOKEN": cluster.token}}
+            environment = {**os.environ, "DATABASE_TOKEN": cluster.token, "TMPDIR": str(cluster.folder)}
+            options = {"cwd": installed / folder, "env": environment}
             processes[f"{client}-{lane}"] = cluster.start(f"{client}-{lane}", [*command, urls], **options)
     return processes
 
