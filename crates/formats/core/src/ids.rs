@@ -160,6 +160,9 @@ fn since_boot_us() -> i64 {
 }
 
 impl Timestamp {
+    /// The largest step that the cluster's time takes at once. Drift can't explain a larger one.
+    pub const STEP_MS_MAX: u64 = 60_000;
+
     /// The cluster's time. On a node it runs on from the boot, so a step of the wall clock doesn't move it.
     pub fn now() -> Self {
         match BOOTED_AT_US.load(Relaxed) {

@@ -196,8 +196,7 @@ async fn command(leader: Arc<Leader>, mut command: Command) -> Answer<Applied> {
     };
     // Its time in the trash could be up as soon as the slower clock is put right.
     if fills_trash && leader.member.node.is_time_disputed().await {
-        let reason =
-            "the clocks of the catalog's members disagree, so a deletion can't be dated. Put them right";
+        let reason = "the clocks of the catalog's members disagree or have just jumped, so a deletion can't be dated. Put them right";
         return Err(CatalogError::Unavailable(reason.into()));
     }
     let deleting = matches!(command, Command::Delete { .. } | Command::Erase { .. });

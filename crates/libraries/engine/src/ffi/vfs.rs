@@ -7,9 +7,9 @@ use std::cell::Cell;
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::mem::{self, MaybeUninit};
 use std::sync::Once;
-use std::time::{SystemTime, UNIX_EPOCH};
 use std::{ptr, slice};
 
+use tidewell_core::Timestamp;
 use tokio::io::ReadBuf;
 
 use super::{Handle, bytes_of, fiber, slice_of, sys};
@@ -150,10 +150,9 @@ unsafe extern "C" fn current_time(_: *mut sys::sqlite3_vfs, julian_ms: *mut i64)
 
 const UNIX_EPOCH_JULIAN_MS: i64 = 210_866_760_000_000;
 
-/// The present time, or in a replay the one that the statement had at first.
+/// The cluster's time, or in a replay the one that the statement had at first.
 pub(super) fn statement_unix_ms() -> i64 {
-    let since_epoch = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-    fiber::read_time(UNIX_EPOCH_JULIAN_MS + since_epoch.as_millis() as i64) - UNIX_EPOCH_JULIAN_MS
+    fiber::read_time(UNIX_EPOCH_JULIAN_MS + Timestamp::now().0 as i64) - UNIX_EPOCH_JULIAN_MS
 }
 
 /// # Safety

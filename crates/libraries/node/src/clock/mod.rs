@@ -8,8 +8,12 @@
 //! Where too few members answer to fix the median, a node that is *sure* of the time keeps it. One that isn't, as after
 //! a restart of everything, goes by the member whose clock the [`bystanders`] agree with. If they don't decide, the
 //! time is *disputed*. The slowest clock then holds, so that nothing stored expires early, and no deletion is dated by it.
+//!
+//! The members may share one wrong clock, or one wrong source of time. So a node that is sure follows a [`jump`] of the
+//! median only once that has lasted, or once most members' own times have followed it. The time is disputed meanwhile.
 
 mod bystanders;
+mod jump;
 mod median;
 
 use std::sync::Arc;
@@ -26,6 +30,7 @@ use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::bystanders::Bystanders;
+use self::jump::{HOLD_TIME, Jump};
 use self::median::{Lead, best_backed, cautious_start, disagree, median};
 use crate::Node;
 
@@ -44,6 +49,7 @@ pub(crate) struct Clock {
     is_sure: AtomicBool,
     /// By the last reading of a majority.
     is_disputed: AtomicBool,
+    holds_a_jump: AtomicBool,
     bystanders: Mutex<Bystanders>,
 }
 
@@ -54,6 +60,7 @@ impl Clock {
             is_set: SetOnce::new(),
             is_sure: false.into(),
             is_disputed: false.into(),
+            holds_a_jump: false.into(),
             bystanders: Mutex::default(),
         };
         clock.correct_by(0);
@@ -91,10 +98,11 @@ impl Node {
         ClockReading { own, clusters: clock.sure_time(), backing: bystanders.backing(clock.lead_of(own)) }
     }
 
-    /// Whether the members' clocks disagree with nothing to say which is right, so that the time may be far behind.
+    /// Whether the members' clocks have jumped, or disagree with nothing to say which is right. The time may then be far behind.
     pub async fn is_time_disputed(&self) -> bool {
         self.until_clock_is_set().await;
-        self.clock.is_disputed.load(Relaxed) && self.clock.sure_time().is_none()
+        self.clock.holds_a_jump.load(Relaxed)
+            || self.clock.is_disputed.load(Relaxed) && self.clock.sure_time().is_none()
     }
 
     /// Waits until [`Timestamp::now`] is the cluster's time. Only for a node that can reach the catalog.
@@ -137,11 +145,11 @@ pub async fn keep(network: Network, node: Arc<Node>) {
     };
     let (mut correction_ms, mut warned_of_ms, mut pause, mut unserved_at) =
         (0, 0, RETRY_AFTER, Instant::now());
-    let is_member = node.info.role == Role::Catalog;
+    let (is_member, mut jump) = (node.info.role == Role::Catalog, Jump::default());
     loop {
         let (members, knows_fleet) = (members(&node), !node.fleet().nodes.is_empty());
         let mut answers: FuturesUnordered<_> = members.iter().map(read).collect();
-        let (mut leads, mut backed) = (Vec::new(), Vec::new());
+        let (mut leads, mut backed, mut times) = (Vec::new(), Vec::new(), Vec::new());
         while let Some(answer) = answers.next().await {
             // One member that is sure is enough to start from, even if the others would leave the median open.
             if let Some((.., Some(told))) = answer.filter(|_| clock.sure_time().is_none()) {
@@ -149,6 +157,7 @@ pub async fn keep(network: Network, node: Arc<Node>) {
                 clock.is_sure.store(true, Relaxed);
             }
             leads.push(answer.map(|(own, ..)| own));
+            times.push(answer.and_then(|(.., told)| told));
             backed.extend(answer.map(|(own, backing, _)| (own, backing)));
         }
         if node.fleet().nodes.is_empty() {
@@ -165,7 +174,14 @@ pub async fn keep(network: Network, node: Arc<Node>) {
             // A dispute begins before the time is set by it, and ends after.
             let is_disputed = !is_proved && disagree(&leads);
             clock.is_disputed.fetch_or(is_disputed, Relaxed);
-            correction_ms = set(median.nearest(best.map_or(from_ms, |lead| lead.nearest(from_ms))));
+            let wanted_ms = median.nearest(best.map_or(from_ms, |lead| lead.nearest(from_ms)));
+            let steady_ms = self::median(&times).map_or(correction_ms, |time| time.nearest(correction_ms));
+            correction_ms =
+                set(if was_sure { jump.judge(Instant::now(), steady_ms, wanted_ms) } else { wanted_ms });
+            let by_ms = wanted_ms - correction_ms;
+            if !clock.holds_a_jump.swap(by_ms != 0, Relaxed) && by_ms != 0 {
+                tracing::warn!(by_ms, after = ?HOLD_TIME, "the catalog members' clocks have jumped, and the cluster's time follows only if that lasts");
+            }
             clock.is_disputed.store(is_disputed, Relaxed);
             clock.is_sure.fetch_or(knows_fleet && is_proved, Relaxed);
         } else if is_overdue {

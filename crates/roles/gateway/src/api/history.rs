@@ -129,7 +129,27 @@ impl Gateway {
         if row.uploaded() < position {
             row = self.upload(row, position).await?;
         }
+        if matches!(point, Point::Time(_)) && position < row.uploaded() {
+            self.require_next_commit_in_the_past(store, &row, position).await?;
+        }
         Ok((row, position))
+    }
+
+    /// A commit that a fast clock has dated may have come at any time, and so may all after it.
+    async fn require_next_commit_in_the_past(
+        &self,
+        store: &Store,
+        row: &Row,
+        position: Position,
+    ) -> Result<()> {
+        let soon = Timestamp(Timestamp::now().0 + Timestamp::STEP_MS_MAX);
+        if self.position_at(store, row, soon).await? == Some(position) {
+            return Err(Failure::bad_request(format_args!(
+                "the commits after position {position} are dated in the future, since the cluster's clock was \
+                 once too fast. Name a position instead of a time"
+            )));
+        }
+        Ok(())
     }
 
     async fn pin(&self, mut row: Row, point: Point) -> Result<Pinned> {

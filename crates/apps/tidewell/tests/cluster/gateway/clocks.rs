@@ -10,6 +10,7 @@ use super::history::between_commits;
 use crate::catalog::command_of;
 use crate::{start, succeeds};
 
+const TWO_DAYS_S: i64 = 48 * 3600;
 /// Preloaded, it puts a process's wall clock `AHEAD_S` ahead while the file `FLAG` exists.
 const AHEAD: &str = "
 #define _GNU_SOURCE
@@ -28,7 +29,11 @@ fn set_ahead(cluster: &Cluster) {
 
 /// Starts a dead node with a clock that [`set_ahead`] moves by so much.
 async fn start_with_clock(cluster: &Cluster, name: &str, ahead_s: i64) -> Child {
-    let (library, log) = (clock_library(cluster, ahead_s).await, cluster.dir().join("logs/ahead.log"));
+    start_with_library(cluster, name, &clock_library(cluster, ahead_s).await)
+}
+
+fn start_with_library(cluster: &Cluster, name: &str, library: &std::path::Path) -> Child {
+    let log = cluster.dir().join("logs/ahead.log");
     let mut node = command_of(cluster, name, &[]);
     node.env("LD_PRELOAD", library).stderr(std::fs::File::create(&log).unwrap()).spawn().unwrap()
 }
@@ -55,6 +60,78 @@ async fn a_step_of_a_computes_clock_dates_no_commit() {
     let commit = api.get("databases/shop/commit").await;
     let committed_at: jiff::Timestamp = commit["committed_at"].as_str().unwrap().parse().unwrap();
     assert!(committed_at < jiff::Timestamp::now() + Duration::from_secs(60), "{committed_at}");
+}
+
+#[tokio::test]
+async fn sql_has_the_clusters_time_on_a_compute_whose_clock_is_a_day_ahead() {
+    let cluster = start(&["--computes", "1"]).await;
+    let (api, name) = (cluster.api(), cluster.names("compute").remove(0));
+    let shop = api.create("shop").await;
+    cluster.kill(&name).await;
+    set_ahead(&cluster);
+    let _compute = start_with_clock(&cluster, &name, 24 * 3600).await;
+    let ahead_s =
+        shop.value("SELECT unixepoch()").await.as_i64().unwrap() - jiff::Timestamp::now().as_second();
+    assert!(ahead_s < 60, "SQL's time is {ahead_s} s ahead");
+}
+
+/// Restarts the catalog's members together, with clocks that [`set_ahead`] moves. The cluster then takes their time at once.
+async fn restart_members(cluster: &Cluster, mut running: Vec<Child>, ahead_s: i64) -> Vec<Child> {
+    let names = cluster.names("catalog");
+    for name in &names {
+        match running.pop() {
+            Some(mut member) => member.kill().await.unwrap(),
+            None => cluster.kill(name).await,
+        }
+    }
+    let library = clock_library(cluster, ahead_s).await;
+    let members = names.iter().map(|name| start_with_library(cluster, name, &library)).collect();
+    cluster.api().wait_until_healthy().await;
+    members
+}
+
+async fn next_commit_is_dated_ahead(api: &Api) -> bool {
+    api.database("shop").run("INSERT INTO t VALUES (1)").await;
+    let commit = api.get("databases/shop/commit").await;
+    let committed_at: jiff::Timestamp = commit["committed_at"].as_str().unwrap().parse().unwrap();
+    committed_at > jiff::Timestamp::now() + Duration::from_secs(3600)
+}
+
+#[tokio::test]
+async fn a_jump_of_the_catalogs_clock_dates_no_commit_and_empties_no_trash() {
+    let cluster = start(&["--catalog-nodes", "1"]).await;
+    let (api, _member) = (cluster.api(), restart_members(&cluster, Vec::new(), TWO_DAYS_S).await);
+    api.create("shop").await.run("CREATE TABLE t (n)").await;
+    api.create("gone").await;
+    let gone = api.show("gone").await["id"].as_str().unwrap().to_owned();
+    api.call("DELETE", "databases/gone", Value::Null).await.unwrap();
+    set_ahead(&cluster);
+    let log = cluster.dir().join("logs/ahead.log");
+    let has_noticed = async || {
+        assert!(!next_commit_is_dated_ahead(&api).await, "the cluster has followed the jump");
+        std::fs::read_to_string(&log).unwrap().contains("have jumped")
+    };
+    eventually("the member notices the jump", has_noticed).await;
+    assert!(!next_commit_is_dated_ahead(&api).await);
+    api.post(&format!("deleted/{gone}/undelete"), json!({})).await;
+}
+
+#[tokio::test]
+async fn a_time_is_refused_while_the_commit_after_it_is_dated_in_the_future() {
+    let cluster = start(&["--catalog-nodes", "1"]).await;
+    let api = cluster.api();
+    api.create("shop").await.run("CREATE TABLE t (n)").await;
+    api.call("PATCH", "databases/shop", json!({"history_ms": 7 * 24 * 3_600_000})).await.unwrap();
+    set_ahead(&cluster);
+    let member = restart_members(&cluster, Vec::new(), TWO_DAYS_S).await;
+    eventually("a commit has the wrong time", async || next_commit_is_dated_ahead(&api).await).await;
+    std::fs::remove_file(cluster.dir().join("is-ahead")).unwrap();
+    let _member = restart_members(&cluster, member, TWO_DAYS_S).await;
+    let is_refused = async || {
+        let path = format!("databases/shop/commit?timestamp={}", between_commits().await);
+        api.call("GET", &path, Value::Null).await.is_err_and(|it| it.message.contains("dated in the future"))
+    };
+    eventually("the present time is refused", is_refused).await;
 }
 
 #[tokio::test]
@@ -216,24 +293,13 @@ async fn the_slow_clock_of_one_machine_of_two_dates_no_deletion() {
 #[tokio::test]
 async fn a_step_back_of_the_clusters_clock_does_not_prolong_the_refusals_after_a_take_over() {
     let mut cluster = start(&["--computes", "1"]).await;
-    let (api, mut members) = (cluster.api(), Vec::new());
-    let library = clock_library(&cluster, -3600).await;
-    for name in cluster.names("catalog") {
-        cluster.kill(&name).await;
-        members.push(
-            command_of(&cluster, &name, &[])
-                .env("LD_PRELOAD", &library)
-                .stderr(std::process::Stdio::null())
-                .spawn()
-                .unwrap(),
-        );
-    }
-    api.wait_until_healthy().await;
+    let (api, members) = (cluster.api(), restart_members(&cluster, Vec::new(), -3600).await);
     let shop = api.create("shop").await;
     shop.run("CREATE TABLE t (n)").await;
     cluster.restart("compute-1").await;
     eventually("it is taken over", async || shop.script("SELECT 1").await.is_ok()).await;
     set_ahead(&cluster);
+    let _members = restart_members(&cluster, members, -3600).await;
     let requests =
         json!([{"type": "sequence", "sql": "INSERT INTO t VALUES (1)"}, {"type": "get_autocommit"}]);
     eventually("the refusals end", async || {
