@@ -350,6 +350,12 @@ pub enum Command {
         version: u64,
         at: Option<Timestamp>,
     },
+    /// Sets or clears the row's `lost_object`, for the page server of that generation.
+    NoteLostObject {
+        database: DatabaseId,
+        generation: Generation,
+        is_lost: bool,
+    },
 }
 
 /// What keeps a database stopped until its disks are back, or an operator accepts it.

@@ -125,19 +125,24 @@ pub struct Pages {
     pub doubt: Doubt,
 }
 
-/// Whether a server's disk may have the only copy of some of a database's pages.
+/// Whether a cache may have the only copy of some of a database's pages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Doubt {
     None,
-    /// The server hasn't had the store's word, so a wake asks [`Vouch`] before its first commit.
+    /// The server lacks the store's word on an object that it has read from, so a compute asks [`Vouch`].
     Unchecked,
-    /// The store has lost an object, so even a later commit asks.
+    /// The store has lost an object, so no commit goes on without an answer to that.
     Loss,
 }
 
-/// Answers once the store is known to have the objects that the server's disk has of a database.
+/// Answers once the store is known to have the objects from which the server has read a database's pages.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Vouch(pub DatabaseId);
+
+impl Vouch {
+    /// How long the store's word on an object counts for commits.
+    pub const WORD_TIME: Duration = Duration::from_secs(15 * 60);
+}
 
 /// The page count at a position, which a take-over and a replica start from.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -85,6 +85,8 @@ stored::extras! {
     46 => resets: Option<DatabaseId>,
     /// The id that its tokens were made for, until a reset gave those to another.
     47 => former_token_id: Option<DatabaseId>,
+    /// The store has lost an object of its present state, so each commit needs its page server's leave.
+    73 => lost_object: bool,
 }
 
 /// A position names one state within a history. Each rewind and each rebuild begins a greater one.

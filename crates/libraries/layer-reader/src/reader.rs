@@ -92,11 +92,16 @@ impl Reader {
         let found = match self.snapshot.sheet_extent(Sheet::number(page)) {
             None => self.search(bucket, page).await?,
             Some(extent) => match self.store.cache().get::<Sheet>(extent.cache_key(self.database)) {
-                Some(sheet) => self.search(sheet.home(page, self.size()), page).await?,
+                Some(sheet) => self.search_by_sheet(extent, &sheet, page).await?,
                 None => self.search_by_guess(extent, bucket, page).await?,
             },
         };
         found.ok_or_else(|| Error::damaged(format_args!("page {page}"), "its group doesn't hold it"))
+    }
+
+    async fn search_by_sheet(&self, extent: Extent, sheet: &Sheet, page: PageNo) -> Result<Option<Entry>> {
+        self.rely_on([extent]);
+        self.search(sheet.home(page, self.size()), page).await
     }
 
     async fn search_by_guess(&self, sheet: Extent, bucket: GroupKey, page: PageNo) -> Result<Option<Entry>> {
@@ -115,7 +120,7 @@ impl Reader {
         // A page that no leader names is probably in its bucket, so that is fetched beside the directory.
         self.load_rows(bucket).await?;
         self.predict(Predictor::Bucket, bucket);
-        let exact = async { self.search(self.sheet(sheet).await?.home(page, self.size()), page).await };
+        let exact = async { self.search_by_sheet(sheet, &*self.sheet(sheet).await?, page).await };
         tokio::select! {
             biased;
             Ok(Some(entry)) = self.search(bucket, page) => Ok(Some(entry)),

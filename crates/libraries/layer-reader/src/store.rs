@@ -18,6 +18,7 @@ use tokio::sync::Semaphore;
 
 use crate::budget::Budget;
 use crate::recent::{Read, RecentReads};
+use crate::reliance::{Object, Reliance, Words};
 use crate::scheduler::{Request, Scheduler, Ticket};
 use crate::transfers::Transfers;
 use crate::usage::Totals;
@@ -74,6 +75,7 @@ pub struct Store {
     class: ReadClass,
     hedges: bool,
     writes: Writes,
+    reliance: Option<Arc<Reliance>>,
     pub packs_in_flight: usize,
 }
 
@@ -107,6 +109,7 @@ struct Shared {
     prefetched: Arc<Totals>,
     warm_ups: WarmUps,
     recent: RecentReads,
+    words: Words,
 }
 
 struct Caches {
@@ -139,6 +142,7 @@ impl Store {
             kept_bytes: Semaphore::new(options.work_bytes as usize / 2).into(),
             prefetched: Arc::default(),
             recent: RecentReads::default(),
+            words: Words::new(),
             options,
         };
         Self {
@@ -149,6 +153,7 @@ impl Store {
             class: ReadClass::Demand,
             hedges,
             writes: Writes::Sent,
+            reliance: None,
             packs_in_flight: PACKS_IN_FLIGHT_MAX,
         }
     }
@@ -197,6 +202,21 @@ impl Store {
     #[must_use]
     pub fn rehearsing(&self, reads: Arc<AtomicU64>) -> Self {
         Self { writes: Writes::Dropped(reads), ..self.past_tier() }
+    }
+
+    /// The same store, which notes the objects that hold the pages read through it.
+    #[must_use]
+    pub fn relying(&self, reliance: &Arc<Reliance>) -> Self {
+        Self { reliance: Some(reliance.clone()), ..self.clone() }
+    }
+
+    /// No commit builds on what a checkpoint or a survey reads.
+    pub(crate) fn reliance(&self) -> Option<&Reliance> {
+        self.reliance.as_deref().filter(|_| self.class != ReadClass::Background)
+    }
+
+    pub(crate) fn words(&self) -> &Words {
+        &self.shared.words
     }
 
     pub(crate) fn note_read(&self) {
@@ -381,6 +401,7 @@ impl Store {
         let answer = client.get_range(key, range.clone(), urgency).await.map_err(about(key))?;
         *succeeded = true;
         ticket.finish(answer.body_time, client.lateness());
+        Object::at(key).inspect(|&object| self.hear_of(object, sent));
         self.keep_fetched(key, range.start, &answer.bytes, joined, class);
         Ok(answer.bytes)
     }

@@ -349,10 +349,8 @@ impl Tier {
         index.protected.users_of(index.of_database(database).map(|(_, entry)| entry.object))
     }
 
-    /// When it last took any of the bytes that it has of an object. The store had the object just before.
-    pub fn last_kept_at(&self, key: &str) -> Option<Timestamp> {
-        let object = Object::of(key)?;
-        self.shared.state.lock().index.last_kept_at(object)
+    pub fn has_any(&self, key: &str) -> bool {
+        Object::of(key).is_some_and(|object| self.shared.state.lock().index.has_any(object))
     }
 
     /// Says whether the store has lost an object. Room is never made by evicting what is left of such a one.

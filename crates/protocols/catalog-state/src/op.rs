@@ -347,6 +347,9 @@ impl<'a, T: TableMut> Machine<'a, T> {
             Command::MoveHome { database, from, to } => {
                 self.edit(database, |_, entry| entry.move_home(from, to))
             }
+            Command::NoteLostObject { database, generation, is_lost } => {
+                self.edit(database, |_, entry| entry.note_lost_object(generation, is_lost))
+            }
             Command::NoteCopier { database, node } => self.edit(database, |_, entry| entry.note_copier(node)),
             Command::Pin(pin) => self.edit(pin.database, |machine, entry| machine.pin(entry, pin)),
             Command::Unpin { database, pin } => self.edit(database, |machine, entry| {

@@ -4,7 +4,7 @@
 //! replicas. A take-over that can't trust its disks makes one unasked, since it can't tell whether it has lost anything.
 //! Where a loss is certain or likely, the database waits for its disks, or for an operator.
 
-use tidewell_core::{Position, SegmentId};
+use tidewell_core::{Generation, Position, SegmentId};
 use tidewell_wire::catalog::{Loss, Refusal};
 use tidewell_wire::row::{Rewind, Segment, Usage};
 
@@ -35,6 +35,12 @@ impl Entry {
         let row = &mut self.row;
         require(row.version == version && row.uploaded() < position && position <= row.position)?;
         row.extras.lost = Some(position);
+        Ok(())
+    }
+
+    pub(crate) fn note_lost_object(&mut self, generation: Generation, is_lost: bool) -> Verdict {
+        require(self.row.generation == generation)?;
+        self.row.extras.lost_object = is_lost;
         Ok(())
     }
 

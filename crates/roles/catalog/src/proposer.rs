@@ -67,6 +67,7 @@ fn lane(op: &Op) -> Lane {
         },
         Command::RaiseTerm { .. }
         | Command::Lose { .. }
+        | Command::NoteLostObject { .. }
         | Command::AcceptLoss { .. }
         | Command::Crashed { .. }
         | Command::Drain { .. }

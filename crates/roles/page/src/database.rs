@@ -85,7 +85,7 @@ impl Notes {
 impl Database {
     pub fn attach(server: &Arc<Server>, row: Row) -> Arc<Self> {
         let (demands, wanted, holds, upload_failure) = Default::default();
-        let verdict = server.listings.first_verdict(row.id);
+        let verdict = server.vouching.first_verdict(row.id);
         let database = Arc::new(Self {
             id: row.id,
             history: row.history(),
@@ -168,7 +168,8 @@ impl Database {
     async fn load(&self, server: &Server, is_awaited: &mut bool) -> tidewell_layer_format::Result<Loaded> {
         let open = async |class| {
             let (row, _loading) = (self.row(), server.metrics.begin_load());
-            let store = server.store_for(row.team.as_deref()).in_class(class);
+            let store =
+                server.store_for(row.team.as_deref()).in_class(class).relying(self.verdict.reliance());
             let room = async |bytes| server.memory.reserve(&self.share, bytes).await;
             Timeline::open_in_turn(&store, self.id, row.page_size, row.head.as_ref(), room)
                 .await
@@ -191,6 +192,7 @@ impl Database {
             // It is being detached.
             return std::future::pending().await;
         }
+        timeline.head().inspect(|head| self.verdict.rely_on(head));
         let applied = timeline.applied().position;
         let loaded = Loaded { follower: server.log.follow(Row::clone(&row), applied), timeline };
         self.share.set(&loaded.timeline.backlog());

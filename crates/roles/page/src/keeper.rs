@@ -228,7 +228,13 @@ impl<'a> Keeper<'a> {
         // A settled head may take the database away, and then nobody would save what its commits rest on.
         let vouch = async {
             if depth == Depth::Settle {
-                station.database.verdict.cover(timeline.applied().timestamp).await;
+                crate::vouching::cover(
+                    &station.server,
+                    &station.database,
+                    timeline,
+                    timeline.applied().timestamp,
+                )
+                .await;
             }
             Ok(())
         };

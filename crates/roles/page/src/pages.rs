@@ -99,7 +99,7 @@ async fn serve(
             continue;
         }
         unsent -= pages.len();
-        let doubt = database.verdict.doubt();
+        let doubt = database.verdict.doubt(server);
         replies.send(&Ok(Pages { database: database.id, pages, onward: Vec::new(), doubt }));
         if unsent > 0 {
             tokio::task::yield_now().await;

@@ -27,7 +27,6 @@ impl Server {
         self.residents.forget(&self.tier, id);
         let branches = self.tier.users_of(id);
         self.store.evict(id);
-        self.listings.forget(id);
         self.residents.look_again(branches);
     }
 

@@ -66,7 +66,7 @@ pub async fn serve(
         onward.push((page, view.point().position, image));
     }
     server.metrics.pages.inc_by(onward.len() as u64);
-    let (pages, doubt) = (vec![(page, position, image)], database.verdict.doubt());
+    let (pages, doubt) = (vec![(page, position, image)], database.verdict.doubt(server));
     replies.send(&Ok(Pages { database: database.id, pages, onward, doubt }));
     if let Some(read) = unfinished {
         timeout(request.patience, read).await.ok();

@@ -31,7 +31,7 @@ use crate::memory::Memory;
 use crate::metrics::Metrics;
 use crate::residency::{self, Residents};
 use crate::turns::Turns;
-use crate::vouching::Listings;
+use crate::vouching::Vouching;
 use crate::{Options, pages, reads, schedule};
 
 const RELEASES_REMEMBERED: usize = 8192;
@@ -50,7 +50,7 @@ pub struct Server {
     pub store: Store,
     pub tier: Arc<Tier>,
     pub lessons: Lessons,
-    pub listings: Listings,
+    pub vouching: Vouching,
     pub residents: Residents,
     pub memory: Memory,
     pub metrics: Metrics,
@@ -94,7 +94,7 @@ impl Server {
             store: Store::new(client, limits).with_tier(tier.clone()),
             tier,
             lessons: Lessons::default(),
-            listings: Listings::new(),
+            vouching: Vouching::new(),
             residents: Residents::new(&node.metrics),
             memory: Memory::new(ingest_bytes as usize),
             metrics: Metrics::new(&node.metrics),
@@ -198,7 +198,9 @@ impl Server {
         loop {
             let all = self.all_attached();
             self.metrics.failing_databases.set(all.iter().filter(is_failing).count() as i64);
-            let stopped = all.into_iter().filter(|it| it.row().extras.lost.is_some() || it.verdict.is_loss());
+            let stopped = all
+                .into_iter()
+                .filter(|it| it.row().extras.lost.is_some() || crate::vouching::is_stopped(self, it));
             self.metrics.stopped_databases.set(stopped.count() as i64);
             tokio::time::sleep(COUNT_FAILING_EVERY).await;
         }

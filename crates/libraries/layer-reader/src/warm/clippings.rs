@@ -169,6 +169,7 @@ impl Reader {
         tokio::select! {
             biased;
             Some(clipping) = clipped => {
+                self.rely_on(self.extents(GroupKey(clipping.group)));
                 let image = clipping.image();
                 self.store.prefetched()[Predictor::HotPages as usize].used.fetch_add(image.bytes.len() as u64, Relaxed);
                 Ok(image)
@@ -178,6 +179,7 @@ impl Reader {
     }
 
     pub(crate) fn note_found(&self, page: PageNo, group: GroupKey) {
+        self.rely_on(self.extents(group));
         if let Some(warm_up) = self.store.warm_ups().get(self.database) {
             let mut found = warm_up.clippings.found.lock();
             if found.len() >= FOUND_MAX {

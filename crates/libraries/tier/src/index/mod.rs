@@ -268,8 +268,8 @@ impl Index {
         slots.into_iter().for_each(|slot| self.remove(slot));
     }
 
-    pub fn last_kept_at(&self, object: Object) -> Option<Timestamp> {
-        self.overlapping(object, 0..u32::MAX).map(|slot| self.entry(slot).kept_at).max()
+    pub fn has_any(&self, object: Object) -> bool {
+        self.overlapping(object, 0..u32::MAX).next().is_some()
     }
 
     pub fn of_database(&self, database: DatabaseId) -> impl Iterator<Item = (Slot, &Entry)> {

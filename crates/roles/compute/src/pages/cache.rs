@@ -46,13 +46,20 @@ impl Cache {
 
     /// The pages of a database that starts being served at `start`, which is committed.
     ///
-    /// Pages from an earlier stay are kept if they are as of that very position. Only committed pages are ever
-    /// cached, and a committed position names one state within a history.
+    /// Pages from an earlier stay are kept if they are as of that very position, and the store's word on them still
+    /// counts. Only committed pages are ever cached, and a committed position names one state within a history.
     pub fn attach(&self, key: Key, history: History, start: Snapshot) -> Arc<Mutex<Versions>> {
         let earlier = self.remove(key).filter(|(of, _)| *of == history);
-        let earlier = earlier.and_then(|(_, earlier)| earlier.lock().take_pages_at(start.position));
-        let resident = earlier.unwrap_or_else(|| Resident::new(self.budget.clone()));
-        let versions = Arc::new(Mutex::new(Versions::new(start, resident)));
+        let kept = earlier.and_then(|(_, earlier)| {
+            let mut earlier = earlier.lock();
+            let (resident, trust) =
+                (earlier.take_pages_at(start.position)?, earlier.trust.passed_on(Instant::now())?);
+            let mut versions = Versions::new(start, resident);
+            versions.trust = trust;
+            Some(versions)
+        });
+        let versions = kept.unwrap_or_else(|| Versions::new(start, Resident::new(self.budget.clone())));
+        let versions = Arc::new(Mutex::new(versions));
         if self.databases.lock().insert(key, (history, versions.clone())).is_none() {
             self.budget.change(DATABASE_BYTES, 0);
         }

@@ -85,7 +85,9 @@ impl Pages {
             Err(PageError::NotHere)
         };
         claim.context.metrics.fetch_seconds.observe(started.elapsed().as_secs_f64());
-        self.ask_ahead_of_commits();
+        if self.versions().trust.is_in_doubt() {
+            self.ask_ahead_of_commits();
+        }
         if let Err(error) = outcome {
             let (mut fetching, failure) = (self.fetching.lock(), server::refusal(error));
             // A more urgent call may yet bring it.
@@ -143,7 +145,7 @@ impl Pages {
         unasked.extend(reply.onward.iter().map(|&(page, ..)| page).take(room));
         drop(unasked);
         let (mut fetching, mut versions) = (self.fetching.lock(), self.versions());
-        versions.hear(reply.doubt);
+        versions.trust.hear(reply.doubt);
         for (page, at, image) in
             reply.onward.iter().filter(|(.., image)| image.len() == self.page_size.bytes())
         {

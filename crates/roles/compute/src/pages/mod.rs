@@ -13,6 +13,7 @@ mod reader;
 mod resident;
 pub mod server;
 mod trail;
+mod trust;
 mod versions;
 mod vouching;
 

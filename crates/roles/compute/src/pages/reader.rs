@@ -36,13 +36,13 @@ pub struct Pages {
     pub(super) unasked: Mutex<Vec<PageNo>>,
     /// How many pages have come from page servers.
     pub fetched: AtomicU64,
-    pub(super) has_asked_ahead: AtomicBool,
+    pub(super) is_asking_ahead: AtomicBool,
 }
 
 impl Pages {
     pub fn new(paging: &Arc<Paging>, claim: Arc<Claim>, start: Snapshot) -> Arc<Self> {
         let versions = paging.cache.attach(claim.key, claim.history, start);
-        Arc::new(Self {
+        let pages = Arc::new(Self {
             page_size: claim.row().page_size,
             claim,
             paging: paging.clone(),
@@ -52,8 +52,13 @@ impl Pages {
             trail: Trail::default(),
             unasked: Mutex::default(),
             fetched: AtomicU64::new(0),
-            has_asked_ahead: AtomicBool::new(false),
-        })
+            is_asking_ahead: AtomicBool::new(false),
+        });
+        // It may never read a page, and its page server would then look for none of its objects.
+        if pages.versions().cached_bytes() > 0 {
+            pages.ask_ahead_of_commits();
+        }
+        pages
     }
 
     /// See [`prefetch`].

@@ -38,8 +38,6 @@ pub struct Resident {
     uses_reserve: bool,
     /// No page that has been dropped had changed after this.
     dropped_since: Position,
-    /// The page server's last word was that the store may have lost some of these.
-    pub is_in_doubt: bool,
     budget: Arc<Budget>,
 }
 
@@ -52,7 +50,6 @@ impl Resident {
             reserved_bytes: 0,
             uses_reserve: false,
             dropped_since: Position(0),
-            is_in_doubt: false,
             budget,
         }
     }

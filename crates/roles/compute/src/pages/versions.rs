@@ -20,9 +20,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use tidewell_core::{PageNo, Position};
-use tidewell_wire::page::Doubt;
 
 use super::resident::Resident;
+use super::trust::Trust;
 
 const HELD_BACK_BYTES_MAX: usize = 8 << 20;
 /// Pages share this many entries of `last_changed`.
@@ -67,8 +67,7 @@ impl Changes {
 }
 
 pub struct Versions {
-    /// This wake has been free to commit, so only a known loss stops it. Its page server may change during an outage.
-    is_cleared: bool,
+    pub trust: Trust,
     tip: Snapshot,
     committed: Position,
     merged: Position,
@@ -90,7 +89,7 @@ pub struct Versions {
 impl Versions {
     pub fn new(start: Snapshot, resident: Resident) -> Self {
         Self {
-            is_cleared: false,
+            trust: Trust::new(Instant::now()),
             tip: start,
             committed: start.position,
             merged: start.position,
@@ -126,24 +125,6 @@ impl Versions {
     /// The memory that unmerged changes take.
     pub fn recent_bytes(&self) -> usize {
         self.recent_bytes
-    }
-
-    pub fn is_in_doubt(&self) -> bool {
-        self.resident.is_in_doubt
-    }
-
-    pub fn hear(&mut self, doubt: Doubt) {
-        match doubt {
-            Doubt::None => (self.resident.is_in_doubt, self.is_cleared) = (false, true),
-            Doubt::Unchecked if self.is_cleared => {}
-            Doubt::Unchecked | Doubt::Loss => self.resident.is_in_doubt = true,
-        }
-    }
-
-    /// Gives false if the page server must be asked first.
-    pub fn clear_for_commit(&mut self) -> bool {
-        self.is_cleared |= !self.is_in_doubt();
-        !self.is_in_doubt()
     }
 
     /// Takes a snapshot at the tip, until [`Versions::close`].

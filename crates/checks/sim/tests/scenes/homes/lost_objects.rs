@@ -1,6 +1,9 @@
-//! Which commits the search for objects that only a tier has holds up, and what becomes of the others.
+//! Which commits the search for objects that only a cache has holds up, and what becomes of the others.
+
+use std::time::{Duration, Instant};
 
 use object_store::ObjectStoreExt;
+use object_store::path::Path as Key;
 use serde_json::json;
 use tidewell_faults::lab::NodeId;
 use tidewell_faults::{patiently, sleep_ms};
@@ -21,7 +24,7 @@ impl Shop<'_> {
 
     /// Leaves the database awake and found whole, with a part of a pack in a tier. The store then loses that pack.
     async fn lose_a_partly_kept_pack(&self) {
-        let (pack, _) = self.objects().await.into_iter().max_by_key(|(_, bytes)| bytes.len()).unwrap();
+        let (pack, _) = self.largest_pack().await;
         let read = async || self.api.database(NAME).run("SELECT twice FROM c WHERE id = 200").await;
         read().await;
         self.api.suspend(NAME).await;
@@ -29,6 +32,26 @@ impl Shop<'_> {
         self.api.database(NAME).run("SELECT twice FROM c WHERE id = 210").await;
         sleep_ms(7000).await;
         self.lab.bucket().delete(&pack).await.unwrap();
+    }
+
+    async fn refuses_a_commit_to_that_part(&self) {
+        let answer = self.api.database(NAME).script("UPDATE c SET twice = 401 WHERE id = 200").await;
+        assert_eq!(answer.expect_err("it rests on a lost pack").code, "DAMAGED");
+    }
+
+    async fn largest_pack(&self) -> (Key, Vec<u8>) {
+        self.objects().await.into_iter().max_by_key(|(_, bytes)| bytes.len()).unwrap()
+    }
+
+    async fn page_server(&self) -> NodeId {
+        self.node(&self.api.show(NAME).await["page_server"])
+    }
+
+    async fn restart_page_servers(&self) {
+        for server in self.lab.role("page") {
+            self.lab.restart(server).await;
+        }
+        assert!(self.lab.require_health().await);
     }
 
     async fn commit_to_that_part(&self) {
@@ -112,7 +135,7 @@ fn a_loss_that_is_found_after_a_wake_has_committed_stops_its_later_commits() {
         shop.write(200).await;
         shop.api.suspend(NAME).await;
         sleep_ms(10_000).await;
-        let (pack, bytes) = shop.objects().await.into_iter().max_by_key(|(_, bytes)| bytes.len()).unwrap();
+        let (pack, bytes) = shop.largest_pack().await;
         shop.warm_and_rest().await;
         shop.lab.bucket().delete(&pack).await.unwrap();
         shop.lab.store_faults(json!({"put_error_rate": 1.0, "put_error_keys": pack.as_ref()})).await;
@@ -165,4 +188,98 @@ fn a_commit_between_a_loss_and_its_discovery_outlives_a_tier_that_goes_before_th
         shop.lose_every_cache().await;
         shop.require_that_commit().await;
     });
+}
+
+#[test]
+fn such_a_commit_is_refused_by_its_objects_name_and_returns_with_that() {
+    play(PATIENT, async |shop| {
+        let (pack, bytes) = shop.largest_pack().await;
+        shop.lose_a_partly_kept_pack().await;
+        shop.commit_to_that_part().await;
+        shop.lose_every_cache().await;
+        let read = || async {
+            let answer = shop.api.database(NAME).script("SELECT twice FROM c WHERE id = 200").await;
+            Some(answer.expect_err("nothing has that row")).filter(|it| it.code == "DAMAGED")
+        };
+        let refusal = patiently(read).await.expect("the loss is reported");
+        assert!(refusal.message.contains(pack.filename().unwrap()), "{refusal:?}");
+        shop.lab.bucket().put(&pack, bytes.into()).await.unwrap();
+        sleep_ms(3000).await;
+        shop.require_that_commit().await;
+    });
+}
+
+#[test]
+fn a_known_loss_stops_commits_to_cached_pages_through_restarts_and_moves_until_the_object_is_back() {
+    play(PATIENT, async |shop| {
+        let (pack, bytes) = shop.largest_pack().await;
+        shop.lose_a_partly_kept_pack().await;
+        shop.api.suspend(NAME).await;
+        // The compute has kept every page of this wake.
+        shop.api.database(NAME).run("SELECT twice FROM c WHERE id = 200").await;
+        let finder = shop.page_server().await;
+        let stopped = || async {
+            shop.lab.metric(finder, "tidewell_page_stopped_databases").await.filter(|count| *count == 1.0)
+        };
+        patiently(stopped).await.expect("the loss is found");
+        shop.refuses_a_commit_to_that_part().await;
+        shop.restart_page_servers().await;
+        shop.refuses_a_commit_to_that_part().await;
+        let server = shop.page_server().await;
+        shop.lab.kill(server);
+        shop.refuses_a_commit_to_that_part().await;
+        shop.lab.bucket().put(&pack, bytes.into()).await.unwrap();
+        shop.commit_to_that_part().await;
+        shop.lab.start_node(server).await;
+    });
+}
+
+#[test]
+fn a_loss_that_only_memory_hides_is_found_at_the_next_wake() {
+    play(&["page=--warm-mb=0", "page=--disk-cache-mb=0"], async |shop| {
+        shop.lose_a_partly_kept_pack().await;
+        shop.api.suspend(NAME).await;
+        sleep_ms(7000).await;
+        shop.api.database(NAME).run("SELECT twice FROM c WHERE id = 200").await;
+        sleep_ms(2000).await;
+        shop.refuses_a_commit_to_that_part().await;
+    });
+}
+
+#[test]
+fn a_first_commit_waits_for_its_own_objects_and_not_for_a_listing_of_the_history() {
+    for is_lost in [false, true] {
+        play(PATIENT, async move |shop| {
+            let (pack, _) = shop.largest_pack().await;
+            for id in 1..60 {
+                shop.write(id).await;
+                // That brings on an upload.
+                shop.api.get(&format!("databases/{NAME}/commit")).await;
+            }
+            shop.api.database(NAME).run("SELECT twice FROM c WHERE id = 200").await;
+            shop.api.suspend(NAME).await;
+            sleep_ms(6000).await;
+            shop.restart_page_servers().await;
+            for compute in shop.lab.role("compute") {
+                shop.lab.restart(compute).await;
+            }
+            assert!(shop.lab.require_health().await);
+            if is_lost {
+                shop.lab.bucket().delete(&pack).await.unwrap();
+            }
+            let slow = json!({"latency_ms": [300, 300], "error_rate": 0.0, "listed_keys_max": 1});
+            shop.lab.store_faults(slow).await;
+            shop.api.database(NAME).script("SELECT twice FROM c WHERE id = 200").await.ok();
+            let began = Instant::now();
+            if is_lost {
+                shop.refuses_a_commit_to_that_part().await;
+            } else {
+                shop.commit_to_that_part().await;
+                assert!(began.elapsed() < Duration::from_secs(1), "the commit took {:?}", began.elapsed());
+                shop.api.suspend(NAME).await;
+                assert!(began.elapsed() < Duration::from_secs(8), "the suspend took {:?}", began.elapsed());
+            }
+            shop.lab.store_faults(json!({"latency_ms": [1, 1], "listed_keys_max": 1000})).await;
+        });
+    }
 }

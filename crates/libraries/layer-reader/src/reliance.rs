@@ -1,0 +1,134 @@
+//! Which objects a database's reads have relied on, and when the store last showed that it has each.
+//!
+//! A cache goes on serving an object that the store has lost. Each fetch, upload or listing of an object is the store's
+//! *word* on it, so only what a cache has served since an old word needs a question of its own.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use quick_cache::sync::Cache;
+use tidewell_core::DatabaseId;
+use tidewell_layer_format::{Extent, ObjectId, Result, database_of};
+
+use crate::{Reader, Store};
+
+const WORDS_KEPT: usize = 1 << 16;
+
+/// A head or a pack.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Object {
+    pub owner: DatabaseId,
+    pub id: ObjectId,
+}
+
+impl Object {
+    pub fn holding(extent: Extent, database: DatabaseId) -> Self {
+        Self { owner: extent.owner.unwrap_or(database), id: extent.object }
+    }
+
+    pub fn at(key: &str) -> Option<Self> {
+        let owner = database_of(key)?;
+        Some(Self { owner, id: ObjectId::parse(owner, key)? })
+    }
+
+    pub fn key(self) -> String {
+        self.id.key(self.owner)
+    }
+}
+
+pub(crate) struct Words(Cache<Object, Arc<Word>>);
+
+#[derive(Default)]
+struct Word {
+    /// When the request was sent.
+    at: Mutex<Option<Instant>>,
+    asking: tokio::sync::Mutex<()>,
+}
+
+impl Words {
+    pub fn new() -> Self {
+        Self(Cache::new(WORDS_KEPT))
+    }
+
+    fn on(&self, object: Object) -> Arc<Word> {
+        let Ok(word) =
+            self.0.get_or_insert_with(&object, || Ok::<_, std::convert::Infallible>(Arc::default()));
+        word
+    }
+}
+
+impl Store {
+    /// The store has answered, to a request that was sent then, that it has the object.
+    pub fn hear_of(&self, object: Object, asked: Instant) {
+        let word = self.words().on(object);
+        let mut at = word.at.lock();
+        *at = Some(asked).max(*at);
+    }
+
+    pub fn has_word_on(&self, object: Object, age_max: Duration) -> bool {
+        self.words().0.get(&object).and_then(|word| *word.at.lock()).is_some_and(|at| at.elapsed() < age_max)
+    }
+
+    /// Asks for the object, unless the store's word on it is younger than that. Callers share a request that succeeds.
+    pub async fn confirm(&self, object: Object, age_max: Duration) -> Result<()> {
+        let (word, called) = (self.words().on(object), Instant::now());
+        let _turn = word.asking.lock().await;
+        if !self.has_word_on(object, age_max + called.elapsed()) {
+            let asked = Instant::now();
+            self.length(&object.key()).await?;
+            self.hear_of(object, asked);
+        }
+        Ok(())
+    }
+}
+
+/// The objects that hold the pages which were read through [some handles](Store::relying).
+#[derive(Default)]
+pub struct Reliance(Mutex<Relied>);
+
+#[derive(Default)]
+struct Relied {
+    since: BTreeMap<Object, Instant>,
+    unconfirmed: BTreeSet<Object>,
+}
+
+impl Reliance {
+    pub fn add(&self, objects: impl IntoIterator<Item = Object>) {
+        let Relied { since, unconfirmed } = &mut *self.0.lock();
+        for object in objects {
+            since.entry(object).or_insert_with(|| {
+                unconfirmed.insert(object);
+                Instant::now()
+            });
+        }
+    }
+
+    /// For an object that a later head has replaced.
+    pub fn remove(&self, object: Object) {
+        let mut relied = self.0.lock();
+        relied.since.remove(&object);
+        relied.unconfirmed.remove(&object);
+    }
+
+    /// With the time of each one's first use.
+    pub fn all(&self) -> BTreeMap<Object, Instant> {
+        self.0.lock().since.clone()
+    }
+
+    /// Those that have had no word younger than that, at any call since their first use.
+    pub fn unconfirmed(&self, store: &Store, age_max: Duration) -> BTreeSet<Object> {
+        let unconfirmed = &mut self.0.lock().unconfirmed;
+        unconfirmed.retain(|&object| !store.has_word_on(object, age_max));
+        unconfirmed.clone()
+    }
+}
+
+impl Reader {
+    pub(crate) fn rely_on(&self, extents: impl IntoIterator<Item = Extent>) {
+        if let Some(reliance) = self.store.reliance() {
+            reliance.add(extents.into_iter().map(|extent| Object::holding(extent, self.database)));
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! Looks for all of a database's present objects, by listing their owners' keys.
+//!
+//! A listing grows with the history, so nothing waits for one but a database that is already stopped.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use quick_cache::sync::Cache;
+use tidewell_core::DatabaseId;
+use tidewell_layer_format::{Error, Result, prefix};
+use tidewell_layer_reader::{Head, Object};
+use tidewell_layer_writer::Timeline;
+use tidewell_wire::page::PageError;
+use tokio::sync::Mutex;
+use tokio::time::timeout;
+
+use super::{FRESH_TIME, WORD_TIME, check, present_objects};
+use crate::database::Database;
+use crate::reads::page_error;
+use crate::server::Server;
+
+/// After a failure, or a loss.
+const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(30);
+const LISTINGS_KEPT: usize = 256;
+
+/// With the time at which it was asked for.
+type Listing = (Instant, Arc<BTreeSet<Object>>);
+
+/// The latest listings, by the database that owns the keys. A template's branches share its one.
+pub struct Listings(Cache<DatabaseId, Arc<Mutex<Option<Listing>>>>);
+
+impl Listings {
+    pub fn new() -> Self {
+        Self(Cache::new(LISTINGS_KEPT))
+    }
+}
+
+pub async fn keep_looking(server: &Arc<Server>, database: &Database, timeline: &Timeline) -> ! {
+    let (verdict, mut pause) = (&database.verdict, WORD_TIME);
+    if let Some(head) = timeline.head()
+        && (database.row().extras.lost_object || Box::pin(is_kept_from_earlier(server, head)).await)
+    {
+        verdict.want_first_look();
+    }
+    loop {
+        let is_due = timeout(pause, verdict.look_is_wanted.notified()).await.is_err();
+        if is_due || !*verdict.has_looked.borrow() {
+            let found = Box::pin(look(server, database, timeline)).await;
+            if let Ok(()) | Err(PageError::Damaged(_)) = found {
+                verdict.has_looked.send_replace(true);
+            }
+            pause = if found.is_ok() { WORD_TIME } else { LOOK_AGAIN_AFTER };
+        }
+    }
+}
+
+/// Whether a cache gave the head, or the tier has any of its objects, that the store hasn't just sent.
+async fn is_kept_from_earlier(server: &Server, head: Head) -> bool {
+    let is_kept = |object: Object| object.id == head.root.id || server.tier.has_any(&object.key());
+    let is_old = |&object: &Object| !server.store.has_word_on(object, FRESH_TIME) && is_kept(object);
+    present_objects(&head).await.map_or(true, |present| present.keys().any(is_old))
+}
+
+async fn look(server: &Arc<Server>, database: &Database, timeline: &Timeline) -> Result<(), PageError> {
+    let Some(head) = timeline.head() else { return Ok(()) };
+    // Whatever keeps the head from being read, that is no word on its objects.
+    let present =
+        present_objects(&head).await.map_err(|error| page_error(Error::Unavailable(error.to_string())))?;
+    let mut unlisted: BTreeSet<_> =
+        present.into_keys().filter(|&object| !server.store.has_word_on(object, FRESH_TIME)).collect();
+    let owners: BTreeSet<_> = unlisted.iter().map(|object| object.owner).collect();
+    // A listing may be short, or fail. Each object that it lacks is asked for by itself.
+    for (asked, listed) in
+        join_all(owners.into_iter().map(|owner| list(server, owner))).await.into_iter().flatten()
+    {
+        for object in unlisted.extract_if(.., |object| listed.contains(object)) {
+            server.store.hear_of(object, asked);
+        }
+    }
+    check(server, database, timeline, unlisted, FRESH_TIME).await
+}
+
+async fn list(server: &Server, owner: DatabaseId) -> Result<Listing> {
+    let latest = server.vouching.listings.0.get_or_insert_with(&owner, || Ok::<_, Error>(Arc::default()))?;
+    let called = Instant::now();
+    let mut latest = latest.lock().await;
+    if let Some(fresh) = latest.clone().filter(|(asked, _)| *asked + FRESH_TIME > called) {
+        return Ok(fresh);
+    }
+    let (asked, keys) = (Instant::now(), server.store.list(&prefix(owner)).await?);
+    Ok(latest.insert((asked, Arc::new(keys.iter().filter_map(|key| Object::at(key)).collect()))).clone())
+}

@@ -1,0 +1,258 @@
+//! Keeps commits from resting on an object that the store has lost, and that some cache goes on serving.
+//!
+//! A commit builds only on objects that the store has lately confirmed. Reads never wait for that: their replies say that
+//! there is a doubt, and the compute then calls [`vouch`], which asks the store for just the objects that were read.
+//!
+//! A [`look`] at all of the present state's objects runs in the background, since a compute may have pages that this server
+//! never read. A commit can still come between a loss and its discovery, so a wake's objects are asked for again before
+//! it ends, and [`rescue`] saves what the tier has of them.
+//!
+//! A known loss is marked in the database's row, which stops its commits on any compute, and outlasts this process.
+
+mod look;
+mod rescue;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::{StreamExt, stream};
+use quick_cache::sync::Cache;
+use tidewell_core::{DatabaseId, Timestamp};
+use tidewell_layer_format::Error;
+use tidewell_layer_reader::{Head, Object, Reliance};
+use tidewell_layer_writer::Timeline;
+use tidewell_wire::catalog::Command;
+use tidewell_wire::page::{Doubt, PageError, Vouch};
+use tidewell_wire::version::Version;
+use tokio::sync::{Notify, watch};
+use tokio::time::sleep;
+
+use self::look::Listings;
+use crate::damage;
+use crate::database::Database;
+use crate::keeper::RETRY_PAUSE;
+use crate::reads::within;
+use crate::server::Server;
+
+/// The store's word counts for so long as an answer to a question. It covers a wake's own fetches.
+const FRESH_TIME: Duration = Duration::from_secs(5);
+/// Commits build on an object for so long after the store's word, even if their database sleeps meanwhile.
+const WORD_TIME: Duration = Vouch::WORD_TIME;
+/// Short, so that a compute soon looks into whether the store is down.
+const PATIENCE: Duration = Duration::from_millis(2500);
+const STAYS_KEPT: usize = 16_384;
+const QUESTIONS_AT_ONCE: usize = 256;
+
+/// What a server's databases share.
+pub struct Vouching {
+    listings: Listings,
+    /// What some databases relied on when they were last here. A compute may have kept those pages.
+    earlier: Cache<DatabaseId, Stay>,
+    /// Many branches may miss one pack, and an upload in parts must have its key to itself.
+    rescue_turn: tokio::sync::Mutex<()>,
+}
+
+#[derive(Clone, Default)]
+struct Stay {
+    reliance: Arc<Reliance>,
+    before: Arc<BTreeMap<Object, Instant>>,
+}
+
+/// What is known of one database's objects.
+pub struct Verdict {
+    stay: Stay,
+    /// With the refusal that names each.
+    lost: watch::Sender<BTreeMap<Object, PageError>>,
+    /// Whether a look has had the store's word on every object.
+    has_looked: watch::Sender<bool>,
+    look_is_wanted: Notify,
+}
+
+impl Stay {
+    fn objects(&self) -> impl Iterator<Item = (Object, Instant)> {
+        BTreeMap::clone(&self.before).into_iter().chain(self.reliance.all())
+    }
+}
+
+impl Vouching {
+    pub fn new() -> Self {
+        Self { listings: Listings::new(), earlier: Cache::new(STAYS_KEPT), rescue_turn: Default::default() }
+    }
+
+    pub fn first_verdict(&self, id: DatabaseId) -> Verdict {
+        let earlier = self.earlier.get(&id);
+        let before = earlier.iter().flat_map(Stay::objects).filter(|(_, since)| since.elapsed() < WORD_TIME);
+        let stay = Stay { reliance: Arc::default(), before: Arc::new(before.collect()) };
+        self.earlier.insert(id, stay.clone());
+        let (lost, has_looked, look_is_wanted) = Default::default();
+        Verdict { stay, lost, has_looked, look_is_wanted }
+    }
+}
+
+impl Verdict {
+    pub fn reliance(&self) -> &Arc<Reliance> {
+        &self.stay.reliance
+    }
+
+    /// Every page is found through the head that was loaded.
+    pub fn rely_on(&self, head: &Head) {
+        self.reliance().add(heads_of(head));
+    }
+
+    pub fn doubt(&self, server: &Server) -> Doubt {
+        if self.loss().is_some() {
+            Doubt::Loss
+        } else if self.reliance().unconfirmed(&server.store, WORD_TIME).is_empty() {
+            Doubt::None
+        } else {
+            Doubt::Unchecked
+        }
+    }
+
+    fn loss(&self) -> Option<PageError> {
+        self.lost.borrow().values().next().cloned()
+    }
+
+    fn want_first_look(&self) {
+        if !*self.has_looked.borrow() {
+            self.look_is_wanted.notify_one();
+        }
+    }
+}
+
+/// Whether a lost object stops the database's commits.
+pub fn is_stopped(server: &Server, database: &Database) -> bool {
+    database.row().extras.lost_object || !marks_rows(server) && database.verdict.loss().is_some()
+}
+
+fn marks_rows(server: &Server) -> bool {
+    server.node.versions().may_use(Version::RELEASE_0_3)
+}
+
+pub async fn vouch(server: Arc<Server>, Vouch(id): Vouch) -> Result<(), PageError> {
+    let work = async {
+        let database = server.find(id).await?;
+        let (verdict, timeline) = (&database.verdict, database.applied(Default::default()).await?);
+        let (unconfirmed, is_marked) =
+            (verdict.reliance().unconfirmed(&server.store, WORD_TIME), database.row().extras.lost_object);
+        // Then the caller's pages came from elsewhere, or another process found the loss.
+        if unconfirmed.is_empty() || is_marked {
+            verdict.want_first_look();
+        }
+        if is_marked && verdict.loss().is_none() {
+            verdict.has_looked.subscribe().wait_for(|has_looked| *has_looked).await.ok();
+        }
+        // It outlasts this call, so the next one profits from a store that is slower than the caller's patience.
+        let (server, detached) = (server.clone(), database.detached.clone());
+        let check = async move { check(&server, &database, &timeline, unconfirmed, WORD_TIME).await };
+        let checked = tokio::spawn(detached.run_until_cancelled_owned(Box::pin(check))).await;
+        checked.ok().flatten().unwrap_or(Err(PageError::NotHere))
+    };
+    within(PATIENCE, &server, work).await
+}
+
+/// Asks again for the objects that the commits up to this time may rest on, unless the store's word came about then or later.
+pub async fn cover(server: &Arc<Server>, database: &Database, timeline: &Timeline, time: Timestamp) {
+    let age_max = Duration::from_millis(Timestamp::now().0.saturating_sub(time.0)) + FRESH_TIME;
+    let objects = database.verdict.stay.objects().map(|(object, _)| object).collect();
+    Box::pin(check(server, database, timeline, objects, age_max)).await.ok();
+}
+
+/// Runs for as long as the database is loaded.
+pub async fn watch(server: &Arc<Server>, database: &Database, timeline: &Timeline) -> ! {
+    tokio::select! {
+        biased;
+        never = look::keep_looking(server, database, timeline) => never,
+        never = keep_mark(server, database) => never,
+    }
+}
+
+/// Has the row say whether an object is lost. Only a whole look can tell that none is.
+async fn keep_mark(server: &Arc<Server>, database: &Database) -> ! {
+    let (mut lost, mut has_looked) =
+        (database.verdict.lost.subscribe(), database.verdict.has_looked.subscribe());
+    loop {
+        let (row, is_lost) = (database.row(), !lost.borrow_and_update().is_empty());
+        let is_known = *has_looked.borrow_and_update() || is_lost;
+        if !is_known || row.extras.lost_object == is_lost {
+            drop(row);
+            tokio::select! {
+                biased;
+                _ = lost.changed() => {}
+                _ = has_looked.changed() => {}
+            }
+            continue;
+        }
+        let note = Command::NoteLostObject { database: row.id, generation: row.generation, is_lost };
+        if marks_rows(server)
+            && let Ok(Some(row)) = Box::pin(server.node.catalog.call(&note)).await.map(|applied| applied.row)
+        {
+            server.learn(row);
+        }
+        if database.row().extras.lost_object != is_lost {
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+}
+
+/// Asks for those of these objects on which the store's word is older than that, and for all that were lost. Fails unless the
+/// store has each one that the present state uses.
+async fn check(
+    server: &Arc<Server>,
+    database: &Database,
+    timeline: &Timeline,
+    mut objects: BTreeSet<Object>,
+    age_max: Duration,
+) -> Result<(), PageError> {
+    let verdict = &database.verdict;
+    objects.retain(|&object| !server.store.has_word_on(object, age_max));
+    objects.extend(verdict.lost.borrow().keys());
+    let Some(head) = timeline.head().filter(|_| !objects.is_empty()) else { return Ok(()) };
+    let judge = |error| damage::judge(server, database, Some(head.reference.object.clone()), error);
+    let present = match present_objects(&head).await {
+        Ok(present) => present,
+        Err(error) => return Err(judge(error).await),
+    };
+    let ask = async |object: Object| {
+        if let Some(&length) = present.get(&object) {
+            let was_lost = verdict.lost.borrow().contains_key(&object);
+            match server.store.confirm(object, if was_lost { Duration::ZERO } else { age_max }).await {
+                Ok(()) => {}
+                Err(error @ Error::Missing(_)) => {
+                    rescue::rescue(server, database, object, length, judge(error).await).await?;
+                }
+                Err(error) => return Err(judge(error).await),
+            }
+        } else {
+            verdict.reliance().remove(object);
+        }
+        if verdict.lost.send_if_modified(|lost| lost.remove(&object).is_some())
+            && present.contains_key(&object)
+        {
+            server.tier.set_last_copy(&object.key(), false);
+        }
+        Ok(())
+    };
+    let questions: Vec<_> = objects.into_iter().map(ask).collect();
+    let answers: Vec<_> = stream::iter(questions).buffer_unordered(QUESTIONS_AT_ONCE).collect().await;
+    answers.into_iter().collect()
+}
+
+/// The head, and the earlier ones that hold its snapshot and its records.
+fn heads_of(head: &Head) -> impl Iterator<Item = Object> {
+    let owner = head.shelf.database;
+    let earlier = head.root.epoch.extents().map(move |extent| Object::holding(extent, owner));
+    earlier.chain([Object { owner, id: head.root.id }])
+}
+
+/// The objects that hold a head's present pages, with their lengths. An earlier head's isn't known.
+async fn present_objects(head: &Head) -> Result<BTreeMap<Object, Option<u64>>, Error> {
+    let (own, reader) = (head.shelf.database, head.shelf.lazy_reader(head.root.epoch.snapshot).await?);
+    let heads =
+        heads_of(head).map(|object| (object, (object.id == head.root.id).then(|| head.object_bytes())));
+    let packs = reader.snapshot.outline.packs.iter();
+    let packs =
+        packs.map(|pack| (Object { owner: pack.owner.unwrap_or(own), id: pack.id }, Some(pack.length)));
+    Ok(heads.chain(packs).collect())
+}
