@@ -24,6 +24,7 @@ A catalog that forgets the mark gets it again at the next look, which is the sta
 | a `HEAD` for every present object, and no listing | A database of 50 GB has over a thousand packs, so each warm wake would cost more than its reads |
 | a listing in every wake | A cold wake has the store's word on all that it reads, and would pay for nothing |
 | clear the mark once no cache has the object | A server that took a database over in mid-wake can't know what its compute holds. The database now stays stopped until the object is back, or a restore has passed it |
+| count the copier's fetches as words | Tried. A resident's first wake then committed before its lost pack was back, which `a_resident_puts_back_what_the_store_has_lost…` caught |
 | make every commit in doubt wait for an answer | An outage of the store would stop awake databases. They wait once, for up to 3 s |
 
 ## Cost

@@ -52,6 +52,10 @@ impl Words {
         Self(Cache::new(WORDS_KEPT))
     }
 
+    pub fn forget(&self, owner: DatabaseId) {
+        self.0.retain(|object, _| object.owner != owner);
+    }
+
     fn on(&self, object: Object) -> Arc<Word> {
         let Ok(word) =
             self.0.get_or_insert_with(&object, || Ok::<_, std::convert::Infallible>(Arc::default()));
@@ -65,6 +69,13 @@ impl Store {
         let word = self.words().on(object);
         let mut at = word.at.lock();
         *at = Some(asked).max(*at);
+    }
+
+    /// Transfers past the tier serve no wake, so they spare none its question.
+    pub(crate) fn hear_of_transfer(&self, key: &str, asked: Instant) {
+        if let Some(object) = self.tier().and_then(|_| Object::at(key)) {
+            self.hear_of(object, asked);
+        }
     }
 
     pub fn has_word_on(&self, object: Object, age_max: Duration) -> bool {

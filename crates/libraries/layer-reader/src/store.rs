@@ -18,7 +18,7 @@ use tokio::sync::Semaphore;
 
 use crate::budget::Budget;
 use crate::recent::{Read, RecentReads};
-use crate::reliance::{Object, Reliance, Words};
+use crate::reliance::{Reliance, Words};
 use crate::scheduler::{Request, Scheduler, Ticket};
 use crate::transfers::Transfers;
 use crate::usage::Totals;
@@ -313,6 +313,7 @@ impl Store {
     /// Drops all that is cached of a database.
     pub fn evict(&self, database: DatabaseId) {
         self.evict_unless_used(database);
+        self.words().forget(database);
         self.tier().inspect(|tier| tier.purge(database));
     }
 
@@ -401,7 +402,7 @@ impl Store {
         let answer = client.get_range(key, range.clone(), urgency).await.map_err(about(key))?;
         *succeeded = true;
         ticket.finish(answer.body_time, client.lateness());
-        Object::at(key).inspect(|&object| self.hear_of(object, sent));
+        self.hear_of_transfer(key, sent);
         self.keep_fetched(key, range.start, &answer.bytes, joined, class);
         Ok(answer.bytes)
     }

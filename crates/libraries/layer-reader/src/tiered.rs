@@ -11,9 +11,9 @@ use tidewell_core::{FormatError, ReadClass};
 use tidewell_layer_format::{Error, Result, in_object};
 use tidewell_tier::{Passing, Purpose};
 
+use crate::Store;
 #[cfg(doc)]
 use crate::Tier;
-use crate::{Object, Store};
 
 impl Store {
     pub(crate) async fn kept(&self, key: &str, range: Range<u64>) -> Option<Bytes> {
@@ -66,7 +66,7 @@ impl Store {
     ) -> Result<T> {
         let asked = Instant::now();
         let answer = self.call(key, send(pieces.clone())).await?;
-        Object::at(key).inspect(|&object| self.hear_of(object, asked));
+        self.hear_of_transfer(key, asked);
         let passing = Passing { key, offset, pieces: &pieces, asked, purpose: Purpose::Upkeep };
         self.tier().map(|tier| tier.keep(&passing));
         Ok(answer)
