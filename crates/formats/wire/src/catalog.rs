@@ -356,6 +356,11 @@ pub enum Command {
         generation: Generation,
         is_lost: bool,
     },
+    /// Applies `command` only if the guard holds.
+    Guarded {
+        guard: Box<crate::guard::Guard>,
+        command: Box<Command>,
+    },
 }
 
 /// What keeps a database stopped until its disks are back, or an operator accepts it.
@@ -459,6 +464,12 @@ pub enum Refusal {
     /// The command has had them told to stop, and is to be sent again.
     #[error("the database's computes have yet to stop")]
     StillAwake,
+    #[error("another call has renamed or replaced the database meanwhile, so this one did nothing")]
+    Moved,
+    #[error("the token has expired or been revoked")]
+    TokenEnded,
+    #[error("the database has {0} set")]
+    Blocked(String),
 }
 
 /// Reads rows by id, tombstones too.

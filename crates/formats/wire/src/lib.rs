@@ -14,6 +14,7 @@ pub mod catalog;
 pub mod compute;
 pub mod crashes;
 pub mod fleet;
+pub mod guard;
 pub mod homes;
 pub mod hours;
 pub mod keyring;

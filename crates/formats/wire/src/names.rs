@@ -72,6 +72,11 @@ impl Row {
         self.extras.replaces.unwrap_or(self.id)
     }
 
+    /// The row to which a reset or an upload has given this one's name and tokens.
+    pub fn successor(&self) -> Option<DatabaseId> {
+        self.extras.former_token_id.and(self.extras.replaces)
+    }
+
     /// The forms that are sure to mean this database, for as long as it has its name.
     pub fn names(&self) -> Vec<String> {
         let team = self.team.as_deref().filter(|team| name_in_label(self.own_name(), team).is_some());

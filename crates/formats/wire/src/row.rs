@@ -83,8 +83,10 @@ stored::extras! {
     45 => round: Option<u64>,
     /// Only in the command that creates it: the branch whose place it takes.
     46 => resets: Option<DatabaseId>,
-    /// The id that its tokens were made for, until a reset gave those to another.
+    /// The id that its tokens were made for, until a reset or an upload gave those to another.
     47 => former_token_id: Option<DatabaseId>,
+    /// When the catalog added it. Rows from before the cluster's version 8 lack this.
+    67 => made_at: Option<Timestamp>,
     /// The store has lost an object of its present state, so each commit needs its page server's leave.
     73 => lost_object: bool,
 }

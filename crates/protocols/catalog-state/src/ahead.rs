@@ -7,7 +7,7 @@ use crate::{Op, keys};
 /// Only of the common ops, and only the parts that grow with idle databases. A wrong guess costs only time.
 pub fn likely_keys(op: &Op) -> Vec<Vec<u8>> {
     let Op::Command(command) = op else { return Vec::new() };
-    match command {
+    match command.bare() {
         Command::Create { row, .. } | Command::CreateBranch { row, .. } => vec![
             keys::row(row.id),
             keys::ancestors_of(row.id),

@@ -5,13 +5,16 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use tidewell_core::{Format, Timestamp};
 use tidewell_wire::catalog::Refusal;
-use tidewell_wire::keyring::{DEFAULT_GROUP, Key, KeyChange, Keyring, Kind, Purpose, Reach, Revocations};
+use tidewell_wire::keyring::{
+    DEFAULT_GROUP, Key, KeyChange, Keyring, Kind, Purpose, Reach, Revocations, Terms,
+};
 use tidewell_wire::rebuild::is_suspension;
 use tidewell_wire::row::Row;
 use tidewell_wire::team::Team;
 
 use crate::op::{Verdict, require};
 use crate::table::{has_any, load};
+use crate::version::is_0_3;
 use crate::{Table, TableMut, keys, read};
 
 const SERIALS_IN_AN_ERA: u64 = 1 << 32;
@@ -43,7 +46,21 @@ pub fn keyring(table: &impl Table, now: Timestamp, team: &str) -> Option<(Team, 
         Purpose::Token(terms) if terms.expires.is_some_and(|expires| expires <= now) => false,
         _ => key.epoch >= team.token_epoch || is_suspension(team.token_epoch),
     });
+    if is_0_3(table) {
+        let groups = ring.keys.iter().filter(|key| key.kind() == Kind::Group);
+        let groups = Vec::from_iter(groups.map(|group| group.name.clone()));
+        ring.keys.retain(|key| group_of(key).is_none_or(|group| groups.contains(group)));
+    }
     Some((team, ring))
+}
+
+/// The group that a named token is for.
+fn group_of(key: &Key) -> Option<&String> {
+    if let Purpose::Token(Terms { reach: Reach::Group(group), .. }) = &key.purpose {
+        Some(group)
+    } else {
+        None
+    }
 }
 
 pub fn revocations(table: &impl Table, team: &str) -> Option<(u64, Revocations)> {
@@ -66,6 +83,10 @@ pub(crate) fn change(table: &mut impl TableMut, now: Timestamp, team: &str, chan
         KeyChange::Add(key) => {
             let Revoked(revoked) = load(table, &keys::revoked(team)).unwrap_or_default();
             require(revoked.last().is_none_or(|last| last.end <= key.serial))?;
+            if let Some(group) = group_of(&key).filter(|_| is_0_3(table)) {
+                // A later serial is that of another group than the sender saw.
+                require(ring.find(Kind::Group, group).is_some_and(|group| group.serial < key.serial))?;
+            }
             admit(&ring, &key).map(|()| Some(*key))?
         }
         KeyChange::Remove { id } => {
@@ -79,9 +100,7 @@ pub(crate) fn change(table: &mut impl TableMut, now: Timestamp, team: &str, chan
                     )));
                 }
                 // They would otherwise open a later group of the name.
-                let reach = Reach::Group(name);
-                ring.keys
-                    .retain(|key| !matches!(&key.purpose, Purpose::Token(terms) if terms.reach == reach));
+                ring.keys.retain(|key| group_of(key) != Some(&name));
             }
             None
         }

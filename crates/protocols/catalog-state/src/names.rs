@@ -47,6 +47,19 @@ impl<T: TableMut> Machine<'_, T> {
         Ok(())
     }
 
+    /// Gives `new` the name of `old`, and all that its users keep with a name.
+    pub(crate) fn succeed(&mut self, old: &mut Row, new: &mut Row) {
+        (new.name, new.settings, new.token_epoch) = (old.name.clone(), old.settings.clone(), old.token_epoch);
+        (new.extras.group, new.extras.expires_at) = (old.extras.group.clone(), old.extras.expires_at);
+        (new.extras.replaces, new.extras.keys_off) = (Some(old.token_id()), old.extras.keys_off.clone());
+        // If it were undeleted with those tokens, it would lack their later revocations. No token has the new id.
+        (old.extras.former_token_id, old.extras.replaces) = (new.extras.replaces, Some(new.id));
+        self.table.put(&keys::named(new.id), &self.now.0.to_be_bytes());
+        if let Some(suspension) = self.table.get(&keys::suspended_database(old.id)) {
+            self.table.put(&keys::suspended_database(new.id), &suspension);
+        }
+    }
+
     /// For a database that has no compute. One could otherwise answer for a later database of the old name.
     pub(crate) fn finish_renaming(&mut self, entry: &mut Entry) {
         if let Some(wanted) = entry.row.extras.next_name.take()

@@ -231,6 +231,10 @@ impl<'a, T: TableMut> Machine<'a, T> {
 
     fn command(&mut self, command: Command) -> Verdict {
         match command {
+            Command::Guarded { guard, command } => {
+                self.require_guard(&guard, &command)?;
+                self.command(*command)
+            }
             Command::Create { row, branch_of } => self.create(*row, branch_of),
             Command::CreateBranch { row, parent, position, loans } => {
                 let branch = row.id;

@@ -8,7 +8,8 @@ use tidewell_wire::audit::{AuditEntry, Author, CallKind};
 use tidewell_wire::catalog::Refusal;
 
 use crate::op::{Machine, Verdict, require};
-use crate::{Entry, TableMut, audit, keys, quota, read};
+use crate::version::is_0_3;
+use crate::{Entry, TableMut, audit, quota, read};
 
 /// How long a branch stays stopped if its reset's gateway dies.
 const HALT_MS: u64 = 5000;
@@ -21,6 +22,9 @@ impl<T: TableMut> Machine<'_, T> {
             Refusal::Conflict("another call has reset or deleted the branch meanwhile".into())
         })?;
         entry.require_unprotected()?;
+        if let Some(setting) = entry.row.settings.limits.block_on_writes().filter(|_| is_0_3(self.table)) {
+            return Err(Refusal::Blocked(setting.into()));
+        }
         if let Some(team) = entry.row.team.as_ref().and_then(|team| read::team(self.table, team)) {
             quota::admit(self.table, &team, new)?;
         }
@@ -32,21 +36,10 @@ impl<T: TableMut> Machine<'_, T> {
             return Err(Refusal::StillAwake);
         }
         self.trash(old, u64::MAX)?;
-        // If it were undeleted with those tokens, it would lack their later revocations. No token has the new id.
-        let token_id = Some(entry.row.token_id());
-        self.edit(old, |_, Entry { row, .. }| {
-            (row.extras.former_token_id, row.extras.replaces) = (token_id, Some(new.row.id));
+        self.edit(old, |machine, old| {
+            machine.succeed(&mut old.row, &mut new.row);
             Ok(())
-        })?;
-        let (old, new) = (entry.row, &mut new.row);
-        (new.name, new.settings, new.token_epoch) = (old.name, old.settings, old.token_epoch);
-        (new.extras.group, new.extras.expires_at) = (old.extras.group, old.extras.expires_at);
-        (new.extras.replaces, new.extras.keys_off) = (token_id, old.extras.keys_off);
-        self.table.put(&keys::named(new.id), &self.now.0.to_be_bytes());
-        if let Some(suspension) = self.table.get(&keys::suspended_database(old.id)) {
-            self.table.put(&keys::suspended_database(new.id), &suspension);
-        }
-        Ok(())
+        })
     }
 
     /// Ends whatever of a row has run out, but for its time in the trash.

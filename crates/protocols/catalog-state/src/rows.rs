@@ -11,6 +11,7 @@ use tidewell_wire::row::{Owner, Process, Replica, Row, Segment, Settings, Usage}
 
 use crate::entry::Grave;
 use crate::op::{Machine, Verdict, require};
+use crate::version::is_0_3;
 use crate::{Entry, TableMut, keyring, ledger, names, read, spent};
 
 /// How soon a head falls due again when its page server's clock is behind the leader's.
@@ -48,6 +49,7 @@ impl<T: TableMut> Machine<'_, T> {
         row.extras.group = extras.group.filter(|group| group != DEFAULT_GROUP);
         (row.extras.awaits_upload, row.extras.replaces) = (extras.awaits_upload, extras.replaces);
         (row.extras.parent, row.extras.expires_at) = (extras.parent, extras.expires_at);
+        row.extras.made_at = is_0_3(self.table).then_some(self.now);
         row.position = row.uploaded();
         row.page_count = row.head.as_ref().map_or(row.page_count, |head| head.page_count);
         let last_page_server = intended.as_ref().and_then(|it| it.last_page_server.clone());
@@ -101,8 +103,12 @@ impl<T: TableMut> Machine<'_, T> {
             if let Some(team) = old.row.team.as_ref().and_then(|team| read::team(machine.table, team)) {
                 crate::quota::admit(machine.table, &team, new)?;
             }
-            (new.row.name, new.row.settings, new.row.token_epoch) =
-                (old.row.name.clone(), old.row.settings.clone(), epoch);
+            if is_0_3(machine.table) {
+                machine.succeed(&mut old.row, &mut new.row);
+            } else {
+                (new.row.name, new.row.settings, new.row.token_epoch) =
+                    (old.row.name.clone(), old.row.settings.clone(), epoch);
+            }
             old.delete();
             Ok(())
         });

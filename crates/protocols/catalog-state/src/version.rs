@@ -1,7 +1,7 @@
 //! The cluster's version, and when it may rise.
 
 use tidewell_core::Format;
-use tidewell_wire::version::{ClusterVersion, Laggards, Versions};
+use tidewell_wire::version::{ClusterVersion, Laggards, Version, Versions};
 
 use crate::leader::{Liveness, Peer};
 use crate::table::load;
@@ -10,6 +10,11 @@ use crate::{Table, TableMut, keys};
 /// Absent until the first leader has recorded one.
 pub fn version(table: &impl Table) -> Option<ClusterVersion> {
     load(table, keys::VERSION)
+}
+
+/// Whether commands do what release 0.3.0 has them do.
+pub(crate) fn is_0_3(table: &impl Table) -> bool {
+    version(table).is_some_and(|it| it.in_use >= Version::RELEASE_0_3)
 }
 
 pub(crate) fn raise(table: &mut impl TableMut, to: ClusterVersion) {

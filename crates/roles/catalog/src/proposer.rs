@@ -55,7 +55,7 @@ impl Lane {
 
 fn lane(op: &Op) -> Lane {
     let command = match op {
-        Op::Command(command) => command,
+        Op::Command(command) => command.bare(),
         Op::UsageMoved(_) => return Lane::Rest,
         _ => return Lane::TakeOvers,
     };
@@ -99,6 +99,7 @@ fn lane(op: &Op) -> Lane {
         | Command::ChangeKeyring { .. }
         | Command::ConfigureTeam { .. } => Lane::Suspends,
         Command::AddReplica { .. } => Lane::Wakes,
+        Command::Guarded { .. } => unreachable!("a bare command has no guard"),
         Command::Create { .. }
         | Command::BeginBranch { .. }
         | Command::CreateBranch { .. }

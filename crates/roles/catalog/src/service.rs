@@ -180,17 +180,18 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
 }
 
 async fn command(leader: Arc<Leader>, mut command: Command) -> Answer<Applied> {
-    if let Command::RevokeTokens { epoch, .. } | Command::RevokeTeamTokens { epoch, .. } = &mut command {
+    if let Command::RevokeTokens { epoch, .. } | Command::RevokeTeamTokens { epoch, .. } = command.bare_mut()
+    {
         *epoch = first_token_epoch(leader.era).max(*epoch);
     }
-    let created = match &command {
+    let created = match command.bare() {
         Command::Create { row, .. } | Command::CreateBranch { row, .. } => Some(row.clone()),
         _ => None,
     };
     if let Command::Retire { node, disk } = &command {
         remove_member(&leader, node, *disk).await?;
     }
-    let fills_trash = match &command {
+    let fills_trash = match command.bare() {
         Command::Create { row, .. } | Command::CreateBranch { row, .. } => row.extras.resets.is_some(),
         other => matches!(other, Command::Trash { .. }),
     };
@@ -199,7 +200,7 @@ async fn command(leader: Arc<Leader>, mut command: Command) -> Answer<Applied> {
         let reason = "the clocks of the catalog's members disagree or have just jumped, so a deletion can't be dated. Put them right";
         return Err(CatalogError::Unavailable(reason.into()));
     }
-    let deleting = matches!(command, Command::Delete { .. } | Command::Erase { .. });
+    let deleting = matches!(command.bare(), Command::Delete { .. } | Command::Erase { .. });
     let crashed = matches!(command, Command::Crashed { .. });
     let proposer = &leader.member.proposer;
     let mut applied = match leader.is_precaution(&command) {

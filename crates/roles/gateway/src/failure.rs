@@ -190,6 +190,8 @@ impl From<Refusal> for Failure {
             Refusal::Damaged(cause) => Self::damaged(cause),
             Refusal::NotFound => Self::not_found(refusal),
             Refusal::Protected => Self::conflict("PROTECTED", refusal),
+            Refusal::Blocked(_) => Self::conflict(code::BLOCKED, refusal),
+            Refusal::TokenEnded => Self::unauthorized(code::AUTH_JWT_INVALID, refusal),
             Refusal::NameTaken => Self::conflict("NAME_TAKEN", refusal),
             Refusal::OutsideHistory { .. } => Self::outside_history(refusal),
             Refusal::Quota(_) => Self::new(StatusCode::FORBIDDEN, "QUOTA_EXCEEDED", refusal),

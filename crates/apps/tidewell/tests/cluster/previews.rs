@@ -63,3 +63,13 @@ async fn undoing_a_reset_brings_back_no_revoked_token() {
     let revoked = api.with_token(token["token"].as_str().unwrap()).database("preview");
     assert_eq!(revoked.script("SELECT 1").await.unwrap_err().status, 401);
 }
+
+#[tokio::test]
+async fn a_reset_is_refused_while_commits_are_blocked() {
+    let cluster = start(&[]).await;
+    let api = cluster.api();
+    api.create("main").await;
+    api.post("databases", json!({"name": "preview", "from": {"database": "main"}})).await;
+    api.call("PATCH", "databases/preview", json!({"block_writes": true})).await.unwrap();
+    assert_eq!(api.call("POST", "databases/preview/reset", Value::Null).await.unwrap_err().code, "BLOCKED");
+}

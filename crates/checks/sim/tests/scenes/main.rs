@@ -31,6 +31,7 @@ mod old_disks;
 mod old_disks_under_a_writer;
 mod old_usage;
 mod orderly_stops;
+mod passing_names;
 mod power_cuts;
 mod previews;
 mod rebuilds;

@@ -37,6 +37,7 @@ impl Musts {
     /// Takes in an op that was applied `at` that point, whatever its verdict.
     pub fn see(&mut self, at: Progress, op: &Op) {
         match op {
+            Op::Command(Command::Guarded { command, .. }) => self.see(at, &command.bare().clone().into()),
             Op::Command(
                 Command::RevokeTokens { .. }
                 | Command::RevokeTeamTokens { .. }

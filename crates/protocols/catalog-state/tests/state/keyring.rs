@@ -79,6 +79,23 @@ fn no_database_or_token_outlives_its_group() {
 }
 
 #[test]
+fn a_token_that_is_made_beside_its_groups_deletion_opens_no_later_group() {
+    let mut old = Catalog::with_red();
+    old.ok(old.add_key(1, Purpose::Group));
+    let late = old.add_key(2, token(Reach::Group("k1".into()), None));
+    old.ok(change(KeyChange::Remove { id: 1 }));
+    let mut catalog = old.clone().finalized();
+    assert_eq!(catalog.run(late.clone()), Err(Refusal::Superseded));
+    catalog.ok(catalog.add_key(1, Purpose::Group));
+    assert_eq!(catalog.run(late.clone()), Err(Refusal::Superseded));
+
+    old.ok(late);
+    let mut upgraded = old.finalized();
+    upgraded.ok(upgraded.add_key(1, Purpose::Group));
+    assert_eq!(upgraded.revoked_serials(), [1, 2]);
+}
+
+#[test]
 fn an_upload_replaces_only_a_database_that_still_awaits_it() {
     let mut catalog = Catalog::default();
     let create = |id, token_epoch| {

@@ -6,6 +6,7 @@ mod chain;
 mod crashes;
 mod forgotten;
 mod formats;
+mod guards;
 mod holds;
 mod homes;
 mod hours;

@@ -141,7 +141,7 @@ pub async fn restore(
 fn commands(ops: Vec<Op>) -> Vec<Command> {
     let commands = ops.into_iter().filter_map(|op| match op {
         Op::Christen(row) => Some(Command::Create { row, branch_of: None }),
-        Op::Command(command) => Some(command),
+        Op::Command(command) => Some(command.bare().clone()),
         _ => None,
     });
     let is_trace = |command: &Command| {

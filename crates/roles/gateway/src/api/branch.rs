@@ -19,6 +19,7 @@ impl Gateway {
     pub(super) async fn branch(&self, grant: &Grant, mut parent: Row, point: Point, row: Row) -> Result<Row> {
         let turn = self.turn(self.transfers.branches.of(TeamId::of(grant.team())), "branches").await?;
         let mut row = Row { page_size: parent.page_size, ..row };
+        let guard = grant.guard().on(&parent);
         let (intended, position, page_server) = loop {
             let position;
             (parent, position) = self.locate_in_turn(grant, parent, point).await?;
@@ -33,7 +34,7 @@ impl Gateway {
             let server = self.node.catalog.call(&PlaceBranch { database, parent: parent.id }).await?;
             let page_server = server.clone();
             let begin = Command::BeginBranch { database, lasts_ms, parent: parent.id, position, page_server };
-            match self.intend_by(database, &begin).await? {
+            match self.intend_by(database, &guard.over(begin)).await? {
                 Ok((intended, pinned)) => {
                     // The pins hold this head's packs. Those of an earlier one may be garbage by now.
                     parent = pinned;

@@ -14,6 +14,7 @@ use tidewell_layer_reader::Head;
 use tidewell_layer_writer::copy_to;
 use tidewell_node::{Catalog, Delivered, Uploading};
 use tidewell_wire::catalog::{Applied, CatalogError, Command, Lookup, Refusal};
+use tidewell_wire::guard::{Guard, Named};
 use tidewell_wire::migrations::ReadRound;
 use tidewell_wire::names;
 use tidewell_wire::rebuild::ReadEra;
@@ -126,6 +127,22 @@ pub(super) fn refusal_of_new(refusal: Refusal) -> Failure {
     }
 }
 
+/// The start of a row that is to take the place of `old`. The catalog gives it what `old` has by then.
+pub(super) fn successor_of(old: Row) -> Row {
+    let token_id = old.token_id();
+    let Row { name, team, settings, token_epoch, extras, .. } = old;
+    let mut new =
+        Row { team, settings, token_epoch, ..Row::new(DatabaseId::drawn_at(Timestamp::now()), name) };
+    (new.extras.group, new.extras.replaces) = (extras.group, Some(token_id));
+    new
+}
+
+/// The database whose place a new row is to take, as its caller found it.
+fn predecessor(new: &Row) -> Option<Named> {
+    let token_id = new.extras.replaces?;
+    Some(Named { full_name: new.full_name(), database: new.extras.resets.unwrap_or(token_id), token_id })
+}
+
 pub fn with_head(row: Row, head: HeadRef) -> Row {
     Row { position: head.position, page_count: head.page_count, head: Some(head), ..row }
 }
@@ -222,6 +239,7 @@ impl Gateway {
         mut row: Row,
         copy: bool,
     ) -> Result<Row> {
+        let source = Named::from(&parent);
         loop {
             if let (Point::Now, None) = (point, row.extras.round) {
                 let read = ReadRound { team: row.team.clone(), source: parent.name.clone() };
@@ -231,6 +249,9 @@ impl Gateway {
                     Some(in_round) => in_round,
                     None => self.reread(&parent).await?,
                 };
+            }
+            if Named::from(&parent) != source {
+                return Err(Refusal::Moved.into());
             }
             let made = if copy {
                 let _turn = self.history_turn(grant).await?;
@@ -274,7 +295,7 @@ impl Gateway {
     ) -> Result<Result<(Intention, Row), Refusal>> {
         let (catalog, lasts_ms) = (self.node.catalog.clone(), self.options.abandon_ms);
         let command = Command::Intend { database, lasts_ms };
-        let applied = catalog.call(first).await?;
+        let applied = catalog.call(self.sendable(first).await?).await?;
         let row = match applied.verdict.and(applied.row.ok_or(Refusal::NotFound)) {
             Ok(row) => row,
             Err(refusal) => return Ok(Err(refusal)),
@@ -319,11 +340,11 @@ impl Gateway {
         let keeps_more = row.extras.resets.is_some()
             || row.settings.delete_protection
             || row.settings.history_ms > Settings::default().history_ms;
-        let row = Box::new(row);
-        let command = match branch_of {
+        let (guard, row) = (Guard { named: predecessor(&row), ..grant.guard() }, Box::new(row));
+        let command = guard.over(match branch_of {
             Some((parent, position, loans)) => Command::CreateBranch { row, parent, position, loans },
             None => Command::Create { row, branch_of: None },
-        };
+        });
         let era = self.node.catalog.call(&ReadEra).await?;
         let Delivered { answer: applied, may_be_repeat } = self.send_creation(&command).await?;
         // A client that repeats an unanswered creation may take a taken name for its success, so a refusal waits too.

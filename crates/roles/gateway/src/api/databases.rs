@@ -21,6 +21,7 @@ use super::warm::Resident;
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
+use crate::routing::Meant;
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 const IDLE_TIMEOUT_MS_MAX: u64 = 366 * DAY_MS;
@@ -321,15 +322,17 @@ pub async fn show(State(gateway): Shared, Database { grant, row }: Database) -> 
     request_body = SettingsChange, responses((status = 200, body = DatabaseDetail)))]
 pub async fn configure(
     State(gateway): Shared,
+    meant: Meant,
     Database { grant, row }: Database,
     Input(change): Input<SettingsChange>,
 ) -> Result<Json<DatabaseDetail>> {
-    let settings = change.applied_to(&row.settings)?;
-    let command = Command::Configure { database: row.id, version: row.version, settings: settings.clone() };
     let sets_limit =
         change.size_limit_bytes.is_some() || change.block_reads.or(change.block_writes).is_some();
-    let change = async {
-        let applied = gateway.propose(&command).await?;
+    let change = async |row: Row| {
+        let settings = change.applied_to(&row.settings)?;
+        let command =
+            Command::Configure { database: row.id, version: row.version, settings: settings.clone() };
+        let applied = gateway.propose(&grant.guard().on(&row).over(command)).await?;
         // A copy sent again finds its own change already made.
         let Some(after) = applied.row.filter(|after| after.settings == settings) else {
             return Err(applied.verdict.err().unwrap_or(Refusal::Superseded).into());
@@ -343,6 +346,6 @@ pub async fn configure(
         }
         Ok(after)
     };
-    let after = gateway.durably(change).await?;
+    let after = gateway.durably(gateway.or_on_successor(&grant, meant, row, change)).await?;
     Ok(DatabaseDetail::after_change(&gateway, after, &grant).await)
 }

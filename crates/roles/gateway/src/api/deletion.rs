@@ -45,21 +45,24 @@ pub async fn delete(
     Name(name): Name,
     Query(Deletion { erase }): Query<Deletion>,
 ) -> Result<StatusCode> {
+    let delete = async |row: Row| {
+        let (guard, database, version) = (grant.guard().on(&row), row.id, row.version);
+        if erase == Some(true) {
+            gateway.erase(guard.over(Command::Delete { database }), row).await
+        } else if row.settings.history_ms == 0 {
+            // Refused if it has been given a window meanwhile.
+            gateway.erase(guard.over(Command::Erase { database, version }), row).await
+        } else {
+            gateway.trash(guard.over(Command::Trash { database, version }), row).await
+        }
+    };
     let deletion = async {
         let row = match gateway.lookup(&grant, &name, meant).await {
             // A client that repeats an unanswered deletion takes this for its success, so it must promise as much.
             Err(absent) if absent.status == StatusCode::NOT_FOUND => return Ok(Err(absent)),
             row => row?,
         };
-        if erase == Some(true) {
-            gateway.erase(Command::Delete { database: row.id }, row).await?;
-        } else if row.settings.history_ms == 0 {
-            // Refused if it has been given a window meanwhile.
-            gateway.erase(Command::Erase { database: row.id, version: row.version }, row).await?;
-        } else {
-            gateway.trash(row).await?;
-        }
-        Ok(Ok(()))
+        gateway.or_on_successor(&grant, meant, row, delete).await.map(Ok)
     };
     if let Err(absent) = gateway.durably(deletion).await? {
         let name = grant.full_name(&name)?;
@@ -106,9 +109,9 @@ impl Gateway {
         self.silence(row.id, applied.row).await
     }
 
-    async fn trash(&self, row: Row) -> Result<()> {
+    async fn trash(&self, command: Command, row: Row) -> Result<()> {
         let (id, named) = (row.id, row.clone());
-        let row = self.command(&Command::Trash { database: id, version: row.version }).await?;
+        let row = self.command(&command).await?;
         let unknown =
             |_| Failure::outcome_unknown("the database will be deleted once its compute has stopped");
         let row = self.until_stopped(row).await.map_err(unknown)?;
@@ -235,7 +238,7 @@ pub async fn undelete(
             .map_err(|_| Failure::unavailable("the deleted database's replicas may not have stopped"))?;
     }
     // A rebuild that lacked this would erase the database later, with whatever had been committed since.
-    let command = Command::Undelete { database: row.id, trashed_at: at, name };
+    let command = grant.guard().over(Command::Undelete { database: row.id, trashed_at: at, name });
     let row = gateway.durably(gateway.command(&command)).await?.unwrap_or(row);
     Ok(DatabaseDetail::new(row.into(), &grant))
 }
@@ -250,7 +253,8 @@ pub async fn erase(
     let erasure = async {
         match gateway.trashed(&grant, &id).await {
             Ok(Trashed { row, .. }) => {
-                gateway.erase(Command::Erase { database: row.id, version: row.version }, row).await.map(Ok)
+                let command = Command::Erase { database: row.id, version: row.version };
+                gateway.erase(grant.guard().over(command), row).await.map(Ok)
             }
             Err(absent) if absent.status == StatusCode::NOT_FOUND => Ok(Err(absent)),
             Err(failure) => Err(failure),

@@ -16,6 +16,7 @@ use tidewell_transfer as transfer;
 use tidewell_wire::Call;
 use tidewell_wire::catalog::{Command, ReadPins, Refusal};
 use tidewell_wire::compute::{Abandon, OUTSIDE_HISTORY, Restore, Target, Token};
+use tidewell_wire::guard::Guard;
 use tidewell_wire::page::{FindTime, Flush, PageError};
 use tidewell_wire::row::{Pin, PinPurpose, Row};
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -153,13 +154,16 @@ impl Gateway {
     }
 
     async fn pin(&self, mut row: Row, point: Point) -> Result<Pinned> {
-        let store = self.transfers.store();
+        let (store, guard) = (self.transfers.store(), Guard::default().on(&row));
         loop {
             let position;
             (row, position) = self.locate(&store, row, point).await?;
             let (id, unpin) = self.keep_pinned(row.id, position);
-            let applied =
-                self.node.catalog.call(&pin_command(row.id, id, position, self.options.abandon_ms)).await?;
+            let pin = guard.over(pin_command(row.id, id, position, self.options.abandon_ms));
+            let applied = self.node.catalog.call(self.sendable(&pin).await?).await?;
+            if applied.verdict == Err(Refusal::Moved) {
+                return Err(Refusal::Moved.into());
+            }
             row = applied.row.filter(|row| !row.deleted).ok_or_else(|| Failure::no_database(&row.name))?;
             match applied.verdict {
                 Ok(()) => return Ok(Pinned { row, position, store, _unpin: unpin }),
@@ -340,12 +344,11 @@ pub async fn restore(
     }
     let _turn = gateway.history_turn(&grant).await?;
     let pins = gateway.node.catalog.call(&ReadPins(row.id)).await?;
-    let mut row = row;
     if pins.iter().filter(|pin| matches!(pin.purpose, PinPurpose::Restore { .. })).count()
         >= RESTORES_WAITING_MAX
     {
-        let present = gateway.confirm(row).await?;
-        row = gateway.upload(present.row, present.inspection.position).await?;
+        let present = gateway.confirm(row.clone()).await?;
+        gateway.upload(present.row, present.inspection.position).await?;
     }
     gateway.at_point(row, point, |pinned| gateway.restore(pinned, &grant)).await.map(Json)
 }

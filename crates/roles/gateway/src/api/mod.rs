@@ -11,6 +11,7 @@ mod deletion;
 mod each;
 mod extract;
 mod files;
+mod guard;
 mod history;
 mod keyring;
 mod losses;
@@ -40,8 +41,7 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::routing::get;
 use bytes::Bytes;
-use tidewell_node::Delivered;
-use tidewell_wire::catalog::{Applied, CatalogError, Command};
+use tidewell_wire::catalog::{Applied, Command};
 use utoipa::OpenApi;
 use utoipa::openapi::path::{ParameterBuilder, ParameterIn};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -176,13 +176,6 @@ fn describe_common_parts(description: &mut openapi::OpenApi) {
 impl Gateway {
     async fn propose(&self, command: &Command) -> Result<Applied> {
         Ok(self.send_command(command).await?.answer)
-    }
-
-    async fn send_command(&self, command: &Command) -> Result<Delivered<Applied>> {
-        self.node.catalog.propose(command).await.map_err(|error| match error {
-            CatalogError::NotLeader { .. } => Failure::outcome_unknown("the catalog didn't answer the call"),
-            refusal => refusal.into(),
-        })
     }
 
     /// Proposes a command, and takes its refusal for a failure.

@@ -6,12 +6,13 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
-use tidewell_core::{DatabaseId, Timestamp};
+use tidewell_core::Timestamp;
 use tidewell_wire::catalog::{Command, Lookup, Refusal};
 use tidewell_wire::row::Row;
 use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
+use super::create::successor_of;
 use super::databases::DatabaseDetail;
 use super::extract::{Database, Input, Query};
 use super::history::Point;
@@ -61,10 +62,8 @@ impl Gateway {
 
     async fn reset(self: Arc<Self>, grant: Grant, old: Row) -> Result<Row> {
         let parent = self.require_parent(&grant, &old).await?;
-        let Row { id, name, team, settings, token_epoch, extras, .. } = old;
-        let mut new =
-            Row { team, settings, token_epoch, ..Row::new(DatabaseId::drawn_at(Timestamp::now()), name) };
-        (new.extras.resets, new.extras.group) = (Some(id), extras.group);
+        let (id, mut new) = (old.id, successor_of(old));
+        new.extras.resets = Some(id);
         self.derive_from(&grant, parent, Point::Now, new, false).await
     }
 }
@@ -80,6 +79,8 @@ pub async fn reset(
 ) -> Result<Json<DatabaseDetail>> {
     if row.settings.delete_protection {
         return Err(Refusal::Protected.into());
+    } else if let Some(setting) = row.settings.limits.block_on_writes() {
+        return Err(Refusal::Blocked(setting.into()).into());
     }
     let new = gateway.to_the_end(gateway.clone().reset(grant.clone(), row.clone())).await?;
     gateway.routes.forget_database(&row);
@@ -104,11 +105,16 @@ pub struct Expiry {
     request_body = Expiry, responses((status = 200, body = DatabaseDetail)))]
 pub async fn set_expiry(
     State(gateway): Shared,
+    meant: Meant,
     Database { grant, row }: Database,
     Input(Expiry { expires_in_s }): Input<Expiry>,
 ) -> Result<Json<DatabaseDetail>> {
-    let command = Command::SetExpiry { database: row.id, version: row.version, at: expiry(expires_in_s)? };
-    let after = gateway.durably(gateway.command(&command)).await?.unwrap_or(row);
+    let at = expiry(expires_in_s)?;
+    let set = async |row: Row| {
+        let command = Command::SetExpiry { database: row.id, version: row.version, at };
+        Ok(gateway.command(&grant.guard().on(&row).over(command)).await?.unwrap_or(row))
+    };
+    let after = gateway.durably(gateway.or_on_successor(&grant, meant, row, set)).await?;
     Ok(DatabaseDetail::after_change(&gateway, after, &grant).await)
 }
 

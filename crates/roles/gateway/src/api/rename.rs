@@ -4,6 +4,7 @@ use axum::Json;
 use axum::extract::State;
 use serde::Deserialize;
 use tidewell_wire::catalog::{Command, Refusal};
+use tidewell_wire::guard::Guard;
 use tidewell_wire::row::Row;
 use utoipa::ToSchema;
 
@@ -34,6 +35,7 @@ pub async fn rename(
     let name = another_name(&row, &name)?;
     grant.require_reach(&Row { name: name.clone(), ..row.clone() })?;
     let command = Command::Rename { database: row.id, version: row.version, name: name.clone() };
+    let command = grant.guard().on(&row).over(command);
     let change = async {
         let begun = gateway.command(&command).await?.ok_or(Refusal::NotFound)?;
         let unknown =
@@ -61,7 +63,7 @@ impl Gateway {
             row = self.reread(&row).await?;
             if row.full_name() == name {
                 // The name changed in a suspend. This copy changes nothing, but a rebuild then knows if it lacks that.
-                self.propose(command).await?;
+                self.propose(&Guard::default().over(command.bare().clone())).await?;
             }
         }
         self.tell_readers(row.clone()).await.map(|()| row)

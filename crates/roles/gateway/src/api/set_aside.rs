@@ -21,7 +21,7 @@ pub async fn reinstate(
     Database { grant, row }: Database,
 ) -> Result<Json<DatabaseDetail>> {
     if let Some(since) = gateway.node.catalog.call(&ReadCrashes(row.id)).await?.set_aside {
-        gateway.command(&Command::Reinstate { database: row.id, since }).await?;
+        gateway.command(&grant.guard().on(&row).over(Command::Reinstate { database: row.id, since })).await?;
     }
     Ok(DatabaseDetail::new(gateway.glance(row).await?, &grant))
 }

@@ -1,9 +1,12 @@
 //! Teams and their quotas. The catalog enforces the quotas, in the commands that would exceed them.
 
+use std::collections::BTreeSet;
+
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use futures::StreamExt;
+use futures::future::{join, ready};
 use serde::{Deserialize, Serialize};
 use tidewell_hrana::code;
 use tidewell_wire::catalog::{Command, ReadRows, Refusal};
@@ -153,32 +156,49 @@ impl Gateway {
         })
     }
 
-    /// Calls `visit` for each of a team's databases, those in its trash too. One that fails doesn't spare the others.
-    pub(super) async fn for_each_database<F: Future<Output = Result<()>>>(
+    /// Calls `visit` for each of a team's databases, those in its trash too, and for each that takes the place of one
+    /// before its visit. A visit gives the row as it left it. One that fails doesn't spare the others.
+    pub(super) async fn for_each_database<F: Future<Output = Result<Row>>>(
         &self,
         team: &str,
         visit: impl Fn(Row) -> F,
     ) -> Result<()> {
         // Not page by page, where one that is deleted or undeleted meanwhile could be missed.
-        let ids = self.node.catalog.call(&ListOwned(team.into())).await?;
-        let mut outcome = Ok(());
-        for ids in ids.chunks(PAGE_LENGTH_MAX as usize) {
-            let rows = self.node.catalog.call(&ReadRows(ids.to_vec())).await?;
-            let rows: Vec<_> = rows.into_iter().flatten().filter(|row| !row.deleted).collect();
-            let mut visits = futures::stream::iter(rows).map(&visit).buffer_unordered(VISITS_AT_ONCE);
-            while let Some(visited) = visits.next().await {
-                // It may have been deleted meanwhile.
-                if !visited.as_ref().is_err_and(|failure| failure.status == StatusCode::NOT_FOUND) {
-                    outcome = outcome.and(visited);
+        let (catalog, list) = (&self.node.catalog, ListOwned(team.into()));
+        let mut waiting = catalog.call(&list).await?;
+        let (mut known, mut outcome) = (BTreeSet::from_iter(waiting.clone()), Ok(()));
+        while !waiting.is_empty() {
+            let ids = waiting.split_off(waiting.len().saturating_sub(PAGE_LENGTH_MAX as usize));
+            let rows = catalog.call(&ReadRows(ids)).await?;
+            let (live, mut left): (Vec<_>, Vec<_>) =
+                rows.into_iter().partition(|row| row.as_ref().is_some_and(|row| !row.deleted));
+            let visits = futures::stream::iter(Vec::from_iter(live.into_iter().flatten()));
+            let mut visits =
+                visits.map(|row| join(ready(row.id), visit(row))).buffer_unordered(VISITS_AT_ONCE);
+            let mut deleted = Vec::new();
+            while let Some((id, visited)) = visits.next().await {
+                match visited {
+                    Ok(row) => left.push(Some(row)),
+                    Err(failure) if failure.status == StatusCode::NOT_FOUND => deleted.push(id),
+                    Err(failure) => outcome = outcome.and(Err(failure)),
                 }
             }
+            if !deleted.is_empty() {
+                left.extend(catalog.call(&ReadRows(deleted)).await?);
+            }
+            let mut successors = Vec::from_iter(left.iter().flatten().filter_map(Row::successor));
+            // A tombstone that has been dropped no longer says whether it had one.
+            if left.contains(&None) {
+                successors.extend(catalog.call(&list).await?);
+            }
+            waiting.extend(successors.into_iter().filter(|id| known.insert(*id)));
         }
         outcome
     }
 
     /// Has a database count for just its size, and ask before it grows. Under no quota it has reserved nothing, and under
     /// a higher one it has room to spare.
-    async fn tell_of_quota(&self, mut row: Row) -> Result<()> {
+    async fn tell_of_quota(&self, mut row: Row) -> Result<Row> {
         let backoff = Backoff::new(self.hold_time());
         // One that is idle has been uploaded, and so counted.
         while !row.segments.is_empty() {
@@ -208,7 +228,7 @@ impl Gateway {
             }
             row = self.reread(&row).await?;
         }
-        Ok(())
+        Ok(row)
     }
 }
 

@@ -9,6 +9,7 @@ use tidewell_core::{TeamId, Timestamp};
 use tidewell_hrana::code;
 use tidewell_node::TEAM_LEASE;
 use tidewell_wire::catalog::{Command, Refusal, RowsChanged};
+use tidewell_wire::guard::Guard;
 use tidewell_wire::keyring::ReadRevocations;
 use tidewell_wire::names::ReadAllOusted;
 use tidewell_wire::row::Row;
@@ -20,6 +21,7 @@ use super::extract::{Admin, Database, Input, Name, Query, rfc3339};
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
+use crate::routing::Meant;
 
 const LIFE_S_MAX: u64 = 100 * 366 * 24 * 60 * 60;
 
@@ -78,8 +80,13 @@ pub async fn issue(
 /// It holds everywhere when the call returns, which takes up to 10 seconds if a compute is cut off.
 #[utoipa::path(delete, path = "/api/v1/databases/{name}/tokens", params(("name" = String, Path)),
     responses((status = 204)))]
-pub async fn revoke(State(gateway): Shared, Database { row, .. }: Database) -> Result<StatusCode> {
-    gateway.durably(gateway.revoke_tokens(row)).await?;
+pub async fn revoke(
+    State(gateway): Shared,
+    meant: Meant,
+    Database { grant, row }: Database,
+) -> Result<StatusCode> {
+    let revoke = |row: Row| gateway.revoke_tokens(grant.guard().on(&row), row);
+    gateway.durably(gateway.or_on_successor(&grant, meant, row, revoke)).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -150,9 +157,10 @@ impl Gateway {
             let visit = async |row: Row| {
                 let told = self.tell_primary(row.clone(), |row| news(Some(row.id)));
                 if !also(&row) {
-                    return told.await.map(drop);
+                    return told.await;
                 }
-                let (told, revoked) = tokio::join!(told, self.revoke_tokens(row));
+                // It goes by ids, and is to be finished whatever becomes of the caller's token.
+                let (told, revoked) = tokio::join!(told, self.revoke_tokens(Guard::default(), row));
                 told.and(revoked)
             };
             self.for_each_database(team, visit).await?;
@@ -176,16 +184,19 @@ impl Gateway {
         self.tell_readers(self.tell_primary(row, |row| RowsChanged(vec![row.clone()])).await?).await
     }
 
-    async fn revoke_tokens(&self, row: Row) -> Result<()> {
-        let applied =
-            self.propose(&Command::RevokeTokens { database: row.id, epoch: row.token_epoch }).await?;
+    /// Gives the row as the revocation left it.
+    async fn revoke_tokens(&self, guard: Guard, row: Row) -> Result<Row> {
+        let command = Command::RevokeTokens { database: row.id, epoch: row.token_epoch };
+        let applied = self.propose(&guard.over(command)).await?;
         let Some(after) = applied.row.filter(|after| after.token_epoch > row.token_epoch) else {
             return Err(applied.verdict.err().unwrap_or(Refusal::Superseded).into());
         };
-        if after.deleted && after.extras.awaits_upload {
+        // Before version 8, an upload records no successor.
+        if after.deleted && after.extras.awaits_upload && after.successor().is_none() {
             return Err(unfinished("an upload may have taken the tokens to a new database meanwhile"));
         }
         self.routes.forget_database(&row);
-        self.tell_computes(after).await.map_err(|_| unfinished("the database's computes may not have heard"))
+        let told = self.tell_computes(after.clone()).await;
+        told.map(|()| after).map_err(|_| unfinished("the database's computes may not have heard"))
     }
 }

@@ -7,12 +7,11 @@ use axum::Json;
 use axum::extract::{Request, State};
 use axum::response::{IntoResponse, Response};
 use serde_json::json;
-use tidewell_core::{DatabaseId, Timestamp};
-use tidewell_hrana::code::BLOCKED;
 use tidewell_wire::audit::CallKind;
+use tidewell_wire::catalog::Refusal;
 use tidewell_wire::keyring::Access;
-use tidewell_wire::row::Row;
 
+use super::create::successor_of;
 use super::{Shared, audit, pace};
 use crate::auth::bearer;
 use crate::body::Lingering;
@@ -32,15 +31,12 @@ pub async fn upload(State(gateway): Shared, request: Request) -> Result<Response
             "the database awaits no upload: it needs a seed of type database_upload, and takes one file",
         ));
     } else if let Some(setting) = waiting.settings.limits.block_on_writes() {
-        return Err(Failure::conflict(BLOCKED, format_args!("the database has {setting} set")));
+        return Err(Refusal::Blocked(setting.into()).into());
     }
     let about = json!({"database": waiting.own_name()}).to_string();
     let mut entry = audit::new_entry(&grant, &head.method, &head.uri, &about);
     entry.team.clone_from(&waiting.team);
-    let Row { id, name, team, settings, token_epoch, extras, .. } = waiting;
-    let mut row =
-        Row { team, settings, token_epoch, ..Row::new(DatabaseId::drawn_at(Timestamp::now()), name) };
-    (row.extras.group, row.extras.replaces) = (extras.group, Some(id));
+    let row = successor_of(waiting);
     let import = async {
         let imported = gateway.to_the_end(gateway.clone().import(grant.clone(), row, body)).await;
         imported.map(|(_, notes)| Json(json!({"notes": notes}))).into_response()

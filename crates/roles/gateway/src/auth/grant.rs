@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use tidewell_core::format::FormatError;
 use tidewell_core::{DatabaseId, Format, Timestamp};
 use tidewell_hrana::code::{AUTH_JWT_EXPIRED, AUTH_JWT_INVALID};
+use tidewell_wire::guard::{Guard, TeamToken};
 use tidewell_wire::keyring::{Access, Reach, Revocations, Terms};
 use tidewell_wire::names::split;
 use tidewell_wire::rebuild::is_suspension;
@@ -219,6 +220,17 @@ impl Grant {
     /// Its own and its maker's, with the team's name.
     pub(super) fn standings(&self) -> impl Iterator<Item = (&str, Standing)> {
         self.owner().zip(self.standing()).into_iter().chain(self.owner().zip(self.maker()))
+    }
+
+    /// For a command that is to apply only while this token stands.
+    pub fn guard(&self) -> Guard {
+        let token = |(team, it): (&str, Standing)| TeamToken {
+            team: team.into(),
+            team_id: it.team_id,
+            epoch: it.epoch,
+            serial: it.serial,
+        };
+        Guard { tokens: self.standings().map(token).collect(), expires: self.expires(), named: None }
     }
 
     /// Whether its team's revocations can end it.

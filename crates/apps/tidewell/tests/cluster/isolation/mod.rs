@@ -12,6 +12,7 @@ mod stopping;
 mod team_names;
 mod team_tokens;
 mod tokens;
+mod uploads;
 
 use serde_json::{Value, json};
 use tidewell_testkit::{Api, Cluster, eventually};
@@ -44,9 +45,13 @@ async fn delete(api: &Api, name: &str) -> String {
 
 /// A connection that has sent the head of a request.
 async fn send_head(api: &Api, call: &str, body_bytes: usize) -> TcpStream {
+    send_head_to(api, "localhost", call, body_bytes).await
+}
+
+async fn send_head_to(api: &Api, host: &str, call: &str, body_bytes: usize) -> TcpStream {
     let mut socket = TcpStream::connect(api.url.trim_start_matches("http://")).await.unwrap();
     let head = format!(
-        "{call} HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer {}\r\nContent-Length: {body_bytes}\r\n\r\n",
+        "{call} HTTP/1.1\r\nHost: {host}\r\nAuthorization: Bearer {}\r\nContent-Length: {body_bytes}\r\n\r\n",
         api.token
     );
     socket.write_all(head.as_bytes()).await.unwrap();

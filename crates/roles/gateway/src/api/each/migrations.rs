@@ -162,7 +162,7 @@ impl Gateway {
             }
         }
         let change = MigrationChange::Start { round, migration: new.clone().into() }.into();
-        match self.propose(&Command::ChangeMigration { team, change }).await?.verdict {
+        match self.propose(&caller.guard().over(Command::ChangeMigration { team, change })).await?.verdict {
             Err(Refusal::Superseded) => {
                 return Err(Failure::unavailable("the team's migrations keep changing"));
             }

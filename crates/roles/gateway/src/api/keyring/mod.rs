@@ -70,7 +70,7 @@ impl Ring {
     }
 
     fn command(&self, change: KeyChange) -> Command {
-        Command::ChangeKeyring { team: self.team.name.clone(), change }
+        self.grant.guard().over(Command::ChangeKeyring { team: self.team.name.clone(), change })
     }
 
     /// Describes the keys that `describe` takes, in order of name.
