@@ -14,6 +14,7 @@ use crate::entry::Grave;
 use crate::op::{Machine, Verdict, require};
 use crate::read::PAGE_MAX;
 use crate::table::collect_from;
+use crate::version::is_0_3;
 use crate::{Entry, Table, TableMut, keys, ledger, names, read};
 
 /// The most that one `TrashAndEvict` erases.
@@ -120,7 +121,11 @@ impl<T: TableMut> Machine<'_, T> {
             require(at == trashed_at)?;
             let has_kept_name = entry.name().is_some() && entry.row.own_name() == split(&name).0;
             if !has_kept_name {
-                entry.row.name = names::available(machine.table, &entry.row, &name)?;
+                let free = names::available(machine.table, &entry.row, &name)?;
+                // One that came second must not get the admin's URL of the first.
+                if entry.row.name != name || !is_0_3(machine.table) {
+                    entry.row.name = free;
+                }
             }
             entry.grave = None;
             entry.row.extras.expires_at = None;

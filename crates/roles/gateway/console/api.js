@@ -14,10 +14,27 @@ export async function send(method, path, body, signal, more) {
   throw Object.assign(new Error(failure.message), { status: response.status });
 }
 
-/** A management call. With a database's `id`, it reaches no later database of the same name. */
-export async function call(method, path, body, id) {
-  const response = await send(method, `/api/v1/${path}`, body, undefined, id && { "tidewell-database-id": id });
+/** A management call. @param {typeof send} by */
+export async function call(method, path, body, by = send) {
+  const response = await by(method, `/api/v1/${path}`, body);
   return response.status === 204 ? null : response.json();
+}
+
+/**
+ * A `send` that reaches only the database which `path` leads to at first, and no later one of its name.
+ * @param {string} path
+ * @returns {typeof send}
+ */
+export function boundTo(path) {
+  /** @type {Promise<{id: string}> | undefined} */
+  let found;
+  return async (method, to, body, signal) => {
+    found ??= call("GET", path).catch((error) => {
+      found = undefined;
+      throw error;
+    });
+    return send(method, to, body, signal, { "tidewell-database-id": (await found).id });
+  };
 }
 
 export function query(parameters) {

@@ -1,7 +1,7 @@
 // One database. Only browsing, running SQL or restoring wakes it.
 
 import { activityCard } from "./activity.js";
-import { call, send } from "./api.js";
+import { boundTo, call } from "./api.js";
 import { button, card, choice, field, figures, fill, form, h, live, note, save, state } from "./dom.js";
 import { editor } from "./editor.js";
 import { bytes, count, duration } from "./format.js";
@@ -26,9 +26,9 @@ function branchCard(act, database) {
     "Branch",
     h("p.faint", "A new database that shares this one's pages, from now or from an earlier point."),
     form("Branch", fields, async ({ name, at }) => {
-      const { team } = await call("GET", `databases/${database}`);
+      const { team } = await act("GET", `databases/${database}`);
       const branch = await act("POST", "databases", { name, team, from: { database, ...point(at) } });
-      return ["Created ", link(name), ` at position ${branch.position}.`];
+      return ["Created ", link(branch), ` at position ${branch.position}.`];
     }),
   );
 }
@@ -80,13 +80,13 @@ function tokensCard(act, path) {
 export function databasePage({ signal, name }) {
   const path = `databases/${encodeURIComponent(name)}`;
   const [badge, outcome] = [h("span"), note()];
-  let shown;
-  const act = (method, path, body) => call(method, path, body, shown);
+  const [send, owner] = [boundTo(path), h("span.faint")];
+  const act = (method, path, body) => call(method, path, body, send);
   const protect = () => outcome.show(async () => void (await act("PATCH", path, { delete_protection: protection.checked })));
   const protection = h("input", { type: "checkbox", onchange: protect });
   const facts = live(signal, async () => {
-    const [database, usage] = await Promise.all([call("GET", path), call("GET", `${path}/usage`)]);
-    shown = database.id;
+    const [database, usage] = await Promise.all([act("GET", path), act("GET", `${path}/usage`)]);
+    fill(owner, database.team ? `Team ${database.team}` : "");
     protection.checked = database.delete_protection;
     fill(badge, state(database.state));
     return figures({
@@ -108,20 +108,20 @@ export function databasePage({ signal, name }) {
     location.hash = "#/databases";
   });
   const download = button("button", "Export", outcome, async () => {
-    const file = await send("GET", `/api/v1/${path}/file`, undefined, undefined, shown && { "tidewell-database-id": shown });
+    const file = await send("GET", `/api/v1/${path}/file`);
     save(`${name}.db`, await file.blob());
   });
-  const connection = connect(signal, name, facts.refresh);
+  const connection = connect(signal, send, name, facts.refresh);
   const { card: editorCard, draft } = editor(connection, name);
   const url = h("code.faint", `${location.origin}/db/${name}/`);
   return [
-    h("div.row", h("h1", name), badge, url, suspend, download, h("label.row", protection, "Protected"), remove),
+    h("div.row", h("h1", name), owner, badge, url, suspend, download, h("label.row", protection, "Protected"), remove),
     outcome,
     facts,
     editorCard,
     tablesCard(signal, connection, draft),
-    activityCard(signal, path),
-    h("div.split", usageCard(signal, { database: name }), historyCard(act, path, facts.refresh)),
+    activityCard(signal, act, path),
+    h("div.split", usageCard(signal, { database: name }, send), historyCard(act, path, facts.refresh)),
     h("div.thirds", branchCard(act, name), restoreCard(act, path, facts.refresh), tokensCard(act, path)),
   ];
 }

@@ -10,7 +10,7 @@ function importCard() {
   const file = field("SQLite file", { type: "file", required: true });
   const upload = async ({ name }) => {
     const made = await (await send("PUT", `/api/v1/databases/${encodeURIComponent(name)}/file`, file.files[0])).json();
-    return ["Imported ", link(made.name), ".", made.notes.map((text) => h("p", text))];
+    return ["Imported ", link(made), ".", made.notes.map((text) => h("p", text))];
   };
   return card("Import a SQLite file", form("Import", [file, field("Imported database's name", { name: "name", required: true })], upload));
 }

@@ -24,8 +24,11 @@ const MEASURES = {
   "Rows written": [(it) => it.usage.rows_written, count],
 };
 
-/** @param {string} name */
-export const link = (name) => h("a", { href: `#/databases/${name}` }, name);
+/** A database's page. It has the team, since the admin's plain name can pass to another's. @param {Database} it */
+export const pageOf = ({ name, team }) => `#/databases/${team ? `${name.split(".")[0]}.${team}` : name}`;
+
+/** @param {Database} it */
+export const link = (it) => h("a", { href: pageOf(it) }, it.name);
 
 /**
  * @param {AbortSignal} signal
@@ -70,7 +73,7 @@ export function listingCard(signal, isAdmin) {
         return h("p.faint", prefix || team ? "No database matches." : "There are no databases yet.");
       const rows = databases.map((it) => {
         const figures = Object.values(MEASURES).map(([measure, format]) => format(measure(it)));
-        return [link(it.name), state(it.state), ...figures, ...(isAdmin ? [it.team] : [])];
+        return [link(it), state(it.state), ...figures, ...(isAdmin ? [it.team] : [])];
       });
       return table(
         [heading("Name"), "State", ...Object.keys(MEASURES).map(heading), ...(isAdmin ? ["Team"] : [])],

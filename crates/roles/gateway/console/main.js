@@ -37,7 +37,8 @@ async function show() {
   if (signal.aborted) return;
   if (account instanceof Error) return signIn(account.message);
 
-  const [, section, name] = (isStalled ? "#/fleet" : location.hash).split("/");
+  const [, section, fullName] = (isStalled ? "#/fleet" : location.hash).split("/");
+  const name = account.name && fullName?.endsWith(`.${account.name}`) ? fullName.split(".")[0] : fullName;
   const sections = { busiest: busiestPage, deleted: deletedPage, audit: auditPage, ...(!account.name && { teams: teamsPage, fleet: fleetPage }) };
   const current = Object.hasOwn(sections, section) ? section : "databases";
   const links = ["databases", ...Object.keys(sections)].map((to) =>

@@ -3,27 +3,27 @@
 import { call, query } from "./api.js";
 import { button, field, h, note, paged, table } from "./dom.js";
 import { bytes } from "./format.js";
+import { pageOf } from "./listing.js";
 
 const local = (time) => new Date(time).toLocaleString();
 
 export function deletedPage({ signal }) {
   const outcome = note();
-  const row = ({ name, id, size_bytes, deleted_at, erased_at }) => {
+  const row = ({ name, id, team, size_bytes, deleted_at, erased_at }) => {
     const undelete = button("button.small", "Undelete", outcome, async () => {
       const chosen = prompt("Bring it back under this name:", name)?.trim();
       if (!chosen) return;
-      await call("POST", `deleted/${id}/undelete`, { name: chosen });
-      location.hash = `#/databases/${chosen}`;
+      location.hash = pageOf(await call("POST", `deleted/${id}/undelete`, { name: chosen }));
     });
     const erase = button("button.danger.small", "Erase", outcome, async () => {
       if (prompt(`This can't be undone. Type ${name} to erase it.`)?.trim() !== name) return;
       await call("DELETE", `deleted/${id}`).finally(list.refresh);
     });
-    return [name, bytes(size_bytes), local(deleted_at), local(erased_at), h("div.row", undelete, erase)];
+    return [name, team, bytes(size_bytes), local(deleted_at), local(erased_at), h("div.row", undelete, erase)];
   };
   const list = paged(signal, async (after) => {
     const { deleted, next } = await call("GET", `deleted?${query({ after })}`);
-    const headings = ["Name", "Size", "Deleted", "Kept until", ""];
+    const headings = ["Name", "Team", "Size", "Deleted", "Kept until", ""];
     return [deleted.length ? table(headings, deleted.map(row)) : h("p.faint", "There is nothing to bring back."), next];
   });
   return [h("h1", "Deleted databases"), outcome, h("section.card", list)];

@@ -1,7 +1,6 @@
 // @ts-check
 // Runs SQL. Each run has a stream of its own, and keeps only as many rows as its caller wants.
 
-import { send } from "./api.js";
 import { bytes } from "./format.js";
 
 /**
@@ -58,10 +57,11 @@ async function* lines(response) {
 
 /**
  * @param {AbortSignal} signal
+ * @param {typeof import("./api.js").send} send
  * @param {string} name
  * @param {() => void} ran Called after each run.
  */
-export function connect(signal, name, ran) {
+export function connect(signal, send, name, ran) {
   const base = `/db/${encodeURIComponent(name)}/v3`;
 
   /** Says whether it rolled a transaction back. @param {string} baton */

@@ -39,18 +39,18 @@ function chart(hours, first, length, measure) {
 }
 
 /** `scope` names a database or a team. Without either it is all that the token can see. */
-export function usageCard(signal, scope) {
+export function usageCard(signal, scope, by = send) {
   const onchange = () => plot.refresh();
   const labels = Object.entries(MEASURES).map(([key, [label]]) => [key, label]);
   const measure = choice("Measure", Object.fromEntries(labels), { onchange });
   const span = choice("Period", { 24: "Day", 168: "Week", 720: "Month" }, { onchange });
   const first = () => (Math.floor(Date.now() / HOUR_MS) - span.value + 1) * HOUR_MS;
   const path = (format) => `usage?${query({ ...scope, from: new Date(first()).toISOString(), format })}`;
-  const plot = live(signal, async () => chart((await call("GET", path())).hours, first(), Number(span.value), measure.value), 15);
+  const plot = live(signal, async () => chart((await call("GET", path(), undefined, by)).hours, first(), Number(span.value), measure.value), 15);
   plot.classList.add("plot");
   const outcome = note();
   const download = button("button", "CSV", outcome, async () => {
-    save("usage.csv", await (await send("GET", `/api/v1/${path("csv")}`)).blob());
+    save("usage.csv", await (await by("GET", `/api/v1/${path("csv")}`)).blob());
   });
   measure.classList.add("push");
   return h("section.card", h("div.row", h("h2", "Usage"), measure, span, download), plot, outcome);

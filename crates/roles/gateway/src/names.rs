@@ -34,6 +34,16 @@ pub fn parse_name(text: &str) -> Result<(&str, Option<&str>)> {
     }
 }
 
+/// The same, for a call that may also name the team apart.
+pub fn parse_name_in<'a>(text: &'a str, team: Option<&'a str>) -> Result<(&'a str, Option<&'a str>)> {
+    match (parse_name(text)?, team) {
+        ((_, Some(own)), Some(team)) if own != team => {
+            Err(Failure::bad_request(format_args!("`{text}` can't be a name in the team `{team}`")))
+        }
+        ((name, own), team) => Ok((name, own.or(team))),
+    }
+}
+
 /// The full name for a database that is to be called `text`. It stays in its team.
 pub fn another_name(row: &Row, text: &str) -> Result<String> {
     match parse_name(text)? {

@@ -30,7 +30,7 @@ use super::history::{Pinned, Point};
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
-use crate::names::parse_name;
+use crate::names::parse_name_in;
 use crate::routing::{Backoff, Meant};
 
 #[derive(Deserialize, ToSchema)]
@@ -174,18 +174,11 @@ impl Gateway {
         team: Option<String>,
         settings: SettingsChange,
     ) -> Result<Row> {
-        let (name, team) = match (parse_name(&name)?, team) {
-            ((_, Some(own)), Some(team)) if own != team => {
-                return Err(Failure::bad_request(format_args!(
-                    "`{name}` can't be a name in the team `{team}`"
-                )));
-            }
-            ((name, own), team) => (name, team.or(own.map(Into::into))),
-        };
-        if let Some(team) = &team {
+        let (name, team) = parse_name_in(&name, team.as_deref())?;
+        if let Some(team) = team {
             self.team(grant, team).await?;
         }
-        let team = grant.acting_for(team)?;
+        let team = grant.acting_for(team.map(Into::into))?;
         let row = Row::new(DatabaseId::drawn_at(Timestamp::now()), names::join(name, team.as_deref()));
         Ok(Row { team, settings: settings.applied_to(&row.settings)?, ..row })
     }
@@ -213,6 +206,10 @@ impl Gateway {
             self.node.catalog.call(&read_round),
         );
         let mut parent = parent?;
+        // Only its id can single out a database that has no team.
+        if parent.team.is_some() || meant != Meant::Exactly(parent.id) {
+            self.require_no_namesake(&source.database, &parent, row.team.as_deref()).await?;
+        }
         if let (Point::Now, Ok((round, Some(in_round)))) = (point, round)
             && in_round.id == parent.id
         {

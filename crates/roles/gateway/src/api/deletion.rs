@@ -9,7 +9,7 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tidewell_core::{DatabaseId, NodeName, Timestamp};
 use tidewell_wire::catalog::{Command, RowsChanged};
-use tidewell_wire::names::{FindAwake, ReadOusted, ReadUnnamed, Unnamed, split};
+use tidewell_wire::names::{FindAwake, ReadOusted, ReadUnnamed, Unnamed};
 use tidewell_wire::row::Row;
 use tidewell_wire::trash::{ListTrash, ReadTrashed, Trashed};
 use tokio::time::Instant;
@@ -22,7 +22,7 @@ use super::state::computes_of;
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
-use crate::names::another_name;
+use crate::names::{another_name, parse_name_in};
 use crate::routing::{Backoff, Meant};
 
 #[derive(Deserialize, IntoParams)]
@@ -192,8 +192,10 @@ pub async fn list_deleted(
     let after =
         after.map(|it| parse(it).ok_or_else(|| Failure::bad_request("after must be a page's `next`")));
     let length = page_length(limit)?;
-    let (name, named_team) = name.as_deref().map(split).unzip();
-    let (name, team) = (name.map(Into::into), named_team.flatten().map(Into::into).or(team));
+    let (name, team) = match name.as_deref().map(|name| parse_name_in(name, team.as_deref())).transpose()? {
+        Some((name, team)) => (Some(name.into()), team.map(Into::into)),
+        None => (None, team),
+    };
     let list =
         ListTrash { team: grant.acting_for(team)?, name, after: after.transpose()?, limit: length + 1 };
     let mut found = gateway.node.catalog.call(&list).await?;

@@ -7,7 +7,9 @@ use axum::http::request::Parts;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer};
 use tidewell_core::Timestamp;
+use tidewell_wire::catalog::Lookup;
 use tidewell_wire::keyring::{Access, Reach};
+use tidewell_wire::names::join;
 use tidewell_wire::row::Row;
 
 use crate::auth::{Grant, bearer};
@@ -133,6 +135,27 @@ impl Gateway {
     pub(super) async fn lookup(&self, grant: &Grant, name: &str, meant: Meant) -> Result<Row> {
         let name = &grant.full_name(name)?;
         self.routes.row(Destination { grant, name, meant, replica: false }).await
+    }
+
+    /// Refuses a plain name by which the admin has `found` another's database, in a call about a team that has one of
+    /// that name too.
+    pub(super) async fn require_no_namesake(
+        &self,
+        name: &str,
+        found: &Row,
+        team: Option<&str>,
+    ) -> Result<()> {
+        let namesake = join(name, team);
+        let is_unclear = parse_name(name)?.1.is_none() && team.is_some() && team != found.team.as_deref();
+        if !is_unclear || self.node.catalog.call(&Lookup(namesake.clone())).await?.is_none() {
+            return Ok(());
+        }
+        let other = match found.team {
+            Some(_) => format!("`{}`", found.full_name()),
+            None => format!("send the id of the one that has no team in {DATABASE_ID}"),
+        };
+        let message = format_args!("`{name}` could mean two databases: write `{namesake}`, or {other}");
+        Err(Failure::conflict("CONFLICT", message))
     }
 }
 

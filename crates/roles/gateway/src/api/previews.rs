@@ -156,7 +156,14 @@ pub async fn diff(
     Query(Comparison { against }): Query<Comparison>,
 ) -> Result<Json<SchemaDiff>> {
     let other = match against {
-        Some(name) => gateway.lookup(&grant, &name, Meant::now()).await?,
+        Some(name) => {
+            let other = gateway.lookup(&grant, &name, Meant::now()).await?;
+            // One that has no team has no other name.
+            if other.team.is_some() {
+                gateway.require_no_namesake(&name, &other, row.team.as_deref()).await?;
+            }
+            other
+        }
         None => gateway.require_parent(&grant, &row).await?,
     };
     let against = grant.name_of(&other);

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use tidewell_core::{Format as _, Timestamp};
 use tidewell_layer_reader::Store;
 use tidewell_wire::hours::{Piece, RecentUsage, cover, folder, report, start_of};
+use tidewell_wire::names::join;
 use tidewell_wire::row;
 use tidewell_wire::team::{HourlyUsage, ReadUsage, Scope, USAGE_DAYS};
 use utoipa::{IntoParams, ToSchema};
@@ -19,6 +20,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::Shared;
 use super::extract::{Caller, Database, Query, Time, rfc3339};
 use crate::failure::{Failure, Result};
+use crate::names::parse_name_in;
 use crate::routing::Meant;
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
@@ -119,11 +121,15 @@ pub async fn totals(State(gateway): Shared, Database { row, .. }: Database) -> R
     responses((status = 200, content((Hours = "application/json"), (String = "text/csv")))))]
 pub async fn hours(
     State(gateway): Shared,
+    meant: Meant,
     Caller(grant): Caller,
     Query(span): Query<Span>,
 ) -> Result<Response> {
-    let scope = match (span.database, grant.acting_for(span.team)?) {
-        (Some(name), _) => Scope::Database(gateway.lookup(&grant, &name, Meant::now()).await?.id),
+    let scope = match (span.database, grant.acting_for(span.team.clone())?) {
+        (Some(name), _) => {
+            let (name, team) = parse_name_in(&name, span.team.as_deref())?;
+            Scope::Database(gateway.lookup(&grant, &join(name, team), meant).await?.id)
+        }
         (None, Some(team)) => Scope::Team(gateway.team(&grant, &team).await?.name),
         (None, None) => Scope::All,
     };

@@ -152,9 +152,12 @@ pub enum Command {
         #[arg(long)]
         id: Option<String>,
     },
-    /// Erase every deleted database of a name now
+    /// Erase a team's deleted databases of a name now
     Erase {
         name: String,
+        /// Only this one, from `db deleted`
+        #[arg(long)]
+        id: Option<String>,
         /// Don't ask first. It asks only on a terminal
         #[arg(long, short)]
         yes: bool,

@@ -1,6 +1,7 @@
 //! `tidewell db`: the management calls on databases.
 
 mod command;
+mod trash;
 
 use std::io::IsTerminal;
 
@@ -171,40 +172,22 @@ pub async fn run(command: Command, client: &Client) -> Result<Report> {
         Command::Deleted => {
             let list =
                 client.list(["deleted"; 2], &[("team", client.team.as_deref())], None, usize::MAX).await?;
-            Report::list(list, "deleted", &["name", "id", "size_bytes", "deleted_at", "erased_at"])
+            Report::list(list, "deleted", &["name", "id", "size_bytes", "deleted_at", "erased_at", "team"])
         }
         Command::Undelete { name, new_name, id } => {
-            let ids = deleted_ids(client, &name).await?;
-            let id = id.map_or_else(|| ids[0].clone(), |id| id.trim().to_lowercase());
-            ensure!(
-                ids.contains(&id),
-                "no deleted database named {name} has the id {id}: `db deleted` lists them"
-            );
-            let answer = client.post(&["deleted", &id, "undelete"], json!({"name": new_name})).await?;
+            let (_, ids) = trash::find(client, &name, id).await?;
+            let answer = client.post(&["deleted", &ids[0], "undelete"], json!({"name": new_name})).await?;
             located(client, new_name.as_ref().unwrap_or(&name), "Undeleted", answer)?
         }
-        Command::Erase { name, yes } => {
-            let ids = deleted_ids(client, &name).await?;
-            confirm_deletion(&name, true, yes)?;
+        Command::Erase { name, id, yes } => {
+            let (full_name, ids) = trash::find(client, &name, id).await?;
+            confirm_deletion(&full_name, true, yes)?;
             for id in &ids {
                 client.json(client.api(Method::DELETE, &["deleted", id])?).await?;
             }
             Report::new(json!({"erased": ids}), format!("Erased {name}"))
         }
     })
-}
-
-/// The last to be deleted comes first.
-async fn deleted_ids(client: &Client, name: &str) -> Result<Vec<String>> {
-    ensure!(!name.is_empty(), "a name can't be empty");
-    let list =
-        client.list(["deleted"; 2], &[("name", Some(&client.full_name(name)))], None, usize::MAX).await?;
-    let facts = |it: &Value| Some((it["deleted_at"].as_str()?.parse().ok()?, it["id"].as_str()?.to_owned()));
-    let mut found: Vec<(jiff::Timestamp, _)> =
-        list["deleted"].as_array().into_iter().flatten().filter_map(facts).collect();
-    ensure!(!found.is_empty(), "there is no deleted database named {name}; it may have been erased");
-    found.sort();
-    Ok(found.into_iter().rev().map(|(_, id)| id).collect())
 }
 
 fn confirm_deletion(name: &str, is_final: bool, yes: bool) -> Result<()> {

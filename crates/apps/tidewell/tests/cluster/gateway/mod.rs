@@ -124,3 +124,8 @@ async fn the_console_browses_and_downloads_rows_exactly() {
 async fn the_console_sorts_databases_across_pages() {
     in_a_browser("console-sorting.js", include_str!("console-sorting.js")).await;
 }
+
+#[tokio::test]
+async fn the_console_opens_no_namesake() {
+    in_a_browser("console-namesakes.js", include_str!("console-namesakes.js")).await;
+}

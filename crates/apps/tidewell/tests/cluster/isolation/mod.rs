@@ -6,6 +6,7 @@ mod management;
 mod named_tokens;
 mod names;
 mod own_signed;
+mod plain_names;
 mod quotas;
 mod schemas;
 mod stopping;

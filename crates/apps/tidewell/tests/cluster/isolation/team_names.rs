@@ -8,7 +8,7 @@ use crate::catalog::{lose_the_catalog, names, whole_backup};
 use crate::rebuilds::{start_members, until_it_serves};
 use crate::{fails, start, succeeds};
 
-async fn two_mains(cluster: &Cluster) -> [Api; 2] {
+pub async fn two_mains(cluster: &Cluster) -> [Api; 2] {
     let (red, blue) = tokio::join!(team(cluster, "red"), team(cluster, "blue"));
     for (api, name) in [(&red, "red"), (&blue, "blue")] {
         api.create("main").await.run(&format!("CREATE TABLE t AS SELECT '{name}' AS x")).await;
