@@ -1,7 +1,7 @@
 //! Migrations: one script for each of many databases. The catalog holds their progress, and gateways do the work.
 
 use serde::{Deserialize, Serialize};
-use tidewell_core::Timestamp;
+use tidewell_core::{DatabaseId, Timestamp};
 
 use crate::catalog::Answer;
 use crate::keyring::DEFAULT_GROUP;
@@ -84,7 +84,8 @@ pub struct Failed {
 pub enum MigrationChange {
     /// Replaces any of its name. Superseded unless this is still the team's [round](ReadRound), which it ends.
     Start { round: u64, migration: Box<Migration> },
-    /// Changes the team's running migration, if its mark is still `seen`.
+    /// Changes the team's running migration, if its mark is still `seen`. `Done` is also superseded if a database that may
+    /// lack the script has come in this round.
     Advance { seen: u64, mark: u64, state: State, progress: Progress, ends_round: bool },
 }
 
@@ -125,7 +126,12 @@ pub struct Newcomers {
     pub end: u64,
 }
 
+/// To a database's primary. It is answered once each restore that had begun there holds the write lock, or has ended.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AwaitRestores(pub DatabaseId);
+
 crate::calls! {
+    0x04c4: AwaitRestores => ();
     0x01e8: ReadMigrations => Answer<(u64, Vec<Migration>)>;
     0x01e9: ReadRound => Answer<(u64, Option<Row>)>;
     0x01ea: ListRunning => Answer<Vec<(Option<String>, String, u64)>>;

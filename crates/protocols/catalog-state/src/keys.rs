@@ -33,6 +33,7 @@
 //! | `j` team or none | the overview of its [migrations](crate::migrations) |
 //! | `j` team or none, `m` name | a migration |
 //! | `j` team or none, `n` number | a database that the running one must visit |
+//! | `j` team or none, `o` | nothing: a database that may lack the script has come in this round |
 //! | `j` 255, team or none | nothing: it has a running migration |
 //! | `Q` | nothing: the totals count databases' sizes |
 //! | `u` team or all, hour | usage |
@@ -242,6 +243,10 @@ pub fn migration(team: &str, name: &str) -> Vec<u8> {
 
 pub fn newcomer(team: &str, number: Option<u64>) -> Vec<u8> {
     migrations(team).into_iter().chain(*b"n").chain(number.into_iter().flat_map(u64::to_be_bytes)).collect()
+}
+
+pub fn round_owed(team: &str) -> Vec<u8> {
+    [&migrations(team)[..], b"o"].concat()
 }
 
 pub fn migrating(team: &str) -> Vec<u8> {

@@ -10,6 +10,7 @@ use tidewell_wire::row::Row;
 
 use crate::op::{Verdict, require};
 use crate::table::{collect, collect_from, keys_between, load};
+use crate::version::is_0_3;
 use crate::{Table, TableMut, keys, read};
 
 const KEPT_MAX: usize = 20;
@@ -99,15 +100,28 @@ pub fn newcomers(table: &impl Table, ReadNewcomers { team, from }: &ReadNewcomer
     }
 }
 
-/// Has a running migration visit the database, even if it has passed its name.
-pub(crate) fn note_newcomer(table: &mut impl TableMut, row: &Row) {
+/// Has a running migration visit the database, even if it has passed its name. Unless the database
+/// [inherits the script](inherits_script), the migration can't end before that.
+pub(crate) fn note_newcomer(table: &mut impl TableMut, row: &Row, inherits_script: bool) {
     let team = key_of(&row.team);
     let mut overview = overview(table, team);
     if overview.running.as_ref().is_some_and(|selection| selection.covers(row)) {
         table.put(&keys::newcomer(team, Some(overview.newcomers.end)), &row.id.0.to_be_bytes());
         overview.newcomers.end += 1;
         table.put(&keys::migrations(team), &overview.encode());
+        if !inherits_script && is_0_3(table) {
+            table.put(&keys::round_owed(team), &[]);
+        }
     }
+}
+
+/// Whether a row that is being created has the script if this round turns out to be the last. That holds for a branch of
+/// a selected database's present, since it began in this round.
+pub(crate) fn inherits_script(table: &impl Table, new: &Row) -> bool {
+    let (Some(_), Some((parent, _))) = (new.extras.round, new.extras.parent) else { return false };
+    overview(table, key_of(&new.team)).running.is_some_and(|selection| {
+        read::entry(table, parent).is_some_and(|it| it.name().is_some() && selection.covers(&it.row))
+    })
 }
 
 pub(crate) fn require_round(table: &impl Table, new: &Row) -> Verdict {
@@ -143,8 +157,13 @@ pub(crate) fn change(table: &mut impl TableMut, team: &Option<String>, change: M
         }
         MigrationChange::Advance { seen, mark, state, progress, ends_round } => {
             let running = latest.filter(|it| it.mark == seen && it.state == State::Running);
+            let running = running.ok_or(Refusal::Superseded)?;
+            require(state != State::Done || table.get(&keys::round_owed(team)).is_none())?;
+            if ends_round || state != State::Running {
+                table.delete(&keys::round_owed(team));
+            }
             overview.round += u64::from(ends_round);
-            Migration { mark, state, progress, ..running.ok_or(Refusal::Superseded)? }
+            Migration { mark, state, progress, ..running }
         }
     };
     if changed.state != State::Running {

@@ -8,6 +8,7 @@ use tidewell_wire::log::BlindEnd;
 use tidewell_wire::row::{PinPurpose, Process, Row, Segment};
 use tidewell_wire::version::ClusterVersion;
 
+use crate::version::is_0_3;
 use crate::{
     Backup, Entry, TableMut, audit, crashes, entry, identity, keys, ledger, migrations, quota, read,
 };
@@ -128,11 +129,13 @@ pub(crate) struct Machine<'a, T> {
     pub row: Option<Row>,
     rows: Vec<RowChange>,
     pub node: Option<crate::NodeRecord>,
+    /// The row that it creates, if that [inherits a migration's script](migrations::inherits_script).
+    pub inherits_script: Option<DatabaseId>,
 }
 
 impl<'a, T: TableMut> Machine<'a, T> {
     pub fn new(table: &'a mut T, now: Timestamp) -> Self {
-        Self { table, now, row: None, rows: Vec::new(), node: None }
+        Self { table, now, row: None, rows: Vec::new(), node: None, inherits_script: None }
     }
 
     fn run(&mut self, op: Op) -> Verdict {
@@ -358,12 +361,13 @@ impl<'a, T: TableMut> Machine<'a, T> {
             Command::Pin(pin) => self.edit(pin.database, |machine, entry| machine.pin(entry, pin)),
             Command::Unpin { database, pin } => self.edit(database, |machine, entry| {
                 machine.unpin(entry, pin);
-                // A gateway lets go of its pin once its restore has committed.
-                if read::pins(machine.table, database)
-                    .iter()
-                    .any(|pin| matches!(pin.purpose, PinPurpose::Restore { .. }))
+                // Before version 8, a restore was noted only as its gateway let go of its own pin.
+                if !is_0_3(machine.table)
+                    && read::pins(machine.table, database)
+                        .iter()
+                        .any(|pin| matches!(pin.purpose, PinPurpose::Restore { .. }))
                 {
-                    migrations::note_newcomer(machine.table, &entry.row);
+                    migrations::note_newcomer(machine.table, &entry.row, false);
                 }
                 Ok(())
             }),
@@ -427,9 +431,11 @@ impl<'a, T: TableMut> Machine<'a, T> {
         }
         entry::store(self.table, before.as_ref(), after.as_ref());
         ledger::account(self.table, self.now, before.as_ref(), after.as_ref());
-        if let Some(after) = after.as_ref().filter(|after| after.has_come_to_its_name_since(before.as_ref()))
-        {
-            migrations::note_newcomer(self.table, &after.row);
+        if let Some(after) = &after {
+            let is_rewound = before.as_ref().is_some_and(|it| it.row.history() != after.row.history());
+            if after.has_come_to_its_name_since(before.as_ref()) || is_rewound && is_0_3(self.table) {
+                migrations::note_newcomer(self.table, &after.row, self.inherits_script == Some(after.row.id));
+            }
         }
         self.row = after.as_ref().map(|entry| entry.row.clone());
         self.rows.push(RowChange { before, after });

@@ -42,6 +42,10 @@ impl<T: TableMut> Machine<'_, T> {
                 if let Some(position) = pin.held() {
                     self.require_in_history(&entry.row, position)?;
                 }
+                // No restore commits without this pin.
+                if matches!(purpose, PinPurpose::Restore { .. }) && crate::version::is_0_3(self.table) {
+                    crate::migrations::note_newcomer(self.table, &entry.row, false);
+                }
             }
         }
         self.put_pin(entry, pin);

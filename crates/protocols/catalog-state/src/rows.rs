@@ -30,6 +30,7 @@ impl<T: TableMut> Machine<'_, T> {
         let version = intended.as_ref().map_or(1, |intended| intended.row.version + 1);
         require(spent::admit(self.table, self.now, row.id))?;
         crate::migrations::require_round(self.table, &row)?;
+        self.inherits_script = crate::migrations::inherits_script(self.table, &row).then_some(row.id);
         let Row {
             id,
             name,

@@ -11,6 +11,7 @@ use tidewell_wire::balance::MovePrimary;
 use tidewell_wire::catalog::RowsChanged;
 use tidewell_wire::compute::{Abandon, Halt, Inspect, PingWakes, Recover, Survey, Suspend, Target, Vouch};
 use tidewell_wire::fleet::HandOn;
+use tidewell_wire::migrations::AwaitRestores;
 use tidewell_wire::page::Evict;
 use tidewell_wire::rebuild::EndEra;
 use tidewell_wire::team::{QuotaSet, TeamRevoked, VouchForTeam};
@@ -74,6 +75,12 @@ pub fn routes(desk: &Arc<Desk>) -> Router {
             // On tokio's threads, away from requests.
             let survey = tokio::spawn(blamed(request.database, survey::run(surveyor, request)));
             survey.await.map_err(failure::unavailable)?
+        }))
+        .call(on(host, |host, AwaitRestores(database)| async move {
+            let primary = host.awake(database).find_map(|it| it.primary().cloned());
+            if let Some(primary) = primary {
+                primary.await_restores().await;
+            }
         }))
         .call(on(host, |host, QuotaSet(database)| async move { host.quota_set(database).await }))
         .call(on(host, |host, TeamRevoked { database, team, revocations }| async move {

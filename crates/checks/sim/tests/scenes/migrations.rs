@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use tidewell_faults::{patiently, sleep_ms};
 use tidewell_testkit::Api;
 
-use crate::{api, play};
+use crate::{api, play, play_without_detours};
 
 /// Its name sorts after those of its branches.
 const TEMPLATE: &str = "t-template";
@@ -118,5 +118,63 @@ fn a_database_that_is_restored_to_before_a_migration_gets_it_again() {
         until_done(&api).await;
         each_has_it_once(&api, &names).await;
         scene.conclude().await;
+    });
+}
+
+#[test]
+fn a_database_that_is_renamed_out_of_the_prefix_is_left_alone() {
+    play(async |scene| {
+        let api = api(&scene.lab, 0);
+        tenants(&api, 2).await;
+        let mut holder = api.database("t-old-0").stream();
+        holder.rows("BEGIN IMMEDIATE").await;
+        start(&api).await;
+        api.until_statements("t-old-0", "lock", 1).await;
+        api.post("databases/t-old-1/rename", json!({"name": "archive"})).await;
+        holder.rows("COMMIT").await;
+        until_done(&api).await;
+        assert_eq!(api.database("archive").value("SELECT n FROM t").await, 0);
+    });
+}
+
+#[test]
+fn a_migration_waits_for_a_restore_that_is_under_way() {
+    play(async |scene| {
+        let (lab, near, far) = (&scene.lab, api(&scene.lab, 0), api(&scene.lab, 1));
+        let names = tenants(&far, 1).await;
+        let (mut last, mut first) = (far.database(TEMPLATE).stream(), far.database("t-old-0").stream());
+        last.rows("BEGIN IMMEDIATE").await;
+        start(&far).await;
+        far.until_statements(TEMPLATE, "lock", 1).await;
+        first.rows("BEGIN IMMEDIATE").await;
+        let meanwhile = async {
+            sleep_ms(2000).await;
+            // So the restore commits, and its gateway says nothing of that.
+            lab.pause(scene.near_gateway());
+            first.rows("ROLLBACK").await;
+            last.rows("ROLLBACK").await;
+            until_done(&far).await;
+            lab.heal().await;
+        };
+        tokio::join!(near.post("databases/t-old-0/restore", json!({"position": 1})), meanwhile);
+        each_has_it_once(&far, &names).await;
+    });
+}
+
+#[test]
+fn a_query_answers_once_for_a_database_that_is_renamed_onto_a_later_page() {
+    play_without_detours(&[], async |scene| {
+        let api = api(&scene.lab, 0);
+        for hundred in 0..10 {
+            join_all((0..100).map(async |it| api.create(&format!("t-{hundred}{it:02}")).await)).await;
+        }
+        api.database("t-000").run("CREATE TABLE marked (x)").await;
+        // The padding keeps the gateway from running far ahead of its reader.
+        let query =
+            json!({"prefix": "t-", "sql": "SELECT max(name), hex(zeroblob(40000)) FROM sqlite_schema"});
+        let answer = Api::send(api.request("POST", "/api/v1/queries").json(&query)).await.unwrap();
+        sleep_ms(200).await;
+        api.post("databases/t-000/rename", json!({"name": "t-last"})).await;
+        assert_eq!(answer.text().await.unwrap().matches("marked").count(), 1);
     });
 }

@@ -57,3 +57,31 @@ fn a_database_that_gets_a_selected_name_is_noted_and_a_branch_of_an_earlier_roun
     assert_eq!(catalog.run(branch), Err(Refusal::SourceMigrated));
     assert_eq!(catalog.table.keys().filter(|key| key.starts_with(b"j")).count(), 2);
 }
+
+#[test]
+fn a_migration_is_not_done_in_a_round_in_which_a_database_came_that_may_lack_it() {
+    use tidewell_wire::row::{Pin, PinPurpose};
+
+    let mut before = Catalog::default().finalized();
+    before.ok(create(DB, "t-template"));
+    before.ok(create(DatabaseId(2), "other"));
+    before.ok(before.wake(DB));
+    before.ok(start(0, "one", 1));
+    let branch = |parent, round| {
+        let mut row = Row::new(DatabaseId(3), "t-new".into());
+        (row.extras.parent, row.extras.round) = (Some((DatabaseId(parent), Position(0))), round);
+        Command::Create { row: row.into(), branch_of: None }
+    };
+    let purpose = PinPurpose::Restore { position: Position(0), term: before.row(DB).term };
+    let restore = Command::Pin(Pin { id: tidewell_core::PinId(5), database: DB, purpose });
+    for arrival in [create(DatabaseId(3), "t-new"), branch(2, Some(1)), branch(1, None), restore] {
+        let mut catalog = before.clone();
+        catalog.ok(arrival.clone());
+        assert_eq!(catalog.run(advance(1, 2, State::Done)), Err(Refusal::Superseded), "{arrival:?}");
+        catalog.ok(advance(1, 3, State::Running));
+        assert_eq!(read::newcomers(&catalog.table, &ReadNewcomers { team: None, from: 0 }).page.len(), 1);
+        catalog.ok(advance(3, 4, State::Done));
+    }
+    before.ok(branch(1, Some(1)));
+    before.ok(advance(1, 2, State::Done));
+}

@@ -52,6 +52,8 @@ pub struct Primary {
     term: Term,
     line: Line,
     quota: quota::Quota,
+    /// Each restore under way holds it for reading.
+    restores: tokio::sync::RwLock<()>,
     /// The position of the last pointer record whose request gave up waiting for it. No snapshot below it may be
     /// taken, since it could be that request's next, and miss its own write.
     overdue: AtomicU64,
@@ -88,6 +90,7 @@ impl Primary {
             writer,
             line: Line::new(),
             quota: quota::Quota::default(),
+            restores: Default::default(),
             overdue: AtomicU64::new(0),
             pushed: AtomicU64::new(0),
             tail: Mutex::new(Tail { page_count, dated, timestamp, tally: Tally::default(), pointer: None }),

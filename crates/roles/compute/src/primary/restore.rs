@@ -28,6 +28,7 @@ impl Primary {
         target: Position,
         is_abandoned: impl Fn() -> bool,
     ) -> Result<Option<Position>, ComputeError> {
+        let _under_way = self.restores.read().await;
         let prepare = async {
             let purpose = PinPurpose::Restore { position: target, term: self.term };
             let pin = Pinned::new(&self.pages.claim, purpose).await?;
@@ -52,6 +53,11 @@ impl Primary {
         turn.publish_pointer(&record, pin, 0, None).await?;
         let landed = self.catch_up() >= record.position;
         if landed { Ok(Some(record.position)) } else { Err(ComputeError::OutcomeUnknown) }
+    }
+
+    /// A migration hears of a restore by its pin, and must not visit the database before the commit.
+    pub async fn await_restores(&self) {
+        drop(self.restores.write().await);
     }
 
     /// Waits for as long as the page server's rehearsal gets further than it has been.

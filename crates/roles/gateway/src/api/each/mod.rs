@@ -8,6 +8,7 @@ mod script;
 mod take_over;
 mod window;
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -74,7 +75,7 @@ impl Gateway {
             .ok_or_else(|| Failure::not_found(format_args!("no database has that group and prefix{hint}")))
     }
 
-    /// In order of name.
+    /// In order of name. A database that is renamed onto a later page still comes only once.
     fn selected(
         self: Arc<Self>,
         selection: Selection,
@@ -100,14 +101,17 @@ impl Gateway {
                 )))
             }
         });
-        pages.try_flatten()
+        let mut listed = HashSet::new();
+        pages.try_flatten().try_filter(move |row: &Row| std::future::ready(listed.insert(row.token_id())))
     }
 
     /// Repeats work on a database while its failure may pass, so the work must be harmless the second time. It is told
-    /// whether it is a repeat. Gives nothing if the database has been deleted.
+    /// whether it is a repeat. Gives nothing if the database has been deleted, or has left the selection. `row` follows a
+    /// rename within that.
     async fn visit<T, F: Future<Output = Result<T>>>(
         &self,
-        mut row: Row,
+        selection: &Selection,
+        row: &mut Row,
         work: impl Fn(Row, bool) -> F,
     ) -> Result<Option<T>> {
         let (mut attempts, mut overloads) = (0, 0);
@@ -116,8 +120,10 @@ impl Gateway {
                 Ok(done) => return Ok(Some(done)),
                 Err(failure) if failure.status == StatusCode::NOT_FOUND => {
                     match self.node.catalog.row(row.id).await {
-                        Ok(Some(renamed)) if renamed.name != row.name && !renamed.deleted => {
-                            row = renamed;
+                        Ok(Some(renamed))
+                            if renamed.name != row.name && !renamed.deleted && selection.covers(&renamed) =>
+                        {
+                            *row = renamed;
                             Failure::unavailable("the database keeps being renamed")
                         }
                         Ok(_) => return Ok(None),

@@ -15,6 +15,7 @@ use tidewell_core::Position;
 use tidewell_engine::verb;
 use tidewell_hrana::{Batch, Stmt, StmtResult, Verb};
 use tidewell_shares::Permit;
+use tidewell_wire::migrations::Selection;
 use tidewell_wire::row::Row;
 use tokio::task::JoinSet;
 use utoipa::ToSchema;
@@ -71,9 +72,11 @@ impl Gateway {
     }
 
     /// Fails only if the token has ended.
-    async fn line_of(self: Arc<Self>, asked: Arc<(Grant, String)>, row: Row) -> Result<Bytes> {
-        let ((grant, sql), database) = (&*asked, row.own_name());
-        match self.visit(row.clone(), |row, _| self.read(grant, row, sql)).await {
+    async fn line_of(self: Arc<Self>, asked: Arc<(Grant, Selection, String)>, mut row: Row) -> Result<Bytes> {
+        let (grant, selection, sql) = &*asked;
+        let outcome = self.visit(selection, &mut row, |row, _| self.read(grant, row, sql)).await;
+        let database = row.own_name();
+        match outcome {
             Ok(None) => Ok(Bytes::new()),
             Ok(Some((position, StmtResult { cols, rows, .. }, charge))) => Ok(charge.attach(line(&Rows {
                 database,
@@ -91,7 +94,7 @@ impl Gateway {
 /// Each has a task, so that a slow reader holds no turn for a wake.
 struct Visits {
     gateway: Arc<Gateway>,
-    asked: Arc<(Grant, String)>,
+    asked: Arc<(Grant, Selection, String)>,
     rows: BoxStream<'static, Result<Row>>,
     running: JoinSet<Result<Bytes>>,
     answers: usize,
@@ -137,7 +140,7 @@ pub async fn query_each(
     let selection = gateway.select(&grant, [team, group, prefix]).await?;
     let share = gateway.queries_on_each.of(tidewell_core::TeamId::of(grant.team()));
     let turn = gateway.turn(share, "queries on each database").await?;
-    let asked = Arc::new((grant, sql));
+    let asked = Arc::new((grant, selection.clone(), sql));
     let rows = gateway.clone().selected(selection, None).fuse().boxed();
     let visits = Visits { gateway, asked, rows, running: JoinSet::new(), answers: 0, bytes: 0, _turn: turn };
     let visits = stream::try_unfold(visits, async |mut visits| {

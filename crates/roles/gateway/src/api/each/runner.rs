@@ -2,7 +2,8 @@
 //!
 //! It visits the selected names in order, and then the newcomers, in rounds. A round begins by refusing every branch that
 //! is under way, whose gateway then reads its source again. So once all of a round's newcomers had the script already,
-//! every later branch of a selected database has it too.
+//! every later branch of a selected database has it too. If any other database has come during that round, the catalog
+//! refuses to call the migration done.
 //!
 //! Two gateways may both run it for a moment. That only wastes work, since each database keeps its own record.
 
@@ -13,7 +14,9 @@ use axum::http::StatusCode;
 use futures::{Stream, TryStreamExt, stream};
 use tidewell_core::Format;
 use tidewell_wire::catalog::{Command, Refusal};
-use tidewell_wire::migrations::{Cursor, Failed, Migration, MigrationChange, Progress, ReadNewcomers, State};
+use tidewell_wire::migrations::{
+    AwaitRestores, Cursor, Failed, Migration, MigrationChange, Progress, ReadNewcomers, Selection, State,
+};
 use tidewell_wire::row::Row;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
@@ -31,6 +34,7 @@ const MESSAGE_CHARS_MAX: usize = 200;
 struct Work {
     gateway: Arc<Gateway>,
     grant: Grant,
+    selection: Selection,
     script: Script,
 }
 
@@ -70,19 +74,23 @@ impl Gateway {
 
 impl Work {
     /// Fails only if the token has ended.
-    async fn visit(&self, row: Row) -> Result<Outcome> {
-        let (Self { gateway, grant, script }, database) = (self, row.own_name().to_owned());
-        let apply = |row, is_repeat| async move {
+    async fn visit(&self, mut row: Row) -> Result<Outcome> {
+        let Self { gateway, grant, selection, script } = self;
+        let apply = |row: Row, is_repeat| async move {
+            // A restore that begins after `row` was read makes it a newcomer.
+            if row.owner.is_some() && gateway.is_0_3().await? {
+                gateway.tell_primary(row.clone(), |row| AwaitRestores(row.id)).await?;
+            }
             let (_, result) =
                 gateway.run_batch(grant, &row, script.batch.clone(), &mut Charge::default()).await?;
             Ok(if script.judge(result)? || is_repeat { Outcome::Applied } else { Outcome::HadIt })
         };
-        match gateway.visit(row, apply).await {
-            Ok(outcome) => Ok(outcome.unwrap_or(Outcome::Uncounted)),
+        match gateway.visit(selection, &mut row, apply).await {
+            Ok(outcome) => Ok(outcome.unwrap_or(Outcome::Gone)),
             Err(failure) if failure.status == StatusCode::UNAUTHORIZED => Err(failure),
             Err(Failure { code, message, .. }) => {
                 let message = message.chars().take(MESSAGE_CHARS_MAX).collect();
-                Ok(Outcome::Failed(Failed { database, code: code.into(), message }))
+                Ok(Outcome::Failed(Failed { database: row.own_name().into(), code: code.into(), message }))
             }
         }
     }
@@ -97,7 +105,7 @@ impl Runner {
             counting.spawn(rows.try_fold(0, |count, _| std::future::ready(Ok(count + 1))));
         }
         Ok(Self {
-            work: Arc::new(Work { gateway, grant, script }),
+            work: Arc::new(Work { gateway, grant, selection: migration.selection.clone(), script }),
             window: Window::new(migration.progress.clone(), migration.failures_max),
             next_report: Instant::now() + REPORT_EVERY,
             migration,
@@ -106,15 +114,13 @@ impl Runner {
     }
 
     async fn run(mut self) -> Result<()> {
-        let state = match (self.visit_all().await, self.window.progress.failed) {
-            (Ok(()), 0) => State::Done,
-            (Ok(()), failed) => State::Stopped(format!("it failed on {failed} of the databases")),
-            (Err(failure), _) if failure.status == StatusCode::UNAUTHORIZED => {
-                State::Stopped(failure.message)
-            }
-            (Err(failure), _) => return Err(failure),
+        let reason = match self.visit_all().await {
+            Ok(true) => return Ok(()),
+            Ok(false) => format!("it failed on {} of the databases", self.window.progress.failed),
+            Err(failure) if failure.status == StatusCode::UNAUTHORIZED => failure.message,
+            Err(failure) => return Err(failure),
         };
-        self.report(state, false).await
+        self.report(State::Stopped(reason), false).await
     }
 
     async fn report(&mut self, state: State, ends_round: bool) -> Result<()> {
@@ -128,15 +134,27 @@ impl Runner {
         Ok(())
     }
 
-    async fn visit_all(&mut self) -> Result<()> {
+    /// Gives whether the catalog has recorded that it is done.
+    async fn visit_all(&mut self) -> Result<bool> {
         match self.window.progress.cursor.clone() {
             Cursor::Start => self.visit_names(None).await?,
             Cursor::AfterName(name) => self.visit_names(Some(name)).await?,
             // This can't be the last round, since the gateway before may have applied the script in it.
             Cursor::Newcomer(_) => self.visit_newcomers().await?,
         };
-        while !self.window.has_failed() && self.visit_newcomers().await? {}
-        Ok(())
+        while !self.window.has_failed() {
+            if self.visit_newcomers().await? {
+                continue;
+            } else if self.window.progress.failed > 0 {
+                break;
+            }
+            match self.report(State::Done, false).await {
+                // A database has come meanwhile. Or else the migration is no longer this gateway's, and the next round fails.
+                Err(failure) if failure == Refusal::Superseded.into() => {}
+                reported => return reported.map(|()| true),
+            }
+        }
+        Ok(false)
     }
 
     async fn visit_names(&mut self, after: Option<String>) -> Result<bool> {
@@ -144,10 +162,10 @@ impl Runner {
         self.visit(rows.map_ok(|row| (Cursor::AfterName(row.own_name().into()), row))).await
     }
 
-    /// Runs one round.
+    /// Runs one round, and gives whether any newcomer may have lacked the script. One that has gone may have left a branch.
     async fn visit_newcomers(&mut self) -> Result<bool> {
         let mut from = if let Cursor::Newcomer(from) = self.window.progress.cursor { from } else { 0 };
-        let (mut end, mut has_applied) = (u64::MAX, false);
+        let (mut end, mut any_lacked) = (u64::MAX, false);
         self.report(State::Running, true).await?;
         while from < end && !self.window.has_failed() {
             let read = ReadNewcomers { team: self.migration.selection.team.clone(), from };
@@ -155,20 +173,21 @@ impl Runner {
             end = end.min(newcomers.end);
             newcomers.page.retain(|(number, _)| *number < end);
             from = newcomers.page.last().map_or(end, |(number, _)| number + 1);
+            any_lacked |= newcomers.page.iter().any(|(_, row)| row.is_none());
             let rows = newcomers
                 .page
                 .into_iter()
                 .filter_map(|(number, row)| Some(Ok((Cursor::Newcomer(number + 1), row?))));
-            has_applied |= self.visit(stream::iter(Vec::from_iter(rows))).await?;
+            any_lacked |= self.visit(stream::iter(Vec::from_iter(rows))).await?;
             self.window.progress.cursor = Cursor::Newcomer(from);
         }
-        Ok(has_applied)
+        Ok(any_lacked)
     }
 
-    /// Gives whether it applied the script to any.
+    /// Gives whether any may have lacked the script.
     async fn visit(&mut self, rows: impl Stream<Item = Result<(Cursor, Row)>>) -> Result<bool> {
         let (mut rows, mut visits) = (std::pin::pin!(rows), JoinSet::<Result<_>>::new());
-        let (mut has_more, mut has_applied) = (true, false);
+        let (mut has_more, mut any_lacked) = (true, false);
         while has_more && !self.window.has_failed() || !visits.is_empty() {
             tokio::select! {
                 biased;
@@ -176,7 +195,7 @@ impl Runner {
                 Some(total) = self.counting.join_next() => self.window.progress.total = total.ok().and_then(Result::ok),
                 Some(ended) = visits.join_next() => {
                     let (number, outcome) = ended.map_err(Failure::unavailable)??;
-                    has_applied |= matches!(outcome, Outcome::Applied);
+                    any_lacked |= matches!(outcome, Outcome::Applied | Outcome::Gone);
                     self.window.end(number, outcome);
                 }
                 next = rows.try_next(), if has_more && self.window.has_room() => match next? {
@@ -185,7 +204,7 @@ impl Runner {
                 },
             }
         }
-        Ok(has_applied)
+        Ok(any_lacked)
     }
 
     fn begin(&mut self, past: Cursor, row: Row) -> impl Future<Output = Result<(usize, Outcome)>> + use<> {

@@ -16,7 +16,9 @@ pub enum Outcome {
     /// It took the script, or may have.
     Applied,
     HadIt,
-    /// It has been deleted, or has been counted before.
+    /// It has been deleted, or has left the selection.
+    Gone,
+    /// It has been counted before.
     Uncounted,
     Failed(Failed),
 }
@@ -67,7 +69,7 @@ impl Window {
         self.running -= 1;
         match outcome {
             Outcome::Applied | Outcome::HadIt => progress.migrated_ahead += 1,
-            Outcome::Uncounted => {}
+            Outcome::Gone | Outcome::Uncounted => {}
             Outcome::Failed(_) => self.failed += 1,
         }
         if !matches!(outcome, Outcome::Failed(_)) {
@@ -81,7 +83,7 @@ impl Window {
                     progress.migrated += 1;
                     progress.migrated_ahead -= 1;
                 }
-                Outcome::Uncounted => {}
+                Outcome::Gone | Outcome::Uncounted => {}
                 // It was both listed and a newcomer.
                 Outcome::Failed(failed)
                     if progress.failures.iter().any(|it| it.database == failed.database) =>
