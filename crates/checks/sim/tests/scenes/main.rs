@@ -1,6 +1,7 @@
 //! Faults that are lined up by hand, on simulated machines. So waiting is cheap, and a failure repeats.
 
 mod balance;
+mod beginnings;
 mod busy_database;
 mod cold_pages;
 mod cut_off;

@@ -31,6 +31,8 @@ use crate::routing::{Destination, Errand, Meant, Pending};
 
 /// A branch, an export or a suspend waits for the upload of every restore before it.
 const RESTORES_WAITING_MAX: usize = 16;
+/// How far a caller's clock may be ahead of the cluster's.
+const CALLER_AHEAD_MS_MAX: u64 = 5000;
 
 #[derive(Clone, Copy)]
 pub enum Point {
@@ -178,14 +180,21 @@ impl Gateway {
         if time.0.saturating_add(row.settings.history_ms) < Timestamp::now().0 {
             return Ok(None);
         }
-        let Some(head) = &row.head else { return Ok(Some(Position(0))) };
-        match self.ask_page_server(row, &FindTime { database: row.id, head: head.clone(), time }).await {
-            Some(position) => Ok(position),
-            None => {
-                self.read_stored(row, async { Head::open(store, row.id, head).await?.find_time(time).await })
+        let found = match &row.head {
+            None => Some(Position(0)),
+            Some(head) => {
+                let find = async { Head::open(store, row.id, head).await?.find_time(time).await };
+                match self
+                    .ask_page_server(row, &FindTime { database: row.id, head: head.clone(), time })
                     .await
+                {
+                    Some(position) => position,
+                    None => self.read_stored(row, find).await?,
+                }
             }
-        }
+        };
+        // Its first state has no time, or that of its source's commit. Its own commits go by their own times.
+        Ok(found.filter(|position| *position > row.floor() || time >= made_at(row)))
     }
 
     /// Runs work on the objects of this row's head. One that is missing is damage, unless a later head has replaced it.
@@ -237,6 +246,11 @@ fn pin_command(database: DatabaseId, id: PinId, position: Position, life_ms: u64
     Command::Pin(Pin { id, database, purpose: PinPurpose::Read { position, expires } })
 }
 
+/// For an older row, this is when its creation began. An id whose time is still to come is a random one.
+fn made_at(row: &Row) -> Timestamp {
+    row.extras.made_at.or(Some(row.id.time()).filter(|time| *time <= Timestamp::now())).unwrap_or_default()
+}
+
 fn window(row: &Row, point: Point, newest: Position) -> String {
     let asked = match point {
         Point::Now => "the position that was newest at the call".to_owned(),
@@ -245,9 +259,16 @@ fn window(row: &Row, point: Point, newest: Position) -> String {
     };
     let floor = row.head.as_ref().map_or(Position(0), |head| head.floor);
     let window = jiff::SignedDuration::from_millis(row.settings.history_ms as i64);
+    let beginning = match point {
+        Point::Time(time) if time < made_at(row) => format!(
+            ". It was made or reset at {}, and what had its name before may be among the deleted databases",
+            rfc3339(made_at(row))
+        ),
+        _ => String::new(),
+    };
     format!(
         "{asked} is outside the history window of `{}`, which holds positions {floor} to {newest} \
-         and reaches back at most {window:#}",
+         and reaches back at most {window:#}{beginning}",
         row.name
     )
 }
@@ -339,8 +360,16 @@ pub async fn restore(
     Input(request): Input<RestoreRequest>,
 ) -> Result<Json<Restored>> {
     let point = Point::new(request.position, request.timestamp)?;
-    if matches!(point, Point::Now) {
-        return Err(Failure::bad_request("give the position or the timestamp to restore"));
+    match point {
+        Point::Now => return Err(Failure::bad_request("give the position or the timestamp to restore")),
+        Point::Time(time) if time.0 > Timestamp::now().0 + CALLER_AHEAD_MS_MAX => {
+            return Err(Failure::outside_history(format_args!(
+                "{} is in the future, and the history window ends now, at {}: check the time zone",
+                rfc3339(time),
+                rfc3339(Timestamp::now())
+            )));
+        }
+        _ => {}
     }
     let _turn = gateway.history_turn(&grant).await?;
     let pins = gateway.node.catalog.call(&ReadPins(row.id)).await?;

@@ -78,7 +78,7 @@ pub struct Span {
     /// A day before `to` by default.
     #[param(value_type = Option<String>, format = DateTime)]
     from: Option<Time>,
-    /// Now by default.
+    /// The span ends just before it. By default it includes the present.
     #[param(value_type = Option<String>, format = DateTime)]
     to: Option<Time>,
     #[param(inline)]
@@ -133,15 +133,18 @@ pub async fn hours(
         (None, Some(team)) => Scope::Team(gateway.team(&grant, &team).await?.name),
         (None, None) => Scope::All,
     };
-    let to = span.to.map_or_else(Timestamp::now, |time| time.0);
+    let to = end_of_span(span.to);
     let from = span.from.map_or(Timestamp(to.0.saturating_sub(DAY_MS)), |time| time.0);
     if to.0.checked_sub(from.0).is_none_or(|ms| ms > USAGE_DAYS * DAY_MS) {
         return Err(Failure::bad_request(format_args!(
             "`to` must follow `from` by at most {USAGE_DAYS} days"
         )));
     }
-    let RecentUsage { stored, mut hours } =
-        gateway.node.catalog.call(&ReadUsage { scope: scope.clone(), from, to }).await?;
+    let RecentUsage { stored, mut hours } = if from < to {
+        gateway.node.catalog.call(&ReadUsage { scope: scope.clone(), from, to: last_moment(to) }).await?
+    } else {
+        RecentUsage::default()
+    };
     if !stored.is_empty() {
         let _turn = gateway.history_turn(&grant).await?;
         hours = [stored_hours(&gateway.transfers.store(), &scope, stored).await?, hours].concat();
@@ -152,6 +155,15 @@ pub async fn hours(
         Some(Format::Csv) => ([(header::CONTENT_TYPE, "text/csv")], csv(hours)).into_response(),
         Some(Format::Json) | None => Json(Hours { hours: hours.collect() }).into_response(),
     })
+}
+
+pub(super) fn end_of_span(to: Option<Time>) -> Timestamp {
+    to.map_or_else(|| Timestamp::now().next(), |time| time.0)
+}
+
+/// A span leaves out its end, so that two which meet on the hour share none.
+pub(super) fn last_moment(end: Timestamp) -> Timestamp {
+    Timestamp(end.0.saturating_sub(1))
 }
 
 async fn stored_hours(store: &Store, scope: &Scope, hours: Range<u32>) -> Result<Vec<HourlyUsage>> {

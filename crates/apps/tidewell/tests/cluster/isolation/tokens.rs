@@ -133,3 +133,18 @@ async fn a_revocation_outwaits_a_primary_that_was_replaced_unawares() {
     assert!(served.elapsed() > Duration::from_secs(10), "it returned after {:?}", served.elapsed());
     cluster.resume(&primary);
 }
+
+#[tokio::test]
+async fn a_token_that_opens_nothing_is_not_called_valid() {
+    let cluster = start(&[]).await;
+    let api = cluster.api();
+    api.create("shop").await;
+    let validate =
+        async |own: &Api| Api::send(own.request("GET", "/v1/auth/validate")).await.err().map(|it| it.status);
+    for end in ["databases/shop/tokens", "databases/shop"] {
+        let own = token_for(&api, "shop").await;
+        assert_eq!(validate(&own).await, None);
+        api.call("DELETE", end, serde_json::Value::Null).await.unwrap();
+        assert_eq!(validate(&own).await, Some(401), "{end}");
+    }
+}

@@ -5,18 +5,19 @@ use std::sync::Arc;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::Path;
-use axum::http::{Method, header};
+use axum::http::{HeaderName, Method, header};
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tidewell_core::Timestamp;
 use tidewell_wire::names::{Resolve, host_label, join, name_in_label, split};
 
 use super::{Answer, Call, LOCATION, groups, items};
 use crate::api::extract::{PAGE_LENGTH_MAX, Time, rfc3339};
+use crate::api::usage::{end_of_span, last_moment};
 use crate::failure::{Failure, Result};
 use crate::names::check_name;
+use crate::routing::DATABASE_ID;
 
 fn name_of(own: &Value) -> &str {
     split(own["name"].as_str().unwrap_or_default()).0
@@ -267,11 +268,17 @@ struct Span {
 pub async fn usage(mut call: Call) -> Answer {
     let Span { from, to } = call.query().await?;
     let id = call.on_database(Method::GET, "", Value::Null).await?["id"].take();
+    // So that all the figures are of that one.
+    call.head.headers.insert(
+        HeaderName::try_from(DATABASE_ID).expect("it is a valid name"),
+        id.as_str().unwrap_or_default().parse().map_err(Failure::bad_request)?,
+    );
     // This has its computes report, so that the present hour is whole.
     call.on_database(Method::GET, "/usage", Value::Null).await?;
-    let to = rfc3339(to.map_or_else(Timestamp::now, |time| time.0));
+    let end = end_of_span(to);
+    let (to, last) = (rfc3339(end), rfc3339(last_moment(end)));
     let from =
-        from.map_or_else(|| format!("{}-01T00:00:00Z", &to[.."YYYY-MM".len()]), |time| rfc3339(time.0));
+        from.map_or_else(|| format!("{}-01T00:00:00Z", &last[.."YYYY-MM".len()]), |time| rfc3339(time.0));
     let query = [("database", &*call.database()), ("from", &from), ("to", &to)];
     let own = call.own(Method::GET, "usage", &query, Value::Null).await?;
     let each = |field: &'static str| items(&own["hours"]).filter_map(move |hour| hour[field].as_u64());

@@ -1,9 +1,10 @@
 //! The tokens of databases and groups, and API tokens, which are named tokens that manage all of a team.
 
 use axum::Json;
-use axum::http::Method;
+use axum::http::{Method, StatusCode};
 use serde::Deserialize;
 use serde_json::{Value, json};
+use tidewell_hrana::code::AUTH_JWT_INVALID;
 
 use super::{Answer, Call};
 use crate::failure::{Failure, Result};
@@ -74,8 +75,14 @@ pub async fn rotate_for_group(call: Call) -> Answer {
     call.on_team(Method::DELETE, &format!("groups/{}/tokens", call.name), Value::Null).await.map(Json)
 }
 
-pub async fn validate(call: Call) -> Json<Value> {
-    Json(json!({"exp": call.grant.expires().map_or(-1, |time| (time.0 / 1000) as i64)}))
+pub async fn validate(call: Call) -> Answer {
+    let gateway = &call.platform.gateway;
+    gateway.authority.confirm(&call.grant).await?;
+    gateway.check_still(&call.grant).await.map_err(|failure| match failure.status {
+        StatusCode::NOT_FOUND => Failure::unauthorized(AUTH_JWT_INVALID, failure.message),
+        _ => failure,
+    })?;
+    Ok(Json(json!({"exp": call.grant.expires().map_or(-1, |time| (time.0 / 1000) as i64)})))
 }
 
 pub async fn list_named(call: Call) -> Answer {
