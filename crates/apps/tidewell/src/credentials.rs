@@ -40,7 +40,9 @@ fn rotate_file(file: &Path, step: RotationStep) -> Result<()> {
         RotationStep::Add => "Then run this with `--rotate use`.",
         RotationStep::Use => "Then give your tools its new admin_token, and run this with `--rotate drop`.",
         RotationStep::Drop => "The old secret and admin token are then refused.",
-        RotationStep::EndOldTokens => "Tokens that were made before the last rotation are then refused.",
+        RotationStep::EndOldTokens => {
+            "Tokens and signing keys from before the last rotation are then refused, as are those that such tokens made."
+        }
     };
     println!("Changed {}. Copy it to every machine, and restart the nodes in turn. {then}", file.display());
     Ok(())

@@ -10,6 +10,7 @@ use tidewell_core::Timestamp;
 
 use crate::catalog::Answer;
 use crate::rebuild::is_suspension;
+use crate::signed::Fingerprint;
 
 pub const DEFAULT_GROUP: &str = "default";
 
@@ -137,6 +138,10 @@ impl Default for Keyring {
 }
 
 impl Keyring {
+    pub fn is_full(&self, kind: Kind) -> bool {
+        self.keys.iter().filter(|key| key.kind() == kind).count() >= kind.count_max()
+    }
+
     pub fn find(&self, kind: Kind, name: &str) -> Option<&Key> {
         self.keys.iter().find(|key| key.kind() == kind && key.name == name)
     }
@@ -151,6 +156,8 @@ pub enum KeyChange {
     Remove { id: u64 },
     /// Gives the key that has this serial, if any has, the next one.
     Rotate { serial: u64 },
+    /// An `Add` of a key that ends with `secret`. Keys that are in its way go, if none of `accepted` is their secret.
+    AddUnder { key: Box<Key>, secret: Fingerprint, accepted: Vec<Fingerprint> },
 }
 
 /// Which of a team's tokens have been revoked.
@@ -194,12 +201,20 @@ impl Revocations {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadKeyring(pub String);
 
+/// The same, without the tokens and signing keys that have ended with their secrets.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadKeyringUnder {
+    pub team: String,
+    pub accepted: Vec<Fingerprint>,
+}
+
 /// Reads a team's id and its revocations.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadRevocations(pub String);
 
 crate::calls! {
     0x0148: ReadKeyring => Answer<Option<(crate::team::Team, Keyring)>>;
+    0x014b: ReadKeyringUnder => Answer<Option<(crate::team::Team, Keyring)>>;
     0x0149: ReadRevocations => Answer<Option<(u64, Revocations)>>;
 }
 

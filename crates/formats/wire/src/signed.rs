@@ -12,6 +12,16 @@ use tidewell_core::Format;
 
 const TAG_BYTES: usize = 16;
 
+/// Tells one secret from another, and may be stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Fingerprint([u8; TAG_BYTES]);
+
+impl Fingerprint {
+    pub fn of(secret: &str) -> Self {
+        Self(Signer::new(&[secret], "tidewell fingerprint").tag(&[]))
+    }
+}
+
 #[derive(Clone)]
 pub struct Signer(Vec<Hmac<Sha256>>);
 

@@ -2,6 +2,7 @@
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
+use tidewell_wire::signed::Fingerprint;
 
 use crate::Credentials;
 
@@ -34,7 +35,7 @@ pub enum RotationStep {
     Use,
     /// Refuse the old ones. Tenants' tokens go on working
     Drop,
-    /// End every token that an earlier secret signed
+    /// End every token and signing key that rests on an earlier secret
     EndOldTokens,
 }
 
@@ -50,6 +51,11 @@ impl Credentials {
         self.node_secrets().into_iter().chain(retired).collect()
     }
 
+    pub fn signing_fingerprints(&self) -> Vec<Fingerprint> {
+        self.signing_secrets().into_iter().map(Fingerprint::of).collect()
+    }
+
+    /// Each belongs with the [signing secret](Self::signing_secrets) at the same place.
     pub fn admin_tokens(&self) -> Vec<&str> {
         [&*self.admin_token].into_iter().chain(self.other_pairs().map(|pair| &*pair.admin_token)).collect()
     }

@@ -15,7 +15,7 @@ use tidewell_wire::team::Team;
 use crate::op::{Verdict, require};
 use crate::table::{has_any, load};
 use crate::version::is_0_3;
-use crate::{Table, TableMut, keys, read};
+use crate::{Table, TableMut, keys, read, secrets};
 
 const SERIALS_IN_AN_ERA: u64 = 1 << 32;
 
@@ -79,15 +79,17 @@ fn save(table: &mut impl TableMut, team: &str, ring: Keyring) {
 pub(crate) fn change(table: &mut impl TableMut, now: Timestamp, team: &str, change: KeyChange) -> Verdict {
     let (_, mut ring) = keyring(table, now, team).ok_or(Refusal::NotFound)?;
     let renumbered = match change {
-        KeyChange::Add(key) if ring.keys.iter().any(|known| known.id == key.id) => None,
-        KeyChange::Add(key) => {
-            let Revoked(revoked) = load(table, &keys::revoked(team)).unwrap_or_default();
-            require(revoked.last().is_none_or(|last| last.end <= key.serial))?;
-            if let Some(group) = group_of(&key).filter(|_| is_0_3(table)) {
-                // A later serial is that of another group than the sender saw.
-                require(ring.find(Kind::Group, group).is_some_and(|group| group.serial < key.serial))?;
-            }
-            admit(&ring, &key).map(|()| Some(*key))?
+        KeyChange::Add(key) | KeyChange::AddUnder { key, .. }
+            if ring.keys.iter().any(|known| known.id == key.id) =>
+        {
+            None
+        }
+        KeyChange::Add(key) => admit(table, team, &ring, &key).map(|()| Some(*key))?,
+        KeyChange::AddUnder { key, secret, accepted } => {
+            secrets::make_way(table, team, &mut ring, &key, &accepted);
+            admit(table, team, &ring, &key)?;
+            secrets::note(table, team, &ring, &key, secret);
+            Some(*key)
         }
         KeyChange::Remove { id } => {
             let removed = ring.keys.extract_if(.., |key| key.id == id).next();
@@ -114,11 +116,17 @@ pub(crate) fn change(table: &mut impl TableMut, now: Timestamp, team: &str, chan
     Ok(())
 }
 
-fn admit(ring: &Keyring, key: &Key) -> Verdict {
+fn admit(table: &impl Table, team: &str, ring: &Keyring, key: &Key) -> Verdict {
+    let Revoked(revoked) = load(table, &keys::revoked(team)).unwrap_or_default();
+    require(revoked.last().is_none_or(|last| last.end <= key.serial))?;
+    if let Some(group) = group_of(key).filter(|_| is_0_3(table)) {
+        // A later serial is that of another group than the sender saw.
+        require(ring.find(Kind::Group, group).is_some_and(|group| group.serial < key.serial))?;
+    }
     let (kind, most) = (key.kind(), key.kind().count_max());
     if ring.find(kind, &key.name).is_some() {
         Err(Refusal::NameTaken)
-    } else if ring.keys.iter().filter(|known| known.kind() == kind).count() >= most {
+    } else if ring.is_full(kind) {
         Err(Refusal::Quota(format!("a team can have at most {most} {}s", kind.noun())))
     } else {
         Ok(())

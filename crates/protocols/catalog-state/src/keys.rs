@@ -28,6 +28,8 @@
 //! | `G` team or none, kind, time, number | nothing: the entry is in that queue |
 //! | `T` team | the team. The one without a name holds the cluster's totals. A deleted one has the last epoch |
 //! | `J` team | its keyring, unless that has only ever had the default group |
+//! | `J` team, `s` | the [secret](crate::secrets) that each of its keys rests on |
+//! | `J` 255 | the secrets that older keys may rest on |
 //! | `K` team | the serials that have left its keyring |
 //! | `g` team, group, name | database. The default group has no such keys |
 //! | `j` team or none | the overview of its [migrations](crate::migrations) |
@@ -63,6 +65,8 @@ pub const DUE: &[u8] = b"d";
 pub const SPENT: &[u8] = b"x";
 pub const SPENT_SPANS: &[u8] = b"X";
 pub const TEAMS: &[u8] = b"T";
+pub const KEYRINGS: &[u8] = b"J";
+pub const FIRST_SECRETS: &[u8] = b"J\xff";
 pub const COUNTS_SIZES: &[u8] = b"Q";
 pub const MOVING_USAGE: &[u8] = b"U";
 pub const MIGRATING: &[u8] = b"j\xff";
@@ -227,6 +231,10 @@ pub fn audit_queue(team: &str, kind: CallKind) -> Vec<u8> {
 
 pub fn keyring(team: &str) -> Vec<u8> {
     of_team(b'J', team)
+}
+
+pub fn secrets_of_keys(team: &str) -> Vec<u8> {
+    [&keyring(team)[..], b"s"].concat()
 }
 
 pub fn revoked(team: &str) -> Vec<u8> {

@@ -31,6 +31,7 @@ mod quota;
 pub mod read;
 mod rewinds;
 mod rows;
+mod secrets;
 mod siblings;
 mod spent;
 mod stamps;

@@ -86,6 +86,8 @@ pub enum Op {
         segment: SegmentId,
         node: NodeName,
     },
+    /// Records which secrets the keys from before version 8 may rest on, unless that is known.
+    FirstSecrets(Vec<tidewell_wire::signed::Fingerprint>),
 }
 
 impl From<Command> for Op {
@@ -227,6 +229,7 @@ impl<'a, T: TableMut> Machine<'a, T> {
                 Ok(())
             }
             Op::UsageMoved(moved) => crate::hours::record_move(self.table, moved),
+            Op::FirstSecrets(secrets) => crate::secrets::note_first(self.table, secrets),
             Op::Identify(cluster) => identity::identify(self.table, cluster),
             Op::Clear { era } => identity::clear(self.table, era),
         }

@@ -23,12 +23,13 @@ pub use crate::loans::{borrowed, remains};
 pub use crate::migrations::{migrations, newcomers, round, running_migrations};
 use crate::pins::StoredPin;
 pub use crate::quota::{counts_sizes, storage_room};
+pub use crate::secrets::{keyring_under, lacks_first_secrets};
 pub use crate::siblings::branches;
 pub use crate::spent::is_spent;
 pub use crate::stamps::stamp;
 use crate::table::{collect, collect_from, decode, keys_between, load};
 pub use crate::trash::{list_trash, trashed};
-pub use crate::version::version;
+pub use crate::version::{is_0_3, version};
 use crate::{Backup, Entry, NodeRecord, Table, keys, trash};
 
 /// The most that one page of a list holds.

@@ -13,7 +13,7 @@ pub fn version(table: &impl Table) -> Option<ClusterVersion> {
 }
 
 /// Whether commands do what release 0.3.0 has them do.
-pub(crate) fn is_0_3(table: &impl Table) -> bool {
+pub fn is_0_3(table: &impl Table) -> bool {
     version(table).is_some_and(|it| it.in_use >= Version::RELEASE_0_3)
 }
 

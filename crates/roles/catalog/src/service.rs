@@ -163,6 +163,7 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
         .call(|leader, ListRunning| async move { Ok(leader.member.state.read(read::running_migrations)) })
         .read(|table, ReadTeam(name)| read::team(table, &name))
         .read(|table, ReadKeyring(team)| read::keyring(table, Timestamp::now(), &team))
+        .read(|table, request| read::keyring_under(table, Timestamp::now(), &request))
         .read(|table, ReadRevocations(team)| read::revocations(table, &team))
         .read(|table, list: ListTeams| read::teams(table, &list))
         .read(|table, ReadRebuild| hold::report(table).map(|report| (report, hold::hold(table))))

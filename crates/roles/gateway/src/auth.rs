@@ -9,25 +9,27 @@
 mod first_version;
 mod grant;
 mod own_signed;
+mod secrets;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::{HeaderMap, header};
-use subtle::ConstantTimeEq;
 use tidewell_core::Timestamp;
-use tidewell_hrana::code::{AUTH_JWT_INVALID, AUTH_JWT_MISSING};
-use tidewell_node::{Catalog, Credentials, TeamEpochs};
+use tidewell_hrana::code::AUTH_JWT_INVALID;
+use tidewell_node::{Node, TeamEpochs};
 use tidewell_wire::compute::Token;
-use tidewell_wire::names::join;
+use tidewell_wire::keyring::{Keyring, ReadKeyring, ReadKeyringUnder};
 use tidewell_wire::signed::Signer;
+use tidewell_wire::team::Team;
 
 use self::grant::Standing;
 pub use self::grant::{Grant, Scope, Tenancy};
 pub use self::own_signed::OwnSigned;
+pub use self::secrets::{Secret, Secrets};
 use crate::failure::{Failure, Result};
+use crate::gateway::is_0_3;
 
-/// Lets secret scanners, and people, know a token when they see one.
-const PREFIX: &str = "tw_";
 /// How far a compute's reading of the cluster's clock may be behind this gateway's.
 const CLOCK_MARGIN: Duration = Duration::from_millis(500);
 
@@ -45,9 +47,17 @@ pub fn bearer_in(authorization: &[u8]) -> Option<&str> {
     scheme.eq_ignore_ascii_case("bearer").then_some(token)
 }
 
+/// A team, with the keys that still work.
+pub async fn read_keyring(node: &Node, team: &str) -> Result<Option<(Team, Keyring)>> {
+    let (team, accepted) = (team.into(), node.credentials.signing_fingerprints());
+    Ok(match is_0_3(node).await? {
+        true => node.catalog.call(&ReadKeyringUnder { team, accepted }).await?,
+        false => node.catalog.call(&ReadKeyring(team)).await?,
+    })
+}
+
 pub struct Authority {
-    admin_tokens: Vec<String>,
-    signer: Signer,
+    pub secrets: Secrets,
     /// For the positions that local copies hold.
     pub revisions: Signer,
     teams: TeamEpochs,
@@ -55,18 +65,13 @@ pub struct Authority {
 }
 
 impl Authority {
-    pub fn new(credentials: &Credentials, catalog: Catalog, options: &crate::Options) -> Self {
+    pub fn new(node: &Arc<Node>, options: &crate::Options) -> Self {
         Self {
-            admin_tokens: credentials.admin_tokens().into_iter().map(Into::into).collect(),
-            signer: Signer::new(&credentials.signing_secrets(), "tidewell token"),
-            revisions: Signer::new(&credentials.signing_secrets(), "tidewell revision"),
-            own_signed: OwnSigned::new(catalog.clone(), options.jwks_allow.clone()),
-            teams: TeamEpochs::new(catalog),
+            secrets: Secrets::new(&node.credentials),
+            revisions: Signer::new(&node.credentials.signing_secrets(), "tidewell revision"),
+            own_signed: OwnSigned::new(node.clone(), options.jwks_allow.clone()),
+            teams: TeamEpochs::new(node.catalog.clone()),
         }
-    }
-
-    pub fn issue(&self, grant: &Grant) -> String {
-        format!("{PREFIX}{}", self.signer.seal(grant))
     }
 
     pub async fn authenticate(&self, token: &str) -> Result<Grant> {
@@ -91,28 +96,10 @@ impl Authority {
 
     /// Checks the signature, be it the cluster's or a team's.
     async fn verify(&self, token: &str) -> Result<Grant> {
-        match self.open(token) {
+        match self.secrets.open(token) {
             Err(_) if token.contains('.') => Box::pin(self.own_signed.open(token.trim(), &self.teams)).await,
-            opened => opened,
+            opened => Ok(opened?.0),
         }
-    }
-
-    fn open(&self, token: &str) -> Result<Grant> {
-        let token = token.trim();
-        if token.is_empty() {
-            let message = "the request has no token: send `Authorization: Bearer TOKEN`";
-            return Err(Failure::unauthorized(AUTH_JWT_MISSING, message));
-        }
-        if self.admin_tokens.iter().any(|admin| token.as_bytes().ct_eq(admin.as_bytes()).into()) {
-            return Ok(Grant::Admin);
-        }
-        // No such token is ever signed, and a retired secret must not be a way to make one.
-        let grant = token.strip_prefix(PREFIX).and_then(|text| self.signer.open(text));
-        let mut grant = grant.filter(|grant| *grant != Grant::Admin).ok_or_else(invalid)?;
-        if let Grant::Database { name, owner: Some(team), .. } = &mut grant {
-            *name = join(name, Some(team));
-        }
-        Ok(grant)
     }
 
     /// Whether the grant still stands, as far as that can be told without its database's row.

@@ -7,6 +7,7 @@ use tidewell_node::Node;
 use tidewell_shares::Shares;
 use tidewell_wire::baton::BatonKey;
 use tidewell_wire::fleet::Vitals;
+use tidewell_wire::version::{ReadVersion, Version};
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
@@ -43,11 +44,18 @@ pub struct Gateway {
     pub tasks: TaskTracker,
 }
 
+/// Whether what release 0.3.0 added may be sent. It asks the catalog before it says no, since a gateway that has just
+/// started may not have heard.
+pub async fn is_0_3(node: &Node) -> crate::failure::Result<bool> {
+    Ok(node.versions().may_use(Version::RELEASE_0_3)
+        || node.catalog.call(&ReadVersion).await?.in_use >= Version::RELEASE_0_3)
+}
+
 impl Gateway {
     pub fn new(node: Arc<Node>, options: Options) -> anyhow::Result<Arc<Self>> {
         let metrics = Arc::new(Metrics::new(&node.metrics));
         Ok(Arc::new(Self {
-            authority: Authority::new(&node.credentials, node.catalog.clone(), &options),
+            authority: Authority::new(&node, &options),
             batons: BatonKey::new(&node.credentials.signing_secrets()),
             bodies: Bodies::new(Duration::from_millis(options.client_stall_ms)),
             routes: Routes::new(node.clone(), &options, metrics.clone()),

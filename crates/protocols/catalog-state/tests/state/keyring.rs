@@ -96,6 +96,34 @@ fn a_token_that_is_made_beside_its_groups_deletion_opens_no_later_group() {
 }
 
 #[test]
+fn a_key_ends_with_its_secret_and_an_older_one_with_the_last_that_may_be_its_own() {
+    use tidewell_wire::keyring::ReadKeyringUnder;
+    use tidewell_wire::signed::Fingerprint;
+
+    let [old, present, new] = ["old", "present", "new"].map(Fingerprint::of);
+    let mut catalog = Catalog::with_red();
+    catalog.ok(catalog.add_key(1, token(Reach::All, None)));
+    let mut catalog = catalog.finalized();
+    catalog.ok(Op::FirstSecrets(vec![present, old]));
+    assert_eq!(catalog.run(Op::FirstSecrets(vec![new])), Err(Refusal::Superseded));
+    let key = Key {
+        id: 2,
+        name: "k2".into(),
+        serial: 2,
+        epoch: 0,
+        made: catalog.now,
+        purpose: token(Reach::All, None),
+    };
+    catalog.ok(change(KeyChange::AddUnder { key: key.into(), secret: new, accepted: vec![new] }));
+    let ids = |accepted| {
+        let read = ReadKeyringUnder { team: "red".into(), accepted };
+        let (_, ring) = read::keyring_under(&catalog.table, catalog.now, &read).unwrap();
+        Vec::from_iter(ring.keys.iter().map(|key| key.id))
+    };
+    assert_eq!([vec![new, old], vec![new], vec![present]].map(ids), [&[0, 1, 2][..], &[0, 2], &[0, 1]]);
+}
+
+#[test]
 fn an_upload_replaces_only_a_database_that_still_awaits_it() {
     let mut catalog = Catalog::default();
     let create = |id, token_epoch| {

@@ -49,6 +49,10 @@ impl Leader {
         if settled.in_use == present.in_use || crate::backup::catch_up(&self.member).await.is_ok() {
             self.raise_version(present, settled).await.ok();
         }
+        if self.member.state.read(|table| read::is_0_3(table) && read::lacks_first_secrets(table)) {
+            let secrets = self.member.node.credentials.signing_fingerprints();
+            self.member.proposer.propose(Op::FirstSecrets(secrets)).await.ok();
+        }
     }
 
     async fn raise_version(&self, from: ClusterVersion, to: ClusterVersion) -> Answer<()> {

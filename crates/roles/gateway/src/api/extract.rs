@@ -12,7 +12,7 @@ use tidewell_wire::keyring::{Access, Reach};
 use tidewell_wire::names::join;
 use tidewell_wire::row::Row;
 
-use crate::auth::{Grant, bearer};
+use crate::auth::{Grant, Secret, bearer};
 use crate::body::{Lingering, Payer};
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
@@ -96,6 +96,15 @@ impl FromRequestParts<Arc<Gateway>> for Admin {
 
     async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Result<Self> {
         Caller::from_request_parts(parts, gateway).await?.0.require_admin().map(|()| Self)
+    }
+}
+
+/// The secret that the caller's token rests on, under which a call makes whatever has authority.
+impl FromRequestParts<Arc<Gateway>> for Secret {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Result<Self> {
+        Ok(gateway.authority.secrets.open(bearer(&parts.headers))?.1.clone())
     }
 }
 

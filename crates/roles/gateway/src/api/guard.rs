@@ -6,11 +6,10 @@
 use tidewell_node::Delivered;
 use tidewell_wire::catalog::{Applied, CatalogError, Command, Refusal};
 use tidewell_wire::row::Row;
-use tidewell_wire::version::{ReadVersion, Version};
 
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
-use crate::gateway::Gateway;
+use crate::gateway::{Gateway, is_0_3};
 use crate::routing::Meant;
 
 /// How many resets in a row one call follows.
@@ -35,15 +34,9 @@ fn lacks_guard(command: &Command) -> bool {
 }
 
 impl Gateway {
-    /// Asks the catalog before it says no, since a gateway that has just started may not have heard.
-    pub(super) async fn is_0_3(&self) -> Result<bool> {
-        Ok(self.node.versions().may_use(Version::RELEASE_0_3)
-            || self.node.catalog.call(&ReadVersion).await?.in_use >= Version::RELEASE_0_3)
-    }
-
     /// The command as the cluster's version lets it be sent.
     pub(super) async fn sendable<'a>(&self, command: &'a Command) -> Result<&'a Command> {
-        let is_too_new = matches!(command, Command::Guarded { .. }) && !self.is_0_3().await?;
+        let is_too_new = matches!(command, Command::Guarded { .. }) && !is_0_3(&self.node).await?;
         Ok(if is_too_new { command.bare() } else { command })
     }
 

@@ -18,7 +18,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
 use super::extract::{Admin, Caller, Input, Name, PAGE_LENGTH_MAX, Query, cut_page, page_length};
-use crate::auth::Grant;
+use crate::auth::{Grant, Secret};
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
 use crate::names::check_name;
@@ -237,13 +237,14 @@ impl Gateway {
 pub async fn create_team(
     State(gateway): Shared,
     _: Admin,
+    secret: Secret,
     Input(NewTeam { name, quota }): Input<NewTeam>,
 ) -> Result<(StatusCode, Json<CreatedTeam>)> {
     check_name(&name)?;
     let id = rand::random();
     let command = Command::CreateTeam { name: name.clone(), id, quota: quota.unwrap_or_default().into() };
     gateway.durably(gateway.command(&command)).await?;
-    let token = gateway.authority.issue(&Grant::for_team(&name, id, 0));
+    let token = secret.issue(&Grant::for_team(&name, id, 0));
     Ok((StatusCode::CREATED, Json(CreatedTeam { name, token })))
 }
 

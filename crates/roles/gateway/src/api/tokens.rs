@@ -18,7 +18,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
 use super::extract::{Admin, Database, Input, Name, Query, rfc3339};
-use crate::auth::Grant;
+use crate::auth::{Grant, Secret};
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
 use crate::routing::Meant;
@@ -54,6 +54,12 @@ pub struct Token {
     expires_at: Option<String>,
 }
 
+impl Token {
+    pub(super) fn new(secret: &Secret, grant: &Grant) -> Self {
+        Self { token: secret.issue(grant), expires_at: grant.expires().map(rfc3339) }
+    }
+}
+
 pub(super) fn expiry(expires_in_s: Option<u64>) -> Result<Option<Timestamp>> {
     if expires_in_s.is_some_and(|seconds| !(1..=LIFE_S_MAX).contains(&seconds)) {
         return Err(Failure::bad_request(format_args!("expires_in_s must be from 1 to {LIFE_S_MAX}")));
@@ -67,12 +73,16 @@ pub(super) fn expiry(expires_in_s: Option<u64>) -> Result<Option<Timestamp>> {
 pub async fn issue(
     State(gateway): Shared,
     Database { grant, row }: Database,
+    secret: Secret,
     Input(TokenRequest { access, expires_in_s }): Input<TokenRequest>,
 ) -> Result<Json<Token>> {
     let expires = expiry(expires_in_s)?;
     // The row was then read before any revocation of the team's tokens, which will therefore cover this one.
     gateway.authority.confirm(&grant).await?;
-    Ok(gateway.token_for(&Grant::for_database(&row, access == Access::ReadOnly, expires).made_by(&grant)))
+    Ok(Json(Token::new(
+        &secret,
+        &Grant::for_database(&row, access == Access::ReadOnly, expires).made_by(&grant),
+    )))
 }
 
 /// Revoke all of a database's tokens
@@ -93,12 +103,14 @@ pub async fn revoke(
 /// Make another token for a team
 #[utoipa::path(post, path = "/api/v1/teams/{name}/tokens", params(("name" = String, Path)),
     responses((status = 200, body = Token)))]
-pub async fn issue_for_team(State(gateway): Shared, _: Admin, Name(name): Name) -> Result<Json<Token>> {
+pub async fn issue_for_team(
+    State(gateway): Shared,
+    _: Admin,
+    secret: Secret,
+    Name(name): Name,
+) -> Result<Json<Token>> {
     let team = gateway.team(&Grant::Admin, &name).await?;
-    Ok(Json(Token {
-        token: gateway.authority.issue(&Grant::for_team(&name, team.id, team.token_epoch)),
-        expires_at: None,
-    }))
+    Ok(Json(Token::new(&secret, &Grant::for_team(&name, team.id, team.token_epoch))))
 }
 
 /// Revoke all of a team's tokens, and those of its databases
@@ -128,10 +140,6 @@ fn unfinished(why: impl std::fmt::Display) -> Failure {
 }
 
 impl Gateway {
-    pub(super) fn token_for(&self, grant: &Grant) -> Json<Token> {
-        Json(Token { token: self.authority.issue(grant), expires_at: grant.expires().map(rfc3339) })
-    }
-
     /// Returns once no node takes a token of the team's that the catalog has revoked. It also revokes the tokens of the
     /// databases that `also` picks.
     pub(super) async fn spread_revocations(

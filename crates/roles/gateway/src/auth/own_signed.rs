@@ -17,12 +17,12 @@ use serde::Deserialize;
 use serde_json::Value;
 use tidewell_core::Timestamp;
 use tidewell_hrana::code::AUTH_JWT_INVALID;
-use tidewell_node::{Catalog, TeamEpochs};
-use tidewell_wire::keyring::{Access, Key, PublicKeys, Purpose, Reach, ReadKeyring, Signer, Terms};
+use tidewell_node::{Node, TeamEpochs};
+use tidewell_wire::keyring::{Access, Key, PublicKeys, Purpose, Reach, Signer, Terms};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use super::{Grant, Scope, invalid};
+use super::{Grant, Scope, invalid, read_keyring};
 use crate::failure::{Failure, Result};
 use crate::names::check_name;
 
@@ -47,7 +47,7 @@ type PublicKey = (Option<String>, DecodingKey);
 pub struct OwnSigned(Arc<Shared>);
 
 struct Shared {
-    catalog: Catalog,
+    node: Arc<Node>,
     allowed: Vec<Url>,
     http: OnceLock<reqwest::Result<reqwest::Client>>,
     teams: Cache<String, Arc<Kept>>,
@@ -134,9 +134,9 @@ impl Verifier {
 }
 
 impl OwnSigned {
-    pub fn new(catalog: Catalog, allowed: Vec<Url>) -> Self {
+    pub fn new(node: Arc<Node>, allowed: Vec<Url>) -> Self {
         let (teams, reads) = (Cache::new(TEAMS_KEPT_MAX), Semaphore::new(READS_AT_ONCE));
-        Self(Arc::new(Shared { catalog, allowed, http: OnceLock::new(), teams, reads }))
+        Self(Arc::new(Shared { node, allowed, http: OnceLock::new(), teams, reads }))
     }
 
     pub(super) async fn open(&self, token: &str, epochs: &TeamEpochs) -> Result<Grant> {
@@ -193,7 +193,7 @@ impl OwnSigned {
             None => {}
         }
         let (turn, sent) = (self.0.reads.acquire().await, Instant::now());
-        let found = self.0.catalog.call(&ReadKeyring(team.into())).await?;
+        let found = read_keyring(&self.0.node, team).await?;
         drop(turn);
         let (team_id, keys) = found.map(|(team, ring)| (team.id, ring.keys)).unwrap_or_default();
         let earlier = last.as_ref().map_or(&[][..], |last| &last.verifiers);

@@ -8,6 +8,7 @@ mod names;
 mod own_signed;
 mod plain_names;
 mod quotas;
+mod rotations;
 mod schemas;
 mod stopping;
 mod team_names;

@@ -17,9 +17,9 @@ use super::reaches;
 use super::script::Script;
 use crate::api::Shared;
 use crate::api::extract::{Input, Manager, Query, rfc3339};
-use crate::auth::Grant;
+use crate::auth::{Grant, Secret};
 use crate::failure::{Failure, Result};
-use crate::gateway::Gateway;
+use crate::gateway::{Gateway, is_0_3};
 use crate::routing::Backoff;
 
 const NAME_BYTES_MAX: usize = 128;
@@ -127,10 +127,12 @@ impl Gateway {
     async fn start_migration(
         self: &Arc<Self>,
         caller: &Grant,
+        secret: &Secret,
         wanted: Migration,
     ) -> Result<(StatusCode, Json<MigrationStatus>)> {
         let Migration { name, selection, sql, failures_max, .. } = wanted;
-        let (grant, started, mark) = (caller.encode().to_vec(), Timestamp::now(), rand::random());
+        let grant = if is_0_3(&self.node).await? { secret.store(caller) } else { caller.encode().to_vec() };
+        let (started, mark) = (Timestamp::now(), rand::random());
         let new =
             Migration { name, selection, sql, failures_max, grant, started, mark, ..Migration::default() };
         let start = Backoff::new(self.hold_time()).retry(|| self.try_to_start(caller, &new));
@@ -180,6 +182,7 @@ impl Gateway {
 pub async fn start_migration(
     State(gateway): Shared,
     Manager(grant): Manager,
+    secret: Secret,
     Input(new): Input<NewMigration>,
 ) -> Result<(StatusCode, Json<MigrationStatus>)> {
     let NewMigration { name, sql, group, prefix, team, failures_max } = new;
@@ -192,7 +195,11 @@ pub async fn start_migration(
     let selection = gateway.select(&grant, [team, group, prefix]).await?;
     let failures_max = failures_max.map_or(1, u64::from);
     gateway
-        .start_migration(&grant, Migration { name, selection, sql, failures_max, ..Migration::default() })
+        .start_migration(
+            &grant,
+            &secret,
+            Migration { name, selection, sql, failures_max, ..Migration::default() },
+        )
         .await
 }
 
@@ -255,9 +262,10 @@ pub async fn resume_migration(
     Manager(grant): Manager,
     name: Result<Path<String>, PathRejection>,
     Query(Whose { team }): Query<Whose>,
+    secret: Secret,
     Input(Resumption { failures_max }): Input<Resumption>,
 ) -> Result<(StatusCode, Json<MigrationStatus>)> {
     let known = gateway.migration(&grant, team, &name.map_err(Failure::bad_request)?).await?;
     let failures_max = failures_max.map_or(known.failures_max, u64::from);
-    gateway.start_migration(&grant, Migration { failures_max, ..known }).await
+    gateway.start_migration(&grant, &secret, Migration { failures_max, ..known }).await
 }

@@ -12,7 +12,6 @@ use std::time::Duration;
 
 use axum::http::StatusCode;
 use futures::{Stream, TryStreamExt, stream};
-use tidewell_core::Format;
 use tidewell_wire::catalog::{Command, Refusal};
 use tidewell_wire::migrations::{
     AwaitRestores, Cursor, Failed, Migration, MigrationChange, Progress, ReadNewcomers, Selection, State,
@@ -26,7 +25,7 @@ use super::window::{Outcome, Window};
 use crate::auth::Grant;
 use crate::body::Charge;
 use crate::failure::{Failure, Result};
-use crate::gateway::Gateway;
+use crate::gateway::{Gateway, is_0_3};
 
 const REPORT_EVERY: Duration = Duration::from_millis(500);
 const MESSAGE_CHARS_MAX: usize = 200;
@@ -65,10 +64,20 @@ impl Gateway {
     pub(super) fn run_migration(self: &Arc<Self>, migration: Migration) {
         let (gateway, name) = (self.clone(), migration.name.clone());
         tokio::spawn(self.leaving.clone().run_until_cancelled_owned(async move {
-            if let Err(failure) = async { Runner::new(gateway, migration)?.run().await }.await {
+            if let Err(failure) = gateway.run_or_stop(migration).await {
                 tracing::info!(name, reason = failure.message, "this gateway no longer runs the migration");
             }
         }));
+    }
+
+    async fn run_or_stop(self: Arc<Self>, migration: Migration) -> Result<()> {
+        match self.authority.secrets.recall(&migration.grant) {
+            Err(Failure { status: StatusCode::UNAUTHORIZED, message, .. }) => self
+                .advance(&migration, State::Stopped(message), migration.progress.clone(), false)
+                .await
+                .map(drop),
+            grant => Runner::new(self, grant?, migration)?.run().await,
+        }
     }
 }
 
@@ -78,7 +87,7 @@ impl Work {
         let Self { gateway, grant, selection, script } = self;
         let apply = |row: Row, is_repeat| async move {
             // A restore that begins after `row` was read makes it a newcomer.
-            if row.owner.is_some() && gateway.is_0_3().await? {
+            if row.owner.is_some() && is_0_3(&gateway.node).await? {
                 gateway.tell_primary(row.clone(), |row| AwaitRestores(row.id)).await?;
             }
             let (_, result) =
@@ -97,8 +106,7 @@ impl Work {
 }
 
 impl Runner {
-    fn new(gateway: Arc<Gateway>, migration: Migration) -> Result<Self> {
-        let grant = Grant::decode(&migration.grant).map_err(Failure::damaged)?;
+    fn new(gateway: Arc<Gateway>, grant: Grant, migration: Migration) -> Result<Self> {
         let (script, mut counting) = (Script::new(&migration.name, &migration.sql)?, JoinSet::new());
         if migration.progress.total.is_none() {
             let rows = gateway.clone().selected(migration.selection.clone(), None);

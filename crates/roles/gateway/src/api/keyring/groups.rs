@@ -12,7 +12,7 @@ use super::{Ring, Whose};
 use crate::api::Shared;
 use crate::api::extract::{Input, Name};
 use crate::api::tokens::{self, Token, TokenRequest, expiry};
-use crate::auth::{Grant, Scope};
+use crate::auth::{Grant, Scope, Secret};
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
 use crate::names::check_name;
@@ -54,9 +54,10 @@ pub async fn list_groups(ring: Ring) -> Json<GroupList> {
 pub async fn create_group(
     State(gateway): Shared,
     ring: Ring,
+    secret: Secret,
     Input(NewGroup { name }): Input<NewGroup>,
 ) -> Result<(StatusCode, Json<Group>)> {
-    let key = gateway.add_key(&ring, name, Purpose::Group).await?;
+    let key = gateway.add_key(&ring, &secret, name, Purpose::Group).await?;
     Ok((StatusCode::CREATED, Json(Group::new(key.name, ring.team.id, key.id))))
 }
 
@@ -70,8 +71,8 @@ pub async fn delete_group(State(gateway): Shared, ring: Ring, Name(name): Name) 
 #[utoipa::path(post, path = "/api/v1/groups/{name}/tokens", params(("name" = String, Path), Whose),
     request_body = TokenRequest, responses((status = 200, body = Token)))]
 pub async fn issue_for_group(
-    State(gateway): Shared,
     ring: Ring,
+    secret: Secret,
     Name(name): Name,
     Input(TokenRequest { access, expires_in_s }): Input<TokenRequest>,
 ) -> Result<Json<Token>> {
@@ -79,7 +80,7 @@ pub async fn issue_for_group(
     let access = if access == tokens::Access::ReadOnly { Access::ReadOnly } else { Access::ReadWrite };
     let terms = Terms { access, reach: Reach::Group(name.clone()), expires: expiry(expires_in_s)? };
     let scope = Scope { key: format!("group {name}"), serial, terms, maker: None };
-    Ok(gateway.token_for(&Grant::within(&ring.team, scope).made_by(&ring.grant)))
+    Ok(Json(Token::new(&secret, &Grant::within(&ring.team, scope).made_by(&ring.grant))))
 }
 
 /// Revoke a group's tokens, and those of its databases

@@ -12,14 +12,14 @@ use axum::http::request::Parts;
 use serde::Deserialize;
 use tidewell_core::Timestamp;
 use tidewell_wire::catalog::{Command, Refusal};
-use tidewell_wire::keyring::{Key, KeyChange, Keyring, Kind, Purpose, ReadKeyring};
+use tidewell_wire::keyring::{Key, KeyChange, Keyring, Kind, Purpose};
 use tidewell_wire::team::Team;
 use utoipa::IntoParams;
 
 use super::extract::{Caller, Query};
-use crate::auth::Grant;
+use crate::auth::{Grant, Secret, read_keyring};
 use crate::failure::{Failure, Result};
-use crate::gateway::Gateway;
+use crate::gateway::{Gateway, is_0_3};
 use crate::names::check_name;
 
 #[derive(Deserialize, IntoParams)]
@@ -82,16 +82,21 @@ impl Ring {
 
 impl Gateway {
     async fn keyring(&self, team: &str) -> Result<(Team, Keyring)> {
-        let found = self.node.catalog.call(&ReadKeyring(team.into())).await?;
+        let found = read_keyring(&self.node, team).await?;
         found.ok_or_else(|| Failure::not_found(format_args!("there is no team named {team:?}")))
     }
 
-    async fn add_key(&self, ring: &Ring, name: String, purpose: Purpose) -> Result<Key> {
+    async fn add_key(&self, ring: &Ring, secret: &Secret, name: String, purpose: Purpose) -> Result<Key> {
         check_name(&name)?;
         let (id, serial, epoch) = (rand::random(), ring.keys.next_serial, ring.team.token_epoch);
-        let key = Key { id, name, serial, epoch, made: Timestamp::now(), purpose };
+        let key = Box::new(Key { id, name, serial, epoch, made: Timestamp::now(), purpose });
+        let (secret, accepted) = (secret.fingerprint, self.node.credentials.signing_fingerprints());
+        let change = match is_0_3(&self.node).await? {
+            true => KeyChange::AddUnder { key, secret, accepted },
+            false => KeyChange::Add(key),
+        };
         let addition = async {
-            match self.propose(&ring.command(KeyChange::Add(key.into()))).await?.verdict {
+            match self.propose(&ring.command(change)).await?.verdict {
                 Err(Refusal::Superseded) => {
                     return Err(Failure::unavailable("a revocation overtook the call"));
                 }

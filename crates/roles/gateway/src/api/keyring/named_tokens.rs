@@ -11,7 +11,7 @@ use super::{Ring, Whose};
 use crate::api::Shared;
 use crate::api::extract::{Input, Name, rfc3339};
 use crate::api::tokens::{Token, expiry};
-use crate::auth::{Grant, Scope};
+use crate::auth::{Grant, Scope, Secret};
 use crate::failure::{Failure, Result};
 use crate::names::{check_name, is_protocol_version};
 
@@ -86,6 +86,7 @@ pub async fn list_tokens(ring: Ring) -> Json<TokenList> {
 pub async fn create_token(
     State(gateway): Shared,
     ring: Ring,
+    secret: Secret,
     Input(NewToken { name, access, group, prefix, expires_in_s }): Input<NewToken>,
 ) -> Result<(StatusCode, Json<CreatedToken>)> {
     ring.require_unscoped()?;
@@ -103,9 +104,12 @@ pub async fn create_token(
         (Some(_), Some(_)) => return Err(Failure::bad_request("give a group or a prefix, not both")),
     };
     let terms = Terms { access, reach, expires: expiry(expires_in_s)? };
-    let Key { id, name, serial, .. } = gateway.add_key(&ring, name, Purpose::Token(terms.clone())).await?;
-    let Json(token) = gateway
-        .token_for(&Grant::within(&ring.team, Scope { key: name.clone(), serial, terms, maker: None }));
+    let Key { id, name, serial, .. } =
+        gateway.add_key(&ring, &secret, name, Purpose::Token(terms.clone())).await?;
+    let token = Token::new(
+        &secret,
+        &Grant::within(&ring.team, Scope { key: name.clone(), serial, terms, maker: None }),
+    );
     Ok((StatusCode::CREATED, Json(CreatedToken { name, id: format!("{id:016x}"), token })))
 }
 

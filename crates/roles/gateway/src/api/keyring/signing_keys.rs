@@ -10,6 +10,7 @@ use utoipa::ToSchema;
 use super::{Ring, Whose};
 use crate::api::Shared;
 use crate::api::extract::{Input, Name};
+use crate::auth::Secret;
 use crate::failure::{Failure, Result};
 
 const TEXT_BYTES_MAX: usize = 2048;
@@ -54,6 +55,7 @@ pub async fn list_keys(ring: Ring) -> Json<KeyList> {
 pub async fn add_key(
     State(gateway): Shared,
     ring: Ring,
+    secret: Secret,
     Input(SigningKey { name, public_key, jwks_url, issuer, audience }): Input<SigningKey>,
 ) -> Result<(StatusCode, Json<Option<SigningKey>>)> {
     ring.require_unscoped()?;
@@ -74,7 +76,8 @@ pub async fn add_key(
         return Err(Failure::bad_request("the JWKS has no Ed25519, ECDSA or RSA key"));
     }
     drop(turn);
-    let key = gateway.add_key(&ring, name, Purpose::Signer(Signer { keys, issuer, audience })).await?;
+    let key =
+        gateway.add_key(&ring, &secret, name, Purpose::Signer(Signer { keys, issuer, audience })).await?;
     Ok((StatusCode::CREATED, Json(describe(key))))
 }
 

@@ -1,0 +1,108 @@
+//! The cluster's secrets, and which of them a token rests on.
+//!
+//! Whatever a token makes rests on the same secret as that token, and so ends in the same step of a rotation.
+
+use serde::{Deserialize, Serialize};
+use subtle::ConstantTimeEq;
+use tidewell_core::Format;
+use tidewell_core::format::FormatError;
+use tidewell_hrana::code::{AUTH_JWT_INVALID, AUTH_JWT_MISSING};
+use tidewell_node::Credentials;
+use tidewell_wire::names::join;
+use tidewell_wire::signed::{Fingerprint, Signer};
+
+use super::{Grant, invalid};
+use crate::failure::{Failure, Result};
+
+/// Lets secret scanners, and people, know a token when they see one.
+const PREFIX: &str = "tw_";
+
+#[derive(Clone)]
+pub struct Secret {
+    signer: Signer,
+    pub fingerprint: Fingerprint,
+    /// A retired secret has none.
+    admin_token: Option<String>,
+}
+
+/// A grant that the catalog keeps for later work. It has no signature, and so is no token.
+#[derive(Serialize, Deserialize)]
+struct StoredGrant {
+    grant: Vec<u8>,
+    /// The admin's token, or the secret of any other.
+    credential: Option<Fingerprint>,
+}
+
+impl Format for StoredGrant {
+    const NAME: &'static str = "stored grant";
+    const MAGIC: [u8; 4] = *b"TWmg";
+    const VERSION: u16 = 1;
+}
+
+impl Secret {
+    pub fn issue(&self, grant: &Grant) -> String {
+        format!("{PREFIX}{}", self.signer.seal(grant))
+    }
+
+    /// For [`Secrets::recall`].
+    pub fn store(&self, grant: &Grant) -> Vec<u8> {
+        StoredGrant { grant: grant.encode().to_vec(), credential: self.credential(grant) }.encode().to_vec()
+    }
+
+    fn credential(&self, grant: &Grant) -> Option<Fingerprint> {
+        match grant {
+            Grant::Admin => self.admin_token.as_deref().map(Fingerprint::of),
+            _ => Some(self.fingerprint),
+        }
+    }
+
+    fn open(&self, token: &str) -> Option<Grant> {
+        if self.admin_token.as_ref().is_some_and(|admin| token.as_bytes().ct_eq(admin.as_bytes()).into()) {
+            return Some(Grant::Admin);
+        }
+        // No such token is ever signed, and a retired secret must not be a way to make one.
+        self.signer.open(token.strip_prefix(PREFIX)?).filter(|grant| *grant != Grant::Admin)
+    }
+}
+
+pub struct Secrets(Vec<Secret>);
+
+impl Secrets {
+    pub fn new(credentials: &Credentials) -> Self {
+        let mut admin_tokens = credentials.admin_tokens().into_iter();
+        let secret = |secret| Secret {
+            signer: Signer::new(&[secret], "tidewell token"),
+            fingerprint: Fingerprint::of(secret),
+            admin_token: admin_tokens.next().map(Into::into),
+        };
+        Self(credentials.signing_secrets().into_iter().map(secret).collect())
+    }
+
+    /// For the admin's token, or one that the cluster has signed.
+    pub fn open(&self, token: &str) -> Result<(Grant, &Secret)> {
+        let token = token.trim();
+        if token.is_empty() {
+            let message = "the request has no token: send `Authorization: Bearer TOKEN`";
+            return Err(Failure::unauthorized(AUTH_JWT_MISSING, message));
+        }
+        let (mut grant, secret) =
+            self.0.iter().find_map(|it| Some((it.open(token)?, it))).ok_or_else(invalid)?;
+        if let Grant::Database { name, owner: Some(team), .. } = &mut grant {
+            *name = join(name, Some(team));
+        }
+        Ok((grant, secret))
+    }
+
+    /// Reads a stored grant, unless its credential has ended. One from before version 8 names none.
+    pub fn recall(&self, bytes: &[u8]) -> Result<Grant> {
+        let StoredGrant { grant, credential } = match StoredGrant::decode(bytes) {
+            Err(FormatError::Magic(_)) => return Grant::decode(bytes).map_err(Failure::damaged),
+            stored => stored.map_err(Failure::damaged)?,
+        };
+        let grant = Grant::decode(&grant).map_err(Failure::damaged)?;
+        match self.0.iter().any(|secret| secret.credential(&grant) == credential) {
+            true => Ok(grant),
+            false => Err(Failure::unauthorized(AUTH_JWT_INVALID, "a rotation has ended the token")),
+        }
+    }
+}
