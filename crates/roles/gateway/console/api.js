@@ -15,7 +15,7 @@ export async function send(method, path, body, signal, more) {
 }
 
 /** A management call. @param {typeof send} by */
-export async function call(method, path, body, by = send) {
+export async function call(method, path, body = undefined, by = send) {
   const response = await by(method, `/api/v1/${path}`, body);
   return response.status === 204 ? null : response.json();
 }
