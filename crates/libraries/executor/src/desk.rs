@@ -57,6 +57,8 @@ pub struct Held {
     pub next: Option<Runnable>,
     /// The line that waits for the running task.
     pub line: Option<u64>,
+    /// That of the running task.
+    pub group: Option<TeamId>,
     /// The new head of the line that this thread is serving.
     pub successor: Option<Runnable>,
     pub patient: Vec<Runnable>,

@@ -11,6 +11,7 @@
 mod alarm;
 mod desk;
 mod haste;
+mod hogs;
 mod line;
 mod pool;
 mod priority;
@@ -318,6 +319,31 @@ mod tests {
         });
         assert_eq!(timeout(PATIENCE, seen).await.unwrap().unwrap(), usual);
         echoes(&executor).await;
+    }
+
+    #[tokio::test]
+    async fn a_group_whose_tasks_all_get_stuck_leaves_threads_for_the_others() {
+        let executor = Executor::start(16, Duration::ZERO).unwrap();
+        let [red, blue] = ["red", "blue"].map(|name| TeamId::of(Some(name)));
+        let (started, starts) = mpsc::channel();
+        let stick = |_| {
+            let ((release, released), started) = (mpsc::channel::<()>(), started.clone());
+            (release, executor.run_in_group(red, async move { _ = (started.send(()), released.recv()) }))
+        };
+        let (releases, ends): (Vec<_>, Vec<_>) = (0..600).map(stick).unzip();
+        // By the time that this one is demoted, the watchdog has had ten chances to replace each stuck thread.
+        let other = executor.run_in_group(blue, async {
+            while rustix::process::getpriority_process(None).unwrap() < 19 {
+                std::thread::sleep(Duration::from_millis(10));
+            }
+        });
+        timeout(PATIENCE, other).await.unwrap();
+        let threads = starts.try_iter().count();
+        assert!(threads <= 3 * 16 + 9, "one group took {threads} threads");
+        drop(releases);
+        for end in ends {
+            timeout(PATIENCE, end).await.unwrap();
+        }
     }
 
     #[tokio::test]

@@ -30,6 +30,7 @@ use crate::Spin;
 use crate::alarm::Alarm;
 use crate::desk::{Arrival, Desk, Held, Manner, Runnable, Watched};
 use crate::haste::Haste;
+use crate::hogs::Hogs;
 use crate::line::{Line, STAGE, Stage};
 use crate::priority::give_way;
 use crate::queue::{HasTasks, Queue};
@@ -45,6 +46,8 @@ const WATCH_EVERY: Duration = Duration::from_millis(1);
 const STUCK_AFTER_LOOKS: u32 = 20;
 /// Further blocked threads get no stand-in.
 const BLOCKED_MAX: usize = 512;
+/// A group may have twice as many threads stuck as the pool runs at once, and so many more.
+const GROUPS_SPARE_THREADS: usize = 8;
 
 /// How long a patient task waits while few others do. With few clients, the next process along would otherwise sit
 /// idle until this one had served them all. With many, large batches matter more.
@@ -116,6 +119,7 @@ struct State {
     blocked: usize,
     /// And how many are stuck, in there or elsewhere.
     stuck: usize,
+    hogs: Hogs,
     watched: Vec<Watched>,
     /// The last to fall asleep is the first woken, since its cache is the warmest.
     asleep: Vec<Thread>,
@@ -142,6 +146,7 @@ impl Pool {
                 awake: 1,
                 blocked: 0,
                 stuck: 0,
+                hogs: Hogs::new((2 * awake_max + GROUPS_SPARE_THREADS).min(BLOCKED_MAX / 2)),
                 watched: Vec::new(),
                 asleep,
             }),
@@ -331,9 +336,13 @@ impl Pool {
             state.queue.extend(held.patient.drain(..));
             shift.patient_since = shift.now;
         }
-        let task = held.next.take().or_else(|| held.successor.take()).or_else(|| state.queue.pop_front());
-        let task = task.or_else(|| held.patient.pop())?;
-        held.line = task.metadata().line();
+        let task = loop {
+            let task = held.next.take().or_else(|| held.successor.take()).or_else(|| state.queue.pop_front());
+            if let Some(task) = state.hogs.admit(task.or_else(|| held.patient.pop())?) {
+                break task;
+            }
+        };
+        (held.line, held.group) = (task.metadata().line(), task.metadata().group);
         STAGE.set(match held.line {
             Some(_) if held.line == own_line => Stage::Dedicated,
             None if task.metadata().beside.load(Relaxed) != 0 => Stage::Beside,
@@ -377,7 +386,7 @@ impl Pool {
         (state.is_led, state.led_at) = (true, Instant::now());
         let (is_behind, began) = (!state.queue.is_empty(), state.led_at);
         // A busy pool lets it ring instead: once a millisecond costs less than twice for each message.
-        if state.is_quiet && !is_behind && state.awake == 1 {
+        if state.is_quiet && !is_behind && state.awake == 1 && state.hogs.is_empty() {
             self.alarm.clear();
         }
         MutexGuard::unlocked(&mut state, || match is_behind {
@@ -558,15 +567,17 @@ impl State {
     /// Counts the stuck threads, and takes away what waits for any that is slow.
     fn find_stuck(&mut self) {
         let mut watched = mem::take(&mut self.watched);
-        self.stuck = 0;
+        let mut stuck = Vec::new();
         for thread in &mut watched {
             let looks = thread.look();
-            self.stuck += usize::from(looks >= STUCK_AFTER_LOOKS);
             if looks > 0 {
-                self.clear(&mut thread.desk.held.lock());
+                let mut held = thread.desk.held.lock();
+                stuck.extend((looks >= STUCK_AFTER_LOOKS).then_some(held.group));
+                self.clear(&mut held);
             }
         }
-        self.watched = watched;
+        (self.watched, self.stuck) = (watched, stuck.len());
+        self.queue.extend(self.hogs.review(stuck.into_iter().flatten().collect()));
     }
 }
 

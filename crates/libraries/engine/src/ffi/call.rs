@@ -106,11 +106,12 @@ impl<'a> Call<'a> {
     pub fn with_kept<T: Send + 'static, R>(
         &mut self,
         at: usize,
-        make: impl FnOnce() -> Result<T, SqliteError>,
+        make: impl FnOnce(&Self) -> Result<T, SqliteError>,
         work: impl FnOnce(&mut Self, &mut T) -> Result<R, SqliteError>,
     ) -> Result<R, SqliteError> {
+        let making = Self { answer: Charge::default(), ..*self };
         // SAFETY: the context is live, and no function asks again from within its work.
-        unsafe { with_kept(self.context, at, make, |kept| work(self, kept)) }
+        unsafe { with_kept(self.context, at, || make(&making), |kept| work(self, kept)) }
     }
 }
 

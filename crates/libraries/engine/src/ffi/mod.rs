@@ -18,6 +18,7 @@ mod json_patch;
 mod math;
 mod patched;
 mod regexp;
+mod regexp_cost;
 mod sandbox;
 mod snippet;
 mod statement;

@@ -1,6 +1,7 @@
 //! `text REGEXP pattern` and sqlean's functions of patterns, by automata, so that none takes exponential time.
 
 use std::ffi::{CStr, c_int};
+use std::fmt::Display;
 
 use regex_automata::meta::{Cache, Regex};
 use regex_automata::nfa::thompson::WhichCaptures;
@@ -10,6 +11,7 @@ use regex_automata::{Input, PatternID};
 
 use super::call::{Answer, Call, Scalar, create};
 use super::functions::Registry;
+use super::regexp_cost::work_of_classes;
 use super::{SqliteError, fiber, lossy, sys};
 use crate::budget::Reservation;
 use crate::vector::refusal;
@@ -19,6 +21,9 @@ const PROGRAM_BYTES_MAX: usize = 4 << 20;
 const CACHE_BYTES: usize = 256 << 10;
 /// A search takes at worst the product of the program's size and the text's, and can't be interrupted.
 const WORK_MAX: u64 = 1 << 37;
+/// In characters visited, of which a compilation manages this many in a second or two.
+const CLASSES_WORK_MAX: u64 = 1 << 28;
+const WORK_A_CHARACTER: u64 = 8;
 
 static FUNCTIONS: [(&CStr, c_int, Scalar); 4] = [
     (c"regexp", 2, |call| finds(call, 1, 0)),
@@ -37,17 +42,23 @@ struct Matcher {
 }
 
 impl Matcher {
-    fn new(pattern: &[u8], groups: WhichCaptures) -> Result<Self, SqliteError> {
+    fn new(call: &Call<'_>, pattern: &[u8], groups: WhichCaptures) -> Result<Self, SqliteError> {
         if pattern.len() > PATTERN_BYTES_MAX {
             return Err(refusal(format!("a REGEXP pattern may have {PATTERN_BYTES_MAX} bytes")));
         }
         let config =
             Regex::config().nfa_size_limit(Some(PROGRAM_BYTES_MAX)).hybrid_cache_capacity(CACHE_BYTES);
         let config = config.which_captures(groups);
-        let regex = Regex::builder().configure(config).build(&lossy(pattern)).map_err(|error| {
-            let cause = error.syntax_error().map_or("it is too complex".to_owned(), ToString::to_string);
-            refusal(format!("the REGEXP pattern is not valid: {cause}"))
-        })?;
+        let invalid = |cause: &dyn Display| refusal(format!("the REGEXP pattern is not valid: {cause}"));
+        let (pattern, too_complex) = (lossy(pattern), || invalid(&"it is too complex"));
+        let work = work_of_classes(&pattern);
+        if work > CLASSES_WORK_MAX {
+            return Err(too_complex());
+        }
+        // Any pattern can compile to the largest program, which takes a while in itself.
+        call.begin(PROGRAM_BYTES_MAX as u64 + WORK_A_CHARACTER * work)?;
+        let regex = Regex::builder().configure(config).build(&pattern);
+        let regex = regex.map_err(|error| error.syntax_error().map_or_else(too_complex, |it| invalid(it)))?;
         let (mut memory, size) =
             (fiber::budget().map(Reservation::new), regex.memory_usage() * regex.captures_len());
         if !memory.as_mut().is_none_or(|memory| memory.resize(2 * (size + CACHE_BYTES))) {
@@ -71,7 +82,7 @@ fn search<'a>(
     work: impl FnOnce(&mut Call<'a>, &mut Matcher) -> Result<Answer<'a>, SqliteError>,
 ) -> Result<Answer<'a>, SqliteError> {
     let pattern = call.bytes(at)?;
-    // Any pattern can compile to the largest program, which takes a while in itself.
+    // A short pattern can have the largest program.
     call.begin(PROGRAM_BYTES_MAX as u64 + text.len() as u64 * pattern.len() as u64)?;
     let bounded = |call: &mut Call<'a>, matcher: &mut Matcher| {
         if matcher.size as u64 * text.len() as u64 > WORK_MAX {
@@ -79,7 +90,7 @@ fn search<'a>(
         }
         work(call, matcher)
     };
-    call.with_kept(at, || Matcher::new(pattern, groups), bounded)
+    call.with_kept(at, |call| Matcher::new(call, pattern, groups), bounded)
 }
 
 fn finds<'a>(call: &mut Call<'a>, text: usize, pattern: usize) -> Result<Answer<'a>, SqliteError> {

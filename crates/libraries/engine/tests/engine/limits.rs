@@ -231,6 +231,7 @@ async fn regexp_matches_or_names_what_is_too_much() {
         ("SELECT 'a' REGEXP '('", "unclosed group"),
         ("SELECT 'a' REGEXP '(?=a)'", "look-around"),
         ("SELECT 'a' REGEXP '((a{99}){99}){99}'", "too complex"),
+        (r"SELECT 'a' REGEXP '(?i)' || replace(printf('%.*c', 250, 'x'), 'x', '[\S]')", "too complex"),
         (r"SELECT printf('%.*c', 10000000, 'a') REGEXP '\w{60}b'", "this long"),
     ] {
         let message = stream.run(Stmt::new(sql)).await.unwrap_err().message;
