@@ -4,12 +4,13 @@
 //! keeps rowids, and writes a virtual table as sqlite3 does: its definition, and the tables behind it.
 
 use std::collections::VecDeque;
-use std::fmt::Write;
 
 use axum::response::Response;
+use bytes::Bytes;
 use tidewell_engine::{quoted, tokens};
 use tidewell_hrana::{Batch, CursorEntry, CursorRequest, Stmt, Value};
 
+use super::dump_text::DumpText;
 use super::http::{respond, streamed};
 use super::translate::{Cursor, Translator};
 use crate::body::Charge;
@@ -17,6 +18,8 @@ use crate::failure::{Failure, Result};
 
 /// The most that SQLite lets a query have.
 const COLUMNS_MAX: usize = 2000;
+/// About how often a plan holds each of the schema's texts.
+const PLAN_COPIES: usize = 2;
 const VERSION: &str = "PRAGMA schema_version";
 /// SQLite's own tables come after the others, whose rows change them.
 const SCHEMA: &str = r#"
@@ -37,31 +40,11 @@ const SCHEMA: &str = r#"
     WHERE s.sql NOT NULL AND (s.name NOT GLOB 'sqlite_*' OR s.name IN ('sqlite_sequence', 'sqlite_stat1'))
     ORDER BY s.name GLOB 'sqlite_*', s.rowid"#;
 
-fn write_literal(text: &mut String, value: &Value) {
-    let mut hex = |before: &str, bytes: &[u8], after: &str| {
-        text.push_str(before);
-        bytes.iter().try_for_each(|byte| write!(text, "{byte:02x}")).and(text.write_str(after))
-    };
-    match value {
-        Value::Blob(bytes) => hex("X'", bytes, "'"),
-        // A shell would end the statement at a NUL, and drop a carriage return.
-        Value::Text(string) if string.contains(['\0', '\r']) => {
-            hex("CAST(X'", string.as_bytes(), "' AS TEXT)")
-        }
-        Value::Text(string) => write!(text, "'{}'", string.replace('\'', "''")),
-        Value::Null => text.write_str("NULL"),
-        Value::Integer(integer) => write!(text, "{integer}"),
-        Value::Float(float) if float.is_infinite() => write!(text, "{}e999", float.signum()),
-        Value::Float(float) => write!(text, "{float:?}"),
-    }
-    .expect("a string can grow");
-}
-
 /// A definition may end in a comment that is still open, and would take in the semicolon.
 fn terminated(sql: &str) -> String {
-    let [bare, after_line, after_block] = ["", "\n", "*/"].map(|closer| format!("{sql}{closer};\n"));
+    let closed = |closer| format!("{sql}{closer};\n");
     let is_ended = |text: &String| tokens(text).last().is_some_and(|last| last.start >= sql.len());
-    [bare, after_line].into_iter().find(is_ended).unwrap_or(after_block)
+    ["", "\n"].into_iter().map(closed).find(is_ended).unwrap_or_else(|| closed("*/"))
 }
 
 /// The text for one of the cursor's steps.
@@ -69,15 +52,15 @@ fn terminated(sql: &str) -> String {
 struct Section {
     heading: String,
     /// What comes before each row's values.
-    insert: String,
+    insert: Bytes,
     /// If there is no room for a rowid beside the columns, every second row holds one, which goes between these.
-    renumber: Option<[String; 2]>,
+    renumber: Option<[Bytes; 2]>,
     is_rowid_next: bool,
 }
 
 /// The query for a table's rows, and how to write them. `columns` begins with the rowid, if that needs keeping.
 fn read_table(table: &str, columns: &str) -> (String, Section) {
-    let insert = |columns: &str| format!("INSERT INTO {table}({columns}) VALUES(");
+    let insert = |columns: &str| format!("INSERT INTO {table}({columns}) VALUES(").into();
     let names = Vec::from_iter(tokens(columns).step_by(2).map(|name| name.text));
     let Some((rowid, names)) = names.split_first().filter(|_| names.len() > COLUMNS_MAX) else {
         return (
@@ -87,8 +70,10 @@ fn read_table(table: &str, columns: &str) -> (String, Section) {
     };
     let values =
         Vec::from_iter(names.iter().map(|name| format!("iif(half.column1, t.{rowid}, t.{name})"))).join(",");
-    let renumber =
-        Some([format!("UPDATE {table} SET {rowid}="), format!(" WHERE {rowid}=last_insert_rowid();\n")]);
+    let renumber = Some(
+        [format!("UPDATE {table} SET {rowid}="), format!(" WHERE {rowid}=last_insert_rowid();\n")]
+            .map(Bytes::from),
+    );
     let query = format!("SELECT {values} FROM {table} AS t NOT INDEXED CROSS JOIN (VALUES (0), (1)) AS half");
     (query, Section { insert: insert(&names.join(",")), renumber, ..Section::default() })
 }
@@ -151,47 +136,56 @@ struct Dump {
     sections: VecDeque<Section>,
     /// Its heading is written with its first row, or at its end.
     present: Section,
+    text: DumpText,
+    /// For the rows in `text`.
+    rows: Charge,
     _plan: Charge,
     _closer: Closer,
 }
 
 impl Dump {
-    /// Empty at the end.
-    async fn next_part(&mut self, charge: &mut Charge) -> Result<String> {
-        let mut text = String::new();
-        while text.is_empty() && !self.cursor.is_done() {
-            for entry in self.cursor.fetch(usize::MAX, charge).await? {
-                self.write(&mut text, entry)?;
+    async fn next_part(&mut self) -> Result<Option<Bytes>> {
+        while self.text.is_empty() {
+            if self.cursor.is_done() {
+                return Ok(None);
+            }
+            self.rows = Charge::default();
+            for entry in self.cursor.fetch(usize::MAX, &mut self.rows).await? {
+                self.write(entry)?;
             }
         }
-        Ok(text)
+        let part = self.text.take_part();
+        Ok(Some(self.cursor.charge_part(part.len())?.attach(part)))
     }
 
-    fn write(&mut self, text: &mut String, entry: CursorEntry) -> Result<()> {
+    fn write(&mut self, entry: CursorEntry) -> Result<()> {
+        let Self { text, present, sections, .. } = self;
         match entry {
-            CursorEntry::StepBegin { .. } => self.present = self.sections.pop_front().unwrap_or_default(),
-            CursorEntry::Row { row }
-                if self.present.is_rowid_next
-                    && let Some([before, after]) = &self.present.renumber =>
+            CursorEntry::StepBegin { .. } => *present = sections.pop_front().unwrap_or_default(),
+            CursorEntry::Row { mut row }
+                if present.is_rowid_next
+                    && let Some([before, after]) = present.renumber.clone() =>
             {
-                text.push_str(before);
-                write_literal(text, &row[0]);
-                text.push_str(after);
-                self.present.is_rowid_next = false;
+                text.push(before);
+                text.push_literal(row.swap_remove(0));
+                text.push(after);
+                present.is_rowid_next = false;
             }
             CursorEntry::Row { row } => {
-                self.present.is_rowid_next = true;
-                text.extend([&*std::mem::take(&mut self.present.heading), &self.present.insert]);
-                for (at, value) in row.iter().enumerate() {
-                    text.push_str(if at == 0 { "" } else { "," });
-                    write_literal(text, value);
+                present.is_rowid_next = true;
+                text.push(std::mem::take(&mut present.heading));
+                text.push(present.insert.clone());
+                for (at, value) in row.into_iter().enumerate() {
+                    text.push(if at == 0 { "" } else { "," });
+                    text.push_literal(value);
                 }
-                text.push_str(");\n");
+                text.push(");\n");
             }
             // An empty `sqlite_sequence` may have outlived every table that would create it.
-            CursorEntry::StepEnd { .. } if self.present.heading.starts_with("DELETE") => {}
+            CursorEntry::StepEnd { .. } if present.heading.starts_with("DELETE") => {}
             CursorEntry::StepEnd { .. } => {
-                text.extend([&*self.present.heading, if self.sections.is_empty() { "COMMIT;\n" } else { "" }])
+                text.push(std::mem::take(&mut present.heading));
+                text.push(if sections.is_empty() { "COMMIT;\n" } else { "" });
             }
             CursorEntry::StepError { error, .. } | CursorEntry::Error { error } => {
                 return Err(Failure::of_statement(error));
@@ -206,6 +200,9 @@ pub async fn dump(translator: Translator<'_>) -> Result<Response> {
     let (_, read) = translator
         .whole_batch(Batch::transaction("BEGIN", [VERSION, SCHEMA].map(Stmt::new)), &mut charge)
         .await?;
+    let bodies = &translator.gateway.bodies;
+    let schema_bytes: usize = read[2].rows.iter().flatten().filter_map(Value::as_text).map(str::len).sum();
+    let planned = bodies.charge_if_large(bodies.payer(translator.to), PLAN_COPIES * schema_bytes)?;
     let (queries, sections) = plan(&read[2].rows);
     let mut batch = Batch::transaction("BEGIN", [Stmt::new(VERSION)].into_iter().chain(queries));
     // A cursor streams only once it has nothing but queries left, so this has no `COMMIT` and no `ROLLBACK`.
@@ -227,12 +224,12 @@ pub async fn dump(translator: Translator<'_>) -> Result<Response> {
         }
     }
     let position = cursor.position();
-    let dump = Dump { cursor, sections, present: Section::default(), _plan: charge, _closer: closer };
-    let start = String::from("PRAGMA foreign_keys=OFF;\nBEGIN TRANSACTION;\n");
-    let parts = futures::stream::try_unfold((start, dump), |(start, mut dump)| async move {
-        let mut charge = Charge::default();
-        let text = start + &dump.next_part(&mut charge).await?;
-        Ok((!text.is_empty()).then(|| (charge.attach(text.into_bytes()), (String::new(), dump))))
+    let mut text = DumpText::default();
+    text.push("PRAGMA foreign_keys=OFF;\nBEGIN TRANSACTION;\n");
+    let (present, rows) = Default::default();
+    let dump = Dump { cursor, sections, present, text, rows, _plan: planned, _closer: closer };
+    let parts = futures::stream::try_unfold(dump, async |mut dump| {
+        Ok(dump.next_part().await?.map(|part| (part, dump)))
     });
     Ok(respond(position, "application/sql", streamed(parts)))
 }

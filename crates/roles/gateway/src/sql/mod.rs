@@ -6,6 +6,7 @@
 mod address;
 mod caller;
 mod dump;
+mod dump_text;
 mod first_api;
 mod forward;
 mod http;

@@ -237,6 +237,12 @@ impl Cursor {
         self.answer.position
     }
 
+    /// Pays for a part of its answer, or of what that is turned into.
+    pub fn charge_part(&self, bytes: usize) -> Result<Charge> {
+        let charge = self.gateway.bodies.charge_answer(&self.allowance, self.payer, bytes);
+        charge.map_err(|_| Failure::outcome_unknown("the rows are too large to hold just now"))
+    }
+
     pub fn is_done(&self) -> bool {
         self.unread.is_empty() && self.answer.is_done()
     }
@@ -258,10 +264,9 @@ impl Cursor {
             }
             match self.answer.next_part().await? {
                 Some(part) => {
-                    let more = self.gateway.bodies.charge_answer(&self.allowance, self.payer, part.len());
-                    let too_large = |_| Failure::outcome_unknown("the rows are too large to hold just now");
+                    let more = self.charge_part(part.len())?;
                     // What was left of the part before is the start of the line that the caller is about to get.
-                    charge.merge(std::mem::replace(&mut self.held, more.map_err(too_large)?));
+                    charge.merge(std::mem::replace(&mut self.held, more));
                     self.unread.extend_from_slice(&part);
                 }
                 None if self.unread.is_empty() => return Ok(None),
