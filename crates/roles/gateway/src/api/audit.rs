@@ -77,7 +77,7 @@ pub async fn record(
         grant if grant.access() != Access::Manage => return Ok(next.run(request).await),
         grant => grant,
     };
-    let cost = pace::cost(&method, route, in_query(&uri, "limit").and_then(|limit| limit.parse().ok()));
+    let cost = pace::cost(&method, route);
     if matches!(method, Method::GET | Method::HEAD) && !is_file {
         return gateway.pace.run(&grant, cost, next.run(request)).await;
     }
@@ -258,7 +258,7 @@ pub async fn list_calls(
     let from = from.map(|Time(from)| (Timestamp(from.0.saturating_sub(1)), u32::MAX));
     let (after, length) = (after.transpose()?.max(from).unwrap_or_default(), page_length(limit)?);
     let read = ReadAudit { team: grant.acting_for(team)?, after, limit: length + 1 };
-    let mut found = gateway.node.catalog.call(&read).await?;
+    let (mut found, _) = gateway.read_many(&grant, &read).await?;
     let has_more = found.drain(found.len().min(length as usize)..).count() > 0;
     let next = found.last().filter(|_| has_more).map(|last| format!("{}.{}", last.id.0.0, last.id.1));
     let describe = |AuditEntry { id, by, team, method, path, body, status, .. }| AuditedCall {

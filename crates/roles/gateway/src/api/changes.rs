@@ -81,7 +81,7 @@ pub async fn list_changes(
     let (next, after) = pass.map_or((last + 1, None), |(next, name)| (next, Some(name)));
     let list =
         List { team: grant.acting_for(team)?, group: None, prefix: String::new(), after, limit: ROWS_A_CALL };
-    let rows = gateway.node.catalog.call(&list).await?;
+    let (rows, _turn) = gateway.read_many(&grant, &list).await?;
     let name_in_list =
         |row: &Row| if list.team.is_some() { row.own_name().to_owned() } else { row.name.clone() };
     let (cursor, more) = match rows.get(ROWS_A_CALL as usize - 1).map(name_in_list) {

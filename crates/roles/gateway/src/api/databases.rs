@@ -283,7 +283,7 @@ pub async fn list(
         (_, asked) => asked,
     };
     let list = List { team: team.clone(), group, prefix, after, limit: length + 1 };
-    let mut rows = gateway.node.catalog.call(&list).await?;
+    let (mut rows, _turn) = gateway.read_many(&grant, &list).await?;
     let next = cut_page(&mut rows, length, |row| &row.name).map(in_list);
     let summary = async |row: Row| DatabaseSummary {
         state: Activity::of(&row),

@@ -198,7 +198,7 @@ pub async fn list_deleted(
     };
     let list =
         ListTrash { team: grant.acting_for(team)?, name, after: after.transpose()?, limit: length + 1 };
-    let mut found = gateway.node.catalog.call(&list).await?;
+    let (mut found, _) = gateway.read_many(&grant, &list).await?;
     let has_more = found.drain(found.len().min(length as usize)..).count() > 0;
     let next = found.last().filter(|_| has_more).map(|last| {
         format!("{}.{}", if list.team.is_some() { last.row.own_name() } else { &last.row.name }, last.row.id)

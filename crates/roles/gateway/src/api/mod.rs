@@ -1,6 +1,7 @@
 //! The management API. Each handler carries its own OpenAPI description, so the two can't drift apart.
 
 mod activity;
+mod answers;
 mod audit;
 mod backup;
 mod branch;
@@ -127,6 +128,7 @@ pub fn router(gateway: Arc<Gateway>) -> anyhow::Result<Router> {
     let own = router
         .route_layer(axum::middleware::from_fn_with_state(calls, strays::refuse))
         .route_layer(axum::middleware::from_fn_with_state(gateway.clone(), audit::record))
+        .route_layer(axum::middleware::from_fn_with_state(gateway.clone(), answers::charge))
         .route("/api/v1/openapi.json", get(([(header::CONTENT_TYPE, "application/json")], description)))
         .merge(crate::console::router())
         .route("/v1/upload", axum::routing::post(upload::upload))

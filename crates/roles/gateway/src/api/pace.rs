@@ -3,39 +3,101 @@
 //! A fixed rate would be too low for a quick catalog, and too high for a busy one. So a team has a *window* of commands. A
 //! call takes as many as it will set off, and holds them for twice as long as the catalog takes over its first. A flood
 //! therefore waits at its own gateway, and slows down as the catalog does. The queue that other teams meet stays short.
+//!
+//! A [read of many rows](ReadMany) is paced where it is sent, whichever call makes it, and keeps its turn until it is answered.
 
 use std::time::Duration;
 
 use axum::http::Method;
-use tidewell_core::TeamId;
+use scopeguard::ScopeGuard;
+use tidewell_core::{DatabaseId, TeamId};
 use tidewell_shares::{Permit, Shares};
+use tidewell_wire::Call;
+use tidewell_wire::audit::{AuditEntry, ReadAudit};
+use tidewell_wire::catalog::{Answer, List, ReadRows};
+use tidewell_wire::migrations::{Migration, ReadMigrations};
+use tidewell_wire::names::ListOwned;
+use tidewell_wire::row::Row;
+use tidewell_wire::team::{ListTeams, Team};
+use tidewell_wire::trash::{ListTrash, Trashed};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::extract::PAGE_LENGTH_MAX;
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
+use crate::gateway::Gateway;
 
 const TEAM_WINDOW: usize = 512;
 const WINDOW: usize = 4 * TEAM_WINDOW;
-const WAIT_MAX: Duration = Duration::from_secs(5);
+pub const WAIT_MAX: Duration = Duration::from_secs(5);
+/// For work that is under way, and has a turn of its own kind.
+pub const UNTIL_SERVED: Duration = Duration::MAX;
 /// A call that has waited longer has met an election or a cut, which says nothing of the catalog's load.
 const HELD_MAX: Duration = Duration::from_secs(1);
 /// Reading so many rows costs about as much as a command.
 const ROWS_A_COMMAND: usize = 4;
+const ROWS_MAX: usize = PAGE_LENGTH_MAX as usize;
+const ROWS_A_MIGRATION: usize = 100;
 
-pub struct Pace(Shares);
+pub struct Pace {
+    calls: Shares,
+    /// Apart from that of calls, since a call waits for it in its own turn.
+    rows: Shares,
+}
 
 impl Default for Pace {
     fn default() -> Self {
-        Self(Shares::new(WINDOW, TEAM_WINDOW))
+        Self { calls: Shares::new(WINDOW, TEAM_WINDOW), rows: Shares::new(WINDOW, TEAM_WINDOW) }
     }
 }
 
-/// About how many commands a call sets off, with its audit entries and what page servers do about it later.
-pub fn cost(method: &Method, route: &str, limit: Option<usize>) -> usize {
-    match (method.as_str(), route) {
-        ("GET", "databases" | "deleted" | "audit" | "teams") => {
-            1 + limit.unwrap_or(100).min(1000) / ROWS_A_COMMAND
+/// A part of a window. Once it is dropped, it rests for as long as it was held.
+pub struct Turn(ScopeGuard<Taken, fn(Taken)>);
+
+type Taken = (Permit, Instant);
+
+/// A read that may bring many rows, or as many bytes.
+pub trait ReadMany: Call<Reply = Answer<Self::Found>> + Clone + Sync {
+    type Found: Send;
+
+    fn rows_max(&self) -> usize;
+    fn rows_in(found: &Self::Found) -> usize;
+}
+
+macro_rules! reads_of_many {
+    ($($call:ty => $found:ty, $rows_max:expr, $rows_in:expr;)*) => {$(
+        impl ReadMany for $call {
+            type Found = $found;
+
+            fn rows_max(&self) -> usize {
+                ($rows_max as fn(&Self) -> usize)(self)
+            }
+
+            fn rows_in(found: &$found) -> usize {
+                ($rows_in as fn(&$found) -> usize)(found)
+            }
         }
+    )*};
+}
+
+reads_of_many! {
+    List => Vec<Row>, |list| list.limit as usize, Vec::len;
+    ListTrash => Vec<Trashed>, |list| list.limit as usize, Vec::len;
+    ListTeams => Vec<Team>, |list| list.limit as usize, Vec::len;
+    ReadAudit => Vec<AuditEntry>, |read| read.limit as usize, Vec::len;
+    ReadRows => Vec<Option<Row>>, |read| read.0.len(), Vec::len;
+    ListOwned => Vec<DatabaseId>, |_| ROWS_MAX, Vec::len;
+    ReadMigrations => (u64, Vec<Migration>), |read| if read.name.is_some() { ROWS_A_MIGRATION } else { ROWS_MAX },
+        |found| found.1.len() * ROWS_A_MIGRATION;
+}
+
+fn cost_of_rows(rows: usize) -> usize {
+    1 + rows.min(ROWS_MAX) / ROWS_A_COMMAND
+}
+
+/// About how many commands a call sets off, with its audit entries and what page servers do about it later.
+pub fn cost(method: &Method, route: &str) -> usize {
+    match (method.as_str(), route) {
         ("GET" | "HEAD", _) => 1,
         ("POST", "databases/{name}/tokens") => 2,
         ("DELETE", "databases/{name}" | "deleted/{id}") => 10,
@@ -46,22 +108,69 @@ pub fn cost(method: &Method, route: &str, limit: Option<usize>) -> usize {
 impl Pace {
     /// Runs a call's first work with the catalog, in its team's turn.
     pub async fn run<T>(&self, grant: &Grant, cost: usize, work: impl Future<Output = T>) -> Result<T> {
-        let refusal = |_| {
-            Failure::overloaded("the team is making more management calls than the catalog can take", 2000)
-        };
-        let share = self.0.of(TeamId::of(grant.owner()));
-        let turn = timeout(WAIT_MAX, share.take(cost)).await.map_err(refusal)?;
-        let (turn, mut work) = (scopeguard::guard((turn, Instant::now()), rest), std::pin::pin!(work));
+        let turn = Turn::take(&self.calls, grant.owner(), cost, WAIT_MAX).await?;
+        let mut work = std::pin::pin!(work);
         if let Ok(done) = timeout(HELD_MAX / 2, &mut work).await {
             return Ok(done);
         }
         drop(turn);
         Ok(work.await)
     }
+
+    /// Runs a read of up to so many rows in its team's turn. The read also says how many it found.
+    pub async fn read<T: Send + 'static>(
+        &self,
+        patience: Duration,
+        team: Option<&str>,
+        rows_max: usize,
+        read: impl Future<Output = Result<(usize, T)>> + Send + 'static,
+    ) -> Result<(T, Turn)> {
+        let mut turn = Turn::take(&self.rows, team, cost_of_rows(rows_max), patience).await?;
+        // The catalog serves it even if its client hangs up, so the turn must outlast that.
+        let reading = tokio::spawn(async move {
+            let (rows, found) = read.await?;
+            turn.0.0.shrink_to(cost_of_rows(rows));
+            Ok((found, turn))
+        });
+        reading.await.map_err(Failure::unavailable)?
+    }
 }
 
-fn rest((turn, began): (Permit, Instant)) {
-    let rest = sleep(began.elapsed());
+impl Gateway {
+    /// Reads in the team's turn. A caller that goes on to ask about each row keeps the turn meanwhile.
+    pub(super) async fn read_many<R: ReadMany>(&self, grant: &Grant, read: &R) -> Result<(R::Found, Turn)> {
+        self.read_many_within(WAIT_MAX, grant.owner(), read).await
+    }
+
+    pub(super) async fn read_many_within<R: ReadMany>(
+        &self,
+        patience: Duration,
+        team: Option<&str>,
+        read: &R,
+    ) -> Result<(R::Found, Turn)> {
+        let (node, rows_max, read) = (self.node.clone(), read.rows_max(), read.clone());
+        let read =
+            async move { Ok(node.catalog.call(&read).await.map(|found| (R::rows_in(&found), found))?) };
+        self.pace.read(patience, team, rows_max, read).await
+    }
+
+    pub(super) async fn read_patiently<R: ReadMany>(&self, team: &str, read: &R) -> Result<R::Found> {
+        Ok(self.read_many_within(UNTIL_SERVED, Some(team), read).await?.0)
+    }
+}
+
+impl Turn {
+    async fn take(window: &Shares, team: Option<&str>, cost: usize, patience: Duration) -> Result<Self> {
+        let refusal = |_| {
+            Failure::overloaded("the team is making more management calls than the catalog can take", 2000)
+        };
+        let permit = timeout(patience, window.of(TeamId::of(team)).take(cost)).await.map_err(refusal)?;
+        Ok(Self(scopeguard::guard((permit, Instant::now()), rest)))
+    }
+}
+
+fn rest((turn, began): Taken) {
+    let rest = sleep(began.elapsed().min(HELD_MAX / 2));
     tokio::spawn(async move {
         rest.await;
         drop(turn);

@@ -7,16 +7,19 @@ use axum::Json;
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use tidewell_core::Timestamp;
+use tidewell_hrana::Value;
 use tidewell_wire::catalog::{Command, Lookup, Refusal};
 use tidewell_wire::row::Row;
 use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
+use super::answers::Source;
 use super::create::successor_of;
 use super::databases::DatabaseDetail;
 use super::extract::{Database, Input, Query};
 use super::history::Point;
 use crate::auth::Grant;
+use crate::body::Charge;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
 use crate::routing::Meant;
@@ -154,7 +157,7 @@ pub async fn diff(
     State(gateway): Shared,
     Database { grant, row }: Database,
     Query(Comparison { against }): Query<Comparison>,
-) -> Result<Json<SchemaDiff>> {
+) -> Result<(Source, Json<SchemaDiff>)> {
     let other = match against {
         Some(name) => {
             let other = gateway.lookup(&grant, &name, Meant::now()).await?;
@@ -170,10 +173,14 @@ pub async fn diff(
     let (before, after) =
         tokio::try_join!(gateway.read(&grant, other, SCHEMA), gateway.read(&grant, row, SCHEMA))?;
     let mut objects = BTreeMap::<_, [Option<String>; 2]>::new();
-    for (side, (_, schema, _)) in [&before, &after].into_iter().enumerate() {
-        for object in &schema.rows {
-            let [table, kind, name, sql] =
-                [0, 1, 2, 3].map(|at| object[at].as_text().unwrap_or_default().to_owned());
+    let mut source = Charge::default();
+    for (side, (_, schema, charge)) in [before, after].into_iter().enumerate() {
+        source.merge(charge);
+        for mut object in schema.rows {
+            let [table, kind, name, sql] = [0, 1, 2, 3].map(|at| match std::mem::take(&mut object[at]) {
+                Value::Text(text) => text,
+                _ => String::new(),
+            });
             objects.entry((table, kind != "table", kind, name)).or_default()[side] = Some(sql);
         }
     }
@@ -185,5 +192,6 @@ pub async fn diff(
         before,
         after,
     };
-    Ok(Json(SchemaDiff { against, changes: objects.into_iter().map(describe).collect() }))
+    let changes = objects.into_iter().map(describe).collect();
+    Ok((axum::Extension(source.into()), Json(SchemaDiff { against, changes })))
 }

@@ -164,12 +164,12 @@ impl Gateway {
         visit: impl Fn(Row) -> F,
     ) -> Result<()> {
         // Not page by page, where one that is deleted or undeleted meanwhile could be missed.
-        let (catalog, list) = (&self.node.catalog, ListOwned(team.into()));
-        let mut waiting = catalog.call(&list).await?;
+        let list = ListOwned(team.into());
+        let mut waiting = self.read_patiently(team, &list).await?;
         let (mut known, mut outcome) = (BTreeSet::from_iter(waiting.clone()), Ok(()));
         while !waiting.is_empty() {
             let ids = waiting.split_off(waiting.len().saturating_sub(PAGE_LENGTH_MAX as usize));
-            let rows = catalog.call(&ReadRows(ids)).await?;
+            let rows = self.read_patiently(team, &ReadRows(ids)).await?;
             let (live, mut left): (Vec<_>, Vec<_>) =
                 rows.into_iter().partition(|row| row.as_ref().is_some_and(|row| !row.deleted));
             let visits = futures::stream::iter(Vec::from_iter(live.into_iter().flatten()));
@@ -184,12 +184,12 @@ impl Gateway {
                 }
             }
             if !deleted.is_empty() {
-                left.extend(catalog.call(&ReadRows(deleted)).await?);
+                left.extend(self.read_patiently(team, &ReadRows(deleted)).await?);
             }
             let mut successors = Vec::from_iter(left.iter().flatten().filter_map(Row::successor));
             // A tombstone that has been dropped no longer says whether it had one.
             if left.contains(&None) {
-                successors.extend(catalog.call(&list).await?);
+                successors.extend(self.read_patiently(team, &list).await?);
             }
             waiting.extend(successors.into_iter().filter(|id| known.insert(*id)));
         }
@@ -256,7 +256,8 @@ pub async fn list_teams(
     Query(paging): Query<Paging>,
 ) -> Result<Json<TeamList>> {
     let length = page_length(paging.limit)?;
-    let mut teams = gateway.node.catalog.call(&ListTeams { after: paging.after, limit: length + 1 }).await?;
+    let list = ListTeams { after: paging.after, limit: length + 1 };
+    let (mut teams, _) = gateway.read_many(&Grant::Admin, &list).await?;
     let next = cut_page(&mut teams, length, |team| &team.name);
     Ok(Json(TeamList { teams: teams.into_iter().map(Into::into).collect(), next }))
 }

@@ -41,6 +41,6 @@ pub async fn upload(State(gateway): Shared, request: Request) -> Result<Response
         let imported = gateway.to_the_end(gateway.clone().import(grant.clone(), row, body)).await;
         imported.map(|(_, notes)| Json(json!({"notes": notes}))).into_response()
     };
-    let cost = pace::cost(&head.method, head.uri.path(), None);
+    let cost = pace::cost(&head.method, head.uri.path());
     gateway.recorded(&grant, vec![entry], CallKind::Routine, Some(cost), import).await
 }

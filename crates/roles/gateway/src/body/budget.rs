@@ -11,6 +11,7 @@ use tidewell_shares::{Full, Permit, Shares};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::{Bodies, SMALL_BYTES};
+use crate::auth::Grant;
 use crate::failure::{Failure, Result};
 use crate::routing::Destination;
 
@@ -76,6 +77,13 @@ impl Budget {
             Err(Full::Team) => refuse("team"),
             Err(Full::All) => refuse("gateway"),
         }
+    }
+}
+
+impl Payer {
+    /// For a management call. The admin's have one share.
+    pub fn of(grant: &Grant) -> Self {
+        Self(Some(TeamId::of(grant.owner())))
     }
 }
 
@@ -161,8 +169,6 @@ impl Bodies {
 
 #[test]
 fn a_teams_databases_draw_on_one_share() {
-    use crate::auth::Grant;
-
     let bodies = Bodies::new(std::time::Duration::ZERO);
     let payer = |team: &str, name| {
         let grant = &Grant::for_team(team, 1, 0);

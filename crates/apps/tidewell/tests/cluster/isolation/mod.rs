@@ -1,5 +1,6 @@
 //! A request reaches only the database that it means, and one team can't use up a node.
 
+mod answers;
 mod compute_shares;
 mod gateway_shares;
 mod management;

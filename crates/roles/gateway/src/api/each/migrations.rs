@@ -119,7 +119,8 @@ impl From<Migration> for MigrationStatus {
 impl Gateway {
     async fn migration(&self, grant: &Grant, team: Option<String>, name: &str) -> Result<Migration> {
         let read = ReadMigrations { team: grant.acting_for(team)?, name: Some(name.into()) };
-        let found = self.node.catalog.call(&read).await?.1.pop().filter(|it| reaches(grant, &it.selection));
+        let ((_, mut found), _) = self.read_many(grant, &read).await?;
+        let found = found.pop().filter(|it| reaches(grant, &it.selection));
         found.ok_or_else(|| Failure::not_found(format_args!("there is no migration named {name:?}")))
     }
 
@@ -210,8 +211,8 @@ pub async fn list_migrations(
     Manager(grant): Manager,
     Query(Whose { team }): Query<Whose>,
 ) -> Result<Json<MigrationList>> {
-    let (_, all) =
-        gateway.node.catalog.call(&ReadMigrations { team: grant.acting_for(team)?, name: None }).await?;
+    let ((_, all), _) =
+        gateway.read_many(&grant, &ReadMigrations { team: grant.acting_for(team)?, name: None }).await?;
     let migrations = all.into_iter().filter(|it| reaches(&grant, &it.selection)).map(Into::into).collect();
     Ok(Json(MigrationList { migrations }))
 }

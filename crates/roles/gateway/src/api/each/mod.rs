@@ -22,6 +22,7 @@ use tidewell_wire::row::Row;
 
 pub use self::take_over::take_over_migrations;
 use super::extract::PAGE_LENGTH_MAX;
+use super::pace::{UNTIL_SERVED, WAIT_MAX};
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
@@ -64,7 +65,8 @@ impl Gateway {
         if !reaches(grant, &selection) {
             return Err(Failure::forbidden("the call must name the token's own group or prefix"));
         }
-        let first = std::pin::pin!(self.clone().selected(selection.clone(), None)).try_next().await?;
+        let first =
+            std::pin::pin!(self.clone().selected(selection.clone(), None, WAIT_MAX)).try_next().await?;
         let hint = if selection.team.is_none() {
             ". For a team's databases, the admin must name the team"
         } else {
@@ -80,17 +82,15 @@ impl Gateway {
         self: Arc<Self>,
         selection: Selection,
         after: Option<String>,
+        patience: Duration,
     ) -> impl Stream<Item = Result<Row>> + Send {
         let pages = stream::try_unfold(Some(after), move |after| {
             let (gateway, selection) = (self.clone(), selection.clone());
             async move {
                 let Some(after) = after else { return Ok::<_, Failure>(None) };
                 let Selection { team, group, prefix } = selection.clone();
-                let rows = gateway
-                    .node
-                    .catalog
-                    .call(&List { team, group, prefix, after, limit: PAGE_LENGTH_MAX })
-                    .await?;
+                let list = List { team, group, prefix, after, limit: PAGE_LENGTH_MAX };
+                let (rows, _) = gateway.read_many_within(patience, list.team.as_deref(), &list).await?;
                 let last = rows.get(PAGE_LENGTH_MAX as usize - 1);
                 let next = last.map(|row| {
                     Some(if selection.team.is_some() { row.own_name() } else { &row.name }.into())

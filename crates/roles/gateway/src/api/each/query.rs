@@ -20,7 +20,7 @@ use tidewell_wire::row::Row;
 use tokio::task::JoinSet;
 use utoipa::ToSchema;
 
-use super::{AT_ONCE_MAX, GROWTH};
+use super::{AT_ONCE_MAX, GROWTH, UNTIL_SERVED};
 use crate::api::Shared;
 use crate::api::extract::{Input, Manager};
 use crate::auth::Grant;
@@ -141,7 +141,7 @@ pub async fn query_each(
     let share = gateway.queries_on_each.of(tidewell_core::TeamId::of(grant.team()));
     let turn = gateway.turn(share, "queries on each database").await?;
     let asked = Arc::new((grant, selection.clone(), sql));
-    let rows = gateway.clone().selected(selection, None).fuse().boxed();
+    let rows = gateway.clone().selected(selection, None, UNTIL_SERVED).fuse().boxed();
     let visits = Visits { gateway, asked, rows, running: JoinSet::new(), answers: 0, bytes: 0, _turn: turn };
     let visits = stream::try_unfold(visits, async |mut visits| {
         Ok::<_, Failure>(visits.next().await?.map(|line| (line, visits)))

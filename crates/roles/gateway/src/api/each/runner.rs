@@ -22,6 +22,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::script::Script;
 use super::window::{Outcome, Window};
+use crate::api::pace::UNTIL_SERVED;
 use crate::auth::Grant;
 use crate::body::Charge;
 use crate::failure::{Failure, Result};
@@ -109,7 +110,7 @@ impl Runner {
     fn new(gateway: Arc<Gateway>, grant: Grant, migration: Migration) -> Result<Self> {
         let (script, mut counting) = (Script::new(&migration.name, &migration.sql)?, JoinSet::new());
         if migration.progress.total.is_none() {
-            let rows = gateway.clone().selected(migration.selection.clone(), None);
+            let rows = gateway.clone().selected(migration.selection.clone(), None, UNTIL_SERVED);
             counting.spawn(rows.try_fold(0, |count, _| std::future::ready(Ok(count + 1))));
         }
         Ok(Self {
@@ -166,7 +167,7 @@ impl Runner {
     }
 
     async fn visit_names(&mut self, after: Option<String>) -> Result<bool> {
-        let rows = self.work.gateway.clone().selected(self.migration.selection.clone(), after);
+        let rows = self.work.gateway.clone().selected(self.migration.selection.clone(), after, UNTIL_SERVED);
         self.visit(rows.map_ok(|row| (Cursor::AfterName(row.own_name().into()), row))).await
     }
 

@@ -17,10 +17,14 @@ use tidewell_wire::team::Team;
 use utoipa::IntoParams;
 
 use super::extract::{Caller, Query};
+use super::pace::WAIT_MAX;
 use crate::auth::{Grant, Secret, read_keyring};
 use crate::failure::{Failure, Result};
 use crate::gateway::{Gateway, is_0_3};
 use crate::names::check_name;
+
+/// So many cost the catalog about as much to read as a row.
+const KEYS_A_ROW: usize = 4;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -82,7 +86,13 @@ impl Ring {
 
 impl Gateway {
     async fn keyring(&self, team: &str) -> Result<(Team, Keyring)> {
-        let found = read_keyring(&self.node, team).await?;
+        let (node, name) = (self.node.clone(), team.to_owned());
+        let read = async move {
+            let found = read_keyring(&node, &name).await?;
+            Ok((found.as_ref().map_or(0, |(_, ring)| ring.keys.len() / KEYS_A_ROW), found))
+        };
+        let (found, _) =
+            self.pace.read(WAIT_MAX, Some(team), Kind::Token.count_max() / KEYS_A_ROW, read).await?;
         found.ok_or_else(|| Failure::not_found(format_args!("there is no team named {team:?}")))
     }
 

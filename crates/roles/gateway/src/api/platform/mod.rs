@@ -65,6 +65,7 @@ pub fn router(gateway: Arc<Gateway>, own: Router) -> Router {
         .route("/v1/auth/api-tokens", get(tokens::list_named))
         .route("/v1/auth/api-tokens/validate", get(tokens::validate))
         .route("/v1/auth/api-tokens/{name}", post(tokens::create_named).delete(tokens::revoke_named))
+        .route_layer(axum::middleware::from_fn_with_state(gateway.clone(), super::answers::charge))
         .method_not_allowed_fallback(super::no_such_method)
         .with_state(Platform { gateway, own: TowerToHyperService::new(own) })
 }

@@ -1,0 +1,54 @@
+//! What it takes to answer a team is charged to that team.
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use serde_json::Value;
+use tidewell_testkit::{Api, eventually};
+
+use super::{peak_mib, series, team};
+use crate::start;
+
+#[tokio::test]
+async fn a_dump_far_longer_than_its_rows_is_written_as_it_is_read() {
+    let cluster = start(&[]).await;
+    let (api, name) = (cluster.api(), "x".repeat(1 << 20));
+    let fill = format!("CREATE TABLE t ({name}); {} INSERT INTO t SELECT 1 FROM n", series(1000));
+    api.create("long").await.run(&fill).await;
+    let before = peak_mib(&cluster, "gateway-1");
+    let (mut dump, mut bytes) = (Api::send(api.request("GET", "/db/long/dump")).await.unwrap(), 0);
+    while bytes < 20 * name.len() {
+        bytes += dump.chunk().await.unwrap().unwrap().len();
+    }
+    let grown = peak_mib(&cluster, "gateway-1") - before;
+    assert!(grown < 256, "the gateway grew by {grown} MiB");
+}
+
+#[tokio::test]
+async fn unread_management_answers_draw_on_their_teams_share() {
+    let cluster = start(&["--node-option", "gateway=--client-stall-ms=600000"]).await;
+    let red = team(&cluster, "red").await;
+    red.create("empty").await;
+    // As JSON it takes 30 MiB, so a share has room for eight.
+    red.create("long").await.run(&format!("CREATE VIEW v AS SELECT '{}'", "\u{1}".repeat(5 << 20))).await;
+    let diff = || Api::send(red.request("GET", "/api/v1/databases/long/diff?against=empty"));
+    let mut unread = Vec::new();
+    while let Ok(answer) = diff().await {
+        unread.push(answer);
+        assert!(unread.len() <= 8, "the gateway holds more than the team's share");
+    }
+    assert!(!unread.is_empty());
+    drop(unread);
+    eventually("the share is free again", async || diff().await.is_ok()).await;
+}
+
+#[tokio::test]
+async fn reads_of_many_rows_keep_their_turns_while_the_catalog_is_slow() {
+    let cluster = start(&[]).await;
+    let (api, members) = (cluster.api(), cluster.names("catalog"));
+    members.iter().for_each(|member| cluster.pause(member));
+    let paths = ["migrations", "databases?limit=1000"].repeat(3);
+    let mut reads = FuturesUnordered::from_iter(paths.iter().map(|path| api.call("GET", path, Value::Null)));
+    let first = reads.next().await.unwrap().unwrap_err();
+    members.iter().for_each(|member| cluster.resume(member));
+    assert_eq!(first.status, 429, "{first:?}");
+}
