@@ -49,6 +49,7 @@ pub enum Output<P> {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Stats {
+    /// Not counting those that have only empty, unlisted segments here, for which no drain waits.
     pub databases: u64,
     pub segments: u64,
     pub live_bytes: u64,
@@ -86,6 +87,8 @@ pub struct LogNode<P> {
     wanting: BTreeSet<SegmentId>,
     /// Segments with records that are `unreadable` or `due`.
     short: BTreeSet<SegmentId>,
+    /// Databases whose rows, when last read, listed none of their segments here.
+    strays: BTreeSet<DatabaseId>,
     /// It found bad frames at start-up that could be any segment's.
     has_nameless_damage: bool,
     /// Since when frames have waited for the disk with no sync ending.
@@ -116,6 +119,7 @@ impl<P: Clone + PartialEq> LogNode<P> {
             dirty: Vec::new(),
             wanting: BTreeSet::new(),
             short: BTreeSet::new(),
+            strays: BTreeSet::new(),
             has_nameless_damage: false,
             syncing_since: None,
             read_deadlines: BTreeSet::new(),
@@ -154,8 +158,9 @@ impl<P: Clone + PartialEq> LogNode<P> {
     }
 
     pub fn stats(&self) -> Stats {
+        let strays = self.strays.iter().filter(|id| self.databases[id].live_bytes == 0);
         Stats {
-            databases: self.databases.len() as u64,
+            databases: (self.databases.len() - strays.count()) as u64,
             segments: self.segments.len() as u64,
             live_bytes: self.files.live_bytes,
             allocated_bytes: self.files.allocated_bytes(),
@@ -346,6 +351,7 @@ impl<P: Clone + PartialEq> LogNode<P> {
             });
             known.segments.push(id);
             known.polls = 0;
+            self.strays.remove(&database);
             Segment {
                 database,
                 term,

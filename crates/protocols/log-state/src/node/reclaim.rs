@@ -31,8 +31,6 @@ const BUSY_POLL_FACTOR: u32 = 40;
 /// An open segment with no records costs almost nothing to keep, and is as a rule a database's that is only being read.
 /// After its first poll it counts as stale this many times later, by when that has usually been suspended.
 const UNWRITTEN_POLL_FACTOR: u32 = 15;
-/// How long the first record of a take-over may be on its way. A writer is never more patient than about this.
-const RECOVERED_RECORD_WAIT: Duration = Duration::from_secs(64);
 /// Commits wait while a sweep runs, so it goes in steps.
 const SWEPT_AT_ONCE: usize = 512;
 const CACHED_LOOKED_AT_MAX: usize = 4096;
@@ -136,6 +134,7 @@ impl<P: Clone + PartialEq> LogNode<P> {
         segments.retain(|listed| *listed != id);
         if segments.is_empty() {
             self.databases.remove(&segment.database);
+            self.strays.remove(&segment.database);
         }
     }
 
@@ -154,9 +153,10 @@ impl<P: Clone + PartialEq> LogNode<P> {
         for id in known.segments.clone() {
             let segment = &self.segments[&id];
             let silent = now >= segment.heard_at + self.config.stale_after;
-            // Whatever its writer sends next waits behind a large record, so that silence proves nothing.
-            let expects_record = segment.grant.as_ref().is_some_and(|grant| grant.recovering_to.is_some())
-                && now < segment.heard_at + RECOVERED_RECORD_WAIT;
+            // A writer's silence proves nothing: its `Switch` may be on its way, even after its death.
+            let is_over =
+                |row: &Row| row.term > segment.term || row.term == segment.term && row.owner.is_none();
+            let is_unwanted = segment.grant.is_none() || row.is_none_or(is_over);
             let is_superseded =
                 |row: &Row| row.deleted || (1..LEAP).contains(&row.term.0.saturating_sub(segment.term.0));
             // Upload cures a lost copy, and frees the node of a segment whose upload is overdue.
@@ -180,7 +180,7 @@ impl<P: Clone + PartialEq> LogNode<P> {
                 Some(_) => {}
                 // In its own term it may yet be listed: a roll-over or a take-over fills it first.
                 None if row.is_some_and(is_superseded) => self.forget(id),
-                None if silent && segment.records.is_empty() && !expects_record => self.forget(id),
+                None if silent && segment.records.is_empty() && is_unwanted => self.forget(id),
                 // A restart brings back what lay past a closed segment's end, and only an upload passes that now.
                 None if silent => {
                     let is_current = row.is_some_and(|row| row.term == segment.term);
@@ -190,6 +190,14 @@ impl<P: Clone + PartialEq> LogNode<P> {
                 None => {}
             }
         }
+        let is_stray = |id: &SegmentId| {
+            now >= self.segments[id].heard_at + self.config.stale_after
+                && row.iter().flat_map(|row| &row.segments).all(|listed| listed.id != *id)
+        };
+        match self.databases.get(&database) {
+            Some(known) if known.segments.iter().all(is_stray) => self.strays.insert(database),
+            _ => self.strays.remove(&database),
+        };
         let live_bytes = self.databases.get(&database).map_or(0, |known| known.live_bytes);
         concern.upload |= self.is_urgent(live_bytes);
         concern

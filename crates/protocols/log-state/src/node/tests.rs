@@ -138,19 +138,17 @@ fn a_run_of_records_may_overlap_what_is_held_but_may_leave_no_gap() {
 }
 
 #[test]
-fn a_take_overs_segment_waits_for_a_record_that_is_slow_to_arrive_but_not_for_ever() {
-    let takes_after = |recovering_to, seconds| {
-        let mut bench = Bench::new(8 * MIB);
-        bench.open(1, recovering_to);
-        bench.now += Duration::from_secs(seconds);
-        let row = Row { term: Term(1), ..Row::new(DatabaseId(1), "shop".into()) };
-        bench.node.row_read(bench.now, DatabaseId(1), Some(&row));
-        bench.force(1, 100);
-        bench.writers[&1].synced == Position(1)
-    };
-    assert!(takes_after(Some(Position(1)), 30));
-    assert!(!takes_after(Some(Position(1)), 100));
-    assert!(!takes_after(None, 30));
+fn an_empty_unlisted_segment_holds_up_no_drain() {
+    let mut bench = Bench::new(8 * MIB);
+    bench.open(1, None);
+    bench.node.row_read(
+        Duration::from_secs(30),
+        DatabaseId(1),
+        Some(&Row::new(DatabaseId(1), "shop".into())),
+    );
+    assert_eq!(bench.node.stats().databases, 0);
+    assert!(bench.force(1, 100));
+    assert_eq!(bench.node.stats().databases, 1);
 }
 
 #[test]
@@ -342,4 +340,23 @@ fn a_writer_takes_back_a_segment_only_until_a_catalog_has_sealed_it() {
     }
     let left: Vec<_> = bench.node.list_segments().iter().map(|segment| segment.id).collect();
     assert_eq!(left, [SegmentId(2)]);
+}
+
+#[test]
+fn an_empty_segment_keeps_its_handle_until_its_term_is_known_to_be_over() {
+    let mut bench = Bench::new(64 * MIB);
+    bench.open(1, None);
+    let (database, handle) = (DatabaseId(1), bench.writers[&1].handle);
+    let mut confirm_after = |row: &Row| {
+        bench.now += Duration::from_secs(3600);
+        bench.node.row_read(bench.now, database, Some(row));
+        bench.send(1, Request::Confirm { handle, nonce: 1 })
+    };
+    let mut row = Row::new(database, "shop".into());
+    assert_eq!(confirm_after(&row), [Reply::Confirmed { nonce: 1 }], "its wake may yet be recorded");
+    let process = row::Process { node: "compute-1".into(), incarnation: Incarnation(1) };
+    (row.term, row.owner) = (Term(1), Some(row::Owner { process, claim: 1, taking_over: false }));
+    assert_eq!(confirm_after(&row), [Reply::Confirmed { nonce: 1 }], "its roll-over may yet be recorded");
+    row.owner = None;
+    assert_eq!(confirm_after(&row), [Reply::Rejected]);
 }

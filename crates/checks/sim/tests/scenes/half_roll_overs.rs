@@ -1,0 +1,115 @@
+//! The catalog comes back to a roll-over that it never recorded, and some of that segment's members are silent.
+
+use serde_json::Value;
+use tidewell_faults::lab::{Lab, NodeId};
+use tidewell_faults::sleep_ms;
+use tidewell_testkit::Database;
+
+use crate::lost_copies::rows;
+use crate::lost_uploads::back_up;
+use crate::power_cuts::come_back_without;
+use crate::slow_logs::{AWAKE, SMALL, create, members};
+use crate::{api, play_without_detours};
+
+const OPTIONS: &[&str] = &[AWAKE, "page=--upload-age-ms=600000"];
+const ROWS: u64 = 12;
+
+/// Ends in a power cut. Gives the two log nodes that are in both segments, and that alone have the last ten rows.
+async fn commit_in_half_a_roll_over(lab: &Lab) -> [NodeId; 2] {
+    let shop = create(lab, "shop").await;
+    back_up(&api(lab, 0)).await;
+    sleep_ms(4000).await;
+    let old = members(lab, "shop").await;
+    lab.role("catalog").into_iter().for_each(|member| lab.kill(member));
+    lab.restart(old[0]).await;
+    // The read shows the writer its loss, so the next segment begins where that node's copy ends.
+for sql in ["SELECT x FROM t", SMALL, SMALL] { shop.run(sql).await;
+        sleep_ms(3000).await;
+    }
+    lab.role("log").into_iter().filter(|node| !old.contains(node)).for_each(|node| lab.kill(node));
+    for _ in 2..ROWS {
+        shop.run(SMALL).await;
+    }
+    lab.cut_power(&lab.all());
+    [old[1], old[2]]
+}
+
+async fn go_on_is_refused(lab: &Lab, late: NodeId) {
+    sleep_ms(20_000).await;
+    let said = api(lab, 0).call("POST", "nodes/go-on", Value::Null).await.expect_err("it goes on").message;
+    assert!(said.contains(&lab.nodes[late].name) && !said.contains("go-on"), "{said}");
+}
+
+async fn has_every_row_once_all_are_back(lab: &Lab, shop: &Database) {
+    sleep_ms(30_000).await;
+    shop.script("SELECT 1").await.ok();
+    lab.heal().await;
+    assert_eq!(rows(shop).await, ROWS, "commits are lost");
+}
+
+#[test]
+fn a_restarted_catalog_waits_for_a_late_log_node_beside_an_empty_one() {
+    play_without_detours(OPTIONS, async |scene| {
+        let lab = &scene.lab;
+        let [late, emptied] = commit_in_half_a_roll_over(lab).await;
+        lab.wipe(emptied);
+        let shop = come_back_without(lab, &[late]).await;
+        go_on_is_refused(lab, late).await;
+        has_every_row_once_all_are_back(lab, &shop).await;
+    });
+}
+
+#[test]
+fn a_restarted_catalog_waits_for_a_late_log_node_beside_an_old_one() {
+    play_without_detours(OPTIONS, async |scene| {
+        let lab = &scene.lab;
+        for node in lab.role("log") {
+            lab.save_disk(node).await;
+        }
+        let [late, old] = commit_in_half_a_roll_over(lab).await;
+        lab.put_back_disk(old);
+        let shop = come_back_without(lab, &[late]).await;
+        go_on_is_refused(lab, late).await;
+        has_every_row_once_all_are_back(lab, &shop).await;
+    });
+}
+
+#[test]
+fn a_restarted_catalog_never_goes_on_without_two_members_of_a_roll_over() {
+    play_without_detours(OPTIONS, async |scene| {
+        let lab = &scene.lab;
+        let late = commit_in_half_a_roll_over(lab).await;
+        let shop = come_back_without(lab, &late).await;
+        go_on_is_refused(lab, late[0]).await;
+        has_every_row_once_all_are_back(lab, &shop).await;
+    });
+}
+
+#[test]
+fn a_restarted_catalog_goes_on_without_one_member_of_a_roll_over_if_it_is_told_to() {
+    play_without_detours(OPTIONS, async |scene| {
+        let lab = &scene.lab;
+        let [late, _] = commit_in_half_a_roll_over(lab).await;
+        let shop = come_back_without(lab, &[late]).await;
+        sleep_ms(20_000).await;
+        api(lab, 0).call("POST", "nodes/go-on", Value::Null).await.unwrap();
+        assert_eq!(rows(&shop).await, ROWS);
+    });
+}
+
+#[test]
+fn a_rebuild_waits_for_a_late_log_node_that_may_be_in_an_unlisted_segment() {
+    play_without_detours(OPTIONS, async |scene| {
+        let lab = &scene.lab;
+        for node in lab.role("log") {
+            lab.save_recent_disk(node).await;
+        }
+        let [late, old] = commit_in_half_a_roll_over(lab).await;
+        lab.put_back_disk(old);
+        lab.role("catalog").into_iter().for_each(|member| lab.wipe(member));
+        lab.set_rebuilding(true);
+        let shop = come_back_without(lab, &[late]).await;
+        lab.set_rebuilding(false);
+        has_every_row_once_all_are_back(lab, &shop).await;
+    });
+}

@@ -1,0 +1,60 @@
+//! Log nodes in three zones. Every commit is in two of them, so no zone's loss loses one or needs an operator.
+
+use tidewell_faults::lab::{Lab, NodeId};
+use tidewell_faults::sleep_ms;
+use tidewell_testkit::Database;
+use tokio::time::{Duration, timeout};
+
+use crate::lost_copies::{reports, rows};
+use crate::play_with;
+use crate::slow_logs::{AWAKE, SMALL, create, members, stop_uploads};
+
+const OPTIONS: &[&str] = &[AWAKE, "log-1=--zone=a", "log-2=--zone=a", "log-3=--zone=b", "log-4=--zone=c"];
+
+fn logs(lab: &Lab) -> [NodeId; 4] {
+    lab.role("log").try_into().unwrap()
+}
+
+async fn wake_without_zone_c(lab: &Lab) -> Database {
+    lab.kill(logs(lab)[3]);
+    sleep_ms(5000).await;
+    stop_uploads(lab).await;
+    create(lab, "shop").await
+}
+
+#[test]
+fn a_hiccup_leaves_no_zone_out_of_a_segment() {
+    play_with(OPTIONS, async |scene| {
+        let (lab, [.., late]) = (&scene.lab, logs(&scene.lab));
+        let shop = crate::api(lab, 0).create("shop").await;
+        lab.pause(late);
+        let hiccup = async {
+            sleep_ms(300).await;
+            lab.resume(late);
+        };
+        tokio::join!(shop.run("CREATE TABLE t (x)"), hiccup);
+        assert!(members(lab, "shop").await.contains(&late));
+    });
+}
+
+#[test]
+fn two_copies_in_one_zone_are_no_commit() {
+    play_with(OPTIONS, async |scene| {
+        let (lab, shop) = (&scene.lab, wake_without_zone_c(&scene.lab).await);
+        lab.pause(logs(lab)[2]);
+        assert!(timeout(Duration::from_millis(500), shop.script(SMALL)).await.is_err(), "it has committed");
+    });
+}
+
+#[test]
+fn a_database_outlives_its_compute_and_the_zone_of_two_of_its_log_nodes() {
+    play_with(OPTIONS, async |scene| {
+        let (lab, shop) = (&scene.lab, wake_without_zone_c(&scene.lab).await);
+        shop.run(SMALL).await;
+        let lost = [&logs(lab)[..2], &lab.role("compute"), &lab.role("page")].concat();
+        lost.into_iter().for_each(|node| lab.wipe(node));
+        lab.heal().await;
+        assert_eq!(rows(&shop).await, 1);
+        assert_eq!(reports(lab).await, 0.0);
+    });
+}
