@@ -20,6 +20,8 @@ use crate::message::Message;
 use crate::world::World;
 
 const STRANDED_FOR: Duration = Duration::from_secs(5);
+/// The mean by which a zone's fault outlasts another.
+const OUTAGE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
@@ -45,9 +47,13 @@ pub enum Fault {
     Damage,
     /// A machine is gone for good, and an operator retires it.
     Destroy,
+    /// Every log node, compute and page server of one zone, for long enough that writers do without it.
+    CrashZone,
+    PauseZone,
 }
 
 impl Fault {
+    /// Those that need no zones.
     pub const ALL: &[Self] = &[
         Self::CrashLog,
         Self::CrashCompute,
@@ -163,6 +169,16 @@ impl World {
             Fault::CrashLog | Fault::CrashCompute | Fault::CrashAny => self.crash(node, until),
             Fault::CrashAll => (0..self.nodes.len()).for_each(|node| self.crash(node, until)),
             Fault::PauseLog | Fault::PauseCompute | Fault::PauseAny => self.nodes[node].paused_until = until,
+            Fault::CrashZone | Fault::PauseZone => {
+                let (zone, until) = (self.nodes[node].info.zone.clone(), until + self.env.around(OUTAGE));
+                for id in self.log_ids().start..self.nodes.len() {
+                    match fault {
+                        _ if self.nodes[id].info.zone != zone => {}
+                        Fault::CrashZone => self.crash(id, until),
+                        _ => self.nodes[id].paused_until = until,
+                    }
+                }
+            }
             Fault::CutLink => {
                 let compute = self.env.rng.random_range(self.compute_ids());
                 let (from, to) = if self.env.rng.random() { (node, compute) } else { (compute, node) };

@@ -53,6 +53,8 @@ pub struct Oracle {
     made: Vec<Made>,
     serials: HashMap<Bytes, Serial>,
     pub histories: BTreeMap<DatabaseId, History>,
+    /// The bits of each zone's nodes, if every commit must be in two zones.
+    pub zones: Vec<u32>,
     /// From each segment's latest receipt to the lowest end that a take-over has told of.
     bounds: BTreeMap<SegmentId, RangeInclusive<Position>>,
 }
@@ -100,6 +102,8 @@ impl Oracle {
         let made = &self.made[serial as usize];
         assert_eq!((made.database, made.position), (database, position), "a record is out of place");
         assert!(made.synced_on.count_ones() >= 2, "a commit is not on two disks: {position} of {database}");
+        let is_spread = self.zones.iter().all(|zone| made.synced_on & !zone != 0);
+        assert!(is_spread, "a commit is in one zone only: {position} of {database}");
         let history = self.histories.entry(database).or_default();
         if let Some(earlier) = history.seen.insert(position, serial) {
             assert_eq!(earlier, serial, "two records were seen at one position: {position} of {database}");

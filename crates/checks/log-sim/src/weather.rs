@@ -19,11 +19,14 @@ pub const OLD_DISKS_SEEDS_FROM: u64 = 2_000_000_000;
 /// Seeds from here on have writers replace sound members, as they do for balance.
 pub const MOVES_SEEDS_FROM: u64 = 3_000_000_000;
 
+/// Seeds from here on have log nodes in three zones, none with three, and outages of whole zones.
+pub const ZONES_SEEDS_FROM: u64 = 4_000_000_000;
+
 #[derive(Debug)]
 pub struct Weather {
     pub log_nodes: usize,
     pub computes: usize,
-    /// With none, nodes name no zone.
+    /// With none, nodes name no zone. With three, the nodes take turns, and otherwise each draws its own.
     pub zones: usize,
     pub databases: usize,
     pub log: Config,
@@ -80,7 +83,13 @@ impl Weather {
             OLD_DISKS_SEEDS_FROM..MOVES_SEEDS_FROM => {
                 Self { stranding: 0.1, has_two_old_disks: true, ..usual }
             }
-            MOVES_SEEDS_FROM.. => Self { replace_member: 0.3, ..usual },
+            MOVES_SEEDS_FROM..ZONES_SEEDS_FROM => Self { replace_member: 0.3, ..usual },
+            ZONES_SEEDS_FROM.. => {
+                let mut faults = [&usual.faults[..], &[Fault::CrashZone; 3], &[Fault::PauseZone; 3]].concat();
+                // By these an operator may take zones away.
+                faults.retain(|fault| ![Fault::Drain, Fault::Destroy].contains(fault));
+                Self { zones: 3, log_nodes: rng.random_range(4..=6), replace_member: 0.02, faults, ..usual }
+            }
         }
     }
 

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use rand::RngExt;
+use tidewell_catalog_state::{Op, apply};
 use tidewell_core::{DiskId, Incarnation};
 use tidewell_wire::fleet::{Fleet, NodeInfo, Role};
 
@@ -55,7 +56,11 @@ impl World {
                 role,
                 address: String::new(),
                 machine: name,
-                zone: (env.weather.zones > 0).then(|| env.rng.random_range(0..env.weather.zones).to_string()),
+                zone: match env.weather.zones {
+                    0 => None,
+                    3 => Some((nodes.len() % 3).to_string()),
+                    zones => Some(env.rng.random_range(0..zones).to_string()),
+                },
                 incarnation: Incarnation(0),
                 disk: DiskId(0),
             };
@@ -69,12 +74,25 @@ impl World {
                 paused_until: Duration::ZERO,
             });
         }
+        let mut catalog = CatalogHost::new();
+        if env.weather.zones == 3 {
+            // A zone counts only once the catalog has heard of it.
+            for node in nodes.iter().filter(|node| node.info.role == Role::Log) {
+                apply(
+                    &mut catalog.table,
+                    env.timestamp(),
+                    Op::Node { info: node.info.clone(), alive: false },
+                );
+            }
+            env.oracle.zones =
+                (0..3).map(|zone| (zone..nodes.len()).step_by(3).map(|id| 1 << id).sum()).collect();
+        }
         env.links = vec![vec![Link::default(); nodes.len()]; nodes.len()];
         env.schedule(env.weather.fault_gap, Event::Fault);
         env.schedule(env.weather.storm, Event::Heal);
         Self {
             nodes,
-            catalog: CatalogHost::new(),
+            catalog,
             logs: (0..log_nodes).map(|_| LogHost::new(&mut env)).collect(),
             computes: (0..computes).map(|_| ComputeHost::default()).collect(),
             pages: (0..PAGE_SERVERS).map(|_| PageHost::default()).collect(),

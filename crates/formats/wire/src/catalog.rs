@@ -361,6 +361,8 @@ pub enum Command {
         guard: Box<crate::guard::Guard>,
         command: Box<Command>,
     },
+    /// A `Switch` to a segment whose every quorum includes this member.
+    AnchoredSwitch(Box<Switch>, NodeName),
 }
 
 /// What keeps a database stopped until its disks are back, or an operator accepts it.

@@ -113,6 +113,10 @@ pub struct ListWritten {
     pub stamp: Vec<SegmentId>,
 }
 
+/// Asks a log node for its disk's stamp. It can't tell that the disk is old until the catalog serves.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadDiskStamp;
+
 /// Asks a page server for the version of each row that it remembers, which a restarted catalog's must have reached.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListVersions;
@@ -218,6 +222,7 @@ crate::calls! {
     0x01b0: NameStore => String;
     0x01b1: CheckProbe => Option<bool>;
     0x02e0: ListWritten => Written;
+    0x0290: ReadDiskStamp => Timestamp;
     0x0203: SealAll => Result<Sealed, String>;
     0x04f0: EndEra => ();
     0x03f0: ListRows => Vec<Row>;

@@ -1,5 +1,6 @@
 //! A database's row in the catalog. For an idle database this is all that exists outside the store.
 
+mod quorums;
 mod stored;
 mod usage;
 
@@ -85,6 +86,8 @@ stored::extras! {
     46 => resets: Option<DatabaseId>,
     /// The id that its tokens were made for, until a reset or an upload gave those to another.
     47 => former_token_id: Option<DatabaseId>,
+    /// Every quorum of this open segment includes this member, since the other two share a zone.
+    50 => anchor: Option<(SegmentId, NodeName)>,
     /// When the catalog added it. Rows from before the cluster's version 8 lack this.
     67 => made_at: Option<Timestamp>,
     /// The store has lost an object of its present state, so each commit needs its page server's leave.

@@ -96,7 +96,8 @@ impl<M: Watched> Cell<M> {
         *is_due_a_tick = false;
         let (now, before) = (self.shared.timers.now(), machine.progress());
         let machines = self.shared.machines.load(Relaxed);
-        let result = act(machine, &mut Context { now, fleet: &view.fleet, machines, out: &mut out });
+        let may_use = &|version| self.shared.node.versions().may_use(version);
+        let result = act(machine, &mut Context { now, fleet: &view.fleet, machines, may_use, out: &mut out });
         // Before any message can tell others of it.
         self.mark.store(machine.mark(), SeqCst);
         let sending = (!out.is_empty()).then(|| self.sending.lock());

@@ -20,8 +20,11 @@ pub struct Proposal {
 
 impl Shared {
     pub fn propose(self: &Arc<Self>, proposal: Proposal) {
-        let change =
-            if let Command::Switch(switch) = &proposal.command { Some(&switch.change) } else { None };
+        let change = if let Command::Switch(switch) | Command::AnchoredSwitch(switch, _) = &proposal.command {
+            Some(&switch.change)
+        } else {
+            None
+        };
         match change {
             Some(Change::Wake { .. }) => self.proposals.push(proposal, Duration::ZERO),
             Some(Change::Suspend { .. }) => self.proposals.push(proposal, SUSPEND_PATIENCE),

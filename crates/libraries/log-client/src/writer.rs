@@ -24,10 +24,16 @@ impl PartialEq for Writer {
 }
 
 impl Watched for State {
-    type Progress = (std::mem::Discriminant<Status>, Position, u64, u64);
+    type Progress = (std::mem::Discriminant<Status>, Position, u64, u64, bool);
 
     fn progress(&self) -> Self::Progress {
-        (std::mem::discriminant(self.status()), self.committed(), self.confirmed(), self.allowance_bytes())
+        (
+            std::mem::discriminant(self.status()),
+            self.committed(),
+            self.confirmed(),
+            self.allowance_bytes(),
+            self.is_searching(),
+        )
     }
 
     fn mark(&self) -> u64 {
@@ -112,6 +118,11 @@ impl Writer {
     /// Whether the log nodes have room for another `bytes` now.
     pub fn admits(&self, bytes: u64) -> bool {
         self.0.read(|state| state.admits(bytes))
+    }
+
+    /// See [`State::is_searching`].
+    pub fn is_searching(&self) -> bool {
+        self.0.read(State::is_searching)
     }
 
     /// Waits until the log nodes have room for another `bytes`.

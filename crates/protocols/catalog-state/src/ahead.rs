@@ -17,7 +17,7 @@ pub fn likely_keys(op: &Op) -> Vec<Vec<u8>> {
         Command::BeginBranch { database, .. } | Command::Purge { database, .. } => {
             vec![keys::row(*database), keys::ancestors_of(*database), keys::spent(*database)]
         }
-        Command::Switch(switch) => vec![keys::row(switch.database)],
+        Command::Switch(switch) | Command::AnchoredSwitch(switch, _) => vec![keys::row(switch.database)],
         Command::SwapHead { database, .. } | Command::Meter { database, .. } => vec![keys::row(*database)],
         _ => Vec::new(),
     }

@@ -12,7 +12,7 @@ use tidewell_core::{DatabaseId, Format};
 use tidewell_wire::catalog::Command;
 use tidewell_wire::fleet::Role;
 
-pub use self::chain::{Chain, Holdings, Tip};
+pub use self::chain::{Absence, Canvass, Chain, Holdings, Ruling, Tip};
 pub use self::late::{is_about_a_team, is_replayed, replay};
 pub use self::musts::Musts;
 pub use self::restore::{

@@ -288,6 +288,11 @@ impl<'a, T: TableMut> Machine<'a, T> {
             Command::Switch(switch) => {
                 self.edit(switch.database, |machine, entry| machine.switch(entry, switch.term, switch.change))
             }
+            Command::AnchoredSwitch(switch, anchor) => self.edit(switch.database, |machine, entry| {
+                machine.switch(entry, switch.term, switch.change)?;
+                entry.row.extras.anchor = entry.row.open_segment().map(|open| (open.id, anchor));
+                Ok(())
+            }),
             Command::SwapHead { database, generation, replaces, head, premises } => {
                 self.edit(database, |machine, entry| {
                     let head = machine.recheck(entry, head, &premises)?;

@@ -16,8 +16,10 @@ mod placement;
 mod recovery;
 mod replication;
 mod search;
+mod survey;
 mod tail;
 mod writer;
+mod zones;
 
 pub use follower::{Followed, Follower};
 pub use machine::{Context, Input, Machine, Output};

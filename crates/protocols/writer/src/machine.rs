@@ -7,6 +7,7 @@ use tidewell_wire::catalog::{Answer, Applied, Command};
 use tidewell_wire::fleet::Fleet;
 use tidewell_wire::log::{ReadFollowed, Reply, Request};
 use tidewell_wire::row::Row;
+use tidewell_wire::version::Version;
 
 pub trait Machine {
     fn step(&mut self, input: Input, cx: &mut Context<'_>);
@@ -83,6 +84,8 @@ pub struct Context<'a> {
     pub fleet: &'a Fleet,
     /// How many machines this process runs.
     pub machines: u64,
+    /// Whether the cluster allows what a version added.
+    pub may_use: &'a dyn Fn(Version) -> bool,
     pub out: &'a mut Vec<Output>,
 }
 

@@ -2,6 +2,7 @@
 //!
 //! It asks the best three, and then spares whenever one is slow. The first three to answer are the members. A node
 //! whose disk is stalled, or has been filled by something else, says so, and is taken only if no other will do.
+//! Speed never costs the segment a [zone](crate::zones), unless a whole zone is silent for a second.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -12,7 +13,9 @@ use tidewell_wire::log::{Reply, Request};
 use tidewell_wire::row::{Member, Segment};
 
 use crate::machine::{Context, backoff};
+use crate::patience::SILENT_AFTER;
 use crate::replication::Replication;
+use crate::zones;
 
 const SPARE_AFTER: Duration = Duration::from_millis(20);
 /// For this many rounds of asking, a cramped node is passed over.
@@ -31,14 +34,16 @@ pub struct Opening {
     opened: Vec<Opened>,
     cramped: Vec<NodeName>,
     is_optional: bool,
+    zones_needed: usize,
     rounds: u32,
     retry_at: Duration,
-    give_up_at: Duration,
+    began_at: Duration,
 }
 
 struct Opened {
     member: Member,
     machine: String,
+    zone: Option<String>,
     allowance_bytes: u64,
     record_bytes_max: u64,
 }
@@ -49,12 +54,12 @@ pub struct Plan {
     pub term: Term,
     pub first: Position,
     pub recovering_to: Option<Position>,
-    /// The present segment works, so no segment is better than one with a cramped node.
+    /// The present segment works, so no segment is better than one with a cramped node, or without a zone.
     pub is_optional: bool,
 }
 
 impl Opening {
-    /// Gives `None` if the candidates aren't on three machines.
+    /// Gives `None` if the candidates aren't on three machines, or in enough zones.
     pub fn start(plan: Plan, candidates: Vec<NodeInfo>, cx: &mut Context<'_>) -> Option<Self> {
         let [a, b, c] = candidates.first_chunk()?;
         if a.machine == b.machine || a.machine == c.machine || b.machine == c.machine {
@@ -71,10 +76,14 @@ impl Opening {
             opened: Vec::new(),
             cramped: Vec::new(),
             is_optional,
+            zones_needed: zones::needed(cx.fleet, |_| !is_optional),
             rounds: 0,
             retry_at: cx.now,
-            give_up_at: cx.now + GIVE_UP_AFTER,
+            began_at: cx.now,
         };
+        if !zones::can_span(opening.candidates[..3].iter().map(|node| &node.zone), opening.zones_needed) {
+            return None;
+        }
         opening.tick(cx);
         Some(opening)
     }
@@ -83,42 +92,70 @@ impl Opening {
         if self.retry_at > cx.now {
             return;
         }
-        self.asked = (self.asked + 3 - self.opened.len()).min(self.candidates.len());
-        for node in &self.candidates[..self.asked] {
-            if !self.opened.iter().any(|opened| opened.machine == node.machine) {
-                cx.send(&node.name, self.id, self.request.clone());
-            }
+        self.count_zones(cx);
+        for _ in self.opened.len()..3 {
+            self.add_spare();
+        }
+        for node in self.candidates[..self.asked].iter().filter(|node| self.has_seat_for(node)) {
+            cx.send(&node.name, self.id, self.request.clone());
         }
         self.retry_at = cx.now + backoff(SPARE_AFTER, self.rounds, GIVE_UP_AFTER / 4);
         self.rounds += 1;
     }
 
+    fn count_zones(&mut self, cx: &Context<'_>) {
+        let is_late = self.began_at + SILENT_AFTER <= cx.now;
+        let is_cramped = |zone: &String| {
+            let mut nodes = self.candidates.iter().filter(|node| node.zone.as_ref() == Some(zone));
+            nodes.all(|node| self.cramped.contains(&node.name))
+        };
+        self.zones_needed =
+            zones::needed(cx.fleet, |zone| !self.is_optional && (is_late || is_cramped(zone)));
+    }
+
+    fn has_seat_for(&self, node: &NodeInfo) -> bool {
+        self.opened.iter().all(|opened| opened.machine != node.machine)
+            && zones::can_span(
+                self.opened.iter().map(|opened| &opened.zone).chain([&node.zone]),
+                self.zones_needed,
+            )
+    }
+
+    /// Counts the best candidate that could still be a member among those that are asked.
+    fn add_spare(&mut self) -> Option<NodeName> {
+        let skipped = self.candidates[self.asked..].iter().position(|node| self.has_seat_for(node))?;
+        self.candidates[self.asked..=self.asked + skipped].rotate_right(1);
+        self.asked += 1;
+        Some(self.candidates[self.asked - 1].name.clone())
+    }
+
     pub fn deadline(&self) -> Duration {
-        self.retry_at.min(self.give_up_at)
+        self.retry_at.min(self.began_at + GIVE_UP_AFTER)
     }
 
     pub fn has_run_out(&self, cx: &Context<'_>) -> bool {
-        self.give_up_at <= cx.now
+        self.began_at + GIVE_UP_AFTER <= cx.now
     }
 
     /// Gives the segment once its third member has answered.
     pub fn hear(&mut self, from: &NodeName, reply: &Reply, cx: &mut Context<'_>) -> Option<Replication> {
         if matches!(reply, Reply::Cramped) && !self.cramped.contains(from) {
             self.cramped.push(from.clone());
-            if let Some(spare) = self.candidates.get(self.asked) {
-                cx.send(&spare.name, self.id, self.request.clone());
-                self.asked += 1;
+            self.count_zones(cx);
+            if let Some(spare) = self.add_spare() {
+                cx.send(&spare, self.id, self.request.clone());
             }
         }
         let &Reply::Opened { handle, disk, incarnation, allowance_bytes, record_bytes_max } = reply else {
             return None;
         };
-        let machine = self.candidates.iter().find(|node| node.name == *from)?.machine.clone();
-        if self.opened.iter().any(|opened| opened.machine == machine) || self.can_do_without(from) {
+        let node = self.candidates.iter().find(|node| node.name == *from)?;
+        let (machine, zone) = (node.machine.clone(), node.zone.clone());
+        if !self.has_seat_for(node) || self.can_do_without(from) {
             return None;
         }
         let member = Member { node: from.clone(), handle, disk, incarnation };
-        self.opened.push(Opened { member, machine, allowance_bytes, record_bytes_max });
+        self.opened.push(Opened { member, machine, zone, allowance_bytes, record_bytes_max });
         let opened: &[Opened; 3] = self.opened.first_chunk()?;
         let members = opened.each_ref().map(|opened| opened.member.clone());
         self.release(&members, cx);
@@ -133,6 +170,7 @@ impl Opening {
         let record_bytes_max = opened.iter().map(|opened| opened.record_bytes_max).min()?;
         Some(Replication::new(
             segment,
+            zones::anchor(opened.each_ref().map(|opened| &opened.zone)).filter(|_| self.zones_needed >= 2),
             opened.each_ref().map(|opened| opened.allowance_bytes),
             record_bytes_max,
         ))

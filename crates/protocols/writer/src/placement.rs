@@ -10,6 +10,8 @@ use tidewell_wire::fleet::{Fleet, NodeInfo, NodeState, Role};
 use tidewell_wire::ring::{Ring, Stretch};
 use tidewell_wire::row::Member;
 
+use crate::zones;
+
 /// Beyond three, the spares stand in for nodes that are slow to answer.
 const CANDIDATES_MAX: usize = 9;
 
@@ -33,20 +35,24 @@ pub fn candidates(
     let zones = || ring.iter().filter_map(|node| node.zone.as_ref()).collect::<BTreeSet<_>>().len();
     let shuns_unzoned = ring.iter().any(|node| node.zone.is_none()) && zones() >= 3;
 
+    let are_binding = zones::are_binding(fleet);
     let mut chosen: Vec<NodeInfo> = Vec::new();
     while !ring.is_empty() && chosen.len() < CANDIDATES_MAX {
         let drawbacks = |&index: &usize| {
             let node = ring[index];
             let machine = chosen.iter().any(|other| other.machine == node.machine);
-            let zone = if node.zone.is_some() {
-                chosen.iter().any(|other| other.zone == node.zone)
-            } else {
-                shuns_unzoned
+            let in_zone = match node.zone {
+                Some(_) => chosen.iter().filter(|other| other.zone == node.zone).count(),
+                None if shuns_unzoned || are_binding => CANDIDATES_MAX,
+                None => 0,
             };
-            (machine, avoid.contains(&node.name), zone)
+            // Binding zones take turns, so that each has its own spares.
+            (machine, if are_binding { in_zone } else { 0 }, avoid.contains(&node.name), in_zone > 0)
         };
-        let best =
-            (0..ring.len().min(4 * CANDIDATES_MAX)).min_by_key(drawbacks).expect("the ring has a node");
+        // A small zone's nodes may lie anywhere in the ring.
+        let reach =
+            if are_binding && chosen.len() < 3 { ring.len() } else { ring.len().min(4 * CANDIDATES_MAX) };
+        let best = (0..reach).min_by_key(drawbacks).expect("the ring has a node");
         chosen.push(ring.remove(best).clone());
     }
     chosen

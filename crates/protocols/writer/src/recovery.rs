@@ -1,8 +1,10 @@
 //! The first half of a take-over: raise the term, seal the open segment, decide where the log ends, and fetch the
 //! records that may or may not have committed. The writer then commits them all, in a segment of its own.
 //!
-//! Restarted log nodes can't tell whether their disks have gone back, so a take-over with fewer than two trusted answers
-//! is *blind*, and ends in a rewind. That makes the page server drop what it has, so it is asked first. If it has records
+//! Restarted log nodes can't tell whether their disks have gone back, so a take-over that trusts neither two members nor
+//! the anchor is *blind*, and ends in a rewind.
+//!
+//! That makes the page server drop what it has, so it is asked first. If it has records
 //! that the log may lack, the take-over waits for its upload and decides again. Otherwise it goes on, and
 //! the catalog records its end for the computes that have receipts.
 
@@ -56,7 +58,7 @@ enum Stage {
 }
 
 /// In the order of the segment's members.
-type Answers = [Option<SealAnswer>; 3];
+pub type Answers = [Option<SealAnswer>; 3];
 
 #[derive(Clone, Copy)]
 struct Ends {
@@ -93,8 +95,9 @@ pub struct Recovered {
     pub committed: Position,
     /// The records above that.
     pub tail: Tail,
-    /// Fewer than two answers were trusted, so there may have been later commits.
+    /// A quorum gave no trusted answer, so there may have been later commits.
     pub is_blind: bool,
+    pub answers: Answers,
 }
 
 type Outcome = Option<Result<Recovered, End>>;
@@ -183,8 +186,9 @@ impl Recovery {
             Stage::Consulting(..) | Stage::AwaitingUpload(_) => {}
             Stage::Fetching(fetching) if fetching.tail.end() == fetching.end => {
                 let tail = std::mem::replace(&mut fetching.tail, Tail::after(fetching.end));
-                let (committed, is_blind) = (fetching.committed, is_blind(segment?, &fetching.answers));
-                return Some(Ok(Recovered { row: self.row.clone(), committed, tail, is_blind }));
+                let (committed, is_blind) = (fetching.committed, is_blind(&self.row, &fetching.answers));
+                let answers = std::mem::take(&mut fetching.answers);
+                return Some(Ok(Recovered { row: self.row.clone(), committed, tail, is_blind, answers }));
             }
             Stage::Fetching(fetching) => {
                 let is_due = fetching.give_up_at <= cx.now;
@@ -231,17 +235,17 @@ impl Recovery {
             // Their loss is accepted already, so commits that nobody has needn't stop the database again.
             known = known.min(held);
         }
-        let committed = synced_on_two(open(&self.row), &answers, known, cx);
+        let committed = synced_on_quorum(&self.row, &answers, known, cx);
         let end = run_after(committed, ranges());
         let gap = ranges().any(|range| *range.start() > end);
-        let needs_all = gap || is_blind(open(&self.row), &answers);
+        let needs_all = gap || is_blind(&self.row, &answers);
         if needs_all && !awaited(&self.row, &answers, cx).is_empty() {
             return self.seal(gap, cx);
         }
         let doubted = self.row.segments.iter().find(|it| it.end.is_some() && !is_vouched_for(it, cx));
         let held = doubted.map_or(held, |doubted| doubted.first.previous().max(self.row.uploaded()));
         let ends = Ends { committed, end, held };
-        let Some(to) = self.row.page_server.clone().filter(|_| is_blind(open(&self.row), &answers)) else {
+        let Some(to) = self.row.page_server.clone().filter(|_| is_blind(&self.row, &answers)) else {
             return self.conclude(answers, ends, cx);
         };
         let Row { id: database, generation, .. } = self.row;
@@ -266,7 +270,7 @@ impl Recovery {
             self.stage = Stage::AwaitingUpload(cx.now + UPLOAD_WAIT);
             return;
         }
-        if let Some(nodes) = may_have_lost(open(&self.row), &answers, end.next(), cx) {
+        if let Some(nodes) = may_have_lost(&self.row, &answers, end.next(), cx) {
             cx.out.push(Output::Doubt { position: end.next(), nodes });
         }
         let tail = Tail::after(committed);
@@ -325,8 +329,12 @@ fn untrusted(segment: &Segment, answers: &Answers) -> Vec<NodeName> {
     doubted.map(|(member, _)| member.node.clone()).collect()
 }
 
-fn is_blind(segment: &Segment, answers: &Answers) -> bool {
-    untrusted(segment, answers).len() >= 2
+fn answer_of<'a>(row: &Row, answers: &'a Answers, member: &Member) -> Option<&'a SealAnswer> {
+    answers[index_of(row, &member.node)?].as_ref()
+}
+
+fn is_blind(row: &Row, answers: &Answers) -> bool {
+    !row.meets_every_quorum(|member| answer_of(row, answers, member).is_some_and(|answer| answer.trusted))
 }
 
 fn is_forsaken(row: &Row) -> bool {
@@ -383,16 +391,16 @@ fn awaited<'a>(row: &'a Row, answers: &Answers, cx: &Context<'_>) -> Vec<&'a str
     awaited.map(|(member, _)| member.node.as_str()).collect()
 }
 
-/// The end of the unbroken run after `known` whose records two members have each synced to their own disks. Those are
+/// The end of the unbroken run after `known` whose records a quorum has synced, each to its own disk. Those are
 /// as safe as any commit, so they needn't be written again, for which there may be no room.
-fn synced_on_two(segment: &Segment, answers: &Answers, known: Position, cx: &Context<'_>) -> Position {
-    let own =
-        |(member, answer): &(&Member, &SealAnswer)| answer.disk == member.disk && !is_retired(member, cx);
-    let answered =
-        segment.members.iter().zip(answers).filter_map(|(member, it)| Some((member, it.as_ref()?)));
-    let ranges: Vec<_> = answered.filter(own).flat_map(|(_, answer)| &answer.synced).collect();
+fn synced_on_quorum(row: &Row, answers: &Answers, known: Position, cx: &Context<'_>) -> Position {
+    let has_synced = |member: &Member, position| {
+        let own = answer_of(row, answers, member)
+            .filter(|answer| answer.disk == member.disk && !is_retired(member, cx));
+        own.is_some_and(|answer| answer.synced.iter().any(|range| range.contains(&position)))
+    };
     let mut end = known;
-    while ranges.iter().filter(|range| range.contains(&end.next())).count() >= 2 {
+    while row.is_quorum(|member| has_synced(member, end.next())) {
         end = end.next();
     }
     end
@@ -404,21 +412,22 @@ fn synced_on_two(segment: &Segment, answers: &Answers, known: Position, cx: &Con
 /// a reason to report, and not to refuse. Bad frames with no header are left by most power cuts, and count only beside
 /// better evidence.
 fn may_have_lost(
-    segment: &Segment,
+    row: &Row,
     answers: &Answers,
     position: Position,
     cx: &Context<'_>,
 ) -> Option<Vec<NodeName>> {
     let (mut nodes, mut has_evidence) = (Vec::new(), false);
-    for (member, answer) in segment.members.iter().zip(answers.each_ref().map(Option::as_ref)) {
+    for (member, answer) in open(row).members.iter().zip(answers.each_ref().map(Option::as_ref)) {
         let lost = is_gone(member, answer, cx) || answer.is_some_and(|it| it.unreadable.contains(&position));
         // A blind take-over lacks an answer only from a member that is retired or given up.
-        if lost || answer.map_or(is_blind(segment, answers), |answer| answer.has_nameless_damage) {
+        if lost || answer.is_none_or(|answer| answer.has_nameless_damage) {
             nodes.push(member.node.clone());
         }
         has_evidence |= lost;
     }
-    (has_evidence && nodes.len() >= 2).then_some(nodes)
+    (has_evidence && is_blind(row, answers) && row.is_quorum(|member| nodes.contains(&member.node)))
+        .then_some(nodes)
 }
 
 impl Sealing {
@@ -446,7 +455,7 @@ impl Sealing {
         let names = |which: &dyn Fn(&Member, Option<&SealAnswer>) -> bool| -> Vec<&str> {
             members().filter(|(m, answer)| which(m, answer.as_ref())).map(|(m, _)| m.node.as_str()).collect()
         };
-        if !self.needs_all && names(&|_, answer| answer.is_some_and(|answer| answer.trusted)).len() >= 2 {
+        if !self.needs_all && !is_blind(row, &self.answers) {
             return None;
         }
         let gone = names(&|member, answer| is_gone(member, answer, cx));

@@ -1,6 +1,7 @@
 //! Keeps one segment's three members supplied with records, commit points and confirmations, and counts their
-//! answers. What two of them have synced or confirmed, the segment has.
+//! answers. What two of them have synced or confirmed, the segment has, if its [anchor](crate::zones) has too.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use tidewell_core::{NodeName, Position};
@@ -53,6 +54,7 @@ pub struct Replication {
     pub segment: Segment,
     pub record_bytes_max: u64,
     members: [Progress; 3],
+    anchor: Option<usize>,
     unannounced_since: Option<Duration>,
     /// The commit point of the last [`Output::Receipt`].
     receipted: Position,
@@ -97,7 +99,7 @@ struct Progress {
 }
 
 impl Replication {
-    pub fn new(segment: Segment, allowances: [u64; 3], record_bytes_max: u64) -> Self {
+    pub fn new(segment: Segment, anchor: Option<usize>, allowances: [u64; 3], record_bytes_max: u64) -> Self {
         let start = segment.first.previous();
         let members = allowances.map(|allowance_bytes| Progress {
             sent: start,
@@ -111,37 +113,43 @@ impl Replication {
             segment,
             record_bytes_max,
             members,
+            anchor,
             unannounced_since: None,
             receipted: start,
             next_hurry: Duration::ZERO,
         }
     }
 
+    pub fn anchor(&self) -> Option<&NodeName> {
+        Some(&self.segment.members[self.anchor?].node)
+    }
+
     pub fn synced(&self) -> Position {
-        self.of_two(|member| member.synced)
+        self.of_quorum(|member| member.synced)
     }
 
     pub fn confirmed(&self) -> u64 {
-        self.of_two(|member| member.nonce_confirmed)
+        self.of_quorum(|member| member.nonce_confirmed)
     }
 
     pub fn sync_time(&self) -> Duration {
-        self.of_two(|member| member.sync_time)
+        self.of_quorum(|member| Reverse(member.sync_time)).0
     }
 
     /// The least that an answering member allows. One that is paused or cramped must not hold up the other two.
     pub fn allowance_bytes(&self) -> u64 {
         let answering = self.members.iter().filter(|member| !member.lost && !member.quiet && !member.cramped);
-        let of_two = self.of_two(|member| if member.lost { 0 } else { member.allowance_bytes });
-        answering.map(|member| member.allowance_bytes).fold(of_two, u64::min)
+        let of_quorum = self.of_quorum(|member| if member.lost { 0 } else { member.allowance_bytes });
+        answering.map(|member| member.allowance_bytes).fold(of_quorum, u64::min)
     }
 
-    /// The highest value that two members reach.
+    /// The highest value that a quorum reaches.
     #[inline]
-    fn of_two<T: Ord + Copy>(&self, value: impl Fn(&Progress) -> T) -> T {
+    fn of_quorum<T: Ord + Copy>(&self, value: impl Fn(&Progress) -> T) -> T {
         let [a, b, c] = &self.members;
         let (a, b, c) = (value(a), value(b), value(c));
-        a.min(b).max(a.max(b).min(c))
+        let on_two = a.min(b).max(a.max(b).min(c));
+        self.anchor.map_or(on_two, |anchor| on_two.min([a, b, c][anchor]))
     }
 
     /// Records up to here need never be sent again.
@@ -329,7 +337,9 @@ impl Replication {
                 || member.quiet && dead()
                 || has_room && self.refuses(member, cx)
         };
-        if self.members.iter().zip(&self.segment.members).filter(useless).count() >= 2 {
+        let lacks_anchor =
+            self.anchor.is_some_and(|at| useless(&(&self.members[at], &self.segment.members[at])));
+        if lacks_anchor || self.members.iter().zip(&self.segment.members).filter(useless).count() >= 2 {
             Some(Trouble::Stuck)
         } else if (0..3).any(|index| self.is_unfit(index, cx)) {
             Some(Trouble::Weak)

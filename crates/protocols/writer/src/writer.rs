@@ -4,6 +4,7 @@
 
 mod switching;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,7 +14,7 @@ use tidewell_core::{NodeName, Position, SegmentId, Term};
 use tidewell_wire::catalog::Refusal;
 use tidewell_wire::fleet::FleetVersion;
 use tidewell_wire::log::Reply;
-use tidewell_wire::row::{Owner, Process, Row, Usage};
+use tidewell_wire::row::{Owner, Process, Row, Segment, Usage};
 
 use crate::audit::Audit;
 use crate::dropped::Dropped;
@@ -22,7 +23,9 @@ use crate::opening::Opening;
 use crate::patience::Patience;
 use crate::recovery::{Recovered, Recovery};
 use crate::replication::{Goal, Replication, Trouble};
+use crate::survey::Survey;
 use crate::tail::Tail;
+use crate::zones;
 
 /// The most that may be uncommitted, unless it is a single record.
 const UNCOMMITTED_BYTES_MAX: u64 = 16 << 20;
@@ -76,7 +79,8 @@ pub struct Writer {
     current: Option<Replication>,
     /// Of `current`, while it holds up a roll-over's `Switch`.
     audit: Option<Box<Audit>>,
-    /// Where its take-over has ended the log, if that couldn't trust two answers.
+    survey: Survey,
+    /// Where its take-over has ended the log, if that was blind.
     blind_end: Option<Position>,
     tail: Tail,
     commit: Position,
@@ -120,15 +124,17 @@ impl Writer {
     pub fn new(start: Start) -> Self {
         let Start { row, process, page_server, seed } = start;
         let mut rng = Xoshiro256PlusPlus::from_seed(seed);
+        let claim = rng.random();
         Self {
             term: row.term.next(),
-            owner: Owner { process, claim: rng.random(), taking_over: row.open_segment().is_some() },
+            owner: Owner { process, claim, taking_over: row.open_segment().is_some() },
             page_server,
             rng,
             status: Status::Starting,
             phase: Phase::New,
             current: None,
             audit: None,
+            survey: Survey::new(claim),
             blind_end: None,
             tail: Tail::after(row.position),
             commit: row.position,
@@ -187,12 +193,19 @@ impl Writer {
         self.current.as_ref().map_or(0, Replication::allowance_bytes)
     }
 
-    /// Whether the log nodes have room for another `bytes` now.
+    /// Whether it can't find an earlier commit, and so takes no new one.
+    pub fn is_searching(&self) -> bool {
+        !self.survey.has_passed(&self.row)
+    }
+
+    /// Whether another `bytes` may be appended now.
     pub fn admits(&self, bytes: u64) -> bool {
         let total = self.tail.bytes_above(self.commit) + bytes;
         // Allowances grow while nothing is synced, and a small log must have room for a second copy of the tail.
         let uncommitted_max = UNCOMMITTED_BYTES_MAX.min(2 * self.record_bytes_max());
-        self.status == Status::Serving && total <= self.allowance_bytes().min(uncommitted_max.max(bytes))
+        self.status == Status::Serving
+            && !self.is_searching()
+            && total <= self.allowance_bytes().min(uncommitted_max.max(bytes))
     }
 
     /// Asks the log nodes for room. Repeat it while waiting, since it may be lost.
@@ -255,8 +268,21 @@ impl Writer {
 
     /// What it waits for, in words for an operator.
     pub fn waiting_for(&self, cx: &Context<'_>) -> String {
+        let audited = self.current.iter().filter(|_| self.audit.is_some()).map(|current| &current.segment);
+        let unseen =
+            self.survey.unseen(&self.row).filter(|_| self.status == Status::Serving && self.is_searching());
+        let holders: BTreeSet<_> =
+            audited.chain(unseen).flat_map(Segment::holders).map(NodeName::as_str).collect();
         match &self.phase {
             Phase::Recovering(recovery) => recovery.waiting_for(cx),
+            _ if !holders.is_empty() => format!(
+                "earlier commits aren't uploaded, and no log node that answers has them. They were sent to {}: start any \
+             that is down or, if its disk is lost for good, run `tidewell nodes retire NAME`",
+                Vec::from_iter(holders).join(" and ")
+            ),
+            Phase::Due(..) | Phase::Opening(_) if zones::are_binding(cx.fleet) => {
+                "three log nodes on three machines are needed, in at least two zones".to_owned()
+            }
             Phase::Due(..) | Phase::Opening(_) => "three log nodes on three machines are needed".to_owned(),
             Phase::Joint(_, Some(_)) | Phase::Closing(_) => "the catalog isn't answering".to_owned(),
             Phase::New | Phase::Steady | Phase::Joint(_, None) => "the log nodes are slow or full".to_owned(),
@@ -276,7 +302,12 @@ impl Writer {
     fn recover(&mut self, input: Input, cx: &mut Context<'_>) {
         let Phase::Recovering(recovery) = &mut self.phase else { return };
         match recovery.step(input, cx) {
-            Some(Ok(Recovered { row, committed, tail, is_blind })) => {
+            Some(Ok(Recovered { row, committed, tail, is_blind, answers })) => {
+                if let Some(old) = row.open_segment() {
+                    for (member, answer) in old.members.iter().zip(answers) {
+                        answer.inspect(|answer| self.survey.note(old.id, &member.node, &answer.held, cx));
+                    }
+                }
                 self.blind_end = is_blind.then_some(tail.end());
                 (self.row, self.commit, self.tail) = (row, committed, tail);
                 self.phase = Phase::Due(cx.now, Trouble::Stuck);
@@ -288,6 +319,7 @@ impl Writer {
 
     fn hear(&mut self, from: &NodeName, segment: SegmentId, reply: &Reply, cx: &mut Context<'_>) {
         let (end, now) = (self.tail.end(), cx.now);
+        self.survey.hear(from, segment, reply, cx);
         if let (Some(audit), Some(old), Phase::Joint(next, _)) = (&mut self.audit, &self.current, &self.phase)
             && old.segment.id == segment
             && old.holders_for(next).any(|(member, _)| member.node == *from)
@@ -317,7 +349,14 @@ impl Writer {
     fn advance(&mut self, cx: &mut Context<'_>) {
         self.count(cx);
         self.steer(cx);
+        if self.may_append_again() {
+            self.survey.advance(&self.row, cx);
+        }
         self.send(cx);
+    }
+
+    fn may_append_again(&self) -> bool {
+        matches!(self.status, Status::Starting | Status::Serving)
     }
 
     /// Sends each log node what it is due, and forgets the records that none needs.
@@ -407,6 +446,7 @@ impl Machine for Writer {
             (_, Input::Row(row)) => self.see(*row, cx),
             (_, Input::Read { ticket, answer: Ok(Some(row)) }) => {
                 self.audit.iter_mut().for_each(|audit| audit.row_read(ticket));
+                self.survey.row_read(ticket);
                 self.see(row, cx);
             }
             (_, Input::Read { answer: Ok(None), .. }) => self.end(End::Fenced(None)),
@@ -431,6 +471,7 @@ impl Machine for Writer {
             phase,
             self.current.as_ref().and_then(Replication::deadline),
             self.audit.as_ref().map(|audit| audit.deadline()),
+            self.survey.deadline().filter(|_| self.may_append_again()),
             self.reannounce_at,
             self.zones_retry_at,
         ])

@@ -60,7 +60,7 @@ fn lane(op: &Op) -> Lane {
         _ => return Lane::TakeOvers,
     };
     match command {
-        Command::Switch(switch) => match switch.change {
+        Command::Switch(switch) | Command::AnchoredSwitch(switch, _) => match switch.change {
             Change::Roll { .. } | Change::Rewind { .. } => Lane::TakeOvers,
             Change::Suspend { .. } => Lane::Suspends,
             Change::Wake { .. } => Lane::Wakes,

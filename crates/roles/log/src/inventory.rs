@@ -6,7 +6,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tidewell_core::{Body, PageChange, PageSize, Position, Record};
 use tidewell_net::Router;
 use tidewell_wire::notes::{AddNotes, Fact, Note};
-use tidewell_wire::rebuild::{HeldSegment, ListWritten, Need, SealAll, Sealed, Stamp, Written};
+use tidewell_wire::rebuild::{
+    HeldSegment, ListWritten, Need, ReadDiskStamp, SealAll, Sealed, Stamp, Written,
+};
 
 use crate::copy::Copier;
 use crate::server::Server;
@@ -25,7 +27,9 @@ impl Inventory {
 
     pub fn routes(self: &Arc<Self>, router: Router) -> Router {
         let (sealed, listed, server) = (self.clone(), self.clone(), self.server.clone());
+        let stamped = server.clone();
         router
+            .call(move |ReadDiskStamp| std::future::ready(stamped.apply(|state, _| state.stamps.synced())))
             .call(move |AddNotes(notes)| {
                 notes.iter().for_each(|note| server.node.witness.recall(note.progress));
                 server.notes.clone().add(notes)

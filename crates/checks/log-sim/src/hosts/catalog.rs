@@ -49,8 +49,11 @@ impl CatalogHost {
 
     pub fn apply(&mut self, io: &mut Io<'_>, op: impl Into<Op>) -> Applied {
         let op = op.into();
-        let switch =
-            if let Op::Command(Command::Switch(switch)) = &op { Some(switch.change.clone()) } else { None };
+        let switch = if let Op::Command(Command::Switch(switch) | Command::AnchoredSwitch(switch, _)) = &op {
+            Some(switch.change.clone())
+        } else {
+            None
+        };
         let outcome = apply(&mut self.table, io.env.timestamp(), op);
         if let Some(
             Change::Wake { segment, .. } | Change::Roll { segment, .. } | Change::Rewind { segment, .. },

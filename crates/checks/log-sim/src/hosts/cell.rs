@@ -27,8 +27,10 @@ impl<M: Machine> Cell<M> {
 
     pub fn with<T>(&mut self, io: &mut Io<'_>, act: impl FnOnce(&mut M, &mut Context<'_>) -> T) -> T {
         let (now, tag, mut out) = (io.env.now, self.tag, Vec::new());
-        let result =
-            act(&mut self.machine, &mut Context { now, fleet: &io.node.fleet, machines: 1, out: &mut out });
+        let result = act(
+            &mut self.machine,
+            &mut Context { now, fleet: &io.node.fleet, machines: 1, may_use: &|_| true, out: &mut out },
+        );
         for output in out {
             match output {
                 Output::Log { to, segment, request } => {

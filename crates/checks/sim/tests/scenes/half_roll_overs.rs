@@ -23,7 +23,8 @@ async fn commit_in_half_a_roll_over(lab: &Lab) -> [NodeId; 2] {
     lab.role("catalog").into_iter().for_each(|member| lab.kill(member));
     lab.restart(old[0]).await;
     // The read shows the writer its loss, so the next segment begins where that node's copy ends.
-for sql in ["SELECT x FROM t", SMALL, SMALL] { shop.run(sql).await;
+    for sql in ["SELECT x FROM t", SMALL, SMALL] {
+        shop.run(sql).await;
         sleep_ms(3000).await;
     }
     lab.role("log").into_iter().filter(|node| !old.contains(node)).for_each(|node| lab.kill(node));

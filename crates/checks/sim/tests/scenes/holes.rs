@@ -12,7 +12,7 @@ use crate::lost_copies::{commit_to_two, rows, start};
 use crate::lost_uploads::{back_up, rebuild};
 use crate::slow_logs::{AWAKE, SMALL, create, members, stop_uploads};
 use crate::two_histories::go_on;
-use crate::{api, play_with};
+use crate::{api, play_with, play_without_detours};
 
 pub async fn accept_loss(lab: &Lab) -> Result<Value, Failure> {
     api(lab, 0).call("POST", "databases/shop/accept-loss", json!({})).await
@@ -77,8 +77,13 @@ fn commits_that_two_old_disks_lose_from_a_closed_segment_are_reported() {
     });
 }
 
+async fn takes_no_commit(lab: &Lab, shop: &Database, holder: NodeId) {
+    let refusal = shop.execute(SMALL, &[]).await.expect_err("it has committed above a hole");
+    assert!(refusal.status == 503 && refusal.message.contains(&lab.nodes[holder].name), "{refusal:?}");
+}
+
 #[test]
-fn a_writer_over_a_hole_is_stopped() {
+fn a_writer_over_a_hole_commits_nothing_and_is_stopped() {
     play_with(&[AWAKE], async |scene| {
         let lab = &scene.lab;
         let (shop, two) = close_segment(lab).await;
@@ -86,11 +91,34 @@ fn a_writer_over_a_hole_is_stopped() {
         two.iter().for_each(|node| lab.put_back_disk(*node));
         start(lab, &lab.role("log")).await;
         // No page server is there to find the hole yet, and the compute has kept its pages.
-        eventually("it commits", async || shop.execute(SMALL, &[]).await.is_ok()).await;
+        assert_eq!(rows(&shop).await, 13);
+        takes_no_commit(lab, &shop, two[0]).await;
         lab.heal().await;
         until_stopped(lab, &shop).await;
         accept_loss(lab).await.unwrap();
         goes_on_with(lab, &shop, 3).await;
+    });
+}
+
+#[test]
+fn a_writer_waits_while_the_last_holder_of_a_closed_segment_is_dead() {
+    play_without_detours(&[AWAKE], async |scene| {
+        let lab = &scene.lab;
+        let (shop, two) = close_segment(lab).await;
+        // So that nothing is copied.
+        lab.network.cut(&lab.role("log"), &two);
+        start(lab, &lab.role("log")).await;
+        assert_eq!(rows(&shop).await, 13);
+        shop.run(SMALL).await;
+        sleep_ms(500).await;
+        two.iter().for_each(|node| lab.kill(*node));
+        lab.network.heal();
+        lab.put_back_disk(two[1]);
+        start(lab, &lab.except(&two[..1])).await;
+        sleep_ms(10_000).await;
+        takes_no_commit(lab, &shop, two[0]).await;
+        lab.heal().await;
+        goes_on_with(lab, &shop, 14).await;
     });
 }
 

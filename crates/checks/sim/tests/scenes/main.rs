@@ -13,6 +13,7 @@ mod five_members;
 mod forgetful_catalog;
 mod forgotten_rewinds;
 mod full_disks;
+mod half_roll_overs;
 mod hand_overs;
 mod heads;
 mod held_up_calls;
@@ -48,6 +49,7 @@ mod two_histories;
 mod upgrades;
 mod vectors;
 mod zombies;
+mod zones;
 
 use std::ops::Range;
 

@@ -10,6 +10,7 @@
 //! Those hold within a [`lineage`]. Records that an earlier rebuild missed count only until the database is written again.
 
 mod rewinds;
+mod settled;
 mod unlisted;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,6 +20,8 @@ use tidewell_core::{Handle, Incarnation, Position, SegmentId, Term, Timestamp};
 use tidewell_wire::fleet::NodeInfo;
 use tidewell_wire::rebuild::{HeldSegment, LEAP, Need, Stamp, lineage};
 use tidewell_wire::row::{Member, Process, Row, Segment};
+
+pub use self::settled::{Absence, Canvass, Ruling};
 
 /// The last commit that the store has.
 #[derive(Clone, Copy, Debug, Default)]
@@ -46,6 +49,21 @@ struct Logged {
 impl Logged {
     fn held(&self) -> impl Iterator<Item = &RangeInclusive<Position>> {
         self.copies.iter().flat_map(|(_, copy)| &copy.held)
+    }
+
+    fn has_records(&self) -> bool {
+        self.held().next().is_some()
+    }
+
+    /// The copies that were written to. Any other may be a spare's, which answered the `Open` too late.
+    fn members(&self) -> impl Iterator<Item = &(NodeInfo, HeldSegment)> + Clone {
+        self.copies
+            .iter()
+            .filter(|(_, it)| !it.held.is_empty() || !it.unreadable.is_empty() || it.commit > Position(0))
+    }
+
+    fn is_on_two(&self, position: Position) -> bool {
+        self.held().filter(|held| held.contains(&position)).count() >= 2
     }
 
     /// Whether the record there may have been on two disks, of which one is damaged and the other too, or unread.
@@ -236,7 +254,8 @@ impl Holdings {
                 };
                 stamped.clone().find(follows)?;
                 let (id, ..) = stamped.max_by_key(|&(id, logged, stamp)| {
-                    (stamp.term, current == Some(*id), logged.run_from(first), open == Some(*id))
+                    let (is_current, is_open) = (current == Some(*id), open == Some(*id));
+                    (stamp.term, is_current, logged.is_on_two(first), logged.run_from(first), is_open)
                 })?;
                 (first > tip.position).then_some(Link { id: *id, first, last: first })
             };
@@ -333,10 +352,10 @@ impl Holdings {
     }
 
     fn segment(&self, Link { id, first, last }: Link, log_nodes: &[NodeInfo]) -> Segment {
-        let Logged { term, copies, .. } = &self.0[&id];
-        let holders = copies.iter().map(|(node, copy)| (node, Some(copy)));
+        let logged @ Logged { term, .. } = &self.0[&id];
+        let holders = logged.members().map(|(node, copy)| (node, Some(copy)));
         let others =
-            log_nodes.iter().filter(|node| copies.iter().all(|(holder, _)| holder.name != node.name));
+            log_nodes.iter().filter(|node| logged.members().all(|(holder, _)| holder.name != node.name));
         let member = |(node, copy): (&NodeInfo, Option<&HeldSegment>)| {
             let held = copy.iter().flat_map(|copy| &copy.held);
             let is_whole = held.clone().any(|range| range.contains(&first) && range.contains(&last));

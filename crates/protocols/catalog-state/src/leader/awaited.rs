@@ -10,10 +10,21 @@ use tidewell_wire::row::{Member, Row};
 use super::{Liveness, Peer, Standing};
 use crate::Op;
 
+#[derive(Clone, Debug)]
 pub struct Awaited {
     pub nodes: Vec<NodeName>,
     /// Giving them up would end the wait.
     pub can_give_up: bool,
+}
+
+impl Awaited {
+    #[must_use]
+    pub fn and(mut self, other: Self) -> Self {
+        self.nodes.extend(other.nodes);
+        self.nodes.sort();
+        self.nodes.dedup();
+        Self { can_give_up: self.can_give_up && other.can_give_up, ..self }
+    }
 }
 
 fn members<'a>(row: &'a Row, fleet: &'a Liveness) -> impl Iterator<Item = (&'a Member, &'a Peer)> {
@@ -31,16 +42,16 @@ fn dispensable<'a>(row: &'a Row, fleet: &'a Liveness) -> Option<&'a Peer> {
 }
 
 pub fn awaited(row: &Row, fleet: &Liveness) -> Option<Awaited> {
-    let is_gone = |node, process| fleet.standing(node, Some(process)) == Standing::Gone;
+    let is_gone = |node: &NodeName, process| fleet.standing(node, Some(process)) == Standing::Gone;
     row.owner.as_ref().filter(|it| it.taking_over || is_gone(&it.process.node, it.process.incarnation))?;
     let all = &row.open_segment()?.members;
     // A new leader can't yet tell whether the others are sound.
     if all.iter().any(|member| fleet.peer(&member.node).is_some_and(|peer| !peer.judged)) {
         return None;
     }
-    let untrusted = all.iter().filter(|it| is_gone(&it.node, it.incarnation));
+    let is_blind = !row.meets_every_quorum(|it| !is_gone(&it.node, it.incarnation));
     let dispensable = dispensable(row, fleet);
-    if untrusted.count() < 2 || dispensable.is_some_and(|peer| peer.is_given_up) {
+    if !is_blind || dispensable.is_some_and(|peer| peer.is_given_up) {
         return None;
     }
     let dead = members(row, fleet).filter(|(_, peer)| !peer.state.alive);

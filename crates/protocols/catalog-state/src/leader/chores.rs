@@ -111,14 +111,13 @@ fn sound_holders<'a>(segment: &'a Segment, fleet: &Liveness) -> BTreeSet<&'a Nod
     sound.map(|(node, _)| node).collect()
 }
 
-/// Whether the row's owner serves, and two members of its open segment seem to work.
+/// Whether the row's owner serves, and a quorum of its open segment seems to work.
 pub fn still_commits(row: &Row, fleet: &Liveness) -> bool {
-    let works = |member: &&Member| {
+    let works = |member: &Member| {
         fleet.standing(&member.node, Some(member.incarnation)) != Standing::Gone
             && fleet.peer(&member.node).is_some_and(|peer| !fleet.doubts(peer))
     };
-    row.owner.as_ref().is_some_and(|owner| !owner.taking_over)
-        && row.open_segment().is_some_and(|open| open.members.iter().filter(works).count() >= 2)
+    row.owner.as_ref().is_some_and(|owner| !owner.taking_over) && row.is_quorum(works)
 }
 
 /// The oldest closed segment that is short of copies.
@@ -157,7 +156,9 @@ pub fn copy_target(segment: &Segment, fleet: &Liveness, attempt: u32) -> Option<
         targets.retain(roomy);
     }
     let new_zone = |info: &&NodeInfo| sound.iter().all(|holder| holder.zone != info.zone);
-    if attempt == 0 && targets.iter().any(new_zone) {
+    // A third copy in the zone of the other two would end the repair, and leave them all to one fault.
+    let is_in_one_zone = sound.len() >= 2 && sound.iter().all(|holder| holder.zone == sound[0].zone);
+    if (attempt == 0 || is_in_one_zone) && targets.iter().any(new_zone) {
         targets.retain(new_zone);
     }
     let turn = (segment.id.0 as u32 as usize + attempt as usize).checked_rem(targets.len())?;

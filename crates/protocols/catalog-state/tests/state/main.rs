@@ -22,6 +22,7 @@ mod previews;
 mod repeats;
 mod rewinds;
 mod rows;
+mod settled;
 mod siblings;
 mod spent;
 mod teams;

@@ -10,6 +10,7 @@ use tidewell_core::{NodeName, SegmentId, Term};
 use tidewell_wire::catalog::{Answer, Applied, CatalogError, Change, Command, Refusal, Switch};
 use tidewell_wire::fleet::{NodeInfo, Role, roll_over_spread};
 use tidewell_wire::row::Row;
+use tidewell_wire::version::Version;
 
 use super::{End, Phase, Status, Writer};
 use crate::audit::{Audit, Finding};
@@ -39,7 +40,7 @@ impl Writer {
         {
             self.drop_next(cx);
             let change = Change::Suspend { replaces: self.replaces(), end: self.commit, page_count, usage };
-            self.phase = Phase::Closing(self.propose(self.term, change, cx));
+            self.phase = Phase::Closing(self.propose(self.term, change, None, cx));
         }
         if self.zones_retry_at.take_if(|at| *at <= cx.now).is_some() {
             self.zones_tried = None;
@@ -181,11 +182,24 @@ impl Writer {
         own.or(self.row.open_segment()).expect("only a waking row has no open segment").id
     }
 
-    /// Proposes the `Switch`, but first has the old segment audited if a member that synced it has left it.
+    /// Proposes the `Switch`, but first has the old segment audited if a member that synced it has left it, or if records
+    /// would commit above it while none is known to live. Later records wait for the survey.
     fn switch_if_whole(&mut self, cx: &mut Context<'_>) {
         let (Some(old), Phase::Joint(next, _)) = (&self.current, &self.phase) else { return self.switch(cx) };
-        if self.audit.is_none() && !old.holders_for(next).any(|(_, has_left)| has_left) {
-            return self.switch(cx);
+        if self.audit.is_none() {
+            let mut is_seen = false;
+            for (holder, _) in old.holders_for(next).filter(|(_, has_left)| !has_left) {
+                if next.segment.members.iter().any(|member| member.node == holder.node) {
+                    let held = [old.segment.first..=next.segment.first.previous()];
+                    self.survey.note(old.segment.id, &holder.node, &held, cx);
+                    is_seen = true;
+                }
+            }
+            if (is_seen || self.commit == self.tail.end())
+                && !old.holders_for(next).any(|(_, has_left)| has_left)
+            {
+                return self.switch(cx);
+            }
         }
         let audit = self.audit.get_or_insert_with(|| Audit::new(next.segment.id, cx.now).into());
         match audit.advance(old, next, &self.row, cx) {
@@ -206,20 +220,30 @@ impl Writer {
     fn switch(&mut self, cx: &mut Context<'_>) {
         let Phase::Joint(next, None) = std::mem::replace(&mut self.phase, Phase::Steady) else { return };
         let segment = next.segment.clone();
-        let asking = if self.is_waking() {
-            let wake =
-                Change::Wake { owner: self.owner.clone(), segment, page_server: self.page_server.clone() };
-            self.propose(self.term.previous(), wake, cx)
+        let (term, change) = if self.is_waking() {
+            let (owner, page_server) = (self.owner.clone(), self.page_server.clone());
+            (self.term.previous(), Change::Wake { owner, segment, page_server })
         } else if let Some(end) = self.blind_end {
-            self.propose(self.term, Change::Rewind { replaces: self.replaces(), segment, end }, cx)
+            (self.term, Change::Rewind { replaces: self.replaces(), segment, end })
         } else {
-            self.propose(self.term, Change::Roll { replaces: self.replaces(), segment }, cx)
+            (self.term, Change::Roll { replaces: self.replaces(), segment })
         };
+        let asking = self.propose(term, change, next.anchor(), cx);
         self.phase = Phase::Joint(next, Some(asking));
     }
 
-    fn propose(&mut self, term: Term, change: Change, cx: &mut Context<'_>) -> Box<Asking> {
-        let command = Command::Switch(Switch { database: self.row.id, term, change }.into());
+    fn propose(
+        &mut self,
+        term: Term,
+        change: Change,
+        anchor: Option<&NodeName>,
+        cx: &mut Context<'_>,
+    ) -> Box<Asking> {
+        let switch = Switch { database: self.row.id, term, change }.into();
+        let command = match anchor.filter(|_| (cx.may_use)(Version::RELEASE_0_3)) {
+            Some(anchor) => Command::AnchoredSwitch(switch, anchor.clone()),
+            None => Command::Switch(switch),
+        };
         Asking::start(self.rng.random(), Some(command), cx).into()
     }
 
@@ -272,6 +296,10 @@ impl Writer {
         let mine =
             row.term == self.term && row.owner.as_ref().is_some_and(|owner| owner.claim == self.owner.claim);
         match std::mem::replace(&mut self.phase, Phase::Steady) {
+            // A restarted catalog has left more to the old segment than this writer would tell its members to keep.
+            Phase::Joint(next, _) if open == Some(next.segment.id) && row.position >= next.segment.first => {
+                self.end(End::Fenced(Some(row.clone().into())));
+            }
             Phase::Joint(next, Some(_)) if mine && open == Some(next.segment.id) => {
                 let end = next.segment.first.previous();
                 if let Some(old) = self.current.replace(*next) {

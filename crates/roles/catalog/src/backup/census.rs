@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::join_all;
-use tidewell_catalog_state::backup::Holdings;
+use tidewell_catalog_state::backup::{Absence, Canvass, Holdings};
 use tidewell_catalog_state::{Table, read};
 use tidewell_core::{ClusterId, DatabaseId, DiskId, NodeName, Timestamp};
 use tidewell_net::CallError;
@@ -148,7 +148,10 @@ impl Census {
                 unnoted.len() <= 1 && census.log_nodes.iter().any(|node| !unnoted.contains(&node.machine));
             let names = silent.iter().map(|node| &node.name);
             let awaited: Vec<_> = names.filter(|name| !is_given_up(member, name)).collect();
-            if all_have_called && (awaited.is_empty() || !census.is_partial && began.elapsed() >= GRACE) {
+            let can_spare_one = || {
+                !census.is_partial && began.elapsed() >= GRACE && census.is_settled(member, table, &silent)
+            };
+            if all_have_called && (awaited.is_empty() || can_spare_one()) {
                 break (silent.clone(), !machines.is_empty());
             }
             if complained.elapsed() >= COMPLAIN_EVERY {
@@ -191,6 +194,26 @@ impl Census {
             }
         }
         census
+    }
+
+    /// Whether every segment that the rebuild may end or list can do without the silent nodes.
+    fn is_settled(&self, member: &Member, table: &impl Table, silent: &[NodeInfo]) -> bool {
+        let absence = |name: &NodeName| match member.gate.roll.is_given_up(name.as_str()) {
+            _ if is_given_up(member, name) => Absence::Lost,
+            true => Absence::GivenUp,
+            false => Absence::Unexplained,
+        };
+        let unread: Vec<_> = silent.iter().map(|node| (node.clone(), absence(&node.name))).collect();
+        let canvass =
+            Canvass::new(table, self.log_nodes.clone(), |disk| self.stamps.get(&disk).copied(), &unread);
+        self.holdings
+            .iter()
+            .filter(|(id, _)| !read::is_spent(table, **id) || read::row(table, **id).is_some())
+            .all(|(id, held)| {
+                let row =
+                    read::row_unless_intended(table, *id).unwrap_or_else(|| Row::new(*id, String::new()));
+                row.deleted || held.awaited_by_rebuild(&row, &canvass).is_none()
+            })
     }
 
     /// The latest that any node has heard of. Log nodes remember it through a restart.

@@ -312,7 +312,7 @@ async fn follow(member: &Member, census: &Census, subject: &Subject<'_>) -> Resu
 
     let uploaded = chosen.map_or(row.uploaded(), |head| head.end().position);
     let chain =
-        holdings.chain(row, uploaded, tip, &[&census.log_nodes[..], &census.silent_log_nodes].concat());
+        holdings.chain(row, uploaded, tip, &[&census.silent_log_nodes[..], &census.log_nodes].concat());
     if chain.ends_at_damage {
         let position = chain.end.next();
         salvage.damage.push(format!(

@@ -1,4 +1,4 @@
-//! The end of a deletion. With two of its three handles dead, a segment's writer can neither commit nor confirm a
+//! The end of a deletion. With a handle of each quorum dead, a segment's writer can neither commit nor confirm a
 //! read, and only then is the name freed.
 
 use std::time::Duration;
@@ -19,11 +19,16 @@ const SEAL_TIME: Duration = Duration::from_secs(1);
 impl Leader {
     pub(super) async fn bury(&self, row: &Row) -> anyhow::Result<()> {
         let segment = row.open_segment().context("the row has no open segment")?;
-        let seals: FuturesUnordered<_> =
-            segment.members.iter().map(|member| self.seal(segment.id, member)).collect();
-        let sealed = seals.filter(|sealed| std::future::ready(*sealed)).take(2).count().await;
+        let seal = async |member| self.seal(segment.id, member).await.then_some(member);
+        let mut seals: FuturesUnordered<_> = segment.members.iter().map(seal).collect();
+        let (mut sealed, mut is_stopped) = (Vec::new(), false);
+        while !is_stopped && let Some(answer) = seals.next().await {
+            sealed.extend(answer);
+            is_stopped = row.meets_every_quorum(|member| sealed.contains(&member));
+        }
+        drop(seals);
         self.seals.lock().retain(|_, waiting| !waiting.is_closed());
-        anyhow::ensure!(sealed == 2, "fewer than two of its log nodes answer");
+        anyhow::ensure!(is_stopped, "fewer than two of its log nodes answer");
         self.propose(Op::Bury { database: row.id, sealed: segment.id }).await
     }
 

@@ -213,7 +213,7 @@ impl Leader {
 
     /// Whether the command is a roll-over that no commit waits for, as far as this leader can tell.
     pub fn is_precaution(&self, command: &Command) -> bool {
-        let Command::Switch(switch) = command else { return false };
+        let (Command::Switch(switch) | Command::AnchoredSwitch(switch, _)) = command else { return false };
         matches!(switch.change, Change::Roll { .. })
             && (self.member.state.read(|table| read::row(table, switch.database)))
                 .is_some_and(|row| still_commits(&row, &self.desk.lock().fleet))

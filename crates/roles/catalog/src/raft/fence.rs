@@ -3,7 +3,8 @@
 //! The [witnesses](super::witnesses) lag, so the members may have forgotten their last commands unnoticed. The writer of a
 //! forgotten wake or roll-over would go on committing to a segment that no row lists. So the leader seals every such
 //! segment, and only then looks at what the nodes hold. It finishes the roll-overs that were under way, and
-//! whatever else its rows can't account for has the catalog rebuilt.
+//! whatever else its rows can't account for has the catalog rebuilt. It does neither while a silent node may know more of
+//! such a segment than the others do.
 //!
 //! An unlisted segment may as well be one whose `Switch` is still on its way. A seal costs that writer a roll-over.
 
@@ -11,16 +12,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::join_all;
-use tidewell_catalog_state::backup::Holdings;
+use tidewell_catalog_state::backup::{Canvass, Holdings, Ruling};
+use tidewell_catalog_state::leader::Awaited;
 use tidewell_catalog_state::{Op, read};
 use tidewell_core::{DatabaseId, NodeName, SegmentId};
 use tidewell_wire::Call;
 use tidewell_wire::fleet::{NodeInfo, Role};
-use tidewell_wire::rebuild::{HeldSegment, ListVersions, ListWritten, Uploaded, Written};
+use tidewell_wire::rebuild::{HeldSegment, ListVersions, ListWritten, ReadDiskStamp, Uploaded, Written};
 use tidewell_wire::row::Row;
+use tidewell_wire::version::Version;
 use tokio::time::sleep;
 
-use super::witnesses::{are_enough, present};
+use super::witnesses::{absence, are_enough, present};
 use crate::backup::{batches, census, insist};
 use crate::member::Member;
 
@@ -34,7 +37,7 @@ pub async fn raise(member: &Member, era: u64) -> anyhow::Result<()> {
     {
         return Ok(());
     }
-    let (logs, versions) = tokio::join!(seal_unlisted(member), served_versions(member));
+    let ((logs, rulings), versions) = tokio::join!(seal_unlisted(member), served_versions(member));
     // Or what they hold may have come from a later leader.
     insist("confirm that this member leads", || member.barrier.pass()).await;
     let has_newer_copy = |(id, version): &(DatabaseId, u64)| {
@@ -42,13 +45,12 @@ pub async fn raise(member: &Member, era: u64) -> anyhow::Result<()> {
     };
     let mut fenced: BTreeMap<_, _> =
         unlisted(member, &logs).map(|segment| (segment.database, None)).collect();
-    let mut nodes: Vec<_> = present(&member.gate, Role::Log).into_iter().map(|(node, _)| node).collect();
-    nodes.sort_by_key(|node| logs.iter().all(|log| log.node.name != node.name));
     let mut behind = forgotten_upload(member, &logs).or_else(|| versions.iter().find_map(has_newer_copy));
-    for (id, held) in outrun(member, &logs) {
-        match row(member, id).and_then(|row| held.unfinished_roll(&row, &nodes)) {
-            Some(next) => _ = fenced.insert(id, Some(next)),
-            None => behind = Some(id),
+    for (id, ruling) in rulings {
+        match ruling {
+            Ruling::RollOver(next) => _ = fenced.insert(id, Some(next)),
+            Ruling::Rebuild => behind = Some(id),
+            Ruling::Keep | Ruling::Wait(_) => {}
         }
     }
     if let Some(database) = behind {
@@ -80,8 +82,8 @@ fn unlisted<'a>(member: &'a Member, logs: &'a [Written]) -> impl Iterator<Item =
     })
 }
 
-/// Gives what the log nodes hold once those segments are sealed. A commit needs two machines, so one may be silent.
-async fn seal_unlisted(member: &Member) -> Vec<Written> {
+/// Gives what the log nodes hold once those segments are sealed, and no row has to wait for a silent one.
+async fn seal_unlisted(member: &Member) -> (Vec<Written>, Vec<(DatabaseId, Ruling)>) {
     // This member may be deposed as it waits.
     let gate = &*scopeguard::guard(&member.gate, |gate| gate.stall.note_witnesses(Vec::new()));
     loop {
@@ -103,7 +105,7 @@ async fn seal_unlisted(member: &Member) -> Vec<Written> {
         }
         // Where that isn't enough, the listed one must stop too, and a take-over's records show who made them.
         let mut stopped = BTreeSet::new();
-        while let ahead = outrun(member, &logs).into_keys().collect()
+        while let ahead = outrun(member, &logs)
             && !stopped.is_superset(&ahead)
         {
             stopped.extend(ahead);
@@ -117,11 +119,41 @@ async fn seal_unlisted(member: &Member) -> Vec<Written> {
             let stamp: Vec<_> = theirs().filter(is_take_overs).map(|segment| segment.id).collect();
             logs = list_again(&logs, &seal, &stamp).await;
         }
-        if are_enough(gate, nodes.iter().filter(|node| logs.iter().all(|log| log.node.name != node.name))) {
-            return logs;
+        let mut silent = nodes;
+        silent.retain(|node| logs.iter().all(|log| log.node.name != node.name));
+        let rulings = rule(member, &logs, &canvass(member, &logs, &silent).await);
+        let waits = rulings
+            .iter()
+            .filter_map(|(_, it)| if let Ruling::Wait(awaited) = it { Some(awaited.clone()) } else { None });
+        if let Some(Awaited { nodes, can_give_up }) = waits.reduce(Awaited::and) {
+            silent.retain(|node| nodes.contains(&node.name));
+            gate.stall.note_holders(silent, can_give_up);
+        } else if are_enough(gate, silent.iter()) {
+            return (logs, rulings);
         }
         sleep(PAUSE).await;
     }
+}
+
+async fn canvass(member: &Member, logs: &[Written], silent: &[NodeInfo]) -> Canvass {
+    let asked = logs.iter().filter(|_| member.node.versions().may_use(Version::RELEASE_0_3));
+    // A disk that doesn't say can't pass for a sound one.
+    let stamp = async |log: &Written| {
+        (log.node.disk, ask(member, &log.node, ReadDiskStamp).await.unwrap_or_default())
+    };
+    let stamps = BTreeMap::from_iter(join_all(asked.map(stamp)).await);
+    let read = logs.iter().map(|log| log.node.clone()).collect();
+    let unread: Vec<_> = silent.iter().map(|node| (node.clone(), absence(&member.gate, node))).collect();
+    member.state.read(|table| Canvass::new(table, read, |disk| stamps.get(&disk).copied(), &unread))
+}
+
+fn rule(member: &Member, logs: &[Written], canvass: &Canvass) -> Vec<(DatabaseId, Ruling)> {
+    let ruling = |id, held: Holdings| match row(member, id) {
+        Some(row) if !row.deleted => held.ruling(&row, canvass),
+        None if !held.is_empty() => Ruling::Rebuild,
+        _ => Ruling::Keep,
+    };
+    holdings(logs).into_iter().map(|(id, held)| (id, ruling(id, held))).collect()
 }
 
 async fn ask<C: Call>(member: &Member, node: &NodeInfo, request: C) -> Option<C::Reply> {
@@ -145,17 +177,22 @@ async fn served_versions(member: &Member) -> Vec<(DatabaseId, u64)> {
     answers.into_iter().flatten().flatten().collect()
 }
 
-/// The databases of which the log nodes hold records that their rows can't account for.
-fn outrun(member: &Member, logs: &[Written]) -> BTreeMap<DatabaseId, Holdings> {
+fn holdings(logs: &[Written]) -> BTreeMap<DatabaseId, Holdings> {
     let mut holdings = BTreeMap::<DatabaseId, Holdings>::new();
     for log in logs {
         for segment in &log.segments {
             holdings.entry(segment.database).or_default().add(&log.node, segment.clone());
         }
     }
+    holdings
+}
+
+/// The databases of which the log nodes hold records that their rows can't account for.
+fn outrun(member: &Member, logs: &[Written]) -> BTreeSet<DatabaseId> {
+    let mut holdings = holdings(logs);
     let has_answered = |name: &NodeName| logs.iter().any(|log| log.node.name == *name);
     holdings.retain(|id, held| !held.is_empty() && lags(member, *id, |row| held.outrun(row, has_answered)));
-    holdings
+    holdings.into_keys().collect()
 }
 
 fn forgotten_upload(member: &Member, logs: &[Written]) -> Option<DatabaseId> {

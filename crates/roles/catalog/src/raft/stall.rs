@@ -40,6 +40,8 @@ struct Causes {
     absentees: Absentees,
     /// The log nodes that the restart gate or the fence waits for.
     witnesses: Vec<NodeInfo>,
+    /// Giving those up would not end the wait.
+    needs_witnesses: bool,
     /// Since when the gate has waited for the store.
     store: Option<Instant>,
     /// What a rebuild last said that it waits for, and when.
@@ -60,7 +62,12 @@ impl Stall {
     }
 
     pub(super) fn note_witnesses(&self, nodes: Vec<NodeInfo>) {
-        self.0.lock().witnesses = nodes;
+        self.note_holders(nodes, true);
+    }
+
+    pub(super) fn note_holders(&self, nodes: Vec<NodeInfo>, can_give_up: bool) {
+        let causes = &mut *self.0.lock();
+        (causes.witnesses, causes.needs_witnesses) = (nodes, !can_give_up);
     }
 
     pub(super) fn note_store(&self, is_silent: bool) {
@@ -140,7 +147,7 @@ impl Gate {
         if !causes.witnesses.is_empty() {
             let is_ending = causes.witnesses.iter().any(|node| causes.lost_log_disks.contains(&node.disk));
             let names: Vec<_> = causes.witnesses.iter().map(|node| node.name.to_string()).collect();
-            return waits_for(&names, true).filter(|_| !is_ending);
+            return waits_for(&names, !causes.needs_witnesses).filter(|_| !is_ending);
         }
         let store = causes.store.filter(|since| since.elapsed() > STORE_PATIENCE).map(|_| {
             "the catalog waits for the store, whose backup may have changes that its restarted members lack"

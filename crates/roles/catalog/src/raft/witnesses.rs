@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
+use tidewell_catalog_state::backup::Absence;
 use tidewell_catalog_state::read;
 use tidewell_core::ClusterId;
 use tidewell_wire::fleet::{NodeInfo, NodeState, Progress, ReadProgress, Role};
@@ -38,14 +39,20 @@ pub(super) fn present(gate: &Gate, role: Role) -> Vec<(NodeInfo, bool)> {
     all.filter(|(info, _)| info.role == role && !is_retired(info)).collect()
 }
 
+pub(super) fn absence(gate: &Gate, node: &NodeInfo) -> Absence {
+    if gate.rebuild_without.contains(&node.name) || gate.stall.is_lost(node) {
+        Absence::Lost
+    } else if gate.roll.is_given_up(node.name.as_str()) {
+        Absence::GivenUp
+    } else {
+        Absence::Unexplained
+    }
+}
+
 /// Whether the log nodes that have answered can speak for the rest. Every commit and every note is on two machines.
 pub(super) fn are_enough<'a>(gate: &Gate, silent: impl Iterator<Item = &'a NodeInfo>) -> bool {
-    let is_given_up = |node: &NodeInfo| {
-        gate.rebuild_without.contains(&node.name)
-            || gate.stall.is_lost(node)
-            || gate.roll.is_given_up(node.name.as_str())
-    };
-    let mut silent: Vec<_> = silent.filter(|node| !is_given_up(node)).cloned().collect();
+    let mut silent: Vec<_> =
+        silent.filter(|node| absence(gate, node) == Absence::Unexplained).cloned().collect();
     silent.sort_by(|one, other| one.name.cmp(&other.name));
     let are_enough = silent.iter().map(|node| &node.machine).collect::<BTreeSet<_>>().len() <= 1;
     gate.stall.note_witnesses(if are_enough { Vec::new() } else { silent });

@@ -178,9 +178,14 @@ impl Primary {
         Ok(Turn { primary: self.clone(), resizing: OnceLock::new(), _permit: permit, requester: PhantomData })
     }
 
+    fn not_admitted(&self) -> ComputeError {
+        let reason = self.writer.waiting_for();
+        if self.writer.is_searching() { failure::unavailable(reason) } else { failure::overloaded(reason) }
+    }
+
     fn lock_timed_out(&self) -> ComputeError {
         if !self.writer.admits(1 << 10) {
-            return failure::overloaded(self.writer.waiting_for());
+            return self.not_admitted();
         }
         let message = format!("database is locked: other writers held it for {} s", line::WAIT_MAX.as_secs());
         failure::invalid(409, code::SQLITE_BUSY, message)
@@ -233,9 +238,7 @@ impl<R: Requester> Turn<R> {
             self.primary.durable(crowded.unwrap_or_default()).await?;
             writer.admit(record_bytes as u64).await.map_err(|_| ComputeError::NotHere)
         };
-        Box::pin(timeout(ADMISSION_WAIT_MAX, room))
-            .await
-            .unwrap_or_else(|_| Err(failure::overloaded(writer.waiting_for())))
+        Box::pin(timeout(ADMISSION_WAIT_MAX, room)).await.unwrap_or_else(|_| Err(self.primary.not_admitted()))
     }
 
     /// Dates a record, and hands it to the log. After an error it was not sent, and never will be.

@@ -5,12 +5,12 @@
 
 use tidewell_core::{Handle, Incarnation, NodeName, Position, SegmentId};
 use tidewell_wire::fleet::NodeInfo;
-use tidewell_wire::row::{Row, Segment};
+use tidewell_wire::row::{Member, Row, Segment};
 
 use super::{Holdings, Link, Logged};
 
 impl Logged {
-    fn end(&self) -> Position {
+    pub(super) fn end(&self) -> Position {
         self.held().map(|held| *held.end()).max().unwrap_or_default()
     }
 
@@ -18,10 +18,22 @@ impl Logged {
     /// wait for the third, and may leave out a record that one node alone has.
     pub(super) fn sure_end(&self, silent: usize) -> Position {
         let trusted = self.copies.iter().filter(|(_, copy)| copy.handle.is_some()).count() + silent;
+        if trusted >= 2 { self.end_on_two() } else { self.end().max(self.commit) }
+    }
+
+    /// How far two nodes have it, or have had.
+    fn end_on_two(&self) -> Position {
         let mut ends: Vec<_> =
             self.copies.iter().filter_map(|(_, copy)| Some(*copy.held.last()?.end())).collect();
         ends.sort();
-        ends.into_iter().rev().nth(usize::from(trusted >= 2)).unwrap_or_default().max(self.commit)
+        ends.into_iter().rev().nth(1).unwrap_or_default().max(self.commit)
+    }
+
+    /// How far a take-over follows it on this anchor's word alone, unless the anchor has lost its handle.
+    fn anchors_end(&self, anchor: &Member, has_answered: bool) -> Option<Position> {
+        let copy = self.copies.iter().map(|(_, copy)| copy).find(|copy| copy.handle == Some(anchor.handle));
+        let end = copy.and_then(|copy| copy.held.last()).map_or(Position(0), |held| *held.end());
+        (copy.is_some() || !has_answered).then_some(end.max(self.commit))
     }
 
     /// Whether its last record is known to be an earlier writer's, so that all are a take-over's copies.
@@ -41,7 +53,10 @@ impl Holdings {
         let is_taking_over = row.owner.as_ref().is_some_and(|owner| owner.taking_over);
         let members = row.open_segment().into_iter().flat_map(|open| &open.members);
         let silent = members.filter(|member| !has_answered(&member.node)).count();
-        let known = self.reach(row, |open| open.sure_end(silent));
+        let known = self.reach(row, |open| {
+            let alone = row.anchor().and_then(|anchor| open.anchors_end(anchor, has_answered(&anchor.node)));
+            alone.into_iter().fold(open.sure_end(silent), Position::min)
+        });
         self.unlisted(row).any(|(_, logged)| {
             // The end of a take-over may give positions out again.
             logged.term > row.term || logged.end() > known || is_taking_over && !logged.has_only_copies()
@@ -69,6 +84,18 @@ impl Holdings {
         (keeps_all && segment.copies.is_empty()).then_some(segment)
     }
 
+    /// Leaves to the open segment what two of its members have, if `next` has yet to catch up with that.
+    pub(super) fn past_second_copies(&self, row: &Row, next: Segment) -> Segment {
+        let kept = self.reach(row, Logged::end_on_two);
+        let is_behind = self.0[&next.id].end_on_two() < kept;
+        Segment { first: if is_behind { next.first.max(kept.next()) } else { next.first }, ..next }
+    }
+
+    /// Whether a record has one known copy in each segment, so that nothing says which of them has a second.
+    pub(super) fn has_lone_copies(&self, row: &Row, next: &Segment) -> bool {
+        self.reach(row, Logged::end) > self.reach(row, Logged::end_on_two).max(self.0[&next.id].end_on_two())
+    }
+
     /// How far the row leads, if its open segment ends there.
     fn reach(&self, row: &Row, end: impl Fn(&Logged) -> Position) -> Position {
         let open = row.open_segment().and_then(|open| self.0.get(&open.id));
@@ -79,7 +106,7 @@ impl Holdings {
     fn unlisted<'a>(&'a self, row: &'a Row) -> impl Iterator<Item = (&'a SegmentId, &'a Logged)> {
         self.0.iter().filter(|(id, logged)| {
             let is_listed = row.segments.iter().any(|segment| segment.id == **id);
-            logged.term >= row.term && !is_listed && logged.held().next().is_some()
+            logged.term >= row.term && !is_listed && logged.has_records()
         })
     }
 }

@@ -1,0 +1,184 @@
+//! When a restarted or rebuilt catalog has heard enough of a segment to end it, or to list it.
+//!
+//! Nobody ends a segment on less evidence than a take-over needs. A log node doesn't know a segment's other members, so
+//! any node may be one, until three have shown its records. A segment is *settled* if no possible member is silent, or:
+//!
+//! - members that still have their handles meet every quorum;
+//! - it is unlisted, one machine is silent, and no other has restarted since the catalog last heard of it; or
+//! - one machine is silent and given up, and every other has the disk that it had.
+
+use std::collections::BTreeSet;
+
+use tidewell_core::{DiskId, Timestamp};
+use tidewell_wire::fleet::{NodeInfo, Role};
+use tidewell_wire::row::{Member, Row, Segment};
+use tidewell_wire::version::Version;
+
+use super::{Holdings, Logged};
+use crate::leader::Awaited;
+use crate::{Table, read};
+
+/// How the log nodes have answered the catalog.
+pub struct Canvass {
+    read: Vec<NodeInfo>,
+    silent: Vec<NodeInfo>,
+    given_up: Vec<NodeInfo>,
+    /// Those whose disks are replaced, old or declared lost, as they were before that.
+    lost: Vec<NodeInfo>,
+    has_restarts: bool,
+    /// Every writer knows that the catalog may list its next segment from a later position.
+    may_start_later: bool,
+}
+
+/// What an operator has said of a silent log node.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Absence {
+    Unexplained,
+    GivenUp,
+    Lost,
+}
+
+impl Canvass {
+    /// `table` must be as it was before the catalog stopped. `stamp` gives that of a disk which was read, if it is known.
+    pub fn new(
+        table: &impl Table,
+        read: Vec<NodeInfo>,
+        stamp: impl Fn(DiskId) -> Option<Timestamp>,
+        unread: &[(NodeInfo, Absence)],
+    ) -> Self {
+        let those = |absence: Absence| -> Vec<_> {
+            unread.iter().filter(|(_, kind)| *kind == absence).map(|(node, _)| node.clone()).collect()
+        };
+        let known: Vec<_> = read::nodes(table).into_iter().map(|record| record.state).collect();
+        let in_use = known.iter().filter(|node| {
+            node.info.role == Role::Log && !node.is_retired() && (node.alive || !node.draining)
+        });
+        let is_changed = |old: &NodeInfo| {
+            read.iter().chain(unread.iter().map(|(node, _)| node)).all(|node| node.disk != old.disk)
+                || stamp(old.disk).is_some_and(|stamp| stamp < read::stamp(table, old.disk))
+        };
+        Self {
+            silent: [those(Absence::Unexplained), those(Absence::GivenUp)].concat(),
+            given_up: those(Absence::GivenUp),
+            lost: in_use
+                .map(|node| node.info.clone())
+                .filter(is_changed)
+                .chain(those(Absence::Lost))
+                .collect(),
+            has_restarts: read
+                .iter()
+                .any(|node| known.iter().all(|old| old.info.incarnation != node.incarnation)),
+            may_start_later: read::version(table).is_some_and(|it| it.in_use >= Version::RELEASE_0_3),
+            read,
+        }
+    }
+
+    /// Who takes the seats of a settled segment that no holder has, in order. Those that may have had its records come
+    /// first, so that a take-over misses them.
+    pub fn stand_ins(&self) -> Vec<NodeInfo> {
+        let mut seated = BTreeSet::new();
+        let all = self.silent.iter().chain(&self.lost).chain(&self.read);
+        all.filter(|node| seated.insert(&node.name)).cloned().collect()
+    }
+
+    fn unsound_machines(&self) -> usize {
+        self.silent.iter().chain(&self.lost).map(|node| &node.machine).collect::<BTreeSet<_>>().len()
+    }
+
+    fn wait_for<'a>(&self, nodes: impl Iterator<Item = &'a NodeInfo>, can_give_up: bool) -> Option<Awaited> {
+        let awaited = nodes.filter(|node| !can_give_up || !self.given_up.contains(node));
+        let nodes: Vec<_> = awaited.map(|node| node.name.clone()).collect();
+        (!nodes.is_empty()).then_some(Awaited { nodes, can_give_up })
+    }
+
+    fn awaited_by_unlisted(&self, logged: &Logged) -> Option<Awaited> {
+        let members = logged.members().count();
+        let handles = match members {
+            0 => logged.copies.iter().filter(|(_, copy)| copy.handle.is_some()).count(),
+            _ => logged.members().filter(|(_, copy)| copy.handle.is_some()).count(),
+        };
+        let lacks_only_one = self.unsound_machines() <= 1;
+        let is_known = handles >= 2 || lacks_only_one && !self.has_restarts;
+        // A take-over can miss only those that get a seat.
+        let seats_all = members + self.silent.len() - self.given_up.len() <= 3;
+        if members >= 3 || is_known && seats_all {
+            return None;
+        }
+        self.wait_for(self.silent.iter(), is_known || lacks_only_one)
+    }
+
+    fn awaited_by_open(&self, row: &Row, held: &Holdings) -> Option<Awaited> {
+        let open = row.open_segment()?;
+        let copies = || held.0.get(&open.id).into_iter().flat_map(|logged| &logged.copies);
+        if row.meets_every_quorum(|member| copies().any(|(_, copy)| copy.handle == Some(member.handle))) {
+            return None;
+        }
+        let has = |nodes: &[NodeInfo], member: &Member| nodes.iter().any(|node| node.disk == member.disk);
+        let sound = open.members.iter().filter(|member| has(&self.read, member) && !has(&self.lost, member));
+        self.wait_for(self.silent_members(row), sound.count() >= 2)
+    }
+
+    fn silent_members(&self, row: &Row) -> impl Iterator<Item = &NodeInfo> {
+        let members = row.open_segment().into_iter().flat_map(|open| &open.members);
+        self.silent.iter().filter(move |node| members.clone().any(|member| member.disk == node.disk))
+    }
+}
+
+/// What a restarted catalog does about a row.
+pub enum Ruling {
+    Keep,
+    RollOver(Segment),
+    Rebuild,
+    Wait(Awaited),
+}
+
+impl Holdings {
+    /// Unlisted segments must be sealed, and all of the database's if they [outrun](Self::outrun) the row.
+    pub fn ruling(&self, row: &Row, canvass: &Canvass) -> Ruling {
+        let outrun = self.outrun(row, |name| canvass.read.iter().any(|node| node.name == *name));
+        // Two machines may hold commits of which the rest show nothing.
+        let is_wary = canvass.unsound_machines() >= 2;
+        let doubted = self.successors(row).filter(|logged| is_wary || outrun && logged.has_records());
+        if let Some(awaited) = self.awaited(row, canvass, doubted, outrun) {
+            return Ruling::Wait(awaited);
+        }
+        if !outrun {
+            return Ruling::Keep;
+        }
+        let Some(next) = self.unfinished_roll(row, &canvass.stand_ins()) else { return Ruling::Rebuild };
+        let may_have_second_copy = canvass.silent_members(row).filter(|_| self.has_lone_copies(row, &next));
+        match canvass.wait_for(may_have_second_copy, true) {
+            Some(awaited) => Ruling::Wait(awaited),
+            None if canvass.may_start_later => Ruling::RollOver(self.past_second_copies(row, next)),
+            None => Ruling::RollOver(next),
+        }
+    }
+
+    /// Whom a rebuild must hear, before it works out the [chain](Self::chain) from the backup's row.
+    pub fn awaited_by_rebuild(&self, row: &Row, canvass: &Canvass) -> Option<Awaited> {
+        let may_leave = self.successors(row).any(|logged| logged.members().next().is_some());
+        self.awaited(row, canvass, self.successors(row), may_leave)
+    }
+
+    fn awaited<'a>(
+        &self,
+        row: &Row,
+        canvass: &Canvass,
+        unlisted: impl Iterator<Item = &'a Logged>,
+        may_leave_open: bool,
+    ) -> Option<Awaited> {
+        let of_open = canvass.awaited_by_open(row, self).filter(|_| may_leave_open);
+        unlisted.filter_map(|logged| canvass.awaited_by_unlisted(logged)).chain(of_open).reduce(Awaited::and)
+    }
+
+    /// The segments, even empty ones, to which a `Switch` that the row lacks may have led.
+    fn successors<'a>(&'a self, row: &'a Row) -> impl Iterator<Item = &'a Logged> {
+        let may_follow = |logged: &&Logged| match logged.has_records() {
+            _ if logged.term != row.term => logged.term > row.term,
+            true => logged.end() > row.position,
+            false => row.owner.is_some(),
+        };
+        let unlisted = self.0.iter().filter(|(id, _)| row.segments.iter().all(|listed| listed.id != **id));
+        unlisted.map(|(_, logged)| logged).filter(may_follow)
+    }
+}
