@@ -69,7 +69,32 @@ pub fn needs_escapes(text: &[u8]) -> bool {
 
 /// Appends one line of a cursor's response.
 pub fn write_json_line<T: Serialize>(value: &T, out: &mut Vec<u8>) {
+    let start = out.len();
     write_json(value, out);
+    end_line(out, start);
+}
+
+/// Where a text has the characters that JSON leaves as they are, though some readers end a line at them.
+pub fn unicode_line_breaks(text: &[u8]) -> impl Iterator<Item = (usize, char)> {
+    memchr::memchr2_iter(0xc2, 0xe2, text).filter_map(|at| match text[at..] {
+        [0xc2, 0x85, ..] => Some((at, '\u{85}')),
+        [0xe2, 0x80, 0xa8, ..] => Some((at, '\u{2028}')),
+        [0xe2, 0x80, 0xa9, ..] => Some((at, '\u{2029}')),
+        _ => None,
+    })
+}
+
+/// Makes the JSON from `start` on one line, by any reader's rule.
+pub(crate) fn end_line(out: &mut Vec<u8>, start: usize) {
+    if unicode_line_breaks(&out[start..]).next().is_some() {
+        let (line, mut copied) = (out.split_off(start), 0);
+        for (at, character) in unicode_line_breaks(&line) {
+            out.extend_from_slice(&line[copied..at]);
+            out.extend_from_slice(format!("\\u{:04x}", u32::from(character)).as_bytes());
+            copied = at + character.len_utf8();
+        }
+        out.extend_from_slice(&line[copied..]);
+    }
     out.push(b'\n');
 }
 

@@ -25,7 +25,7 @@ pub use compact::{Compact, WriteCompact, as_socket_message, write_entry};
 pub use cursor::{CursorEntry, CursorRequest, CursorResponse};
 pub use dialect::{Dialect, Form, Manner, Mark, NoUrl};
 pub use error::{Error, code};
-pub use json::{baton_of, from_json, needs_escapes, to_json, write_json_line};
+pub use json::{baton_of, from_json, needs_escapes, to_json, unicode_line_breaks, write_json_line};
 pub use parts::{PART_BYTES, json_parts};
 pub use pipeline::{
     PipelineRequest, PipelineResponse, RequestKind, StreamRequest, StreamResponse, StreamResult,

@@ -111,3 +111,21 @@ proptest! {
         }
     }
 }
+
+/// Python's serverless driver splits a cursor's answer with `splitlines`.
+#[test]
+fn a_cursors_line_has_no_break_but_its_last_byte() {
+    const BREAKS: [char; 4] = ['\n', '\u{85}', '\u{2028}', '\u{2029}'];
+    let text = "a\u{85}\u{2028}\\\u{2029}\n\u{a0}\u{2026}\u{145}";
+    for entry in [
+        CursorEntry::Row { row: vec![Value::Text(text.into()), Value::Text("\u{2028}".into())] },
+        CursorEntry::StepError { step: 0, error: Error::new("CODE", text) },
+    ] {
+        let mut lines = Vec::new();
+        write_entry(&entry, &mut lines);
+        write_json_line(&entry, &mut lines);
+        let lines = str::from_utf8(&lines).unwrap().split_terminator(BREAKS);
+        let read: Vec<CursorEntry> = lines.map(|line| from_json(line.as_bytes()).unwrap()).collect();
+        assert_eq!(read, [entry.clone(), entry]);
+    }
+}

@@ -15,6 +15,7 @@ use serde::de::DeserializeOwned;
 
 pub use self::answers::as_socket_message;
 use self::reader::Reader;
+use crate::json::end_line;
 use crate::{CursorEntry, from_json};
 
 pub trait Compact: DeserializeOwned {
@@ -46,8 +47,9 @@ pub trait WriteCompact {
 
 /// Appends one line of a cursor's response.
 pub fn write_entry(entry: &CursorEntry, out: &mut Vec<u8>) {
+    let start = out.len();
     entry.write_to(out);
-    out.push(b'\n');
+    end_line(out, start);
 }
 
 struct Counter(usize);

@@ -19,6 +19,9 @@ impl Size {
             _ => 0,
         };
         let escape_bytes = self.escape_bytes
+            + tidewell_hrana::unicode_line_breaks(text)
+                .map(|(_, it)| r"\u2028".len() - it.len_utf8())
+                .sum::<usize>()
             + if tidewell_hrana::needs_escapes(text) { text.iter().map(added).sum() } else { 0 };
         Self { bytes: self.bytes + text.len(), escape_bytes }
     }
