@@ -51,4 +51,40 @@ await assert.rejects(transaction(db, recovers, "write"), /mode must be one of de
 await transaction(db, (tx) => void tx.run(hit));
 const forgetful = (tx) => void Promise.allSettled([tx.run(debit), tx.run(broken)]);
 await assert.rejects(transaction(db, forgetful), /CHECK/);
+
+// A failure that nothing catches ends the transaction, though the program lives on and the block awaits more.
+for (const event of ["uncaughtException", "unhandledRejection"]) {
+  const liveOn = (error) => assert.match(String(error.code), /SQLITE_CONSTRAINT/);
+  process.on(event, liveOn);
+  for (const start of [
+    (tx) => tx.run(broken),
+    (tx) => tx.run(broken).then(String),
+    async (tx) => await tx.run(broken),
+  ]) {
+    const careless = (tx) => void start(tx) ?? tx.run(debit);
+    await assert.rejects(transaction(db, careless), /CHECK/);
+  }
+  process.off(event, liveOn);
+  assert.equal(process.listenerCount(event), 0);
+}
+
+// So does a task that outlives the block.
+const pause = () => new Promise((resolve) => setTimeout(resolve, 1));
+function leavesATask(tx) {
+  task = (async () => [await tx.run(debit), await pause(), await tx.run(hit)])().catch((error) => error.code);
+}
+await assert.rejects(transaction(db, leavesATask), /didn't await/);
+assert.equal(await task, "TRANSACTION_CLOSED");
+
+// The driver hides the loss of the request by which it follows an error, and would then read outside the transaction.
+const send = globalThis.fetch;
+globalThis.fetch = (to, options) =>
+  options.body.includes('[{"type":"get_autocommit"}]') ? Promise.reject(new TypeError("lost")) : send(to, options);
+let read;
+async function readsOn(tx) {
+  await tx.get("SELECT missing").catch(() => {});
+  read = await tx.get("SELECT n FROM accounts");
+}
+await assert.rejects(transaction(db, readsOn), { code: "TRANSACTION_CLOSED" });
+assert.equal(read, undefined);
 console.log("ok");

@@ -61,6 +61,20 @@ with (
 ):
     tx.execute(f"{debit}; UPDATE accounts SET n = n + 10 WHERE id = 2")
 
+# Each cursor tells of its own statement, and statements and values arrive as they were given.
+with suppress(KeyError), tidewell.transaction(url, token) as tx:
+    assert tx.execute("INSERT INTO notes VALUES (1)").lastrowid == 1
+    assert tx.execute("INSERT INTO notes VALUES (2) RETURNING id").lastrowid == 2
+    assert tx.execute("INSERT OR IGNORE INTO notes VALUES (1)").lastrowid is None
+    assert tx.execute("DELETE FROM notes WHERE id = 3 RETURNING id").rowcount == 0
+    assert tx.execute("SELECT id FROM notes LIMIT 1, 5").fetchall() == [(2,)]
+    values = (2**63 - 1, 1.0, "é\u2028\0", b"", b"\xff", b"abc", None)
+    assert repr(tx.execute("SELECT ?, ?, ?, ?, ?, ?, ?", values).fetchone()) == repr(
+        values
+    )
+    assert tx.execute("SELECT :a, :b", {"b": 2, "a": 1}).fetchone() == (1, 2)
+    raise KeyError("it has changed its mind")
+
 # Nothing runs after the transaction's own end.
 with (
     check.assertRaises(tidewell.TransactionError),

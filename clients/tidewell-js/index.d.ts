@@ -9,6 +9,7 @@ export type Mode = "deferred" | "immediate" | "exclusive" | "concurrent";
  * Runs `work` in a transaction on a stream of its own, and commits when `work` and its statements have finished.
  *
  * If `work` throws, the transaction is rolled back, and its statements that haven't been sent fail. If a statement
- * gets no answer, all later ones fail, and so does the transaction, even if `work` catches the error.
+ * gets no answer, all later ones fail, and so does the transaction, even if `work` catches the error. It also
+ * fails if nothing catches a statement's error, or if `work` returns while one of its tasks waits for a statement.
  */
 export function transaction<T>(db: Connection, work: (tx: Statements) => T | Promise<T>, mode?: Mode): Promise<T>;

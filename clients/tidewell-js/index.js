@@ -1,6 +1,8 @@
 import { DatabaseError } from "@tursodatabase/serverless";
 
 const MODES = ["deferred", "immediate", "exclusive", "concurrent"];
+// Kept from the start, since a test may replace the timers with ones that never fire.
+const { setTimeout } = globalThis;
 
 /**
  * Whether SQL refused the statement, in an answer that the driver has read. Any other failure may have lost the stream.
@@ -10,15 +12,110 @@ function isAnswer(error) {
   return error instanceof Error && "code" in error && /^(SQL|ARGS_)/.test(String(error.code));
 }
 
+/** @param {string} why */
+function closed(why) {
+  return { error: new DatabaseError(why, "TRANSACTION_CLOSED") };
+}
+
+/**
+ * `await` calls the `then` of a subclass, though not that of a plain promise.
+ * @template T
+ * @extends {Promise<T>}
+ */
+class Watched extends Promise {
+  static get [Symbol.species]() {
+    return Promise;
+  }
+}
+
+/**
+ * @typedef {(name: string, listener: (error: unknown) => void) => void} Subscription
+ * @typedef {{ on: Subscription, off: Subscription, listenerCount: (name: string) => number }} Emitter
+ */
+
+/** Finds the failures of a transaction's statements that nothing has caught. */
+class Failures {
+  /** @type {{ error: unknown, isHeard: () => boolean }[]} */
+  #all = [];
+  /** @type {Set<unknown>} */
+  #unhandled = new Set();
+  /** @type {(() => void) | undefined} */
+  #stopListening;
+
+  /**
+   * Gives a promise like `promise`, and watches that and all that are chained to it.
+   * @template T
+   * @param {Promise<T>} promise
+   * @param {() => void} onAwait Called when something is to go on from its success.
+   * @returns {Promise<T>}
+   */
+  watch(promise, onAwait) {
+    let isHeard = false;
+    /** @type {Promise<T>} */
+    const watched = new Watched((resolve, reject) => {
+      promise.then(resolve, (error) => {
+        this.#all.push({ error, isHeard: () => isHeard });
+        this.#stopListening ??= this.#listen();
+        reject(error);
+      });
+    });
+    const then = watched.then.bind(watched);
+    // biome-ignore lint/suspicious/noThenProperty: it is a promise.
+    watched.then = (onSuccess, onFailure) => {
+      isHeard = true;
+      if (onSuccess) onAwait();
+      return this.watch(then(onSuccess, onFailure), onAwait);
+    };
+    return watched;
+  }
+
+  /** A task that awaits a failure passes it on to a promise of its own, which only the runtime can see. */
+  #listen() {
+    const scope = /** @type {Partial<EventTarget> & { process?: Partial<Emitter> }} */ (globalThis);
+    const note = (/** @type {unknown} */ error) => void this.#unhandled.add(error);
+    const noteEvent = (/** @type {Event} */ event) => note("reason" in event && event.reason);
+    // A first listener for rejections would keep Node from ending at them.
+    const name = scope.process?.listenerCount?.("unhandledRejection")
+      ? "unhandledRejection"
+      : "uncaughtExceptionMonitor";
+    scope.process?.on?.(name, note);
+    scope.addEventListener?.("unhandledrejection", noteEvent);
+    return () => {
+      scope.process?.off?.(name, note);
+      scope.removeEventListener?.("unhandledrejection", noteEvent);
+    };
+  }
+
+  async uncaught() {
+    // Runtimes report unhandled rejections between turns of the event loop.
+    if (this.#all.length > 0) await new Promise((resolve) => setTimeout(resolve, 0));
+    return this.#all.find(({ error, isHeard }) => !isHeard() || this.#unhandled.has(error));
+  }
+
+  close() {
+    this.#stopListening?.();
+    this.#stopListening = () => {};
+  }
+}
+
 /** @type {typeof import("./index.d.ts").transaction} */
 export async function transaction(db, work, mode) {
   if (mode && !MODES.includes(mode)) throw new TypeError(`a transaction's mode must be one of ${MODES.join(", ")}`);
   const begin = db.transactionAsync(async (open) => {
+    const failures = new Failures();
     /** @type {Promise<unknown>} */
     let last = Promise.resolve();
     /** @type {{ error: unknown } | undefined} */
     let stop;
+    /** @type {{ error: unknown } | undefined} */
+    let straggler;
     let hasReturned = false;
+
+    /** The driver hides some network errors, and would go on in a new stream. No public field shows that. */
+    function checkStream() {
+      if (/** @type {any} */ (open).session?.inTransaction === true) return;
+      stop ??= closed("this transaction has ended before its block, by one of its statements or by a network error");
+    }
 
     /**
      * @template {unknown[]} A
@@ -27,12 +124,21 @@ export async function transaction(db, work, mode) {
      * @returns {(...args: A) => Promise<R>}
      */
     function queued(method) {
-      return async (...args) => {
+      return (...args) => {
+        let isAwaited = false;
         const result = last.then(() => (stop ? Promise.reject(stop.error) : method.apply(open, args)));
-        last = result.catch((error) => {
+        const succeed = () => {
+          if (hasReturned && isAwaited) {
+            straggler ??= closed("this transaction was rolled back, since its block didn't await one of its tasks");
+          }
+        };
+        const fail = (/** @type {unknown} */ error) => {
           if (hasReturned || !isAnswer(error)) stop ??= { error };
+        };
+        last = result.then(succeed, fail).then(checkStream);
+        return failures.watch(result, () => {
+          isAwaited = true;
         });
-        return await result;
       };
     }
 
@@ -46,19 +152,22 @@ export async function transaction(db, work, mode) {
         batch: queued(batch),
       });
       // `work` can't answer for the statements that it didn't await, so any failure of theirs ends the transaction.
+      // So does a task that still waits for one, since nothing tells when that task has sent its last.
       hasReturned = true;
       let awaited;
       while (awaited !== last) {
         awaited = last;
         await awaited;
+        const uncaught = await failures.uncaught();
+        stop ??= uncaught;
       }
+      stop ??= straggler;
       if (stop) throw stop.error;
       return result;
     } finally {
-      stop ??= {
-        error: new DatabaseError("this statement did not run, since its transaction has ended", "TRANSACTION_CLOSED"),
-      };
+      stop ??= closed("this statement did not run, since its transaction has ended");
       await last;
+      failures.close();
     }
   });
   return await (mode ? /** @type {any} */ (begin)[mode] : begin)();

@@ -1,36 +1,36 @@
-"""Transactions for `libsql` that commit whole or not at all.
+"""Transactions that commit whole or not at all.
 
-That driver sends `BEGIN` only before some writes, and keeps a stream whose `ROLLBACK` the network has lost, so that
-the next try joins the first. Here each transaction has a connection of its own, and always sends `BEGIN`.
+The `libsql` driver sends `BEGIN` only before some writes, and keeps a stream whose `ROLLBACK` the network has lost, so
+that the next try joins the first. It also changes some statements, values and counts. Here each transaction has a
+stream of its own, always sends `BEGIN`, and reports just what the server has answered.
 """
 
-import re
-import sqlite3
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from itertools import islice
+from threading import Lock
 from typing import Any, Literal
 
-import libsql  # type: ignore[import-untyped, import-not-found, unused-ignore]
+from ._stream import Json, Parameters, Stream, decode, execute, response
 
 __all__ = ["Cursor", "Mode", "Transaction", "TransactionError", "transaction"]
 
 Mode = Literal["DEFERRED", "IMMEDIATE", "EXCLUSIVE"]
 Row = tuple[Any, ...]
 
-_QUOTED_OR_COMMENT = re.compile(r"""'[^']*'|"[^"]*"|`[^`]*`|\[[^]]*]|--[^\n]*|/\*.*?(?:\*/|\Z)""", re.DOTALL)
-# The driver words a cursor's error in one way, and a pipeline's in another.
-_SQL_ERROR = re.compile(r'code: "?(SQL|ARGS_)')
+_CLOSE = {"type": "close"}
 
 
 class Cursor:
     """The results of a statement. They are read whole at once, so that `execute` sees any failure among them."""
 
-    def __init__(self, cursor: Any) -> None:
-        self._rows: Iterator[Row] = iter(cursor.fetchall() or ())
-        self.description: Sequence[Row] | None = cursor.description
-        self.lastrowid: int | None = cursor.lastrowid
-        self.rowcount: int = cursor.rowcount
+    def __init__(self, result: Json) -> None:
+        self._rows: Iterator[Row] = (tuple(map(decode, row)) for row in result["rows"])
+        columns = tuple((column["name"], *[None] * 6) for column in result["cols"])
+        self.description: Sequence[Row] | None = columns or None
+        self.rowcount: int = result["affected_row_count"]
+        rowid = result["last_insert_rowid"]
+        self.lastrowid: int | None = int(rowid) if rowid is not None and self.rowcount else None
 
     def __iter__(self) -> Iterator[Row]:
         return self._rows
@@ -52,42 +52,50 @@ class TransactionError(ValueError):
 class Transaction:
     """Runs statements in one transaction. It is made by `transaction`."""
 
-    def __init__(self, connection: Any) -> None:
-        self._connection = connection
+    def __init__(self, stream: Stream) -> None:
+        self._stream = stream
+        self._turn = Lock()
         self._failure: BaseException | None = None
         self._has_ended = False
 
-    def execute(self, sql: str, parameters: Sequence[Any] = ()) -> Cursor:
-        self._check()
-        try:
-            _check_single(sql)
-            return Cursor(self._connection.execute(sql, parameters))
-        except BaseException as error:
-            if not _is_answer(error):
+    def execute(self, sql: str, parameters: Parameters = ()) -> Cursor:
+        with self._turn:
+            self._check()
+            try:
+                result, *rest = self._stream.send(execute(sql, parameters), {"type": "get_autocommit"})
+                # After any failure but one of SQL's, it is unknown whether the statement ran.
+                if result["type"] == "error" and not result["error"]["code"].startswith(("SQL", "ARGS_")):
+                    response(result)
+                self._has_ended = response(rest[0])["is_autocommit"]
+            except BaseException as error:
                 self._failure = error
-            raise
+                raise
+        return Cursor(response(result)["result"])
 
-    def executemany(self, sql: str, rows: Iterable[Sequence[Any]]) -> None:
+    def executemany(self, sql: str, rows: Iterable[Parameters]) -> None:
         for parameters in rows:
             self.execute(sql, parameters)
 
     def _check(self) -> None:
         if self._failure is not None:
             raise TransactionError(f"this transaction has failed: {self._failure}") from self._failure
-        if self._has_ended or not self._connection.in_transaction:
+        if self._has_ended:
             raise TransactionError("this transaction has ended")
 
+    def _commit(self) -> None:
+        with self._turn:
+            self._check()
+            self._has_ended = True
+            response(self._stream.send(execute("COMMIT"), _CLOSE)[0])
 
-def _check_single(sql: str) -> None:
-    """The driver would run the first of several statements, and drop the rest in silence."""
-    bare = _QUOTED_OR_COMMENT.sub(" ", sql).strip("; \t\r\n")
-    if any(sqlite3.complete_statement(bare[: end.end()]) for end in re.finditer(";", bare)):
-        raise ValueError("execute takes one statement at a time")
-
-
-def _is_answer(error: BaseException) -> bool:
-    """Whether SQL refused the statement. After any other failure, it is unknown whether the statement ran."""
-    return isinstance(error, ValueError) and _SQL_ERROR.search(str(error)) is not None
+    def _close(self) -> None:
+        with self._turn:
+            self._has_ended = True
+            if self._stream.baton is not None:
+                # If this is lost too, the server ends the transaction, which nothing can continue.
+                with suppress(ValueError):
+                    self._stream.send(execute("ROLLBACK"), _CLOSE)
+            self._stream.close()
 
 
 @contextmanager
@@ -96,18 +104,10 @@ def transaction(url: str, auth_token: str, mode: Mode | None = None) -> Iterator
 
     If a statement gets no answer, all later ones fail, and so does the commit, even if the block catches the error.
     """
-    connection = libsql.connect(url, auth_token=auth_token, isolation_level=None)
-    opened = Transaction(connection)
+    opened = Transaction(Stream(url, auth_token))
     try:
-        connection.execute(f"BEGIN {mode or ''}")
+        opened.execute(f"BEGIN {mode or ''}")
         yield opened
-        opened._check()
-        connection.commit()
-    except BaseException:
-        # If this is lost too, the server ends the transaction, which nothing can continue.
-        with suppress(ValueError):
-            connection.rollback()
-        raise
+        opened._commit()
     finally:
-        opened._has_ended = True
-        connection.close()
+        opened._close()

@@ -162,7 +162,14 @@ impl Application {
 /// A client shows an error only as text, with the server's code somewhere in it if the server answered.
 fn interpret(text: &str) -> Failure {
     let codes = ["TRANSACTION_ABORTED", "OUTCOME_UNKNOWN", "OVERLOADED", "UNAVAILABLE", "SQLITE_BUSY"];
-    let network = ["http error", "fetch failed", "terminated", "HRANA_WEBSOCKET_ERROR", "HRANA_CLOSED_ERROR"];
+    let network = [
+        "http error",
+        "fetch failed",
+        "terminated",
+        "by a network error",
+        "HRANA_WEBSOCKET_ERROR",
+        "HRANA_CLOSED_ERROR",
+    ];
     // The serverless driver drops the body of a refusal.
     let bare = ["HTTP error! status: 429", "HTTP error! status: 503"];
     let code = match codes.into_iter().find(|code| text.contains(code)) {
