@@ -27,6 +27,14 @@ impl Dialect {
         matches!(self, Self::Serverless | Self::ServerlessPython)
     }
 
+    /// Whether a stream that starts with this request is one that the driver uses for a single transaction.
+    pub fn opens_for_one_transaction(self, form: Form) -> bool {
+        match self {
+            Self::Blind => form.begins_transaction_object(),
+            _ => self.forgets_its_baton() && form.begins_async(),
+        }
+    }
+
     /// Whether a `BEGIN` that asks for no rows is the driver's, which sends one only if it knows of no transaction.
     /// Such a `BEGIN` doesn't show that the program has left its last transaction.
     pub fn adds_begin_to(self, form: Form) -> bool {
@@ -68,8 +76,20 @@ impl Form<'_> {
         }
     }
 
+    /// Whether it starts with a `BEGIN` just as `transaction()` and `batch()` of `@libsql/client` write it.
+    fn begins_transaction_object(self) -> bool {
+        const BEGINS: [&str; 3] = ["BEGIN IMMEDIATE", "BEGIN DEFERRED", "BEGIN TRANSACTION READONLY"];
+        let Self::Pipeline(requests) = self else { return false };
+        let first = match requests.iter().find(|it| !matches!(it, StreamRequest::StoreSql { .. })) {
+            Some(StreamRequest::Execute { stmt }) => stmt,
+            Some(StreamRequest::Batch { batch }) if let Some(step) = batch.steps.first() => &step.stmt,
+            _ => return false,
+        };
+        first.want_rows == Some(false) && first.sql.as_deref().is_some_and(|sql| BEGINS.contains(&sql))
+    }
+
     /// Whether it is a `BEGIN` just as `transactionAsync` writes it, on the stream that it opens for a transaction.
-    pub fn begins_async(self) -> bool {
+    fn begins_async(self) -> bool {
         const MODES: [&str; 5] = ["", "DEFERRED", "CONCURRENT", "IMMEDIATE", "EXCLUSIVE"];
         matches!(self, Self::Pipeline([StreamRequest::Sequence { sql: Some(sql), .. }, StreamRequest::GetAutocommit])
             if sql.strip_prefix("BEGIN ").is_some_and(|mode| MODES.contains(&mode)))
@@ -98,7 +118,8 @@ impl NoUrl {
         match self {
             Self::Unknown => {
                 "the gateway can't keep this client's transaction whole across requests, since it doesn't know the URL \
-                by which the client reaches it. Give the gateways --public-url, or send the transaction as one batch"
+                by which the client reaches it. Give the gateways --public-url, or send the transaction as one \
+                batch with a mode"
             }
             Self::Elsewhere => {
                 "this client must continue a transaction at the gateways' --public-url, but it came by another address \

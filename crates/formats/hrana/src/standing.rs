@@ -36,8 +36,10 @@ pub enum Standing {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct StreamState {
     pub standing: Standing,
-    /// The stream began as `transactionAsync` begins one, and has neither committed nor begun again. That function's
-    /// tasks can queue statements behind its `ROLLBACK`.
+    /// The stream began as a driver begins one for a single transaction, so nothing on it is meant to commit alone.
+    /// The tasks of `transactionAsync` can queue statements behind its `ROLLBACK`, so there this holds until the stream
+    /// commits or begins again. `@libsql/client` doesn't notice a statement that ends its transaction, so there it
+    /// holds until [`Event::DriverEnds`].
     pub is_for_one_transaction: bool,
 }
 
@@ -83,6 +85,9 @@ pub enum Remains {
 pub enum Event {
     /// A request arrives. See [`Manner::expects_transaction`].
     Request { expects_transaction: bool },
+    /// A `COMMIT` or `ROLLBACK` is next that is no part of a script, and wants no rows. `@libsql/client` sends its own
+    /// so, and none that it is given.
+    DriverEnds,
     /// A statement is next. If it is to run, `Ran` or `Failed` follows.
     Meets(Verb),
     /// `is_open` says whether SQLite now has a transaction.
@@ -129,7 +134,7 @@ impl StreamState {
             Some(mark) => Self::orphaned(mark.is_for_one_transaction),
             None => Self {
                 standing: Standing::Autocommit,
-                is_for_one_transaction: manner.dialect.forgets_its_baton() && form.begins_async(),
+                is_for_one_transaction: manner.dialect.opens_for_one_transaction(form),
             },
         }
     }
@@ -159,7 +164,13 @@ impl StreamState {
         let standing = match (event, self.standing) {
             (Event::Meets(verb), _) => return self.meet(verb),
             (Event::Failed { verb, remains }, _) => return self.fail(dialect, verb, remains),
-            (Event::Ran { verb, is_open }, _) => return (self.after_running(verb, is_open), Ruling::Run),
+            (Event::Ran { verb, is_open }, _) => {
+                return (self.after_running(dialect, verb, is_open), Ruling::Run);
+            }
+            (Event::DriverEnds, standing) if self.lasts_until_driver_ends(dialect) => {
+                // SQLite itself then says that no transaction is active.
+                return (if standing == Unsettled { Autocommit } else { standing }.into(), Ruling::Run);
+            }
             (Event::Request { expects_transaction: true }, Autocommit | Vanished) => Forfeited,
             (Event::Request { expects_transaction: false }, Vanished) => Autocommit,
             (Event::Request { expects_transaction: false }, Forfeited) => Ended,
@@ -168,7 +179,8 @@ impl StreamState {
             (Event::SavepointLost, _) => Untold,
             (_, unchanged) => unchanged,
         };
-        let is_for_one_transaction = self.is_for_one_transaction && dialect.forgets_its_baton();
+        let is_for_one_transaction =
+            self.is_for_one_transaction && (dialect.forgets_its_baton() || dialect == Dialect::Blind);
         (Self { standing, is_for_one_transaction }, Ruling::Run)
     }
 
@@ -180,6 +192,11 @@ impl StreamState {
         } else {
             self
         }
+    }
+
+    /// Whether [`Event::DriverEnds`] means anything to it.
+    pub fn lasts_until_driver_ends(self, dialect: Dialect) -> bool {
+        self.is_for_one_transaction && dialect == Dialect::Blind
     }
 
     fn at(self, standing: Standing) -> Self {
@@ -206,11 +223,13 @@ impl StreamState {
         }
     }
 
-    fn after_running(self, verb: Verb, is_open: bool) -> Self {
+    fn after_running(self, dialect: Dialect, verb: Verb, is_open: bool) -> Self {
+        let lasts = self.lasts_until_driver_ends(dialect);
         match (self.standing, is_open) {
             (Standing::Autocommit | Standing::Open, true) => self.at(Standing::Open),
-            (_, true) => Standing::Open.into(),
+            (_, true) => Self { standing: Standing::Open, is_for_one_transaction: lasts },
             (Standing::Open, false) if verb == Verb::Rollback => self.rolled_back(),
+            (Standing::Open, false) if lasts => self.at(Standing::Unsettled),
             (Standing::Autocommit | Standing::Open, false) => Self::default(),
             (_, false) => self,
         }

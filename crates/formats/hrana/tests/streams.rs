@@ -27,6 +27,8 @@ struct World {
     will_hear: bool,
     /// The program may be `transactionAsync`, whose tasks outlive its `ROLLBACK`.
     has_tasks: bool,
+    /// The program holds a transaction of `@libsql/client`, which no statement ends.
+    has_object: bool,
 }
 
 impl World {
@@ -36,7 +38,7 @@ impl World {
     }
 
     fn may_be_in_a_failed_transaction(self) -> bool {
-        !self.is_live && (self.is_inside || self.has_tasks)
+        !self.is_live && (self.is_inside || self.has_tasks || self.has_object)
     }
 
     /// The statement fails with `failure`, if it runs. Also gives whether it ran.
@@ -72,12 +74,20 @@ impl World {
         Self { is_inside: self.is_inside && !self.will_hear, will_hear: false, ..next }
     }
 
+    /// The driver is about to end its transaction itself.
+    fn let_go(self, dialect: Dialect) -> Self {
+        Self { has_object: false, ..self.after(dialect, Event::DriverEnds).0 }
+    }
+
     fn successors(self, dialect: Dialect) -> Vec<Self> {
         let mut all = vec![self.request(dialect), self.after(dialect, Event::ToldOfDoubt).0];
         // A program that is about to hear of SQLite's rollback sends no BEGIN until it has.
         for verb in VERBS.into_iter().filter(|verb| !self.will_hear || *verb != Verb::Begin) {
             let failures = REMAINS.map(Some).into_iter().chain([None]);
-            all.extend(failures.map(|failure| self.statement(dialect, verb, failure).0));
+            all.extend(failures.clone().map(|failure| self.statement(dialect, verb, failure).0));
+            if matches!(verb, Verb::Commit | Verb::Rollback) {
+                all.extend(failures.map(|failure| self.let_go(dialect).statement(dialect, verb, failure).0));
+            }
         }
         if self.is_live {
             all.push(self.after(dialect, Event::Aborted).0);
@@ -98,8 +108,13 @@ impl World {
 
 fn reachable(dialect: Dialect) -> HashSet<World> {
     let mut pending = vec![World::default()];
+    let stream = StreamState { standing: Standing::Autocommit, is_for_one_transaction: true };
+    if dialect == Dialect::Blind {
+        // If its `BEGIN` fails, the driver closes the stream.
+        let opened = World { stream, has_object: true, ..World::default() };
+        pending.push(opened.statement(dialect, Verb::Begin, None).0);
+    }
     if dialect.forgets_its_baton() {
-        let stream = StreamState { standing: Standing::Autocommit, is_for_one_transaction: true };
         let opened = World { stream, has_tasks: true, ..World::default() };
         let failures = REMAINS.map(Some).into_iter().chain([None]);
         pending.extend(failures.map(|failure| opened.statement(dialect, Verb::Begin, failure).0));
@@ -136,7 +151,7 @@ fn a_stream_is_open_just_while_sqlite_has_its_transaction() {
 #[test]
 fn a_rollback_and_a_new_transaction_cure_every_state() {
     everywhere(|dialect, world| {
-        let mut world = world.statement(dialect, Verb::Rollback, None).0;
+        let mut world = world.let_go(dialect).statement(dialect, Verb::Rollback, None).0;
         [Verb::Begin, Verb::Write, Verb::Commit, Verb::Write].into_iter().all(|verb| {
             let has_run;
             (world, has_run) = world.request(dialect).statement(dialect, verb, None);

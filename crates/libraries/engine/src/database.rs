@@ -1,9 +1,10 @@
 //! One awake database.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
+
+use parking_lot::Mutex;
 
 use tidewell_allocator::prefetch;
 
@@ -12,7 +13,7 @@ use crate::follow::Follower;
 use crate::pool::Pool;
 use crate::rowids::Rowids;
 use crate::session::KeysOff;
-use crate::{Config, Monitor, Session, SessionState, Spares, Storage};
+use crate::{Config, Counts, Monitor, Session, SessionState, Spares, Storage};
 
 /// One awake database. Cheap to make and to clone. Its `Storage` must not own it.
 #[derive(Clone)]
@@ -25,9 +26,7 @@ struct Shared {
     keys_off: KeysOff,
     monitor: Arc<Monitor>,
     rowids: Rowids,
-    rows_read: AtomicU64,
-    rows_written: AtomicU64,
-    failures: AtomicU64,
+    counts: Mutex<Counts>,
     pool: Pool,
 }
 
@@ -48,9 +47,7 @@ impl Database {
             keys_off: KeysOff::default(),
             monitor: Arc::default(),
             rowids: Rowids::default(),
-            rows_read: 0.into(),
-            rows_written: 0.into(),
-            failures: 0.into(),
+            counts: Mutex::default(),
         }))
     }
 
@@ -97,25 +94,12 @@ impl Database {
         Duration::from_nanos(self.budget().cpu_ns.load(Relaxed))
     }
 
-    /// How many rows its statements have read, and how many they have written.
-    pub fn rows_used(&self) -> (u64, u64) {
-        (self.0.rows_read.load(Relaxed), self.0.rows_written.load(Relaxed))
+    pub fn counts(&self) -> Counts {
+        *self.0.counts.lock()
     }
 
-    pub(crate) fn count_rows(&self, read: u64, written: u64) {
-        self.0.rows_read.fetch_add(read, Relaxed);
-        self.0.rows_written.fetch_add(written, Relaxed);
-    }
-
-    /// How many of its statements have failed.
-    pub fn failures(&self) -> u64 {
-        self.0.failures.load(Relaxed)
-    }
-
-    pub(crate) fn count_failures(&self, count: u64) {
-        if count > 0 {
-            self.0.failures.fetch_add(count, Relaxed);
-        }
+    pub(crate) fn count(&self, more: Counts) {
+        *self.0.counts.lock() += more;
     }
 
     pub(crate) fn storage(&self) -> &Arc<dyn Storage> {

@@ -27,6 +27,7 @@ mod sql;
 mod state;
 mod stopwatch;
 mod storage;
+mod usage;
 mod vector;
 
 pub use budget::process_memory_bytes;
@@ -43,13 +44,14 @@ pub use prefetch::{
 };
 pub use session::{
     Access, CommitMark, CursorChunk, MIGRATIONS_TABLE, Outcome, Report, Session, ends_in_forgettable,
-    script_verb, verb,
+    may_begin, may_commit, script_verb, verb,
 };
 pub use sql::pragmas::{Assignment, pragma_refusal};
 pub use sql::{TableChange, Token, inserted_table, quoted, statements, tokens};
 pub use state::SessionState;
 pub use storage::{Snapshot, Storage, WriteLock};
 use tidewell_core::TreeShape;
+pub use usage::Counts;
 pub use vector::VectorIndex;
 
 /// Where SQLite's pages name other pages, for the roles that don't know SQLite.

@@ -64,6 +64,10 @@ pub(crate) struct Counters {
 
 impl SessionState {
     /// Whether the client believes that a transaction is open. A session made from such a state is aborted.
+    pub fn stored_sql(&self) -> impl Iterator<Item = (i32, &str)> {
+        self.stored_sql.iter().map(|(id, text)| (*id, &**text))
+    }
+
     pub fn in_transaction(&self) -> bool {
         self.in_transaction
     }

@@ -164,7 +164,7 @@ async fn a_baton_serves_once_and_only_its_own_database() {
         (shop.stream(), shop.stream(), api.create("other").await.stream());
     stream.rows("SELECT 1").await;
     other.baton = stream.baton.clone();
-    assert_eq!(other.execute("SELECT 1", &[]).await.unwrap_err().status, 400);
+    assert_eq!(other.execute("SELECT 1", &[]).await.unwrap_err().code, "STREAM_EXPIRED");
 
     stream.rows("BEGIN").await;
     replay.baton = stream.baton.clone();

@@ -94,6 +94,12 @@ impl Handle {
         unsafe { sys::sqlite3_get_autocommit(self.db) != 0 }
     }
 
+    /// Whether a transaction has begun to write, if only to temporary tables.
+    pub fn is_writing(&self) -> bool {
+        // SAFETY: the connection is open, and a null name stands for all of its databases.
+        unsafe { sys::sqlite3_txn_state(self.db, std::ptr::null()) == sys::SQLITE_TXN_WRITE }
+    }
+
     /// Whether SQLite counts any deferred foreign key as violated.
     pub fn has_deferred_violations(&self) -> bool {
         let (mut now, mut highest) = (0, 0);

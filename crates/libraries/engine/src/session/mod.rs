@@ -4,6 +4,7 @@
 //! transaction or temporary objects. All else is in its [`SessionState`].
 
 mod alter;
+mod closing;
 mod cursor;
 mod foresight;
 mod forgotten;
@@ -36,7 +37,7 @@ pub use migrations::MIGRATIONS_TABLE;
 pub(crate) use rebuild::{Drops, KeysOff};
 pub(crate) use replay::stale;
 use request::Request;
-pub use standing::{script_verb, verb};
+pub use standing::{may_begin, may_commit, script_verb, verb};
 use tidewell_allocator::{prefetch, prefetch_to_write};
 use tidewell_core::Position;
 use tidewell_core::activity::{RequestId, Spent};
@@ -52,7 +53,7 @@ use crate::monitor::Tracker;
 use crate::prefetch::{Lookout, Work, scout, scout_in_line};
 use crate::rowids::Lease;
 use crate::sql::{self, Kind};
-use crate::{Database, SessionState};
+use crate::{Counts, Database, SessionState};
 
 const CANCELLED: &str = "a management call cancelled it";
 
@@ -119,6 +120,8 @@ struct Stream {
     may_commit: OnceCell<bool>,
     report: Report,
     commit_marks: Vec<CommitMark>,
+    /// The last run of the last request, until the database's usage has it.
+    uncounted: Counts,
     /// The last answer counts until the host has had time to write it out, and to count that.
     answer: Option<room::Room>,
     lookout: Arc<Lookout>,
@@ -145,6 +148,7 @@ impl Session {
             may_commit: OnceCell::new(),
             report: Report::default(),
             commit_marks: Vec::new(),
+            uncounted: Counts::default(),
             answer: None,
             lookout,
         };
@@ -220,6 +224,7 @@ impl Session {
         prefetch_to_write::<Self>(self);
         prefetch_to_write(&*self.stream.lookout);
         (self.cpu, self.stream.report, self.stream.is_closed) = Default::default();
+        self.count_usage();
         self.stream.commit_marks.clear();
         self.stream.answer = None;
         if !self.stream.has_live_transaction() {
@@ -293,6 +298,18 @@ impl Session {
         Report { cpu: self.cpu, ..self.stream.report }
     }
 
+    /// Adds the last request to its database's usage. The next request does so at the latest, or the session's end.
+    pub fn count_usage(&mut self) {
+        if self.stream.uncounted.requests > 0 {
+            self.stream.database.count(std::mem::take(&mut self.stream.uncounted));
+        }
+    }
+
+    /// The last request is to count for nothing, since another run of it may.
+    pub fn waive_usage(&mut self) {
+        self.stream.uncounted = Counts::default();
+    }
+
     /// The last request's commits, in order.
     pub fn commit_marks(&self) -> &[CommitMark] {
         &self.stream.commit_marks
@@ -363,6 +380,12 @@ impl Session {
                 self.stream.drop_connection();
             }
         }
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.count_usage();
     }
 }
 

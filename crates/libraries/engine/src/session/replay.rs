@@ -10,7 +10,7 @@
 
 use std::sync::Arc;
 
-use tidewell_hrana::{DescribeResult, Error, Stmt, StmtResult, StreamRequest, code};
+use tidewell_hrana::{DescribeResult, Error, Stmt, StmtResult, code};
 
 use super::cursor::Cursor;
 use super::request::Request;
@@ -22,7 +22,6 @@ use super::{Access, Stream};
 use crate::connection::Connection;
 use crate::ffi::fiber::{self, Time};
 use crate::ffi::{SqliteError, sys};
-use crate::prefetch::Work;
 use crate::random::Random;
 use crate::rowids::Reserved;
 use crate::sql::{Kind, tokens};
@@ -75,14 +74,7 @@ impl Request<'_> {
         }
         let used_bytes = self.room.used_bytes();
         let mut has_taken_lock = false;
-        let form = match self.work {
-            Work::Pipeline(requests)
-                if matches!(requests[self.index as usize], StreamRequest::Sequence { .. }) =>
-            {
-                Form::Outcome
-            }
-            _ => Form::Result,
-        };
+        let form = if self.is_in_script() { Form::Outcome } else { Form::Result };
         loop {
             let stream = &mut *self.stream;
             let mut answer = (has_room && stream.transcript.is_some()).then(|| Answer::new(form, None));

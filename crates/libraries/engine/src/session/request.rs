@@ -13,6 +13,7 @@ use tidewell_hrana::{
     StreamResult, StreamState, Value, code, is_script_in_a_batch,
 };
 
+use super::closing::Opening;
 use super::cursor::{Cursor, Outcome};
 use super::foresight::Foresight;
 use super::room::Room;
@@ -22,7 +23,7 @@ use crate::connection::Connection;
 use crate::ffi::fiber::{self, Cancelled};
 use crate::prefetch::Work;
 use crate::sql::{self, Kind};
-use crate::{SessionState, Snapshot, WriteLock};
+use crate::{Counts, SessionState, Snapshot, WriteLock};
 
 /// A request that has run for less may finish on a database that has been stopped.
 const STOPPED_TIME_MAX: Duration = Duration::from_secs(1);
@@ -45,14 +46,11 @@ pub(super) struct Request<'a> {
     pub held_up: Option<Duration>,
     /// It has given way, and its answer so far is of no use.
     pub must_run_again: bool,
-    /// How many of its statements have failed. Only its last run counts as usage.
-    pub failures: u64,
     /// It arrived in a transaction, which none of its statements has succeeded in ending.
     pub continues_transaction: bool,
     /// The first failure in that transaction, unless it has committed nonetheless.
     pub setback: Option<Error>,
-    /// Its latest transaction was begun by `SAVEPOINT`, and no statement has failed since.
-    pub trusts_savepoint: bool,
+    pub opening: Option<Opening>,
     /// Its text begins a transaction that it doesn't end.
     pub leaves_open: OnceCell<bool>,
     /// Present once a transaction has looked ahead in it.
@@ -76,6 +74,7 @@ impl<'a> Request<'a> {
         let is_refusable = !before.in_transaction && !before.has_temp_objects;
         let mut held_up = Some(Duration::ZERO);
         let (answer, room) = loop {
+            stream.uncounted = Counts { requests: 1, ..Counts::default() };
             let room = Room::new(stream.database.budget().clone());
             let mut request = Request {
                 stream: &mut *stream,
@@ -89,17 +88,15 @@ impl<'a> Request<'a> {
                 is_refusable,
                 held_up: held_up.take(),
                 must_run_again: false,
-                failures: 0,
                 continues_transaction: before.in_transaction,
                 setback: None,
-                trusts_savepoint: false,
+                opening: None,
                 leaves_open: OnceCell::new(),
                 foresight: None,
                 unused_settings: None,
             };
             let answer = respond(&mut request);
             if !request.must_run_again && !request.stream.has_given_way() {
-                request.stream.database.count_failures(request.failures);
                 break (answer, request.room);
             }
             assert!(is_refusable && stream.report().commits == 0, "a request that has left a trace gave way");
@@ -130,9 +127,7 @@ impl<'a> Request<'a> {
             self.check_refusal(&response)?;
             results.push(response.map_err(|error| self.room.fit(error)).into());
         }
-        if self.asks_and_closes() {
-            self.check_closing(&mut results);
-        }
+        self.check_closing(&mut results);
         Ok(results)
     }
 

@@ -2,9 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tidewell_hrana::{
-    Batch, Condition, Dialect, Event, Form, StreamRequest, StreamResult, StreamState, refuse_to_close,
-};
+use tidewell_hrana::{Batch, Condition, Event, Form, StreamRequest, StreamState};
 use tidewell_hrana::{Error, Remains, Ruling, Standing, Stmt, StmtResult, Verb, code};
 
 use super::Stream;
@@ -30,18 +28,6 @@ pub(super) fn is_hosts(error: &Error) -> bool {
     [code::OVERLOADED, code::UNAVAILABLE, code::OUTCOME_UNKNOWN, code::DAMAGED].contains(&error.code.as_str())
 }
 
-fn lost_savepoint() -> Error {
-    let message =
-        "this SAVEPOINT and what follows it are lost, since its client closes the stream: send BEGIN first";
-    Error::new(code::SQL_INPUT_ERROR, message)
-}
-
-fn closed_in_transaction() -> Error {
-    let message = "this transaction was rolled back, since its client closes the stream in the middle of it, as with a \
-        statement that was prepared before BEGIN. Send ROLLBACK, and prepare the statement inside the transaction";
-    Error::new(code::SQL_INPUT_ERROR, message)
-}
-
 /// What a text of one statement means to a transaction. Any other text counts as a write.
 pub fn verb(text: &str) -> Verb {
     match only_statement(text).map(Kind::of) {
@@ -62,6 +48,16 @@ pub fn script_verb(script: &str) -> Verb {
         (Some(Verb::Begin), _) => Verb::Begin,
         _ => Verb::Write,
     }
+}
+
+/// Whether any statement of a script could begin a transaction.
+pub fn may_begin(script: &str) -> bool {
+    statements(script).any(|sql| Kind::of(sql).may_begin())
+}
+
+/// Whether any statement of a script could commit the transaction that it is sent in.
+pub fn may_commit(script: &str) -> bool {
+    statements(script).any(|sql| Kind::of(sql) == Kind::Commit || tokens(sql).accept("RELEASE"))
 }
 
 impl Stream {
@@ -110,6 +106,11 @@ impl Stream {
     /// Why the stream's standing keeps a statement from running.
     pub(super) fn objection(&self) -> Error {
         let why = match self.machine.standing {
+            Standing::Unsettled if self.machine.lasts_until_driver_ends(self.manner.dialect) => {
+                let message = "this statement did not run, since its transaction was given COMMIT as one of its \
+                    statements. Write in a new transaction";
+                return Error::new(code::SQL_INPUT_ERROR, message);
+            }
             Standing::Unsettled => {
                 let message = "this transaction has ended, with a COMMIT that happened whole or not at all";
                 return Error::new(code::OUTCOME_UNKNOWN, message);
@@ -146,6 +147,7 @@ impl Stream {
 impl Request<'_> {
     /// The statement's answer, if it isn't to run.
     pub(super) fn rule_on(&mut self, text: &str, stmt: &Stmt) -> Option<Result<StmtResult, Error>> {
+        self.note_drivers_end(text, stmt);
         let stream = &mut *self.stream;
         if stream.machine.standing == Standing::Autocommit {
             return None;
@@ -168,6 +170,21 @@ impl Request<'_> {
         (ruling != Ruling::Run).then(|| objection.map_or(Ok(StmtResult::default()), Err))
     }
 
+    fn note_drivers_end(&mut self, text: &str, stmt: &Stmt) {
+        let (machine, dialect) = (self.stream.machine, self.stream.manner.dialect);
+        if machine.lasts_until_driver_ends(dialect)
+            && stmt.want_rows == Some(false)
+            && !self.is_in_script()
+            && matches!(verb(text), Verb::Commit | Verb::Rollback)
+        {
+            self.stream.machine = machine.step(dialect, Event::DriverEnds).0;
+        }
+    }
+
+    pub(super) fn is_in_script(&self) -> bool {
+        matches!(self.work, Work::Pipeline(all) if matches!(all[self.index as usize], StreamRequest::Sequence { .. }))
+    }
+
     /// Refuses to begin a transaction that would outlast its request, if its client could lose it unseen.
     pub(super) fn check_mark(&self, text: &str) -> Result<(), Error> {
         let begins = || self.stream.is_autocommit() && matches!(verb(text), Verb::Begin | Verb::Savepoint);
@@ -187,7 +204,9 @@ impl Request<'_> {
     pub(super) fn succeed(&mut self, text: &str, before: StreamState) {
         let stream = &mut *self.stream;
         // An ordinary stream is open or not just as its connection is.
-        if stream.machine != StreamState::default() {
+        if stream.machine != StreamState::default()
+            && (before.standing != Standing::Open || !stream.has_live_transaction())
+        {
             let event = Event::Ran { verb: verb(text), is_open: stream.has_live_transaction() };
             stream.machine = before.step(stream.manner.dialect, event).0;
             if stream.machine.standing == Standing::Open {
@@ -219,61 +238,11 @@ impl Request<'_> {
         let dialect = self.stream.manner.dialect;
         let (next, ruling) = before.step(dialect, event);
         let next = next.having_told(dialect, &error);
-        if next != before {
+        // A function such as `optimize` can fail inside a transaction of its own.
+        if next != before || next.standing != Standing::Open && self.stream.has_live_transaction() {
             self.stream.stand(next, &error.message);
         }
         if ruling == Ruling::Succeed { Ok(StmtResult::default()) } else { Err(error) }
-    }
-
-    /// Follows what becomes of the transaction that the request arrived in.
-    pub(super) fn note_outcome(&mut self, text: &str, result: &Result<StmtResult, Error>) {
-        self.trusts_savepoint &= result.is_ok();
-        match result {
-            _ if !self.continues_transaction => {}
-            Err(error) => _ = self.setback.get_or_insert_with(|| error.clone()),
-            Ok(_) if self.stream.is_autocommit() && verb(text) != Verb::Read => {
-                self.continues_transaction = false;
-                self.setback.take_if(|_| verb(text) != Verb::Rollback);
-            }
-            Ok(_) => {}
-        }
-    }
-
-    /// Whether the request has statements, and ends with `get_autocommit` and `close`.
-    pub(super) fn asks_and_closes(&self) -> bool {
-        matches!(self.work, Work::Pipeline([_, .., StreamRequest::GetAutocommit, StreamRequest::Close]))
-    }
-
-    /// Keeps the stream of a request that [asks and closes](Self::asks_and_closes) open, if its client would otherwise
-    /// carry on with a transaction that is gone.
-    pub(super) fn check_closing(&mut self, results: &mut [StreamResult]) {
-        let is_cut_short = self.continues_transaction.then(closed_in_transaction);
-        if let Some(error) =
-            self.setback.take().or(is_cut_short).filter(|_| self.stream.report().commits == 0)
-        {
-            refuse_to_close(results, &error);
-            self.stream.is_closed = false;
-            self.stream.abort(&error.message);
-        } else if let [.., is_autocommit, close] = results
-            && self.trusts_savepoint
-            && self.stream.has_live_transaction()
-        {
-            // Python's `connection.executescript` hides this error, but keeps the baton.
-            (*is_autocommit, *close) = (Err(lost_savepoint()).into(), Err(lost_savepoint()).into());
-            self.stream.is_closed = false;
-            self.stream.pass(Event::SavepointLost, "");
-        }
-    }
-
-    /// The Rust and Python clients don't know that a savepoint can begin a transaction.
-    pub(super) fn check_savepoint(&mut self, text: &str) -> Result<(), Error> {
-        if self.asks_and_closes() && self.stream.is_autocommit() {
-            self.trusts_savepoint = verb(text) == Verb::Savepoint;
-            if self.trusts_savepoint && self.stream.is_single {
-                return Err(lost_savepoint());
-            }
-        }
-        Ok(())
     }
 
     /// Whether the running statement's client will find out that SQLite has rolled back, before it sends more. The
@@ -286,17 +255,6 @@ impl Request<'_> {
                 request => matches!(request, StreamRequest::Execute { .. }),
             },
         }
-    }
-
-    /// `@libsql/client` sends its own `ROLLBACK` as `execute`. One that it is merely given goes in a batch, which asks
-    /// for its rows, and the client then carries on as if its transaction were open.
-    pub(super) fn hides_rollback(&self, text: &str, stmt: &Stmt) -> bool {
-        let is_lone_step = |requests: &[StreamRequest]| matches!(&requests[self.index as usize], StreamRequest::Batch { batch } if batch.steps.len() == 1);
-        self.stream.manner.dialect == Dialect::Blind
-            && stmt.want_rows == Some(true)
-            && self.stream.has_live_transaction()
-            && matches!(self.work, Work::Pipeline(requests) if is_lone_step(requests))
-            && verb(text) == Verb::Rollback
     }
 }
 

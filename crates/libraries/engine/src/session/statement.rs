@@ -4,16 +4,16 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use tidewell_core::activity::Cost;
-use tidewell_hrana::{DescribeResult, Error, Remains, Standing, Stmt, StmtResult, code};
+use tidewell_hrana::{DescribeResult, Dialect, Error, Remains, Standing, Stmt, StmtResult, code};
 
 use super::cursor::Cursor;
 use super::replay::Setback;
 use super::request::Request;
 use super::standing::{Failed, is_hosts};
 use super::{Access, CANCELLED, Report};
-use crate::WriteLock;
 use crate::ffi::fiber;
 use crate::sql::{self, Kind, no_statement, only_statement};
+use crate::{Counts, WriteLock};
 
 /// Failures on which SQLite may roll back a whole transaction, though no rule of SQL's says so.
 pub(super) const LIMIT_CODES: [&str; 6] = [
@@ -41,6 +41,7 @@ impl Request<'_> {
             self.stream.abort(CANCELLED);
         }
         let query = self.stream.database.begin_query(text, stmt);
+        let was_open = self.stream.has_live_transaction();
         let mut result = self.run_unwatched(text, stmt, cursor, began);
         if let (Some(query), Ok(result)) = (&query, &result) {
             self.stream.database.end_query(query, &result.rows);
@@ -48,18 +49,17 @@ impl Request<'_> {
         if self.take_cancellation() && self.stream.has_live_transaction() {
             self.stream.abort(CANCELLED);
         }
-        self.note_outcome(text, &result);
+        self.note_outcome((text, stmt), was_open, &result);
         let (scanned, ended) = (watch.rows_scanned.swap(0, Relaxed), Instant::now());
         let (rows_read, rows_written) = result.as_mut().map_or((scanned, 0), |result| {
             result.rows_read = result.rows_read.max(scanned);
             result.query_duration_ms = (ended - began).as_nanos() as u64 as f64 / 1e6;
             (result.rows_read, result.rows_written)
         });
-        self.stream.database.count_rows(rows_read, rows_written);
-        self.failures += u64::from(result.is_err());
         watch.holds_lock.store(self.stream.holds_write_lock(), Relaxed);
         let cpu_us = fiber::cpu_time_at(ended).saturating_sub(cpu_before).as_micros() as u64;
         let failures = result.is_err().into();
+        self.stream.uncounted += Counts { requests: 0, rows_read, rows_written, failures };
         self.stream
             .tracker
             .end(ended, Cost { calls: 1, failures, cpu_us, rows_read, rows_written, ..Cost::default() });
@@ -87,10 +87,6 @@ impl Request<'_> {
         if let Some(answer) = self.rule_on(text, stmt) {
             return answer;
         }
-        if self.hides_rollback(text, stmt) {
-            self.stream.abort("it was given ROLLBACK as one of its statements");
-            return Ok(StmtResult::default());
-        }
         let before = self.stream.stream_state();
         match self.run_admitted(text, stmt, cursor, early_lock) {
             Err(failed) if self.must_run_again => Err(failed.error),
@@ -109,7 +105,6 @@ impl Request<'_> {
         cursor: Option<&mut Cursor<'_>>,
         early_lock: Option<Result<Box<dyn WriteLock>, Error>>,
     ) -> Result<StmtResult, Failed> {
-        self.check_savepoint(text)?;
         self.check_mark(text)?;
         self.check_setting(text)?;
         let access = if self.stream.is_readonly_transaction { Access::ReadOnly } else { self.access };
@@ -130,7 +125,7 @@ impl Request<'_> {
         if let Some(lock) = lock {
             connection.file().lend_write_lock(lock);
         }
-        let before = connection.file().report;
+        let (before, was_writing) = (connection.file().report, connection.handle().is_writing());
         connection.file().access = access;
         connection.file().next_snapshot = self.pinned.clone();
 
@@ -148,6 +143,8 @@ impl Request<'_> {
         connection.end_statement();
 
         let is_autocommit = connection.handle().is_autocommit();
+        // When a `RELEASE` fails to commit, SQLite undoes every write and yet leaves autocommit off.
+        let has_lost_writes = result.is_err() && was_writing && !connection.handle().is_writing();
         let host_failed = connection.file().failure.is_some();
         let Report { commits, seen, .. } = connection.file().report;
         if kind == Kind::BeginConcurrent && access != Access::ReadOnly {
@@ -172,6 +169,7 @@ impl Request<'_> {
                 true if is_own_doing => Remains::Undone { is_heeded: self.is_heeded() },
                 true => Remains::Lost,
                 // Otherwise the rest of the transaction would commit without this part.
+                false if has_lost_writes => Remains::Lost,
                 false if host_failed && !LIMIT_CODES.contains(&error.code.as_str()) => Remains::Lost,
                 false => Remains::Whole,
             };
@@ -188,6 +186,9 @@ impl Request<'_> {
         if self.stream.machine.standing == Standing::Aborted && !matches!(kind, Kind::Rollback | Kind::Commit)
         {
             return Err(self.stream.objection());
+        }
+        if self.stream.manner.dialect == Dialect::Libsql {
+            sql::check_reprinting(text)?;
         }
         if kind == Kind::AlterColumn {
             return Ok(DescribeResult::default());

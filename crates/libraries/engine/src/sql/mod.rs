@@ -12,6 +12,7 @@ pub mod optimizers;
 mod policy;
 pub mod pragmas;
 pub mod reals;
+mod reprinted;
 pub mod text;
 mod tokens;
 
@@ -22,4 +23,5 @@ pub use ddl::{SavepointStep, TableChange, TableName, sets_foreign_keys};
 pub use insert::{Columns, Insert, ROWID_FUNCTION};
 pub use kind::{Kind, is_plain_begin, no_statement, only_statement, statements};
 pub use policy::{Mode, Policy, Table, Write};
+pub use reprinted::check_reprinting;
 pub use tokens::{Token, Tokens, tokens};

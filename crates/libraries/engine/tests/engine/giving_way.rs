@@ -294,3 +294,31 @@ async fn a_write_that_is_cancelled_while_it_waits_for_pages_never_commits() {
         assert_eq!(stream.ok("SELECT x FROM seen").await, kept);
     }
 }
+
+/// Each call of `optimize` commits by itself.
+#[tokio::test(start_paused = true)]
+async fn a_statement_that_has_committed_keeps_its_lock() {
+    let fill = format!("{} INSERT INTO large SELECT hex(randomblob(500)) FROM n", numbers(500));
+    let twice = format!("INSERT INTO small VALUES ('word'); {fill};").repeat(2);
+    let indexes = "CREATE VIRTUAL TABLE small USING fts4 (x); CREATE VIRTUAL TABLE large USING fts4 (x)";
+    let db = TestDb::on(TestDb::new(&format!("{indexes}; {twice}")).await.storage, |_| {});
+    db.conditions.lock().latency = Some(5 * TRIP);
+    db.stream().script("BEGIN; SELECT optimize(small) FROM small, large LIMIT 1; ROLLBACK").await;
+    db.conditions.lock().lock_is_awaited = true;
+    let both = "SELECT optimize(small), optimize(large) FROM small, large LIMIT 1";
+    assert_eq!(db.stream().ok(both).await, "Index optimized|Index optimized");
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_run_that_answers_counts_as_usage() {
+    let (db, write) = (cold().await, format!("INSERT INTO t (next) {CHASE}"));
+    let (mut stream, statements) = (db.stream(), ["BEGIN", &write, "COMMIT"]);
+    let behind = async {
+        sleep(10 * TRIP).await;
+        db.stream().ok("INSERT INTO t (next) VALUES (0)").await
+    };
+    side_by_side([send(&mut stream, Form::Batch, &statements).boxed_local(), behind.boxed_local()]).await;
+    assert_eq!(stream.ok("SELECT next FROM t WHERE id > 4000").await, "0;100");
+    let counts = db.database.counts();
+    assert_eq!((counts.rows_written, counts.failures), (2, 0));
+}

@@ -17,6 +17,8 @@ use tokio::time::Instant;
 #[derive(Default)]
 pub struct Conditions {
     pub fails_commits: bool,
+    /// Commits pass the size limit.
+    pub is_full: bool,
     pub fails_locks: bool,
     pub fails_reads: bool,
     /// So many of the next prefetches that are waited for are given up.
@@ -161,6 +163,9 @@ impl WriteLock for Conditioned<Box<dyn WriteLock>> {
         async move {
             let Self(lock, conditions) = *self;
             injected(conditions.lock().fails_commits)?;
+            if conditions.lock().is_full {
+                return Err(Error::new(code::SQLITE_FULL, "injected"));
+            }
             Ok(Arc::new(Conditioned(lock.commit(commit).await?, conditions)) as _)
         }
         .boxed()

@@ -134,11 +134,11 @@ impl Database {
 
     /// The claim's total so far.
     pub fn usage(&self) -> Usage {
-        let (cpu_us, (rows_read, rows_written)) =
-            (self.engine.cpu_time().as_micros() as u64, self.engine.rows_used());
+        let cpu_us = self.engine.cpu_time().as_micros() as u64;
+        let tidewell_engine::Counts { requests, rows_read, rows_written, failures } = self.engine.counts();
         let mut usage = Usage { cpu_us, rows_read, rows_written, ..self.activity.lock().usage() };
         if self.context().node.versions().may_use(Version::COUNTS_REQUESTS) {
-            (usage.requests, usage.errors) = (self.activity.lock().admitted(), self.engine.failures());
+            (usage.requests, usage.errors) = (requests, failures);
         }
         self.primary().map_or(usage, |primary| primary.with_writes(usage))
     }

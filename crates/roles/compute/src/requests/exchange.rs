@@ -36,6 +36,8 @@ pub struct Exchange {
     pub access: Access,
     /// The request's token may write.
     writable: bool,
+    /// An earlier copy of the request went unanswered.
+    is_resent: bool,
     dialect: Dialect,
     /// For the baton of this request's answer.
     pub ticket: Ticket,
@@ -128,6 +130,7 @@ impl Exchange {
             permit,
             access,
             writable,
+            is_resent: sql.resent,
             dialect: manner.dialect,
             ticket,
             listed,
@@ -187,6 +190,7 @@ impl Exchange {
         if released.is_ok() && session.commit_marks().last().is_none_or(|last| last.position < report.seen) {
             released = self.permit.allow_answer().await;
         }
+        self.settle_usage(session, released.as_ref().err());
         let Err(failure) = released else {
             return Ok(report.position.or(self.transaction_at).unwrap_or_else(|| {
                 match self.visit.primary() {
@@ -212,17 +216,27 @@ impl Exchange {
         Err(Cut { kept, failure })
     }
 
+    /// Counts the session's last request, unless another run of it may count.
+    fn settle_usage(&self, session: &mut Session, failure: Option<&ComputeError>) {
+        use ComputeError::{NotHere, StoreDown, Unavailable};
+        let will_run_again = matches!(failure, Some(NotHere | StoreDown | Unavailable { .. }))
+            && session.report().commits == 0;
+        if will_run_again || self.is_resent { session.waive_usage() } else { session.count_usage() }
+    }
+
     /// The engine refused the whole request, and left the stream as it was.
-    pub fn refuse(mut self, session: Session, error: Error) -> ComputeError {
+    pub fn refuse(mut self, mut session: Session, error: Error) -> ComputeError {
         // Pages are read at the last commit that was noted, which may have left the history during an outage.
         self.visit.primary().inspect(|primary| _ = primary.catch_up());
+        let failure = match failure::for_request(error) {
+            ComputeError::Unavailable { .. } if self.visit.claim().has_ended() => ComputeError::NotHere,
+            failure => failure,
+        };
+        self.settle_usage(&mut session, Some(&failure));
         if std::mem::take(&mut self.listed) {
             self.visit.streams.park(Ticket { sequence: self.ticket.sequence - 1, ..self.ticket }, session);
         }
-        match failure::for_request(error) {
-            ComputeError::Unavailable { .. } if self.visit.claim().has_ended() => ComputeError::NotHere,
-            failure => failure,
-        }
+        failure
     }
 
     pub fn gateway_lost(&self) -> impl Future<Output = ()> {

@@ -87,9 +87,7 @@ impl Gateway {
                 let rest = more.map(|token| Rest { gateway: self.clone(), compute, token });
                 Ok(Answer { position, first: Some(body), rest })
             }
-            Err(failure) => {
-                stranded::answer(self, Some(query.to), (query.endpoint, query.manner), &query.body, failure)
-            }
+            Err(failure) => Box::pin(stranded::answer_or_renew(self, &query, failure)).await,
         }
     }
 

@@ -1,8 +1,10 @@
 //! The results of a request that failed as a whole, and where they leave its stream.
 
+use std::collections::BTreeSet;
+
 use serde::de::value::StringDeserializer;
 use serde::{Deserialize, Deserializer};
-use tidewell_engine::{script_verb, verb};
+use tidewell_engine::{SessionState, may_commit, script_verb, verb};
 use tidewell_hrana::{
     BatchResult, ConditionKind, DescribeResult, Dialect, Error, Event, Manner, Remains, RequestKind as Kind,
     Ruling, StmtResult, StreamRequest, StreamResponse, StreamResult, StreamState, Verb, refuse_to_close,
@@ -22,7 +24,8 @@ pub struct Request {
     #[serde(default)]
     stmt: Stmt,
     #[serde(default, deserialize_with = "of_script")]
-    sql: Option<Verb>,
+    sql: Option<Text>,
+    sql_id: Option<i32>,
     batch: Option<Batch>,
 }
 
@@ -37,11 +40,31 @@ struct Step {
     stmt: Stmt,
 }
 
-/// A stored text isn't looked up. To take it for a write is always safe.
+/// What a text means to a transaction.
+#[derive(Clone, Copy)]
+struct Text {
+    verb: Verb,
+    may_commit: bool,
+}
+
+impl Text {
+    fn of_statement(sql: &str) -> Self {
+        Self { verb: verb(sql), may_commit: may_commit(sql) }
+    }
+
+    /// A long text of a body that found no room has been emptied.
+    fn of_script(sql: &str) -> Self {
+        Self { verb: script_verb(sql), may_commit: sql.is_empty() || may_commit(sql) }
+    }
+}
+
+/// A stored text moves its stream as a write does, which is always safe.
 #[derive(Default, Deserialize)]
 struct Stmt {
     #[serde(default, deserialize_with = "of_statement")]
-    sql: Option<Verb>,
+    sql: Option<Text>,
+    sql_id: Option<i32>,
+    want_rows: Option<bool>,
 }
 
 #[derive(Deserialize)]
@@ -55,22 +78,22 @@ fn if_known<'de, D: Deserializer<'de>, T: Deserialize<'de>>(from: D) -> Result<O
     Ok(T::deserialize(StringDeserializer::<D::Error>::new(String::deserialize(from)?)).ok())
 }
 
-fn of_statement<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Verb>, D::Error> {
-    Ok(Option::<String>::deserialize(from)?.as_deref().map(verb))
+fn of_statement<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Text>, D::Error> {
+    Ok(Option::<String>::deserialize(from)?.as_deref().map(Text::of_statement))
 }
 
-fn of_script<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Verb>, D::Error> {
-    Ok(Option::<String>::deserialize(from)?.as_deref().map(script_verb))
+fn of_script<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Text>, D::Error> {
+    Ok(Option::<String>::deserialize(from)?.as_deref().map(Text::of_script))
 }
 
 impl From<&StreamRequest> for Request {
     fn from(request: &StreamRequest) -> Self {
-        let other = Self { kind: None, stmt: Stmt::default(), sql: None, batch: None };
+        let other = Self { kind: None, stmt: Stmt::default(), sql: None, sql_id: None, batch: None };
         match request {
             StreamRequest::Execute { stmt } => Self { kind: Some(Kind::Execute), stmt: stmt.into(), ..other },
             StreamRequest::Batch { batch } => batch.into(),
             StreamRequest::Sequence { sql, .. } => {
-                Self { kind: Some(Kind::Sequence), sql: sql.as_deref().map(script_verb), ..other }
+                Self { kind: Some(Kind::Sequence), sql: sql.as_deref().map(Text::of_script), ..other }
             }
             _ => other,
         }
@@ -87,6 +110,7 @@ impl From<&tidewell_hrana::Batch> for Request {
             kind: Some(Kind::Batch),
             stmt: Stmt::default(),
             sql: None,
+            sql_id: None,
             batch: Some(Batch { steps: steps.collect() }),
         }
     }
@@ -94,7 +118,42 @@ impl From<&tidewell_hrana::Batch> for Request {
 
 impl From<&tidewell_hrana::Stmt> for Stmt {
     fn from(stmt: &tidewell_hrana::Stmt) -> Self {
-        Self { sql: stmt.sql.as_deref().map(verb) }
+        Self {
+            sql: stmt.sql.as_deref().map(Text::of_statement),
+            sql_id: stmt.sql_id,
+            want_rows: stmt.want_rows,
+        }
+    }
+}
+
+impl Request {
+    /// Whether it could commit the transaction that it is sent in. `committing` names the stored texts that could.
+    pub fn may_commit(&self, committing: &BTreeSet<i32>) -> bool {
+        match self.kind {
+            Some(Kind::Execute) => self.stmt.may_commit(committing),
+            Some(Kind::Sequence) => self.script().may_commit(committing),
+            _ => self.batch.as_ref().is_some_and(|batch| batch.may_commit(committing)),
+        }
+    }
+
+    fn script(&self) -> Stmt {
+        Stmt { sql: self.sql, sql_id: self.sql_id, want_rows: None }
+    }
+}
+
+impl Batch {
+    fn may_commit(&self, committing: &BTreeSet<i32>) -> bool {
+        self.steps.iter().any(|step| step.stmt.may_commit(committing))
+    }
+}
+
+impl Stmt {
+    fn may_commit(&self, committing: &BTreeSet<i32>) -> bool {
+        self.sql.is_some_and(|text| text.may_commit) || self.sql_id.is_some_and(|id| committing.contains(&id))
+    }
+
+    fn verb(&self) -> Verb {
+        self.sql.map_or(Verb::Write, |text| text.verb)
     }
 }
 
@@ -103,14 +162,15 @@ impl Outline {
         self.requests.iter().flatten().last().is_some_and(|request| request.kind == Some(Kind::Close))
     }
 
-    pub fn has_commit(&self) -> bool {
-        let requests = self.requests.iter().flatten().filter(|request| request.kind != Some(Kind::Describe));
-        let batches = requests.clone().map(|request| &request.batch).chain([&self.batch]).flatten();
-        let steps = batches.flat_map(|batch| &batch.steps).map(|step| step.stmt.sql);
-        requests
-            .flat_map(|request| [request.stmt.sql, request.sql])
-            .chain(steps)
-            .any(|verb| verb == Some(Verb::Commit))
+    /// Whether it could commit the transaction that it is sent in. One that can't be read could.
+    pub fn may_commit(&self, session: &SessionState) -> bool {
+        let mut requests = self.requests.iter().flatten();
+        let stores = requests.clone().filter(|request| request.kind == Some(Kind::StoreSql));
+        let new = stores.filter(|it| it.sql.is_some_and(|text| text.may_commit)).flat_map(|it| it.sql_id);
+        let old = session.stored_sql().filter(|(_, sql)| may_commit(sql)).map(|(id, _)| id);
+        let committing = &old.chain(new).collect();
+        requests.any(|request| request.may_commit(committing))
+            || self.batch.as_ref().map_or(self.requests.is_none(), |batch| batch.may_commit(committing))
     }
 
     pub fn errors_max(&self) -> usize {
@@ -184,8 +244,10 @@ impl<'a> Walk<'a> {
 
     pub fn request(&mut self, request: &Request) -> Result<StreamResponse, Error> {
         Ok(match (request.kind, &request.batch) {
-            (Some(Kind::Execute), _) => StreamResponse::Execute { result: self.statement(request.stmt.sql)? },
-            (Some(Kind::Sequence), _) => self.statement(request.sql).map(|_| StreamResponse::Sequence)?,
+            (Some(Kind::Execute), _) => StreamResponse::Execute { result: self.statement(&request.stmt)? },
+            (Some(Kind::Sequence), _) => {
+                self.statement(&request.script()).map(|_| StreamResponse::Sequence)?
+            }
             // The Rust and Python clients read `get_autocommit` only if no whole request has failed.
             (Some(Kind::Batch), Some(batch)) if !batch.steps.is_empty() => {
                 let outcomes = batch.steps.iter().map(|step| self.step(step));
@@ -194,7 +256,7 @@ impl<'a> Walk<'a> {
                 StreamResponse::Batch { result: BatchResult { step_results, step_errors } }
             }
             // They also describe a statement before they send it.
-            (Some(Kind::Describe), _) if request.sql == Some(Verb::Rollback) => {
+            (Some(Kind::Describe), _) if request.script().verb() == Verb::Rollback => {
                 StreamResponse::Describe { result: DescribeResult::default() }
             }
             (Some(Kind::GetAutocommit), _) => {
@@ -209,14 +271,19 @@ impl<'a> Walk<'a> {
     /// `None` if it is skipped, by which clients learn whether they are in a transaction.
     fn step(&mut self, Step { condition, stmt }: &Step) -> Option<Result<StmtResult, Error>> {
         match condition.as_ref().map_or(Some(true), |it| it.holds(self.state.standing.shows_autocommit())) {
-            Some(runs) => runs.then(|| self.statement(stmt.sql)),
+            Some(runs) => runs.then(|| self.statement(stmt)),
+            None if stmt.verb() == Verb::Begin => Some(self.statement(stmt)),
             // Nothing is taken to have ended by a step that may not have been meant to run.
-            None => Some(self.statement(stmt.sql.filter(|verb| *verb == Verb::Begin))),
+            None => Some(self.statement(&Stmt::default())),
         }
     }
 
-    fn statement(&mut self, verb: Option<Verb>) -> Result<StmtResult, Error> {
-        let verb = verb.filter(|verb| self.has_say || *verb != Verb::Rollback).unwrap_or(Verb::Write);
+    fn statement(&mut self, stmt: &Stmt) -> Result<StmtResult, Error> {
+        let verb =
+            Some(stmt.verb()).filter(|verb| self.has_say || *verb != Verb::Rollback).unwrap_or(Verb::Write);
+        if stmt.want_rows == Some(false) && matches!(verb, Verb::Commit | Verb::Rollback) {
+            self.state = self.state.step(self.dialect, Event::DriverEnds).0;
+        }
         let (state, ruling) = match self.state.step(self.dialect, Event::Meets(verb)) {
             // The connection is given up, so its transaction can never commit from now on.
             (state, Ruling::Run) => {

@@ -8,6 +8,8 @@ use std::sync::Arc;
 
 use axum::http::StatusCode;
 use serde::Deserialize;
+use tidewell_core::Position;
+use tidewell_engine::SessionState;
 use tidewell_hrana::{
     CursorEntry, CursorResponse, Error, Manner, PipelineResponse, Standing, StmtResult, code, from_json,
     json_parts, to_json, write_json_line,
@@ -15,7 +17,7 @@ use tidewell_hrana::{
 use tidewell_wire::baton::{Baton, REPLAYED};
 use tidewell_wire::compute::Endpoint;
 
-use super::forward::Answer;
+use super::forward::{Answer, Query};
 use super::outline::{Outline, Walk};
 use crate::body::chew;
 use crate::failure::{Failure, Result};
@@ -32,20 +34,47 @@ const ENTRY_BYTES: usize = 128;
 pub fn answer(
     gateway: &Arc<Gateway>,
     to: Option<Destination>,
-    (endpoint, manner): (Endpoint, Manner),
+    form: (Endpoint, Manner),
     body: &[u8],
     failure: Failure,
 ) -> Result<Answer> {
     let Some(baton) = baton_in(gateway, body) else { return Err(failure) };
+    answer_under(gateway, (to, baton), form, body, failure)
+}
+
+/// The same for a request that was sent on. If its baton is of an earlier database of that name, as after a reset, the
+/// stream moves to the present one. Some clients never let go of a baton.
+pub async fn answer_or_renew(gateway: &Arc<Gateway>, query: &Query<'_>, failure: Failure) -> Result<Answer> {
+    let Some(mut baton) = baton_in(gateway, &query.body) else { return Err(failure) };
+    if failure.code == code::STREAM_EXPIRED
+        && let Ok(row) = gateway.routes.row(query.to).await
+        && row.id != baton.database
+    {
+        baton = Baton { database: row.id, position: Position::default(), ..baton.abandoned() };
+    }
+    answer_under(gateway, (Some(query.to), baton), (query.endpoint, query.manner), &query.body, failure)
+}
+
+fn answer_under(
+    gateway: &Arc<Gateway>,
+    (to, baton): (Option<Destination>, Baton),
+    (endpoint, manner): (Endpoint, Manner),
+    body: &[u8],
+    failure: Failure,
+) -> Result<Answer> {
     let outline: Outline =
         chew(body.len(), || json_parts(body).ok().and_then(|_| from_json(body).ok())).unwrap_or_default();
     let has_say = has_say(&failure);
-    if !baton.in_transaction() && (outline.closes() || !has_say) {
+    if !baton.in_transaction() && (outline.closes() || !has_say) && failure.code != code::STREAM_EXPIRED {
         return Err(failure);
     }
     gateway.metrics.failed(&failure);
     let is_copy = failure.status == REPLAYED && failure.code == code::OUTCOME_UNKNOWN;
-    let error = error_for(&baton, outline.has_commit() && !to.is_some_and(|to| to.replica), failure);
+    let may_commit = || {
+        let by_texts = || SessionState::decode(&baton.session).is_none_or(|it| outline.may_commit(&it));
+        !to.is_some_and(|to| to.replica) && chew(baton.session.len(), by_texts)
+    };
+    let error = error_for(baton.state.standing, may_commit, failure.into());
     let bytes = outline.errors_max().saturating_mul(to_json(&error).len() + ENTRY_BYTES);
     let payer = to.map(|to| gateway.bodies.payer(to)).unwrap_or_default();
     let charge =
@@ -76,22 +105,20 @@ pub fn answer(
 /// False if the request had no right to its stream.
 pub fn has_say(failure: &Failure) -> bool {
     ![StatusCode::UNAUTHORIZED, StatusCode::FORBIDDEN, StatusCode::NOT_FOUND].contains(&failure.status)
-        && failure.code != code::STREAM_EXPIRED
 }
 
 /// Inside a transaction, it is of no use to send the one statement again. And only a compute can tell a first `COMMIT`
 /// from one that is sent again, so a refusal says nothing of the transaction's fate.
-fn error_for(baton: &Baton, may_commit: bool, failure: Failure) -> Error {
-    let mut error = Error::from(failure);
+pub fn error_for(standing: Standing, may_commit: impl FnOnce() -> bool, mut error: Error) -> Error {
     if ![code::OVERLOADED, code::UNAVAILABLE].contains(&error.code.as_str()) {
         return error;
     }
-    if may_commit && matches!(baton.state.standing, Standing::Open | Standing::Unsettled) {
+    if matches!(standing, Standing::Open | Standing::Unsettled) && may_commit() {
         let message = "this request did not commit. If a COMMIT was sent before and its answer was lost, that happened \
             whole or not at all; if not, the transaction is rolled back. Send ROLLBACK";
         return Error::new(code::OUTCOME_UNKNOWN, format!("{message}: {}", error.message));
     }
-    if baton.in_transaction() {
+    if standing.in_transaction() {
         let advice = "the transaction can't go on, so send ROLLBACK, and run it again unless you had sent its COMMIT: ";
         error.message.insert_str(0, advice);
     }

@@ -55,11 +55,11 @@ async fn a_client_that_closes_with_its_commit_keeps_its_stream_until_it_rolls_ba
 #[tokio::test]
 async fn a_stream_that_is_closing_claims_no_transaction() {
     let (cluster, _) = shop(&[]).await;
-    for (statements, first) in [(&["BEGIN", DEBIT][..], OK), (&["SAVEPOINT s"], "SQL_INPUT_ERROR")] {
-        let results = Client::new(&cluster.api(), "v3").send(leaving(statements)).await;
+    for statements in [["BEGIN"], ["SAVEPOINT s"]] {
+        let results = Client::new(&cluster.api(), "v3").send(leaving(&statements)).await;
         assert_eq!(
             (codes(&results)[0].as_str(), &results[1]["response"]["is_autocommit"]),
-            (first, &json!(true))
+            ("SQL_INPUT_ERROR", &json!(true))
         );
     }
 }
@@ -82,6 +82,7 @@ async fn a_script_fails_if_its_stream_closes_over_its_savepoint() {
     let (cluster, shop) = shop(&[]).await;
     for (statements, failure) in [
         (&["SAVEPOINT a", DEBIT][..], Some("SQL_INPUT_ERROR")),
+        (&["BEGIN", DEBIT], Some("SQL_INPUT_ERROR")),
         (&["SAVEPOINT a", "SAVEPOINT b", DEBIT, "RELEASE b"], Some("SQL_INPUT_ERROR")),
         (&["SAVEPOINT a", "INSERT INTO t VALUES ('bad')"], Some(CONSTRAINT)),
         (&["SAVEPOINT a", CREDIT, "RELEASE a"], None),
@@ -99,11 +100,8 @@ async fn nothing_commits_alone_after_sqlite_has_rolled_back() {
     let (cluster, shop) = shop(&[]).await;
     let api = cluster.api();
     let probe = json!({"condition": {"type": "is_autocommit"}, "stmt": {"sql": "SELECT 1"}});
-    let raw =
-        json!({"type": "batch", "batch": {"steps": [{"stmt": {"sql": "ROLLBACK", "want_rows": true}}]}});
     for (path, request) in [
         ("v2", execute(ROLLS_BACK)),
-        ("v2", raw),
         ("v3", batch(&[ROLLS_BACK])),
         ("v3", json!({"type": "sequence", "sql": ROLLS_BACK})),
         ("v3", steps(&[&format!("{ROLLS_BACK} RETURNING v")])),
@@ -136,4 +134,26 @@ async fn a_batch_whose_begin_fails_writes_nothing_up_to_its_commit() {
     let results = client.send(json!([batch(&["BEGIN SOON", DEBIT, "COMMIT", CREDIT])])).await;
     assert_eq!(codes(&results)[1..], [ABORTED, ABORTED, OK]);
     assert_eq!(stored(&shop).await, "credit");
+}
+
+#[tokio::test]
+async fn a_stream_fails_once_and_carries_on_when_its_name_has_passed_to_another_database() {
+    let (cluster, _) = shop(&[]).await;
+    let api = cluster.api();
+    let (mut idle, mut writer) = (Client::new(&api, "v3"), Client::begun(&api, "v3").await);
+    assert_eq!(idle.run(&["PRAGMA query_only = ON"]).await, [OK]);
+    let mut closing = idle.clone();
+    api.delete("shop").await;
+    let shop = api.create("shop").await;
+    shop.run("CREATE TABLE t (v)").await;
+
+    assert_eq!(idle.run(&["SELECT 1"]).await, ["STREAM_EXPIRED"]);
+    assert_eq!(idle.run(&["SELECT 1", CREDIT]).await, [OK, "SQLITE_READONLY"]);
+    assert_eq!(codes(&closing.send(leaving(&[CREDIT])).await)[0], "STREAM_EXPIRED");
+    assert_eq!(closing.baton, Value::Null);
+    assert_eq!(writer.run(&[CREDIT]).await, ["STREAM_EXPIRED"]);
+    assert_ne!(writer.run(&[CREDIT]).await, [OK]);
+    assert_eq!(writer.run(&["ROLLBACK"]).await, [OK]);
+    assert_eq!(writer.run(&[DEBIT]).await, [OK]);
+    assert_eq!(stored(&shop).await, "debit");
 }

@@ -93,12 +93,27 @@ async fn a_commit_that_runs_on_through_a_drain_is_not_called_aborted() {
 #[tokio::test]
 async fn a_repeated_commit_that_reaches_no_compute_is_not_called_refused() {
     let (cluster, _) = shop(&["--node-option", "gateway=--hold-ms=3000"]).await;
-    let client = Client::begun(&cluster.api(), "v3").await;
+    let store = |id: i32, sql: &str| json!({"type": "store_sql", "sql_id": id, "sql": sql});
+    let named = |id: i32| json!({"type": "execute", "stmt": {"sql_id": id}});
+    let mut client = Client::begun(&cluster.api(), "v3").await;
+    client.send(json!([store(1, "COMMIT"), store(2, CREDIT)])).await;
     assert_eq!(client.clone().run(&["COMMIT"]).await, [OK]);
     cluster.api().suspend("shop").await;
     cluster.kill("compute-1").await;
     assert_eq!(client.clone().run(&["COMMIT"]).await, [UNKNOWN]);
     assert_eq!(codes(&client.clone().send(leaving(&["COMMIT"])).await)[0], UNKNOWN);
+    let others = [
+        (json!([execute("RELEASE s")]), UNKNOWN),
+        (json!([{"type": "sequence", "sql": format!("{CREDIT}; END")}]), UNKNOWN),
+        (json!([{"type": "sequence", "sql_id": 1}]), UNKNOWN),
+        (json!([named(1)]), UNKNOWN),
+        (json!([store(3, "RELEASE s"), named(3)]), UNKNOWN),
+        (json!([named(2)]), "UNAVAILABLE"),
+    ];
+    let repeats = others.map(async |(requests, code)| {
+        assert_eq!(codes(&client.clone().send(requests.clone()).await).pop().unwrap(), code, "{requests}");
+    });
+    futures::future::join_all(repeats).await;
 }
 
 #[tokio::test]

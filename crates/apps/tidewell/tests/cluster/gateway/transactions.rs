@@ -199,13 +199,17 @@ async fn no_fault_in_a_request_gets_an_open_transaction_an_http_error() {
             ("pipeline", format!(r#""requests": [{{"type": "batch", "batch": {batch}}}]"#)),
             ("cursor", format!(r#""batch": {batch}"#)),
         ] {
-            let body = format!(r#"{{"baton": {}, {rest}}}"#, debit(&shop).await.baton);
+            let mut stream = debit(&shop).await;
+            let body = format!(r#"{{"baton": {}, {rest}}}"#, stream.baton);
             let request = api.request("POST", &format!("/db/{path}/v3/{endpoint}")).body(body);
             let response = Api::send(request.header("Tidewell-Min-Position", position)).await.expect(code);
             let text = response.text().await.unwrap();
             assert!(text.contains(code), "{code}: {text}");
             let first: Value = serde_json::from_str(text.lines().next().unwrap()).unwrap();
-            refused(with_baton(&shop, &first["baton"]).execute("COMMIT", &[]).await, 200, ABORTED);
+            // An expired stream has moved to the database that it was sent to.
+            let home = admin.database(if code == "STREAM_EXPIRED" { path } else { "shop" });
+            refused(with_baton(&home, &first["baton"]).execute("COMMIT", &[]).await, 200, ABORTED);
+            stream.rows("ROLLBACK").await;
         }
     }
 

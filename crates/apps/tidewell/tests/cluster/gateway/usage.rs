@@ -94,3 +94,21 @@ async fn billed_commits(team: &Api) -> u64 {
     let hours = team.get("usage").await["hours"].take();
     hours.as_array().unwrap().iter().map(|hour| hour["commits"].as_u64().unwrap()).sum()
 }
+
+#[tokio::test]
+async fn a_request_that_a_suspend_sends_round_again_counts_once() {
+    let cluster = start(&[]).await;
+    let api = cluster.api();
+    let shop = api.create("shop").await;
+    shop.run("CREATE TABLE t (n)").await;
+    shop.stream().rows("BEGIN IMMEDIATE").await;
+    tokio::join!(shop.run("INSERT INTO t VALUES (1)"), async {
+        let waits =
+            async || api.get("databases/shop/running").await["running"].as_array().unwrap().len() != 1;
+        eventually("it waits for the lock", waits).await;
+        api.suspend("shop").await;
+    });
+    api.suspend("shop").await;
+    let usage = api.get("databases/shop/usage").await;
+    assert_eq!(json!([usage["requests"], usage["errors"], usage["rows_written"]]), json!([3, 0, 1]));
+}

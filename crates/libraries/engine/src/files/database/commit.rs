@@ -87,6 +87,8 @@ impl DatabaseFile {
             let published = fiber::block_on(lock.commit(commit))??;
             let (position, epoch) = (published.position(), published.epoch());
             self.schema = Some((SchemaVersion { epoch, cookie: Some(cookie) }, position));
+            // A statement can commit more than once, and can't be run again from here on.
+            self.held_up = None;
             self.report.commits += 1;
             self.own_commits += 1;
             self.report.position = Some(position);

@@ -73,8 +73,6 @@ pub struct Connection {
     stored: StoredSql,
     /// Bounds the streams' queues.
     in_flight: Arc<Semaphore>,
-    /// The latest ping that the client has answered.
-    pong: u64,
 }
 
 #[derive(Clone)]
@@ -101,7 +99,6 @@ impl Connection {
             cursors,
             stored,
             in_flight: Arc::new(Semaphore::new(IN_FLIGHT_BYTES)),
-            pong: 0,
         }
     }
 
@@ -153,7 +150,8 @@ impl Connection {
             };
             let Some(message) = next else { break };
             if let Message::Pong(number) = &message {
-                self.pong = self.pong.max(number[..].try_into().map_or(0, u64::from_be_bytes));
+                let number = number[..].try_into().map_or(0, u64::from_be_bytes);
+                self.socket.pong.send_modify(|pong| *pong = number.max(*pong));
             }
             if let Message::Frame(start) = &message {
                 self.refuse_oversized(start.payload()).await?;
@@ -236,10 +234,8 @@ impl Connection {
                     None => self.in_flight.clone().acquire_many_owned(room).await.ok(),
                     turn => turn,
                 };
-                stream
-                    .jobs
-                    .send(Job { request_id, token, work, meant, pong: self.pong, share: (allowed, charge) })
-                    .ok();
+                let pong = *self.socket.pong.borrow();
+                stream.jobs.send(Job { request_id, token, work, meant, pong, share: (allowed, charge) }).ok();
             }
         }
         Ok(())

@@ -27,7 +27,7 @@ use hyper::upgrade::Upgraded;
 use hyper_util::rt::TokioIo;
 use tidewell_core::Position;
 use tidewell_hrana::{ClientMessage, Compact, PART_BYTES, ServerMessage, WriteCompact, json_parts, protobuf};
-use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
 use tokio::time::Instant;
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
@@ -67,6 +67,8 @@ struct Socket {
     is_blind: bool,
     /// How many pings have been numbered.
     pings: AtomicU64,
+    /// The latest that the client has answered.
+    pong: watch::Sender<u64>,
     /// The client didn't wait for its latest stream to open before it sent a request on it.
     is_ahead: Arc<AtomicBool>,
     allowance: Allowance,
@@ -106,6 +108,7 @@ pub async fn upgrade(
         protobuf,
         is_blind: chosen.is_none_or(|chosen| !chosen.starts_with("hrana3")),
         pings: AtomicU64::new(0),
+        pong: watch::Sender::new(0),
         is_ahead: Arc::default(),
         allowance: Allowance::default(),
         outbox,

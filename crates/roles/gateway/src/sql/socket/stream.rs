@@ -19,9 +19,6 @@ use crate::sql::outline::{self, Walk};
 use crate::sql::stranded;
 use crate::sql::translate::{Cursor, Translator, parse_answer};
 
-/// The engine must see a setting together with the close that a client sends right behind it.
-const CLOSE_WAIT_MAX: std::time::Duration = std::time::Duration::from_millis(250);
-
 pub struct Job {
     pub request_id: i32,
     pub token: Arc<str>,
@@ -67,6 +64,16 @@ impl Work {
             Self::Run(StreamRequest::Sequence { sql, .. }) => ends_in_one(sql),
             _ => false,
         }
+    }
+
+    /// Whether it could begin a transaction, and is as `execute` or `executeMultiple` of `@libsql/client` send it.
+    fn is_lone_begin(&self) -> bool {
+        let sql = match self {
+            Self::Run(StreamRequest::Execute { stmt }) if stmt.want_rows == Some(true) => &stmt.sql,
+            Self::Run(StreamRequest::Sequence { sql, .. }) => sql,
+            _ => return false,
+        };
+        sql.as_ref().is_some_and(|sql| chew(sql.len(), || tidewell_engine::may_begin(sql)))
     }
 
     fn outline(self) -> Option<outline::Request> {
@@ -127,12 +134,17 @@ impl Stream {
 
     async fn run(mut self, mut jobs: mpsc::UnboundedReceiver<Job>) {
         let mut next = jobs.recv().await;
-        while let Some(Job { request_id, token, work, meant, pong, mut share }) =
+        while let Some(Job { request_id, token, mut work, meant, pong, mut share }) =
             next.filter(|_| !self.socket.outbox.is_closed())
         {
             (self.meant, next) = (meant, jobs.try_recv().ok());
-            if next.is_none() && work.has_forgettable_setting() {
-                next = tokio::time::timeout(CLOSE_WAIT_MAX, jobs.recv()).await.ok().flatten();
+            // The engine must see these together with a close that the client has sent right behind them.
+            let may_be_lone = self.socket.is_blind && self.baton.is_none();
+            if next.is_none() && (work.has_forgettable_setting() || may_be_lone && work.is_lone_begin()) {
+                match Box::pin(self.sent_already(&mut jobs)).await {
+                    Ok(job) => next = job,
+                    Err(error) => work = work.refused(error),
+                }
             }
             let is_last = matches!(next, Some(Job { work: Work::Close, .. }));
             let expects_transaction = self.state.standing.is_forfeited() && pong < self.forfeited_at;
@@ -154,6 +166,20 @@ impl Stream {
             }
         }
         self.close().await;
+    }
+
+    /// The stream's next request, if the client sent that before it could have had an answer.
+    async fn sent_already(&self, jobs: &mut mpsc::UnboundedReceiver<Job>) -> Result<Option<Job>, Error> {
+        let (ping, mut pongs) = (self.socket.ping().await, self.socket.pong.subscribe());
+        let unanswered = || {
+            Failure::unavailable("this request did not run, since the client hasn't answered a ping").into()
+        };
+        tokio::select! {
+            biased;
+            job = jobs.recv() => job.map(Some).ok_or_else(unanswered),
+            _ = pongs.wait_for(|pong| *pong >= ping) => Ok(jobs.try_recv().ok()),
+            () = tokio::time::sleep(self.socket.gateway.bodies.stall_time) => Err(unanswered()),
+        }
     }
 
     /// The answer is added to `charge`.
@@ -271,6 +297,14 @@ impl Stream {
         request: Option<outline::Request>,
         has_say: bool,
     ) -> Result<SocketResponse, Error> {
+        // Only a transaction whose connection was given up can have committed unseen.
+        let error = match self.read_baton() {
+            Some(Baton { held_by: None, state, .. }) => {
+                let may_commit = || request.as_ref().is_some_and(|it| it.may_commit(&Default::default()));
+                stranded::error_for(state.standing, may_commit, error)
+            }
+            _ => error,
+        };
         let mut walk = Walk::new(self.state, self.manner, &error, has_say);
         let response = request.map(|request| walk.request(&request));
         self.state = walk.state;

@@ -1,0 +1,132 @@
+//! No transaction ends unless its client ended it or is told, however it began.
+
+use tidewell_engine::{Access, Session};
+use tidewell_hrana::*;
+
+use crate::host::{Client, TestDb, batch, execute};
+
+const DEBIT: &str = "INSERT INTO t VALUES ('debit')";
+const CREDIT: &str = "INSERT INTO t VALUES ('credit')";
+const STORED: &str = "SELECT v FROM t";
+
+async fn shop() -> TestDb {
+    TestDb::new(
+        "CREATE TABLE t (v UNIQUE); CREATE TABLE child (v REFERENCES t (v) DEFERRABLE INITIALLY DEFERRED)",
+    )
+    .await
+}
+
+fn script(sql: &str) -> StreamRequest {
+    StreamRequest::Sequence { sql: Some(sql.into()), sql_id: None }
+}
+
+fn steps(statements: &[&str]) -> StreamRequest {
+    StreamRequest::Batch { batch: batch(statements) }
+}
+
+/// A statement that `@libsql/client` sends of its own accord.
+fn drivers(sql: &str) -> Stmt {
+    Stmt { want_rows: Some(false), ..Stmt::new(sql) }
+}
+
+async fn errors(stream: &mut Session, requests: &[StreamRequest]) -> Vec<Error> {
+    let results = stream.pipeline(requests, Access::ReadWrite).await.unwrap();
+    let each = |result: StreamResult| match result.into_result() {
+        Ok(StreamResponse::Batch { result }) => result.step_errors,
+        other => vec![other.err()],
+    };
+    results.into_iter().flat_map(each).flatten().collect()
+}
+
+#[tokio::test]
+async fn a_transaction_that_its_own_requests_close_rolls_back_fails() {
+    let db = shop().await;
+    for begin in ["BEGIN", "begin immediate", "/* */ BEGIN CONCURRENT", "SAVEPOINT s"] {
+        let stored = StreamRequest::Execute { stmt: Stmt { sql_id: Some(0), ..Stmt::default() } };
+        for (mut requests, failures) in [
+            (vec![execute(begin)], 1),
+            (vec![execute(begin), execute(DEBIT), execute(STORED)], 3),
+            (vec![StreamRequest::StoreSql { sql_id: 0, sql: begin.into() }, stored], 1),
+            (vec![script(&format!("{begin}; {DEBIT}"))], 1),
+            (vec![script(&format!("BEGIN; COMMIT; {begin}; {STORED}"))], 1),
+            (vec![steps(&[STORED, begin, DEBIT])], 2),
+        ] {
+            requests.push(StreamRequest::Close);
+            let errors = errors(&mut db.stream(), &requests).await;
+            assert_eq!(errors.len(), failures, "{requests:?}");
+            assert!(errors.iter().all(|it| it.message.contains("transaction()")), "{errors:?}");
+        }
+    }
+    assert_eq!(db.stream().ok(STORED).await, "");
+}
+
+#[tokio::test]
+async fn a_close_may_end_a_transaction_that_only_gave_queries_one_snapshot() {
+    let requests = [execute("BEGIN"), execute(STORED), execute(STORED), StreamRequest::Close];
+    assert_eq!(errors(&mut shop().await.stream(), &requests).await, []);
+}
+
+/// A stream as `transaction()` of `@libsql/client` opens it, which has made its debit.
+async fn in_a_transaction_object(db: &TestDb) -> Session {
+    let (mut stream, manner) = (db.stream(), Manner::of_version(true));
+    let first = [StreamRequest::Execute { stmt: drivers("BEGIN IMMEDIATE") }];
+    stream.inherit(StreamState::new(manner, Form::Pipeline(&first)));
+    stream.expect(manner);
+    assert_eq!(errors(&mut stream, &first).await, []);
+    stream.ok(DEBIT).await;
+    stream
+}
+
+#[tokio::test]
+async fn a_transaction_object_writes_nothing_once_a_statement_has_ended_it() {
+    for (end, stored) in [
+        (steps(&["ROLLBACK"]), ""),
+        (steps(&[STORED, "rollback transaction"]), ""),
+        (script("ROLLBACK"), ""),
+        (script("ROLLBACK; BEGIN; ROLLBACK"), ""),
+        (steps(&["INSERT INTO child VALUES (404)", "COMMIT"]), ""),
+        (steps(&["COMMIT"]), "debit"),
+        (script("END"), "debit"),
+    ] {
+        let db = shop().await;
+        let mut stream = in_a_transaction_object(&db).await;
+        stream.request(end.clone()).await.unwrap();
+        stream.fails(CREDIT).await;
+        let commit = stream.run(drivers("COMMIT")).await.unwrap_err();
+        assert_eq!(commit.code == code::TRANSACTION_ABORTED, stored.is_empty(), "{end:?}: {commit:?}");
+        assert_eq!(db.stream().ok(STORED).await, stored, "{end:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_stream_that_ends_its_transaction_as_it_began_it_writes_on() {
+    for (end, is_aborted) in [("COMMIT", false), ("ROLLBACK", false), ("ROLLBACK", true)] {
+        let mut stream = in_a_transaction_object(&shop().await).await;
+        if is_aborted {
+            stream.abort("it was idle");
+        }
+        stream.run(drivers(end)).await.unwrap();
+        stream.ok(CREDIT).await;
+    }
+}
+
+#[tokio::test]
+async fn a_release_that_fails_to_commit_aborts_its_transaction() {
+    let db = shop().await;
+    let mut stream = db.stream();
+    stream.script(&format!("SAVEPOINT s; {DEBIT}")).await;
+    db.conditions.lock().is_full = true;
+    assert_eq!(stream.fails("RELEASE s").await, code::SQLITE_FULL);
+    db.conditions.lock().is_full = false;
+    for sql in [CREDIT, "RELEASE s"] {
+        assert_eq!(stream.fails(sql).await, code::TRANSACTION_ABORTED);
+    }
+    stream.ok("ROLLBACK").await;
+    assert_eq!(stream.ok(STORED).await, "");
+
+    // A deferred key may be mended, as in SQLite.
+    stream.script("SAVEPOINT s; INSERT INTO child VALUES ('debit')").await;
+    assert_eq!(stream.fails("RELEASE s").await, code::SQLITE_CONSTRAINT);
+    stream.script(&format!("{DEBIT}; RELEASE s")).await;
+    assert_eq!(db.stream().ok("SELECT v FROM child").await, "debit");
+}
