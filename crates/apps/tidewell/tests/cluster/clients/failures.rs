@@ -27,6 +27,7 @@ use crate::{sqlite_file, start};
 
 const POINTS: [&str; 4] = ["begin", "statement", "commit", "rollback"];
 const HARMLESS: &str = "UPDATE hits SET n = n";
+const TOTAL: &str = "SELECT sum(n) FROM accounts";
 const SCHEMA: &str = "
     CREATE TABLE accounts (id INTEGER PRIMARY KEY, n CHECK (n != 1)); INSERT INTO accounts VALUES (1, 0), (2, 0);
     CREATE TABLE cards (account REFERENCES accounts DEFERRABLE INITIALLY DEFERRED);

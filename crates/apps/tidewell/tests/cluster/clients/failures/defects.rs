@@ -1,6 +1,16 @@
-//! Defects whose cause is in a client, which docs/clients.md lists. The server gets just what a correct program would send.
+//! Open bugs whose cause is in a client, which docs/clients.md lists. The server gets just what a correct program would send.
 
 use super::*;
+
+const HITS: &str = "SELECT count(*) FROM hits";
+
+async fn in_python(program: &str, query: &str) -> (String, Value) {
+    run(&installed().await.1, &format!(".venv/bin/python defects.py {program}"), query).await
+}
+
+async fn in_node(program: &str, query: &str) -> (String, Value) {
+    run(&installed().await.0, &format!("node defects.js {program}"), query).await
+}
 
 /// SQLAlchemy sends no `ROLLBACK` after a failed `Connection.commit()`.
 #[tokio::test]
@@ -11,4 +21,103 @@ async fn sqlalchemys_pool_works_after_a_failed_commit() {
     assert_eq!(cards, 0);
     assert!(!said.contains("TRANSACTION_ABORTED"), "the pool has kept an aborted stream: {said}");
     assert_eq!(said, "ok");
+}
+
+/// The driver sends no `BEGIN` before such a write.
+#[tokio::test]
+#[should_panic(expected = "it has committed alone")]
+async fn pythons_first_write_can_be_rolled_back_however_it_begins() {
+    assert_eq!(in_python("replace", HITS).await.1, 0, "it has committed alone");
+}
+
+/// The client queues its `ROLLBACK` at the first failure, and other tasks' statements behind it. Its deprecated
+/// `transaction()` shares its stream with whatever comes next.
+#[tokio::test]
+#[should_panic(expected = "the credit has committed alone")]
+async fn serverless_commits_no_task_of_a_failed_transaction_on_a_shared_stream() {
+    let (said, total) = run(&installed().await.0, "node tasks.js serverless-shared used", TOTAL).await;
+    assert!(said.contains("CHECK constraint failed"), "{said}");
+    assert_eq!(total, 0, "the credit has committed alone");
+}
+
+/// Up to the write, it sends just what the tasks of a failed `transactionAsync` do.
+#[tokio::test]
+#[should_panic(expected = "its write was refused")]
+async fn serverless_writes_on_after_rolling_back_its_connections_first_transaction() {
+    assert_eq!(in_node("rollback", HITS).await.1, 1, "its write was refused");
+}
+
+/// Without a mode, the driver sends a script.
+#[tokio::test]
+#[should_panic(expected = "the debit has committed alone")]
+async fn a_serverless_batch_commits_whole_or_not_at_all() {
+    assert_eq!(in_node("batch", TOTAL).await.1, 0, "the debit has committed alone");
+}
+
+/// It drops the names, and sends the values in the order of their keys.
+#[tokio::test]
+#[should_panic(expected = "they were swapped")]
+async fn serverless_compat_binds_arguments_by_their_names() {
+    assert_eq!(in_node("names", TOTAL).await.1, 5, "they were swapped");
+}
+
+/// It makes a `Number` of the right digits.
+#[tokio::test]
+#[should_panic(expected = "it was rounded")]
+async fn serverless_reads_a_large_integer_whole() {
+    assert_eq!(in_node("integer", HITS).await.0, "9007199254740993", "it was rounded");
+}
+
+/// It forgets its baton, and outside a transaction its URL has no mark.
+#[tokio::test]
+#[should_panic(expected = "it has written under query_only")]
+async fn serverless_keeps_its_settings_through_a_network_error() {
+    assert_eq!(in_node("setting", HITS).await.1, 0, "it has written under query_only");
+}
+
+/// A script is printed again like any statement, but never described.
+#[tokio::test]
+#[should_panic(expected = "the wrong row was deleted")]
+async fn pythons_script_keeps_the_order_of_a_limit() {
+    assert_eq!(
+        in_python("script_limit", "SELECT min(id) FROM accounts").await.1,
+        1,
+        "the wrong row was deleted"
+    );
+}
+
+/// The driver drops the error that it is given.
+#[tokio::test]
+#[should_panic(expected = "the error was hidden")]
+async fn pythons_script_reports_its_error() {
+    assert_eq!(in_python("script_error", HITS).await.0, "failed", "the error was hidden");
+}
+
+/// The driver adds up the counts that it is given.
+#[tokio::test]
+#[should_panic(expected = "it counts earlier statements")]
+async fn pythons_rowcount_is_that_of_the_last_statement() {
+    assert_eq!(in_python("rowcount", HITS).await.0, "0", "it counts earlier statements");
+}
+
+/// The cursor remembers that its last query has ended.
+#[tokio::test]
+#[should_panic(expected = "rows are missing")]
+async fn pythons_fetchmany_reads_a_second_query() {
+    assert_eq!(in_python("fetchmany", HITS).await.0, "2", "rows are missing");
+}
+
+/// The driver sends it as a float.
+#[tokio::test]
+#[should_panic(expected = "it was rounded")]
+async fn python_stores_a_large_integer_whole() {
+    assert_eq!(in_python("integer", "SELECT id % 2 FROM notes").await.1, 1, "it was rounded");
+}
+
+/// After a network error, the driver knows of no transaction, and sends nothing.
+#[tokio::test]
+#[should_panic(expected = "the commit has stored nothing")]
+async fn turso_serverless_reports_no_commit_of_a_transaction_that_it_has_lost() {
+    let (said, hits) = in_python("lost_commit", HITS).await;
+    assert_eq!(said == "committed", hits == 1, "the commit has stored nothing");
 }

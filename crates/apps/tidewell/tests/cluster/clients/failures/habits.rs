@@ -2,8 +2,6 @@
 
 use super::*;
 
-const TOTAL: &str = "SELECT sum(n) FROM accounts";
-
 /// The client queues its `ROLLBACK` at the first failure, and other tasks' statements behind it.
 #[tokio::test]
 async fn serverless_commits_no_task_of_a_transaction_that_has_failed() {
@@ -64,4 +62,23 @@ async fn knex_keeps_its_socket_after_a_statement_that_is_too_large() {
     let refusal = tenant.order(&format!("write INSERT INTO hits VALUES ('{}')", "x".repeat(33 << 20))).await;
     assert_eq!(tenant.order("write INSERT INTO hits VALUES (1)").await, "ok");
     assert!(refusal.contains("the message is over"));
+}
+
+#[tokio::test]
+async fn libsql_client_is_told_of_a_transaction_that_it_begins_or_ends_unawares() {
+    let (node, ..) = installed().await;
+    assert_eq!(run(node, "node lone-begin.js", TOTAL).await, ("ok".into(), 0.into()));
+}
+
+#[tokio::test]
+async fn a_lone_begin_fails_on_a_socket_however_late_its_close_arrives() {
+    let (node, ..) = installed().await;
+    assert_eq!(run(node, "node slow-close.js", TOTAL).await.0, "SQL_INPUT_ERROR");
+}
+
+#[tokio::test]
+async fn python_runs_no_statement_that_its_driver_would_change() {
+    let (_, python, _) = installed().await;
+    let outcome = run(python, ".venv/bin/python defects.py reprinted", "SELECT count(*) FROM accounts").await;
+    assert_eq!(outcome, ("ok".into(), 2.into()));
 }

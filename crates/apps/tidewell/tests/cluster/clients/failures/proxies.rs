@@ -47,16 +47,26 @@ async fn without_a_public_url_the_serverless_drivers_are_told_of_it_at_their_beg
     }
 }
 
-/// Without the package, the gateway would get just what a program that debits twice sends.
-#[tokio::test]
-async fn pythons_retry_starts_afresh_after_a_lost_rollback() {
-    let (_cluster, mut tenant) = behind_a_proxy("python-tidewell", FORWARDED, true).await;
+async fn retries_after_a_lost_rollback(client: &str) {
+    let (_cluster, mut tenant) = behind_a_proxy(client, FORWARDED, true).await;
     assert_eq!(tenant.reach("rollback", HARMLESS).await, None);
     tenant.network.loses_all.store(true, Relaxed);
     tenant.order("").await;
     tenant.network.loses_all.store(false, Relaxed);
     assert_eq!(tenant.order(&format!("none {HARMLESS}")).await, "ok");
     assert_eq!(tenant.transfers("a lost ROLLBACK and a retry").await, 2);
+}
+
+/// An open bug: the gateway gets just what a program that debits twice would send.
+#[tokio::test]
+#[should_panic(expected = "half a transfer has committed after a lost ROLLBACK and a retry")]
+async fn pythons_retry_starts_afresh_after_a_lost_rollback() {
+    retries_after_a_lost_rollback("python").await;
+}
+
+#[tokio::test]
+async fn the_python_packages_retry_starts_afresh_after_a_lost_rollback() {
+    retries_after_a_lost_rollback("python-tidewell").await;
 }
 
 /// The proxy changes no header, like HAProxy by default.

@@ -1,0 +1,76 @@
+"""Plain programs that their driver gets wrong. The argument names one, which prints what it has seen."""
+
+import socket
+import sys
+from contextlib import suppress
+from unittest import TestCase, mock
+
+import libsql
+import turso_serverless
+from connect import token, url
+
+db = libsql.connect(url, auth_token=token)
+HIT = "INSERT INTO hits VALUES (1)"
+
+
+def replace():
+    with suppress(KeyError), db:
+        db.execute("REPLACE INTO hits VALUES (1)")
+        raise KeyError("it has changed its mind")
+
+
+def reprinted():
+    with TestCase().assertRaisesRegex(ValueError, "OFFSET"), db:
+        db.execute(
+            "DELETE FROM accounts WHERE id IN (SELECT id FROM accounts LIMIT 1, -1)"
+        )
+    with TestCase().assertRaisesRegex(ValueError, "one statement"), db:
+        db.execute(f"DELETE FROM accounts; {HIT}")
+    return "ok"
+
+
+def script_limit():
+    with suppress(ValueError):
+        db.cursor().executescript(
+            "DELETE FROM accounts WHERE id IN (SELECT id FROM accounts LIMIT 1, -1)"
+        )
+
+
+def script_error():
+    try:
+        db.executescript("UPDATE accounts SET n = 1")
+    except ValueError:
+        return "failed"
+
+
+def rowcount():
+    cursor = db.cursor()
+    cursor.execute(HIT)
+    return str(cursor.execute("DELETE FROM notes").rowcount)
+
+
+def fetchmany():
+    cursor = db.cursor()
+    cursor.execute("SELECT id FROM accounts").fetchmany(100)
+    return str(len(cursor.execute("SELECT id FROM accounts").fetchmany(100)))
+
+
+def integer():
+    with db:
+        db.execute("INSERT INTO notes VALUES (?)", (2**53 + 1,))
+
+
+def lost_commit():
+    other = turso_serverless.connect(url, auth_token=token)
+    other.execute(HIT)
+    with (
+        suppress(turso_serverless.Error),
+        mock.patch.object(socket, "create_connection", side_effect=OSError),
+    ):
+        other.execute("SELECT 1")
+    with suppress(turso_serverless.Error):
+        other.commit()
+        return "committed"
+
+
+print(globals()[sys.argv[1]]() or "")
