@@ -46,7 +46,7 @@ pub struct Operator {
     pub clocks_agree: bool,
     /// Its databases' windows change, and are never shorter than `history_ms`.
     pub(super) windows_change: bool,
-    /// Its databases lack the trigger that libSQL's older SQLite can't parse, and take no doomed writes.
+    /// Its databases take no doomed writes, since libSQL's older SQLite can raise only a fixed text.
     pub(super) suits_libsql: bool,
     /// Names with a call that may still be on its way.
     pub doubtful: Vec<String>,
@@ -109,7 +109,7 @@ impl Operator {
         let database = Database::new(name, life, source.map_or(new_library, |source| source.is_library));
         let mut setup = source.map_or_else(|| model::schema(life), |source| model::adopt(life, source.life));
         if self.suits_libsql {
-            setup.retain(|statement| !statement.sql.contains("INSERT ON doomed"));
+            setup.iter_mut().for_each(|it| it.sql = it.sql.replace("ABORT, NEW.report", "ABORT, 'doomed'"));
         }
         if new_library {
             setup.extend(library::schema());

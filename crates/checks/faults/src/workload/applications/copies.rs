@@ -29,21 +29,18 @@ const IDLE_TIMEOUT_MS: u64 = 400;
 const HISTORY_MS: u64 = 4000;
 const NODE: [&str; 2] = ["node", "replica.js"];
 const PYTHON: [&str; 2] = [".venv/bin/python", "replica.py"];
-/// This client's `sync()` doesn't say whether it reached the gateway. The pull after a write does.
-const EMPTY_WRITE: &str = "DELETE FROM identity WHERE 0";
-/// Each has a label, a program and its script, the script's argument, and the line that makes it pull.
-const KINDS: [(&str, [&str; 2], &str, &str); 4] = [
-    ("@libsql/client", NODE, "libsql", "pull"),
-    ("Python libsql", PYTHON, "libsql", EMPTY_WRITE),
-    ("@tursodatabase/sync", NODE, "turso", "pull"),
-    ("pyturso", PYTHON, "turso", "pull"),
+/// Each has a label, a program and its script, and the script's argument.
+const KINDS: [(&str, [&str; 2], &str); 4] = [
+    ("@libsql/client", NODE, "libsql"),
+    ("Python libsql", PYTHON, "libsql"),
+    ("@tursodatabase/sync", NODE, "turso"),
+    ("pyturso", PYTHON, "turso"),
 ];
 
 struct Follower {
     session: Session,
     database: Arc<Database>,
     label: &'static str,
-    line: &'static str,
     command: Command,
     application: Option<Application>,
     /// Absent until a pull has succeeded.
@@ -61,16 +58,14 @@ impl Workload {
             self.session.issue(&format!("databases/{name}/tokens")).await.context("no token was issued")?;
         self.resting.push(Arc::new(Mutex::new(Family { live: vec![database.clone()], ..Family::default() })));
         let gateways = self.session.client.gateways().to_vec();
-        for ((label, [program, script], kind, line), gateway) in
-            KINDS.into_iter().zip(gateways.iter().cycle())
-        {
+        for ((label, [program, script], kind), gateway) in KINDS.into_iter().zip(gateways.iter().cycle()) {
             let mut command =
                 Command::new(if program == NODE[0] { PathBuf::from(program) } else { scripts.join(program) });
             command.arg(scripts.join(script)).arg(kind).env("DATABASE_TOKEN", &token);
             command.env("DATABASE_URL", format!("{}/db/{name}", gateway.trim_end_matches('/')));
             let (session, database) = (self.session.clone(), database.clone());
             self.keep_following(
-                Follower { session, database, label, line, command, application: None, folder: None },
+                Follower { session, database, label, command, application: None, folder: None },
                 rng.fork(),
             );
         }
@@ -123,6 +118,35 @@ async fn change(operator: &mut Operator, database: &Database, rng: &mut Rng) {
     sleep_ms(rng.u64(RETRY_MS..800)).await;
 }
 
+/// A client shows an error only as text. A fault may cause a refusal or a broken connection, and nothing else.
+fn interpret(text: &str) -> Failure {
+    let refusals = ["UNAVAILABLE", "OVERLOADED"];
+    // libSQL tries gRPC if its first request is refused.
+    let libsqls = [
+        "HttpDispatch",
+        "HttpBody",
+        "http dispatch error",
+        "body error",
+        "hyper::Error",
+        "PrimaryHandshakeTimeout",
+    ];
+    let tursos = [
+        "fetch failed",
+        "terminated",
+        "IncompleteRead",
+        "Remote end closed",
+        "Connection refused",
+        "Connection reset",
+        "Broken pipe",
+    ];
+    let code = match refusals.iter().chain(&libsqls).chain(&tursos).any(|words| text.contains(words)) {
+        _ if text.contains("START_AFRESH") => Failure::TOO_OLD,
+        true => Failure::NO_ANSWER,
+        false => "an unknown error",
+    };
+    Failure::local(code, text)
+}
+
 impl Follower {
     /// Says whether it succeeded.
     async fn pull(&mut self) -> Result<bool> {
@@ -132,11 +156,8 @@ impl Follower {
         let mut application = self.application.take().map_or_else(spawn, Ok)?;
         let Self { session, database, .. } = &*self;
         let (start, statement) = (session.record.now(), model::view(0..KEYS, database.known(), true));
-        let position = match application.ask(self.line).await? {
-            Value::String(text) if text.contains("START_AFRESH") => {
-                Err(Failure::local(Failure::TOO_OLD, text))
-            }
-            Value::String(text) => Err(Failure::local(Failure::NO_ANSWER, text)),
+        let position = match application.ask("pull").await? {
+            Value::String(text) => Err(interpret(&text)),
             _ => self.position(folder.path()).await?,
         };
         let seen = match position {
