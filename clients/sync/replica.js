@@ -1,5 +1,5 @@
 // Keeps a local copy of the kind that the first argument names: `libsql` or `turso`. Each line of input is
-// `sync`, `pull` or a statement, and is answered with a line of JSON: the rows, or the error's message.
+// `sync`, `pull`, `push` or a statement, and is answered with a line of JSON: the rows, or the error's message.
 import { createInterface } from "node:readline";
 
 const { DATABASE_URL, DATABASE_TOKEN } = process.env;
@@ -17,14 +17,15 @@ async function withTurso() {
   const { connect } = await import("@tursodatabase/sync");
   const db = await connect({ path: "local.db", url: DATABASE_URL, authToken: DATABASE_TOKEN });
   const pull = () => db.pull();
-  return { sync: () => db.push().then(pull), pull, run: async (sql) => (await db.prepare(sql)).raw().all() };
+  const push = () => db.push();
+  return { sync: () => push().then(pull), pull, push, run: async (sql) => (await db.prepare(sql)).raw().all() };
 }
 
 let copy;
 for await (const line of createInterface({ input: process.stdin })) {
   try {
     copy ??= await (process.argv[2] === "turso" ? withTurso() : withLibsql());
-    const answer = ["sync", "pull"].includes(line) ? copy[line]().then(() => []) : copy.run(line);
+    const answer = ["sync", "pull", "push"].includes(line) ? copy[line]().then(() => []) : copy.run(line);
     console.log(JSON.stringify(await answer));
   } catch (error) {
     console.log(JSON.stringify(error.message));

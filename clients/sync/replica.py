@@ -29,7 +29,7 @@ def with_turso():
     import turso.sync
 
     db = turso.sync.connect("local.db", remote_url=URL, auth_token=TOKEN)
-    return db, {"sync": [db.push, db.pull], "pull": [db.pull]}
+    return db, {"sync": [db.push, db.pull], "pull": [db.pull], "push": [db.push]}
 
 
 db = None

@@ -15,6 +15,7 @@ mod json;
 mod parts;
 mod pipeline;
 pub mod protobuf;
+pub mod push;
 mod socket;
 mod standing;
 mod stmt;

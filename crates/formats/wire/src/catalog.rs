@@ -363,6 +363,12 @@ pub enum Command {
     },
     /// A `Switch` to a segment whose every quorum includes this member.
     AnchoredSwitch(Box<Switch>, NodeName),
+    /// Sets the row's `owed_marks`. Superseded unless it has this `version`.
+    OweMarks {
+        database: DatabaseId,
+        version: u64,
+        marks: Vec<crate::sync::OwedMark>,
+    },
 }
 
 /// What keeps a database stopped until its disks are back, or an operator accepts it.

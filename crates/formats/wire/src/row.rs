@@ -92,6 +92,8 @@ stored::extras! {
     67 => made_at: Option<Timestamp>,
     /// The store has lost an object of its present state, so each commit needs its page server's leave.
     73 => lost_object: bool,
+    /// The marks of local copies that a restore or a reset has taken from it, until they are written again.
+    63 => owed_marks: Vec<crate::sync::OwedMark>,
 }
 
 /// A position names one state within a history. Each rewind and each rebuild begins a greater one.

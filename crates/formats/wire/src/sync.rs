@@ -43,6 +43,28 @@ pub struct AwaitRow {
     pub version: u64,
 }
 
+/// How far a copy has [pushed](tidewell_hrana::push), while its database's own table lacks that.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OwedMark {
+    pub client: String,
+    pub generation: i64,
+    pub change: i64,
+}
+
+impl OwedMark {
+    pub const IN_A_ROW_MAX: usize = 4096;
+    const CLIENT_BYTES_MAX: usize = 128;
+
+    pub fn new(client: &str, generation: i64, change: i64) -> Option<Self> {
+        (client.len() <= Self::CLIENT_BYTES_MAX).then(|| Self { client: client.into(), generation, change })
+    }
+
+    /// As many of the last as a row may hold.
+    pub fn for_a_row(marks: &[Self]) -> Vec<Self> {
+        marks[marks.len().saturating_sub(Self::IN_A_ROW_MAX)..].to_vec()
+    }
+}
+
 /// Asks for the catalog's era, and the highest `change` of any row.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadLastChange;

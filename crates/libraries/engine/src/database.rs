@@ -7,12 +7,14 @@ use std::time::Duration;
 use parking_lot::Mutex;
 
 use tidewell_allocator::prefetch;
+use tidewell_core::Position;
 
 use crate::budget::{Budget, Reservation};
 use crate::follow::Follower;
 use crate::pool::Pool;
 use crate::rowids::Rowids;
 use crate::session::KeysOff;
+use crate::session::Pushers;
 use crate::{Config, Counts, Monitor, Session, SessionState, Spares, Storage};
 
 /// One awake database. Cheap to make and to clone. Its `Storage` must not own it.
@@ -27,6 +29,7 @@ struct Shared {
     monitor: Arc<Monitor>,
     rowids: Rowids,
     counts: Mutex<Counts>,
+    pushers: Pushers,
     pool: Pool,
 }
 
@@ -48,6 +51,7 @@ impl Database {
             monitor: Arc::default(),
             rowids: Rowids::default(),
             counts: Mutex::default(),
+            pushers: Pushers::default(),
         }))
     }
 
@@ -72,6 +76,15 @@ impl Database {
     /// When it is stopped, a statement that has run for long will fail for good, where another compute would start it again.
     pub fn expect_halt(&self) {
         self.0.budget.is_halting.store(true, Relaxed);
+    }
+
+    /// Due before any local copy is given this position.
+    pub fn note_pull(&self, position: Position) {
+        self.0.pushers.note_pull(position);
+    }
+
+    pub(crate) fn pushers(&self) -> &Pushers {
+        &self.0.pushers
     }
 
     pub fn monitor(&self) -> &Arc<Monitor> {

@@ -37,6 +37,11 @@ pub trait Storage: Send + Sync {
     fn has_concurrent_transactions(&self) -> bool {
         false
     }
+
+    /// Whether the marks of local copies have been taken back, and are yet to be written again.
+    fn owes_marks(&self) -> bool {
+        false
+    }
 }
 
 /// The database at one position. Its pages must stay readable until it is dropped.

@@ -33,6 +33,10 @@ unsafe extern "C" {
 
     pub fn tidewell_spare_page_one(db: *mut sqlite3);
 
+    pub fn tidewell_run_actions(db: *mut sqlite3, runs: c_int);
+
+    pub fn tidewell_hide_samples(db: *mut sqlite3);
+
     pub fn tidewell_guard_like(db: *mut sqlite3, may_match: MayMatch);
 
     pub fn tidewell_limit_near(db: *mut sqlite3, phrases_max: c_int);

@@ -1,15 +1,15 @@
 //! How a database's pages look in a client's local copy.
 //!
-//! The copy is in WAL mode, and its free space is zeroed. A page is sent again only when it must be, so its look depends on
-//! nothing but its own bytes and on whether it is free.
+//! The copy is in WAL mode. Its free space is zeroed, and so are the samples that `ANALYZE` has taken, which outlive their
+//! rows. A page is sent again only when it must be, so its look depends on nothing but its own bytes and on whether it is
+//! free or holds samples.
 
 use bytes::Bytes;
 use roaring::RoaringBitmap;
-use tidewell_core::{PageNo, Position};
-use tidewell_engine::Digits;
+use tidewell_core::Position;
+use tidewell_engine::{Digits, VectorIndex};
 
-use crate::Error;
-use crate::file::{Header, TreePage, empty_database, normalize};
+use crate::file::{Extent, Header, ReadPages, Tables, TreePage, empty_database, normalize};
 
 /// From this many pages on, an overflow page can begin with the same byte as an index's interior page.
 const AMBIGUOUS_FROM_PAGES: u32 = 2 << 24;
@@ -18,9 +18,14 @@ const AMBIGUOUS_FROM_PAGES: u32 = 2 << 24;
 pub struct LocalCopy {
     header: Header,
     position: Position,
-    page_count: u32,
+    pub page_count: u32,
     trunks: RoaringBitmap,
     free: RoaringBitmap,
+    samples: Extent,
+    /// The pages of `sqlite_stat1`.
+    pub statistics: RoaringBitmap,
+    /// Something in the schema that only SQLite's own engine can load, in words.
+    pub speciality: Option<String>,
 }
 
 impl LocalCopy {
@@ -31,28 +36,41 @@ impl LocalCopy {
         page.into()
     }
 
-    /// Reads the list of free pages, of a database that has some pages.
-    pub async fn at<E: From<Error>, F: Future<Output = Result<Bytes, E>>>(
-        position: Position,
-        page_count: u32,
-        read: impl Fn(PageNo) -> F,
-    ) -> Result<Self, E> {
-        let header = Header::parse(&read(PageNo(1)).await?)?;
+    /// Reads the schema, the statistics and the list of free pages.
+    pub async fn at<R: ReadPages>(position: Position, tables: Tables<R>) -> Result<Self, R::Error> {
+        let (mut samples, mut statistics, mut speciality) = (Vec::new(), Vec::new(), None);
+        let schema = tables.schema(|row| match (&*row.kind, &*row.name) {
+            ("table", "sqlite_stat1") => statistics.push(row.root),
+            ("table", "sqlite_stat2" | "sqlite_stat3" | "sqlite_stat4") => samples.push(row.root),
+            ("table", name) if row.root == 0 => speciality = Some(format!("the virtual table {name:.100}")),
+            ("index", name) if VectorIndex::parse(&row.sql).is_some() => {
+                speciality = Some(format!("the index {name:.100}, on libsql_vector_idx"));
+            }
+            _ => {}
+        });
+        schema.await?;
+        let (samples, statistics) =
+            (tables.records(samples, |_| {}).await?, tables.records(statistics, |_| {}).await?);
+        let (statistics, page_count) = (statistics.tree | statistics.overflow, tables.page_count);
         let (mut trunks, mut free) = (RoaringBitmap::new(), RoaringBitmap::new());
-        let mut trunk = header.first_free_trunk;
+        let mut trunk = tables.header.first_free_trunk;
         while (2..=page_count).contains(&trunk) && trunks.insert(trunk) {
-            let page = read(PageNo(trunk)).await?;
+            let page = tables.page(trunk).await?;
             let mut words = used_words(&page).iter().copied().map(u32::from_be_bytes);
             trunk = words.next().unwrap_or_default();
             free.extend(words.skip(1));
         }
-        Ok(Self { header, position, page_count, free: free | &trunks, trunks })
+        let (header, free) = (tables.header, free | &trunks);
+        Ok(Self { header, position, page_count, free, trunks, samples, statistics, speciality })
     }
 
-    /// The pages that have come into use or gone out of it since `earlier`, or have become or ceased to be trunks.
-    /// Their bytes may be the same as before.
+    /// The pages that have come into use or gone out of it since `earlier`, or have become or ceased to be trunks or
+    /// those of samples. Their bytes may be the same as before.
     pub fn repurposed_since(&self, earlier: &Self) -> RoaringBitmap {
-        (&self.free ^ &earlier.free) | (&self.trunks ^ &earlier.trunks)
+        (&self.free ^ &earlier.free)
+            | (&self.trunks ^ &earlier.trunks)
+            | (&self.samples.tree ^ &earlier.samples.tree)
+            | (&self.samples.overflow ^ &earlier.samples.overflow)
     }
 
     /// Turns a stored page into the copy's.
@@ -61,8 +79,13 @@ impl LocalCopy {
         if self.free.contains(number) {
             let used = if self.trunks.contains(number) { 4 * used_words(page).len() } else { 0 };
             page[used..].fill(0);
+        } else if self.samples.overflow.contains(number) {
+            page[4..].fill(0);
         } else if !self.is_pointer_map(number) && (page[0] != 2 || self.page_count < AMBIGUOUS_FROM_PAGES) {
             TreePage::wipe(number, page);
+        }
+        if self.samples.tree.contains(number) {
+            TreePage::blank(number, page);
         }
         if number == 1 {
             normalize(page, self.page_count);

@@ -353,6 +353,11 @@ impl<'a, T: TableMut> Machine<'a, T> {
                 tokens.drain(..tokens.len().saturating_sub(TOKENS_MAX));
                 Ok(())
             }),
+            Command::OweMarks { database, version, marks } => self.edit(database, |_, entry| {
+                require(entry.row.version == version)?;
+                entry.row.extras.owed_marks = marks;
+                Ok(())
+            }),
             Command::RaiseFramesFrom { database, history, position } => self.edit(database, |_, entry| {
                 require(entry.row.history() == history)?;
                 let from = &mut entry.row.extras.frames_from;

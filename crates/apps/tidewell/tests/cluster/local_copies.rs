@@ -1,5 +1,8 @@
 //! The promises for a local copy, in both protocols. `clients::sync` has the published clients.
 
+mod partial;
+mod rights;
+
 use rusqlite::Connection;
 use serde_json::{Value, json};
 use tidewell_faults::client::Client;
@@ -20,7 +23,11 @@ struct Shop {
 
 impl Shop {
     async fn open() -> Self {
-        let cluster = start(&[]).await;
+        Self::with(&[]).await
+    }
+
+    async fn with(options: &[&str]) -> Self {
+        let cluster = start(options).await;
         let api = cluster.api();
         let (database, client) =
             (api.create("shop").await, Client::new(vec![api.url.clone()], api.token.clone()));
@@ -54,6 +61,15 @@ impl Shop {
         copies
     }
 
+    /// One that has asked for page 1 alone.
+    async fn partial_copy(&self) -> LocalCopy {
+        let [_, mut copy] = LocalCopy::both();
+        copy.request.only = only(1);
+        copy.pull(&self.client, "shop").await.unwrap();
+        copy.request.only.clear();
+        copy
+    }
+
     /// Holds each against the server, and byte for byte against a new copy. Gives the most pages that one was sent.
     async fn catch_up(&self, copies: &mut [LocalCopy]) -> usize {
         let [_, mut fresh] = LocalCopy::both();
@@ -81,6 +97,19 @@ impl Shop {
 /// Leaves out the schema version, which tells when page 1 was last sent.
 fn unstamped(copy: &LocalCopy) -> [&[u8]; 2] {
     [&copy.file[..40], &copy.file[44..]]
+}
+
+/// A Roaring bitmap with one page.
+fn only(page: u8) -> Vec<u8> {
+    vec![0x3a, 0x30, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 16, 0, 0, 0, page - 1, 0]
+}
+
+/// A copy whose next pull fetches a page that it lacks.
+fn fetch_of(copy: &LocalCopy, page: u8) -> LocalCopy {
+    let mut fetch = copy.clone();
+    fetch.request.wanted_revision = std::mem::take(&mut fetch.request.held_revision);
+    fetch.request.only = only(page);
+    fetch
 }
 
 async fn refusal(copy: &LocalCopy, client: &Client) -> String {
@@ -384,7 +413,7 @@ async fn a_token_gets_no_rows_that_were_deleted_before_it_was_made() {
 
     let mut partial = copies[1].clone();
     partial.request.wanted_revision = std::mem::take(&mut partial.request.held_revision);
-    partial.clone().pull(&reader, "shop").await.unwrap();
+    partial.clone().pull(&shop.client, "shop").await.unwrap();
     partial.request.wanted_revision = revision_at(&copies[1], with_secret);
     assert_eq!(refusal(&partial, &reader).await, "START_AFRESH");
 
@@ -401,4 +430,15 @@ async fn a_token_gets_no_rows_that_were_deleted_before_it_was_made() {
     behind.file = Api::send(export).await.unwrap().bytes().await.unwrap().into();
     assert!(!holds(&behind, "secret"));
     shop.catch_up(&mut copies).await;
+}
+
+/// Python takes a body that is short of its length for a whole one.
+#[tokio::test]
+async fn only_the_answers_whose_clients_check_it_have_a_length() {
+    let shop = Shop::open().await;
+    let export = format!("export/{}", shop.copies().await[0].generation);
+    for (method, path, has_length) in [("POST", "pull-updates", false), ("GET", &export, true)] {
+        let answer = Api::send(shop.api.request(method, &format!("/db/shop/{path}"))).await.unwrap();
+        assert_eq!(answer.headers().contains_key("content-length"), has_length, "{path}");
+    }
 }

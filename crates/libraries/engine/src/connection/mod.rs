@@ -12,8 +12,8 @@ use std::mem;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-pub(crate) use programs::Prepared;
 use programs::Programs;
+pub(crate) use programs::{Effects, Prepared};
 use settings::Settings;
 use tidewell_hrana::{Error, code};
 

@@ -32,6 +32,14 @@ pub(super) struct Programs {
     optimizers: Option<Reach>,
 }
 
+/// What a change sets off.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Effects {
+    None,
+    Triggers,
+    TriggersAndActions,
+}
+
 pub(crate) struct Prepared {
     pub statement: Statement,
     pub kind: Kind,
@@ -71,6 +79,12 @@ impl Connection {
         self.programs.cached.clear();
         self.programs.optimizers = None;
         self.plans.clear();
+    }
+
+    pub fn allow(&mut self, effects: Effects) {
+        self.forget_programs();
+        self.handle().set_flag(crate::ffi::sys::SQLITE_DBCONFIG_ENABLE_TRIGGER, effects != Effects::None);
+        self.handle().run_actions(effects == Effects::TriggersAndActions);
     }
 
     pub(super) fn forget_long_program(&mut self) {

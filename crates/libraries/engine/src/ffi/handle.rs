@@ -71,6 +71,7 @@ impl Handle {
                 Arc::as_ptr(&handle).cast_mut().cast(),
             );
             tidewell_sqlite::tidewell_spare_page_one(db);
+            tidewell_sqlite::tidewell_hide_samples(db);
             sys::sqlite3_set_authorizer(db, Some(authorize), hooks);
         }
         handle.use_patches();

@@ -32,6 +32,12 @@ impl Handle {
         }
     }
 
+    /// Foreign keys are checked either way. No statement may be running.
+    pub(crate) fn run_actions(&self, runs: bool) {
+        // SAFETY: the connection is open, and has one owner.
+        unsafe { patches::tidewell_run_actions(self.db, runs.into()) }
+    }
+
     pub(crate) fn counters(&self) -> Counters {
         // SAFETY: the connection is open.
         unsafe {

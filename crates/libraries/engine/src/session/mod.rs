@@ -11,6 +11,7 @@ mod forgotten;
 mod give_way;
 mod kept;
 mod migrations;
+mod push;
 mod rebuild;
 mod references;
 mod replay;
@@ -34,6 +35,7 @@ use cursor::Cursor;
 pub use cursor::{CursorChunk, Outcome};
 pub use forgotten::ends_in_forgettable;
 pub use migrations::MIGRATIONS_TABLE;
+pub(crate) use push::Pushers;
 pub(crate) use rebuild::{Drops, KeysOff};
 pub(crate) use replay::stale;
 use request::Request;
@@ -113,6 +115,10 @@ struct Stream {
     /// Present while the open transaction could still be replayed, and may need to be.
     transcript: Option<Transcript>,
     lease: Option<Lease>,
+    /// Present between the pieces of a push.
+    push: Option<Box<push::Pushing>>,
+    /// When the running request came, by the clock of [`Pushers`].
+    arrival: u64,
     is_closed: bool,
     /// The running request has one statement.
     is_single: bool,
@@ -143,6 +149,8 @@ impl Session {
             is_readonly_transaction: false,
             transcript: None,
             lease: None,
+            push: None,
+            arrival: 0,
             is_closed: false,
             is_single: false,
             may_commit: OnceCell::new(),
@@ -226,6 +234,7 @@ impl Session {
         (self.cpu, self.stream.report, self.stream.is_closed) = Default::default();
         self.count_usage();
         self.stream.commit_marks.clear();
+        self.stream.arrival = self.stream.database.pushers().now();
         self.stream.answer = None;
         if !self.stream.has_live_transaction() {
             let expects_transaction = self.stream.manner.expects_transaction;

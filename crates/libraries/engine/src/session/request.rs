@@ -197,6 +197,9 @@ impl<'a> Request<'a> {
     }
 
     fn batch(&mut self, batch: &Batch) -> Result<BatchResult, Error> {
+        if let Some(push) = self.as_push() {
+            return self.push(push);
+        }
         let mut results = BatchResult::default();
         let mut succeeded = Vec::with_capacity(batch.steps.len());
         for step in &batch.steps {
@@ -217,6 +220,7 @@ impl<'a> Request<'a> {
             results.step_results.push(result);
             results.step_errors.push(error);
         }
+        self.note_read_of_mark(&results);
         Ok(results)
     }
 
@@ -280,7 +284,7 @@ impl<'a> Request<'a> {
         Ok(0)
     }
 
-    fn execute(&mut self, stmt: &Stmt, cursor: Option<&mut Cursor<'_>>) -> Result<StmtResult, Error> {
+    pub fn execute(&mut self, stmt: &Stmt, cursor: Option<&mut Cursor<'_>>) -> Result<StmtResult, Error> {
         let stored = self.stored_text(&stmt.sql, stmt.sql_id)?;
         self.stream.lookout.reach(self.index, self.step);
         self.run(text(&stmt.sql, &stored), stmt, cursor)
@@ -300,7 +304,7 @@ impl<'a> Request<'a> {
     }
 
     /// Whether this error should answer the whole request, which then stops.
-    fn refuses(&self, error: &Error) -> bool {
+    pub fn refuses(&self, error: &Error) -> bool {
         // A statement that the stream's standing rules out is no failure of the host's.
         let is_ruled_out = error.code == code::OUTCOME_UNKNOWN
             && matches!(self.stream.machine.standing, Standing::Unsettled | Standing::Orphaned);

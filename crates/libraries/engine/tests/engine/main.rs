@@ -21,6 +21,7 @@ mod patterns;
 mod prefetch;
 mod protection;
 mod protocol;
+mod pushes;
 mod random_sql;
 mod rebuilds;
 mod reprinted;

@@ -104,3 +104,28 @@ async fn a_parameters_name_may_hold_quotes_and_semicolons() {
         assert_eq!(stream.fails(&format!("{insert}; SELECT 1")).await, code::SQL_MANY_STATEMENTS);
     }
 }
+
+#[tokio::test]
+async fn only_the_planner_reads_the_samples_that_outlive_their_rows() {
+    let db = TestDb::new(&format!(
+        "CREATE TABLE t (a, b); CREATE INDEX by_a ON t (a); CREATE INDEX by_b ON t (b);
+        CREATE TABLE twin (tbl, idx, neq, nlt, ndlt, sample);
+        {} INSERT INTO t SELECT max(i, 900), max(i, 900) FROM n; ANALYZE",
+        crate::host::numbers(1000)
+    ))
+    .await;
+    let mut stream = db.stream();
+    for before in ["ANALYZE", "VACUUM"] {
+        stream.ok(before).await;
+        for (a, b, index) in [(900, 950, "by_b"), (950, 900, "by_a")] {
+            let plan =
+                stream.ok(&format!("EXPLAIN QUERY PLAN SELECT * FROM t WHERE a = {a} AND b = {b}")).await;
+            assert!(plan.contains(index), "{plan}");
+        }
+    }
+    stream.script("DELETE FROM t; INSERT INTO twin SELECT * FROM sqlite_stat4").await;
+    for table in ["sqlite_stat4", "twin"] {
+        assert_eq!(stream.ok(&format!("SELECT count(*) > 0, count(sample) FROM {table}")).await, "1|0");
+    }
+    assert_eq!(stream.ok("DELETE FROM sqlite_stat4 WHERE rowid = 1 RETURNING sample").await, "Null");
+}

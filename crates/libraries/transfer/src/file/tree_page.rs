@@ -88,6 +88,17 @@ impl<'a> TreePage<'a> {
         }
         bytes[unused_from..].fill(0);
     }
+
+    /// Zeroes the values in a table's records, and leaves their types and lengths.
+    pub fn blank(number: u32, bytes: &mut [u8]) {
+        let Ok(page) = TreePage::parse(number, bytes) else { return };
+        let values = page.cells.iter().filter_map(|cell| {
+            let local = cell.payload.as_ref()?.local;
+            let start = local.as_ptr().addr() - bytes.as_ptr().addr();
+            Some(start + fields(local)?.0..start + local.len())
+        });
+        Vec::from_iter(values).into_iter().for_each(|values| bytes[values].fill(0));
+    }
 }
 
 fn parse_cell(page: &[u8], at: usize, by_rowid: bool, leaf: bool) -> Option<(Cell<'_>, usize)> {

@@ -8,10 +8,10 @@ use tidewell_wire::row::Row;
 
 use crate::host::Host;
 
-/// Reads a database's confirmed state, without keeping it awake.
+/// Reads a database's confirmed state, without keeping it awake. It may be for a pull.
 pub async fn inspect(host: Arc<Host>, target: Target) -> Result<Inspection, ComputeError> {
     let database = host.find(&target).await?;
-    let tip = database.confirmed_tip().await?;
+    let tip = database.tip_for_a_copy().await?;
     Ok(Inspection {
         position: tip.position,
         page_count: tip.page_count,

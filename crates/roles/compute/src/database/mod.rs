@@ -3,6 +3,7 @@
 mod activity;
 mod commons;
 mod known_team;
+mod marks;
 mod scales;
 
 use std::ops::Deref;
@@ -51,6 +52,7 @@ pub struct Database {
     pub activity: Mutex<Activity>,
     pub scales: Mutex<Scales>,
     named: Mutex<Named>,
+    marks: marks::Marks,
 }
 
 struct Named {
@@ -79,6 +81,7 @@ impl Database {
             engine: tidewell_engine::Database::sharing(commons.spares.clone(), team, storage),
             streams: Streams::new(commons.streams.clone(), group, position),
             team: KnownTeam::default(),
+            marks: marks::Marks::default(),
             activity: Mutex::new(Activity::new()),
             scales: Mutex::new(Scales::new(tokio::time::Instant::now())),
             named: Mutex::new(Named { at: Timestamp::default(), version: 0, known_since: Instant::now() }),

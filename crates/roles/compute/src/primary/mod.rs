@@ -312,6 +312,10 @@ impl<R: Requester> Storage for PrimaryStorage<R> {
         })
     }
 
+    fn owes_marks(&self) -> bool {
+        !self.0.pages.claim.row().extras.owed_marks.is_empty()
+    }
+
     fn has_concurrent_transactions(&self) -> bool {
         self.0.pages.claim.row().settings.concurrent_transactions
     }

@@ -22,18 +22,20 @@ impl Primary {
     /// `target` must be uploaded. Gives the new commit's position, or none if the rehearsal is stuck.
     ///
     /// A caller that has gone may write on, and the restore mustn't undo that. So it is given up then, and
-    /// `is_abandoned` is asked for the last time with the write lock held.
+    /// `is_abandoned` is asked for the last time with the write lock held. `with_lock` runs just before that.
     pub async fn restore<R: Requester>(
         self: &Arc<Self>,
         target: Position,
         is_abandoned: impl Fn() -> bool,
+        with_lock: impl Future<Output = Result<(), ComputeError>>,
     ) -> Result<Option<Position>, ComputeError> {
         let _under_way = self.restores.read().await;
         let prepare = async {
             let purpose = PinPurpose::Restore { position: target, term: self.term };
             let pin = Pinned::new(&self.pages.claim, purpose).await?;
             let Some(rehearsed) = self.rehearse(target, pin.id).await? else { return Ok(None) };
-            Ok::<_, ComputeError>(Some((pin, rehearsed.page_count, self.take_turn::<R>().await?)))
+            let turn = self.take_turn::<R>().await?;
+            with_lock.await.map(|()| Some((pin, rehearsed.page_count, turn)))
         };
         let abandoned = async {
             while !is_abandoned() {

@@ -5,7 +5,7 @@ use std::fmt::Display;
 use bytes::Bytes;
 use tidewell_core::TeamId;
 use tidewell_engine::crash::carry_blame;
-use tidewell_hrana::{Compact, baton_of, code, json_parts};
+use tidewell_hrana::{Compact, PipelineRequest, baton_of, code, json_parts, push};
 use tidewell_wire::compute::{ComputeError, Sql};
 
 use super::desk::Desk;
@@ -44,6 +44,17 @@ async fn wait_for_room(desk: &Desk, sql: &Sql, parts: usize) -> Result<Paid, Com
     let placed = || Some(TeamId::of(Some(target.placement.as_ref()?.row.team.as_ref()?)));
     let team = host.group(target).or_else(placed).unwrap_or(TeamId::alone(target.database));
     host.context.bulk.pay(holding, team, parts).await
+}
+
+/// Only a push may have a float without a value.
+pub async fn parse_pipeline(sql: &Sql) -> Result<PipelineRequest, ComputeError> {
+    let refusal = match parse(&sql.body).await {
+        Err(refusal) if push::seems_a_push(&sql.body) => refusal,
+        parsed => return parsed,
+    };
+    let mended = look(sql, |body| str::from_utf8(body).map(push::with_lost_infinities)).map_err(not_valid)?;
+    let request: PipelineRequest = Box::pin(parse(&mended.into())).await?;
+    if push::Push::of(&request.requests).is_some() { Ok(request) } else { Err(refusal) }
 }
 
 pub async fn parse<T: Compact + Send + 'static>(body: &Bytes) -> Result<T, ComputeError> {

@@ -26,7 +26,7 @@ use tidewell_wire::compute::{ComputeError, Endpoint, Restore, Sql};
 pub use self::desk::Desk;
 use self::parts::Reply;
 use crate::host::Host;
-use crate::permit::{Permit, Running};
+use crate::permit::Permit;
 
 /// A larger body stays unparsed until its turn in the line.
 const EARLY_BYTES_MAX: usize = 16 << 10;
@@ -80,7 +80,6 @@ pub async fn restore(
 ) -> Result<Option<Position>, ComputeError> {
     let Restore { id, target, position, token } = call;
     let visit = desk.host.visit(&target, None).await?;
-    let primary = visit.primary().ok_or(ComputeError::NotHere)?;
-    let work = primary.restore::<Running>(position, || desk.abandoned.has(id) || gateway.is_closed());
+    let work = visit.restore(position, || desk.abandoned.has(id) || gateway.is_closed());
     Permit::new(token, visit.clone()).over(blamed(target.database, work)).await?
 }

@@ -5,14 +5,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewell_engine::{CommitMark, Session};
 use tidewell_executor::{enter_line, leave_line};
+use tidewell_hrana::push::{Push, reader_of_mark};
 use tidewell_hrana::{
-    Error, Form, PipelineRequest, StreamResponse, StreamResult, WriteCompact, is_script_in_a_batch, to_json,
+    Error, Form, StreamResponse, StreamResult, WriteCompact, is_script_in_a_batch, to_json,
 };
 use tidewell_net::Link;
 use tidewell_wire::compute::{ComputeError, Sql, SqlAnswer};
 use tokio::sync::oneshot;
 
-use super::body::parse;
+use super::body::parse_pipeline;
 use super::desk::Desk;
 use super::exchange::{Cut, Exchange};
 use super::guess::{self, leave_line_unless};
@@ -36,7 +37,7 @@ struct Ran {
 }
 
 async fn run(desk: &Desk, sql: Sql, gateway: Link) -> Result<Box<Ran>, ComputeError> {
-    let request: PipelineRequest = parse(&sql.body).await?;
+    let request = parse_pipeline(&sql).await?;
     request.validate().map_err(failure::for_request)?;
     send_clues(&desk.host.context, &sql.target, guess::statements(&request.requests));
     leave_line_unless(guess::likely_to_write(guess::statements(&request.requests))).await;
@@ -44,6 +45,11 @@ async fn run(desk: &Desk, sql: Sql, gateway: Link) -> Result<Box<Ran>, ComputeEr
     let likely_to_commit = |open| guess::likely_to_commit(open, guess::statements(&request.requests));
     let (exchange, mut session) =
         Exchange::begin(desk, &sql, gateway, (request.baton.as_deref(), form), likely_to_commit).await?;
+    if request.baton.is_none()
+        && (Push::of(&request.requests).is_some() || reader_of_mark(&request.requests).is_some())
+    {
+        Box::pin(exchange.visit.settle_marks()).await?;
+    }
     let is_futile = async {
         desk.abandoned.wait(sql.id).await;
         guess::leaves_nothing(&request.requests)

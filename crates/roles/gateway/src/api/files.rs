@@ -34,6 +34,7 @@ use crate::routing::Meant;
 const FILE_BYTES_MAX: u64 = 256 << 30;
 /// Each holds buffers, and a spool on disk.
 const TRANSFERS_MAX: usize = 32;
+const LARGE_PUSHES_MAX: usize = 8;
 /// Each may hold all the commits between two checkpoints in memory.
 const HISTORY_CALLS_MAX: usize = 64;
 /// Each waits for one write to the store, so a team's share allows over a thousand a second.
@@ -46,6 +47,7 @@ pub struct Transfers {
     store: Store,
     spool_dir: PathBuf,
     files: Shares,
+    pushes: Shares,
     pub(super) history: Shares,
     pub(super) branches: Shares,
 }
@@ -56,6 +58,7 @@ impl Transfers {
             store: Store::new(node.store()?, StoreOptions::default()),
             spool_dir: node.args.data_dir.clone(),
             files: Shares::new(TRANSFERS_MAX, TRANSFERS_MAX / TEAMS_SERVED_MIN),
+            pushes: Shares::new(LARGE_PUSHES_MAX, LARGE_PUSHES_MAX / TEAMS_SERVED_MIN),
             history: Shares::new(HISTORY_CALLS_MAX, HISTORY_CALLS_MAX / TEAMS_SERVED_MIN),
             branches: Shares::new(BRANCHES_MAX, BRANCHES_MAX / TEAMS_SERVED_MIN),
         })
@@ -207,6 +210,11 @@ impl Gateway {
                 check.await.map(|()| chunk).map_err(|failure| io::Error::other(failure.message))
             }
         })
+    }
+
+    /// An application's token must not be able to take the turns at exports.
+    pub(crate) async fn push_turn(&self, row: &Row) -> Result<Permit> {
+        self.turn(self.transfers.pushes.of(TeamId::of(row.team.as_deref())), "large pushes").await
     }
 
     async fn transfer_turn(&self, row: &Row) -> Result<Permit> {

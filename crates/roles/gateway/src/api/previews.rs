@@ -26,7 +26,8 @@ use crate::routing::Meant;
 
 const EXPIRES_IN_S_MAX: u64 = 3660 * 24 * 60 * 60;
 const SCHEMA: &str = "SELECT tbl_name, type, name, sql FROM sqlite_schema
-    WHERE sql NOT NULL AND name NOT GLOB 'sqlite_*' AND name != '_tidewell_migrations'";
+    WHERE sql NOT NULL AND name NOT GLOB 'sqlite_*'
+    AND name NOT IN ('_tidewell_migrations', 'turso_sync_last_change_id')";
 
 pub(super) fn expiry(expires_in_s: Option<u64>) -> Result<Option<Timestamp>> {
     match expires_in_s {
@@ -65,8 +66,9 @@ impl Gateway {
 
     async fn reset(self: Arc<Self>, grant: Grant, old: Row) -> Result<Row> {
         let parent = self.require_parent(&grant, &old).await?;
+        let owed_marks = Box::pin(self.marks_that_bar(old.clone())).await?;
         let (id, mut new) = (old.id, successor_of(old));
-        new.extras.resets = Some(id);
+        (new.extras.resets, new.extras.owed_marks) = (Some(id), owed_marks);
         self.derive_from(&grant, parent, Point::Now, new, false).await
     }
 }
@@ -91,6 +93,8 @@ pub async fn reset(
     async { gateway.silence(row.id, gateway.node.catalog.row(row.id).await?).await }
         .await
         .map_err(unheard)?;
+    // Otherwise the first copy to come has this done.
+    gateway.settle_marks(&new).await.ok();
     Ok(DatabaseDetail::new(new.into(), &grant))
 }
 

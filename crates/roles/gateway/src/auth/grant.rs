@@ -197,7 +197,9 @@ impl Grant {
     /// When it was issued, unless it may read all history. That is 0 for one from before any local copy could be made.
     pub fn history_from(&self) -> Option<Timestamp> {
         let (Self::Team { mark, .. } | Self::Database { mark, .. }) = self else { return None };
-        (self.access() != Access::Manage).then_some(Timestamp((mark >> 32) * 1000))
+        // A token that a team has signed itself says only in which second that was.
+        let seconds = (mark >> 32) + u64::from(matches!(self.reach(), Reach::Database(_)));
+        (self.access() != Access::Manage).then_some(Timestamp(seconds * 1000))
     }
 
     pub fn expires(&self) -> Option<Timestamp> {
@@ -328,6 +330,15 @@ mod tests {
         assert_eq!([Some("red"), Some("blue"), None].map(|of| status(&team, 1, of, 0)), [200, 404, 404]);
         let token = database_grant(3);
         assert_eq!([(1, 3), (2, 3), (1, 4)].map(|(id, at)| status(&token, id, None, at)), [200, 401, 401]);
+    }
+
+    #[test]
+    fn a_self_signed_token_may_read_no_history_from_the_second_of_its_issue() {
+        let terms = Terms { access: Access::ReadOnly, reach: Reach::Database("a".into()), expires: None };
+        let scope = Some(Scope { key: "login".into(), serial: 1, terms, maker: None }.into());
+        let grant =
+            Grant::Team { name: "red".into(), id: 1, epoch: 0, mark: mark(Timestamp(7000), 0), scope };
+        assert_eq!(grant.history_from(), Some(Timestamp(8000)));
     }
 
     proptest! {

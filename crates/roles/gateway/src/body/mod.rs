@@ -68,7 +68,9 @@ impl Bodies {
             // Room for the rest spares a copy, but an announced length is believed only as far as bytes have come.
             gathered.reserve(chunk.len() + body.bytes_left().min(chunk.len() as u64) as usize);
             gathered.extend_from_slice(&chunk);
-            if (gathered.len() as u64).saturating_add(body.bytes_left()) > bytes_max as u64 {
+            // Its start decides what becomes of one that is too large.
+            let has_start = gathered.len() >= tidewell_hrana::push::OPENING_BYTES.min(bytes_max);
+            if has_start && (gathered.len() as u64).saturating_add(body.bytes_left()) > bytes_max as u64 {
                 return Err(Failure::too_large(format_args!(
                     "the request is too large: its body is over {bytes_max} bytes"
                 )));

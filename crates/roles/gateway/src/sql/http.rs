@@ -13,8 +13,10 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use hyper::body::Incoming;
 use tidewell_core::Position;
 use tidewell_core::activity::RequestId;
+use tidewell_hrana::push::seems_a_push;
 use tidewell_hrana::{Dialect, Manner};
 use tidewell_wire::compute;
+use tidewell_wire::version::Version;
 use tokio::time::timeout;
 
 use super::address::{Address, Endpoint};
@@ -120,6 +122,17 @@ async fn post(
                 && stranded::leading_baton(gateway, &start).is_some() =>
         {
             (Box::pin(gateway.bodies.skeleton(payer, start, rest)).await, Err(failure))
+        }
+        Err(Unread { failure, start, rest })
+            if failure.status == StatusCode::PAYLOAD_TOO_LARGE
+                && address.endpoint.forwarded() == Some(compute::Endpoint::Pipeline)
+                && gateway.node.versions().may_use(Version::RELEASE_0_3)
+                && let Ok(to) = destination(address, &grant)
+                && seems_a_push(&start) =>
+        {
+            let (manner, allowance, sender) = (Manner::default(), &Allowance::default(), Sender::Http);
+            let translator = Translator { id, gateway, to, manner, min_position: None, allowance, sender };
+            return Box::pin(translator.large_push(start, rest)).await.map(pass_through);
         }
         Err(Unread { failure, start, .. }) => (start, Err(failure)),
     };

@@ -10,6 +10,7 @@ mod dump_text;
 mod first_api;
 mod forward;
 mod http;
+mod large_push;
 mod mark;
 mod outline;
 mod own;

@@ -90,7 +90,7 @@ impl Translator<'_> {
         request: impl WriteCompact,
         parsed: &mut Charge,
     ) -> Result<Answer> {
-        let Self { id, gateway, to, manner, min_position, sender, .. } = self;
+        let Self { gateway, to, .. } = self;
         let bytes = request.json_bytes();
         if bytes > JSON_BYTES_MAX {
             let why = format_args!("the request is too large: as JSON it is over {JSON_BYTES_MAX} bytes");
@@ -99,6 +99,11 @@ impl Translator<'_> {
         parsed.shrink_to_outline();
         let charge = gateway.bodies.charge_if_large(gateway.bodies.payer(to), bytes)?;
         let body = charge.attach(chew(bytes, move || request.to_compact(bytes)));
+        self.send(endpoint, body).await
+    }
+
+    async fn send(self, endpoint: Endpoint, body: Bytes) -> Result<Answer> {
+        let Self { id, gateway, to, manner, min_position, sender, .. } = self;
         gateway.forward(Query { id, to, endpoint, manner, body, min_position, sender }).await
     }
 
@@ -117,7 +122,15 @@ impl Translator<'_> {
         request: PipelineRequest,
         charge: &mut Charge,
     ) -> Result<(Position, Bytes)> {
-        let answer = self.forward(Endpoint::Pipeline, request, charge).await?;
+        self.read_or_give_up(self.forward(Endpoint::Pipeline, request, charge).await?, charge).await
+    }
+
+    /// The same for a request that is JSON already.
+    pub async fn raw_pipeline(self, body: Bytes) -> Result<(Position, Bytes)> {
+        self.read_or_give_up(self.send(Endpoint::Pipeline, body).await?, &mut Charge::default()).await
+    }
+
+    async fn read_or_give_up(self, answer: Answer, charge: &mut Charge) -> Result<(Position, Bytes)> {
         let start = answer.start().unwrap_or_default();
         // Nobody will get its baton.
         let give_up =

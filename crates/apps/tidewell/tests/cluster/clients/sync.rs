@@ -1,12 +1,15 @@
 //! Embedded replicas and Turso's sync, under the published clients.
 
+mod defects;
+mod pushes;
+
 use std::path::PathBuf;
 
 use futures::future::join_all;
 use rusqlite::Connection;
 use serde_json::{Value, json};
 use tempfile::TempDir;
-use tidewell_testkit::{Api, eventually};
+use tidewell_testkit::{Api, Cluster, Database, eventually};
 use tokio::sync::OnceCell;
 
 use super::{Application, install};
@@ -15,6 +18,17 @@ use crate::{plain_rows, start};
 const SCHEMA: &str =
     "CREATE TABLE notes (id INTEGER PRIMARY KEY, text TEXT); CREATE INDEX by_text ON notes (text)";
 const NOTES: &str = "SELECT id, length(text), substr(text, -20) FROM notes ORDER BY id";
+const COUNT: &str = "SELECT count(*) FROM notes";
+/// The client runs a script locally if it has such a PRAGMA, and a connection's `executescript` would hide a refusal.
+const LOCAL_SCRIPT: &str = "script PRAGMA journal_mode = WAL; INSERT INTO notes VALUES (-1, 'mine')";
+
+async fn open_shop() -> (Cluster, Api, Database) {
+    let cluster = start(&[]).await;
+    let api = cluster.api();
+    let shop = api.create("shop").await;
+    shop.run(SCHEMA).await;
+    (cluster, api, shop)
+}
 
 struct Replica {
     line: String,
@@ -42,6 +56,16 @@ impl Replica {
             Self { line, application, folder }
         }))
         .await
+    }
+
+    async fn of_python(api: &Api, kind: &str) -> Self {
+        Self::of_kinds(api, "shop", &[kind]).await.pop().unwrap()
+    }
+
+    async fn does(&mut self, lines: &[&str]) {
+        for line in lines {
+            self.answers(line, &json!([])).await;
+        }
     }
 
     /// Gives the rows, or an error's message.
@@ -140,12 +164,9 @@ async fn every_client_keeps_its_copy_through_kills_pauses_and_restores() {
 
 #[tokio::test]
 async fn an_offline_copys_timer_follows_a_busy_writer_and_its_own_writes_are_refused() {
-    let cluster = start(&[]).await;
-    let api = cluster.api();
-    let shop = api.create("shop").await;
-    shop.run(SCHEMA).await;
+    let (_cluster, api, shop) = open_shop().await;
     // JavaScript's package starts no timer in this mode.
-    let mut replica = Replica::of_kinds(&api, "shop", &["offline"]).await.pop().unwrap();
+    let mut replica = Replica::of_python(&api, "offline").await;
     for commits in [1, 1, 150, 1, 1] {
         for _ in 0..commits {
             shop.run(&add_notes(1, 20)).await;
@@ -160,11 +181,8 @@ async fn an_offline_copys_timer_follows_a_busy_writer_and_its_own_writes_are_ref
 /// SQLAlchemy's driver has an older libSQL, which saves its count after every frame.
 #[tokio::test]
 async fn an_older_client_goes_on_following() {
-    let cluster = start(&[]).await;
-    let api = cluster.api();
-    let shop = api.create("shop").await;
-    shop.run(SCHEMA).await;
-    let mut replica = Replica::of_kinds(&api, "shop", &["experimental"]).await.pop().unwrap();
+    let (_cluster, api, shop) = open_shop().await;
+    let mut replica = Replica::of_python(&api, "experimental").await;
     for commits in [1; 70].into_iter().chain([150, 1]) {
         for _ in 0..commits {
             shop.run(&add_notes(1, 20)).await;
@@ -176,11 +194,8 @@ async fn an_older_client_goes_on_following() {
 #[tokio::test]
 #[should_panic(expected = "the pull isn't shown")]
 async fn python_shows_a_pull_beside_a_cursor_that_has_given_its_only_row() {
-    let cluster = start(&[]).await;
-    let api = cluster.api();
-    let shop = api.create("shop").await;
-    shop.run(SCHEMA).await;
-    let mut replica = Replica::of_kinds(&api, "shop", &["libsql"]).await.pop().unwrap();
+    let (_cluster, api, shop) = open_shop().await;
+    let mut replica = Replica::of_python(&api, "libsql").await;
     replica.catches_up(NOTES, &json!([])).await;
     replica.answers("hold SELECT count(*) FROM notes", &json!([[0]])).await;
     shop.run(&add_notes(1, 20)).await;
@@ -191,11 +206,8 @@ async fn python_shows_a_pull_beside_a_cursor_that_has_given_its_only_row() {
 #[tokio::test]
 #[should_panic(expected = "WAL frame insert conflict")]
 async fn a_replica_that_died_before_it_saved_its_count_pulls_again() {
-    let cluster = start(&[]).await;
-    let api = cluster.api();
-    let shop = api.create("shop").await;
-    shop.run(SCHEMA).await;
-    let mut replica = Replica::of_kinds(&api, "shop", &["libsql"]).await.pop().unwrap();
+    let (_cluster, api, shop) = open_shop().await;
+    let mut replica = Replica::of_python(&api, "libsql").await;
     let folder = TempDir::new().unwrap();
     for names in [&["local.db-info"][..], &["local.db", "local.db-wal"]] {
         replica.answers("sync", &json!([])).await;
@@ -208,20 +220,18 @@ async fn a_replica_that_died_before_it_saved_its_count_pulls_again() {
     Replica { line: replica.line, application, folder }.catches_up(NOTES, &shop.rows(NOTES).await).await;
 }
 
-/// The client runs a script locally if it has such a PRAGMA, and a connection's `executescript` would hide a refusal.
 #[tokio::test]
-async fn pythons_script_with_a_local_pragma_keeps_its_write_and_fails_a_later_sync() {
-    let cluster = start(&[]).await;
-    let api = cluster.api();
-    let shop = api.create("shop").await;
-    shop.run(SCHEMA).await;
-    let mut replica = Replica::of_kinds(&api, "shop", &["libsql"]).await.pop().unwrap();
-    replica.answers("script INSERT INTO notes VALUES (1, 'mine')", &json!([])).await;
-    assert_eq!(shop.value("SELECT count(*) FROM notes").await, 1);
-    let answer = replica.ask("script PRAGMA journal_mode = WAL; INSERT INTO notes VALUES (2, 'mine')").await;
-    let has_run = shop.value("SELECT count(*) FROM notes").await == 2;
-    if !has_run && !answer.is_string() {
-        replica.answers("SELECT count(*) FROM notes", &json!([[2]])).await;
+async fn a_local_write_fails_the_next_sync_even_at_a_generations_end() {
+    let (_cluster, api, shop) = open_shop().await;
+    for position in [62, 64] {
+        let mut replica = Replica::of_python(&api, "libsql").await;
+        while shop.run(COUNT).await < position - 1 {
+            shop.run(&add_notes(1, 20)).await;
+        }
+        replica.does(&["script INSERT INTO notes (text) VALUES ('mine')", "sync"]).await;
+        assert_eq!(shop.run(COUNT).await, position);
+        replica.does(&[LOCAL_SCRIPT]).await;
+        replica.answers("SELECT text FROM notes WHERE id < 0", &json!([["mine"]])).await;
         shop.run(&add_notes(1, 20)).await;
         replica.fails("sync", "WAL frame insert conflict").await;
     }
@@ -278,13 +288,16 @@ async fn what_a_local_engine_cannot_run_fails_and_so_does_a_revoked_token() {
     for replica in &mut replicas {
         match replica.line.ends_with("libsql") {
             true => replica.answers("sync", &json!([])).await,
-            false => replica.fails("sync", "libsql_vector_idx").await,
+            false => replica.fails("sync", "the index near, on libsql_vector_idx").await,
         }
         replica.answers("SELECT count(*) FROM docs", &json!([[3]])).await;
         replica.answers(nearest, &json!([[3], [1]])).await;
         replica.fails("SELECT id FROM vector_top_k('near', vector('[1,2]'), 1)", "vector").await;
     }
     shop.run("INSERT INTO docs (v) VALUES (NULL); DROP INDEX near").await;
+    shop.run("CREATE VIRTUAL TABLE words USING fts5(a)").await;
+    join_all(replicas[2..].iter_mut().map(|replica| replica.fails("sync", "the virtual table words"))).await;
+    shop.run("DROP TABLE words").await;
     all_catch_up(&mut replicas, &api, "SELECT count(*) FROM docs").await;
     api.call("DELETE", "databases/shop/tokens", Value::Null).await.unwrap();
     for replica in &mut replicas {

@@ -22,6 +22,7 @@ pub(crate) struct Reference {
     /// Empty for the parent's primary key.
     to: Vec<String>,
     pub on_delete: Action,
+    pub on_update: Action,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,14 +72,14 @@ pub(super) fn involving(
             };
             let parent = text(&key[0][2]).to_ascii_lowercase();
             if parent == table || child == table {
-                let on_delete = match key[0][6].as_text() {
+                let [on_update, on_delete] = [5, 6].map(|at| match key[0][at].as_text() {
                     Some("CASCADE") => Action::Cascade,
                     Some("SET NULL") => Action::SetNull,
                     Some("SET DEFAULT") => Action::SetDefault,
                     _ => Action::None,
-                };
+                });
                 let (child, from, to) = (child.clone(), names(3), names(4));
-                found.push(Reference { schema, child, from, parent, to, on_delete });
+                found.push(Reference { schema, child, from, parent, to, on_delete, on_update });
             }
         }
     }

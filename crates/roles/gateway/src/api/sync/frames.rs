@@ -15,7 +15,6 @@ use std::ops::Range;
 use axum::Json;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
-use bytes::Bytes;
 use serde_json::json;
 use tidewell_core::Position;
 use tidewell_wire::catalog::Command;
@@ -70,8 +69,8 @@ impl Puller<'_> {
             return Ok(Layout::File.empty_copy().into_response());
         }
         let to = if start < oldest { tip.newest } else { start };
-        let wanted = Wanted { from: None, to, only: Bytes::new(), layout: Layout::File };
-        let update = self.gateway.update(&tip.row, wanted).await?;
+        let wanted = Wanted::all(None, to, Layout::File);
+        let update = self.update(&tip, wanted).await?;
         self.send(&tip.row, update, Default::default()).await
     }
 
@@ -92,19 +91,19 @@ impl Puller<'_> {
         let at = Position(start.0 + commits);
         if at > tip.newest {
             return Err(foreign_replica());
+        } else if at == end || end < oldest {
+            // No copy may rest here. It would later take a local write into its checkpoint, with no frame to conflict.
+            return Ok(no_frames(generation + 1).into_response());
         } else if at == tip.newest {
             return Ok(([(POSITION, at.0)], no_frames(generation)).into_response());
-        } else if at == end || end < oldest {
-            return Ok(no_frames(generation + 1).into_response());
         }
 
         let to = end.min(tip.newest);
         let is_known = end >= oldest && at >= if commits == 0 { oldest } else { tip.row.floor() };
-        let wanted = Wanted { from: is_known.then_some(at), to, only: Bytes::new(), layout: Layout::Frames };
-        let update = self.gateway.update(&tip.row, wanted).await?;
+        let wanted = Wanted::all(is_known.then_some(at), to, Layout::Frames);
+        let update = self.update(&tip, wanted).await?;
         let padding = padding(to.0 - start.0, u64::from(asked.start - 1) + update.pages().len());
-        let around = [padding_frames((FIRST_PADDING_PAGE..).take(padding as usize)), Vec::new()];
-        self.send(&tip.row, update, around).await
+        self.send(&tip.row, update, padding_frames((FIRST_PADDING_PAGE..).take(padding as usize))).await
     }
 
     /// The tip, and the oldest position that a copy may be brought to. That is past `wanted` unless the token may read it.
@@ -120,7 +119,7 @@ impl Puller<'_> {
             if let Some((_, from)) = tip.row.extras.frames_from.filter(|from| from.0 == tip.row.history()) {
                 let oldest = from.max(tip.row.floor());
                 match wanted(&tip).filter(|wanted| (oldest..tip.newest).contains(wanted)) {
-                    Some(earlier) if !self.may_read_earlier(&tip.row, earlier).await? => {}
+                    Some(earlier) if self.first_readable(&tip, earlier).await? > earlier => {}
                     _ => return Ok((tip, oldest)),
                 }
             }
@@ -133,16 +132,6 @@ impl Puller<'_> {
         let raise = Command::RaiseFramesFrom { database: row.id, history: row.history(), position: *newest };
         self.gateway.node.catalog.call(&raise).await?;
         Ok(*newest)
-    }
-
-    /// A token that can't export history gets only a state that it could have read while that was the present one.
-    async fn may_read_earlier(self, row: &Row, position: Position) -> Result<bool> {
-        let Some(issued) = self.grant.history_from() else { return Ok(true) };
-        let gateway = self.gateway;
-        let ended = |row: Row| async move {
-            Ok(gateway.source(&row).await?.describe(position.next()).await?.timestamp)
-        };
-        Ok(gateway.patiently(row, ended).await? >= issued)
     }
 }
 

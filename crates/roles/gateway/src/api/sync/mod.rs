@@ -2,12 +2,15 @@
 //!
 //! `frames` and `pull` speak the two protocols. Each turns what a client says about its copy into a position, and asks
 //! `update` for the pages that lead from there to a later one. Those come from a `source`. `waiting` holds long polls.
-//! No node stores anything about any one copy.
+//! `rights` says what a token may be sent. No node stores where any one copy stands.
 
 mod frames;
 mod layout;
+mod marks;
 mod numbering;
 mod pull;
+mod revision;
+mod rights;
 mod sharing;
 mod source;
 mod update;
@@ -16,10 +19,9 @@ mod waiting;
 use std::sync::Arc;
 
 use axum::http::request::Parts;
-use axum::http::{Method, StatusCode, header};
+use axum::http::{Method, StatusCode, Version, header};
 use axum::response::{IntoResponse, Response};
 use tidewell_core::Position;
-use tidewell_hrana::code;
 use tidewell_wire::row::Row;
 
 use super::state::Present;
@@ -97,14 +99,18 @@ pub async fn answer(
     let to = address.destination(grant)?;
     let body = gateway.bodies.read(gateway.bodies.payer(to), body, REQUEST_BYTES_MAX).await;
     let body = body.map_err(|unread| unread.failure)?;
+    let puller = Puller { gateway, grant, to, version: head.version };
+    if endpoint == Endpoint::PullUpdates {
+        return puller.pull_updates(body).await;
+    }
     let row = gateway.routes.row(to).await?;
-    let puller = Puller { gateway, grant, to };
     match endpoint {
         Endpoint::Info => puller.info(row).await,
         Endpoint::Export { generation } => puller.export(row, generation).await,
-        Endpoint::Frames { .. } if head.method == Method::POST => Err(frames::refusal_of_push()),
-        Endpoint::Frames { generation, first, end } => puller.frames(row, generation, first..end).await,
-        _ => puller.pull_updates(row, body).await,
+        Endpoint::Frames { generation, first, end } if head.method == method => {
+            puller.frames(row, generation, first..end).await
+        }
+        _ => Err(frames::refusal_of_push()),
     }
 }
 
@@ -113,6 +119,10 @@ fn no_grpc() -> Response {
         /info has failed: check the name of the database, and open it again";
     [(header::CONTENT_TYPE.as_str(), "application/grpc-web"), ("grpc-status", "12"), ("grpc-message", why)]
         .into_response()
+}
+
+fn may_pass(failure: &Failure) -> bool {
+    [StatusCode::SERVICE_UNAVAILABLE, StatusCode::TOO_MANY_REQUESTS].contains(&failure.status)
 }
 
 fn start_afresh(why: &str) -> Failure {
@@ -133,7 +143,19 @@ struct Tip {
 }
 
 impl Gateway {
-    async fn tip(&self, row: Row) -> Result<Tip> {
+    async fn tip(self: &Arc<Self>, row: Row) -> Result<Tip> {
+        let tip = self.confirmed_tip(row).await?;
+        // A primary writes them before it gives its tip.
+        if tip.row.extras.owed_marks.is_empty() || tip.row.owner.is_some() {
+            return Ok(tip);
+        }
+        match self.settle_marks(&tip.row).await {
+            Err(failure) if may_pass(&failure) => Err(failure),
+            _ => self.confirmed_tip(self.reread(&tip.row).await?).await,
+        }
+    }
+
+    async fn confirmed_tip(&self, row: Row) -> Result<Tip> {
         if let Some(damage) = row.damage() {
             return Err(Failure::damaged(damage));
         }
@@ -152,31 +174,12 @@ struct Puller<'a> {
     gateway: &'a Arc<Gateway>,
     grant: &'a Grant,
     to: Destination<'a>,
+    version: Version,
 }
 
 impl Puller<'_> {
-    /// No compute sees a pull, so this checks what one would.
-    async fn require_readable(self, row: &Row) -> Result<()> {
-        self.grant.check(&row.name, &row.into())?;
-        self.gateway.authority.check(self.grant).await?;
-        if row.settings.limits.block_reads {
-            Err(Failure::conflict(code::BLOCKED, "the database has block_reads set"))
-        } else if row.extras.awaits_upload {
-            Err(Failure::conflict("CONFLICT", "the database awaits its file, at POST /v1/upload"))
-        } else if row.page_size.bytes() != PAGE_BYTES {
-            let has = row.page_size.bytes();
-            let why = format_args!(
-                "clients can sync only pages of {PAGE_BYTES} bytes, and this database's have {has}: export it, run \
-                 `PRAGMA page_size = {PAGE_BYTES}; VACUUM` on the file, and import that"
-            );
-            Err(Failure::conflict("CONFLICT", why))
-        } else {
-            Ok(())
-        }
-    }
-
     async fn tip(self, row: Row) -> Result<Tip> {
-        self.require_readable(&row).await?;
+        self.gateway.require_readable(self.grant, &row).await?;
         self.gateway.tip(row).await
     }
 }

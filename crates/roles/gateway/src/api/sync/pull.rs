@@ -8,17 +8,18 @@ use axum::response::Response;
 use bytes::Bytes;
 use prost::Message;
 use roaring::RoaringBitmap;
-use tidewell_core::{DatabaseId, Position};
-use tidewell_wire::row::Row;
-use tidewell_wire::signed::Signer;
+use tidewell_wire::version::Version;
+use tokio::time::sleep;
 
 use super::layout::Layout;
+use super::revision::{Base, Revision};
 use super::update::{BYTES, Wanted};
-use super::{Puller, Tip, foreign_copy, start_afresh};
+use super::{Puller, may_pass, start_afresh};
 use crate::failure::{Failure, Result};
 use crate::sql::respond;
 
 const POLL_TIME_MAX: Duration = Duration::from_secs(300);
+const FETCH_PAUSE: Duration = Duration::from_millis(500);
 
 /// Field 7 asks for just the pages that a query reads. It gets them all, since no SQL runs for a pull.
 #[derive(Message)]
@@ -47,43 +48,6 @@ struct Header {
     is_raw: Option<()>,
 }
 
-/// Clients hold it as `ID.HISTORY.POSITION.SIGNATURE`. The signature shows that the copy was given that position, so
-/// nobody else can ask for its pages once it has passed.
-#[derive(Clone, Copy, PartialEq, Eq)]
-struct Revision(DatabaseId, u64, Position);
-
-impl Revision {
-    fn parse(text: &str) -> Result<Option<Self>> {
-        let mut parts = text.split('.');
-        let mut read = || {
-            Some(Self(
-                parts.next()?.parse().ok()?,
-                parts.next()?.parse().ok()?,
-                Position(parts.next()?.parse().ok()?),
-            ))
-        };
-        (!text.is_empty()).then(|| read().ok_or_else(foreign_copy)).transpose()
-    }
-
-    fn of(row: &Row, position: Position) -> Self {
-        Self(row.id, row.history().number(), position)
-    }
-
-    /// Its position, if that can still be read.
-    fn within(self, tip: &Tip) -> Result<Option<Position>> {
-        let is_of_this_history = self == Self::of(&tip.row, self.2);
-        if self.0 != tip.row.id || is_of_this_history && self.2 > tip.newest {
-            return Err(foreign_copy());
-        }
-        Ok(Some(self.2).filter(|position| is_of_this_history && *position >= tip.row.floor()))
-    }
-
-    fn header(self, signer: &Signer, page_count: u32) -> Vec<u8> {
-        let revision = signer.sign(format!("{}.{}.{}", self.0, self.1, self.2));
-        Header { revision, page_count, is_raw: Some(()) }.encode_length_delimited_to_vec()
-    }
-}
-
 /// The pages that a request is limited to, counted from 0.
 pub fn selection(only: &[u8]) -> Result<Option<RoaringBitmap>> {
     let selection = (!only.is_empty()).then(|| RoaringBitmap::deserialize_from(only)).transpose();
@@ -91,40 +55,85 @@ pub fn selection(only: &[u8]) -> Result<Option<RoaringBitmap>> {
 }
 
 impl Puller<'_> {
-    pub(super) async fn pull_updates(self, row: Row, body: Bytes) -> Result<Response> {
-        let Request { encoding, wanted_revision, held_revision, wait_ms, only } = Request::decode(body)
+    pub(super) async fn pull_updates(self, body: Bytes) -> Result<Response> {
+        let request = Request::decode(body)
             .map_err(|error| Failure::bad_request(format_args!("the body is not valid: {error}")))?;
-        if encoding != 0 {
+        if request.encoding != 0 {
             return Err(Failure::bad_request("pages can be sent only as they are, with the encoding 0"));
         }
-        let (wanted, held) = (Revision::parse(&wanted_revision)?, Revision::parse(&held_revision)?);
-        let (tip, poll) = match held.filter(|_| wanted.is_none() && wait_ms > 0) {
+        loop {
+            let failure = match self.pull_once(&request).await {
+                // A partial copy never asks for a page twice, and its query would wait for ever.
+                Err(failure) if !request.wanted_revision.is_empty() => failure,
+                outcome => return outcome,
+            };
+            if !may_pass(&failure)
+                || self.gateway.leaving.run_until_cancelled(sleep(FETCH_PAUSE)).await.is_none()
+            {
+                return Err(failure);
+            }
+        }
+    }
+
+    async fn pull_once(self, request: &Request) -> Result<Response> {
+        let Request { wanted_revision, held_revision, wait_ms, only, .. } = request;
+        let row = self.gateway.routes.row(self.to).await?;
+        let (wanted, held) = (Revision::parse(wanted_revision)?, Revision::parse(held_revision)?);
+        let (tip, poll) = match held.filter(|_| wanted.is_none() && *wait_ms > 0) {
             Some(held) => {
-                let patience = Duration::from_millis(wait_ms.into()).min(POLL_TIME_MAX);
-                let is_news = |tip: &Tip| Revision::of(&tip.row, tip.newest) != held;
-                self.await_tip(row, patience, is_news).await.map(|(tip, poll)| (tip, Some(poll)))?
+                let patience = Duration::from_millis((*wait_ms).into()).min(POLL_TIME_MAX);
+                self.await_tip(row, patience, |tip| !held.is_at(tip))
+                    .await
+                    .map(|(tip, poll)| (tip, Some(poll)))?
             }
             None => (self.tip(row).await?.into(), None),
         };
         let expired = || start_afresh("the position that this partial copy stands at is no longer kept");
         let to = wanted.map_or(Ok(tip.newest), |wanted| wanted.within(&tip)?.ok_or_else(expired))?;
         let signer = &self.gateway.authority.revisions;
-        if to < tip.newest && !signer.has_signed(&wanted_revision) {
+        if to < tip.newest && !signer.has_signed(wanted_revision) {
             return Err(start_afresh(
                 "this partial copy's revision is not one that the cluster's secret has signed",
             ));
         }
-        let from = held.map_or(Ok(None), |held| held.within(&tip))?.filter(|from| *from <= to);
-        let revision = Revision::of(&tip.row, to);
+        let is_first = wanted.or(held).is_none();
+        let (base, must_fill) = match (wanted, held) {
+            (Some(wanted), _) => (wanted.base, false),
+            (None, Some(held)) => {
+                let base = held
+                    .base
+                    .filter(|_| held.signed(signer) == *held_revision)
+                    .and_then(|it| it.renewed(&tip));
+                (base, held.base.is_some() && base.is_none())
+            }
+            (None, None) => {
+                (self.gateway.node.versions().may_use(Version::RELEASE_0_3).then(|| Base::at(&tip)), false)
+            }
+        };
+        // A partial copy gets every page before its base expires, or the secret that signed that is retired.
+        let from = held.map_or(Ok(None), |held| held.within(&tip))?.filter(|from| *from <= to && !must_fill);
+        let header = |base, page_count| {
+            let revision = Revision::of(&tip.row, to, base).signed(signer);
+            Header { revision, page_count, is_raw: Some(()) }.encode_length_delimited_to_vec()
+        };
         if from == Some(tip.newest) {
-            return Ok(respond(to, BYTES, revision.header(signer, tip.page_count.max(1)).into()));
+            return Ok(respond(to, BYTES, header(base, tip.page_count.max(1)).into()));
         }
-        let update =
-            self.gateway.update(&tip.row, Wanted { from, to, only, layout: Layout::Messages }).await?;
+        let update = self
+            .update(&tip, Wanted { from, to, only: only.clone(), is_first, layout: Layout::Messages })
+            .await?;
+        if let Some(what) = update.speciality().filter(|_| wanted.is_none() && !is_first) {
+            let why = format_args!(
+                "Turso's sync can't follow a database with {what}, which its engine can't load. Drop that, or use an \
+                 embedded replica"
+            );
+            return Err(Failure::conflict("CONFLICT", why));
+        }
         if let Some(poll) = poll {
             poll.await_turn(update.pages().len() as u32).await;
         }
-        let header = revision.header(signer, update.page_count());
-        self.send(&tip.row, update, [header, Vec::new()]).await
+        let lacks_pages = update.pages().len() < update.page_count().into();
+        let header = header(base.filter(|_| lacks_pages), update.page_count());
+        self.send(&tip.row, update, header).await
     }
 }

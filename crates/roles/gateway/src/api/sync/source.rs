@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewell_core::{DatabaseId, NodeName, PageNo, Position, TeamId, Timestamp};
 use tidewell_layer_reader::{Head, Store, changed_pages};
+use tidewell_transfer::{LocalCopy, ReadPages, Tables};
 use tidewell_wire::Call;
 use tidewell_wire::page::{Describe, Description, PageError};
 use tidewell_wire::row::Row;
@@ -82,7 +83,32 @@ impl Gateway {
     }
 }
 
+/// A source at one position.
+pub struct At<'a>(&'a Source<'a>, Position);
+
+impl ReadPages for At<'_> {
+    type Error = Failure;
+
+    async fn read(&self, pages: Vec<PageNo>) -> Result<Vec<Bytes>> {
+        self.0.read(self.1, pages).await
+    }
+}
+
 impl Source<'_> {
+    /// Absent if the database has no pages.
+    pub async fn tables(&self, position: Position) -> Result<Option<Tables<At<'_>>>> {
+        match self.describe(position).await?.page_count {
+            0 => Ok(None),
+            page_count => Tables::open(At(self, position), page_count).await.map(Some),
+        }
+    }
+
+    /// Likewise.
+    pub async fn copy(&self, position: Position) -> Result<Option<LocalCopy>> {
+        let Some(tables) = self.tables(position).await? else { return Ok(None) };
+        LocalCopy::at(position, tables).await.map(Some)
+    }
+
     pub async fn describe(&self, position: Position) -> Result<Description> {
         let Self { gateway, row, .. } = *self;
         match &self.origin {

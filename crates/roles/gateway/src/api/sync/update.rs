@@ -1,13 +1,11 @@
 //! The pages that take a local copy from one position to another, and the answer that carries them.
 //!
 //! A small update is laid out once in memory, for all who want it. A large one goes through a spool, as an export does.
-//! Either is whole before its answer begins, and that states its length, so no cut answer can pass for a whole one.
+//! Either is whole before its answer begins.
 
-use std::io;
 use std::sync::Arc;
 
-use axum::body::Body;
-use axum::http::header;
+use axum::http::{Version, header};
 use axum::response::Response;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -27,7 +25,7 @@ use super::layout::Layout;
 use super::pull::selection;
 use super::sharing::{Shared, Sharing};
 use super::source::Source;
-use super::{PAGE_BYTES, Puller};
+use super::{PAGE_BYTES, Puller, Tip, start_afresh};
 use crate::api::history::{Pinned, Point};
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
@@ -45,7 +43,9 @@ const SPOOLS_MAX: usize = 32;
 /// A spooled update with over this share of the pages reads the whole database, in its stored order.
 const SCAN_FROM_ONE_IN: u64 = 4;
 const TEAMS_SERVED_MIN: usize = 4;
-const SPOOLED_CHUNK_PAGES: usize = 256;
+const CHUNK_PAGES: usize = 256;
+/// It has no rows, and differs at every position.
+const FILE_HEADER_BYTES: usize = 100;
 const CHUNKS_AHEAD: usize = 4;
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -55,10 +55,19 @@ pub struct Wanted {
     pub to: Position,
     /// A [`selection`], as it was sent.
     pub only: Bytes,
+    /// The copy is new, and takes pages that it hasn't selected.
+    pub is_first: bool,
     pub layout: Layout,
 }
 
-type Key = (DatabaseId, History, Wanted);
+impl Wanted {
+    pub fn all(from: Option<Position>, to: Position, layout: Layout) -> Self {
+        Self { from, to, only: Bytes::new(), is_first: false, layout }
+    }
+}
+
+/// With the first position from the wanted one on that the token may read.
+type Key = (DatabaseId, History, Wanted, Position);
 
 pub struct Updates {
     shared: Sharing<Key, OnceCell<Result<Contents>>>,
@@ -79,9 +88,11 @@ impl Default for Updates {
 pub struct Update(Arc<Shared<Key, OnceCell<Result<Contents>>>>);
 
 struct Contents {
+    layout: Layout,
     position: Position,
     page_count: u32,
     pages: RoaringBitmap,
+    speciality: Option<String>,
     images: Images,
     _room: Option<Permit>,
 }
@@ -126,11 +137,15 @@ impl Update {
         self.contents().page_count
     }
 
+    pub fn speciality(&self) -> Option<&str> {
+        self.contents().speciality.as_deref()
+    }
+
     /// Keeps the update, and so its room, for as long as the chunks are read.
     fn into_chunks(self) -> impl Iterator<Item = Vec<PageNo>> {
         let mut next = 0;
         std::iter::from_fn(move || {
-            let chunk = Vec::from_iter(self.pages().range(next..).take(SPOOLED_CHUNK_PAGES).map(PageNo));
+            let chunk = Vec::from_iter(self.pages().range(next..).take(CHUNK_PAGES).map(PageNo));
             next = chunk.last()?.0 + 1;
             Some(chunk)
         })
@@ -150,15 +165,6 @@ impl AsRef<[u8]> for Lent {
 }
 
 impl Gateway {
-    pub(super) async fn update(&self, row: &Row, wanted: Wanted) -> Result<Update> {
-        let (shared, _) =
-            self.copies.updates.shared.join((row.id, row.history(), wanted.clone()), OnceCell::new);
-        let wanted = &wanted;
-        let make = |row: Row| async move { self.make(&row, wanted).await };
-        shared.get_or_init(|| Box::pin(self.patiently(row, make))).await.as_ref().map_err(Failure::clone)?;
-        Ok(Update(shared))
-    }
-
     /// Reads again through passing failures, with the newest row of the same history.
     pub(super) async fn patiently<T, F: Future<Output = Result<T>>>(
         &self,
@@ -178,16 +184,24 @@ impl Gateway {
         }
     }
 
-    async fn make(&self, row: &Row, wanted: &Wanted) -> Result<Contents> {
+    async fn make(&self, row: &Row, wanted: &Wanted, readable: Position) -> Result<Contents> {
         let (Updates { reads, spools, held_pages, .. }, team) =
             (&self.copies.updates, TeamId::of(row.team.as_deref()));
-        let (position, selection) = (wanted.to, selection(&wanted.only)?);
+        let (layout, position, selection) = (wanted.layout, wanted.to, selection(&wanted.only)?);
         let turn = self.turn(reads.of(team), "pulls").await?;
         let source = self.source(row).await?;
-        let (now, earlier) = tokio::try_join!(copy_at(&source, position), changes(&source, wanted))?;
-        let Some((copy, page_count)) = now else {
+        let (now, earlier) = tokio::try_join!(source.copy(position), changes(&source, wanted))?;
+        let Some(copy @ LocalCopy { page_count, .. }) = now else {
             let images = Images::Held(wanted.layout.empty_copy().into());
-            return Ok(Contents { position, page_count: 1, pages: [1].into(), images, _room: None });
+            return Ok(Contents {
+                layout,
+                position,
+                page_count: 1,
+                pages: [1].into(),
+                speciality: None,
+                images,
+                _room: None,
+            });
         };
         let mut pages = RoaringBitmap::new();
         pages.insert_range(1..=page_count);
@@ -197,9 +211,15 @@ impl Gateway {
             pages.extend(pages.is_empty().then_some(1));
         }
         if let Some(selection) = selection {
-            pages &= RoaringBitmap::from_iter(selection.range(..page_count).map(|page| page + 1));
+            let selected = RoaringBitmap::from_iter(selection.range(..page_count).map(|page| page + 1));
+            // A new partial copy loads the statistics before it can fetch anything.
+            pages &= if wanted.is_first { selected | &copy.statistics } else { selected };
         }
-        let encoder = Encoder { layout: wanted.layout, copy, page_count, last_page: pages.max() };
+        if readable > position {
+            require_unchanged(&source, &pages, (&copy, position), readable).await?;
+        }
+        let speciality = copy.speciality.clone();
+        let encoder = Encoder { layout, copy, page_count, last_page: pages.max() };
         if pages.len() > HELD_PAGES_MAX {
             drop(turn);
             let room = self.turn(spools.of(team), "large pulls").await?;
@@ -209,9 +229,11 @@ impl Gateway {
                 self.spool_some(&source, position, &pages).await?
             };
             return Ok(Contents {
+                layout,
                 position,
                 page_count,
                 pages,
+                speciality,
                 images: Images::Spooled(spool, encoder.into()),
                 _room: Some(room),
             });
@@ -221,7 +243,7 @@ impl Gateway {
         let numbers = Vec::from_iter(pages.iter().map(PageNo));
         let stored = source.read(position, numbers.clone()).await?;
         let images = Images::Held(encoder.encode(&numbers, stored.into_iter().map(Ok))?);
-        Ok(Contents { position, page_count, pages, images, _room: Some(room) })
+        Ok(Contents { layout, position, page_count, pages, speciality, images, _room: Some(room) })
     }
 
     async fn spool_some(
@@ -231,7 +253,7 @@ impl Gateway {
         pages: &RoaringBitmap,
     ) -> Result<Arc<Spool>> {
         let spool = Arc::new(Spool::new(&self.node.args.data_dir, PageSize::DEFAULT, None));
-        for batch in Vec::from_iter(pages.iter().map(PageNo)).chunks(SPOOLED_CHUNK_PAGES) {
+        for batch in Vec::from_iter(pages.iter().map(PageNo)).chunks(CHUNK_PAGES) {
             let (spool, images) = (spool.clone(), source.read(at, batch.into()).await?);
             let mut images = Vec::from(batch).into_iter().zip(images);
             blocking(move || images.try_for_each(|(page, image)| spool.write(page, &image))).await?;
@@ -254,45 +276,71 @@ fn overtaken() -> Failure {
     Failure::unavailable("the database's history changed during the pull")
 }
 
-/// With its page count. Absent if that is 0.
-async fn copy_at(source: &Source<'_>, position: Position) -> Result<Option<(LocalCopy, u32)>> {
-    let read = |page| async move { source.read(position, vec![page]).await.map(|mut pages| pages.remove(0)) };
-    match source.describe(position).await?.page_count {
-        0 => Ok(None),
-        page_count => Ok(Some((LocalCopy::at(position, page_count, read).await?, page_count))),
+/// A partial copy fetches at its first position, which may be from before its present token.
+async fn require_unchanged(
+    source: &Source<'_>,
+    pages: &RoaringBitmap,
+    (copy, position): (&LocalCopy, Position),
+    later: Position,
+) -> Result<()> {
+    let changed =
+        || start_afresh("this partial copy needs a page that was changed before its token was issued");
+    let later_copy =
+        source.copy(later).await?.filter(|it| pages.max() <= Some(it.page_count)).ok_or_else(changed)?;
+    let look = |copy: &LocalCopy, PageNo(page), image: Bytes| {
+        let mut image = Vec::from(image);
+        copy.present(page, &mut image);
+        image.split_off(if page == 1 { FILE_HEADER_BYTES } else { 0 })
+    };
+    for batch in Vec::from_iter(pages.iter().map(PageNo)).chunks(CHUNK_PAGES) {
+        let (old, new) =
+            tokio::try_join!(source.read(position, batch.into()), source.read(later, batch.into()))?;
+        let mut pairs = batch.iter().zip(old.into_iter().zip(new));
+        if pairs.any(|(&page, (old, new))| look(copy, page, old) != look(&later_copy, page, new)) {
+            return Err(changed());
+        }
     }
+    Ok(())
 }
 
 /// The copy that the client has, and the pages that were written since. Absent if it needs them all.
 async fn changes(source: &Source<'_>, wanted: &Wanted) -> Result<Option<(LocalCopy, RoaringBitmap)>> {
     let Some(from) = wanted.from else { return Ok(None) };
-    match tokio::try_join!(copy_at(source, from), source.changed(from, wanted.to)) {
-        Ok((Some((copy, _)), Some(written))) => Ok(Some((copy, written.iter().map(|page| page.0).collect()))),
+    match tokio::try_join!(source.copy(from), source.changed(from, wanted.to)) {
+        Ok((Some(copy), Some(written))) => Ok(Some((copy, written.iter().map(|page| page.0).collect()))),
         Err(failure) if failure.code != OUTSIDE_HISTORY => Err(failure),
         _ => Ok(None),
     }
 }
 
 impl Puller<'_> {
-    /// Answers with `opening`, the pages, and `closing`.
-    pub(super) async fn send(
-        self,
-        row: &Row,
-        update: Update,
-        [opening, closing]: [Vec<u8>; 2],
-    ) -> Result<Response> {
-        let mut length = opening.len() + closing.len();
-        let [opening, closing] =
-            [opening, closing].map(|bytes| stream::iter((!bytes.is_empty()).then(|| Ok(Bytes::from(bytes)))));
-        let body: Body = match &update.contents().images {
+    pub(super) async fn update(self, tip: &Tip, wanted: Wanted) -> Result<Update> {
+        let (gateway, row, wanted) = (self.gateway, &tip.row, &wanted);
+        let readable = self.first_readable(tip, wanted.to).await?;
+        let (shared, _) = gateway
+            .copies
+            .updates
+            .shared
+            .join((row.id, row.history(), wanted.clone(), readable), OnceCell::new);
+        let make = |row: Row| async move { gateway.make(&row, wanted, readable).await };
+        shared
+            .get_or_init(|| Box::pin(gateway.patiently(row, make)))
+            .await
+            .as_ref()
+            .map_err(Failure::clone)?;
+        Ok(Update(shared))
+    }
+
+    /// Answers with `opening`, and then the pages.
+    pub(super) async fn send(self, row: &Row, update: Update, opening: Vec<u8>) -> Result<Response> {
+        let Contents { layout, position, pages, images, .. } = update.contents();
+        let chunks = match images {
             Images::Held(bytes) => {
-                length += bytes.len();
-                let pages = Bytes::from_owner(Lent { bytes: bytes.clone(), _update: update.clone() });
-                streamed(opening.chain(stream::iter([Ok(pages)])).chain(closing))
+                let all = Bytes::from_owner(Lent { bytes: bytes.clone(), _update: update.clone() });
+                let chunks = all.chunks(CHUNK_PAGES * PAGE_BYTES).map(|chunk| Ok(all.slice_ref(chunk)));
+                stream::iter(Vec::from_iter(chunks)).boxed()
             }
             Images::Spooled(spool, encoder) => {
-                self.gateway.check_still(self.grant).await?;
-                length += update.pages().iter().map(|page| encoder.layout.bytes_of(page)).sum::<usize>();
                 let parts = (spool.clone(), encoder.clone());
                 let read = move |pages: Vec<PageNo>| {
                     let (spool, encoder) = parts.clone();
@@ -300,14 +348,16 @@ impl Puller<'_> {
                         move |&page: &PageNo| spool.read(page)?.ok_or_else(|| Error::never_written(page));
                     blocking(move || encoder.encode(&pages, pages.iter().map(read)))
                 };
-                let chunks = stream::iter(update.clone().into_chunks()).map(read).buffered(CHUNKS_AHEAD);
-                let chunks =
-                    self.gateway.while_granted(self.grant.clone(), row, chunks.map_err(io::Error::other));
-                streamed(opening.chain(chunks.map_err(Failure::unavailable)).chain(closing))
+                stream::iter(update.clone().into_chunks()).map(read).buffered(CHUNKS_AHEAD).err_into().boxed()
             }
         };
-        let mut response = respond(update.contents().position, BYTES, body);
-        response.headers_mut().insert(header::CONTENT_LENGTH, length.into());
+        let length = opening.len() + pages.iter().map(|page| layout.bytes_of(page)).sum::<usize>();
+        let opening = stream::iter((!opening.is_empty()).then(|| Ok(opening.into())));
+        let mut response = respond(*position, BYTES, streamed(opening.chain(self.guard(row, chunks).await?)));
+        // Messages have no end mark, and Python notices a missing last chunk, but not a body short of its length.
+        if *layout != Layout::Messages || self.version == Version::HTTP_10 {
+            response.headers_mut().insert(header::CONTENT_LENGTH, length.into());
+        }
         Ok(response)
     }
 }

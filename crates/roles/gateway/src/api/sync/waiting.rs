@@ -70,7 +70,7 @@ impl Puller<'_> {
         patience: Duration,
         is_news: impl Fn(&Tip) -> bool,
     ) -> Result<(Arc<Tip>, Poll)> {
-        self.require_readable(&row).await?;
+        self.gateway.require_readable(self.grant, &row).await?;
         let (gateway, deadline) = (self.gateway, Instant::now() + patience);
         let (watch, is_new) = gateway.copies.watches.join(row.id, Watch::default);
         let (mut looks, earlier) = (watch.seen.subscribe(), *watch.looks_begun.lock());
@@ -87,7 +87,7 @@ impl Puller<'_> {
                 return Err(foreign_copy());
             }
             resolved = tip.row.version;
-            self.require_readable(&tip.row).await?;
+            self.gateway.require_readable(self.grant, &tip.row).await?;
             let next = timeout_at(deadline, gateway.leaving.run_until_cancelled(looks.changed()));
             if is_news(&tip) || !matches!(next.await, Ok(Some(_))) {
                 return Ok((tip, Poll(watch)));

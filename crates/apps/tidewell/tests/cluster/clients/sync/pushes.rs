@@ -1,0 +1,198 @@
+//! Pushes of Turso's sync. The engine's tests have the rules for what one stores.
+
+use std::cell::Cell;
+
+use super::*;
+
+const PRICES: &str = "CREATE TABLE prices (id INTEGER PRIMARY KEY, n); INSERT INTO prices VALUES (1, 100)";
+const ALL: &str = "SELECT * FROM prices";
+
+/// Each has pushed a change, and hasn't pulled since.
+async fn pushers(api: &Api) -> Vec<Replica> {
+    let mut replicas = Replica::of_kinds(api, "shop", &["turso"]).await;
+    for replica in &mut replicas {
+        replica.does(&["UPDATE prices SET n = n - 1", "push"]).await;
+    }
+    assert_eq!(api.database("shop").rows(ALL).await, json!([[1, 98]]));
+    replicas
+}
+
+#[tokio::test]
+async fn a_push_undoes_no_restore_even_if_the_primary_goes_before_it_has_written_the_marks() {
+    let (mut cluster, api, shop) = open_shop().await;
+    let before = shop.run(PRICES).await;
+    let size_bytes = api.show("shop").await["size_bytes"].clone();
+    for limit in [Value::Null, size_bytes] {
+        let mut replicas = pushers(&api).await;
+        // That leaves no room for the marks' table.
+        api.call("PATCH", "databases/shop", json!({"size_limit_bytes": limit})).await.unwrap();
+        api.post("databases/shop/restore", json!({"position": before})).await;
+        if !limit.is_null() {
+            shop.script("SELECT * FROM turso_sync_last_change_id").await.unwrap_err();
+            replicas[0].fails("push", "SQLITE_FULL").await;
+            cluster.restart(&api.compute_of("shop").await).await;
+            api.wait_until_healthy().await;
+            api.suspend("shop").await;
+            api.call("PATCH", "databases/shop", json!({"size_limit_bytes": null})).await.unwrap();
+            replicas[0].does(&["pull"]).await;
+        }
+        for replica in &mut replicas {
+            replica.does(&["sync"]).await;
+            replica.catches_up(ALL, &json!([[1, 100]])).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_push_undoes_no_reset() {
+    let cluster = start(&[]).await;
+    let api = cluster.api();
+    api.create("parent").await.run(PRICES).await;
+    api.post("databases", json!({"name": "shop", "from": {"database": "parent"}})).await;
+    let mut replicas = Vec::new();
+    for _ in 0..2 {
+        replicas.extend(pushers(&api).await);
+        api.post("databases/shop/reset", Value::Null).await;
+        for replica in &mut replicas {
+            replica.fails("push", "pull_gen").await;
+            replica.fails("pull", "START_AFRESH").await;
+        }
+        assert_eq!(api.database("shop").rows(ALL).await, json!([[1, 100]]));
+        assert_eq!(api.get("databases/shop/diff").await["changes"], json!([]));
+    }
+}
+
+#[tokio::test]
+async fn a_push_that_is_too_large_for_one_request_is_stored_whole_or_not_at_all() {
+    let (_cluster, api, shop) = open_shop().await;
+    shop.run("CREATE TABLE files (id INTEGER PRIMARY KEY, name UNIQUE, bytes)").await;
+    for mut replica in Replica::of_kinds(&api, "shop", &["turso"]).await {
+        replica
+            .does(&["INSERT INTO files SELECT value, value, zeroblob(100000) FROM generate_series(1, 260)"])
+            .await;
+        shop.run("INSERT INTO files VALUES (0, 250, NULL)").await;
+        replica.fails("push", "UNIQUE").await;
+        assert_eq!(shop.rows("DELETE FROM files RETURNING id").await, json!([[0]]));
+        replica.does(&["push"]).await;
+        assert_eq!(shop.value("SELECT sum(length(bytes)) FROM files").await, 26_000_000);
+        shop.run("DELETE FROM files; VACUUM").await;
+    }
+}
+
+#[tokio::test]
+async fn a_push_stores_no_infinity_and_no_change_to_a_row_that_it_cannot_name() {
+    let (_cluster, api, shop) = open_shop().await;
+    shop.run(&format!("{PRICES}; CREATE TABLE keyless (n)")).await;
+    for (n, mut replica) in (1..).zip(Replica::of_kinds(&api, "shop", &["turso"]).await) {
+        replica.does(&["UPDATE prices SET n = -1e999"]).await;
+        replica.fails("push", "an infinity in prices.n").await;
+        replica.does(&[&format!("UPDATE prices SET n = {n}"), "push"]).await;
+        assert_eq!(shop.rows(ALL).await, json!([[1, n]]));
+
+        replica.does(&["INSERT INTO keyless VALUES (0)", "DELETE FROM keyless WHERE n = 0"]).await;
+        shop.run("INSERT INTO keyless VALUES (1)").await;
+        replica.fails("push", "needs a primary key").await;
+        assert_eq!(shop.value("SELECT sum(n) FROM keyless").await, n);
+    }
+}
+
+#[tokio::test]
+async fn each_change_is_stored_once_while_computes_and_the_gateway_are_killed() {
+    let (mut cluster, api, shop) = open_shop().await;
+    shop.run("CREATE TABLE ledger (note INTEGER)").await;
+    shop.run("CREATE TRIGGER t AFTER INSERT ON notes BEGIN INSERT INTO ledger VALUES (new.text); END").await;
+    let (mut replicas, rounds) = (Replica::of_kinds(&api, "shop", &["turso"]).await, Cell::new(Some(0)));
+    all_catch_up(&mut replicas, &api, NOTES).await;
+    let writers = join_all(replicas.iter_mut().zip(1..).map(async |(replica, id)| {
+        let mut written = 0;
+        while rounds.get().is_some() {
+            replica.does(&[&format!("INSERT INTO notes VALUES ({written}{id}, {id})")]).await;
+            let is_pushed = replica.ask("push").await.is_array();
+            rounds.update(|rounds| rounds.map(|rounds| rounds + u32::from(is_pushed)));
+            written += 1;
+        }
+        eventually("a push", async || replica.ask("push").await.is_array()).await;
+        [id, written]
+    }));
+    let faults = async {
+        for is_compute in [true, false, true] {
+            rounds.set(Some(0));
+            eventually("some pushes", async || rounds.get() > Some(10)).await;
+            cluster
+                .restart(&if is_compute { api.compute_of("shop").await } else { "gateway-1".into() })
+                .await;
+            api.wait_until_healthy().await;
+        }
+        rounds.set(None);
+    };
+    let written = json!(tokio::join!(writers, faults).0);
+    assert_eq!(shop.rows("SELECT note, count(*) FROM ledger GROUP BY 1").await, written);
+}
+
+#[tokio::test]
+async fn a_push_stores_all_of_its_triggers_effects_or_nothing() {
+    let (_cluster, api, shop) = open_shop().await;
+    shop.run("CREATE TABLE ledger (note); ALTER TABLE notes ADD version DEFAULT 0").await;
+    for (verb, effect) in [
+        ("INSERT", "INSERT INTO ledger VALUES (new.id)"),
+        ("UPDATE", "UPDATE notes SET version = version + 1 WHERE id = new.id"),
+        ("DELETE", "INSERT INTO ledger SELECT -old.id WHERE old.id > 1"),
+    ] {
+        shop.run(&format!("CREATE TRIGGER on_{verb} AFTER {verb} ON notes BEGIN {effect}; END")).await;
+    }
+    let state = "SELECT count(*), total(note) || '', (SELECT sum(version) FROM notes) FROM ledger";
+    for (last, is_lossy) in [
+        ("DELETE FROM notes WHERE id = 1", false),
+        ("INSERT INTO notes (id) VALUES (4), (5), (6)", true),
+        ("UPDATE notes SET text = 'all'", true),
+        ("INSERT OR REPLACE INTO notes (id) VALUES (2)", true),
+    ] {
+        for mut replica in Replica::of_kinds(&api, "shop", &["turso"]).await {
+            shop.run("DELETE FROM notes; DELETE FROM ledger").await;
+            for id in 1..4 {
+                replica.does(&[&format!("INSERT INTO notes (id) VALUES ({id})")]).await;
+            }
+            replica.does(&["UPDATE notes SET text = 'one' WHERE id = 2", last]).await;
+            if is_lossy && replica.line.starts_with("node") {
+                replica.fails("push", "lacks some effects").await;
+                assert_eq!(shop.value(COUNT).await, 0);
+            } else {
+                replica.does(&["push"]).await;
+                replica.answers(state, &shop.rows(state).await).await;
+            }
+        }
+    }
+}
+
+/// A team's token opens the new database too, which has no mark to stop the copy.
+#[tokio::test]
+#[should_panic(expected = "the old database's write is back")]
+async fn a_push_reaches_no_later_database_of_the_name() {
+    let (_cluster, api, shop) = open_shop().await;
+    let line = format!("env DATABASE_TOKEN={} {}", api.token, Replica::of_python(&api, "turso").await.line);
+    let folder = TempDir::new().unwrap();
+    let application = Application::on_existing(&api, "shop", "http", folder.path(), &line).await;
+    let mut replica = Replica { line, application, folder };
+    replica.does(&["INSERT INTO notes VALUES (1, 'mine')", "push"]).await;
+    api.erase("shop").await;
+    api.create("shop").await.run(SCHEMA).await;
+    replica.ask("push").await;
+    assert_eq!(shop.value(COUNT).await, 0, "the old database's write is back");
+}
+
+/// The client does that to its own file, and its push then holds both rows.
+#[tokio::test]
+#[should_panic(expected = "the trigger fired twice")]
+async fn a_pull_fires_no_trigger_of_an_unpushed_write_again() {
+    let (_cluster, api, shop) = open_shop().await;
+    shop.run("CREATE TABLE ledger (id TEXT PRIMARY KEY)").await;
+    shop.run(
+        "CREATE TRIGGER t AFTER INSERT ON notes BEGIN INSERT INTO ledger VALUES (hex(randomblob(8))); END",
+    )
+    .await;
+    let mut replica = Replica::of_python(&api, "turso").await;
+    replica.does(&["INSERT INTO notes VALUES (1, 'mine')"]).await;
+    shop.run(PRICES).await;
+    replica.does(&["pull", "push"]).await;
+    assert_eq!(shop.value("SELECT count(*) FROM ledger").await, 1, "the trigger fired twice");
+}

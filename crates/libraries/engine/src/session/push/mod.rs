@@ -1,0 +1,227 @@
+//! Stores a [push](tidewell_hrana::push) whole and once, or not at all.
+//!
+//! A push looks like a batch, but it is a list of finished changes, with the effects of the copy's triggers among them.
+//! So it sets off nothing, its foreign keys count only at its end, and its first failure rolls it back.
+//!
+//! [`repeats`] finds what has run before, [`actions`] deals with children whose parents stay gone, [`rowids`] with tables
+//! that have no key, and [`garbled`] and [`effects`] with clients' own mistakes. A refused change comes again with every
+//! later push, so checks wait for the end if they can, where a further write may have cured them. See journal/pushes.md.
+
+mod actions;
+mod change;
+mod effects;
+mod garbled;
+mod repeats;
+mod rowids;
+
+use std::collections::BTreeMap;
+
+use actions::Actions;
+use change::Change;
+use effects::Shortfall;
+use garbled::Garbled;
+pub(crate) use repeats::Pushers;
+use repeats::Run;
+use rowids::Rowids;
+use tidewell_hrana::push::{Mark, Push, READ_MARK, reader_of_mark};
+use tidewell_hrana::{BatchResult, Error, StmtResult, StreamState, code};
+
+use super::request::Request;
+use crate::connection::{Connection, Effects};
+use crate::prefetch::Work;
+use crate::sql::{Kind, TableChange, only_statement};
+
+/// A push whose transaction is open.
+pub(super) struct Pushing {
+    run: Run,
+    actions: Actions,
+    rowids: Rowids,
+    garbled: Garbled,
+    shortfall: Shortfall,
+}
+
+fn refusal(why: impl std::fmt::Display) -> Error {
+    Error::new(code::SQLITE_CONSTRAINT, format!("nothing of this push was stored, since {why}"))
+}
+
+fn ended() -> Error {
+    refusal("its transaction has ended: push again")
+}
+
+impl<'a> Request<'a> {
+    pub(super) fn as_push(&self) -> Option<Push<'a>> {
+        let Work::Pipeline(requests) = self.work else { return None };
+        Push::of(requests).filter(|push| !push.begins || self.stream.is_autocommit())
+    }
+
+    /// Due after any other batch.
+    pub(super) fn note_read_of_mark(&self, result: &BatchResult) {
+        if let Work::Pipeline(requests) = self.work
+            && let (Some(client), [Some(read)]) = (reader_of_mark(requests), &result.step_results[..])
+            && let Some(mark) = read.rows.first().and_then(|row| Mark::of(row))
+        {
+            self.stream.database.pushers().note_read(client, mark);
+        }
+    }
+
+    /// A step that needn't run succeeds.
+    pub(super) fn push(&mut self, push: Push<'_>) -> Result<BatchResult, Error> {
+        let count = push.steps.len();
+        let (mut step_results, mut step_errors) =
+            (vec![Some(StmtResult::default()); count], vec![None; count]);
+        let outcome = self.run_piece(push, &mut step_results);
+        self.stream
+            .connection
+            .iter_mut()
+            .for_each(|connection| connection.allow(Effects::TriggersAndActions));
+        if let Err(error) = outcome {
+            if self.refuses(&error) {
+                return Err(error);
+            }
+            // A client ignores the errors of some steps, but never that of the last.
+            let (failed, error) = (self.step as usize, self.room.fit(error));
+            step_results[failed..].fill(None);
+            (step_errors[failed], step_errors[count - 1]) = (Some(error.clone()), Some(error));
+        }
+        if self.stream.push.is_none() {
+            self.stream.stand(StreamState::default(), "");
+        }
+        Ok(BatchResult { step_results, step_errors })
+    }
+
+    fn run_piece(&mut self, push: Push<'_>, results: &mut [Option<StmtResult>]) -> Result<(), Error> {
+        let (write, commit) = (push.steps.len() - 2, push.steps.len() - 1);
+        let (mut pushing, repeated) = match self.stream.push.take() {
+            _ if push.begins => {
+                results[0] = Some(self.run_step(push, 0)?);
+                results[1] = Some(self.run_step(push, 1)?);
+                let Some(admitted) = self.admit(push)? else { return Ok(()) };
+                admitted
+            }
+            Some(pushing) => self.require_transaction().map(|()| (pushing, 0))?,
+            None => return Err(ended()),
+        };
+        let tries = pushing.shortfall.plan(self.stream.held(), push, 2 + repeated)?;
+        self.require_transaction()?;
+        self.stream.held().allow(Effects::None);
+        self.stream.held().handle().defer_keys();
+        for (step, result) in results.iter_mut().enumerate().take(write).skip(2) {
+            pushing.run.add(&push.steps[step].stmt)?;
+            if let Some(kinds) = tries.get(&step) {
+                pushing.shortfall.try_step(self, push, step, *kinds)?;
+            }
+            if step >= 2 + repeated {
+                *result = Some(self.run_change(&mut pushing, push, step)?);
+            }
+        }
+        if !push.ends {
+            (self.stream.push, results[commit]) = (Some(pushing), None);
+            return Ok(());
+        }
+        results[write] = Some(self.run_step(push, write)?);
+        let Pushing { run, actions, rowids, garbled, shortfall } = *pushing;
+        shortfall.finish()?;
+        self.stream.held().allow(Effects::TriggersAndActions);
+        actions.run(self)?;
+        self.between_steps(|connection| {
+            garbled.finish(connection)?;
+            rowids.finish(connection)
+        })?;
+        // Another push may have the lock before the commit returns.
+        if self.stream.holds_write_lock() {
+            let position = self.stream.held().file().snapshot().position().next();
+            self.stream.database.pushers().note_push(push, run, position);
+        }
+        results[commit] = Some(self.run_step(push, commit)?);
+        Ok(())
+    }
+
+    /// Also says how many of its first changes have run before. `None` if the push has been stored already.
+    fn admit(&mut self, push: Push<'_>) -> Result<Option<(Box<Pushing>, usize)>, Error> {
+        let (database, arrival) = (self.stream.database.clone(), self.stream.arrival);
+        if database.storage().owes_marks() {
+            return Err(Error::refusal(code::UNAVAILABLE, "the database is being restored", 100));
+        }
+        self.between_steps(|connection| {
+            let stored = connection.run_own(READ_MARK, &[push.client.into()])?;
+            let stored = stored.first().and_then(|row| Mark::of(row));
+            let Some((run, repeated)) = database.pushers().admit(push, stored, arrival)? else {
+                return Ok(None);
+            };
+            let (garbled, shortfall) = Default::default();
+            let (rowids, actions) = (Rowids::load(connection, push, repeated > 0)?, Actions::new(&database));
+            Ok(Some((Pushing { run, actions, rowids, garbled, shortfall }.into(), repeated)))
+        })
+    }
+
+    fn run_change(
+        &mut self,
+        pushing: &mut Pushing,
+        push: Push<'_>,
+        step: usize,
+    ) -> Result<StmtResult, Error> {
+        let stmt = &push.steps[step].stmt;
+        self.step = step as u32;
+        let sql = only_statement(stmt.sql.as_deref().unwrap_or_default())?;
+        let (kind, change) = (Kind::of(sql), Change::parse(sql, &stmt.args));
+        if matches!(kind, Kind::Commit | Kind::Rollback | Kind::Savepoint) {
+            return Err(refusal("one of its changes would end or undo a part of it"));
+        }
+        self.between_steps(|connection| match &change {
+            Some(change) if change.key.is_empty() => Ok(()),
+            Some(change) => pushing.actions.before(connection, change),
+            None => pushing.garbled.before(connection, sql),
+        })?;
+        let result = match self.run_step(push, step) {
+            // Another copy has pushed the same column.
+            Err(error) if error.message.contains("duplicate column name") && change::adds_column(sql) => {
+                StmtResult::default()
+            }
+            result => result?,
+        };
+        self.require_transaction()?;
+        self.between_steps(|connection| pushing.garbled.note_values(connection, sql, &stmt.args))?;
+        if let Some(change) = &change {
+            pushing.garbled.after(change, &result)?;
+            self.between_steps(|connection| pushing.rowids.after(connection, change, &result))?;
+        } else if kind.may_change_schema() {
+            pushing.follow_schema(sql);
+        }
+        Ok(result)
+    }
+
+    fn require_transaction(&self) -> Result<(), Error> {
+        self.stream.has_live_transaction().then_some(()).ok_or_else(ended)
+    }
+
+    fn run_step(&mut self, push: Push<'_>, step: usize) -> Result<StmtResult, Error> {
+        self.step = step as u32;
+        self.execute(&push.steps[step].stmt, None)
+    }
+
+    /// Gives the engine's own statements the limits of one step.
+    fn between_steps<T>(&mut self, work: impl FnOnce(&Connection) -> Result<T, Error>) -> Result<T, Error> {
+        let connection = self.stream.held();
+        connection.hooks().start_clock();
+        work(connection)
+    }
+}
+
+impl Pushing {
+    fn follow_schema(&mut self, sql: &str) {
+        self.actions.forget_schema();
+        self.rowids.forget_schema();
+        if let Some(TableChange::Rename(old, new)) = TableChange::parse(sql) {
+            let (old, new) = (old.name.to_ascii_lowercase(), new.to_ascii_lowercase());
+            self.actions.rename(&old, &new);
+            self.rowids.rename(&old, &new);
+            self.garbled.rename(&old, &new);
+        }
+    }
+}
+
+fn rename<T>(tables: &mut BTreeMap<String, T>, old: &str, new: &str) {
+    if let Some(notes) = tables.remove(old) {
+        tables.insert(new.to_owned(), notes);
+    }
+}

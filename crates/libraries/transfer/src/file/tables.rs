@@ -1,0 +1,83 @@
+//! Reads the rows of a few tables from a stored database's pages. Whatever is malformed is passed over.
+
+use bytes::Bytes;
+use roaring::RoaringBitmap;
+use tidewell_core::PageNo;
+
+use super::{Header, SchemaRow, TreePage, u32_at};
+use crate::Error;
+
+const PAGES_AT_ONCE: usize = 64;
+/// A longer record is cut short.
+const RECORD_BYTES_MAX: usize = 1 << 20;
+
+/// A database's pages at one position.
+pub trait ReadPages: Sync {
+    type Error: From<Error> + Send;
+
+    fn read(&self, pages: Vec<PageNo>) -> impl Future<Output = Result<Vec<Bytes>, Self::Error>> + Send;
+}
+
+pub struct Tables<R> {
+    pages: R,
+    pub(crate) header: Header,
+    pub(crate) page_count: u32,
+}
+
+/// The pages that some tables take.
+#[derive(Default)]
+pub struct Extent {
+    pub tree: RoaringBitmap,
+    pub overflow: RoaringBitmap,
+}
+
+impl<R: ReadPages> Tables<R> {
+    /// The database must have some pages.
+    pub async fn open(pages: R, page_count: u32) -> Result<Self, R::Error> {
+        let header = Header::parse(&pages.read(vec![PageNo(1)]).await?[0])?;
+        Ok(Self { pages, header, page_count })
+    }
+
+    pub(crate) async fn page(&self, number: u32) -> Result<Bytes, R::Error> {
+        Ok(self.pages.read(vec![PageNo(number)]).await?.remove(0))
+    }
+
+    pub async fn schema(&self, mut each: impl FnMut(SchemaRow)) -> Result<(), R::Error> {
+        let parse =
+            |record: &[u8]| SchemaRow::parse(record, self.header.encoding).into_iter().for_each(&mut each);
+        self.records(vec![1], parse).await.map(drop)
+    }
+
+    /// Visits each record of the tables with these roots, in the order of their rowids.
+    pub async fn records(
+        &self,
+        mut roots: Vec<u32>,
+        mut each: impl FnMut(&[u8]),
+    ) -> Result<Extent, R::Error> {
+        let (mut extent, usable) = (Extent::default(), self.header.usable_bytes);
+        let exists = |page: &u32| (1..=self.page_count).contains(page);
+        while !roots.is_empty() {
+            let mut level = std::mem::take(&mut roots);
+            level.retain(|page| exists(page) && extent.tree.insert(*page));
+            for numbers in level.chunks(PAGES_AT_ONCE) {
+                let images = self.pages.read(numbers.iter().copied().map(PageNo).collect()).await?;
+                for (number, image) in numbers.iter().zip(&images) {
+                    let Ok(page) = TreePage::parse(*number, &image[..usable]) else { continue };
+                    roots.extend(page.cells.iter().filter_map(|cell| cell.child).chain(page.last_child));
+                    for cell in &page.cells {
+                        let Some(payload) = &cell.payload else { continue };
+                        let (mut record, mut next) = (payload.local.to_vec(), payload.first_overflow);
+                        while exists(&next) && extent.overflow.insert(next) {
+                            let image = self.page(next).await?;
+                            record.extend_from_slice(&image[4..usable]);
+                            record.truncate(RECORD_BYTES_MAX.min(payload.total_bytes as usize));
+                            next = u32_at(&image, 0).unwrap_or_default();
+                        }
+                        each(&record);
+                    }
+                }
+            }
+        }
+        Ok(extent)
+    }
+}

@@ -1,0 +1,75 @@
+//! What a token may be sent: a page leaves only under a token that is good now, and that could have read those bytes at some
+//! time since its issue. A token that manages the database may read all its history.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{Stream, StreamExt, TryStreamExt};
+use tidewell_core::Position;
+use tidewell_hrana::code;
+use tidewell_wire::row::Row;
+
+use super::{PAGE_BYTES, Puller, Tip};
+use crate::auth::Grant;
+use crate::failure::{Failure, Result};
+use crate::gateway::Gateway;
+
+impl Gateway {
+    /// No compute sees a pull, so this checks what one would.
+    pub(super) async fn require_readable(&self, grant: &Grant, row: &Row) -> Result<()> {
+        grant.check(&row.name, &row.into())?;
+        self.authority.check(grant).await?;
+        if row.settings.limits.block_reads {
+            Err(Failure::conflict(code::BLOCKED, "the database has block_reads set"))
+        } else if row.extras.awaits_upload {
+            Err(Failure::conflict("CONFLICT", "the database awaits its file, at POST /v1/upload"))
+        } else if row.page_size.bytes() != PAGE_BYTES {
+            let has = row.page_size.bytes();
+            let why = format_args!(
+                "clients can sync only pages of {PAGE_BYTES} bytes, and this database's have {has}: export it, run \
+                 `PRAGMA page_size = {PAGE_BYTES}; VACUUM` on the file, and import that"
+            );
+            Err(Failure::conflict("CONFLICT", why))
+        } else {
+            Ok(())
+        }
+    }
+}
+
+impl Puller<'_> {
+    /// The first position that the token may read, from `position` on.
+    pub(super) async fn first_readable(self, tip: &Tip, position: Position) -> Result<Position> {
+        let Some(issued) = self.grant.history_from().filter(|_| position < tip.newest) else {
+            return Ok(position);
+        };
+        let search = |row: Row| async move {
+            let source = self.gateway.source(&row).await?;
+            let (mut low, mut high, mut tried) = (position, tip.newest, position);
+            while low < high {
+                let ended = source.describe(tried.next()).await?.timestamp;
+                (low, high) = if ended >= issued { (low, tried) } else { (tried.next(), high) };
+                tried = Position(low.0.midpoint(high.0));
+            }
+            Ok(low)
+        };
+        self.gateway.patiently(&tip.row, search).await
+    }
+
+    /// Checks the token just before each chunk leaves. For the first, a refusal can still be the answer's status.
+    pub(super) async fn guard<S: Stream<Item = Result<Bytes>> + Send + 'static>(
+        self,
+        row: &Row,
+        chunks: S,
+    ) -> Result<impl Stream<Item = Result<Bytes>> + use<S>> {
+        let parts = Arc::new((self.gateway.clone(), self.grant.clone(), row.clone()));
+        let check = move |chunk| {
+            let parts = parts.clone();
+            async move {
+                let (gateway, grant, row) = &*parts;
+                gateway.require_readable(grant, &gateway.reread(row).await?).await.map(|()| chunk)
+            }
+        };
+        let mut chunks = chunks.and_then(check).fuse().boxed();
+        Ok(futures::stream::iter(chunks.try_next().await?.map(Ok)).chain(chunks))
+    }
+}
