@@ -69,3 +69,13 @@ That needs defensive mode off, in the export's own connection only. Such a merge
 ## Text that isn't UTF-8
 
 U+FFFD lost the bytes of any row that was read and written back. Sending a blob keeps them, but silently changes the type, and look-ups then miss. So the statement fails, as it does on sqld.
+
+## The guard fails closed
+
+The first twin above can't be told apart, but both can be refused, and only one of them loses rows. So a lone `ON` no longer ends a note, and neither does a table's name or a 65th token.
+An `ON` covers its own stream. Covering only its request was the first plan, but a transaction is replayed in the request of its `COMMIT`, where its cascade would then have been refused.
+
+A push by drizzle-kit would now stop its application's cascades every time. So its `ON` ends the note if its `OFF` made it, no other `OFF` has come, and the token's last change of schema but for indexes was a rebuild's rename.
+Writes of rows don't break that sequence, since the application goes on writing under the same token. Any other note ends only by `PRAGMA tidewell_allow_cascades`.
+
+A guard that lasts longer must refuse less. It went by a statement's text, and so refused a history on an empty database. A patch now builds each action as `RESTRICT`, which fails just when a row would be reached.

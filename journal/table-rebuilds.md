@@ -95,3 +95,27 @@ The last two twins are the programs that all this is for, so no rule can refuse 
 | a note of the rebuild in memory | A suspend or a fail-over loses it |
 | a note in the catalog's row | It isn't written with the commit, and a branch or an export lacks it |
 | **the order of `sqlite_schema`, and the rows themselves** | Built. A parent can be newer than its child with no rebuild, so the refusal also needs an exact double of the whole table. Only a bare copy of a whole table is looked at |
+
+## No more guessing
+
+Each of those rules brought a silent error of its own. The late cascade [reached the rebuilt table](bug-late-cascade-reaches-the-rebuilt-table.md), a count after a statement [failed it though it had run](bug-failed-insert-in-a-rebuild-keeps-its-rows.md), and [a reseed passed for a rebuild](bug-reseed-passes-for-a-rebuild.md).
+So the late cascade, the matching of values, the test for doubles and the five minutes after a PRAGMA are all gone. The rule is now SQLite's rows or a refusal: a drop whose action would reach a row is refused.
+
+The one exception is the sequence that the tools send, since refusing it would stop every one of them. These are its forms:
+
+| tool | the copy's name | how it arrives |
+| --- | --- | --- |
+| Knex | `_knex_temp_alterNNN` | in a savepoint, with several migrations in one transaction |
+| Alembic | `_alembic_tmp_T` | the `CREATE` commits before `BEGIN`, and a key may be cast |
+| Prisma | `new_T` | in its caller's transaction, where its PRAGMA does nothing |
+| drizzle-kit's push, Payload | `__new_T` | a stream for each statement |
+| Django over HTTP | `new__T` | the same, with no PRAGMA |
+
+One plausible program makes the exception wrong: it saves the children, sends the sequence, and puts them back in a later transaction. So a table that the cascade would have emptied must have a key of its own.
+A plain `INSERT` then fails, and `OR IGNORE` and `REPLACE` give SQLite's rows. That key was to be demanded at the drop. It is demanded at the commit, since a migration may empty the child itself, and tools make indexes last.
+
+A program that puts the children back later and leaves out their own keys still doubles them. Its `INSERT` has the bytes of an application's next row, so only dropping the exception would stop it.
+
+Keys with no action need no exception, since no row changes. A transaction may now give their children to other rows with the same keys. SQLite commits that too if the key is deferred.
+
+SQLite's count is no longer second-guessed either. A patch makes it skip the keys to a dropped name, so it neither adds nor subtracts for them, and the join at the commit is their only judge.

@@ -15,6 +15,9 @@ use crate::audit::{AuditEntry, CallKind};
 use crate::row::{Owner, Pin, Replica, Row, Segment, Settings, Usage};
 use crate::team::Quota;
 
+/// Beyond so many, [`Command::NoteKeysOff`] would drop a row's oldest token, so a compute sends none.
+pub const KEYS_OFF_TOKENS_MAX: usize = 64;
+
 pub type Answer<T> = Result<T, CatalogError>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

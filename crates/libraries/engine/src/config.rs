@@ -46,6 +46,8 @@ pub struct Config {
     pub prefetch_meter: Option<Arc<dyn PrefetchMeter>>,
     /// Lets SQL write the tables behind virtual ones. It is only for a host that runs no client's statements.
     pub writes_shadow_tables: bool,
+    /// Takes an unknown name in double quotes for a string, for such a host's queries that quote stored definitions.
+    pub allows_quoted_strings: bool,
 }
 
 impl Config {
@@ -76,6 +78,7 @@ impl Config {
             scout_after: Some(Duration::from_millis(2)),
             prefetch_meter: None,
             writes_shadow_tables: false,
+            allows_quoted_strings: false,
         }
     }
 }

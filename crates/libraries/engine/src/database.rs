@@ -5,7 +5,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-
 use tidewell_allocator::prefetch;
 use tidewell_core::Position;
 
@@ -13,8 +12,7 @@ use crate::budget::{Budget, Reservation};
 use crate::follow::Follower;
 use crate::pool::Pool;
 use crate::rowids::Rowids;
-use crate::session::KeysOff;
-use crate::session::Pushers;
+use crate::session::{LoneCopy, Notes, Pushers};
 use crate::{Config, Counts, Monitor, Session, SessionState, Spares, Storage};
 
 /// One awake database. Cheap to make and to clone. Its `Storage` must not own it.
@@ -25,7 +23,8 @@ struct Shared {
     storage: Arc<dyn Storage>,
     budget: Arc<Budget>,
     follower: Follower,
-    keys_off: KeysOff,
+    lone_copy: Mutex<Option<LoneCopy>>,
+    notes: Notes,
     monitor: Arc<Monitor>,
     rowids: Rowids,
     counts: Mutex<Counts>,
@@ -47,7 +46,8 @@ impl Database {
             storage,
             budget,
             follower: Follower::default(),
-            keys_off: KeysOff::default(),
+            lone_copy: Mutex::default(),
+            notes: Notes::default(),
             monitor: Arc::default(),
             rowids: Rowids::default(),
             counts: Mutex::default(),
@@ -127,8 +127,12 @@ impl Database {
         &self.0.follower
     }
 
-    pub(crate) fn keys_off(&self) -> &KeysOff {
-        &self.0.keys_off
+    pub(crate) fn lone_copy(&self) -> &Mutex<Option<LoneCopy>> {
+        &self.0.lone_copy
+    }
+
+    pub(crate) fn notes(&self) -> &Notes {
+        &self.0.notes
     }
 
     pub(crate) fn rowids(&self) -> &Rowids {

@@ -43,11 +43,11 @@ pub use prefetch::{
     key_parts, read_varint,
 };
 pub use session::{
-    Access, CommitMark, CursorChunk, MIGRATIONS_TABLE, Outcome, Report, Session, ends_in_forgettable,
-    may_begin, may_commit, script_verb, verb,
+    Access, CommitMark, CursorChunk, KEYS_PRAGMA, MIGRATIONS_TABLE, Outcome, Report, Session,
+    ends_in_forgettable, may_begin, may_commit, script_verb, verb,
 };
 pub use sql::pragmas::{Assignment, pragma_refusal};
-pub use sql::{TableChange, Token, inserted_table, quoted, statements, tokens};
+pub use sql::{Token, inserted_table, quoted, statements, tokens};
 pub use state::SessionState;
 pub use storage::{Snapshot, Storage, WriteLock};
 use tidewell_core::TreeShape;

@@ -21,6 +21,8 @@ pub struct SessionState {
     pub(crate) has_temp_objects: bool,
     /// For `PRAGMA data_version`. Too few only show a change that wasn't another's, but too many would hide one.
     pub(crate) own_commits: u64,
+    /// It has itself turned foreign keys on, whatever others with its token believe.
+    pub(crate) wants_keys: bool,
 }
 
 /// A [`SessionState`] in a baton. A later field takes the next number, and is zero in older batons.
@@ -42,6 +44,8 @@ struct Fields {
     has_temp_objects: bool,
     #[prost(uint64, tag = 8)]
     own_commits: u64,
+    #[prost(bool, tag = 9)]
+    wants_keys: bool,
 }
 
 /// The start of the state in a baton of version 2, as postcard. Later releases of that version add `own_commits`.
@@ -78,8 +82,15 @@ impl SessionState {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let Self { ref pragmas, ref stored_sql, counters, in_transaction, has_temp_objects, own_commits } =
-            *self;
+        let Self {
+            ref pragmas,
+            ref stored_sql,
+            counters,
+            in_transaction,
+            has_temp_objects,
+            own_commits,
+            wants_keys,
+        } = *self;
         let Counters { last_insert_rowid, changes, total_changes } = counters;
         let (pragmas, stored_sql) =
             (pragmas.clone(), stored_sql.iter().map(|(id, sql)| (*id, sql.to_string())).collect());
@@ -92,6 +103,7 @@ impl SessionState {
             in_transaction,
             has_temp_objects,
             own_commits,
+            wants_keys,
         }
         .encode_to_vec()
     }
@@ -106,6 +118,7 @@ impl SessionState {
             in_transaction: fields.in_transaction,
             has_temp_objects: fields.has_temp_objects,
             own_commits: fields.own_commits,
+            wants_keys: fields.wants_keys,
         })
     }
 
@@ -120,6 +133,7 @@ impl SessionState {
             in_transaction: old.in_transaction,
             has_temp_objects: old.has_temp_objects,
             own_commits: postcard::from_bytes(rest).unwrap_or_default(),
+            wants_keys: false,
         })
     }
 

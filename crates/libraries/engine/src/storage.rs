@@ -22,15 +22,25 @@ pub trait Storage: Send + Sync {
     /// its old one has gone stale.
     fn lock(&self) -> BoxFuture<'_, Result<Box<dyn WriteLock>, Error>>;
 
+    /// Tells the running request's client from others.
+    fn client(&self) -> u64 {
+        0
+    }
+
     /// Whether the running request's client was last [noted](Self::note_keys_off) to believe foreign keys off.
     fn client_has_keys_off(&self) -> bool {
         false
     }
 
-    /// The running request's client has turned foreign keys off on a stream that closes at once, or has turned them on.
+    /// The running request's client has turned foreign keys off on a stream that closes at once, or no longer relies on that.
     /// A host that has clients must remember that for as long as they might, whatever happens to the database.
     fn note_keys_off(&self, _is_off: bool) -> BoxFuture<'_, Result<(), Error>> {
         Box::pin(std::future::ready(Ok(())))
+    }
+
+    /// Ends the notes of all clients, if the running request's may do that.
+    fn end_all_notes(&self) -> BoxFuture<'_, Result<(), Error>> {
+        self.note_keys_off(false)
     }
 
     /// Whether a plain `BEGIN`, deferred or immediate, means `BEGIN CONCURRENT`.

@@ -7,7 +7,7 @@
 //! Every call needs an open connection, or a live statement, that no other thread is using.
 #![allow(unsafe_code)]
 
-use std::ffi::c_int;
+use std::ffi::{c_char, c_int, c_void};
 
 use libsqlite3_sys::{sqlite3, sqlite3_context, sqlite3_stmt};
 
@@ -20,7 +20,18 @@ pub type Read = extern "C" fn(digits: u64, power: c_int) -> f64;
 /// Takes the pattern's bytes times the text's. Gives 0 after it has given the call an error.
 pub type MayMatch = unsafe extern "C" fn(context: *mut sqlite3_context, work: u64) -> c_int;
 
+/// Takes its own argument, 0 for the main schema or 1 for the temporary one, and a table's name.
+pub type IsLeft = unsafe extern "C" fn(argument: *mut c_void, schema: c_int, parent: *const c_char) -> c_int;
+
 unsafe extern "C" {
+    pub fn tidewell_leave_keys(db: *mut sqlite3, is_left: Option<IsLeft>, argument: *mut c_void);
+    /// `why` is null, or lasts as long as the connection.
+    pub fn tidewell_refuse_actions(db: *mut sqlite3, why: *const c_char) -> c_int;
+
+    pub fn tidewell_allow_strings(db: *mut sqlite3, allows: c_int) -> c_int;
+
+    pub fn tidewell_is_stored_call(context: *mut sqlite3_context) -> c_int;
+
     pub fn tidewell_fifteen_digits(db: *mut sqlite3, scale: Scale, read: Read);
 
     pub fn tidewell_set_changes(db: *mut sqlite3, changes: i64, total_changes: i64);

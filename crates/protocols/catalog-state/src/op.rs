@@ -345,12 +345,11 @@ impl<'a, T: TableMut> Machine<'a, T> {
                 Ok(())
             }),
             Command::NoteKeysOff { database, version, token, is_off } => self.edit(database, |_, entry| {
-                const TOKENS_MAX: usize = 64;
                 require(entry.row.version == version)?;
                 let tokens = &mut entry.row.extras.keys_off;
                 tokens.retain(|known| *known != token);
                 tokens.extend(is_off.then_some(token));
-                tokens.drain(..tokens.len().saturating_sub(TOKENS_MAX));
+                tokens.drain(..tokens.len().saturating_sub(tidewell_wire::catalog::KEYS_OFF_TOKENS_MAX));
                 Ok(())
             }),
             Command::OweMarks { database, version, marks } => self.edit(database, |_, entry| {

@@ -1,5 +1,5 @@
 // @ts-check
-// Runs SQL. Each run has a stream of its own, and keeps only as many rows as its caller wants.
+// Runs SQL. Each run keeps only as many rows as its caller wants, and leaves no transaction open.
 
 import { bytes } from "./format.js";
 
@@ -7,6 +7,7 @@ import { bytes } from "./format.js";
  * @typedef {import("./values.js").Value} Value
  * @typedef {{sql: string, args?: Value[]}} Statement
  * @typedef {{columns: string[], rows: Value[][], isCut: boolean, changed: number}} Result
+ * @typedef {{isKept: boolean, baton: string | null}} Stream One that is kept has no baton if it was lost.
  * @typedef {ReturnType<typeof connect>} Connection
  */
 
@@ -55,6 +56,9 @@ async function* lines(response) {
   }
 }
 
+/** @returns {Stream} */
+const newStream = () => ({ isKept: false, baton: null });
+
 /**
  * @param {AbortSignal} signal
  * @param {typeof import("./api.js").send} send
@@ -64,29 +68,38 @@ async function* lines(response) {
 export function connect(signal, send, name, ran) {
   const base = `/db/${encodeURIComponent(name)}/v3`;
 
-  /** Says whether it rolled a transaction back. @param {string} baton */
-  async function close(baton) {
-    // Asked right before `close`, it would be true whatever was left open.
-    const requests = [{ type: "get_autocommit" }, { type: "close_sql", sql_id: 0 }, { type: "close" }];
-    const { results } = await (await send("POST", `${base}/pipeline`, { baton, requests })).json();
-    for (const { error } of results) if (error) throw new Error(error.message);
-    return !results[0].response.is_autocommit;
+  /**
+   * Rolls back the open transaction, if any, and says whether there was one.
+   * @param {Stream} stream
+   * @param {string} baton
+   */
+  async function settle(stream, baton) {
+    const condition = { type: "not", cond: { type: "is_autocommit" } };
+    const rollBack = { type: "batch", batch: { steps: [{ stmt: { sql: "ROLLBACK" }, condition }] } };
+    const requests = stream.isKept ? [rollBack] : [rollBack, { type: "close" }];
+    const answer = await (await send("POST", `${base}/pipeline`, { baton, requests })).json();
+    for (const { error } of answer.results) if (error) throw new Error(error.message);
+    stream.baton = answer.baton;
+    return Boolean(answer.results[0].response.result.step_results[0]);
   }
 
   /**
    * Stops at the first failure. An error's `step` says which statement that was.
    * `isRolledBack`, which an error has too, is null if the stream was lost after its last answer.
+   * @param {Stream} stream
    * @param {Statement[]} statements
    * @param {number} rowsMax For each statement.
    * @param {boolean} endsWithPage Whether leaving the page stops it.
    */
-  async function run(statements, rowsMax, endsWithPage, charsMax = SHOWN_CHARS_MAX) {
+  async function runOn(stream, statements, rowsMax, endsWithPage, charsMax = SHOWN_CHARS_MAX) {
     const steps = statements.map((stmt, at) => ({ stmt, condition: at ? { type: "ok", step: at - 1 } : null }));
     /** @type {Result[]} */
     const results = [];
     let [baton, chars, isOver] = ["", 0, false];
     let failure;
-    const response = send("POST", `${base}/cursor`, { batch: { steps } }, endsWithPage ? signal : undefined);
+    const body = { baton: stream.baton, batch: { steps } };
+    stream.baton = null;
+    const response = send("POST", `${base}/cursor`, body, endsWithPage ? signal : undefined);
     for await (const line of lines(await response.catch(explain))) {
       const [entry, result] = [JSON.parse(line), results[results.length - 1]];
       const isLast = results.length === steps.length;
@@ -107,11 +120,31 @@ export function connect(signal, send, name, ran) {
         if (isLast) break;
       }
     }
-    const isRolledBack = Boolean(baton) && (await close(baton).catch(() => null));
+    const isRolledBack = Boolean(baton) && (await settle(stream, baton).catch(() => null));
     ran();
     if (failure) throw Object.assign(failure, { isRolledBack });
     if (!isOver) throw new Error(BROKE_OFF);
     return { results, isRolledBack };
+  }
+
+  let editors = newStream();
+
+  /**
+   * Runs the editor's statements. From its first PRAGMA on they share a stream, since a setting ends with that.
+   * @param {Statement[]} statements
+   * @param {number} rowsMax
+   * @param {boolean} endsWithPage
+   */
+  async function run(statements, rowsMax, endsWithPage) {
+    if (editors.isKept && !editors.baton) {
+      editors = newStream();
+      throw new Error("Nothing ran, since the editor has lost its connection. Set your PRAGMAs again.");
+    }
+    editors.isKept ||= statements.some(({ sql }) => /^PRAGMA\b/i.test(sql));
+    return runOn(editors, statements, rowsMax, endsWithPage).catch((error) => {
+      if (error.code === "STREAM_EXPIRED") editors.baton = null;
+      throw error;
+    });
   }
 
   /**
@@ -120,7 +153,7 @@ export function connect(signal, send, name, ran) {
    * @param {number} rowsMax
    */
   const read = async (query, rowsMax, charsMax = SHOWN_CHARS_MAX) =>
-    (await run([{ sql: "BEGIN READONLY" }, query], rowsMax, true, charsMax)).results[1];
+    (await runOn(newStream(), [{ sql: "BEGIN READONLY" }, query], rowsMax, true, charsMax)).results[1];
 
   /** Gives all of a query's rows, or fails. @param {Statement} query */
   async function readAll(query) {

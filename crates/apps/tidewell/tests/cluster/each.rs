@@ -6,7 +6,7 @@ use tidewell_testkit::{Api, Cluster, eventually};
 use crate::{fails, start, succeeds};
 
 const TABLES: &str = "CREATE TABLE users (id INTEGER PRIMARY KEY, name); INSERT INTO users VALUES (1, 'ann');
-    CREATE TABLE posts (user REFERENCES users ON DELETE CASCADE); INSERT INTO posts VALUES (1)";
+    CREATE TABLE posts (user PRIMARY KEY REFERENCES users ON DELETE CASCADE); INSERT INTO posts VALUES (1)";
 /// As drizzle-kit writes it, and an editor on Windows saves it.
 const REBUILD: &str = "\u{feff}PRAGMA foreign_keys=OFF;--> statement-breakpoint\r
 CREATE TABLE `__new_users` (id INTEGER PRIMARY KEY, name NOT NULL);--> statement-breakpoint\r
@@ -123,8 +123,6 @@ async fn a_script_breaks_no_foreign_key_where_it_has_them_on() {
     let api = cluster.api();
     api.create("shop").await.run(TABLES).await;
     let orphan = "INSERT INTO posts VALUES (9)";
-    let mixed = json!({"name": "one", "prefix": "", "sql": format!("{REBUILD} {orphan}")});
-    assert_eq!(api.call("POST", "migrations", mixed).await.unwrap_err().status, 400);
     // drizzle-kit turns keys off only for a file's first rebuild.
     let second = |id| {
         format!(
@@ -133,7 +131,10 @@ async fn a_script_breaks_no_foreign_key_where_it_has_them_on() {
         )
     };
     for sql in [
+        format!("{REBUILD} {orphan}"),
+        format!("PRAGMA defer_foreign_keys = ON; {orphan}; {REBUILD}"),
         second("id + 1"),
+        second("id").replace("SELECT id, name FROM users", "VALUES (1, 'mallory')"),
         format!("PRAGMA defer_foreign_keys = ON; {orphan}; PRAGMA defer_foreign_keys = OFF"),
     ] {
         let status = migrate(&api, "one", &sql).await;
@@ -145,6 +146,25 @@ async fn a_script_breaks_no_foreign_key_where_it_has_them_on() {
         api.database("shop").rows("SELECT name FROM posts LEFT JOIN users ON id = user").await,
         json!([["ann!"]])
     );
+}
+
+#[tokio::test]
+async fn each_statement_has_the_keys_that_its_script_asked_for() {
+    let cluster = start(&[]).await;
+    let (api, index) = (cluster.api(), "CREATE UNIQUE INDEX one ON products (code)");
+    let shop = api.create("shop").await;
+    shop.run(&format!(
+        "{TABLES}; CREATE TABLE products (code); {index}; INSERT INTO products VALUES ('a');
+        CREATE TABLE orders (product REFERENCES products (code)); INSERT INTO orders VALUES ('a')"
+    ))
+    .await;
+    let script = format!(
+        "INSERT INTO users VALUES (2, 'bo'); INSERT INTO posts VALUES (2); {REBUILD}
+        CREATE TABLE __new_products (code); INSERT INTO __new_products SELECT * FROM products; DROP TABLE products;
+        ALTER TABLE __new_products RENAME TO products; {index}; DELETE FROM users WHERE id = 1"
+    );
+    assert_eq!(migrate(&api, "one", &script).await["state"], "done");
+    assert_eq!(shop.rows("SELECT * FROM posts, orders").await, json!([[2, "a"]]));
 }
 
 #[tokio::test]

@@ -62,6 +62,7 @@ impl Connection {
         file.source = Some(Source::default());
         let hooks = Hooks::new(file, &budget.config);
         let handle = Handle::open(hooks, budget.config.value_bytes_max)?;
+        handle.allow_strings(budget.config.allows_quoted_strings);
         let mut connection = Self {
             handle: Some(handle),
             budget,
@@ -249,6 +250,7 @@ impl Connection {
         }
         // It counts against the database's memory.
         self.hooks().drops.take();
+        self.handle().leave_keys_to([].iter());
         if self.handle().page_cache_bytes() > bytes_max {
             self.handle().empty_page_cache();
         }

@@ -75,7 +75,7 @@ impl Prepared {
 }
 
 impl Connection {
-    pub(super) fn forget_programs(&mut self) {
+    pub fn forget_programs(&mut self) {
         self.programs.cached.clear();
         self.programs.optimizers = None;
         self.plans.clear();

@@ -7,6 +7,7 @@ use tidewell_hrana::Error;
 
 use super::Connection;
 use crate::SessionState;
+use crate::ffi::sys;
 use crate::sql::pragmas;
 
 #[derive(Default)]
@@ -33,6 +34,12 @@ impl Connection {
             self.command(&pragmas::assignment(name, state.pragmas.get(name).copied().unwrap_or(default)))?;
         }
         Ok(())
+    }
+
+    /// Turns foreign keys on or off for the stream, even inside a transaction.
+    pub fn set_keys(&self, are_on: bool) {
+        self.handle().set_flag(sys::SQLITE_DBCONFIG_ENABLE_FKEY, are_on);
+        self.hooks().policy.touch("foreign_keys");
     }
 
     /// Notes in `state` what a request did to the connection.

@@ -1,6 +1,6 @@
 //! An open SQLite connection, with its limits set and its callbacks pointing at its [`Hooks`].
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::ffi::{CString, c_char, c_int, c_void};
 use std::ptr;
 use std::sync::Arc;
@@ -9,6 +9,7 @@ use tidewell_hrana::Error;
 
 use super::{SqliteError, bytes_of, functions, json_patch, lossy, string_of, sys, vfs};
 use crate::hooks::Hooks;
+use crate::sql::Table;
 
 /// Virtual machine instructions between two looks at the clock.
 const PROGRESS_INTERVAL: c_int = 200;
@@ -23,6 +24,8 @@ pub struct Handle {
     /// The statement that is inside its step, or null.
     pub(super) stepping: Cell<*mut sys::sqlite3_stmt>,
     pub(super) plain: json_patch::Plain,
+    /// As last given to [`Self::leave_keys_to`].
+    pub(super) left_parents: RefCell<Vec<Table>>,
     pub hooks: Hooks,
 }
 
@@ -38,6 +41,7 @@ impl Handle {
             db: ptr::null_mut(),
             stepping: Cell::new(ptr::null_mut()),
             plain: json_patch::Plain::default(),
+            left_parents: RefCell::default(),
             hooks,
         });
         let mut db = ptr::null_mut();
@@ -111,10 +115,23 @@ impl Handle {
         now != 0
     }
 
+    /// Whether the main schema has such a table. Unlike a query, this binds no transaction to its snapshot.
+    pub fn has_table(&self, table: &str) -> Result<bool, SqliteError> {
+        match self.describe_column(table, None) {
+            Err(error) if error.extended_code == sys::SQLITE_ERROR => Ok(false),
+            found => found.map(|_| true),
+        }
+    }
+
     /// The collation of a column of a table in the main schema.
     pub fn collation(&self, table: &str, column: &str) -> Result<String, SqliteError> {
+        self.describe_column(table, Some(column))
+    }
+
+    fn describe_column(&self, table: &str, column: Option<&str>) -> Result<String, SqliteError> {
         // A name with a NUL in it is no table's or column's.
-        let [table, column] = [table, column].map(|name| CString::new(name).unwrap_or_default());
+        let name = |name: &str| CString::new(name).unwrap_or_default();
+        let (table, column) = (name(table), column.map(name));
         let mut collation = ptr::null();
         // SAFETY: the connection is open, the names are C strings, and each output is writable or null.
         self.check(unsafe {
@@ -122,7 +139,7 @@ impl Handle {
                 self.db,
                 c"main".as_ptr(),
                 table.as_ptr(),
-                column.as_ptr(),
+                column.as_ref().map_or(ptr::null(), |column| column.as_ptr()),
                 ptr::null_mut(),
                 &mut collation,
                 ptr::null_mut(),

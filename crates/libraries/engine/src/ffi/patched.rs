@@ -1,11 +1,13 @@
 //! What the engine asks of [its patches](tidewell_sqlite) to SQLite, but for the digits of reals.
 
-use std::ffi::c_int;
+use std::ffi::{CStr, c_char, c_int, c_void};
+use std::ptr;
 
 use tidewell_sqlite as patches;
 
 use super::functions::{Context, may_work};
-use super::{Handle, SqliteError, Statement, sys};
+use super::{Handle, SqliteError, Statement, bytes_of, sys};
+use crate::sql::Table;
 use crate::state::Counters;
 
 /// The most that the bytes of a `LIKE` or `GLOB` pattern times the text's may be.
@@ -21,7 +23,40 @@ unsafe extern "C" fn may_match(context: Context, work: u64) -> c_int {
     unsafe { may_work(context, work, MATCH_WORK_MAX, refusal) }.into()
 }
 
+unsafe extern "C" fn is_left(handle: *mut c_void, schema: c_int, parent: *const c_char) -> c_int {
+    // SAFETY: `leave_keys_to` registered this pointer, and SQLite's string lasts for the call.
+    let (handle, parent) = unsafe { (&*handle.cast::<Handle>(), bytes_of(parent).unwrap_or_default()) };
+    let is_it = |(its_schema, name): &Table| {
+        c_int::from(*its_schema == "temp") == schema && name.as_bytes().eq_ignore_ascii_case(parent)
+    };
+    handle.left_parents.borrow().iter().any(is_it).into()
+}
+
 impl Handle {
+    /// SQLite checks no key to these tables from now on, and the drop of one runs no action.
+    pub(crate) fn leave_keys_to<'a>(&self, parents: impl Iterator<Item = &'a Table> + Clone) {
+        if self.left_parents.borrow().iter().eq(parents.clone()) {
+            return;
+        }
+        self.left_parents.replace(parents.cloned().collect());
+        let callback = (!self.left_parents.borrow().is_empty()).then_some(is_left as patches::IsLeft);
+        // SAFETY: the connection is open and has one owner, and a handle never moves.
+        unsafe { patches::tidewell_leave_keys(self.db, callback, ptr::from_ref(self).cast_mut().cast()) }
+    }
+
+    /// Makes a key's action fail with this message if it would reach a row. True if that is a change.
+    pub fn refuse_actions(&self, why: Option<&'static CStr>) -> bool {
+        // SAFETY: the connection is open and has one owner, and the message is static.
+        unsafe { patches::tidewell_refuse_actions(self.db, why.map_or(ptr::null(), CStr::as_ptr)) != 0 }
+    }
+
+    /// Says whether an unknown name in double quotes is a string, in the queries that are prepared from now on. Gives
+    /// the setting before.
+    pub fn allow_strings(&self, allows: bool) -> bool {
+        // SAFETY: the connection is open, and has one owner.
+        unsafe { patches::tidewell_allow_strings(self.db, allows.into()) != 0 }
+    }
+
     /// Bounds the work of `LIKE`, `GLOB` and FTS5's `NEAR`, which SQLite can't interrupt, and makes large writes cheaper.
     pub(super) fn use_patches(&self) {
         // SAFETY: the connection is open, and has one owner.

@@ -38,13 +38,10 @@ impl Trials {
     pub async fn begin(database: &Database, cpu: &mut Duration) -> Option<Self> {
         let rig = Rig::take(database, cpu).await?;
         rig.connection.hooks().time_base.set(STATEMENT_TIME);
-        // SQLite takes an unknown name in double quotes for text, which must not be stored as part of a shape.
-        rig.connection.handle().set_flag(sys::SQLITE_DBCONFIG_DQS_DML, false);
         Some(Self { rig, plans: FxHashMap::default(), references: None })
     }
 
     pub fn end(self, database: &Database) {
-        self.rig.connection.handle().set_flag(sys::SQLITE_DBCONFIG_DQS_DML, true);
         self.rig.keep(database);
     }
 

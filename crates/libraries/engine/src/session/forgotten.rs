@@ -1,34 +1,147 @@
 //! Keeps a setting from ending unused with its stream, which many clients close after each statement.
 //!
 //! Such a PRAGMA is refused if later statements would silently do something else without it. But `drizzle-kit push`
-//! turns foreign keys off in just that way. So that one succeeds, and what is refused is each later statement under the
-//! same token that would run a foreign key's action. See journal/requests-for-protection.md.
+//! turns foreign keys off in just that way. So that one succeeds, and its token is *noted*: no key's action changes a row
+//! under that token, except on a stream that has itself turned keys on.
+//!
+//! A lone `foreign_keys = ON` ends no note, since it may be another program's. Only a tool's whole sequence takes back
+//! the note that it made. Any other lasts until [`CURE`]. See journal/requests-for-protection.md.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::CStr;
 
+use parking_lot::Mutex;
 use tidewell_hrana::{Condition, Dialect, Error, Step, StreamRequest, code};
 
 use super::request::Request;
-use super::{Access, schema};
+use super::{Access, rebuild};
+use crate::Database;
 use crate::connection::Connection;
-use crate::ffi::{fiber, sys};
+use crate::ffi::fiber;
 use crate::prefetch::Work;
 use crate::sql::pragmas::{self, Assignment};
-use crate::sql::{self, Kind};
+use crate::sql::{self, Kind, TableChange, tokens};
 
 /// All are off by default.
 const REFUSED: [&str; 4] = ["case_sensitive_like", "legacy_alter_table", "query_only", "recursive_triggers"];
 
-/// How `drizzle-kit push` goes on from its `foreign_keys = OFF`.
-const DRIZZLES_REBUILD: &str = "CREATE TABLE `__new_";
+/// The PRAGMA that ends its token's note, or with the value `everyone` those of all tokens.
+const CURE: &str = "tidewell_allow_cascades";
+
+const ACTION_REFUSED: &CStr =
+    c"this statement would run a foreign key's action, such as a cascade. Its token has sent PRAGMA foreign_keys = OFF, \
+    which had no effect, since its client closed the stream right after it. Send PRAGMA foreign_keys = OFF or PRAGMA \
+    foreign_keys = ON in one script with the statement. If no program with this token counts on keys being off, send \
+    PRAGMA tidewell_allow_cascades once";
+
+/// The notes that a tool's sequence could still take back, by client. They are forgotten with the awake database.
+#[derive(Default)]
+pub(crate) struct Notes {
+    pushes: Mutex<BTreeMap<u64, Push>>,
+    /// Held while a note changes, so that no `OFF` relies on one that is about to end.
+    turn: tokio::sync::Mutex<()>,
+}
+
+/// How far a client has got since the `OFF` that made its note.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Push {
+    Begun,
+    /// It has rebuilt a table, and its only changes of schema since then are new indexes.
+    Rebuilt,
+}
+
+#[derive(Clone, Copy)]
+enum Wish {
+    Off,
+    On,
+    Cure,
+    CureAll,
+}
+
+impl Wish {
+    async fn grant(self, database: &Database) -> Result<(), Error> {
+        let (Notes { pushes, turn }, storage) = (database.notes(), database.storage());
+        let (_turn, client) = (turn.lock().await, storage.client());
+        let push = pushes.lock().remove(&client);
+        match self {
+            Self::Off if !storage.client_has_keys_off() => {
+                storage.note_keys_off(true).await?;
+                pushes.lock().insert(client, Push::Begun);
+                Ok(())
+            }
+            Self::On if push == Some(Push::Rebuilt) => storage.note_keys_off(false).await,
+            Self::On => {
+                pushes.lock().extend(push.map(|push| (client, push)));
+                Ok(())
+            }
+            Self::Off => Ok(()),
+            Self::Cure => storage.note_keys_off(false).await,
+            Self::CureAll => storage.end_all_notes().await.map(|()| pushes.lock().clear()),
+        }
+    }
+}
+
+/// Due after a statement that may have changed the schema has succeeded.
+pub(super) fn follow_schema(database: &Database, sql: &str) {
+    let has_rebuilt = TableChange::parse(sql).is_some_and(|change| rebuild::has_ended(database, &change));
+    let mut words = tokens(sql).filter(|word| !word.is("UNIQUE"));
+    let is_index = ["CREATE", "INDEX"].iter().all(|wanted| words.next().is_some_and(|word| word.is(wanted)));
+    let mut pushes = database.notes().pushes.lock();
+    if !is_index
+        && !pushes.is_empty()
+        && let Some(push) = pushes.get_mut(&database.storage().client())
+    {
+        *push = if has_rebuilt { Push::Rebuilt } else { Push::Begun };
+    }
+}
+
+/// Due before a write is prepared.
+pub(super) fn guard(connection: &mut Connection, refuses_actions: bool) {
+    if connection.handle().refuse_actions(refuses_actions.then_some(ACTION_REFUSED)) {
+        connection.forget_programs();
+    }
+}
+
+/// SQLite reports the guard's refusal as a failed constraint, which a program might take for its own.
+pub(super) fn explain(error: Error) -> Error {
+    match error.message.as_bytes() == ACTION_REFUSED.to_bytes() {
+        true => Error::new(code::SQL_INPUT_ERROR, error.message),
+        false => error,
+    }
+}
+
+/// The settings that some statements assign, and then run nothing that they could bear on.
+#[derive(Default)]
+struct Unused {
+    names: BTreeSet<String>,
+    assigned: BTreeSet<String>,
+}
+
+impl Unused {
+    fn follow(&mut self, script: &str) {
+        for sql in sql::statements(script) {
+            match (Assignment::parse(sql), Kind::of(sql)) {
+                (Some(Assignment { name, .. }), _) if pragmas::default(&name).is_some() => {
+                    // A script that sets one twice is putting it back. But keys start on.
+                    let is_first = self.assigned.insert(name.clone()) || name == "foreign_keys";
+                    self.names.remove(&name);
+                    self.names.extend((is_first && is_forgettable(sql)).then_some(name));
+                }
+                (Some(_), _) | (_, Kind::Commit | Kind::Rollback) => {}
+                (_, Kind::Insert | Kind::UpdateOrDelete | Kind::AlterColumn | Kind::Other) => {
+                    self.names.clear()
+                }
+                _ => self.names.retain(|name| name == "foreign_keys"),
+            }
+        }
+    }
+}
 
 /// Whether a script would leave a setting unused that does harm if its stream closes at once.
 pub fn ends_in_forgettable(script: &str) -> bool {
-    sql::statements(script).fold(false, |is_left, sql| is_forgettable(sql) || is_left && !uses_settings(sql))
-}
-
-fn uses_settings(sql: &str) -> bool {
-    Assignment::parse(sql).is_none() && !matches!(Kind::of(sql), Kind::Commit | Kind::Rollback)
+    let mut unused = Unused::default();
+    unused.follow(script);
+    !unused.names.is_empty()
 }
 
 fn is_forgettable(text: &str) -> bool {
@@ -41,18 +154,31 @@ fn is_forgettable(text: &str) -> bool {
 impl Request<'_> {
     /// Due before each statement.
     pub(super) fn check_setting(&mut self, text: &str) -> Result<(), Error> {
-        // The rest of that rebuild runs no action. If it fails, the `foreign_keys = ON` at its end is never sent.
-        if text.starts_with(DRIZZLES_REBUILD) && self.access != Access::ReadOnly {
-            return fiber::block_on(self.stream.database.storage().note_keys_off(false))?;
+        let mut words = tokens(text);
+        if words.accept("PRAGMA") && words.accept(CURE) {
+            return self.grant(if words.any(|word| word.name().eq_ignore_ascii_case("everyone")) {
+                Wish::CureAll
+            } else {
+                Wish::Cure
+            });
         }
         let Some(assignment) = Assignment::parse(text) else { return Ok(()) };
         let name = &assignment.name;
         let is_lost = is_forgettable(text) && self.is_left_unused(name)?;
-        if name == "foreign_keys" && self.access != Access::ReadOnly && !self.stream.has_live_transaction() {
-            if is_lost || assignment.is_on() {
-                fiber::block_on(self.stream.database.storage().note_keys_off(is_lost))??;
+        if name == "foreign_keys" {
+            self.stream.state.wants_keys = assignment.is_on();
+            match self.stream.has_live_transaction() {
+                false if is_lost => self.grant(Wish::Off)?,
+                false
+                    if assignment.is_on()
+                        && self.stream.database.storage().client_has_keys_off()
+                        && self.is_lone() =>
+                {
+                    self.grant(Wish::On)?
+                }
+                _ => {}
             }
-        } else if is_lost && name != "foreign_keys" {
+        } else if is_lost {
             let other_way = if name == "query_only" { ", or use a read-only token" } else { "" };
             let message = format!(
                 "PRAGMA {name} would have no effect, since its client closes the stream right after it. Send it in \
@@ -61,6 +187,20 @@ impl Request<'_> {
             return Err(Error::new(code::SQL_INPUT_ERROR, message));
         }
         Ok(())
+    }
+
+    /// Whether it has one statement, in a script or not.
+    fn is_lone(&self) -> bool {
+        self.stream.is_single
+            || (self.index, self.step) == (0, 0)
+                && matches!(&self.work.texts(&self.stream.state.stored_sql)[..], [text] if sql::only_statement(text.sql()).is_ok())
+    }
+
+    fn grant(&self, wish: Wish) -> Result<(), Error> {
+        if self.access == Access::ReadOnly {
+            return Ok(());
+        }
+        fiber::block_on(wish.grant(&self.stream.database))?
     }
 
     /// On a WebSocket, `@libsql/client` closes the stream of a `batch` only after the answer, but it always does.
@@ -78,48 +218,19 @@ impl Request<'_> {
         }
     }
 
-    /// Whether the request sets it once, runs nothing that it could bear on, and closes. A script that sets it twice is
-    /// putting it back.
+    /// Whether the request leaves it [unused](Unused), and closes.
     fn is_left_unused(&mut self, setting: &str) -> Result<bool, Error> {
         if !self.closes_its_stream() {
             return Ok(false);
         }
         if self.unused_settings.is_none() {
-            let (mut times, mut unused) = (BTreeMap::new(), BTreeSet::new());
+            let mut unused = Unused::default();
             for text in self.work.texts(&self.stream.state.stored_sql) {
                 fiber::share_thread()?;
-                for sql in sql::statements(text.sql()) {
-                    match Assignment::parse(sql) {
-                        Some(Assignment { name, .. }) if pragmas::default(&name).is_some() => {
-                            *times.entry(name.clone()).or_insert(0) += 1;
-                            unused.insert(name);
-                        }
-                        _ if uses_settings(sql) => unused.clear(),
-                        _ => {}
-                    }
-                }
+                unused.follow(text.sql());
             }
-            unused.retain(|name| times[name] == 1);
-            self.unused_settings = Some(unused);
+            self.unused_settings = Some(unused.names);
         }
         Ok(self.unused_settings.as_ref().is_some_and(|unused| unused.contains(setting)))
     }
-}
-
-/// Due before each try at a statement that changes rows, if its client believes foreign keys to be off.
-pub(super) fn refuse_actions(connection: &Connection, sql: &str) -> Result<(), Error> {
-    if !schema::checks_keys(connection)? {
-        return Ok(());
-    }
-    let with_actions = connection.writes_of(sql)?.len();
-    connection.handle().set_flag(sys::SQLITE_DBCONFIG_ENABLE_FKEY, false);
-    let without = connection.writes_of(sql);
-    connection.handle().set_flag(sys::SQLITE_DBCONFIG_ENABLE_FKEY, true);
-    if without?.len() == with_actions {
-        return Ok(());
-    }
-    let message = "this statement could run a foreign key's action, such as a cascade. Its token has sent PRAGMA \
-        foreign_keys = OFF, which had no effect, since its client closed the stream right after it. Send the PRAGMA \
-        and the statement in one script, or send PRAGMA foreign_keys = ON to have the action run";
-    Err(Error::new(code::SQL_INPUT_ERROR, message))
 }

@@ -6,10 +6,10 @@
 mod alter;
 mod closing;
 mod cursor;
+mod drops;
 mod foresight;
 mod forgotten;
 mod give_way;
-mod kept;
 mod migrations;
 mod push;
 mod rebuild;
@@ -33,10 +33,12 @@ use std::time::{Duration, Instant};
 
 use cursor::Cursor;
 pub use cursor::{CursorChunk, Outcome};
+pub(crate) use drops::Drops;
+pub(crate) use forgotten::Notes;
 pub use forgotten::ends_in_forgettable;
-pub use migrations::MIGRATIONS_TABLE;
+pub use migrations::{KEYS_PRAGMA, MIGRATIONS_TABLE};
 pub(crate) use push::Pushers;
-pub(crate) use rebuild::{Drops, KeysOff};
+pub(crate) use rebuild::LoneCopy;
 pub(crate) use replay::stale;
 use request::Request;
 pub use standing::{may_begin, may_commit, script_verb, verb};

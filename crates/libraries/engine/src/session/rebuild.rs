@@ -1,335 +1,368 @@
-//! Keeps `DROP TABLE` from deleting or orphaning the rows of other tables.
+//! Recognises the one sequence whose drop keeps the rows that its actions would reach: copy a table into a new one, drop
+//! it, and give the copy its name. Alembic, Django, drizzle-kit, Knex, Payload and Prisma send that with keys on.
 //!
-//! With foreign keys on, SQLite's drop first deletes every row, and `ON DELETE` actions follow. But a rebuild also
-//! drops a table, and nothing tells it from a real drop until the name comes back. So a drop runs no action here. It
-//! is a deferred constraint instead: the transaction can't commit until the rows that referred to the table have their
-//! parents again, or are gone. [`Kept`] refuses a transaction that counts on the actions.
+//! In a transaction, no other write may come between the three. Outside one, the drop commits before the rename is seen,
+//! and an archive would look the same. So the copy must then have a tool's name, and only it may take the table's place.
 //!
-//! SQLite checks foreign keys by counting violations, and it never counted the orphans of such a drop. Mending one
-//! still takes from the count, which can hide a real violation. So the keys of any statement that could mend one are
-//! checked again at the commit. See journal/table-rebuilds.md.
+//! A program that counts on the cascade may put the children back. So the transaction can't add to the *spared* rows,
+//! and a later one is stopped by their own key, which they must have. See journal/table-rebuilds.md.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::mem;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
 use tidewell_hrana::Error;
 
 use super::Access;
-use super::kept::{Kept, refuse_doubles};
-use super::references::{self, OldOrphans, Reference, referring_to};
-use super::savepoints::Savepoints;
-use super::schema::{self, text, value_of};
+use super::drops::{refusal, violation};
+use super::references::{Action, OldOrphans, Reference, involving, referring_to};
+use super::schema::{self, column_names, inspect};
+use crate::Database;
 use crate::connection::Connection;
-use crate::ffi::{SqliteError, sys};
-use crate::sql::{Kind, Table, TableChange, Write, sets_foreign_keys};
+use crate::ffi::sys;
+use crate::sql::{Copying, Table, TableChange, Term, quoted};
 
-/// What the open transaction must make good before it commits.
-#[derive(Default)]
-pub(crate) struct Drops {
-    /// The dropped tables that rows referred to, by schema and name, with the orphans that each had already.
-    tables: BTreeMap<Table, Arc<OldOrphans>>,
-    /// The same for the parents of keys whose violations SQLite may have missed.
-    doubted: BTreeMap<Table, Arc<OldOrphans>>,
-    /// The sets of written tables that [`doubt_keys`] has seen since the schema last could change.
-    examined: BTreeSet<BTreeSet<Table>>,
-    pub(super) savepoints: Savepoints,
-    kept: Kept,
-    /// SQLite has had a deferred violation on its count since a drop. The drop added nothing to that count, but filling
-    /// the table again takes from it, so it can no longer be trusted.
-    is_miscounted: bool,
-    /// That count may include rows of a table that has been dropped since.
-    is_overcounted: bool,
+/// drizzle-kit's and Payload's, and Django's.
+const PREFIXES: [&str; 2] = ["__new_", "new__"];
+/// A longer statement isn't remembered.
+const COPY_BYTES_MAX: usize = 64 << 10;
+
+/// The table of which a tool's copy would have this name, in lower case.
+pub(super) fn original_of(copy: &str) -> Option<String> {
+    PREFIXES.iter().find_map(|prefix| Some(copy.to_ascii_lowercase().strip_prefix(prefix)?.to_owned()))
 }
 
-/// The schema when a stream last turned foreign keys off, unless one has turned them on since.
-///
-/// A client that gives each statement a stream of its own, as `drizzle-kit push` can, has no other way to say that a
-/// rebuild follows.
-#[derive(Default)]
-pub(crate) struct KeysOff(Mutex<Option<(Outline, Instant)>>);
+/// Those of the open transaction.
+#[derive(Clone, Default)]
+pub(super) struct Rebuilds {
+    last_write: Stage,
+    spared: BTreeMap<Table, Spared>,
+}
 
-/// Enough of a schema to tell that its only change has been a new table.
+#[derive(Clone, Default)]
+enum Stage {
+    #[default]
+    Other,
+    Copied(Copy),
+    Dropped(Copy),
+}
+
+/// About a table with rows that an action would have reached.
+#[derive(Clone)]
+struct Spared {
+    rebuilt: String,
+    would_be_deleted: bool,
+}
+
+/// A bare `INSERT … SELECT`. Most lead to no drop, so nothing is looked up until one comes.
+#[derive(Clone)]
+pub(super) struct Copy {
+    copying: Arc<Copying>,
+    rows: i64,
+}
+
+/// One into a table with a tool's name, that was a transaction of its own. The database remembers the last, while awake.
+#[derive(Clone)]
+pub(crate) struct LoneCopy(Copy, Occasion);
+
 #[derive(Clone, Copy, PartialEq, Eq)]
-struct Outline {
+struct Occasion {
+    client: u64,
     epoch: u64,
-    version: i32,
-    tables: i64,
+    schema_version: i32,
 }
 
-impl Outline {
-    fn of(connection: &Connection) -> Result<Self, Error> {
-        let count =
-            "SELECT count(*) FROM main.sqlite_schema WHERE type = 'table' AND name NOT GLOB 'sqlite_*'";
-        let tables = value_of(connection, count, &[])?.as_integer().unwrap_or_default();
-        let version = schema::version(connection)?;
-        Ok(Self { epoch: connection.file().snapshot().epoch(), version, tables })
+impl Occasion {
+    fn now(connection: &Connection, database: &Database) -> Result<Self, Error> {
+        let schema_version = schema::version(connection)?;
+        let epoch = connection.file().snapshot().epoch();
+        Ok(Self { client: database.storage().client(), epoch, schema_version })
     }
 }
 
-/// After this long, a drop is no longer taken for part of that rebuild.
-const KEYS_OFF_TIME: Duration = Duration::from_secs(300);
+/// A table that only a rebuild may drop, because of rows in `child`.
+pub(super) struct Parent<'a> {
+    pub table: &'a Table,
+    pub child: &'a str,
+    pub references: &'a [Reference],
+    pub orphans: &'a OldOrphans,
+}
 
-/// Due before each try at a statement. True if it must run with foreign keys off, which are on.
-pub(super) fn before(
-    connection: &Connection,
-    keys_off: &KeysOff,
-    kind: Kind,
-    sql: &str,
-) -> Result<bool, Error> {
-    let drops = &connection.hooks().drops;
-    if connection.handle().is_autocommit() {
-        drops.take();
-    } else if !drops.borrow().tables.is_empty() && connection.handle().has_deferred_violations() {
-        drops.borrow_mut().is_miscounted = true;
+impl Rebuilds {
+    pub fn is_idle(&self) -> bool {
+        matches!(self.last_write, Stage::Other) && self.spared.is_empty()
     }
-    let writes_rows = matches!(kind, Kind::Insert | Kind::UpdateOrDelete);
-    if !writes_rows {
-        drops.borrow_mut().examined.clear();
-    }
-    let follows_drop = writes_rows && !drops.borrow().tables.is_empty();
-    let writes = if follows_drop { connection.writes_of(sql)? } else { Vec::new() };
-    drops.borrow_mut().kept.before(connection, kind, sql, &writes)?;
-    if kind == Kind::Insert && may_write(connection) {
-        refuse_doubles(connection, sql)?;
-    }
-    match kind {
-        _ if follows_drop => doubt_keys(connection, writes)?,
-        Kind::Commit => check_commit(connection)?,
-        Kind::Savepoint if drops.borrow().savepoints.commit_at(sql) => check_commit(connection)?,
-        Kind::Other => {
-            if let Some(TableChange::Drop(table)) = TableChange::parse(sql)
-                && schema::checks_keys(connection)?
+
+    /// Due before any write. Gives the write before it, if that was a copy.
+    pub fn admit(&mut self, change: Option<&TableChange>) -> Result<Option<Copy>, Error> {
+        match (mem::take(&mut self.last_write), change) {
+            (Stage::Other, _) => Ok(None),
+            (Stage::Copied(copy), _) => Ok(Some(copy)),
+            (Stage::Dropped(Copy { copying, .. }), Some(TableChange::Rename(old, new)))
+                if old.name.eq_ignore_ascii_case(&copying.into)
+                    && new.eq_ignore_ascii_case(&copying.from) =>
             {
-                let name = table.name.to_ascii_lowercase();
-                // SQLite knows which table that is, if any.
-                let mut written = connection.writes_of(sql)?.into_iter().map(|write| write.table);
-                if let Some((schema, _)) = written.find(|(_, written)| *written == name)
-                    && (schema == "temp" || may_write(connection))
-                {
-                    if !connection.handle().is_autocommit() && schema == "main" {
-                        schema::lock(connection)?;
-                    }
-                    let mut ignores_keys = false;
-                    for table in with_shadow_tables(connection, schema, name)? {
-                        ignores_keys |= before_drop(connection, keys_off, schema, &table)?;
-                    }
-                    drops.borrow_mut().is_overcounted |=
-                        ignores_keys && connection.handle().has_deferred_violations();
-                    return Ok(ignores_keys);
+                Ok(None)
+            }
+            (Stage::Dropped(copy), _) => Err(copy.rename_is_due()),
+        }
+    }
+
+    /// Due before an `INSERT`, `UPDATE` or `DELETE`.
+    pub fn before_rows(
+        &mut self,
+        connection: &Connection,
+        database: &Database,
+        sql: &str,
+    ) -> Result<Option<LoneCopy>, Error> {
+        let lone = database.lone_copy().lock().as_ref().map(|LoneCopy(copy, _)| copy.copying.clone());
+        if lone.is_some() || !self.spared.is_empty() {
+            for write in connection.writes_of(sql)? {
+                if let Some(lone) = lone.as_ref().filter(|lone| lone.into == write.table.1) {
+                    check_not_awaited(connection, &lone.into, &lone.from)?;
+                    database.lone_copy().lock().take();
+                }
+                if write.action == sys::SQLITE_INSERT {
+                    self.admit_insert(connection, &write.table)?;
                 }
             }
         }
-        _ => {}
-    }
-    Ok(false)
-}
-
-/// Due after a statement has succeeded.
-pub(super) fn after(
-    connection: &Connection,
-    keys_off: &KeysOff,
-    kind: Kind,
-    sql: &str,
-    was_autocommit: bool,
-) -> Result<(), Error> {
-    let mut drops = connection.hooks().drops.borrow_mut();
-    if !connection.handle().is_autocommit() {
-        drops.kept.after(connection, kind, sql)?;
-    }
-    match kind {
-        Kind::Savepoint => drops.savepoints.follow(sql, was_autocommit),
-        // References follow a table to its new name, and so do those to a virtual table's shadow tables.
-        Kind::Other if !drops.tables.is_empty() => {
-            if let Some(TableChange::Rename(table, new_name)) = TableChange::parse(sql) {
-                let Drops { tables, doubted, .. } = &mut *drops;
-                for parents in [tables, doubted] {
-                    for ((schema, name), orphans) in parents.clone() {
-                        let Some(rest) = name.strip_prefix(&table.name.to_ascii_lowercase()) else {
-                            continue;
-                        };
-                        let new_name = new_name.to_ascii_lowercase();
-                        let follower = format!("{new_name}{rest}");
-                        if with_shadow_tables(connection, schema, new_name)?.contains(&follower) {
-                            parents.entry((schema, follower)).or_insert(orphans);
-                        }
-                    }
-                }
-            }
-        }
-        Kind::Pragma { .. } if was_autocommit && sets_foreign_keys(sql) && may_write(connection) => {
-            let outline = (!schema::checks_keys(connection)?).then(|| Outline::of(connection));
-            *keys_off.0.lock() = outline.transpose()?.map(|outline| (outline, Instant::now()));
-        }
-        _ => {}
-    }
-    Ok(())
-}
-
-fn may_write(connection: &Connection) -> bool {
-    connection.file().access != Access::ReadOnly
-}
-
-/// A virtual table drops the tables that hold its rows, and a key can refer to those.
-fn with_shadow_tables(connection: &Connection, schema: &str, table: String) -> Result<Vec<String>, Error> {
-    let mut tables = Vec::new();
-    if !schema::has_table(connection, schema, &table)? {
-        let all = connection.run_own(&format!("PRAGMA {schema}.table_list"), &[])?;
-        let shadows = all.iter().filter(|row| row[2].as_text() == Some("shadow"));
-        tables.extend(shadows.map(|row| text(&row[1]).to_ascii_lowercase()));
-        tables.retain(|name| name.rsplit_once('_').is_some_and(|(owner, _)| owner == table));
-    }
-    tables.push(table);
-    Ok(tables)
-}
-
-fn before_drop(
-    connection: &Connection,
-    keys_off: &KeysOff,
-    schema: &'static str,
-    table: &str,
-) -> Result<bool, Error> {
-    let is_autocommit = connection.handle().is_autocommit();
-    let references = referring_to(connection, schema, table)?;
-    let (mut dependant, mut is_referred_to) = (None, false);
-    for reference in &references {
-        let has_children = reference.has_rows(connection, table, true)?;
-        // A row's own table counts too: the action would run there, and fire its triggers.
-        is_referred_to = is_referred_to || has_children || reference.has_rows(connection, table, false)?;
-        if reference.child != table {
-            dependant = dependant.or(has_children.then_some(&reference.child));
-        }
-    }
-    let drops = &connection.hooks().drops;
-    match dependant {
-        // SQLite's own drop fails on a table whose parent is missing.
-        None => return Ok(is_referred_to || !drops.borrow().tables.is_empty()),
-        Some(_) if !is_autocommit => {
-            let orphans = Arc::new(OldOrphans::of(connection, &references, table)?);
-            let (table, mut drops) = ((schema, table.to_owned()), drops.borrow_mut());
-            drops.kept.before_drop(connection, &table, &references, orphans.clone())?;
-            drops.tables.entry(table).or_insert(orphans);
-        }
-        Some(child) => {
-            let copy = if schema == "main" {
-                announced_copy(connection, keys_off, table, &references)?
-            } else {
-                None
-            };
-            let Some(copy) = copy else { return Err(refusal(child, table, "which can't be dropped")) };
-            let orphans = OldOrphans::of(connection, &references, table)?;
-            if let Some(child) = orphans.child_with_another(connection, &references, &copy)? {
-                return Err(refusal(child, table, &format!("and {copy} lacks their parents")));
-            }
-        }
-    }
-    Ok(true)
-}
-
-/// The one table that has been made since foreign keys were turned off, if that is the schema's only change.
-fn announced_copy(
-    connection: &Connection,
-    keys_off: &KeysOff,
-    table: &str,
-    references: &[Reference],
-) -> Result<Option<String>, Error> {
-    let announced = keys_off.0.lock().filter(|(_, at)| at.elapsed() < KEYS_OFF_TIME).map(|it| it.0);
-    let now = Outline::of(connection)?;
-    if announced != Some(Outline { version: now.version.wrapping_sub(1), tables: now.tables - 1, ..now }) {
-        return Ok(None);
-    }
-    let newest = "SELECT iif(type = 'table', lower(name), NULL) FROM main.sqlite_schema
-        WHERE name NOT GLOB 'sqlite_*' ORDER BY rowid DESC LIMIT 1";
-    let newest = value_of(connection, newest, &[])?;
-    let Some(copy) = newest.as_text().filter(|newest| *newest != table) else { return Ok(None) };
-    // A new child's own keys can cover its parents' by chance. A copy refers to them only by columns that it copied.
-    let columns = schema::columns(connection, "main", table)?;
-    for reference in references.iter().filter(|it| it.child == copy) {
-        if !reference.from.iter().all(|it| columns.contains(it))
-            && reference.has_rows(connection, table, true)?
+        let Some(copying) = (sql.len() <= COPY_BYTES_MAX).then(|| Copying::parse(sql)).flatten() else {
+            return Ok(None);
+        };
+        let Copying { into, from, .. } = &copying;
+        if let Some((schema, _)) = self.spared.keys().find(|(_, name)| name == from)
+            && involving(connection, schema, into)?.iter().any(|it| it.child == *into)
         {
+            self.follow_rows(from, into);
+        }
+        let is_lone = connection.handle().is_autocommit();
+        if !copying.is_bare || is_lone && original_of(into).as_ref() != Some(from) {
             return Ok(None);
         }
+        let copy = Copy { copying: copying.into(), rows: 0 };
+        if is_lone {
+            return Ok(Some(LoneCopy(copy, Occasion::now(connection, database)?)));
+        }
+        self.last_write = Stage::Copied(copy);
+        Ok(None)
     }
-    Ok(Some(copy.to_owned()))
+
+    /// Due after a write has succeeded, and changed so many rows.
+    pub fn after(&mut self, database: &Database, lone_copy: Option<LoneCopy>, rows: i64) {
+        if let Some(LoneCopy(copy, occasion)) = lone_copy {
+            *database.lone_copy().lock() = Some(LoneCopy(Copy { rows, ..copy }, occasion));
+        } else if let Stage::Copied(copy) = &mut self.last_write {
+            copy.rows = rows;
+        }
+    }
+
+    fn admit_insert(
+        &mut self,
+        connection: &Connection,
+        table @ (schema, child): &Table,
+    ) -> Result<(), Error> {
+        match self.spared.remove(table) {
+            Some(Spared { rebuilt, .. }) if schema::has_rows(connection, schema, child)? => {
+                Err(violation(format!(
+                    "the rebuild of {rebuilt} kept the rows of {child}, where SQLite runs their ON DELETE action, so this \
+                 INSERT could double them. To put saved rows back, run DELETE FROM {child} first. To add others, commit \
+                 the rebuild first, or send PRAGMA foreign_keys = OFF before BEGIN"
+                )))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Refuses the drop, unless it is a rebuild's. `copy` is from [`Self::admit`].
+    pub fn before_drop(
+        &mut self,
+        connection: &Connection,
+        database: &Database,
+        parent: &Parent<'_>,
+        copy: Option<&Copy>,
+    ) -> Result<(), Error> {
+        let (Parent { table: (_, table), child, .. }, is_lone) =
+            (parent, connection.handle().is_autocommit());
+        let lone = database.lone_copy().lock().clone().filter(|_| is_lone);
+        let copy = match lone {
+            Some(LoneCopy(copy, occasion)) if occasion == Occasion::now(connection, database)? => Some(copy),
+            _ => copy.cloned(),
+        };
+        let copy = match copy {
+            Some(copy) if copy.is_whole(connection, parent)? => copy,
+            _ => {
+                let cause =
+                    format!("rows of {child} refer to {table}, and this drop follows no rebuild's copy");
+                return Err(refusal(table, &cause));
+            }
+        };
+        self.spare(connection, parent.table, &copy.copying.into)?;
+        if is_lone {
+            self.check_commit(connection)?;
+        }
+        self.last_write = Stage::Dropped(copy);
+        Ok(())
+    }
+
+    /// Notes the tables that the drop's actions would reach, through cascades too.
+    fn spare(&mut self, connection: &Connection, (schema, table): &Table, copy: &str) -> Result<(), Error> {
+        let (mut emptied, mut next) = (vec![table.clone()], 0);
+        while let Some(parent) = emptied.get(next).cloned() {
+            for reference in referring_to(connection, schema, &parent)? {
+                let Reference { child, on_delete, .. } = &reference;
+                // The copy of a table that refers to itself is one of its children.
+                if child == table
+                    || child == copy
+                    || *on_delete == Action::None
+                    || !reference.is_used(connection)?
+                {
+                    continue;
+                }
+                let spared = Spared { rebuilt: table.clone(), would_be_deleted: false };
+                let spared = self.spared.entry((schema, child.clone())).or_insert(spared);
+                if *on_delete == Action::Cascade && !emptied.contains(child) {
+                    spared.would_be_deleted = true;
+                    emptied.push(child.clone());
+                }
+            }
+            next += 1;
+        }
+        Ok(())
+    }
+
+    /// The rows of one table are now in another.
+    pub fn follow_rows(&mut self, from: &str, into: &str) {
+        for schema in ["main", "temp"] {
+            if let Some(spared) = self.spared.get(&(schema, from.to_owned())).cloned() {
+                self.spared.insert((schema, into.to_owned()), spared);
+            }
+        }
+    }
+
+    pub fn check_commit(&self, connection: &Connection) -> Result<(), Error> {
+        if let Stage::Dropped(copy) = &self.last_write {
+            return Err(copy.rename_is_due());
+        }
+        for ((schema, child), Spared { rebuilt, would_be_deleted }) in &self.spared {
+            if *would_be_deleted
+                && schema::has_rows(connection, schema, child)?
+                && !schema::has_own_key(connection, schema, child)?
+            {
+                let cause = format!(
+                    "SQLite's drop of {rebuilt} would delete rows of {child}. They can't be kept, since {child} has \
+                     no primary key to stop them from being put back twice"
+                );
+                return Err(refusal(rebuilt, &cause));
+            }
+        }
+        Ok(())
+    }
 }
 
-/// If a statement writes to either end of a key that a drop broke, notes the orphans of every key that it could break.
-fn doubt_keys(connection: &Connection, writes: Vec<Write>) -> Result<(), Error> {
-    let drops = &connection.hooks().drops;
-    let written: BTreeSet<_> = writes.into_iter().map(|write| write.table).collect();
-    if drops.borrow().examined.contains(&written) {
+impl Copy {
+    /// Whether it took every row of the parent, with its keys, into an empty table.
+    fn is_whole(&self, connection: &Connection, parent: &Parent<'_>) -> Result<bool, Error> {
+        let (Copying { into, from, .. }, (schema, table)) = (&*self.copying, parent.table);
+        if from != table || into == table {
+            return Ok(false);
+        }
+        for name in [from, into] {
+            let namesakes = connection.run_own(&format!("PRAGMA table_list({})", quoted(name)), &[])?;
+            if namesakes.len() != 1 || !schema::has_table(connection, schema, name)? {
+                return Ok(false);
+            }
+            let count = format!("SELECT count(*) FROM {}", quoted(name));
+            if schema::value_of(connection, &count, &[])?.as_integer() != Some(self.rows) {
+                return Ok(false);
+            }
+        }
+        let origins = self.origins(connection, schema)?;
+        for reference in parent.references {
+            let key = reference.key_in(connection, into)?;
+            let origin = key.and_then(|key| key.iter().map(|column| origins.get(column).cloned()).collect());
+            if origin != reference.key_in(connection, table)? && reference.is_used(connection)? {
+                return Ok(false);
+            }
+        }
+        Ok(parent.orphans.child_with_another(connection, parent.references, into)?.is_none())
+    }
+
+    /// For each column that came straight from the source, the name that it had there.
+    fn origins(&self, connection: &Connection, schema: &str) -> Result<BTreeMap<String, String>, Error> {
+        let Copying { into, columns, terms, from, .. } = &*self.copying;
+        let mut sources = Vec::new();
+        for term in terms {
+            match term {
+                Term::All => sources.extend(schema::columns(connection, schema, from)?.into_iter().map(Some)),
+                Term::Column(name) => sources.push(Some(name.clone())),
+                Term::Other => sources.push(None),
+            }
+        }
+        let mut targets = columns.clone();
+        if targets.is_empty() {
+            let mut all = inspect(connection, schema, "table_xinfo", into)?;
+            // A generated column counts as hidden.
+            all.retain(|column| column[6].as_integer() == Some(0));
+            targets = column_names(&all);
+        }
+        Ok(targets.into_iter().zip(sources).filter_map(|(target, source)| Some((target, source?))).collect())
+    }
+
+    fn rename_is_due(&self) -> Error {
+        let Copying { into, from, .. } = &*self.copying;
+        let cause = format!(
+            "the drop of {from} kept the rows that refer to it, as in a rebuild, so the next write must rename {into} \
+             to {from}"
+        );
+        refusal(from, &cause)
+    }
+}
+
+/// Due after a change of schema has succeeded. True if it gave a tool's copy the name of its original.
+pub(super) fn has_ended(database: &Database, change: &TableChange) -> bool {
+    let TableChange::Rename(copy, table) = change else { return false };
+    database.lone_copy().lock().take_if(|LoneCopy(it, _)| it.copying.into.eq_ignore_ascii_case(&copy.name));
+    original_of(&copy.name).is_some_and(|original| original.eq_ignore_ascii_case(table))
+}
+
+/// Keeps the name of a table that was dropped on its own for its copy, and the copy for that name. It goes by the
+/// schema, so that it holds after a crash.
+pub(super) fn keep_place(connection: &Connection, change: &TableChange) -> Result<(), Error> {
+    let (leaving, arriving) = match change {
+        TableChange::Create(table) => (None, Some(table.name.to_ascii_lowercase())),
+        TableChange::Drop(table) => (Some(&table.name), None),
+        TableChange::Rename(table, name) => (Some(&table.name), Some(name.to_ascii_lowercase())),
+    };
+    if let Some(copy) = leaving
+        && let Some(table) = original_of(copy)
+    {
+        if arriving.as_ref() == Some(&table) {
+            return Ok(());
+        }
+        check_not_awaited(connection, copy, &table)?;
+    }
+    let Some(table) = arriving else { return Ok(()) };
+    PREFIXES.iter().try_for_each(|prefix| check_not_awaited(connection, &format!("{prefix}{table}"), &table))
+}
+
+/// Fails if `table` is missing, `copy` exists, and rows refer to `table`.
+fn check_not_awaited(connection: &Connection, copy: &str, table: &str) -> Result<(), Error> {
+    let exists = |name| connection.handle().has_table(name).map_err(|error| connection.explain(error));
+    let may_write = connection.file().access != Access::ReadOnly;
+    if !may_write || !exists(copy)? || exists(table)? || !schema::checks_keys(connection)? {
         return Ok(());
     }
-    let mut parents = BTreeSet::new();
-    for (schema, table) in &written {
-        parents.extend(
-            references::involving(connection, schema, table)?.into_iter().map(|it| (*schema, it.parent)),
-        );
-    }
-    if parents.iter().any(|parent| drops.borrow().tables.contains_key(parent)) {
-        for parent in parents {
-            if !drops.borrow().tables.contains_key(&parent) && !drops.borrow().doubted.contains_key(&parent) {
-                let references = referring_to(connection, parent.0, &parent.1)?;
-                let orphans = OldOrphans::of(connection, &references, &parent.1)?;
-                drops.borrow_mut().doubted.insert(parent, orphans.into());
-            }
+    for reference in referring_to(connection, "main", table)? {
+        if !reference.child.eq_ignore_ascii_case(copy) && reference.is_used(connection)? {
+            return Err(violation(format!(
+                "rows of {} refer to {table}, whose rebuild has stopped half way. Finish it with ALTER TABLE {} \
+                 RENAME TO {}",
+                reference.child,
+                quoted(copy),
+                quoted(table)
+            )));
         }
-    }
-    drops.borrow_mut().examined.insert(written);
-    Ok(())
-}
-
-fn check_commit(connection: &Connection) -> Result<(), Error> {
-    let tables = connection.hooks().drops.borrow().tables.clone();
-    for ((schema, table), orphans) in tables {
-        let references = referring_to(connection, schema, &table)?;
-        let (allowed, what) = match schema::has_table(connection, schema, &table)? {
-            true => (orphans, "which this transaction replaced with a table that lacks their parents"),
-            false => (Arc::default(), "which this transaction dropped"),
-        };
-        if let Some(child) = allowed.child_with_another(connection, &references, &table)? {
-            return Err(refusal(child, &table, what));
-        }
-    }
-    connection.hooks().drops.borrow().kept.check_commit(connection)?;
-    let doubted = connection.hooks().drops.borrow().doubted.clone();
-    for ((schema, parent), orphans) in doubted {
-        if let Some(child) =
-            orphans.child_with_another(connection, &referring_to(connection, schema, &parent)?, &parent)?
-        {
-            return Err(violation(format!("a row of {child} has no parent in {parent}")));
-        }
-    }
-    let Drops { is_miscounted, is_overcounted, .. } = *connection.hooks().drops.borrow();
-    if is_miscounted || is_overcounted && connection.handle().has_deferred_violations() {
-        let has_temp = connection.hooks().policy.touched_temp.get();
-        for schema in ["main", "temp"].into_iter().take(1 + usize::from(has_temp)) {
-            let check = "SELECT * FROM pragma_foreign_key_check(NULL, ?) LIMIT 1";
-            if let Some(row) = connection.run_own(check, &[schema.into()])?.first() {
-                return Err(violation(format!(
-                    "a row of {} has no parent in {}",
-                    text(&row[0]),
-                    text(&row[2])
-                )));
-            }
-        }
-        // No key is broken, whatever SQLite's count says. This clears it.
-        connection.run_own("PRAGMA defer_foreign_keys = OFF", &[])?;
     }
     Ok(())
-}
-
-fn refusal(child: &str, table: &str, what: &str) -> Error {
-    violation(format!(
-        "rows of {child} refer to {table}, {what}. To rebuild {table}, drop it and \
-         rename a full copy to {table} within one transaction. To remove it for good, first drop {child} or run \
-         DELETE FROM {table}"
-    ))
-}
-
-pub(super) fn violation(cause: String) -> Error {
-    let message = format!("FOREIGN KEY constraint failed: {cause}");
-    SqliteError { extended_code: sys::SQLITE_CONSTRAINT_FOREIGNKEY, message, has_offset: false }.into()
 }

@@ -142,6 +142,7 @@ impl Stream {
             room,
             cursor: None,
             is_alone: self.is_single,
+            wants_keys: self.state.wants_keys,
             answer,
             replayed: None,
             reserved: Reserved::default(),

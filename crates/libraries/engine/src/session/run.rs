@@ -8,7 +8,7 @@ use super::cursor::{CHUNK_BYTES, Cursor};
 use super::replay::stale;
 use super::room::{Room, too_large};
 use super::transcript::Answer;
-use super::{alter, forgotten, rebuild, schema};
+use super::{alter, drops, forgotten, migrations, schema};
 use crate::connection::{Connection, Prepared};
 use crate::ffi::{SqliteError, fiber, sys};
 use crate::rowids::{Draw, Lease, Numbering, Plan, Reserved};
@@ -25,6 +25,8 @@ pub(super) struct Run<'a, 'b> {
     pub cursor: Option<&'a mut Cursor<'b>>,
     /// Its request has no other statement.
     pub is_alone: bool,
+    /// Its stream has itself turned foreign keys on.
+    pub wants_keys: bool,
     /// Present if the answer is for a transcript, or is to be compared with one.
     pub answer: Option<&'a mut Answer>,
     /// The rowids that it had before, if this is a replay. Its rows then go only to `answer`.
@@ -37,14 +39,43 @@ pub(super) struct Run<'a, 'b> {
 
 impl Run<'_, '_> {
     pub fn attempt(&mut self, text: &str, kind: Kind, stmt: &Stmt) -> Result<StmtResult, Error> {
+        let rowids = self.database.rowids();
+        let is_leased = matches!(kind, Kind::Insert | Kind::UpdateOrDelete) && rowids.is_used();
+        if is_leased {
+            self.lease.get_or_insert_with(|| rowids.lease());
+        }
+        self.connection.begin_statement()?;
+        self.connection.expect(kind);
+        drops::begin(self.connection);
+        if kind.may_write() {
+            forgotten::guard(
+                self.connection,
+                !self.wants_keys && self.database.storage().client_has_keys_off(),
+            );
+        }
+        let mut result = self.number_rows(text, kind, stmt, is_leased);
+        if let Err(error) = &result
+            && migrations::copies_no_row(self.connection, text, error)?
+        {
+            let allowed_strings = self.connection.handle().allow_strings(true);
+            result = self.number_rows(text, kind, stmt, is_leased);
+            self.connection.handle().allow_strings(allowed_strings);
+            self.connection.forget_programs();
+        }
+        result.map_err(forgotten::explain)
+    }
+
+    /// Executes it, with reserved rowids if it has a lease.
+    fn number_rows(
+        &mut self,
+        text: &str,
+        kind: Kind,
+        stmt: &Stmt,
+        is_leased: bool,
+    ) -> Result<StmtResult, Error> {
         let (connection, rowids) = (&mut *self.connection, self.database.rowids());
-        let may_add_rows = matches!(kind, Kind::Insert | Kind::UpdateOrDelete);
-        let lease =
-            (may_add_rows && rowids.is_used()).then(|| &*self.lease.get_or_insert_with(|| rowids.lease()));
-        connection.begin_statement()?;
-        connection.expect(kind);
-        let Some(lease) = lease else {
-            if may_add_rows {
+        let Some(lease) = self.lease.as_ref().filter(|_| is_leased) else {
+            if matches!(kind, Kind::Insert | Kind::UpdateOrDelete) {
                 rowids.note_unwatched(connection.file().snapshot().position());
             }
             return self.execute(text, kind, stmt);
@@ -64,13 +95,16 @@ impl Run<'_, '_> {
     }
 
     fn execute(&mut self, text: &str, kind: Kind, stmt: &Stmt) -> Result<StmtResult, Error> {
-        let (connection, keys_off) = (&mut *self.connection, self.database.keys_off());
+        let (connection, database) = (&mut *self.connection, self.database);
+        let was_autocommit = connection.handle().is_autocommit();
         if kind == Kind::AlterColumn {
             connection.forget_source();
+            let effect = drops::before(connection, database, kind, text)?;
             let altered = alter::alter_column(connection, only_statement(text)?);
-            return connection.file().check().and(altered).map(|()| StmtResult::default());
+            connection.file().check().and(altered)?;
+            effect.take(connection, database, kind, text, was_autocommit);
+            return Ok(StmtResult::default());
         }
-        let was_autocommit = connection.handle().is_autocommit();
         let mut prepared = connection.prepared(text, kind)?;
         if kind == Kind::Other
             && let sql = only_statement(text)?
@@ -96,23 +130,20 @@ impl Run<'_, '_> {
             connection.refresh_text_indexes()?;
             connection.file().reads_everything = true;
         }
-        if matches!(kind, Kind::Insert | Kind::UpdateOrDelete)
-            && self.database.storage().client_has_keys_off()
-        {
-            forgotten::refuse_actions(connection, text)?;
+        match kind {
+            Kind::Other => migrations::keep_record(connection, text)?,
+            Kind::Pragma { .. } => migrations::set_keys(connection, text)?,
+            _ => {}
         }
-        if kind == Kind::Other {
-            super::migrations::keep_record(connection, text)?;
-        }
-        let ignores_keys = rebuild::before(connection, keys_off, kind, text)?;
-        if ignores_keys {
+        let effect = drops::before(connection, database, kind, text)?;
+        if effect.ignores_keys {
             connection.handle().set_flag(sys::SQLITE_DBCONFIG_ENABLE_FKEY, false);
         }
         connection.hooks().policy.mode.set(if kind == Kind::Vacuum { Mode::Vacuum } else { Mode::User });
         let result = sql::bind(&mut prepared.statement, stmt)
             .and_then(|()| self.step(&mut prepared, stmt.want_rows != Some(false)));
         self.connection.hooks().policy.mode.set(Mode::User);
-        if ignores_keys {
+        if effect.ignores_keys {
             self.connection.handle().set_flag(sys::SQLITE_DBCONFIG_ENABLE_FKEY, true);
         }
         let (steps, has_sorted) = prepared.statement.take_steps();
@@ -129,7 +160,10 @@ impl Run<'_, '_> {
             if !was_autocommit && !may_end && self.connection.handle().is_autocommit() {
                 return Err(self.connection.explain(SqliteError::out_of_memory()));
             }
-            rebuild::after(self.connection, keys_off, kind, text, was_autocommit)?;
+            effect.take(self.connection, database, kind, text, was_autocommit);
+            if kind == Kind::Other {
+                forgotten::follow_schema(database, text);
+            }
         }
         result
     }

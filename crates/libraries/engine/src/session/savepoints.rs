@@ -1,32 +1,42 @@
-//! Tells which `RELEASE` commits, which SQLite says only afterwards.
+//! Follows a transaction's savepoints: which `RELEASE` commits, which SQLite says only afterwards, and what a
+//! `ROLLBACK TO` brings back.
 
 use crate::sql::SavepointStep;
 
-/// The open savepoints, if the first began the transaction. Releasing that one commits.
-#[derive(Clone, Default)]
-pub(super) struct Savepoints(Vec<String>);
+#[derive(Default)]
+pub(super) struct Savepoints<T> {
+    /// Each with the state at its start.
+    open: Vec<(String, T)>,
+    /// Releasing the first one then commits.
+    began_transaction: bool,
+}
 
-impl Savepoints {
+impl<T: Clone> Savepoints<T> {
     /// Takes in a `SAVEPOINT`, `RELEASE` or `ROLLBACK TO` that has succeeded.
-    pub fn follow(&mut self, sql: &str, was_autocommit: bool) {
+    pub fn follow(&mut self, sql: &str, was_autocommit: bool, state: &mut T) {
+        self.began_transaction |= was_autocommit;
         match SavepointStep::parse(sql) {
-            _ if !was_autocommit && self.0.is_empty() => {}
-            Some(SavepointStep::Begin(name)) => self.0.push(name),
-            _ => self.0.truncate(self.left_open_by(sql).unwrap_or(usize::MAX)),
+            Some(SavepointStep::Begin(name)) => self.open.push((name, state.clone())),
+            Some(SavepointStep::Release(name)) if let Some(at) = self.find(&name) => self.open.truncate(at),
+            Some(SavepointStep::RollBackTo(name)) if let Some(at) = self.find(&name) => {
+                self.open.truncate(at + 1);
+                state.clone_from(&self.open[at].1);
+            }
+            _ => {}
         }
+    }
+
+    pub fn without_states(&self) -> Savepoints<()> {
+        let open = self.open.iter().map(|(name, _)| (name.clone(), ())).collect();
+        Savepoints { open, began_transaction: self.began_transaction }
     }
 
     pub fn commit_at(&self, sql: &str) -> bool {
-        self.left_open_by(sql) == Some(0)
+        self.began_transaction
+            && matches!(SavepointStep::parse(sql), Some(SavepointStep::Release(name)) if self.find(&name) == Some(0))
     }
 
-    /// How many a `RELEASE` or `ROLLBACK TO` of one of them leaves.
-    fn left_open_by(&self, sql: &str) -> Option<usize> {
-        let find = |name: &str| self.0.iter().rposition(|open| open.eq_ignore_ascii_case(name));
-        match SavepointStep::parse(sql)? {
-            SavepointStep::Begin(_) => None,
-            SavepointStep::Release(name) => find(&name),
-            SavepointStep::RollBackTo(name) => find(&name).map(|at| at + 1),
-        }
+    fn find(&self, name: &str) -> Option<usize> {
+        self.open.iter().rposition(|(open, _)| open.eq_ignore_ascii_case(name))
     }
 }

@@ -35,6 +35,27 @@ pub(super) fn has_table(connection: &Connection, schema: &str, table: &str) -> R
     Ok(!connection.run_own(&find, &[table.into()])?.is_empty())
 }
 
+/// Whether there is such a table, and it has a row.
+pub(super) fn has_rows(connection: &Connection, schema: &str, table: &str) -> Result<bool, Error> {
+    let first = format!("SELECT 1 FROM {schema}.{} LIMIT 1", quoted(table));
+    Ok(has_table(connection, schema, table)? && !connection.run_own(&first, &[])?.is_empty())
+}
+
+/// Whether no row can be in it twice: it has a primary key, or a whole unique index on `NOT NULL` columns.
+pub(super) fn has_own_key(connection: &Connection, schema: &str, table: &str) -> Result<bool, Error> {
+    let columns = inspect(connection, schema, "table_xinfo", table)?;
+    let is_required =
+        |id: &Value| columns.iter().any(|column| column[0] == *id && column[3] == Value::Integer(1));
+    for index in inspect(connection, schema, "index_list", table)? {
+        let [is_unique, is_partial] = [2, 4].map(|at| index[at] == Value::Integer(1));
+        let fields = inspect(connection, schema, "index_info", &text(&index[1]))?;
+        if is_unique && !is_partial && fields.iter().all(|field| is_required(&field[1])) {
+            return Ok(true);
+        }
+    }
+    Ok(!primary_key(connection, schema, table)?.is_empty())
+}
+
 /// From rows of `table_xinfo`, in lower case.
 pub(super) fn column_names(columns: &Rows) -> Vec<String> {
     columns.iter().map(|column| text(&column[1]).to_ascii_lowercase()).collect()

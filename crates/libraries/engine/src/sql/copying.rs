@@ -3,7 +3,10 @@
 use super::ddl::TableName;
 use super::tokens::{Token, Tokens, tokens};
 
-/// An `INSERT INTO t SELECT … FROM u`, or a `CREATE TABLE t AS` such a query. Its names are in lower case.
+/// No column takes more.
+const TERM_TOKENS_MAX: usize = 24;
+
+/// An `INSERT INTO t SELECT … FROM u`. Its names are in lower case.
 pub struct Copying {
     pub into: String,
     /// Empty if the statement lists none.
@@ -11,6 +14,7 @@ pub struct Copying {
     pub terms: Vec<Term>,
     /// The first table of the `FROM` clause.
     pub from: String,
+    pub from_schema: Option<String>,
     /// Nothing follows that table, and nothing says what a conflict does.
     pub is_bare: bool,
 }
@@ -49,19 +53,13 @@ impl Copying {
         let mut rest = tokens(statement);
         let verb = rest.find(|token| !token.is(";"))?;
         let resolves_conflicts = verb.is("REPLACE") || rest.accept("OR");
-        if verb.is("CREATE") {
-            _ = rest.accept("TEMP") || rest.accept("TEMPORARY");
-            // With `IF NOT EXISTS` it may have done nothing, and then `IF` is taken for a name that no query follows.
-            rest.accept("TABLE").then_some(())?;
-        } else {
-            verb.is_any(&["INSERT", "REPLACE"]).then_some(())?;
-            rest.find(|token| token.is("INTO"))?;
-            // Most inserts end here, at no cost but that of their first words.
-            rest.clone().find(|token| token.is_any(&["SELECT", "VALUES"])).filter(|it| it.is("SELECT"))?;
-        }
+        verb.is_any(&["INSERT", "REPLACE"]).then_some(())?;
+        rest.find(|token| token.is("INTO"))?;
+        // Most inserts end here, at no cost but that of their first words.
+        rest.clone().find(|token| token.is_any(&["SELECT", "VALUES"])).filter(|it| it.is("SELECT"))?;
         let into = table(&mut rest)?;
         let mut columns = Vec::new();
-        if !rest.accept("AS") && rest.accept("(") {
+        if rest.accept("(") {
             let list = rest.by_ref().take_while(|token| !token.is(")"));
             columns.extend(list.filter(|token| !token.is(",")).map(|token| lower(&token)));
         }
@@ -77,41 +75,53 @@ impl Copying {
                     break;
                 }
                 0 if token.is(",") => terms.push(Vec::new()),
-                // No column takes more than this.
-                _ if term.len() > 16 => {}
+                _ if term.len() > TERM_TOKENS_MAX => {}
                 _ => term.push(token),
             }
         }
-        let from = table(&mut rest)?;
+        let TableName { schema: from_schema, name } = TableName::parse(&mut rest)?;
+        let from = name.to_ascii_lowercase();
         rest.accept("AS");
         let alias = rest.clone().next().map(|token| lower(&token));
         let is_source = |name: &Token<'_>| lower(name) == from || Some(lower(name)) == alias;
         let terms = terms.iter().map(|term| Term::of(term, &is_source)).collect();
         let is_bare = !resolves_conflicts && rest.clone().skip(1).all(|token| token.is(";"));
-        (!rest.any(|token| token.is("UNION"))).then_some(Self { into, columns, terms, from, is_bare })
+        (!rest.any(|token| token.is("UNION"))).then_some(Self {
+            into,
+            columns,
+            terms,
+            from,
+            from_schema,
+            is_bare,
+        })
     }
+}
+
+/// It may have a size in parentheses, but doesn't close those of its `CAST`.
+fn is_type(words: &[Token<'_>]) -> bool {
+    words.iter().try_fold(0, |depth, word| Some(depth + word.nesting()).filter(|depth| *depth >= 0)).is_some()
 }
 
 impl Term {
     fn of(term: &[Token<'_>], is_source: &dyn Fn(&Token<'_>) -> bool) -> Self {
         match term {
+            _ if term.len() > TERM_TOKENS_MAX => Self::Other,
             [star] if star.is("*") => Self::All,
             [name] if !name.text.starts_with('\'') => Self::Column(lower(name)),
             [table, dot, rest @ ..] if dot.is(".") && is_source(table) => Self::of(rest, is_source),
             [value @ .., word, name] if word.is("AS") && !name.is(")") => Self::of(value, is_source),
-            [cast, open, value @ .., word, _, close]
-                if cast.is("CAST") && open.is("(") && word.is("AS") && close.is(")") =>
+            [cast, open, inner @ .., close]
+                if cast.is("CAST")
+                    && open.is("(")
+                    && close.is(")")
+                    && let Some(at) = inner.iter().rposition(|word| word.is("AS"))
+                    && is_type(&inner[at + 1..]) =>
             {
-                Self::of(value, is_source)
+                Self::of(&inner[..at], is_source)
             }
             _ => Self::Other,
         }
     }
-}
-
-/// Whether an `INSERT` spells its rows out, and takes them from no table.
-pub fn is_seed(insert: &str) -> bool {
-    tokens(insert).find(|token| token.is_any(&["VALUES", "FROM"])).is_none_or(|token| token.is("VALUES"))
 }
 
 /// The table that an `INSERT` names.
@@ -119,26 +129,6 @@ pub fn inserted_table(insert: &str) -> Option<String> {
     let mut rest = tokens(insert);
     rest.find(|token| token.is("INTO"))?;
     table(&mut rest)
-}
-
-/// The table that an `UPDATE` names, and at least all of the columns that it sets.
-pub fn updated_columns(update: &str) -> Option<(String, Vec<String>)> {
-    let mut rest = tokens(update);
-    rest.find(|token| token.is("UPDATE"))?;
-    if rest.accept("OR") {
-        rest.next();
-    }
-    let table = table(&mut rest)?;
-    rest.find(|token| token.is("SET"))?;
-    let (mut columns, mut depth, mut is_left_side) = (Vec::new(), 0, true);
-    for token in rest {
-        depth += token.nesting();
-        is_left_side = if is_left_side { !token.is("=") } else { depth == 0 && token.is(",") };
-        if is_left_side && columns.len() < 4096 {
-            columns.push(lower(&token));
-        }
-    }
-    Some((table, columns))
 }
 
 #[test]

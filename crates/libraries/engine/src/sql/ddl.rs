@@ -15,9 +15,18 @@ impl TableName {
             false => Self { schema: None, name: first },
         })
     }
+
+    /// Skips the words of a condition, if they come first.
+    fn after(condition: &[&str], mut tokens: Tokens<'_>) -> Option<Self> {
+        let mut ahead = tokens.clone();
+        let has_condition = condition.iter().all(|word| ahead.accept(word));
+        Self::parse(if has_condition { &mut ahead } else { &mut tokens })
+    }
 }
 
 pub enum TableChange {
+    /// Of a table or a view.
+    Create(TableName),
     Drop(TableName),
     Rename(TableName, String),
 }
@@ -26,11 +35,14 @@ impl TableChange {
     pub fn parse(statement: &str) -> Option<Self> {
         let mut tokens = tokens(statement);
         let verb = tokens.find(|token| !token.is(";"))?;
+        if verb.is("CREATE") {
+            tokens.accept("VIRTUAL");
+            (tokens.accept("TABLE") || tokens.accept("VIEW")).then_some(())?;
+            return TableName::after(&["IF", "NOT", "EXISTS"], tokens).map(Self::Create);
+        }
         tokens.accept("TABLE").then_some(())?;
         if verb.is("DROP") {
-            let mut ahead = tokens.clone();
-            let has_condition = ahead.accept("IF") && ahead.accept("EXISTS");
-            return TableName::parse(if has_condition { &mut ahead } else { &mut tokens }).map(Self::Drop);
+            return TableName::after(&["IF", "EXISTS"], tokens).map(Self::Drop);
         }
         let table = TableName::parse(&mut tokens)?;
         (verb.is("ALTER") && tokens.accept("RENAME") && tokens.accept("TO")).then_some(())?;
@@ -54,11 +66,4 @@ impl SavepointStep {
             () => Self::RollBackTo(name),
         })
     }
-}
-
-/// Whether a PRAGMA gives `foreign_keys` a value.
-pub fn sets_foreign_keys(pragma: &str) -> bool {
-    let mut tokens = tokens(pragma);
-    tokens.any(|token| token.name().eq_ignore_ascii_case("foreign_keys"))
-        && tokens.next().is_some_and(|token| token.is_any(&["=", "("]))
 }

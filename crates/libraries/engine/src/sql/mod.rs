@@ -18,8 +18,8 @@ mod tokens;
 
 pub use alter_column::{AlterColumn, Definition, quoted};
 pub use arguments::bind;
-pub use copying::{Copying, Term, inserted_table, is_seed, updated_columns};
-pub use ddl::{SavepointStep, TableChange, TableName, sets_foreign_keys};
+pub use copying::{Copying, Term, inserted_table};
+pub use ddl::{SavepointStep, TableChange, TableName};
 pub use insert::{Columns, Insert, ROWID_FUNCTION};
 pub use kind::{Kind, is_plain_begin, no_statement, only_statement, statements};
 pub use policy::{Mode, Policy, Table, Write};

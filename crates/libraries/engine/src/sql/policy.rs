@@ -65,6 +65,12 @@ pub struct Policy {
 }
 
 impl Policy {
+    /// Notes that a setting may have changed.
+    pub fn touch(&self, setting: &'static str) {
+        self.touched_settings.borrow_mut().insert(setting);
+        self.has_new_setting.set(true);
+    }
+
     /// Takes the arguments of SQLite's authorizer, and gives its verdict.
     pub fn authorize(
         &self,
@@ -121,10 +127,7 @@ impl Policy {
                     return deny(why);
                 }
                 match pragmas::effect(&name) {
-                    Effect::Setting(setting) if mode != Mode::Describe => {
-                        self.touched_settings.borrow_mut().insert(setting);
-                        self.has_new_setting.set(true);
-                    }
+                    Effect::Setting(setting) if mode != Mode::Describe => self.touch(setting),
                     Effect::Allowed if is_temp && pragmas::may_write(&name, true) => {
                         self.touched_temp.set(true)
                     }

@@ -223,7 +223,8 @@ async fn a_playbook_holds_no_value_that_a_client_sent_or_was_shown() {
     ask(&db, "SELECT note /* secret */ FROM users WHERE id = ? AND note NOT IN (?) AND ? != ?", &numbered)
         .await;
     ask(&db, "SELECT 'secret', x'736563726574', 4111111111111111 FROM issues WHERE owner = ?", &user).await;
-    ask(&db, r#"SELECT note FROM notices WHERE user = ? AND state = "secret""#, &user).await;
+    let quoted = Stmt::new(r#"SELECT note FROM notices WHERE user = ? AND state = "secret""#);
+    db.stream().run(Stmt { args: user, ..quoted }).await.unwrap_err();
     let early = db.database.playbook().unwrap();
     for playbook in [early, playbook_of(&db).await.unwrap()] {
         let text = playbook.escape_ascii().to_string();

@@ -25,6 +25,7 @@ pub struct Conditions {
     pub failing_prefetches: usize,
     pub lock_is_awaited: bool,
     pub has_concurrent_transactions: bool,
+    pub client_has_keys_off: bool,
     /// While set, a page arrives this long after it is first asked for.
     pub latency: Option<Duration>,
     pub arrivals: HashMap<PageNo, Instant>,
@@ -73,6 +74,15 @@ impl Storage for Conditioned<MemoryStorage> {
             Ok(Box::new(Conditioned(self.0.lock().await?, self.1.clone())) as _)
         }
         .boxed()
+    }
+
+    fn client_has_keys_off(&self) -> bool {
+        self.1.lock().client_has_keys_off
+    }
+
+    fn note_keys_off(&self, is_off: bool) -> BoxFuture<'_, Result<(), Error>> {
+        self.1.lock().client_has_keys_off = is_off;
+        std::future::ready(Ok(())).boxed()
     }
 
     fn has_concurrent_transactions(&self) -> bool {

@@ -1,4 +1,4 @@
-//! A transaction that drops a parent is a rebuild, which keeps the children, or gets SQLite's rows, or is refused.
+//! A drop whose action would reach a row is refused, unless it is part of a tool's whole rebuild.
 
 use tidewell_hrana::{StreamRequest, code};
 
@@ -20,7 +20,7 @@ fn schema(action: &str) -> String {
     format!(
         "CREATE TABLE member (id INTEGER PRIMARY KEY, name TEXT, role);
         CREATE TABLE fee (id INTEGER PRIMARY KEY, member REFERENCES member ON DELETE {action}, pence);
-        CREATE TABLE note (fee REFERENCES fee ON DELETE CASCADE);
+        CREATE TABLE note (fee PRIMARY KEY REFERENCES fee ON DELETE CASCADE);
         INSERT INTO member VALUES (1, 'Al', 'user'), (2, 'Bo', 'user');
         INSERT INTO fee VALUES (1, 1, 300), (2, 2, 450); INSERT INTO note VALUES (1)"
     )
@@ -41,32 +41,20 @@ async fn migrate(action: &str, script: &str) -> Result<String, String> {
 
 #[tokio::test]
 async fn a_rebuild_keeps_its_children_whatever_it_does_to_its_other_columns() {
-    let shouting =
-        "INSERT INTO new (name, id, role) SELECT upper(name), CAST(m.id AS INTEGER), 7 FROM member AS m";
+    let shouting = "INSERT INTO new (name, id, role)
+        SELECT upper(name), CAST(m.id AS DECIMAL(10, 0)) AS id, 7 FROM member AS m";
     for script in [
         format!("{NEW}; {shouting}; {SWAP}"),
-        format!("{NEW} | {shouting}; {SWAP}; INSERT INTO member (name) VALUES ('Cy')"),
-        format!("{NEW}; {COPY}; UPDATE new SET role = id, name = upper(name) WHERE id > 0; {SWAP}"),
-        format!("{NEW}; {COPY} | {SWAP}; UPDATE member SET role = 'changed'"),
+        format!("{NEW} | {shouting}; SELECT * FROM new; {SWAP}; INSERT INTO member (name) VALUES ('Cy')"),
         format!("{NEW}; {COPY}; {SWAP}; {NEW}; {shouting}; {SWAP}"),
-        format!(
-            "CREATE TEMP TABLE saved AS SELECT * FROM member; {AFRESH}; INSERT INTO member SELECT id, upper(name), 0 FROM saved"
-        ),
-        format!(
-            "{NEW}; {COPY} | {AFRESH}; INSERT INTO member VALUES (0, 'nobody', 0); INSERT INTO member SELECT * FROM new;
-            {OTHERS}"
-        ),
-        format!("{NEW}; {COPY} WHERE id = 1; {SWAP}; INSERT INTO member VALUES (2, 'Bo', 'user')"),
-        format!("{NEW}; {COPY}; ALTER TABLE new RENAME role TO kind | {SWAP}"),
         format!(
             "{NEW}; {COPY}; {SWAP}; {NEW_FEE}; INSERT INTO new_fee SELECT * FROM fee; DROP TABLE fee; ALTER TABLE new_fee RENAME TO fee"
         ),
         format!(
             "{NEW}; {COPY}; {SWAP}; CREATE TABLE price (pence); INSERT INTO price SELECT DISTINCT pence FROM fee;
-            INSERT INTO price VALUES (0); CREATE VIRTUAL TABLE search USING fts5 (pence);
-            INSERT INTO search (rowid, pence) SELECT id, pence FROM fee; INSERT INTO search (search) VALUES ('optimize')"
+            INSERT INTO price VALUES (0)"
         ),
-        format!("SAVEPOINT s; {AFRESH}; {OTHERS}; ROLLBACK TO s; INSERT INTO fee VALUES (9, NULL, 0)"),
+        format!("SAVEPOINT s; {NEW}; {COPY}; {SWAP}; ROLLBACK TO s; INSERT INTO fee VALUES (9, NULL, 0)"),
     ] {
         for action in ["CASCADE", "SET NULL", "NO ACTION"] {
             assert_eq!(migrate(action, &script).await.as_deref(), Ok(WHOLE), "{action}: {script}");
@@ -75,28 +63,57 @@ async fn a_rebuild_keeps_its_children_whatever_it_does_to_its_other_columns() {
 }
 
 #[tokio::test]
-async fn kept_rows_are_not_given_to_other_parents() {
-    let parked = "CREATE TABLE parked AS SELECT * FROM fee; DROP TABLE note; DROP TABLE fee";
+async fn a_rebuild_can_fill_a_full_text_index_whose_rows_cannot_be_counted() {
+    for index in ["fts4 (name, content = '')", "fts5 (name, content = '', columnsize = 0)"] {
+        let index = index.replace(" = ", "=");
+        let script = format!(
+            "CREATE VIRTUAL TABLE search USING {index} | {NEW}; {COPY}; {SWAP};
+            INSERT INTO search (rowid, name) SELECT id, name FROM member"
+        );
+        assert_eq!(migrate("CASCADE", &script).await.as_deref(), Ok(WHOLE), "{index}");
+    }
+}
+
+#[tokio::test]
+async fn any_other_drop_whose_action_would_reach_a_row_is_refused() {
+    let seed = "VALUES (1, 'Al', 'user'), (2, 'Bo', 'user')";
+    let refill = "INSERT INTO member SELECT * FROM new";
     for script in [
         format!("{AFRESH}; {OTHERS}"),
-        "DROP TABLE member; CREATE TABLE member (id INTEGER PRIMARY KEY, email); INSERT INTO member (id) VALUES (1), (2)"
-            .to_owned(),
-        format!("CREATE TABLE archive AS SELECT * FROM member; {AFRESH}; {OTHERS}"),
-        format!("{NEW}; INSERT INTO new (name, role) SELECT name, role FROM member ORDER BY name DESC; {SWAP}"),
+        format!("{AFRESH}; INSERT INTO member {seed}"),
+        format!("{NEW}; {COPY} | {AFRESH}; {refill}"),
+        format!("{NEW}; {COPY}; {AFRESH}; {refill}"),
+        format!(
+            "{NEW}; {COPY} | {AFRESH}; {refill} WHERE id = 1; INSERT INTO member VALUES (2, 'Bo', 'user')"
+        ),
+        format!("{NEW}; INSERT INTO new {seed}; {SWAP}"),
+        format!("{NEW}; INSERT INTO new (name, role) SELECT name, role FROM member; {SWAP}"),
         format!("{NEW}; INSERT INTO new SELECT 3 - id, name, role FROM member; {SWAP}"),
-        format!("{NEW}; {COPY}; UPDATE new SET id = -id; UPDATE new SET role = role, id = 3 + id; {SWAP}"),
-        format!("{NEW}; {COPY} WHERE id = 1; {SWAP}; INSERT INTO member (name) VALUES ('Cy')"),
+        format!("{NEW}; INSERT INTO new SELECT CAST(id AS INT) % 2 + abs(1), name, role FROM member; {SWAP}"),
+        format!("{NEW}; {COPY}; UPDATE new SET id = -id; UPDATE new SET id = 3 + id; {SWAP}"),
         format!("{NEW}; INSERT INTO new VALUES (2, 'Cy', 'user') | {COPY} WHERE id = 1; {SWAP}"),
-        format!("{NEW}; {COPY}; DROP TABLE member; SAVEPOINT s; ALTER TABLE new RENAME TO member; DELETE FROM note;
-            ROLLBACK TO s; CREATE TABLE member (id INTEGER PRIMARY KEY, name, role); {OTHERS}"),
-        format!("{AFRESH}; {OTHERS}; {NEW}; {COPY}; {SWAP}"),
-        format!("{AFRESH}; {OTHERS}; ALTER TABLE member RENAME name TO called"),
-        format!("{AFRESH}; {OTHERS}; ALTER TABLE member RENAME TO person"),
-        format!("{AFRESH}; {parked}; {OTHERS}; {NEW_FEE}; INSERT INTO new_fee SELECT * FROM parked"),
+        format!(
+            "{}; INSERT INTO new VALUES (2, 'Cy', 'user'); {COPY}; {SWAP}",
+            NEW.replace("KEY", "KEY ON CONFLICT IGNORE")
+        ),
+        format!(
+            "{NEW}; CREATE TEMP TABLE member AS SELECT 3 - id AS id, name, role FROM member; {COPY};
+            DROP TABLE main.member; ALTER TABLE new RENAME TO member"
+        ),
+        format!("{NEW}; SAVEPOINT s; {COPY}; ROLLBACK TO s; {SWAP}"),
+        format!("{NEW}; {COPY}; DROP TABLE member"),
+        format!(
+            "{NEW}; {COPY}; DROP TABLE member; ALTER TABLE new ALTER COLUMN name TO name; ALTER TABLE new RENAME TO member"
+        ),
+        format!(
+            "{NEW}; {COPY}; DROP TABLE member; SAVEPOINT s; ALTER TABLE new RENAME TO member; ROLLBACK TO s;
+            CREATE TABLE member (id INTEGER PRIMARY KEY, name, role); {OTHERS}"
+        ),
     ] {
-        for action in ["CASCADE", "SET NULL", "NO ACTION"] {
+        for action in ["CASCADE", "SET NULL", "SET DEFAULT"] {
             let refusal = migrate(action, &script).await.expect_err(&script);
-            assert!(refusal.contains("before the drop"), "{action}: {script}: {refusal}");
+            let cures = ["foreign_keys = OFF before BEGIN", "DELETE FROM member"];
+            assert!(cures.iter().all(|cure| refusal.contains(cure)), "{action}: {script}: {refusal}");
         }
     }
 }
@@ -104,8 +121,7 @@ async fn kept_rows_are_not_given_to_other_parents() {
 #[tokio::test]
 async fn saved_rows_are_not_put_back_beside_the_kept_ones() {
     let rebuild = format!(
-        "CREATE TABLE fees AS SELECT NULL, member, pence FROM fee; CREATE TABLE notes AS SELECT * FROM note |
-        {NEW}; {COPY}; {SWAP}"
+        "CREATE TABLE fees AS SELECT * FROM fee; CREATE TABLE notes AS SELECT * FROM note; {NEW}; {COPY}; {SWAP}"
     );
     let trigger =
         "CREATE TRIGGER t AFTER UPDATE ON member BEGIN INSERT INTO fee VALUES (NULL, new.id, 5); END";
@@ -128,126 +144,36 @@ async fn saved_rows_are_not_put_back_beside_the_kept_ones() {
 }
 
 #[tokio::test]
-async fn a_migration_that_saves_every_child_gets_sqlites_rows() {
-    let (fees, notes) =
-        ("CREATE TABLE fees AS SELECT * FROM fee", "CREATE TABLE notes AS SELECT * FROM note");
-    let (put_fees, put_notes) =
-        ("INSERT INTO fee SELECT * FROM fees", "INSERT INTO note SELECT * FROM notes");
-    let rebuild = format!("{NEW}; {COPY}; {SWAP}");
-    for rest in [
-        format!("{put_fees}; {put_notes}"),
-        format!("PRAGMA defer_foreign_keys = ON; {put_notes}; {put_fees}"),
-        "INSERT OR IGNORE INTO fee SELECT id, member, pence + 1 FROM fees WHERE id = 2".to_owned(),
+async fn children_that_could_be_put_back_twice_stop_a_rebuild() {
+    for (columns, index, is_safe) in [
+        ("", "", false),
+        ("", "CREATE UNIQUE INDEX one ON tag (fee)", false),
+        ("NOT NULL", "CREATE INDEX one ON tag (fee)", false),
+        ("NOT NULL", "CREATE UNIQUE INDEX one ON tag (fee) WHERE fee > 1", false),
+        ("NOT NULL", "CREATE UNIQUE INDEX one ON tag (fee, nullif(fee, 1))", false),
+        ("NOT NULL", "CREATE UNIQUE INDEX one ON tag (fee)", true),
     ] {
-        let script = format!("{fees}; {notes}; {rebuild}; {rest}");
-        assert_eq!(migrate("CASCADE", &script).await, Ok(in_sqlite(&script)), "{rest}");
-    }
-    // A late cascade would delete rows that are unsaved, or back already.
-    for script in [
-        format!("{fees}; {rebuild}; {put_fees}"),
-        format!("{fees}; {notes}; {rebuild}; DELETE FROM note; {put_notes}; {put_fees}"),
-        format!("{fees} WHERE pence > 400; {notes}; {rebuild}; {put_fees}"),
-        format!(
-            "CREATE TABLE sums AS SELECT member, sum(pence) AS due FROM fee GROUP BY 1; {notes}; {rebuild};
-            INSERT INTO fee (member, pence) SELECT member, -due FROM sums"
-        ),
-    ] {
-        assert!(migrate("CASCADE", &script).await.expect_err(&script).contains("could double them"));
-    }
-}
-
-#[tokio::test]
-async fn a_reseed_with_the_same_values_is_refused_if_sqlite_would_run_an_action() {
-    for seed in [
-        "VALUES (1, 'Al', 'user'), (2, 'Bo', 'user')",
-        "VALUES (1, 'Al', 'user'); INSERT INTO member VALUES (2, 'Bo', 'user')",
-        "SELECT 1, 'Al', 'user' UNION ALL SELECT 2, 'Bo', 'user'",
-        "VALUES (1, 'Al', 'user'); INSERT INTO member SELECT * FROM new WHERE id = 2",
-    ] {
-        let script = format!("{NEW}; {COPY} | {AFRESH}; INSERT INTO member {seed}");
-        for action in ["CASCADE", "SET NULL"] {
-            assert!(migrate(action, &script).await.expect_err(seed).contains("before the drop"));
+        let script = format!(
+            "CREATE TABLE tag (fee {columns} REFERENCES fee ON DELETE CASCADE); {index}; INSERT INTO tag VALUES (1) |
+            {NEW}; {COPY}; {SWAP}"
+        );
+        match migrate("CASCADE", &script).await {
+            Ok(rows) => assert!(is_safe && rows == WHOLE, "{script}"),
+            Err(refusal) => assert!(!is_safe && refusal.contains("tag has no primary key"), "{refusal}"),
         }
-        assert_eq!(migrate("NO ACTION", &script).await.as_deref(), Ok(WHOLE), "{seed}");
-    }
-}
-
-/// An open bug. A rebuild from an earlier copy sends the same statements.
-#[tokio::test]
-#[should_panic(expected = "the children have stayed")]
-async fn a_reseed_from_a_table_with_the_same_values_gets_sqlites_rows_or_a_refusal() {
-    let script = format!("{NEW}; {COPY}; COMMIT; BEGIN; {AFRESH}; INSERT INTO member SELECT * FROM new");
-    reseed(&script).await;
-}
-
-/// An open bug. Only an `INSERT` into the dropped table's name is taken for a seed.
-#[tokio::test]
-#[should_panic(expected = "the children have stayed")]
-async fn a_reseed_of_a_new_table_that_is_then_renamed_gets_sqlites_rows_or_a_refusal() {
-    reseed(&format!("{NEW}; INSERT INTO new VALUES (1, 'Al', 'user'), (2, 'Bo', 'user'); {SWAP}")).await;
-}
-
-/// An open bug. Only the first parents to return are judged by where they come from.
-#[tokio::test]
-#[should_panic(expected = "the children have stayed")]
-async fn a_reseed_that_follows_a_partial_copy_gets_sqlites_rows_or_a_refusal() {
-    let fill =
-        "INSERT INTO member SELECT * FROM new WHERE id = 1; INSERT INTO member VALUES (2, 'Bo', 'user')";
-    reseed(&format!("{NEW}; {COPY}; COMMIT; BEGIN; {AFRESH}; {fill}")).await;
-}
-
-async fn reseed(script: &str) {
-    let rows = migrate("CASCADE", script).await;
-    assert!(rows.is_err() || rows == Ok(in_sqlite(script)), "the children have stayed");
-}
-
-const SAVE: &str =
-    "CREATE TABLE fees AS SELECT member, pence FROM fee; CREATE TEMP TABLE notes AS SELECT * FROM note";
-const PUT_BACK: &str = "INSERT INTO fee (member, pence) SELECT * FROM fees";
-
-#[tokio::test]
-async fn children_that_a_later_transaction_puts_back_are_not_doubled() {
-    let rebuilt = format!("{SAVE}; BEGIN; {NEW}; {COPY}; {SWAP}; COMMIT");
-    for rest in [
-        format!("| {PUT_BACK}"),
-        format!("; {PUT_BACK} |"),
-        "| INSERT INTO fee SELECT NULL, f.member, pence FROM fees f".to_owned(),
-        "| INSERT INTO note SELECT * FROM notes".to_owned(),
-    ] {
-        let refusal = migrate("CASCADE", &format!("{rebuilt} {rest}")).await.expect_err(&rest);
-        assert!(refusal.contains("would double them"), "{rest}: {refusal}");
-    }
-    for (action, script, rows) in [
-        ("CASCADE", format!("{rebuilt} | DELETE FROM fee; {PUT_BACK}"), "al300,bo450 0"),
-        ("CASCADE", format!("{rebuilt} | {PUT_BACK} WHERE true"), "al300,bo450,al300,bo450 1"),
-        (
-            "CASCADE",
-            format!("{rebuilt} | UPDATE fees SET pence = 300; {PUT_BACK}"),
-            "al300,bo450,al300,bo300 1",
-        ),
-        ("CASCADE", format!("{SAVE} | {PUT_BACK}"), "al300,bo450,al300,bo450 1"),
-        ("NO ACTION", format!("{rebuilt} | {PUT_BACK}"), "al300,bo450,al300,bo450 1"),
-    ] {
-        assert_eq!(migrate(action, &script).await.as_deref(), Ok(rows), "{script}");
     }
 }
 
 #[tokio::test]
-async fn a_copy_that_doubles_only_some_rows_or_none_is_not_refused() {
-    let rebuilt = format!("{SAVE}; BEGIN; {NEW}; {COPY}; {SWAP}; COMMIT");
-    let namesake = format!("{rebuilt} | CREATE TEMP TABLE fee AS SELECT member, pence FROM fee");
-    let put_back = "INSERT INTO main.fee (member, pence) SELECT * FROM temp.fee";
-    let scripts = [
-        format!("{rebuilt} | UPDATE fees SET member = 1, pence = 300; {PUT_BACK}"),
-        format!("{namesake}; DELETE FROM main.fee; {put_back}"),
-    ];
-    assert_eq!(
-        [migrate("CASCADE", &scripts[0]).await.as_deref(), migrate("CASCADE", &scripts[1]).await.as_deref()],
-        [Ok("al300,bo450,al300,al300 1"), Ok("al300,bo450 0")]
-    );
-    for insert in [put_back, "INSERT INTO main.fee SELECT NULL, * FROM fee"] {
-        let refusal = migrate("CASCADE", &format!("{namesake}; {insert}")).await.expect_err(insert);
-        assert!(refusal.contains("would double them"), "{refusal}");
+async fn children_that_a_later_transaction_puts_back_with_their_keys_are_not_doubled() {
+    let script = |verb| {
+        format!(
+            "{NEW}; {COPY}; {SWAP}; COMMIT; BEGIN; {verb} INTO fee VALUES (1, 1, 300), (2, 2, 450); {verb} INTO note VALUES (1)"
+        )
+    };
+    assert!(migrate("CASCADE", &script("INSERT")).await.unwrap_err().contains("UNIQUE"));
+    for script in ["INSERT OR IGNORE", "REPLACE"].map(script) {
+        assert_eq!(migrate("CASCADE", &script).await, Ok(in_sqlite(&script)));
     }
 }
 
@@ -275,13 +201,10 @@ async fn the_way_that_each_refusal_names_gives_sqlites_rows() {
             INSERT INTO fee SELECT * FROM fees WHERE id = 1; INSERT INTO fee SELECT * FROM fees WHERE id = 2"
         ),
         format!("DELETE FROM member; {AFRESH}; {OTHERS}; INSERT INTO fee VALUES (1, 2, 5)"),
-        format!("{AFRESH}; {OTHERS}; DELETE FROM fee; INSERT INTO fee VALUES (1, 2, 5)"),
-        format!(
-            "{AFRESH}; DROP TABLE note; DROP TABLE fee; {}; CREATE TABLE note (x); {OTHERS};
-            INSERT INTO fee VALUES (1, 2, 5)",
-            NEW_FEE.replace("new_fee", "fee")
-        ),
     ] {
         assert_eq!(migrate("CASCADE", &script).await, Ok(in_sqlite(&script)), "{script}");
     }
+    let script =
+        format!("PRAGMA foreign_keys = OFF | {NEW}; {COPY}; {AFRESH}; INSERT INTO member SELECT * FROM new");
+    assert_eq!(migrate("CASCADE", &script).await.as_deref(), Ok(WHOLE));
 }

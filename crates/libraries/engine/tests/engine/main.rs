@@ -22,6 +22,8 @@ mod prefetch;
 mod protection;
 mod protocol;
 mod pushes;
+mod quotes;
+mod random_migrations;
 mod random_sql;
 mod rebuilds;
 mod reprinted;

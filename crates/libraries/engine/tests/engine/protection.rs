@@ -59,6 +59,76 @@ async fn a_setting_that_would_end_unused_is_refused() {
     }
 }
 
+/// Sends each request, between bars, on a stream of its own. Gives whether a cascade is refused afterwards.
+async fn is_guarded_after(requests: &str) -> bool {
+    let db = TestDb::new(&format!("{FLEET}; CREATE TABLE port (x)")).await;
+    for request in requests.split('|') {
+        once(&db, request).await.expect(request);
+    }
+    let refusal = once(&db, "DELETE FROM boat WHERE id = 1").await.err();
+    assert!(refusal.iter().all(|it| it.code == code::SQL_INPUT_ERROR), "{refusal:?}");
+    assert_eq!(db.stream().ok("SELECT * FROM trip WHERE boat = 1").await.is_empty(), refusal.is_none());
+    refusal.is_some()
+}
+
+const OFF: &str = "PRAGMA foreign_keys = OFF";
+const ON: &str = "PRAGMA foreign_keys = ON";
+const REBUILD: &str = "CREATE TABLE `__new_port` (x)|DROP TABLE port|ALTER TABLE __new_port RENAME TO port|CREATE INDEX i ON port (x)";
+
+#[tokio::test]
+async fn no_name_read_or_other_program_lifts_the_guard_against_actions() {
+    for requests in [
+        format!("{OFF}|CREATE TABLE `__new_port` (x)"),
+        format!("{OFF}; PRAGMA foreign_keys"),
+        format!("{OFF}; SELECT 1"),
+        format!("{ON}; {OFF}"),
+        format!("{OFF}|{ON}"),
+        format!("{OFF}|{OFF}; DELETE FROM port; {ON}"),
+        format!("{OFF}|{REBUILD}"),
+        format!("{OFF}|{OFF}|{REBUILD}|{ON}"),
+        format!("{OFF}|{REBUILD}|{OFF}|{ON}"),
+        format!("{OFF}|{REBUILD}|CREATE TABLE other (x)|{ON}"),
+        format!("{OFF}|{REBUILD}|{ON}; DELETE FROM boat WHERE id = 2"),
+    ] {
+        assert!(is_guarded_after(&requests).await, "{requests}");
+    }
+}
+
+#[tokio::test]
+async fn a_tools_whole_sequence_or_the_cure_lifts_the_guard() {
+    let push = format!("{OFF}|{REBUILD}|{ON}");
+    for requests in [format!("{push}|{push}"), format!("{OFF}|PRAGMA tidewell_allow_cascades")] {
+        assert!(!is_guarded_after(&requests).await, "{requests}");
+    }
+}
+
+#[tokio::test]
+async fn the_guard_refuses_just_the_actions_that_would_reach_a_row() {
+    for action in ["CASCADE", "SET NULL", "SET DEFAULT"] {
+        let key = format!("{action} ON UPDATE {action} DEFERRABLE INITIALLY DEFERRED");
+        let db = TestDb::new(&FLEET.replace("CASCADE", &key)).await;
+        let mut stream = db.stream();
+        stream.script("DELETE FROM boat WHERE id = 3; INSERT INTO boat (id) VALUES (0), (4), (5)").await;
+        once(&db, OFF).await.unwrap();
+        stream.script("DELETE FROM boat WHERE id = 4; UPDATE boat SET id = 6 WHERE id = 5").await;
+        stream.script("BEGIN CONCURRENT; PRAGMA defer_foreign_keys = ON").await;
+        for sql in
+            ["DELETE FROM boat", "UPDATE boat SET id = id + 10", "REPLACE INTO boat (id) VALUES (NULL), (1)"]
+        {
+            assert_eq!(stream.fails(sql).await, code::SQL_INPUT_ERROR, "{sql}");
+        }
+        stream.ok("COMMIT").await;
+        assert_eq!(stream.ok("SELECT id FROM boat").await, "0;1;2;6");
+        // A stream that has asked for keys gets its actions, and so does the replay of its transaction.
+        stream.ok(ON).await;
+        stream.script("BEGIN CONCURRENT; DELETE FROM boat WHERE id = 2").await;
+        db.stream().ok("UPDATE boat SET name = 'Gull' WHERE id = 1").await;
+        stream.ok("COMMIT").await;
+        assert_eq!(stream.ok("SELECT * FROM trip WHERE boat NOTNULL").await, "1");
+        assert_eq!(db.stream().fails("DELETE FROM boat").await, code::SQL_INPUT_ERROR);
+    }
+}
+
 #[tokio::test]
 async fn text_that_is_not_utf8_is_never_sent_changed() {
     let db = TestDb::new(

@@ -169,9 +169,7 @@ async fn a_cursor_streams_reads_and_holds_back_writes() {
 async fn sqlites_extensions_are_there() {
     let mut stream = TestDb::new("").await.stream();
     assert_eq!(
-        stream
-            .ok("SELECT '{\"a\":[7]}' ->> '$.a[0]', sqrt(16), floor(-1.5), ceil(2), log(2, 8), \"quoted\"")
-            .await,
-        "7|Float(4.0)|Float(-2.0)|2|Float(3.0)|quoted"
+        stream.ok("SELECT '{\"a\":[7]}' ->> '$.a[0]', sqrt(16), floor(-1.5), ceil(2), log(2, 8)").await,
+        "7|Float(4.0)|Float(-2.0)|2|Float(3.0)"
     );
 }

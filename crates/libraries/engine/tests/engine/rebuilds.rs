@@ -1,12 +1,15 @@
 //! No `DROP TABLE` deletes, changes or orphans another table's rows: a rebuild keeps them, and anything else is refused.
 
-use tidewell_engine::{Access, Session};
+use tidewell_engine::Session;
 use tidewell_hrana::{Stmt, code};
 
-use crate::host::{Client, TestDb, execute};
+use crate::host::{Client, TestDb};
 
 const ACTIONS: [&str; 6] =
     ["CASCADE", "SET NULL", "SET DEFAULT", "RESTRICT", "NO ACTION", "CASCADE DEFERRABLE INITIALLY DEFERRED"];
+/// These change no row, so only the commit judges a drop.
+const PLAIN: [&str; 3] = ["RESTRICT", "NO ACTION", "NO ACTION DEFERRABLE INITIALLY DEFERRED"];
+const DEFERRED: &str = "DEFERRABLE INITIALLY DEFERRED";
 const COPY: &str = "CREATE TABLE copy (id INTEGER PRIMARY KEY); INSERT INTO copy SELECT id FROM p";
 const SWAP: &str = "DROP TABLE p; ALTER TABLE copy RENAME TO p";
 
@@ -14,7 +17,7 @@ async fn family(action: &str) -> TestDb {
     TestDb::new(&format!(
         "CREATE TABLE p (id INTEGER PRIMARY KEY, old); INSERT INTO p (id) VALUES (1), (2);
         CREATE TABLE child (id INTEGER PRIMARY KEY, p REFERENCES P ON DELETE {action});
-        CREATE TABLE grandchild (child REFERENCES child ON DELETE CASCADE);
+        CREATE TABLE grandchild (child PRIMARY KEY REFERENCES child ON DELETE CASCADE);
         INSERT INTO child VALUES (1, 1), (2, 2), (3, NULL); INSERT INTO grandchild VALUES (1)"
     ))
     .await
@@ -33,6 +36,10 @@ async fn assert_refused(stream: &mut Session, sql: &str) {
     assert!(error.message.contains("within one transaction"), "{error}");
 }
 
+fn pairs<'a>(actions: &'a [&str], scripts: &'a [String]) -> impl Iterator<Item = (&'a str, &'a String)> {
+    actions.iter().flat_map(|action| scripts.iter().map(move |script| (*action, script)))
+}
+
 /// Gives each statement a stream of its own.
 async fn one_by_one(db: &TestDb, script: &str) {
     for sql in script.split(';') {
@@ -44,22 +51,29 @@ async fn one_by_one(db: &TestDb, script: &str) {
 async fn a_rebuild_in_a_transaction_keeps_the_rows_that_refer_to_it() {
     let rebuilds = [
         format!("BEGIN; {COPY}; {SWAP}; COMMIT"),
-        format!("{COPY}; BEGIN IMMEDIATE; DROP TABLE IF EXISTS main.\"P\"; ALTER TABLE copy RENAME TO p; END"),
+        format!(
+            "BEGIN IMMEDIATE; {COPY}; DROP TABLE IF EXISTS main.\"P\"; ALTER TABLE copy RENAME TO p; END"
+        ),
         format!("BEGIN; SAVEPOINT a; {COPY}; DROP TABLE p; RELEASE a; ALTER TABLE copy RENAME TO p; COMMIT"),
-        format!("SAVEPOINT a; SAVEPOINT a; {COPY}; DROP TABLE p; RELEASE a; ALTER TABLE copy RENAME TO p; RELEASE a"),
+        format!(
+            "SAVEPOINT a; SAVEPOINT a; {COPY}; DROP TABLE p; RELEASE a; ALTER TABLE copy RENAME TO p; RELEASE a"
+        ),
         // Prisma's, in which the second PRAGMA comes too late.
         format!("BEGIN; PRAGMA defer_foreign_keys = ON; PRAGMA foreign_keys = OFF; {COPY}; {SWAP}; COMMIT"),
         // Django's.
         format!("PRAGMA foreign_keys = OFF; BEGIN; {COPY}; {SWAP}; COMMIT; PRAGMA foreign_keys = ON"),
+    ];
+    let others = [
+        format!("{COPY}; BEGIN; {SWAP}; COMMIT"),
         "BEGIN; CREATE TEMP TABLE saved AS SELECT id FROM p; DROP TABLE p; CREATE TABLE p (id INTEGER PRIMARY KEY);
         INSERT INTO p SELECT * FROM saved; DROP TABLE saved; COMMIT"
             .to_owned(),
         format!(
             "BEGIN; {COPY}; CREATE TABLE c2 (id INTEGER PRIMARY KEY, p REFERENCES p); INSERT INTO c2 SELECT * FROM child;
-            DROP TABLE child; {SWAP}; ALTER TABLE c2 RENAME TO child; COMMIT"
+            DROP TABLE child; ALTER TABLE c2 RENAME TO child; {SWAP}; COMMIT"
         ),
     ];
-    for (action, rebuild) in ACTIONS.iter().flat_map(|action| rebuilds.iter().map(move |it| (action, it))) {
+    for (action, rebuild) in pairs(&ACTIONS, &rebuilds).chain(pairs(&PLAIN, &others)) {
         let db = family(action).await;
         let mut stream = db.stream();
         stream.script(rebuild).await;
@@ -84,15 +98,24 @@ async fn a_table_that_refers_to_itself_keeps_its_rows() {
 }
 
 #[tokio::test]
-async fn a_drop_on_its_own_is_refused_whatever_else_exists() {
-    for action in ACTIONS {
-        let db = family(action).await;
-        for name in ["_alembic_tmp_p", "__new_p", "archive"] {
-            one_by_one(&db, &COPY.replace("copy", name)).await;
+async fn any_other_drop_on_its_own_is_refused() {
+    let copy = COPY.replace("copy", "__new_p");
+    for script in [
+        COPY.replace("copy", "_alembic_tmp_p"),
+        format!("PRAGMA foreign_keys = OFF; {COPY}"),
+        format!("{copy} WHERE id = 1"),
+        format!("{copy}; UPDATE __new_p SET id = id"),
+        format!("{copy}; INSERT INTO p (id) VALUES (3)"),
+        format!("{copy}; CREATE TABLE other (x)"),
+        format!("{copy}; VACUUM"),
+    ] {
+        for action in ACTIONS {
+            let db = family(action).await;
+            one_by_one(&db, &script).await;
             assert_refused(&mut db.stream(), "DROP TABLE p").await;
             assert_refused(&mut db.stream(), "; /* c */ drop table if exists 'main' . [P];").await;
+            assert_whole(&db, action).await;
         }
-        assert_whole(&db, action).await;
     }
 }
 
@@ -109,7 +132,7 @@ async fn a_transaction_that_leaves_orphans_does_not_commit() {
         DROP TABLE old"
             .to_owned(),
     ];
-    for (action, script) in ACTIONS.iter().flat_map(|action| scripts.iter().map(move |it| (action, it))) {
+    for (action, script) in pairs(&PLAIN, &scripts) {
         let db = family(action).await;
         let (mut stream, position) = (db.stream(), db.position());
         for (begin, commit) in [
@@ -128,19 +151,20 @@ async fn a_transaction_that_leaves_orphans_does_not_commit() {
 
 #[tokio::test]
 async fn each_refusal_has_its_way_forward() {
-    for script in [
-        "DELETE FROM p; DROP TABLE p",
-        "DROP TABLE grandchild; DROP TABLE child; DROP TABLE p",
-        "BEGIN; DROP TABLE p; DROP TABLE child; DROP TABLE grandchild; COMMIT",
+    for (action, script) in [
+        ("CASCADE", "DELETE FROM p; DROP TABLE p"),
+        ("CASCADE", "DROP TABLE grandchild; DROP TABLE child; DROP TABLE p"),
+        ("NO ACTION", "BEGIN; DROP TABLE p; DROP TABLE grandchild; DROP TABLE child; COMMIT"),
     ] {
-        let mut stream = family("CASCADE").await.stream();
+        let mut stream = family(action).await.stream();
         stream.script(script).await;
         assert_eq!(stream.ok("SELECT * FROM pragma_foreign_key_check").await, "", "{script}");
     }
     let db = family("CASCADE").await;
     one_by_one(&db, &format!("{COPY}; ALTER TABLE p RENAME TO old; ALTER TABLE copy RENAME TO p")).await;
     assert_refused(&mut db.stream(), "DROP TABLE old").await;
-    let swap = "BEGIN; DROP TABLE old; ALTER TABLE p RENAME TO old; ALTER TABLE old RENAME TO p; COMMIT";
+    let swap = "PRAGMA foreign_keys = OFF;
+        BEGIN; DROP TABLE old; ALTER TABLE p RENAME TO old; ALTER TABLE old RENAME TO p; COMMIT";
     db.stream().script(swap).await;
     assert_whole(&db, swap).await;
 }
@@ -156,32 +180,44 @@ async fn orphans_from_before_do_not_stop_a_rebuild() {
 }
 
 #[tokio::test]
-async fn a_rebuild_on_separate_streams_goes_through_if_it_turned_foreign_keys_off() {
-    let db = family("CASCADE").await;
-    one_by_one(&db, &format!("PRAGMA foreign_keys=OFF; {COPY}; {SWAP}; PRAGMA foreign_keys=ON")).await;
-    assert_whole(&db, "the rebuild").await;
-    for script in [
-        "PRAGMA foreign_keys=OFF".to_owned(),
-        format!("PRAGMA foreign_keys=OFF; {COPY} WHERE id = 1"),
-        format!("PRAGMA foreign_keys=OFF; PRAGMA foreign_keys=ON; {COPY}"),
-        format!("PRAGMA foreign_keys=OFF; CREATE TABLE other (x); {COPY}"),
-        format!("{COPY}; PRAGMA foreign_keys=OFF"),
-    ] {
-        let db = family("CASCADE").await;
-        one_by_one(&db, &script).await;
-        assert_refused(&mut db.stream(), "DROP TABLE p").await;
+async fn a_tools_rebuild_goes_through_on_separate_streams() {
+    for (action, name) in ACTIONS.iter().flat_map(|action| [(action, "__new_p"), (action, "new__p")]) {
+        let db = family(action).await;
+        let script = format!("{COPY}; INSERT INTO child VALUES (4, NULL); {SWAP}; {COPY}; {SWAP}");
+        one_by_one(&db, &script.replace("copy", name)).await;
+        assert_whole(&db, name).await;
     }
+}
+
+#[tokio::test]
+async fn only_its_copy_takes_the_place_of_a_table_that_was_dropped_on_its_own() {
     let db = family("CASCADE").await;
-    db.stream().pipeline(&[execute("PRAGMA foreign_keys=OFF")], Access::ReadOnly).await.unwrap();
-    one_by_one(&db, COPY).await;
-    assert_refused(&mut db.stream(), "DROP TABLE p").await;
+    let copy = COPY.replace("copy", "__new_p");
+    one_by_one(&db, &format!("CREATE TABLE other (id INTEGER PRIMARY KEY); {copy}; DROP TABLE p")).await;
+    let refuses = async |db: &TestDb, sql| {
+        let error = db.stream().run(Stmt::new(sql)).await.expect_err(sql);
+        assert!(error.message.contains("RENAME TO"), "{error}");
+    };
+    refuses(&db, "DELETE FROM __new_p").await;
+    let elsewhere = TestDb::on(db.storage.clone(), |_| {});
+    for sql in [
+        "CREATE TABLE IF NOT EXISTS p (id INTEGER PRIMARY KEY)",
+        "CREATE VIEW main.P AS SELECT 1",
+        "ALTER TABLE other RENAME TO p",
+        "ALTER TABLE __new_p RENAME TO q",
+        "DROP TABLE __new_p",
+    ] {
+        refuses(&elsewhere, sql).await;
+    }
+    elsewhere.stream().ok("ALTER TABLE __new_p RENAME TO p").await;
+    assert_whole(&elsewhere, "the rebuild").await;
 }
 
 #[tokio::test]
 async fn keys_match_as_in_sqlite() {
     let mut stream = TestDb::new(
         "CREATE TABLE p (a TEXT COLLATE NOCASE, b TEXT, PRIMARY KEY (b, a)); INSERT INTO p VALUES ('x', '1');
-        CREATE TABLE c (m INTEGER, n, FOREIGN KEY (m, n) REFERENCES p ON DELETE CASCADE); INSERT INTO c VALUES (1, 'X')",
+        CREATE TABLE c (m INTEGER, n, FOREIGN KEY (m, n) REFERENCES p); INSERT INTO c VALUES (1, 'X')",
     )
     .await
     .stream();
@@ -224,12 +260,7 @@ async fn a_drop_that_waited_for_the_lock_sees_the_rows_written_meanwhile() {
             writer.ok("COMMIT").await
         };
         let (dropped, _) = tokio::join!(dropper.run(Stmt::new("DROP TABLE p")), commit);
-        if begin.is_empty() {
-            assert_eq!(dropped.unwrap_err().code, code::SQLITE_CONSTRAINT);
-        } else {
-            dropped.unwrap();
-            assert_refused(&mut dropper, "COMMIT").await;
-        }
+        assert_eq!(dropped.unwrap_err().code, code::SQLITE_CONSTRAINT);
         assert_eq!(db.stream().ok("SELECT p FROM child").await, "1");
     }
 }
@@ -327,7 +358,7 @@ async fn old_orphans_of_another_key_do_not_stop_a_table_from_being_filled_again(
 #[tokio::test]
 async fn a_rebuild_cannot_trade_an_old_orphan_for_a_new_one() {
     for mend in ["INSERT INTO p VALUES (9)", "DELETE FROM child WHERE p = 9"] {
-        let mut stream = family("CASCADE").await.stream();
+        let mut stream = family("NO ACTION").await.stream();
         stream
             .script("PRAGMA foreign_keys = OFF; INSERT INTO child VALUES (9, 9); PRAGMA foreign_keys = ON")
             .await;
@@ -357,7 +388,7 @@ async fn only_a_new_table_is_taken_for_the_copy() {
     let columns = "(id INTEGER PRIMARY KEY, old REFERENCES p)";
     let db = family("CASCADE").await;
     let copy = format!("CREATE TABLE copy {columns}; INSERT INTO copy SELECT id, 1 FROM p");
-    one_by_one(&db, &format!("PRAGMA foreign_keys = OFF; {copy}; {SWAP}")).await;
+    one_by_one(&db, &format!("{copy}; {SWAP}").replace("copy", "__new_p")).await;
     assert_whole(&db, &copy).await;
 }
 
@@ -426,9 +457,7 @@ async fn the_tables_behind_a_virtual_one_are_parents_like_any() {
     {
         let (create, fill) =
             (format!("CREATE VIRTUAL TABLE docs USING {module}"), "INSERT INTO docs VALUES (1, 1, 2)");
-        let tags = format!(
-            "CREATE TABLE tags (doc REFERENCES {key} ON DELETE CASCADE); INSERT INTO tags VALUES (1)"
-        );
+        let tags = format!("CREATE TABLE tags (doc REFERENCES {key}); INSERT INTO tags VALUES (1)");
         let mut stream = TestDb::new(&format!("{create}; {fill}; {tags}")).await.stream();
         assert_refused(&mut stream, "DROP TABLE docs").await;
         stream.script(&format!("BEGIN; DROP TABLE docs; {create}; ALTER TABLE docs RENAME TO other")).await;
@@ -495,4 +524,42 @@ async fn an_ordinary_table_takes_no_others_along_to_its_new_name() {
     let rebuild = format!("{COPY}; {SWAP}").replace(" p", " users_log");
     db.stream().script(&format!("BEGIN; {rebuild}; ALTER TABLE users RENAME TO people; COMMIT")).await;
     assert_eq!(db.stream().ok("SELECT parent FROM pragma_foreign_key_check").await, "people_log");
+}
+
+#[tokio::test]
+async fn a_table_whose_rows_refer_to_later_ones_can_be_copied_aside_and_back() {
+    for (timing, shop) in [("", 1), (DEFERRED, 1), (DEFERRED, 7)] {
+        let staff = format!("CREATE TABLE staff (id INTEGER PRIMARY KEY, boss REFERENCES staff {timing})");
+        let db = TestDb::new(&format!(
+            "{staff}; CREATE TABLE badges (owner REFERENCES staff {timing});
+            CREATE TABLE shops (id INTEGER PRIMARY KEY); CREATE TABLE sales (shop REFERENCES shops {DEFERRED});
+            INSERT INTO staff VALUES (1, 2), (2, NULL); INSERT INTO badges VALUES (1), (1); INSERT INTO shops VALUES (1)"
+        ))
+        .await;
+        let script = format!(
+            "BEGIN; CREATE TEMP TABLE aside AS SELECT * FROM staff; DROP TABLE staff; {staff};
+            INSERT INTO staff SELECT id, boss FROM aside; INSERT INTO sales VALUES ({shop}), ({shop})"
+        );
+        let mut stream = db.stream();
+        stream.script(&script).await;
+        assert_eq!(stream.run(Stmt::new("COMMIT")).await.is_ok(), shop == 1, "{timing}");
+    }
+}
+
+#[tokio::test]
+async fn an_old_orphan_does_not_stop_the_rebuild_of_its_own_table() {
+    let child = format!("(p REFERENCES p {DEFERRED})");
+    let parents = format!("{COPY}; {SWAP}");
+    let childs = format!(
+        "CREATE TABLE c2 {child}; INSERT INTO c2 SELECT * FROM c; DROP TABLE c; ALTER TABLE c2 RENAME TO c"
+    );
+    for [first, second] in [[&parents, &childs], [&childs, &parents]] {
+        let db = TestDb::new(&format!(
+            "PRAGMA foreign_keys = OFF; CREATE TABLE p (id INTEGER PRIMARY KEY); CREATE TABLE c {child};
+            INSERT INTO p VALUES (1); INSERT INTO c VALUES (1), (9)"
+        ))
+        .await;
+        db.stream().script(&format!("BEGIN; {first}; {second}; COMMIT")).await;
+        assert_eq!(db.stream().ok("SELECT * FROM c").await, "1;9");
+    }
 }

@@ -97,7 +97,7 @@ const TEMPORARY: &str = "{CREATE TEMP TABLE x (v)|DROP TABLE temp.x|CREATE TEMP 
 /// In a transaction SQLite may apply it in part, which a later connection of the same stream can't imitate.
 const BETWEEN_TRANSACTIONS: &str = "PRAGMA case_sensitive_like = {0|1}";
 
-fn fill(template: &str, rng: &mut StdRng) -> String {
+pub fn fill(template: &str, rng: &mut StdRng) -> String {
     let parts = template.split(['{', '}']).enumerate();
     let choose = |(at, part): (usize, &str)| match at % 2 {
         0 => part.to_owned(),

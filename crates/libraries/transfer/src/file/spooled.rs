@@ -29,6 +29,7 @@ pub fn open(spool: Arc<Spool>, temp_dir: &Path) -> (Database, Duration) {
         process_memory_bytes_max: MEMORY_BYTES_MAX,
         scout_after: None,
         writes_shadow_tables: true,
+        allows_quoted_strings: true,
         ..Config::new(temp_dir)
     };
     (Database::new(config.into(), Arc::new(File { spool, commits: Arc::default() })), time_max)

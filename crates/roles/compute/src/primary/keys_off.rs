@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use tidewell_core::mix;
-use tidewell_wire::catalog::Command;
+use tidewell_hrana::code;
+use tidewell_wire::catalog::{Command, KEYS_OFF_TOKENS_MAX};
 use tidewell_wire::compute::{ComputeError, Token};
 
 use super::requester::Requester;
@@ -15,7 +16,7 @@ const CATALOG_WAIT_MAX: Duration = Duration::from_secs(10);
 const TRIES_MAX: usize = 8;
 
 /// It is stored, so a token must always give the same.
-fn digest(token: Token) -> u64 {
+pub fn digest(token: Token) -> u64 {
     let parts = match token {
         Token::Admin => [0, 0, 0],
         Token::Team { mark, .. } | Token::Database { mark, .. } if mark != 0 => [3, 0, mark],
@@ -31,12 +32,39 @@ pub fn is_noted<R: Requester>(claim: &Claim) -> bool {
 }
 
 pub async fn note<R: Requester>(claim: &Claim, is_off: bool) -> Result<(), ComputeError> {
+    set(claim, digest(R::token()), is_off).await
+}
+
+pub async fn end_all<R: Requester>(claim: &Claim) -> Result<(), ComputeError> {
+    if !matches!(R::token(), Token::Admin | Token::Team { serial: None, .. }) {
+        let message =
+            "not authorized: only the admin's token, or the team's own, may allow cascades for everyone";
+        return Err(failure::invalid(403, code::SQLITE_AUTH, message));
+    }
+    let tokens = claim.row().extras.keys_off.clone();
+    for token in tokens {
+        set(claim, token, false).await?;
+    }
+    Ok(())
+}
+
+async fn set(claim: &Claim, token: u64, is_off: bool) -> Result<(), ComputeError> {
     for _ in 0..TRIES_MAX {
-        if is_noted::<R>(claim) == is_off {
+        let (tokens, version) = {
+            let row = claim.row();
+            (row.extras.keys_off.clone(), row.version)
+        };
+        if tokens.contains(&token) == is_off {
             return Ok(());
+        } else if is_off && tokens.len() >= KEYS_OFF_TOKENS_MAX {
+            let message = format_args!(
+                "PRAGMA foreign_keys = OFF would have no effect, since its client closes the stream right after it, and \
+                 this database already guards {KEYS_OFF_TOKENS_MAX} such tokens against cascades. Send it in one script \
+                 with the statements that need it, or have the team's token send PRAGMA tidewell_allow_cascades = everyone"
+            );
+            return Err(failure::invalid(400, code::SQL_INPUT_ERROR, message));
         }
-        let (database, version) = (claim.database(), claim.row().version);
-        let command = Command::NoteKeysOff { database, version, token: digest(R::token()), is_off };
+        let command = Command::NoteKeysOff { database: claim.database(), version, token, is_off };
         let applied = claim.context.node.catalog.call_within(CATALOG_WAIT_MAX, &command).await;
         applied.map_err(failure::unavailable)?.row.inspect(|row| claim.observe(row));
     }

@@ -302,6 +302,14 @@ impl<R: Requester> Storage for PrimaryStorage<R> {
         })
     }
 
+    fn client(&self) -> u64 {
+        keys_off::digest(R::token())
+    }
+
+    fn end_all_notes(&self) -> BoxFuture<'_, Result<(), Error>> {
+        Box::pin(async { keys_off::end_all::<R>(&self.0.pages.claim).await.map_err(failure::for_statement) })
+    }
+
     fn client_has_keys_off(&self) -> bool {
         keys_off::is_noted::<R>(&self.0.pages.claim)
     }

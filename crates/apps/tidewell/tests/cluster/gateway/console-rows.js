@@ -147,6 +147,15 @@ for (const [path, outcome] of Object.entries({ pipeline: "The SQL ran", cursor: 
   await page.unrouteAll();
 }
 
+// A setting holds for later runs, or the first run without it is refused.
+await run("PRAGMA query_only = ON", "0 rows changed");
+await run("BEGIN; SELECT 1", "rolled back");
+await run("DELETE FROM log", "readonly");
+await page.route("**/v3/pipeline", (route) => route.abort());
+await run("SELECT 1", "The SQL ran");
+await page.unrouteAll();
+await run("DELETE FROM log", "Nothing ran");
+
 await page.getByLabel("Days of history").fill("30");
 await press("Set");
 await sees("It keeps 30 d");

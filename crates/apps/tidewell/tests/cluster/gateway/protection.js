@@ -31,7 +31,7 @@ for (const db of [plain, createClient({ url: url.replace("http", "ws"), authToke
   tx.close();
   await db.execute("PRAGMA foreign_keys = OFF");
   await assert.rejects(db.execute("DELETE FROM boat"), /foreign key's action/);
-  await db.execute("PRAGMA foreign_keys = ON");
+  await db.execute("PRAGMA tidewell_allow_cascades");
   assert.equal((await db.execute("SELECT * FROM trip")).rows.length, 1);
   db.close();
 }

@@ -35,7 +35,7 @@ async fn no_action_runs_for_a_token_that_believes_foreign_keys_to_be_off() {
     // A write that meets the death might be left in doubt.
     fleet.run("SELECT 1").await;
     refused(fleet.script("DELETE FROM boat WHERE id = 3").await, 200, "SQL_INPUT_ERROR");
-    fleet.run("PRAGMA foreign_keys = ON").await;
+    fleet.run("PRAGMA tidewell_allow_cascades").await;
     fleet.run("DELETE FROM boat WHERE id = 3").await;
     assert_eq!(fleet.rows("SELECT * FROM trip").await, json!([[1]]));
 }
@@ -45,20 +45,27 @@ const FLEET: &str =
     INSERT INTO boat (id) VALUES (1); INSERT INTO trip VALUES (1)";
 
 #[tokio::test]
-async fn a_failed_push_by_drizzle_kit_stops_no_cascade() {
+async fn no_tokens_guard_makes_room_for_anothers() {
     let cluster = start(&[]).await;
-    let fleet = cluster.api().create("fleet").await;
-    fleet.run(FLEET).await;
-    fleet.run("PRAGMA foreign_keys=OFF;").await;
-    fleet.run("CREATE TABLE `__new_boat` (`id` integer PRIMARY KEY NOT NULL, `name` text NOT NULL);").await;
-    refused(fleet.script("INSERT INTO `__new_boat` SELECT * FROM `boat`;").await, 200, "SQLITE_CONSTRAINT");
-    fleet.run("DELETE FROM boat").await;
-    assert_eq!(fleet.rows("SELECT * FROM trip").await, json!([]));
+    let (api, mut tokens) = (cluster.api(), Vec::new());
+    api.create("fleet").await.run(FLEET).await;
+    for _ in 0..65 {
+        let token = with_new_token(&api, "databases/fleet/tokens", json!({"access": "read_write"})).await;
+        tokens.push(token.database("fleet"));
+    }
+    let (off, cure) = ("PRAGMA foreign_keys = OFF", "PRAGMA tidewell_allow_cascades = everyone");
+    for token in &tokens[..64] {
+        token.run(off).await;
+    }
+    assert!(refused(tokens[64].script(off).await, 200, "SQL_INPUT_ERROR").contains(cure));
+    refused(tokens[64].script(cure).await, 200, "SQLITE_AUTH");
+    refused(tokens[0].script("DELETE FROM boat").await, 200, "SQL_INPUT_ERROR");
+    api.database("fleet").run(cure).await;
+    tokens[64].run(off).await;
+    tokens[0].run("DELETE FROM boat").await;
 }
 
-/// A limit of the client. Nothing but the token says which program has sent a statement.
 #[tokio::test]
-#[should_panic(expected = "the cascade has run")]
 async fn one_programs_keys_stay_off_when_another_with_its_token_turns_its_own_on() {
     let cluster = start(&[]).await;
     let (one, other) = (cluster.api().create("fleet").await, cluster.api().database("fleet"));

@@ -141,7 +141,8 @@ async fn the_tokens_that_a_named_token_makes_end_with_it() {
 async fn a_lone_pragma_about_foreign_keys_concerns_only_its_own_token() {
     let cluster = start(&[]).await;
     let red = team(&cluster, "red").await;
-    let schema = "CREATE TABLE p (id INTEGER PRIMARY KEY); CREATE TABLE c (p REFERENCES p ON DELETE CASCADE)";
+    let schema = "CREATE TABLE p (id INTEGER PRIMARY KEY); CREATE TABLE c (p REFERENCES p ON DELETE CASCADE);
+        INSERT INTO p VALUES (1); INSERT INTO c VALUES (1)";
     red.create("shop").await.run(schema).await;
     let lone = async |api: &Api, sql: &str| {
         let requests = vec![json!({"type": "execute", "stmt": {"sql": sql}}), json!({"type": "close"})];

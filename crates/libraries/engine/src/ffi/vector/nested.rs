@@ -19,8 +19,11 @@ pub struct Nested<'a> {
 impl<'a> Nested<'a> {
     pub fn prepare(handle: &'a Handle, sql: &str) -> Result<Self, SqliteError> {
         let (sql, mut raw) = (CString::new(sql).unwrap_or_default(), ptr::null_mut());
+        // It may have parts of an index's stored definition.
+        let allowed_strings = handle.allow_strings(true);
         // SAFETY: the connection is open, the text is a C string, and the output is writable.
         let code = unsafe { sys::sqlite3_prepare_v2(handle.db, sql.as_ptr(), -1, &mut raw, ptr::null_mut()) };
+        handle.allow_strings(allowed_strings);
         let nested = Self { raw, handle };
         nested.check(code).map(|()| nested)
     }

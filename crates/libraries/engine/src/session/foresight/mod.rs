@@ -108,7 +108,7 @@ impl Foresight<'_> {
         now: Place,
         mut is_query_only: bool,
     ) -> Result<Option<(Place, Event)>, Error> {
-        let mut savepoints = judge.connection.hooks().drops.borrow().savepoints.clone();
+        let mut savepoints = judge.connection.hooks().drops.borrow().savepoints();
         let mut last_was_end = false;
         while let Some(text) = self.texts.get(self.read.texts) {
             fiber::share_thread()?;
@@ -132,7 +132,7 @@ impl Foresight<'_> {
             let may_go_on = judge.may_break_keys && kind != Kind::Rollback && place < self.chain_start;
             match kind {
                 _ if last_was_end && is_sure && !may_go_on => return Ok(Some((place, Event::End))),
-                Kind::Savepoint if is_sure && !last_was_end => savepoints.follow(sql, false),
+                Kind::Savepoint if is_sure && !last_was_end => savepoints.follow(sql, false, &mut ()),
                 Kind::Commit | Kind::Rollback | Kind::Savepoint => savepoints = Savepoints::default(),
                 Kind::Pragma { .. } if let Some(is_on) = sets_query_only(sql) => {
                     is_query_only = is_on && is_sure

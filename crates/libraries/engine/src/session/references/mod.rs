@@ -99,19 +99,6 @@ impl Reference {
         Ok((is_table && key.len() == self.from.len()).then_some(key))
     }
 
-    /// The end of a query, from `FROM` on, for the child's rows `c` whose key isn't NULL, and which have a row in the
-    /// table `parent` or else lack one.
-    pub fn rows(&self, connection: &Connection, parent: &str, have_parent: bool) -> Result<String, Error> {
-        self.join(connection, &format!("{}.{}", self.schema, quoted(&self.child)), parent, have_parent)
-    }
-
-    /// A query for each key that the child holds, followed by its row in `parent`.
-    pub fn parents(&self, connection: &Connection, parent: &str) -> Result<String, Error> {
-        let from = self.from.iter().map(|name| quoted(name)).collect::<Vec<_>>().join(", ");
-        let keys = format!("(SELECT DISTINCT {from} FROM {}.{})", self.schema, quoted(&self.child));
-        Ok(format!("SELECT c.*, p.* {}", self.join(connection, &keys, parent, true)?))
-    }
-
     /// Whether any row's key isn't NULL.
     pub fn is_used(&self, connection: &Connection) -> Result<bool, Error> {
         let (schema, child, has_key) = (self.schema, quoted(&self.child), self.has_key());
@@ -128,15 +115,11 @@ impl Reference {
             .join(" AND ")
     }
 
-    fn join(
-        &self,
-        connection: &Connection,
-        child: &str,
-        parent: &str,
-        have_parent: bool,
-    ) -> Result<String, Error> {
+    /// The end of a query, from `FROM` on, for the child's rows `c` whose key isn't NULL, and which have a row in the
+    /// table `parent` or else lack one.
+    pub fn rows(&self, connection: &Connection, parent: &str, have_parent: bool) -> Result<String, Error> {
         let all = |conditions: Vec<String>| conditions.join(" AND ");
-        let (schema, has_key) = (self.schema, self.has_key());
+        let (schema, child, has_key) = (self.schema, quoted(&self.child), self.has_key());
         let (found, join) = match self.key_in(connection, parent)? {
             None => ("NULL".to_owned(), String::new()),
             Some(key) => {
@@ -154,7 +137,7 @@ impl Reference {
             }
         };
         let test = if have_parent { "NOTNULL" } else { "ISNULL" };
-        Ok(format!("FROM {child} AS c {join} WHERE {has_key} AND {found} {test}"))
+        Ok(format!("FROM {schema}.{child} AS c {join} WHERE {has_key} AND {found} {test}"))
     }
 
     /// Whether there are any such [rows](Self::rows).

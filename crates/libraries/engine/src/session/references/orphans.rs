@@ -117,10 +117,6 @@ impl OldOrphans {
         Ok(Self(keys))
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.0.iter().all(|(_, orphans)| orphans.counts.is_empty())
-    }
-
     /// A child in which `parent` leaves an orphan that isn't one of these.
     pub fn child_with_another<'a>(
         &self,

@@ -142,11 +142,12 @@ impl Gateway {
 
     async fn try_to_start(self: &Arc<Self>, caller: &Grant, new: &Migration) -> Result<Migration> {
         let (team, name) = (new.selection.team.clone(), &new.name);
-        let digest = Script::new(name, &new.sql)?.digest;
+        let script = Script::new(name, &new.sql)?;
+        script.check_version(self).await?;
         let (round, mut known) =
             self.node.catalog.call(&ReadMigrations { team: team.clone(), name: Some(name.clone()) }).await?;
         if let Some(known) = known.pop() {
-            let is_same = Script::new(name, &known.sql)?.digest == digest;
+            let is_same = Script::new(name, &known.sql)?.digest == script.digest;
             if is_same && known.state == migrations::State::Running && known.selection == new.selection {
                 return Ok(known);
             } else if !is_same && known.progress.migrated + known.progress.migrated_ahead > 0 {

@@ -91,6 +91,7 @@ impl Work {
             if row.owner.is_some() && is_0_3(&gateway.node).await? {
                 gateway.tell_primary(row.clone(), |row| AwaitRestores(row.id)).await?;
             }
+            script.check_version(gateway).await?;
             let (_, result) =
                 gateway.run_batch(grant, &row, script.batch.clone(), &mut Charge::default()).await?;
             Ok(if script.judge(result)? || is_repeat { Outcome::Applied } else { Outcome::HadIt })

@@ -4,11 +4,13 @@
 //! the changes through any failure, restore or branch, and the batch can be sent any number of times.
 
 use sha2::{Digest, Sha256};
-use tidewell_engine::{MIGRATIONS_TABLE as TABLE, statements, tokens, verb};
-use tidewell_hrana::{Batch, BatchResult, Stmt, Value, Verb, code};
+use tidewell_engine::{KEYS_PRAGMA, MIGRATIONS_TABLE as TABLE, statements, tokens, verb};
+use tidewell_hrana::{Batch, BatchResult, Stmt, Value, Verb};
 
 use super::foreign_keys::{Statement, settle};
 use crate::failure::{Failure, Result};
+use crate::gateway::Gateway;
+use crate::gateway::is_0_3;
 
 /// The step that reads the database's record. The script begins two after it.
 const LOOK_UP: usize = 3;
@@ -17,24 +19,10 @@ pub struct Script {
     pub batch: Batch,
     /// Of its tokens, so that line endings and comments don't count.
     pub digest: String,
-    /// Of the steps between the opening and the commit.
-    purposes: Vec<Purpose>,
-}
-
-enum Purpose {
-    /// It runs the script's statement of this number.
-    Statement(usize),
-    /// It checks the keys of this rebuilt table.
-    Check(String),
-}
-
-/// Fails if a key from or to the table is violated. Outside a trigger, only a constraint can raise such an error.
-fn check_keys(table: &str) -> Stmt {
-    let sql = format!(
-        r#"UPDATE {TABLE} SET digest = NULL WHERE EXISTS (
-            SELECT 1 FROM pragma_foreign_key_check WHERE ? COLLATE NOCASE IN ("table", parent))"#
-    );
-    with(sql, &[table])
+    /// It turns foreign keys on or off inside its transaction, which a compute of an older version would ignore.
+    switches_keys: bool,
+    /// For each step between the opening and the commit, the number of its statement in the script.
+    numbers: Vec<usize>,
 }
 
 fn with(sql: String, texts: &[&str]) -> Stmt {
@@ -55,7 +43,7 @@ impl Script {
             "{:032x}",
             u128::from_be_bytes(*hash.finalize().first_chunk().expect("a hash has 32 bytes"))
         );
-        let (body, has_keys) = settle(&body)?;
+        let body = settle(&body);
         let body = match &body[..] {
             [first, within @ .., last]
                 if (verb(first.sql), verb(last.sql)) == (Verb::Begin, Verb::Commit) =>
@@ -73,6 +61,7 @@ impl Script {
                 "a migration is one transaction, so it may have BEGIN only first, with COMMIT last: remove `{sql:.60}`"
             )));
         }
+        let mut has_keys = body.iter().find_map(|it| it.has_keys).unwrap_or(true);
         let opening = [
             Stmt::new(if has_keys { "PRAGMA foreign_keys" } else { "PRAGMA foreign_keys = OFF" }),
             // Any other kind may be taken for `BEGIN CONCURRENT`.
@@ -83,15 +72,28 @@ impl Script {
             with(format!("SELECT digest FROM {TABLE} WHERE name = ?"), &[name]),
             with(format!("INSERT OR ABORT INTO {TABLE} VALUES (?, ?, strftime('%FT%TZ'))"), &[name, &digest]),
         ];
-        let (mut own, mut purposes) = (Vec::new(), Vec::new());
-        for Statement { sql, number, rebuilt } in body {
-            own.push(Stmt { want_rows: Some(false), ..Stmt::new(*sql) });
-            purposes.push(Purpose::Statement(*number));
-            own.extend(rebuilt.as_deref().map(check_keys));
-            purposes.extend(rebuilt.clone().map(Purpose::Check));
+        let (mut own, mut numbers) = (Vec::new(), Vec::new());
+        for statement in body {
+            if statement.has_keys == Some(!has_keys) {
+                has_keys = !has_keys;
+                own.push(Stmt::new(format!("PRAGMA {KEYS_PRAGMA} = {has_keys}")));
+            }
+            own.push(Stmt { want_rows: Some(false), ..Stmt::new(statement.sql) });
+            numbers.resize(own.len(), statement.number);
         }
         let batch = Batch::chain(opening.into_iter().chain(own).chain([Stmt::new("COMMIT")]));
-        Ok(Self { batch, digest, purposes })
+        Ok(Self { batch, digest, switches_keys: numbers.len() > body.len(), numbers })
+    }
+
+    /// Fails unless every compute would run it as it is meant.
+    pub async fn check_version(&self, gateway: &Gateway) -> Result<()> {
+        if self.switches_keys && !is_0_3(&gateway.node).await? {
+            return Err(Failure::conflict(
+                "CONFLICT",
+                "the script writes both with foreign keys on and with them off: finalize the upgrade first, or make it two migrations",
+            ));
+        }
+        Ok(())
     }
 
     /// Gives whether this batch applied it, rather than an earlier one.
@@ -106,13 +108,9 @@ impl Script {
             }
             (None, None) => Ok(true),
             (None, Some((at, mut error))) => {
-                error.message = match at.checked_sub(LOOK_UP + 2).and_then(|at| self.purposes.get(at)) {
-                    Some(Purpose::Statement(number)) => format!("statement {number}: {}", error.message),
-                    Some(Purpose::Check(table)) if error.code.starts_with(code::SQLITE_CONSTRAINT) => {
-                        format!("FOREIGN KEY constraint failed after the rebuild of {table}")
-                    }
-                    _ => error.message,
-                };
+                if let Some(number) = at.checked_sub(LOOK_UP + 2).and_then(|at| self.numbers.get(at)) {
+                    error.message = format!("statement {number}: {}", error.message);
+                }
                 Err(Failure::of_statement(error))
             }
         }
@@ -129,7 +127,7 @@ fn a_script_is_one_transaction_however_it_was_saved() {
         script("PRAGMA foreign_keys=OFF; BEGIN; DELETE FROM t; COMMIT; PRAGMA main.foreign_keys('on')")
             .unwrap();
     assert_eq!(
-        (rebuild.purposes.len(), rebuild.batch.steps[0].stmt.sql.as_deref()),
+        (rebuild.numbers.len(), rebuild.batch.steps[0].stmt.sql.as_deref()),
         (1, Some("PRAGMA foreign_keys = OFF"))
     );
     for sql in [
@@ -138,7 +136,6 @@ fn a_script_is_one_transaction_however_it_was_saved() {
         "BEGIN; DELETE FROM t",
         "ROLLBACK",
         "DELETE FROM [_Tidewell_Migrations]",
-        "DELETE FROM t; PRAGMA foreign_keys = 0; DROP TABLE u",
     ] {
         assert!(script(sql).is_err(), "{sql}");
     }

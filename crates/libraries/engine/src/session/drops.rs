@@ -1,0 +1,263 @@
+//! Keeps `DROP TABLE` from deleting, changing or orphaning the rows of other tables.
+//!
+//! With foreign keys on, SQLite's drop first deletes every row, and `ON DELETE` actions follow. Here a drop runs no
+//! action. One whose action would reach a row is refused, unless it is part of a tool's [rebuild](super::rebuild).
+//!
+//! Each key has one judge. From the drop of a table with children to the end of its transaction, SQLite leaves the keys
+//! to that name alone, and a join at the commit judges them. SQLite judges all others. Whatever must be read for a
+//! statement is read before it runs, so that none fails after it has taken effect. See journal/table-rebuilds.md.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tidewell_hrana::Error;
+
+use super::Access;
+use super::rebuild::{self, LoneCopy, Rebuilds};
+use super::references::{Action, OldOrphans, referring_to};
+use super::savepoints::Savepoints;
+use super::schema::{self, text};
+use crate::Database;
+use crate::connection::Connection;
+use crate::ffi::{SqliteError, sys};
+use crate::sql::{Kind, Table, TableChange};
+
+/// What the open transaction must make good before it commits.
+#[derive(Default)]
+pub(crate) struct Drops {
+    now: Option<Arc<State>>,
+    savepoints: Savepoints<Option<Arc<State>>>,
+}
+
+#[derive(Clone, Default)]
+struct State {
+    /// The dropped tables that rows referred to, with the orphans that each had already.
+    tables: BTreeMap<Table, Arc<OldOrphans>>,
+    /// SQLite's count may have violations from before a drop, which it will never take off.
+    is_overcounted: bool,
+    rebuilds: Rebuilds,
+}
+
+/// What a statement will have done, if it succeeds.
+#[derive(Default)]
+pub(super) struct Effect {
+    next: Option<State>,
+    lone_copy: Option<LoneCopy>,
+    /// It must run with foreign keys off, which are on.
+    pub ignores_keys: bool,
+}
+
+impl Drops {
+    pub(super) fn savepoints(&self) -> Savepoints<()> {
+        self.savepoints.without_states()
+    }
+}
+
+/// Due before a statement is prepared.
+pub(super) fn begin(connection: &Connection) {
+    let drops = &connection.hooks().drops;
+    if connection.handle().is_autocommit() {
+        drops.take();
+    }
+    connection.handle().leave_keys_to(drops.borrow().now.iter().flat_map(|now| now.tables.keys()));
+}
+
+/// Due before each try at a statement, once SQLite has accepted it.
+pub(super) fn before(
+    connection: &Connection,
+    database: &Database,
+    kind: Kind,
+    sql: &str,
+) -> Result<Effect, Error> {
+    let drops = &connection.hooks().drops;
+    let now = drops.borrow().now.clone();
+    let commits = kind == Kind::Commit || kind == Kind::Savepoint && drops.borrow().savepoints.commit_at(sql);
+    if commits && let Some(now) = &now {
+        now.check_commit(connection)?;
+    }
+    let mut effect = Effect::default();
+    if !kind.may_write() {
+        return Ok(effect);
+    }
+    let mut next = now.as_deref().cloned().unwrap_or_default();
+    let change = (kind == Kind::Other).then(|| TableChange::parse(sql)).flatten();
+    let copy = next.rebuilds.admit(change.as_ref())?;
+    if let Some(change) = &change {
+        rebuild::keep_place(connection, change)?;
+    }
+    match change {
+        Some(TableChange::Drop(table)) => {
+            if let Some((schema, name)) = checked_drop(connection, sql, &table.name)? {
+                let mut parents = Vec::new();
+                for name in with_shadow_tables(connection, schema, name)? {
+                    let table = (schema, name);
+                    if next.before_drop(connection, database, &table, copy.as_ref())? {
+                        parents.push(table);
+                    }
+                }
+                if !parents.is_empty() {
+                    connection.handle().leave_keys_to(next.tables.keys().chain(&parents));
+                    // With keys on it deletes row by row, to take the table's own violations off the count.
+                    effect.ignores_keys = !connection.handle().has_deferred_violations();
+                    next.is_overcounted = true;
+                }
+            }
+        }
+        Some(TableChange::Rename(table, new_name)) => {
+            next.follow_rename(connection, &table.name.to_ascii_lowercase(), &new_name.to_ascii_lowercase())?
+        }
+        None if matches!(kind, Kind::Insert | Kind::UpdateOrDelete) => {
+            // Even one that fails may leave changes in the copy.
+            if copy.is_some() {
+                drops.borrow_mut().now = next.clone().shared();
+            }
+            effect.lone_copy = next.rebuilds.before_rows(connection, database, sql)?;
+        }
+        _ => {}
+    }
+    Ok(Effect { next: Some(next), ..effect })
+}
+
+impl Effect {
+    /// Due after the statement has succeeded.
+    pub fn take(
+        self,
+        connection: &Connection,
+        database: &Database,
+        kind: Kind,
+        sql: &str,
+        was_autocommit: bool,
+    ) {
+        let Drops { now, savepoints } = &mut *connection.hooks().drops.borrow_mut();
+        if let Some(mut next) = self.next {
+            next.rebuilds.after(database, self.lone_copy, connection.handle().counters().changes);
+            *now = next.shared();
+        } else if kind == Kind::Savepoint {
+            savepoints.follow(sql, was_autocommit, now);
+        }
+    }
+}
+
+/// The table that a `DROP TABLE` will drop with foreign keys on, if any. Reading can't make it fail as busy afterwards.
+fn checked_drop(connection: &Connection, sql: &str, name: &str) -> Result<Option<Table>, Error> {
+    if !schema::checks_keys(connection)? {
+        return Ok(None);
+    }
+    let may_write = connection.file().access != Access::ReadOnly;
+    let mut written = connection.writes_of(sql)?.into_iter().map(|write| write.table);
+    let table =
+        written.find(|(schema, it)| it.eq_ignore_ascii_case(name) && (may_write || *schema == "temp"));
+    if matches!(table, Some(("main", _))) && !connection.handle().is_autocommit() {
+        schema::lock(connection)?;
+    }
+    Ok(table)
+}
+
+/// A virtual table drops the tables that hold its rows, and a key can refer to those.
+fn with_shadow_tables(connection: &Connection, schema: &str, table: String) -> Result<Vec<String>, Error> {
+    let mut tables = Vec::new();
+    if !schema::has_table(connection, schema, &table)? {
+        let all = connection.run_own(&format!("PRAGMA {schema}.table_list"), &[])?;
+        let shadows = all.iter().filter(|row| row[2].as_text() == Some("shadow"));
+        tables.extend(shadows.map(|row| text(&row[1]).to_ascii_lowercase()));
+        tables.retain(|name| name.rsplit_once('_').is_some_and(|(owner, _)| owner == table));
+    }
+    tables.push(table);
+    Ok(tables)
+}
+
+impl State {
+    fn shared(self) -> Option<Arc<Self>> {
+        (self.is_overcounted || !self.tables.is_empty() || !self.rebuilds.is_idle()).then(|| self.into())
+    }
+
+    /// False if no row refers to the table, so that SQLite's own drop will do.
+    fn before_drop(
+        &mut self,
+        connection: &Connection,
+        database: &Database,
+        table @ (schema, name): &Table,
+        copy: Option<&rebuild::Copy>,
+    ) -> Result<bool, Error> {
+        let is_autocommit = connection.handle().is_autocommit();
+        let references = referring_to(connection, schema, name)?;
+        let mut used = Vec::new();
+        for reference in &references {
+            if reference.has_rows(connection, name, true)? {
+                used.push(reference);
+            }
+        }
+        let mut children = used.iter().filter(|it| it.child != *name).peekable();
+        if children.peek().is_some() {
+            let orphans = OldOrphans::of(connection, &references, name)?;
+            // Only a transaction can bring the parents back.
+            if let Some(reference) = children.find(|it| is_autocommit || it.on_delete != Action::None) {
+                let parent = rebuild::Parent {
+                    table,
+                    child: &reference.child,
+                    references: &references,
+                    orphans: &orphans,
+                };
+                self.rebuilds.before_drop(connection, database, &parent, copy)?;
+            }
+            self.tables.entry(table.clone()).or_insert(orphans.into());
+        }
+        // A row's own table counts too: the action would run there, and fire its triggers.
+        Ok(!used.is_empty())
+    }
+
+    /// References follow a table to its new name, and so do those to a virtual table's shadow tables.
+    fn follow_rename(&mut self, connection: &Connection, old: &str, new: &str) -> Result<(), Error> {
+        for ((schema, name), orphans) in self.tables.clone() {
+            if let Some(rest) = name.strip_prefix(old)
+                && with_shadow_tables(connection, schema, old.to_owned())?.contains(&name)
+            {
+                self.tables.entry((schema, format!("{new}{rest}"))).or_insert(orphans);
+            }
+        }
+        self.rebuilds.follow_rows(old, new);
+        Ok(())
+    }
+
+    fn check_commit(&self, connection: &Connection) -> Result<(), Error> {
+        self.rebuilds.check_commit(connection)?;
+        for ((schema, table), orphans) in &self.tables {
+            let references = referring_to(connection, schema, table)?;
+            let (allowed, what) = match schema::has_table(connection, schema, table)? {
+                true => (&**orphans, "which this transaction replaced with a table that lacks their parents"),
+                false => (&OldOrphans::default(), "which this transaction dropped"),
+            };
+            if let Some(child) = allowed.child_with_another(connection, &references, table)? {
+                return Err(refusal(table, &format!("rows of {child} refer to {table}, {what}")));
+            }
+        }
+        if self.is_overcounted && connection.handle().has_deferred_violations() {
+            let has_temp = connection.hooks().policy.touched_temp.get();
+            for schema in ["main", "temp"].into_iter().take(1 + usize::from(has_temp)) {
+                let check = "SELECT * FROM pragma_foreign_key_check(NULL, ?) LIMIT 1";
+                if let Some(row) = connection.run_own(check, &[schema.into()])?.first() {
+                    let (child, parent) = (text(&row[0]), text(&row[2]));
+                    return Err(violation(format!("a row of {child} has no parent in {parent}")));
+                }
+            }
+            // No key is broken, whatever SQLite's count says. This clears it.
+            connection.run_own("PRAGMA defer_foreign_keys = OFF", &[])?;
+        }
+        Ok(())
+    }
+}
+
+/// Adds the cures to what is wrong with a drop of `table`.
+pub(super) fn refusal(table: &str, cause: &str) -> Error {
+    violation(format!(
+        "{cause}. To keep the rows that refer to {table}, send PRAGMA foreign_keys = OFF before BEGIN, on the same \
+         stream. To have their ON DELETE actions, run DELETE FROM {table} before the drop. A rebuild needs neither if \
+         it copies all of {table} with its keys by one INSERT ... SELECT, drops it and renames the copy, one after the \
+         other within one transaction. If a tool leaves its copy behind, drop that before you run it again"
+    ))
+}
+
+pub(super) fn violation(cause: String) -> Error {
+    let message = format!("FOREIGN KEY constraint failed: {cause}");
+    SqliteError { extended_code: sys::SQLITE_CONSTRAINT_FOREIGNKEY, message, has_offset: false }.into()
+}

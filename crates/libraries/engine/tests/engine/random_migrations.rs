@@ -1,0 +1,129 @@
+//! A random migration gives SQLite's rows, or a refusal that changes nothing.
+//!
+//! There are two differences. The drop in a tool's whole rebuild runs no action, and the keys to a dropped table are
+//! judged only at the commit. So the model is plain SQLite with every key deferred, and with keys off for such a drop.
+
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rusqlite::Connection;
+use rusqlite::config::DbConfig;
+use tidewell_hrana::StreamRequest;
+
+use crate::differential::{Answer, plain_answer, run_seeds};
+use crate::host::{Client, TestDb};
+use crate::twins::fill;
+
+const KEY: &str =
+    "ON DELETE {CASCADE|CASCADE|SET NULL|SET DEFAULT|RESTRICT|NO ACTION} {|DEFERRABLE INITIALLY DEFERRED}";
+const PLAIN_KEY: &str = "{|DEFERRABLE INITIALLY DEFERRED}";
+
+/// `$` stands for a table, and `#` for its columns.
+const REBUILD: &str =
+    "CREATE TABLE x #; INSERT INTO x SELECT {*|id, k, v + 1|CAST($.id AS INT(9)) AS id, k, v} FROM $;
+    DROP TABLE $; ALTER TABLE x RENAME TO $";
+const OTHERS: [&str; 14] = [
+    "CREATE TABLE x #; INSERT INTO x {SELECT * FROM $ WHERE id < 3|SELECT 4 - id, k, v FROM $|SELECT NULL, k, v FROM $};
+    DROP TABLE $; ALTER TABLE x RENAME TO $",
+    "CREATE TABLE x #; INSERT INTO x VALUES (1, NULL, 1), (2, NULL, 2), (3, NULL, 3); DROP TABLE $; ALTER TABLE x RENAME TO $",
+    "CREATE TABLE x #; INSERT INTO x SELECT * FROM $; UPDATE x SET v = 0; DROP TABLE $; ALTER TABLE x RENAME TO $",
+    "CREATE TABLE x #; INSERT INTO x SELECT * FROM $; DROP TABLE $; CREATE TABLE $ #; INSERT INTO $ SELECT * FROM x; DROP TABLE x",
+    "CREATE TABLE x AS SELECT * FROM $; DROP TABLE $; CREATE TABLE $ #; INSERT INTO $ SELECT * FROM x; DROP TABLE x",
+    "DROP TABLE $; CREATE TABLE $ #; INSERT INTO $ VALUES (1, NULL, 7), (2, NULL, 8), (3, NULL, 9)",
+    "{|DELETE FROM $;} DROP TABLE $; CREATE TABLE $ #",
+    "INSERT {|OR IGNORE} INTO $ SELECT * FROM saved_$",
+    "DELETE FROM $ {|WHERE id = 1|WHERE id = 3}",
+    "INSERT INTO $ VALUES ({4|5|6}, {1|2|NULL|99}, 0)",
+    "UPDATE $ SET k = {1|NULL|99} WHERE id = 2",
+    "INSERT INTO d VALUES ({1|99})",
+    "DELETE FROM d",
+    "PRAGMA defer_foreign_keys = ON",
+];
+const TABLES: [&str; 3] = ["p", "c", "g"];
+
+fn contents(plain: &Connection) -> [Answer; 4] {
+    ["p", "c", "g", "d"].map(|table| plain_answer(plain, &format!("SELECT * FROM {table} ORDER BY 1")))
+}
+
+/// An old one lacks the parent 77.
+fn has_new_orphan(plain: &Connection) -> bool {
+    [("p", "p"), ("c", "p"), ("g", "c"), ("d", "q")].iter().any(|(child, parent)| {
+        let orphans = format!("SELECT 1 FROM {child} WHERE k != 77 AND k NOT IN (SELECT id FROM {parent})");
+        !plain_answer(plain, &orphans).unwrap().is_empty()
+    })
+}
+
+/// Each step comes with whether it is a tool's rebuild.
+fn model(plain: &Connection, steps: &[(String, bool)]) -> rusqlite::Result<()> {
+    plain.execute_batch("BEGIN; PRAGMA defer_foreign_keys = ON")?;
+    for (step, is_rebuild) in steps {
+        for sql in step.split(';') {
+            plain.set_db_config(
+                DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY,
+                !(*is_rebuild && sql.contains("DROP")),
+            )?;
+            plain.execute_batch(sql)?;
+        }
+    }
+    Ok(())
+}
+
+async fn run_seed(seed: u64) {
+    let rng = &mut StdRng::seed_from_u64(seed);
+    let [has_actions, has_old_orphan, has_keys] = [0.7, 0.2, 0.8].map(|chance| rng.random_bool(chance));
+    let key = if has_actions { KEY } else { PLAIN_KEY };
+    let columns = [("p", true), ("p", true), ("c", has_keys)].map(|(parent, has_key)| {
+        let own_key = if has_key { "PRIMARY KEY" } else { "" };
+        fill(&format!("(id INTEGER {own_key}, k REFERENCES {parent} {key}, v)"), rng)
+    });
+    let mut schema =
+        "PRAGMA foreign_keys = OFF; CREATE TABLE q (id INTEGER PRIMARY KEY); INSERT INTO q VALUES (1);
+        CREATE TABLE d (k REFERENCES q DEFERRABLE INITIALLY DEFERRED);"
+            .to_owned();
+    for (table, columns) in TABLES.iter().zip(&columns) {
+        let rows = fill("(1, {NULL|2}, 1), (2, {NULL|1|3}, 2), (3, NULL, 3)", rng);
+        schema += &format!(
+            "CREATE TABLE {table} {columns}; INSERT INTO {table} VALUES {rows};
+            CREATE TABLE saved_{table} AS SELECT * FROM {table};"
+        );
+    }
+    if has_old_orphan {
+        schema += "UPDATE c SET k = 77 WHERE id = 3;";
+    }
+    let step = |rng: &mut StdRng| {
+        let (at, is_rebuild) = (rng.random_range(0..TABLES.len()), rng.random_bool(0.4));
+        let template = if is_rebuild { REBUILD } else { OTHERS.choose(rng).unwrap() };
+        let sql = fill(template, rng).replace('$', TABLES[at]).replace('#', &columns[at]);
+        (
+            fill("{$|$|$|SAVEPOINT s; $; RELEASE s|SAVEPOINT s; $; ROLLBACK TO s}", rng).replace('$', &sql),
+            is_rebuild,
+        )
+    };
+    let steps: Vec<_> = (0..rng.random_range(1..5)).map(|_| step(rng)).collect();
+    let script = format!("BEGIN; {}; COMMIT", Vec::from_iter(steps.iter().map(|it| &*it.0)).join(";\n"));
+    let context = format!("seed {seed}: {schema}\n{script}");
+
+    let db = TestDb::new(&schema).await;
+    let [(stock, _stocks_file), (modelled, _models_file)] = [db.plain(), db.plain()];
+    let before = contents(&stock);
+    let stock_commits = stock.execute_batch(&script).is_ok();
+    let outcome = db.stream().request(StreamRequest::Sequence { sql: Some(script), sql_id: None }).await;
+    let (ours, _our_file) = db.plain();
+    if let Err(error) = outcome {
+        assert_eq!(contents(&ours), before, "{context}");
+        let is_tools = has_keys && steps.iter().all(|(_, is_rebuild)| *is_rebuild);
+        let is_plain = !has_actions && stock_commits && !has_new_orphan(&stock);
+        assert!(has_old_orphan || !is_tools && !is_plain, "{context}\n{error}");
+    } else {
+        model(&modelled, &steps).expect(&context);
+        assert_eq!(contents(&ours), contents(&modelled), "{context}");
+        // In SQLite too, deleting an old orphan takes a new one off the count.
+        let is_sqlites = has_old_orphan && stock_commits && has_new_orphan(&stock);
+        assert!(is_sqlites || !has_new_orphan(&ours), "{context}");
+    }
+}
+
+#[test]
+fn a_random_migration_gives_sqlites_rows_or_changes_nothing() {
+    run_seeds("0..1000", run_seed);
+}
