@@ -52,7 +52,7 @@ Coordinates lie within the spread of a centre in the unit cube. A search is bad 
 | 2, L2, 0.02 and 1 | 12 | 1 |
 
 The guess was that queries within a group would fail, as for the places of one town, and they don't. Distant ones do, though recall stays above 0.98.
-The widening wasn't kept: it leaves the worst case, and on the glosses it gave 4 of 200 searches a second batch, where 2 had one.
+The widening wasn't kept: it leaves the worst case, and on the glosses it gave 4 of 200 searches a second batch, where 2 had one. [The mean of the errors](bug-near-duplicates-are-missed-together.md) did better.
 
 ## Reading the index
 

@@ -16,6 +16,9 @@ const LEVEL: f64 = 1.88;
 /// That is for a row at a cosine of 0, and falls to none at 1.
 const DOUBT: f64 = 3.75;
 
+/// A gap may be chance unless it is so many deviations below an unrelated centre's. The least of 512 is three below.
+const CHANCE: f64 = 5.0;
+
 pub struct Passes {
     /// The query's from each centre.
     gaps: [u64; CENTRES],
@@ -35,8 +38,26 @@ impl Passes {
         let gap_a_cosine = bits / 2.0 * if query.refinements.is_empty() { 3.0 } else { LEVEL };
         let usual_gap = clusters.usual_gap.into();
         let mut passes = Self { gaps, bits, gap_a_cosine, usual_gap, ends: Vec::new(), next: vec![STRAYS] };
-        passes.begin(*{ gaps }.select_nth_unstable(FIRST_CENTRES - 1).1 + 1);
+        // Rows that have joined by chance could be in any cluster.
+        passes.begin(match clusters.stray_gap > passes.stray_gap_max() {
+            true => u64::MAX,
+            false => *{ gaps }.select_nth_unstable(FIRST_CENTRES - 1).1 + 1,
+        });
         passes
+    }
+
+    fn unrelated_gap(&self) -> f64 {
+        1.5 * self.bits
+    }
+
+    /// That of an unrelated centre's gap.
+    fn deviation(&self) -> f64 {
+        self.gap_a_cosine / self.bits.sqrt()
+    }
+
+    /// The greatest gap that chance can't explain. It is the same for every query.
+    pub fn stray_gap_max(&self) -> u16 {
+        (self.unrelated_gap() - CHANCE * self.deviation()) as u16
     }
 
     fn begin(&mut self, end: u64) {
@@ -51,9 +72,9 @@ impl Passes {
     pub fn go_on(&mut self, entries: usize, cosine: f64) -> bool {
         self.next.clear();
         if self.ends.len() == 1 {
-            let unrelated_gap = 1.5 * self.bits;
+            let unrelated_gap = self.unrelated_gap();
             let likely_gap = unrelated_gap - cosine * (unrelated_gap - self.usual_gap);
-            let end = (likely_gap + DOUBT * (1.0 - cosine) * self.gap_a_cosine / self.bits.sqrt()) as u64;
+            let end = (likely_gap + DOUBT * (1.0 - cosine) * self.deviation()) as u64;
             self.begin(if entries < ENTRIES_MIN || cosine <= 0.0 { u64::MAX } else { end });
         }
         !self.next.is_empty()

@@ -15,7 +15,7 @@ const CODES: usize = 64 * CENTRES;
 /// The first of them are held back.
 const QUERIES: usize = 512;
 const ROUNDS: usize = 6;
-/// One row in this many becomes a stray.
+/// At least one row in this many becomes a stray.
 const ROWS_A_STRAY: usize = 50;
 /// The nearest two in the sample are further off than the nearest ten in the table, so real searches find more.
 const NEAREST: usize = 2;
@@ -82,8 +82,9 @@ impl Sample {
         put_neighbours_together(&mut clusters);
         let mut gaps: Vec<_> = held.iter().map(|code| clusters.nearest(*code).1).collect();
         gaps.sort_unstable();
+        let gap_max = Passes::new(&clusters, held[0]).stray_gap_max();
         (clusters.usual_gap, clusters.stray_gap) =
-            (gaps[QUERIES / 2], gaps[QUERIES - QUERIES / ROWS_A_STRAY]);
+            (gaps[QUERIES / 2], gaps[QUERIES - QUERIES / ROWS_A_STRAY].min(gap_max));
 
         let entries: Vec<_> = codes.iter().map(|code| clusters.of(*code)).collect();
         let bytes: Vec<_> = self.codes[QUERIES..].iter().map(Vec::as_slice).collect();
@@ -171,5 +172,39 @@ fn try_search(
         if !passes.go_on(read, 1.0 - nearest[0].0) {
             return (found, read);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+    use crate::Kind;
+    use crate::clusters::STRAYS;
+
+    fn subject(seed: usize) -> Vector<'static> {
+        let mut random = StdRng::seed_from_u64(seed as u64);
+        Vector::encode(Kind::F32, &[(); 128].map(|()| random.random_range(-1.0..1.0)), false)
+    }
+
+    #[test]
+    fn no_row_is_in_a_cluster_by_chance() {
+        let layout = Layout::new("F32_BLOB(128)", []).unwrap();
+        let mut sample = Sample::new(layout).unwrap();
+        for row in 0..Sample::ROWS_MIN {
+            sample.offer(|| Ok::<_, Error>(subject(if row % 23 == 0 { row } else { row % 300 }))).unwrap();
+        }
+        let mut clusters = sample.choose(|| Ok::<_, Error>(())).unwrap().clusters.unwrap();
+        let unrelated =
+            Vec::from_iter((0..1000).map(|at| layout.code(&subject(Sample::ROWS_MIN + at)).unwrap()));
+        let members = unrelated.iter().filter(|code| clusters.of(layout.read(code).unwrap()) != STRAYS);
+        assert!(members.count() <= 2);
+
+        // An older index may have such rows in any cluster.
+        clusters.stray_gap = 164;
+        let passes = Passes::new(&clusters, layout.read(&unrelated[0]).unwrap());
+        assert!((0..=CENTRES as u16).all(|cluster| passes.next_wanted(cluster) == Some(cluster)));
     }
 }

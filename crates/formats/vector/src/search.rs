@@ -18,6 +18,9 @@ const LUCK: f32 = 5.0;
 const USUAL_LUCK: f32 = 0.6;
 /// This many rows may be left out to save a batch. Each has about one chance in twenty of being among the nearest.
 const LONG_SHOTS_MAX: usize = 10;
+/// Near-duplicates share their error. So if the rows that have been read are nearer than their estimates by this many
+/// deviations on average, the others are taken to be so too.
+const SHARED_ERROR: f64 = 0.9;
 /// An index of no more entries has all its rows read, and so is exact.
 const EXACT_ENTRIES_MAX: usize = 256;
 const BATCH_ROWS_MAX: usize = 1024;
@@ -57,6 +60,24 @@ struct Ranked<T> {
     item: T,
 }
 
+/// Its rank is the best that it is likely to have. Its item is its key, and the rank of its estimate.
+type Candidate<K> = Reverse<Ranked<(K, f64)>>;
+
+/// Sums over the rows that have been read.
+#[derive(Default)]
+struct Errors {
+    rows: f64,
+    overestimate: f64,
+    deviations: f64,
+}
+
+impl Errors {
+    /// How much nearer than its rank says a row may be.
+    fn shared(&self) -> f64 {
+        if self.overestimate > SHARED_ERROR * self.deviations { self.overestimate / self.rows } else { 0.0 }
+    }
+}
+
 /// The lowest `count` of all that it is given.
 struct Lowest<T> {
     count: usize,
@@ -72,14 +93,14 @@ pub struct Search<K> {
     /// The ranks that the best rows have at worst, and so the one that a candidate must be able to beat.
     worst: Lowest<Estimate>,
     bar: f64,
-    candidates: Vec<Reverse<Ranked<K>>>,
+    candidates: Vec<Candidate<K>>,
 }
 
 /// The rows that may be among the nearest, the likeliest first.
 pub struct Shortlist<K> {
     estimator: Estimator,
     count: usize,
-    candidates: BinaryHeap<Reverse<Ranked<K>>>,
+    candidates: BinaryHeap<Candidate<K>>,
     expected_bar: f64,
 }
 
@@ -155,7 +176,11 @@ impl<K> Search<K> {
         let estimate = self.estimator.estimate(self.layout.read(code)?);
         let (rank, place) = (self.estimator.rank(estimate, DOUBT), self.entries);
         if self.is_worth_keeping(rank) {
-            self.candidates.push(Reverse(Ranked { rank, place, item: key()? }));
+            self.candidates.push(Reverse(Ranked {
+                rank,
+                place,
+                item: (key()?, self.estimator.rank(estimate, 0.0)),
+            }));
             self.worst.add(Ranked { rank: self.estimator.rank(estimate, -LUCK), place, item: estimate });
             self.bar = self.worst.bar();
         }
@@ -165,11 +190,11 @@ impl<K> Search<K> {
     /// The most memory that it will need for the entries so far, without what their keys point to.
     pub fn bytes(&self) -> usize {
         let for_each_wanted = 2 * size_of::<Ranked<Estimate>>() + 3 * size_of::<Ranked<K>>();
-        self.candidates.capacity() * size_of::<Ranked<K>>() + self.worst.kept.len() * for_each_wanted
+        self.candidates.capacity() * size_of::<Candidate<K>>() + self.worst.kept.len() * for_each_wanted
     }
 
     pub fn keys(&self) -> impl Iterator<Item = &K> {
-        self.candidates.iter().map(|candidate| &candidate.0.item)
+        self.candidates.iter().map(|candidate| &candidate.0.item.0)
     }
 
     pub fn shortlist(self) -> Shortlist<K> {
@@ -183,11 +208,12 @@ impl<K> Search<K> {
 }
 
 impl<K> Shortlist<K> {
-    fn is_worth_a_batch(&self, nearest: &Lowest<K>) -> bool {
-        let Some(Reverse(next)) = self.candidates.peek().filter(|next| nearest.may_take(next.0.rank)) else {
+    fn is_worth_a_batch(&self, nearest: &Lowest<K>, shared_error: f64) -> bool {
+        let has_hope = |candidate: &&Candidate<K>| nearest.may_take(candidate.0.rank - shared_error);
+        let Some(Reverse(next)) = self.candidates.peek().filter(has_hope) else {
             return false;
         };
-        let mut hopeful = self.candidates.iter().filter(|other| nearest.may_take(other.0.rank));
+        let mut hopeful = self.candidates.iter().filter(has_hope);
         let is_needed = nearest.bar() == f64::INFINITY || next.rank < self.expected_bar;
         is_needed || hopeful.nth(LONG_SHOTS_MAX.min(self.count)).is_some()
     }
@@ -195,7 +221,8 @@ impl<K> Shortlist<K> {
     /// Nearest first.
     pub fn nearest<R: Rows<K>>(mut self, rows: &mut R) -> Result<Vec<K>, R::Error> {
         let (mut nearest, mut bar) = (Lowest::new(self.count), self.expected_bar);
-        while self.is_worth_a_batch(&nearest) {
+        let mut errors = Errors::default();
+        while self.is_worth_a_batch(&nearest, errors.shared()) {
             let mut batch = Vec::new();
             while batch.len() < BATCH_ROWS_MAX
                 && let Some(next) = self.candidates.peek()
@@ -203,15 +230,19 @@ impl<K> Shortlist<K> {
             {
                 batch.extend(self.candidates.pop().map(|next| next.0));
             }
-            rows.expect(&mut batch.iter().map(|candidate| &candidate.item))?;
+            rows.expect(&mut batch.iter().map(|candidate| &candidate.item.0))?;
             for candidate in batch {
-                if !nearest.may_take(candidate.rank) {
+                if !nearest.may_take(candidate.rank - errors.shared()) {
                     break;
                 }
-                let rank = self.estimator.true_rank(rows.distance(&candidate.item)?);
-                nearest.add(Ranked { rank, ..candidate });
+                let Ranked { rank: best, place, item: (key, estimated) } = candidate;
+                let rank = self.estimator.true_rank(rows.distance(&key)?);
+                errors.rows += 1.0;
+                errors.overestimate += estimated - rank;
+                errors.deviations += (estimated - best) / f64::from(DOUBT);
+                nearest.add(Ranked { rank, place, item: key });
             }
-            bar = nearest.bar();
+            bar = nearest.bar() + errors.shared();
         }
         Ok(nearest.kept.into_sorted_vec().into_iter().map(|row| row.item).collect())
     }
@@ -262,3 +293,58 @@ impl<T> PartialEq for Ranked<T> {
 }
 
 impl<T> Eq for Ranked<T> {}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+    use crate::Kind;
+
+    struct Distances(Vec<f32>);
+
+    impl Rows<usize> for Distances {
+        type Error = ();
+
+        fn expect(&mut self, _: &mut dyn Iterator<Item = &usize>) -> Result<(), ()> {
+            Ok(())
+        }
+
+        fn distance(&mut self, key: &usize) -> Result<f32, ()> {
+            Ok(self.0[*key])
+        }
+    }
+
+    fn near(centre: &[f64], spread: f64, random: &mut StdRng) -> Vector<'static> {
+        let values = Vec::from_iter(centre.iter().map(|value| value + random.random_range(-spread..spread)));
+        Vector::encode(Kind::F32, &values, false)
+    }
+
+    #[test]
+    fn a_distant_query_finds_the_nearest_among_near_duplicates() {
+        let random = &mut StdRng::seed_from_u64(1);
+        let bad_searches = [(128, "metric=cosine", 0.5), (64, "metric=cosine", 1.5), (2, "metric=l2", 1.0)]
+            .map(|case| {
+                let (dimensions, metric, distance) = case;
+                let format = Format::from(Layout::new(&format!("F32_BLOB({dimensions})"), [metric]).unwrap());
+                let is_bad = |_: &usize| {
+                    let centre: Vec<f64> = (0..dimensions).map(|_| random.random()).collect();
+                    let query = near(&centre, distance, random);
+                    let rows = Vec::from_iter((0..512).map(|_| near(&centre, 0.02, random)));
+                    let entries = Vec::from_iter(rows.iter().map(|row| format.entry(row).unwrap()));
+                    let mut search = Search::new(&format, &query, 10).unwrap();
+                    search
+                        .offer(&Vec::from_iter(entries.iter().map(Vec::as_slice)).as_slice(), Some)
+                        .unwrap();
+                    let mut all = Distances(
+                        rows.iter().map(|row| format.layout.metric.distance(row, &query).unwrap()).collect(),
+                    );
+                    let tenth = search.shortlist().nearest(&mut all).unwrap()[9];
+                    all.0.iter().filter(|other| **other < all.0[tenth]).count() > 20
+                };
+                (0..500).filter(is_bad).count()
+            });
+        assert_eq!(bad_searches, [0; 3]);
+    }
+}
