@@ -49,6 +49,12 @@ impl<'a> Call<'a> {
         unsafe { sys::sqlite3_value_type(self.arguments[at]) == sys::SQLITE_BLOB }
     }
 
+    /// Whether an index, a check or a generated column makes it, so that its result must never change.
+    pub fn is_stored(&self) -> bool {
+        // SAFETY: the context is live.
+        unsafe { tidewell_sqlite::tidewell_is_stored_call(self.context) != 0 }
+    }
+
     pub fn integer(&self, at: usize) -> i64 {
         // SAFETY: the value is live, and this leaves its bytes where they are.
         unsafe { sys::sqlite3_value_int64(self.arguments[at]) }

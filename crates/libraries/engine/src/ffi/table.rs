@@ -2,12 +2,18 @@
 
 use std::ffi::{CStr, CString, c_char, c_int, c_void};
 use std::mem;
+use std::ptr::NonNull;
 
 use super::functions::{Arguments, Context};
 use super::{SqliteError, sys};
 
+/// A table that has any has so many, as its first inputs.
+pub const ARGUMENTS: usize = 3;
+
 pub trait Cursor: Default {
     const COLUMNS: &CStr;
+    /// The first of its arguments' hidden columns, which are side by side.
+    const FIRST_ARGUMENT: usize = 0;
     /// Whether a schema's views and triggers may use it.
     const IS_INNOCUOUS: bool;
 
@@ -28,9 +34,27 @@ pub trait Cursor: Default {
     /// `None` after the last row.
     fn rowid(&self) -> Option<i64>;
 
+    /// It isn't asked for an argument that was given.
+    ///
     /// # Safety
     /// `context` is live, and on the connection that [`register`] was given.
     unsafe fn give(&self, column: usize, context: Context);
+}
+
+/// In some plans SQLite compares a hidden column with its argument again. So it must give that back unchanged.
+#[derive(Default)]
+struct Scan<C> {
+    cursor: C,
+    arguments: [Option<Argument>; ARGUMENTS],
+}
+
+struct Argument(NonNull<sys::sqlite3_value>);
+
+impl Drop for Argument {
+    fn drop(&mut self) {
+        // SAFETY: it is a copy that nothing else has.
+        unsafe { sys::sqlite3_value_free(self.0.as_ptr()) }
+    }
 }
 
 pub struct Plan<'a>(&'a mut sys::sqlite3_index_info);
@@ -52,13 +76,13 @@ impl Plan<'_> {
         (given, usable)
     }
 
-    /// Asks for the values of these inputs. SQLite tests again those that follow the `arguments`.
-    pub fn take(self, usable: &[Option<usize>], arguments: usize, rows: i64, cost: f64) {
+    /// Asks for the values of these inputs. SQLite tests again those that follow the arguments.
+    pub fn take(self, usable: &[Option<usize>], rows: i64, cost: f64) {
         let used = usable.iter().enumerate().filter_map(|(input, at)| Some((input, (*at)?)));
         for (number, (input, at)) in (1..).zip(used) {
             assert!(at < self.0.nConstraint as usize);
             let usage =
-                sys::sqlite3_index_constraint_usage { argvIndex: number, omit: (input < arguments).into() };
+                sys::sqlite3_index_constraint_usage { argvIndex: number, omit: (input < ARGUMENTS).into() };
             // SAFETY: the array has `nConstraint` items.
             unsafe { *self.0.aConstraintUsage.add(at) = usage };
             self.0.idxNum |= 1 << input;
@@ -87,7 +111,7 @@ pub unsafe fn register<C: Cursor>(
             xBestIndex: Some(best_index::<C>),
             xDisconnect: Some(free::<_, *mut c_void>),
             xOpen: Some(open::<C>),
-            xClose: Some(free::<_, C>),
+            xClose: Some(free::<_, Scan<C>>),
             xFilter: Some(filter::<C>),
             xNext: Some(next::<C>),
             xEof: Some(has_ended::<C>),
@@ -188,7 +212,7 @@ unsafe extern "C" fn open<C: Cursor>(
     cursor: *mut *mut sys::sqlite3_vtab_cursor,
 ) -> c_int {
     // SAFETY: SQLite passes a writable output.
-    unsafe { allocate(cursor, C::default()) }
+    unsafe { allocate(cursor, Scan::<C>::default()) }
 }
 
 unsafe extern "C" fn filter<C: Cursor>(
@@ -201,20 +225,28 @@ unsafe extern "C" fn filter<C: Cursor>(
     // SAFETY: SQLite passes a live cursor from `open`, whose table is from `connect`, and what the plan took.
     unsafe {
         let table = (*cursor).pVtab;
-        let started = own::<_, C>(cursor).start(*own::<_, *mut c_void>(table), inputs, values);
+        let Scan { cursor, arguments } = own::<_, Scan<C>>(cursor);
+        *arguments = Default::default();
+        for (at, input) in (0..ARGUMENTS).filter(|input| inputs >> input & 1 == 1).enumerate() {
+            let Some(copy) = NonNull::new(sys::sqlite3_value_dup(*values.add(at))) else {
+                return sys::SQLITE_NOMEM;
+            };
+            arguments[input] = Some(Argument(copy));
+        }
+        let started = cursor.start(*own::<_, *mut c_void>(table), inputs, values);
         started.map_or_else(|error| fail(table, error), |()| sys::SQLITE_OK)
     }
 }
 
 unsafe extern "C" fn next<C: Cursor>(cursor: *mut sys::sqlite3_vtab_cursor) -> c_int {
     // SAFETY: SQLite passes a live cursor from `open`.
-    unsafe { own::<_, C>(cursor) }.advance();
+    unsafe { own::<_, Scan<C>>(cursor) }.cursor.advance();
     sys::SQLITE_OK
 }
 
 unsafe extern "C" fn has_ended<C: Cursor>(cursor: *mut sys::sqlite3_vtab_cursor) -> c_int {
     // SAFETY: as in `next`.
-    unsafe { own::<_, C>(cursor) }.rowid().is_none().into()
+    unsafe { own::<_, Scan<C>>(cursor) }.cursor.rowid().is_none().into()
 }
 
 unsafe extern "C" fn column<C: Cursor>(
@@ -223,12 +255,18 @@ unsafe extern "C" fn column<C: Cursor>(
     column: c_int,
 ) -> c_int {
     // SAFETY: as in `next`, with a live context.
-    unsafe { own::<_, C>(cursor).give(column as usize, context) };
+    unsafe {
+        let (Scan { cursor, arguments }, column) = (own::<_, Scan<C>>(cursor), column as usize);
+        match column.checked_sub(C::FIRST_ARGUMENT).and_then(|input| arguments.get(input)?.as_ref()) {
+            Some(argument) => sys::sqlite3_result_value(context, argument.0.as_ptr()),
+            None => cursor.give(column, context),
+        }
+    }
     sys::SQLITE_OK
 }
 
 unsafe extern "C" fn rowid<C: Cursor>(cursor: *mut sys::sqlite3_vtab_cursor, rowid: *mut i64) -> c_int {
     // SAFETY: as in `next`, with a writable output.
-    unsafe { *rowid = own::<_, C>(cursor).rowid().unwrap_or_default() };
+    unsafe { *rowid = own::<_, Scan<C>>(cursor).cursor.rowid().unwrap_or_default() };
     sys::SQLITE_OK
 }

@@ -49,6 +49,7 @@ pub fn register(to: &Registry) -> Result<(), c_int> {
 
 impl Cursor for Series {
     const COLUMNS: &CStr = c"CREATE TABLE x (value, start HIDDEN, stop HIDDEN, step HIDDEN)";
+    const FIRST_ARGUMENT: usize = 1;
     const IS_INNOCUOUS: bool = true;
 
     fn plan(plan: Plan<'_>) -> Result<bool, SqliteError> {
@@ -71,7 +72,7 @@ impl Cursor for Series {
             [_, Some(_), ..] | [.., Some(_), _] => 1000,
             _ => i32::MAX,
         };
-        plan.take(&usable, DEFAULTS.len(), rows.into(), rows.into());
+        plan.take(&usable, rows.into(), rows.into());
         Ok(true)
     }
 

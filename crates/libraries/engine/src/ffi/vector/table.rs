@@ -7,11 +7,10 @@ use rusqlite::types::ValueRef;
 
 use super::{Charge, value_of, vector_of};
 use crate::ffi::functions::{Arguments, Context};
-use crate::ffi::table::{self, Cursor, Plan};
+use crate::ffi::table::{self, ARGUMENTS, Cursor, Plan};
 use crate::ffi::{Handle, SqliteError, sys};
 use crate::vector::{Key, refusal, top_k};
 
-const ARGUMENTS: usize = 3;
 /// Dear enough that a join never runs the search once for each row of another table. That also keeps its order, on
 /// which queries without `ORDER BY` rely.
 const COST: f64 = 2000.0;
@@ -45,7 +44,7 @@ impl Cursor for Nearest {
         if usable.contains(&None) {
             return Ok(false);
         }
-        plan.take(&usable, ARGUMENTS, ROWS, COST);
+        plan.take(&usable, ROWS, COST);
         Ok(true)
     }
 
@@ -72,11 +71,11 @@ impl Cursor for Nearest {
         }
     }
 
-    unsafe fn give(&self, column: usize, context: Context) {
+    unsafe fn give(&self, _: usize, context: Context) {
         let copy = sys::SQLITE_TRANSIENT();
         // SAFETY: the caller's promise. SQLite copies the bytes.
         unsafe {
-            match self.keys.get(self.at).filter(|_| column == ARGUMENTS) {
+            match self.keys.get(self.at) {
                 None => sys::sqlite3_result_null(context),
                 Some(Key::Integer(integer)) => sys::sqlite3_result_int64(context, *integer),
                 Some(Key::Real(real)) => sys::sqlite3_result_double(context, *real),
