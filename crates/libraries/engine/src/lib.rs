@@ -46,8 +46,9 @@ pub use session::{
     Access, CommitMark, CursorChunk, KEYS_PRAGMA, MIGRATIONS_TABLE, Outcome, Report, Session,
     ends_in_forgettable, may_begin, may_commit, script_verb, verb,
 };
+pub use sql::allowed::has_module;
 pub use sql::pragmas::{Assignment, pragma_refusal};
-pub use sql::{Token, inserted_table, quoted, statements, tokens};
+pub use sql::{Token, comment_refusal, inserted_table, quoted, statements, tokens};
 pub use state::SessionState;
 pub use storage::{Snapshot, Storage, WriteLock};
 use tidewell_core::TreeShape;

@@ -19,6 +19,7 @@ use crate::{Error, THREADS_MAX, resolve, run_sql, survey, walk, work};
 
 /// A whole number of pages of any size.
 const CHUNK_BYTES: usize = 1 << 20;
+const UNUSABLE_NOTES_MAX: usize = 20;
 /// Nothing in such a file says whether it was closed, or copied without its log.
 const WAL_NOTE: &str = "the file was in WAL mode. If a -wal file lay beside it, the commits in that one are missing \
     here: delete this database, and import the file by its name with `tidewell db import`";
@@ -56,6 +57,9 @@ pub async fn import(
         (verified, doubts) = walk(&spool, spool.page_count()).await?;
     }
     resolve(&spool, doubts, temp_dir).await?;
+    notes.extend(verified.unusable.iter().take(UNUSABLE_NOTES_MAX).map(|(table, module)| {
+        format!("the virtual table {table:.100} needs the module {module:.100}, which is absent, so it can only be dropped")
+    }));
 
     let import = Import::begin(store, database, spool, verified.roots).await?;
     let (trees, generation) = import.trees();

@@ -21,7 +21,7 @@ use tokio::runtime::Handle;
 
 pub use export::{Export, check, export};
 use file::Doubts;
-pub use file::{ReadPages, Tables, VECTOR_INDEX_MARK, Verified, content_option};
+pub use file::{LIBSQLS_VECTOR_TABLE, ReadPages, Tables, VECTOR_INDEX_MARK, Verified, content_option};
 pub use import::{Imported, import};
 pub use local_copy::LocalCopy;
 pub use survey::survey;

@@ -395,6 +395,66 @@ async fn another_programs_definitions_are_kept_or_named_and_never_called_damage(
 }
 
 #[tokio::test]
+async fn no_table_of_the_users_is_taken_for_a_vector_indexs() {
+    let meta = "CREATE TABLE libsql_vector_meta_shadow (name TEXT PRIMARY KEY, metadata BLOB) WITHOUT ROWID";
+    let own = "libsql_vector_idx(v, ''tidewell=1 F32_BLOB(1) cosine'')";
+    for (table, columns, term) in [
+        ("near_shadow", "index_key, data", own),
+        ("near_shadow", "a, b", "libsql_vector_idx(v)"),
+        ("tidewell_vector_indexes", "name, sql", own),
+        ("tidewell_vector_indexes", "name TEXT PRIMARY KEY, sql TEXT", own),
+    ] {
+        let users =
+            format!("{meta}; CREATE TABLE {table} ({columns}); INSERT INTO {table} VALUES ('mine', 'too')");
+        let exported = round_trip(&with_vector_index(&users, term), u64::MAX).await.unwrap();
+        assert!(exported.windows(7).any(|bytes| bytes == b"minetoo"), "{table} ({columns})");
+    }
+}
+
+/// The index `near` has an empty tree, as libSQL leaves it.
+fn with_vector_index(script: &str, term: &str) -> Vec<u8> {
+    let index = format!(
+        "CREATE INDEX near ON t (v) WHERE 0; PRAGMA writable_schema = ON;
+        UPDATE sqlite_schema SET sql = 'CREATE INDEX near ON t ({term})' WHERE name = 'near'"
+    );
+    build(&format!("CREATE TABLE t (v F32_BLOB(1)); {script}"), &index)
+}
+
+#[tokio::test]
+async fn what_libsql_keeps_of_a_vector_index_is_never_called_damage() {
+    let row = "INSERT INTO t VALUES (x'0000803f')";
+    // Its `VACUUM` writes that row twice.
+    let vacuumed = format!(
+        "{row}; CREATE TABLE libsql_vector_meta_shadow (name, metadata, PRIMARY KEY (name, metadata)) WITHOUT ROWID;
+        INSERT INTO libsql_vector_meta_shadow VALUES ('near', 1), ('near', 2); PRAGMA writable_schema = ON;
+        UPDATE sqlite_schema SET sql = replace(sql, 'KEY (name, metadata)', 'KEY (name)')"
+    );
+    for (script, term, is_built) in [
+        (&*vacuumed, "libsql_vector_idx(v)", true),
+        (row, "(libsql_vector_idx(\"v\"))", true),
+        (row, "libsql_vector_idx((v))", false),
+    ] {
+        let tables = contents(&round_trip(&with_vector_index(script, term), u64::MAX).await.unwrap());
+        let rows = |name: &str| tables.iter().find(|table| table.0 == name).map(|table| table.1.len());
+        let found = ["t", "tidewell_vector_indexes", "libsql_vector_meta_shadow"].map(rows);
+        assert_eq!(found, [Some(1), is_built.then_some(1), None], "{term}");
+    }
+}
+
+#[tokio::test]
+async fn a_shortage_fails_an_import_and_leaves_out_no_vector_index() {
+    // This asks for more memory than a database may have.
+    let condition = "regexp_replace(''a'', replace(hex(zeroblob(1000)), ''0'', ''(.?)''), ''$1'') NOTNULL";
+    let script = format!(
+        "CREATE TABLE t (v F32_BLOB(1)); INSERT INTO t VALUES (x'0000803f');
+        CREATE TABLE tidewell_vector_indexes (name TEXT PRIMARY KEY, sql TEXT); INSERT INTO tidewell_vector_indexes
+        VALUES ('near', 'CREATE INDEX near ON t (libsql_vector_idx(v)) WHERE {condition}')"
+    );
+    let error = round_trip(&build("", &script), u64::MAX).await.err().expect("the index was left out");
+    assert!(!matches!(error, Error::Invalid(_)) && error.to_string().contains("memory"), "{error}");
+}
+
+#[tokio::test]
 async fn a_refusal_names_its_cause() {
     let file = build("", CONTENT);
     let patched = |at: usize, bytes: &[u8]| [&file[..at], bytes, &file[at + bytes.len()..]].concat();

@@ -21,7 +21,7 @@ pub fn is_marked_utf16(start: &[u8]) -> bool {
 #[derive(Default)]
 pub struct StoredBytes {
     opens_as_dump: bool,
-    is_in_dumps_transaction: bool,
+    pub is_in_dumps_transaction: bool,
     /// How many strings that aren't ASCII are UTF-8, and how many aren't.
     sound: usize,
     unsound: usize,

@@ -20,12 +20,7 @@ use super::{Client, dump};
 const CHUNK_BYTES: usize = 1 << 20;
 
 pub fn parse_digits(text: &str) -> Result<Digits> {
-    match text {
-        "15" => Ok(Digits::Fifteen),
-        "15-portable" => Ok(Digits::FifteenPortable),
-        "17" => Ok(Digits::Seventeen),
-        _ => anyhow::bail!("give 15, 15-portable or 17"),
-    }
+    Digits::named(text).context("give 15, 15-portable or 17")
 }
 
 pub async fn import(
@@ -33,13 +28,14 @@ pub async fn import(
     name: &str,
     path: &Path,
     digits: Option<Digits>,
+    printer: Option<dump::Printer>,
     group: Option<String>,
 ) -> Result<Value> {
     // Say so before a long upload, not after.
     ensure!(client.get(&["databases", name]).await.is_err(), "a database named {name} already exists");
     let mut source = Source::open(path).with_context(|| format!("can't read {}", path.display()))?;
     if !source.start.starts_with(DATABASE_MAGIC) && dump::is_text(&source.start) {
-        source = load(source, digits).with_context(|| format!("can't load {}", path.display()))?;
+        source = load(source, digits, printer).with_context(|| format!("can't load {}", path.display()))?;
     }
     digits.into_iter().for_each(|digits| source.set_digits(digits));
 
@@ -55,16 +51,18 @@ pub async fn import(
     answer
 }
 
-/// A dump doesn't say how many digits its source gave a real, and that shows only in its rows. So it may be run twice.
-fn load(source: Source, mut digits: Option<Digits>) -> Result<Source> {
+/// Another program's dump shows only in its rows how many digits its source gave a real. So it may be run twice.
+fn load(source: Source, digits: Option<Digits>, printer: Option<dump::Printer>) -> Result<Source> {
     let mut dump = source.into_rereadable()?;
     let (start, length) = (dump.stream_position()?, dump.metadata()?.len());
+    let stated = dump::stated_digits(&dump)?;
+    let (mut digits, printer) = (digits.or(stated), printer.or(stated.map(|_| dump::Printer::Exact)));
     loop {
         dump.seek(SeekFrom::Start(start))?;
         let text = progress("Loading SQL", Some(length.saturating_sub(start))).wrap_read(&dump);
         let (tried, mut is_wrong) = (digits.unwrap_or_default(), false);
         let mut loaded = Source::staged(|database| {
-            let tables = dump::load(text, database, tried)?;
+            let tables = dump::load(text, database, tried, printer)?;
             is_wrong = digits.is_none() && dump::has_fifteen_digits(database)?;
             if is_wrong { Ok(()) } else { dump::mend_indexes(database, &tables) }
         })?;

@@ -7,8 +7,9 @@ use std::collections::VecDeque;
 use std::io::{BufRead, BufReader, Chain, Cursor, Read};
 use std::ops::Range;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use encoding_rs_io::{DecodeReaderBytes, DecodeReaderBytesBuilder};
+use tidewell_engine::{Digits, comment_refusal};
 
 use super::encoding::{StoredBytes, is_marked_utf16};
 use super::literal;
@@ -42,6 +43,7 @@ pub struct Splitter {
     strings: Vec<Range<usize>>,
     stored_bytes: StoredBytes,
     was_utf16: bool,
+    stated_digits: Option<Digits>,
     /// Where the last `/*` is.
     comment_line: usize,
     lines: usize,
@@ -70,6 +72,9 @@ impl Splitter {
         let mut rest = line;
         while !rest.is_empty() {
             let (before, in_string) = (self.phase, self.closer == Some("'"));
+            if self.closer.is_none() && rest.starts_with(b"--") {
+                self.note_comment(&String::from_utf8_lossy(rest))?;
+            }
             let token;
             (token, rest) = rest.split_at(self.scan(rest));
             if !is_plain {
@@ -90,6 +95,16 @@ impl Splitter {
                 self.finish()?;
             }
         }
+        Ok(())
+    }
+
+    fn note_comment(&mut self, comment: &str) -> Result<()> {
+        // A dump has its definitions as they were stored.
+        if let Some(why) = comment_refusal(comment).filter(|_| !self.stored_bytes.is_in_dumps_transaction) {
+            bail!("line {}: {why}", self.lines);
+        }
+        let name = comment.strip_prefix(Digits::DUMP_COMMENT).filter(|_| self.phase == Phase::Between);
+        self.stated_digits = self.stated_digits.or(name.and_then(|name| Digits::named(name.trim_end())));
         Ok(())
     }
 
@@ -181,6 +196,11 @@ impl<R: Read> Script<R> {
         let bytes = Cursor::new(start).chain(bytes);
         let decoded = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(bytes);
         Ok(Self { text: BufReader::with_capacity(1 << 16, decoded), splitter })
+    }
+
+    /// Those that the text so far has named, as Tidewell's own dumps do before their first table.
+    pub fn stated_digits(&self) -> Option<Digits> {
+        self.splitter.stated_digits
     }
 
     pub fn next(&mut self) -> Result<Option<(usize, Piece)>> {

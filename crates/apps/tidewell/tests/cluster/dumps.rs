@@ -3,7 +3,7 @@
 use std::fs;
 
 use serde_json::json;
-use tidewell_testkit::Cluster;
+use tidewell_testkit::{Api, Cluster};
 use tokio::process::Command;
 
 use crate::{fails, sqlite_file, start, succeeds};
@@ -143,4 +143,65 @@ async fn a_vector_index_of_libsqls_is_built_afresh() {
         );
         assert_eq!(database.value("PRAGMA integrity_check").await, "ok");
     }
+}
+
+/// libSQL's `quote()` writes this literal for one real, and its server's dump writes it for the next.
+#[tokio::test]
+async fn a_dump_that_quote_wrote_keeps_its_values() {
+    let cluster = start(&[]).await;
+    let dump = "CREATE TABLE t (x); INSERT INTO t VALUES (958.447699);";
+    let import = |name, dump| fed(&cluster, &["db", "import", name, "-", "--real-digits", "15"], dump);
+    fails(&mut import("doubtful", dump), "--real-literals").await;
+    for printer in ["quote", "exact"] {
+        succeeds(import(printer, dump).args(["--real-literals", printer])).await;
+    }
+    let with_a_sign = format!("{dump} INSERT INTO t VALUES (0.30000000000000004);");
+    succeeds(&mut import("evident", &with_a_sign)).await;
+    for (name, count) in [("quote", 1), ("exact", 0), ("evident", 0)] {
+        assert_eq!(
+            cluster.api().database(name).value("SELECT count(*) FROM t WHERE x = 958.447699").await,
+            count
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_dump_carries_what_an_export_does() {
+    let cluster = start(&[]).await;
+    let api = cluster.api();
+    let get = async |path: String| Api::send(api.request("GET", &path)).await.unwrap().bytes().await.unwrap();
+    let file = sqlite_file(
+        "PRAGMA page_size = 1024; PRAGMA auto_vacuum = INCREMENTAL; PRAGMA user_version = 7; PRAGMA application_id = -99;
+        CREATE TABLE t AS SELECT '1.79940000012345e+15' AS pasted, 958.447699 AS real",
+    );
+    let facts = "SELECT *, 1.1 * 3 || '', 958.447699
+        FROM t, pragma_page_size, pragma_auto_vacuum, pragma_user_version, pragma_application_id";
+    for digits in ["15", "15-portable", "17"] {
+        let [source, dumped, replayed] =
+            ["source", "dumped", "replayed"].map(|name| format!("{name}-{digits}"));
+        succeeds(&mut fed(&cluster, &["db", "import", &source, "-", "--real-digits", digits], &file)).await;
+        let dump = get(format!("/db/{source}/dump")).await;
+        succeeds(&mut fed(&cluster, &["db", "import", &dumped, "-"], &dump)).await;
+        assert_eq!(api.database(&dumped).rows(facts).await, api.database(&source).rows(facts).await);
+        api.create(&replayed).await;
+        let replay = fed(&cluster, &["sql", &replayed], &dump).output().await.unwrap();
+        assert_eq!(replay.status.success(), digits == "17", "{replay:?}");
+    }
+    api.create("empty").await;
+    succeeds(&mut fed(&cluster, &["db", "import", "blank", "-"], get("/db/empty/dump".into()).await)).await;
+}
+
+#[tokio::test]
+async fn a_comment_hides_no_lines_that_end_in_a_bare_carriage_return() {
+    let cluster = start(&[]).await;
+    let (api, script) = (cluster.api(), "CREATE TABLE a (x);\r-- And another.\rCREATE TABLE b (x);\r");
+    let shop = api.create("shop").await;
+    for command in [&["sql", "shop"][..], &["db", "import", "other", "-"]] {
+        fails(&mut fed(&cluster, command, script), "carriage return").await;
+    }
+    let refusal = api.call("POST", "migrations", json!({"name": "one", "prefix": "", "sql": script})).await;
+    assert!(refusal.unwrap_err().message.contains("carriage return"));
+    assert_eq!(shop.value("SELECT count(*) FROM sqlite_schema").await, 0);
+    let sound = "SELECT '--\r1' /* --\r1 */; -- Why.\r\r\nSELECT 2;\r-- Done.\r";
+    succeeds(&mut fed(&cluster, &["each", "migrate", "-", "--name", "one", "--prefix="], sound)).await;
 }

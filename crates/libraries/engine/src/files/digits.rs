@@ -20,6 +20,25 @@ pub enum Digits {
     Seventeen,
 }
 
+impl Digits {
+    /// An expression that gives the [name](Self::name) of its database's.
+    pub const QUESTION: &str = "CASE WHEN 0.1 + 0.2 != CAST(0.1 + 0.2 AS TEXT) + 0 THEN iif(958.447699 = 958447699 / 1e6, '15-portable', '15') ELSE '17' END";
+    /// In Tidewell's own dumps, the name follows this on a line of its own.
+    pub const DUMP_COMMENT: &str = "-- Tidewell's digits of reals: ";
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Fifteen => "15",
+            Self::FifteenPortable => "15-portable",
+            Self::Seventeen => "17",
+        }
+    }
+
+    pub fn named(name: &str) -> Option<Self> {
+        [Self::Fifteen, Self::FifteenPortable, Self::Seventeen].into_iter().find(|it| it.name() == name)
+    }
+}
+
 /// Each `header` is at least the first 100 bytes of a database.
 impl Digits {
     fn mark(self) -> [u8; 4] {

@@ -98,14 +98,16 @@ impl Run<'_, '_> {
         let (connection, database) = (&mut *self.connection, self.database);
         let was_autocommit = connection.handle().is_autocommit();
         if kind == Kind::AlterColumn {
-            connection.forget_source();
-            let effect = drops::before(connection, database, kind, text)?;
-            let altered = alter::alter_column(connection, only_statement(text)?);
-            connection.file().check().and(altered)?;
-            effect.take(connection, database, kind, text, was_autocommit);
-            return Ok(StmtResult::default());
+            return self
+                .edit_schema(text, |connection| alter::alter_column(connection, only_statement(text)?));
         }
-        let mut prepared = connection.prepared(text, kind)?;
+        let mut prepared = match connection.prepared(text, kind) {
+            Err(error) if let Some(table) = schema::undroppable(text, &error) => {
+                let remove = |connection: &Connection| schema::remove_virtual_table(connection, &table);
+                return self.edit_schema(text, |connection| schema::as_one_statement(connection, remove));
+            }
+            prepared => prepared?,
+        };
         if kind == Kind::Other
             && let sql = only_statement(text)?
             && let Some(sql) =
@@ -166,6 +168,21 @@ impl Run<'_, '_> {
             }
         }
         result
+    }
+
+    /// Carries out a change that SQLite can't make.
+    fn edit_schema(
+        &mut self,
+        text: &str,
+        edit: impl FnOnce(&mut Connection) -> Result<(), Error>,
+    ) -> Result<StmtResult, Error> {
+        let (connection, kind) = (&mut *self.connection, Kind::AlterColumn);
+        connection.forget_source();
+        let effect = drops::before(connection, self.database, kind, text)?;
+        let edited = edit(connection);
+        connection.file().check().and(edited)?;
+        effect.take(connection, self.database, kind, text, connection.handle().is_autocommit());
+        Ok(StmtResult::default())
     }
 
     /// Steps to the end, since only then is it known that an autocommit write has committed.

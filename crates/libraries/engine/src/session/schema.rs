@@ -1,10 +1,10 @@
 //! What the engine's own statements need in order to read and change the schema.
 
-use tidewell_hrana::{Error, Value};
+use tidewell_hrana::{Error, Value, code};
 
 use crate::connection::Connection;
 use crate::ffi::sys;
-use crate::sql::quoted;
+use crate::sql::{TableChange, quoted};
 
 pub(super) type Rows = Vec<Vec<Value>>;
 
@@ -99,10 +99,56 @@ pub(super) fn may_read_for_new_tree(connection: &Connection, sql: &str) -> Resul
     Ok(creates)
 }
 
+/// Runs the engine's own writes under the lock and within a savepoint, so that they happen whole or not at all.
+pub(super) fn as_one_statement(
+    connection: &mut Connection,
+    work: impl FnOnce(&Connection) -> Result<(), Error>,
+) -> Result<(), Error> {
+    let was_autocommit = connection.handle().is_autocommit();
+    connection.command("SAVEPOINT own_writes")?;
+    let outcome = lock(connection)
+        .and_then(|()| work(connection))
+        .and_then(|()| connection.file().check())
+        .and_then(|()| connection.command("RELEASE own_writes"));
+    if let Err(error) = &outcome {
+        let undo = |sql| connection.command(sql).is_ok();
+        // One that got the lock too late keeps it for its next try, or a busy writer could starve it.
+        let gives_up = was_autocommit && error.code != code::SQLITE_BUSY;
+        if gives_up || !(undo("ROLLBACK TO own_writes") && undo("RELEASE own_writes")) {
+            connection.roll_back();
+        }
+    }
+    outcome
+}
+
+/// The virtual table that SQLite has failed to drop, if that was for lack of its extension.
+pub(super) fn undroppable(sql: &str, error: &Error) -> Option<String> {
+    let TableChange::Drop(table) = TableChange::parse(sql)? else { return None };
+    let is_lacking = ["no such module", "no such tokenizer", "unknown tokenizer"]
+        .iter()
+        .any(|it| error.message.starts_with(it));
+    is_lacking.then_some(table.name)
+}
+
+/// The tables that hold its rows stay, as ordinary ones.
+pub(super) fn remove_virtual_table(connection: &Connection, name: &str) -> Result<(), Error> {
+    let delete =
+        "DELETE FROM main.sqlite_schema WHERE type = 'table' AND rootpage = 0 AND name = ? COLLATE NOCASE";
+    change_rows(connection, delete, &[name.into()])
+}
+
 /// Replaces the `CREATE` statement in one row of `sqlite_schema`, and nothing else.
 pub(super) fn replace(connection: &Connection, rowid: &Value, sql: &str) -> Result<(), Error> {
+    change_rows(
+        connection,
+        "UPDATE main.sqlite_schema SET sql = ? WHERE rowid = ?",
+        &[sql.into(), rowid.clone()],
+    )
+}
+
+fn change_rows(connection: &Connection, sql: &str, args: &[Value]) -> Result<(), Error> {
     let next = version(connection)?.wrapping_add(1);
-    edit(connection, "UPDATE main.sqlite_schema SET sql = ? WHERE rowid = ?", &[sql.into(), rowid.clone()])?;
+    edit(connection, sql, args)?;
     // Setting the version makes this connection, like all the others, read the schema again.
     edit(connection, &format!("PRAGMA main.schema_version = {next}"), &[])
 }

@@ -37,6 +37,10 @@ const MATH: &str =
 pub const MODULES: [&CStr; 9] =
     [c"dbstat", c"fts3", c"fts3tokenize", c"fts4", c"fts4aux", c"fts5", c"fts5vocab", c"rtree", c"rtree_i32"];
 
+pub fn has_module(name: &str) -> bool {
+    MODULES.iter().any(|module| module.to_bytes().eq_ignore_ascii_case(name.as_bytes()))
+}
+
 pub fn is_function(name: &str) -> bool {
     FUNCTIONS.into_iter().chain([MATH]).flat_map(str::split_whitespace).any(|allowed| allowed == name)
 }

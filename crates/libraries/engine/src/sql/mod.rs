@@ -24,4 +24,4 @@ pub use insert::{Columns, Insert, ROWID_FUNCTION};
 pub use kind::{Kind, is_plain_begin, no_statement, only_statement, statements};
 pub use policy::{Mode, Policy, Table, Write};
 pub use reprinted::check_reprinting;
-pub use tokens::{Token, Tokens, tokens};
+pub use tokens::{Token, Tokens, comment_refusal, tokens};

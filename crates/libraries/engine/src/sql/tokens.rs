@@ -98,6 +98,26 @@ impl<'a> Iterator for Tokens<'a> {
     }
 }
 
+/// Why a script must not run, if a comment in it seems to end at a carriage return. SQLite reads on to a line feed.
+pub fn comment_refusal(script: &str) -> Option<&'static str> {
+    let (mut all, mut start) = (tokens(script), 0);
+    loop {
+        let token = all.next();
+        let mut gap = &script[start..token.map_or(script.len(), |token| token.start)];
+        while let Some(at) = gap.find(['-', '/']) {
+            let closer = if gap[at..].starts_with('-') { "\n" } else { "*/" };
+            let (comment, rest) = gap[at + 2..].split_once(closer).unwrap_or((&gap[at + 2..], ""));
+            if closer == "\n" && comment.trim_ascii_end().contains('\r') {
+                return Some(
+                    "a carriage return alone doesn't end a -- comment, so what follows it wouldn't run: save the script with LF or CRLF line ends",
+                );
+            }
+            gap = rest;
+        }
+        start = token?.end();
+    }
+}
+
 fn word_bytes(text: &[u8]) -> usize {
     text.iter()
         .take_while(|byte| byte.is_ascii_alphanumeric() || matches!(byte, b'_' | b'$' | 0x80..))

@@ -121,6 +121,12 @@ fn arguments<'a>(mut terms: &[Token<'a>]) -> Result<(Token<'a>, Vec<Token<'a>>),
     {
         terms = rest;
     }
+    while let [open, inside @ .., close] = terms
+        && open.is("(")
+        && close.is(")")
+    {
+        terms = inside;
+    }
     let [name, _, arguments @ .., last] = terms else { return Err(ONE_COLUMN) };
     let is_closed_early = arguments.iter().find(|it| it.is_any(&["(", ")"])).is_some_and(|it| it.is(")"));
     if !is_function(name) || !last.is(")") || is_closed_early {

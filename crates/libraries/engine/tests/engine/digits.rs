@@ -163,3 +163,11 @@ async fn a_connection_takes_no_digits_to_another_database() {
     }
     assert_eq!(spares.opened(), 2);
 }
+
+#[tokio::test]
+async fn a_database_can_be_asked_for_its_digits() {
+    for digits in [Digits::Fifteen, Digits::FifteenPortable, Digits::Seventeen] {
+        let mut stream = TestDb::on(file(digits).await, |_| {}).stream();
+        assert_eq!(stream.ok(&format!("SELECT {}", Digits::QUESTION)).await, digits.name());
+    }
+}

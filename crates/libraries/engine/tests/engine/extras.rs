@@ -85,6 +85,83 @@ async fn series_and_their_statistics() {
 }
 
 #[tokio::test]
+async fn a_series_keeps_its_rows_when_its_arguments_are_compared_again() {
+    let mut stream =
+        TestDb::new("CREATE TABLE t (days, two INTEGER); INSERT INTO t VALUES (3.83, 2)").await.stream();
+    for arguments in ["0, abs(days)", "0, 3, abs(two - 2)"] {
+        let sql = format!("SELECT value FROM t, generate_series({arguments}) WHERE value = 0 OR value = two");
+        assert_eq!(stream.ok(&sql).await, "0;2", "{arguments}");
+    }
+}
+
+#[tokio::test]
+async fn each_rows_replacement_has_the_patterns_groups() {
+    let sql = r"SELECT regexp_replace(column1, '(\d)', column2) FROM (VALUES ('a1', 'x'), ('b2', '<$1>'))";
+    assert_eq!(TestDb::new("").await.stream().ok(sql).await, "ax;b<2>");
+}
+
+#[tokio::test]
+async fn a_pattern_gives_sqleans_result_or_an_error() {
+    let mut stream = TestDb::new("").await.stream();
+    for (text, pattern, replacement, expected) in [
+        ("a, b", ", ", r"\n", None),
+        ("a/b", "/", r"$\", Some(r"a\b")),
+        ("<b>x", r"\<[^>]*\>", "", None),
+        ("aa", "^a++a", "", None),
+        ("&", "[a&&b]", "", None),
+        ("[", "[a[b]]", "", None),
+        ("\n", r"\v", "", None),
+        ("x;\n", ";$", "", None),
+        ("x;\n", r"(;$)\s", "", None),
+        ("x \n", r"\s+?$", "", None),
+        ("x;\n", "(?m:y)|;$", "", None),
+        ("a\n", "(?m)^", "> ", None),
+        ("a\nb", "(?m)^", "> ", Some("> a\n> b")),
+        ("x;", ";$", "", Some("x")),
+        ("x;\n", "(?m);$", "", Some("x\n")),
+        ("x;\n", r";\z", "", Some("x;\n")),
+        ("a\n\nb \n", r"^\s+|\s+$", "", Some("a\n\nb")),
+    ] {
+        let call = Stmt::new("SELECT regexp_replace(?, ?, ?)")
+            .with_args([text, pattern, replacement].map(Into::into));
+        let rows = stream.run(call).await.map(|result| result.rows);
+        assert_eq!(rows.as_ref().ok().and_then(|rows| rows[0][0].as_text()), expected, "{pattern}: {rows:?}");
+    }
+    stream.fails("SELECT 'x\n' REGEXP 'x$'").await;
+    stream.fails("SELECT regexp_substr('x\n', 'x$')").await;
+    assert_eq!(stream.ok("SELECT 'y\n' REGEXP 'x$'").await, "0");
+}
+
+#[tokio::test]
+async fn a_stored_call_keeps_the_meaning_of_its_pattern() {
+    let db = TestDb::new(
+        r"CREATE TABLE t (a CHECK (a REGEXP '\<x'), b AS (regexp_replace(a, 'x\>', '\n')));
+        CREATE INDEX i ON t (regexp_substr(a, 'x$')) WHERE a NOT REGEXP 'x$'; INSERT INTO t VALUES ('x' || char(10))",
+    )
+    .await;
+    assert_eq!(db.stream().ok("SELECT b, integrity_check FROM t, pragma_integrity_check").await, "\\n\n|ok");
+    db.stream().script("VACUUM; REINDEX; DELETE FROM t WHERE rowid = 1").await;
+}
+
+#[tokio::test]
+async fn a_table_whose_module_is_missing_can_be_dropped() {
+    for module in ["vec0(e float[4])", "fts4(tokenize=icu)"] {
+        let db = TestDb::new("CREATE TABLE near_rowids (x)").await;
+        let (plain, file) = db.plain();
+        let row = format!("'table', 'near', 'near', 0, 'CREATE VIRTUAL TABLE near USING {module}'");
+        plain
+            .execute_batch(&format!("PRAGMA writable_schema = ON; INSERT INTO sqlite_schema VALUES ({row})"))
+            .unwrap();
+        db.storage.load(&std::fs::read(&file).unwrap().into());
+        let mut stream = TestDb::on(db.storage.clone(), |_| {}).stream();
+        stream.script("BEGIN; DROP TABLE near; ROLLBACK; BEGIN READONLY").await;
+        assert_eq!(stream.fails("DROP TABLE near").await, code::SQLITE_READONLY);
+        stream.script("ROLLBACK; DROP TABLE IF EXISTS main.NEAR; CREATE TABLE near (e)").await;
+        assert_eq!(stream.ok("SELECT name FROM sqlite_schema").await, "near_rowids;near");
+    }
+}
+
+#[tokio::test]
 async fn a_schema_may_have_their_names_and_use_them() {
     let db = TestDb::new(
         "CREATE VIEW three AS SELECT value FROM generate_series(1, 3);

@@ -17,7 +17,7 @@ use super::definition::{Field, entries_query};
 use super::evaluate::{Doubts, Unmatched};
 use super::record::{Collation, Value};
 use super::schema::SchemaRow;
-use super::vector::is_libsqls_index;
+use super::vector::{VectorIndexes, is_libsqls_index};
 
 /// The rules of one tree.
 #[derive(Default)]
@@ -26,6 +26,8 @@ pub struct Rules {
     order: Vec<(Collation, bool)>,
     /// How many of those fields no two keys may share, unless one is null.
     unique_fields: Option<usize>,
+    /// An import drops it, so only its pages are checked.
+    is_discarded: bool,
     /// Two keys could not be compared.
     is_order_unknown: AtomicBool,
     /// For a table, one for each full index, of the fields that its rows store. For an index, the first is the same if it
@@ -60,6 +62,9 @@ impl Rules {
 
     /// Checks that one key may come just before another, and gives what is wrong if not.
     pub fn check_order(&self, before: &[Value], after: &[Value]) -> Result<(), &'static str> {
+        if self.is_discarded {
+            return Ok(());
+        }
         for (at, &(collation, is_descending)) in self.order.iter().enumerate() {
             if self.unique_fields == Some(at) && !before[..at].iter().any(|it| matches!(it, Value::Null)) {
                 break;
@@ -189,7 +194,7 @@ pub fn rules(
         })
     };
     let definitions: HashMap<_, _> = schema.iter().map(|row| (&row.name, &*row.sql)).collect();
-    let mut all = Vec::new();
+    let (vector_indexes, mut all) = (VectorIndexes::of(schema), Vec::new());
     for SchemaRow { name: table, .. } in schema.iter().filter(|row| row.kind == "table" && row.root != 0) {
         let columns = ask(blank, "table_xinfo", table, |row| {
             let has_default = row.get_ref("dflt_value")? != rusqlite::types::ValueRef::Null;
@@ -217,7 +222,8 @@ pub fn rules(
             Some(Source::Field { at, has_default })
         };
         let order = layout.iter().filter(|field| field.is_declared).map(|field| field.order).collect();
-        let mut of_table = Rules { order, ..Rules::default() };
+        let is_discarded = vector_indexes.discard(table);
+        let mut of_table = Rules { order, is_discarded, ..Rules::default() };
         for (index, origin, is_unique, is_partial) in &indexes {
             if origin == "pk" && !layout.is_empty() {
                 continue;
@@ -226,10 +232,11 @@ pub fn rules(
             let mut of_index = Rules {
                 order: fields.iter().map(|field| field.order).collect(),
                 unique_fields: is_unique.then(|| fields.iter().filter(|field| field.is_declared).count()),
+                is_discarded,
                 ..Rules::default()
             };
             let definition = definitions.get(index).copied().unwrap_or_default();
-            if is_libsqls_index(definition) {
+            if is_discarded || is_libsqls_index(definition) {
                 all.push((index.clone(), of_index));
                 continue;
             }

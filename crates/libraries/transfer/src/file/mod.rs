@@ -24,7 +24,7 @@ pub use remnants::{content_option, may_have_remnants, remove_remnants};
 pub use schema::{SchemaRow, with_schema};
 pub use tables::{Extent, ReadPages, Tables};
 pub use tree_page::TreePage;
-pub use vector::{VECTOR_INDEX_MARK, VectorIndexes};
+pub use vector::{LIBSQLS_VECTOR_TABLE, VECTOR_INDEX_MARK, VectorIndexes};
 pub use verify::{Pages, SCHEMA_BYTES_MAX, Verified, schema_rows, verify};
 
 use crate::Error;

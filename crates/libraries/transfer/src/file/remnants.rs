@@ -22,17 +22,14 @@ use crate::Error;
 
 const SAMPLES: &str = "sqlite_stat4";
 /// Any other failure is of a table that can't be used here, and so has had nothing deleted here.
-const SHORTAGES: [&str; 5] =
+pub const SHORTAGES: [&str; 5] =
     [code::UNAVAILABLE, code::OVERLOADED, code::SQLITE_NOMEM, code::SQLITE_FULL, code::SQLITE_INTERRUPT];
 /// The words in each passing row. The larger ones fill a page of the usual size, and one of the greatest.
 const PASSING_WORDS: [u32; 5] = [1, 3000, 1, 30_000, 1];
 const PASSING_ROWID: i64 = i64::MAX - 0x7469_6465;
 
 fn has_module(row: &SchemaRow, modules: &[&str]) -> bool {
-    let module = || tokens(&row.sql).skip_while(|token| !token.is("USING")).nth(1);
-    row.kind == "table"
-        && row.root == 0
-        && module().is_some_and(|it| modules.contains(&&*it.name().to_ascii_lowercase()))
+    row.module().is_some_and(|module| modules.contains(&&*module))
 }
 
 fn is_text_index(row: &SchemaRow) -> bool {

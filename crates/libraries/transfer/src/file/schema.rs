@@ -33,6 +33,12 @@ pub struct SchemaRow {
 }
 
 impl SchemaRow {
+    /// That of a virtual table, in lower case.
+    pub fn module(&self) -> Option<String> {
+        (self.kind == "table" && self.root == 0).then_some(())?;
+        Some(tokens(&self.sql).skip_while(|token| !token.is("USING")).nth(1)?.name().to_ascii_lowercase())
+    }
+
     pub fn parse(record: &[u8], encoding: u32) -> Option<Self> {
         let (header_bytes, fields) = fields(record)?;
         let mut body = &record[header_bytes..];

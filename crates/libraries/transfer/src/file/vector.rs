@@ -7,21 +7,24 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use tidewell_engine::{Access, Session, SessionState, VectorIndex, quoted};
-use tidewell_hrana::{Stmt, StreamRequest, StreamResponse, Value, code};
+use tidewell_engine::{Access, Session, SessionState, VectorIndex, quoted, tokens};
+use tidewell_hrana::{Stmt, StreamRequest, StreamResponse, Value};
 use tidewell_layer_writer::Spool;
 
+use super::remnants::SHORTAGES;
 use super::{SchemaRow, spooled};
 use crate::Error;
 
 /// The function that marks one, around its column.
 pub const VECTOR_INDEX_MARK: &str = "libsql_vector_idx";
 const STATEMENTS_TABLE: &str = "tidewell_vector_indexes";
-const LIBSQLS_TABLE: &str = "libsql_vector_meta_shadow";
+const STATEMENTS_COLUMNS: &str = "(name TEXT PRIMARY KEY, sql TEXT)";
+/// An import drops it.
+pub const LIBSQLS_VECTOR_TABLE: &str = "libsql_vector_meta_shadow";
 
 /// Whether it defines an index whose tree says nothing of its table.
 pub fn is_libsqls_index(definition: &str) -> bool {
-    VectorIndex::parse(definition).is_some_and(|index| index.is_ok_and(|index| !index.is_own()))
+    VectorIndex::parse(definition).is_some_and(|index| !index.is_ok_and(|index| index.is_own()))
 }
 
 /// What a schema has of them.
@@ -32,24 +35,38 @@ pub struct VectorIndexes {
     /// libSQL's tables. If those stayed, it would take their stale graph for an index that it is next asked to create.
     graphs: Vec<String>,
     has_statements_table: bool,
+    /// A table of the user's has that one's name.
+    is_name_taken: bool,
 }
 
 impl VectorIndexes {
     pub fn of(schema: &[SchemaRow]) -> Self {
-        let has_table = |name: &str| schema.iter().any(|row| row.kind == "table" && row.name == name);
-        let mut found = Self { has_statements_table: has_table(STATEMENTS_TABLE), ..Self::default() };
-        let was_libsqls = has_table(LIBSQLS_TABLE);
+        let table = |name: &str| schema.iter().find(|row| row.kind == "table" && row.name == name);
+        let has_statements_table =
+            table(STATEMENTS_TABLE).is_some_and(|row| row.sql.ends_with(STATEMENTS_COLUMNS));
+        let is_name_taken = !has_statements_table && table(STATEMENTS_TABLE).is_some();
+        let mut found = Self { has_statements_table, is_name_taken, ..Self::default() };
         for row in schema.iter().filter(|row| row.kind == "index") {
-            let Some(Ok(index)) = VectorIndex::parse(&row.sql) else { continue };
-            found.defined.push((row.name.clone(), index.portable()));
-            found.graphs.extend((was_libsqls || !index.is_own()).then(|| format!("{}_shadow", row.name)));
+            let Some(index) = VectorIndex::parse(&row.sql) else { continue };
+            found
+                .defined
+                .push((row.name.clone(), index.map_or_else(|_| row.sql.clone(), |it| it.portable())));
+            let graph = table(&format!("{}_shadow", row.name)).filter(|graph| {
+                is_libsqls_index(&row.sql) && tokens(&graph.sql).any(|token| token.name() == "index_key")
+            });
+            found.graphs.extend(graph.map(|graph| graph.name.clone()));
         }
-        found.graphs.extend(was_libsqls.then(|| LIBSQLS_TABLE.into()));
+        found.graphs.extend(table(LIBSQLS_VECTOR_TABLE).map(|row| row.name.clone()));
         found
     }
 
+    /// Whether an import drops this table, so that its contents don't matter.
+    pub fn discard(&self, table: &str) -> bool {
+        self.graphs.iter().any(|graph| graph == table)
+    }
+
     pub fn need_building(&self) -> bool {
-        !self.defined.is_empty() || self.has_statements_table
+        !self.defined.is_empty() || !self.graphs.is_empty() || self.has_statements_table
     }
 
     pub fn need_setting_aside(&self) -> bool {
@@ -60,32 +77,27 @@ impl VectorIndexes {
     pub async fn build(self, spool: Arc<Spool>, temp_dir: &Path) -> Result<Vec<String>, Error> {
         edit(spool, temp_dir, async |session| {
             let mut wanted = self.defined.clone();
-            self.drop_all(session).await?;
+            self.drop_indexes(session).await?;
+            for table in &self.graphs {
+                run(session, Stmt::new(format!("DROP TABLE IF EXISTS {}", quoted(table)))).await?;
+            }
             if self.has_statements_table {
-                for row in run(session, Stmt::new(format!("SELECT name, sql FROM {STATEMENTS_TABLE}"))).await? {
-                    let [name, sql] = [0, 1].map(|at| row[at].as_text().unwrap_or_default().to_owned());
-                    if !self.defined.iter().any(|(known, _)| known.eq_ignore_ascii_case(&name)) {
-                        wanted.push((name, sql));
-                    }
-                }
-                run(session, Stmt::new(format!("DROP TABLE {STATEMENTS_TABLE}"))).await?;
+                let mut stated = take_statements(session).await?;
+                stated.retain(|(name, _)| !self.defined.iter().any(|(known, _)| known.eq_ignore_ascii_case(name)));
+                wanted.extend(stated);
             }
             let mut notes = Vec::new();
             for (name, sql) in wanted {
-                let built = match VectorIndex::parse(&sql) {
-                    Some(_) => run(session, Stmt::new(&*sql)).await,
-                    None => Err(tidewell_hrana::Error::new("SQLITE_ERROR", "it creates no vector index")),
-                };
-                match built {
+                match run(session, Stmt::new(&*sql)).await {
                     Ok(_) => {}
-                    Err(error) if error.code == code::UNAVAILABLE => return Err(error),
+                    Err(error) if SHORTAGES.contains(&&*error.code) => return Err(error),
                     Err(error) => notes.push(format!(
                         "the vector index {name:.100} was left out ({:.200}); its table keeps every row. It reads: {sql:.300}",
                         error.message
                     )),
                 }
             }
-            if !self.graphs.is_empty() {
+            if !self.graphs.is_empty() && !self.defined.is_empty() {
                 notes.push("libSQL's vector indexes were built afresh; VACUUM gives back the space that they took".into());
             }
             Ok(notes)
@@ -95,30 +107,47 @@ impl VectorIndexes {
 
     /// Replaces each with its row in the table of statements. If that fails, the file is as it was.
     pub async fn set_aside(self, spool: Arc<Spool>, temp_dir: &Path) -> Result<(), Error> {
+        if self.is_name_taken {
+            return Err(Error::Invalid(format!("another table is named {STATEMENTS_TABLE}")));
+        }
         edit(spool, temp_dir, async |session| {
-            let create =
-                format!("CREATE TABLE IF NOT EXISTS {STATEMENTS_TABLE} (name TEXT PRIMARY KEY, sql TEXT)");
+            let create = format!("CREATE TABLE IF NOT EXISTS {STATEMENTS_TABLE} {STATEMENTS_COLUMNS}");
             run(session, Stmt::new("BEGIN")).await?;
             run(session, Stmt::new(create)).await?;
             for (name, sql) in &self.defined {
                 let insert = Stmt::new(format!("REPLACE INTO {STATEMENTS_TABLE} (name, sql) VALUES (?, ?)"));
                 run(session, insert.with_args([name.as_str().into(), sql.as_str().into()])).await?;
             }
-            self.drop_all(session).await?;
+            self.drop_indexes(session).await?;
             run(session, Stmt::new("COMMIT")).await.map(drop)
         })
         .await
     }
 
-    async fn drop_all(&self, session: &mut Session) -> Result<(), tidewell_hrana::Error> {
+    async fn drop_indexes(&self, session: &mut Session) -> Result<(), tidewell_hrana::Error> {
         for (index, _) in &self.defined {
             run(session, Stmt::new(format!("DROP INDEX {}", quoted(index)))).await?;
         }
-        for table in &self.graphs {
-            run(session, Stmt::new(format!("DROP TABLE IF EXISTS {}", quoted(table)))).await?;
-        }
         Ok(())
     }
+}
+
+/// Takes each index's name and statement out of their table, and drops that unless a user has put other rows there.
+async fn take_statements(session: &mut Session) -> Result<Vec<(String, String)>, tidewell_hrana::Error> {
+    let rows = run(session, Stmt::new(format!("SELECT name, sql, rowid FROM {STATEMENTS_TABLE}"))).await?;
+    let mut taken = Vec::new();
+    for row in &rows {
+        let [name, sql] = [0, 1].map(|at| row[at].as_text().unwrap_or_default().to_owned());
+        if VectorIndex::parse(&sql).is_some() {
+            let delete = Stmt::new(format!("DELETE FROM {STATEMENTS_TABLE} WHERE rowid = ?"));
+            run(session, delete.with_args([row[2].clone()])).await?;
+            taken.push((name, sql));
+        }
+    }
+    if taken.len() == rows.len() {
+        run(session, Stmt::new(format!("DROP TABLE {STATEMENTS_TABLE}"))).await?;
+    }
+    Ok(taken)
 }
 
 async fn run(session: &mut Session, stmt: Stmt) -> Result<Vec<Vec<Value>>, tidewell_hrana::Error> {
@@ -140,8 +169,10 @@ async fn edit<T>(
         |cause| Error::Invalid(format!("this file's vector indexes can't be converted: {cause:.200}"));
     match tokio::time::timeout(time_max, work(&mut session)).await {
         Ok(Ok(outcome)) => Ok(outcome),
-        Ok(Err(error)) if error.code == code::UNAVAILABLE => {
-            Err(tidewell_layer_format::Error::Unavailable(error.message).into())
+        Ok(Err(error)) if SHORTAGES.contains(&&*error.code) => {
+            let message =
+                format!("the gateway can't convert this file's vector indexes now: {:.200}", error.message);
+            Err(tidewell_layer_format::Error::Unavailable(message).into())
         }
         Ok(Err(error)) => Err(refusal(error.message)),
         Err(_) => Err(refusal("that takes too long".into())),

@@ -36,6 +36,8 @@ pub struct Verified {
     pub tables: usize,
     pub rows: u64,
     pub vector_indexes: VectorIndexes,
+    /// The virtual tables whose modules the engine lacks, each with its module.
+    pub unusable: Vec<(String, String)>,
     /// The unused ends of overflow pages, where they aren't all zeros.
     pub stale_ends: Vec<(PageNo, Range<u32>)>,
 }
@@ -121,6 +123,8 @@ fn verify_trees(
 ) -> Result<(Verified, Vec<Doubts>), Error> {
     let header = walk.header;
     let mut doubts: Vec<_> = schema.iter().filter_map(Doubts::of_virtual_table).collect();
+    let virtuals = schema.iter().filter_map(|row| row.module().map(|module| (row.name.clone(), module)));
+    let unusable = virtuals.filter(|(_, module)| !tidewell_engine::has_module(module)).collect();
     schema.retain(|row| row.root != 0);
     schema.sort_by_key(|row| row.root);
 
@@ -154,7 +158,7 @@ fn verify_trees(
     let rows = tables.iter().map(|table| entries[table]).sum();
     let vector_indexes = VectorIndexes::of(&schema);
     let stale_ends = std::mem::take(&mut *walk.stale_ends.lock());
-    Ok((Verified { roots, tables: tables.len(), rows, vector_indexes, stale_ends }, doubts))
+    Ok((Verified { roots, tables: tables.len(), rows, vector_indexes, unusable, stale_ends }, doubts))
 }
 
 fn link_hash(page: u32, link: u8, parent: u32) -> u64 {

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use axum::response::Response;
 use bytes::Bytes;
-use tidewell_engine::{quoted, tokens};
+use tidewell_engine::{Digits, quoted, tokens};
 use tidewell_hrana::{Batch, CursorEntry, CursorRequest, Stmt, Value};
 
 use super::dump_text::DumpText;
@@ -21,6 +21,9 @@ const COLUMNS_MAX: usize = 2000;
 /// About how often a plan holds each of the schema's texts.
 const PLAN_COPIES: usize = 2;
 const VERSION: &str = "PRAGMA schema_version";
+/// The PRAGMAs for the header's fields, with their defaults. The first two work only before a database is begun.
+const FIELDS: [(&str, i64); 4] =
+    [("page_size", 4096), ("auto_vacuum", 0), ("user_version", 0), ("application_id", 0)];
 /// SQLite's own tables come after the others, whose rows change them.
 const SCHEMA: &str = r#"
     SELECT s.name, s.sql, CASE WHEN s.type = 'table' AND s.rootpage = 0 THEN 'virtual' ELSE s.type END,
@@ -120,6 +123,20 @@ fn plan(schema: &[Vec<Value>]) -> (Vec<Stmt>, VecDeque<Section>) {
     (queries, sections)
 }
 
+/// What comes before the tables. `values` has those of the [`FIELDS`], and then the database's digits.
+fn opening(values: &[Value], is_empty: bool) -> String {
+    let [page_size, auto_vacuum, user_version, application_id] = std::array::from_fn(|at| {
+        let (name, default) = FIELDS[at];
+        let value = values[at].as_integer().filter(|value| *value != default);
+        value.map(|value| format!("PRAGMA {name}={value};\n")).unwrap_or_default()
+    });
+    let digits = values[FIELDS.len()].as_text().filter(|name| !is_empty || *name != Digits::default().name());
+    let digits = digits.map(|name| format!("{}{name}\n", Digits::DUMP_COMMENT)).unwrap_or_default();
+    format!(
+        "PRAGMA foreign_keys=OFF;\n{page_size}{auto_vacuum}BEGIN TRANSACTION;\n{digits}{user_version}{application_id}"
+    )
+}
+
 /// Ends the cursor's transaction, however the dump ends.
 struct Closer(Option<Box<dyn FnOnce() + Send>>);
 
@@ -204,18 +221,24 @@ pub async fn dump(translator: Translator<'_>) -> Result<Response> {
     let schema_bytes: usize = read[2].rows.iter().flatten().filter_map(Value::as_text).map(str::len).sum();
     let planned = bodies.charge_if_large(bodies.payer(translator.to), PLAN_COPIES * schema_bytes)?;
     let (queries, sections) = plan(&read[2].rows);
-    let mut batch = Batch::transaction("BEGIN", [Stmt::new(VERSION)].into_iter().chain(queries));
+    let fields = FIELDS.iter().map(|(name, _)| format!("PRAGMA {name}"));
+    let header =
+        [VERSION.to_owned()].into_iter().chain(fields).chain([format!("SELECT {}", Digits::QUESTION)]);
+    let header = Vec::from_iter(header.map(Stmt::new));
+    let header_steps = header.len();
+    let mut batch = Batch::transaction("BEGIN", header.into_iter().chain(queries));
     // A cursor streams only once it has nothing but queries left, so this has no `COMMIT` and no `ROLLBACK`.
     batch.steps.truncate(batch.steps.len() - 2);
     let (opened, mut cursor) =
         translator.cursor(CursorRequest { baton: None, batch }, &mut Charge::default()).await?;
     let Translator { gateway, to, .. } = translator;
     let closer = Closer(opened.baton.and_then(|baton| gateway.closer(to, gateway.batons.read(&baton)?)));
-    let mut steps_ended = 0;
-    while steps_ended < 2 {
+    let (mut steps_ended, mut values) = (0, Vec::new());
+    while steps_ended <= header_steps {
         match cursor.fetch(1, &mut charge).await?.pop() {
             Some(CursorEntry::StepEnd { .. }) => steps_ended += 1,
             Some(CursorEntry::StepBegin { .. }) => {}
+            Some(CursorEntry::Row { row }) if steps_ended > 1 => values.extend(row),
             Some(CursorEntry::Row { row }) if row == read[1].rows[0] => {}
             Some(CursorEntry::StepError { error, .. } | CursorEntry::Error { error }) => {
                 return Err(Failure::of_statement(error));
@@ -225,7 +248,7 @@ pub async fn dump(translator: Translator<'_>) -> Result<Response> {
     }
     let position = cursor.position();
     let mut text = DumpText::default();
-    text.push("PRAGMA foreign_keys=OFF;\nBEGIN TRANSACTION;\n");
+    text.push(opening(&values, read[2].rows.is_empty()));
     let (present, rows) = Default::default();
     let dump = Dump { cursor, sections, present, text, rows, _plan: planned, _closer: closer };
     let parts = futures::stream::try_unfold(dump, async |mut dump| {

@@ -22,6 +22,9 @@ pub enum Command {
         /// or 17 [default: as its source did]
         #[arg(long, value_parser = files::parse_digits)]
         real_digits: Option<tidewell_engine::Digits>,
+        /// How a dump wrote its reals [default: as the dump shows]
+        #[arg(long)]
+        real_literals: Option<crate::cli::dump::Printer>,
         /// Its group [default: `default`]
         #[arg(long, value_name = "NAME")]
         group: Option<String>,

@@ -59,11 +59,11 @@ pub async fn run(command: Command, client: &Client) -> Result<Report> {
             )
             .await?
         }
-        Command::Import { name, file, real_digits, group } => located(
+        Command::Import { name, file, real_digits, real_literals, group } => located(
             client,
             &name,
             "Imported",
-            files::import(client, &name, &file, real_digits, group).await?,
+            files::import(client, &name, &file, real_digits, real_literals, group).await?,
         )?,
         Command::Export { name, file, point, force } => {
             let file = file.unwrap_or_else(|| format!("{name}.db").into());

@@ -7,7 +7,8 @@ use std::io::Read;
 
 use anyhow::{Context, Result, ensure};
 use futures::FutureExt;
-pub use reals::has_fifteen_digits;
+use reals::Literals;
+pub use reals::{Printer, has_fifteen_digits};
 use rowids::Filled;
 use rusqlite::functions::FunctionFlags;
 use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
@@ -28,7 +29,21 @@ pub fn is_text(start: &[u8]) -> bool {
     marked || !start.is_empty() && nuls <= start.len() / 2 && (is_utf8 || start.iter().all(is_plain))
 }
 
-pub fn load(text: impl Read, database: &mut Connection, digits: Digits) -> Result<Filled> {
+/// The digits that one of Tidewell's own dumps names among its first statements.
+pub fn stated_digits(text: impl Read) -> Result<Option<Digits>> {
+    let mut script = Script::new(text)?;
+    while let Some((_, Piece::Sql(sql))) = script.next()?
+        && tokens(&sql).next().is_some_and(|verb| verb.is_any(&["PRAGMA", "BEGIN"]))
+    {}
+    Ok(script.stated_digits())
+}
+
+pub fn load(
+    text: impl Read,
+    database: &mut Connection,
+    digits: Digits,
+    printer: Option<Printer>,
+) -> Result<Filled> {
     tidewell_engine::use_digits(database, digits);
     tidewell_engine::add_functions(database)?;
     // The import builds each vector index afresh, so its entries here needn't take any room.
@@ -43,6 +58,8 @@ pub fn load(text: impl Read, database: &mut Connection, digits: Digits) -> Resul
         _ => Authorization::Allow,
     }))?;
     let (mut script, mut filled) = (Script::new(text)?, Filled::default());
+    let (mut literals, mut has_committed) =
+        ((digits != Digits::Seventeen).then(|| Literals::new(printer)), false);
     while let Some((line, piece)) = script.next()? {
         match piece {
             Piece::Sql(sql) => {
@@ -50,7 +67,9 @@ pub fn load(text: impl Read, database: &mut Connection, digits: Digits) -> Resul
                     anyhow::bail!("line {line}: {why}");
                 }
                 filled.note(&sql);
-                let outcome = with_own_tables(&sql, async |sql| run(database, digits, sql)).now_or_never();
+                has_committed = tokens(&sql).accept("COMMIT");
+                let outcome =
+                    with_own_tables(&sql, async |sql| run(database, literals.as_mut(), sql)).now_or_never();
                 outcome.expect("nothing is awaited").with_context(|| format!("line {line}"))?;
             }
             Piece::Command(command) if command == RECOVERY_OPENING => {}
@@ -60,7 +79,12 @@ pub fn load(text: impl Read, database: &mut Connection, digits: Digits) -> Resul
     ensure!(database.is_autocommit(), "it ends inside a transaction, so it was probably cut short");
     database.execute_batch("PRAGMA writable_schema = RESET")?;
     let objects: i64 = database.query_row("SELECT count(*) FROM sqlite_schema", [], |row| row.get(0))?;
-    ensure!(objects > 0, "it creates nothing; a dump that failed ends in ROLLBACK");
+    literals.map(Literals::check).transpose()?;
+    ensure!(objects > 0 || has_committed, "it creates nothing; a dump that failed ends in ROLLBACK");
+    if objects == 0 {
+        // SQLite has yet to write its file's first page.
+        database.execute_batch("VACUUM")?;
+    }
     Ok(filled)
 }
 
@@ -139,10 +163,12 @@ async fn making_own_tables<T: Default>(sql: &str, run: &mut impl AsyncFnMut(&str
     }
 }
 
-fn run(database: &Connection, digits: Digits, sql: &str) -> Result<()> {
-    let (sql, values) = match digits != Digits::Seventeen && inserted_table(sql).is_some() {
-        true => reals::bind_misread(database, sql)?,
-        false => (sql.into(), Vec::new()),
+fn run(database: &Connection, literals: Option<&mut Literals>, sql: &str) -> Result<()> {
+    let (sql, values) = match (inserted_table(sql), literals) {
+        // libSQL's `VACUUM` repeats its rows.
+        (Some(table), _) if table == tidewell_transfer::LIBSQLS_VECTOR_TABLE => return Ok(()),
+        (Some(_), Some(literals)) => literals.bind_misread(database, sql)?,
+        _ => (sql.into(), Vec::new()),
     };
     let all_rows = || {
         let mut statement = database.prepare(&sql)?;

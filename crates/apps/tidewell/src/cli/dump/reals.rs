@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, ErrorCode};
 use tidewell_engine::{quoted, tokens};
@@ -45,21 +45,62 @@ pub fn has_fifteen_digits(database: &Connection) -> Result<bool> {
     Ok(lead > 0)
 }
 
-/// A dump writes each stored real so that an exact reading gives it back. This puts a parameter in place of each literal
-/// that an older SQLite's arithmetic would misread, and gives their values.
-pub fn bind_misread(database: &Connection, sql: &str) -> Result<(String, Vec<f64>)> {
-    let mut misreads = database.prepare("SELECT 1 WHERE CAST(?1 AS REAL) != ?2")?;
-    let (mut text, mut copied, mut values) = (String::new(), 0, Vec::new());
-    for token in tokens(sql).filter(|token| token.text.parse::<i64>().is_err()) {
-        if let Some(exact) = token.text.parse::<f64>().ok().filter(|it| it.is_finite())
-            && misreads.exists((token.text, exact))?
-        {
-            text.extend([&sql[copied..token.start], "?"]);
-            copied = token.end();
-            values.push(exact);
-        }
+/// How a dump wrote its reals. That matters for a literal that an older SQLite's arithmetic reads inexactly.
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum Printer {
+    /// So that an exact reading gives each back, as Tidewell, libSQL's server and the sqlite3 shell do
+    Exact,
+    /// By the source's `quote()`, as Python's `iterdump` does
+    Quote,
+}
+
+/// Reads the reals in a dump whose source had 15 digits.
+pub struct Literals {
+    printer: Option<Printer>,
+    /// The first whose value depends on the printer.
+    doubtful: Option<String>,
+}
+
+impl Literals {
+    pub fn new(printer: Option<Printer>) -> Self {
+        Self { printer, doubtful: None }
     }
-    Ok((text + &sql[copied..], values))
+
+    /// Puts a parameter in place of each literal that the source's arithmetic would misread, and gives their values.
+    pub fn bind_misread(&mut self, database: &Connection, sql: &str) -> Result<(String, Vec<f64>)> {
+        let mut misreads = database.prepare("SELECT 1 WHERE CAST(?1 AS REAL) != ?2")?;
+        let (mut text, mut copied, mut values) = (String::new(), 0, Vec::new());
+        for token in tokens(sql).filter(|token| token.text.parse::<i64>().is_err()) {
+            let Some(exact) = token.text.parse::<f64>().ok().filter(|it| it.is_finite()) else { continue };
+            let (mantissa, exponent) = token.text.split_once(['e', 'E']).unwrap_or((token.text, ""));
+            let is_short = mantissa.replace('.', "").trim_matches('0').len() <= 15;
+            // `quote()` writes more digits only with an exponent.
+            if !is_short && exponent.is_empty() {
+                self.printer.get_or_insert(Printer::Exact);
+            }
+            if !(is_short && self.printer == Some(Printer::Quote)) && misreads.exists((token.text, exact))? {
+                if is_short {
+                    self.doubtful.get_or_insert_with(|| token.text.to_owned());
+                }
+                text.extend([&sql[copied..token.start], "?"]);
+                copied = token.end();
+                values.push(exact);
+            }
+        }
+        Ok((text + &sql[copied..], values))
+    }
+
+    /// Due at the dump's end. Fails if a value was a guess.
+    pub fn check(self) -> Result<()> {
+        if let (None, Some(literal)) = (self.printer, self.doubtful) {
+            bail!(
+                "the last bit of {literal:.40} depends on the program that wrote this dump. Import the database's file, or \
+                 give `--real-literals quote` if the dump was made with quote(), as by Python's iterdump, and \
+                 `--real-literals exact` otherwise"
+            );
+        }
+        Ok(())
+    }
 }
 
 /// A dump carries a full-text index as it was stored, and its source may have indexed other digits of a real number.

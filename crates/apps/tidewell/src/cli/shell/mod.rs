@@ -122,6 +122,9 @@ impl Shell {
         while !self.done
             && let Some((number, piece)) = script.next()?
         {
+            if let Some((replay, digits)) = self.replay.as_mut().zip(script.stated_digits()) {
+                replay.expect_digits(&mut self.stream, digits).await?;
+            }
             let commits = self.stream.commits;
             let result = self.perform(piece).await;
             let is_open = self.stream.in_transaction();

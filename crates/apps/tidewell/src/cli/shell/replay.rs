@@ -6,7 +6,7 @@
 use std::collections::HashSet;
 
 use anyhow::{Result, anyhow, ensure};
-use tidewell_engine::{Token, tokens};
+use tidewell_engine::{Digits, Token, tokens};
 use tidewell_hrana::{StmtResult, Value};
 
 use super::stream::Stream;
@@ -32,6 +32,8 @@ pub struct Replay {
     has_created_tables: bool,
     /// It has had a statement that no dump has.
     is_no_dump: bool,
+    /// It has named its source's digits of reals, and they are this database's.
+    has_same_digits: bool,
     actions: Actions,
 }
 
@@ -125,7 +127,7 @@ impl Replay {
         if self.stage == Stage::Loading && (is(&["CREATE"]) || is(&["ALTER"])) {
             self.actions.note(sql);
         }
-        if self.has_created_tables && !self.is_no_dump && is(&["INSERT"]) {
+        if self.has_created_tables && !self.is_no_dump && !self.has_same_digits && is(&["INSERT"]) {
             check_reals(stream, sql).await?;
         }
         match with_own_tables(sql, async |sql| stream.execute(sql, Vec::new()).await).await {
@@ -149,6 +151,20 @@ impl Replay {
             }
             outcome => outcome,
         }
+    }
+
+    /// Fails unless the database turns reals into text as the dump's source did.
+    pub async fn expect_digits(&mut self, stream: &mut Stream, digits: Digits) -> Result<()> {
+        if std::mem::replace(&mut self.has_same_digits, true) {
+            return Ok(());
+        }
+        let differs = format!("SELECT 1 WHERE {} != '{}'", Digits::QUESTION, digits.name());
+        if stream.execute(&differs, Vec::new()).await?.rows.is_empty() {
+            return Ok(());
+        }
+        let cause =
+            anyhow!("the dump's source has other digits of reals ({}) than this database", digits.name());
+        Err(to_import(cause, "Generated columns would change, and look-ups would miss. "))
     }
 
     /// Commits a load, if one is under way.

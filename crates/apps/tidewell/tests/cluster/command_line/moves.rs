@@ -188,17 +188,6 @@ async fn a_dumps_schema_reads_its_numbers_as_its_source_did() {
     assert_eq!(stored, 1, "the column was computed with another number");
 }
 
-/// An open bug. libSQL's `quote()` writes this literal for one real, and its server's dump writes it for the next.
-#[tokio::test]
-#[should_panic(expected = "the value has changed")]
-async fn a_dump_that_quote_wrote_keeps_its_values() {
-    let cluster = start(&[]).await;
-    let dump = "CREATE TABLE t (x); INSERT INTO t VALUES (958.447699);";
-    succeeds(&mut fed(&cluster, &["db", "import", "old", "-", "--real-digits", "15"], dump)).await;
-    let found = cluster.api().database("old").value("SELECT count(*) FROM t WHERE x = 958.447699").await;
-    assert_eq!(found, 1, "the value has changed");
-}
-
 #[tokio::test]
 async fn the_call_says_that_a_file_in_wal_mode_may_lack_commits() {
     let cluster = start(&[]).await;

@@ -20,28 +20,17 @@ use crate::sql::{AlterColumn, Definition, quoted};
 pub(super) fn alter_column(connection: &mut Connection, statement: &str) -> Result<(), Error> {
     let alter = AlterColumn::parse(statement).expect("its kind was told by parsing it");
     let checks_keys = schema::checks_keys(connection)?;
-    let was_autocommit = connection.handle().is_autocommit();
-    if was_autocommit && !connection.file().holds_write_lock() {
+    if connection.handle().is_autocommit() && !connection.file().holds_write_lock() {
         Target::find(connection, &alter)?.fetch_rows_for(&alter.definition)?;
     }
-    connection.command("SAVEPOINT alter_column")?;
     // Rewriting rows with the values that they have is no UPDATE of the user's, and must set off nothing.
     connection.handle().set_flag(sys::SQLITE_DBCONFIG_ENABLE_TRIGGER, false);
     connection.handle().set_flag(sys::SQLITE_DBCONFIG_ENABLE_FKEY, false);
-    let altered = schema::lock(connection)
-        .and_then(|()| Target::find(connection, &alter)?.change(&alter.definition, checks_keys))
-        .and_then(|()| connection.file().check())
-        .and_then(|()| connection.command("RELEASE alter_column"));
+    let altered = schema::as_one_statement(connection, |connection| {
+        Target::find(connection, &alter)?.change(&alter.definition, checks_keys)
+    });
     connection.handle().set_flag(sys::SQLITE_DBCONFIG_ENABLE_TRIGGER, true);
     connection.handle().set_flag(sys::SQLITE_DBCONFIG_ENABLE_FKEY, checks_keys);
-    if let Err(error) = &altered {
-        let undo = |sql| connection.command(sql).is_ok();
-        // One that got the lock too late keeps it for its next try, or a busy writer could starve it.
-        let gives_up = was_autocommit && error.code != code::SQLITE_BUSY;
-        if gives_up || !(undo("ROLLBACK TO alter_column") && undo("RELEASE alter_column")) {
-            connection.roll_back();
-        }
-    }
     altered
 }
 

@@ -132,6 +132,9 @@ impl Gateway {
         wanted: Migration,
     ) -> Result<(StatusCode, Json<MigrationStatus>)> {
         let Migration { name, selection, sql, failures_max, .. } = wanted;
+        if let Some(why) = tidewell_engine::comment_refusal(&sql) {
+            return Err(Failure::bad_request(why));
+        }
         let grant = if is_0_3(&self.node).await? { secret.store(caller) } else { caller.encode().to_vec() };
         let (started, mark) = (Timestamp::now(), rand::random());
         let new =
