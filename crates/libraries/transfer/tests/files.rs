@@ -450,7 +450,8 @@ async fn a_shortage_fails_an_import_and_leaves_out_no_vector_index() {
         CREATE TABLE tidewell_vector_indexes (name TEXT PRIMARY KEY, sql TEXT); INSERT INTO tidewell_vector_indexes
         VALUES ('near', 'CREATE INDEX near ON t (libsql_vector_idx(v)) WHERE {condition}')"
     );
-    let error = round_trip(&build("", &script), u64::MAX).await.err().expect("the index was left out");
+    let error =
+        round_trip(&build("", &script), u64::MAX).await.map(drop).expect_err("the index was left out");
     assert!(!matches!(error, Error::Invalid(_)) && error.to_string().contains("memory"), "{error}");
 }
 

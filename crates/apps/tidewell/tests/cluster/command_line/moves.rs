@@ -174,7 +174,12 @@ async fn a_number_is_found_wherever_its_database_goes() {
 async fn a_dumps_reals_keep_their_values_though_its_source_misreads_them() {
     let cluster = start(&[]).await;
     let dump = "CREATE TABLE t (x REAL, y AS (round(x, 6)) STORED); INSERT INTO t VALUES (958.447699);";
-    succeeds(&mut fed(&cluster, &["db", "import", "old", "-", "--real-digits", "15"], dump)).await;
+    succeeds(&mut fed(
+        &cluster,
+        &["db", "import", "old", "-", "--real-digits", "15", "--real-literals", "exact"],
+        dump,
+    ))
+    .await;
     let query = "SELECT x = 958447699 / 1e6 AND y > x AND y = round(x, 6) FROM t";
     assert_eq!(cluster.api().database("old").value(query).await, 1);
 }

@@ -153,6 +153,7 @@ async fn a_lone_pragma_about_foreign_keys_concerns_only_its_own_token() {
         let (migration, application) = tokio::join!(make(), make());
         lone(&migration, "PRAGMA foreign_keys = OFF").await.unwrap();
         lone(&application, "DELETE FROM p").await.unwrap();
+        application.database("shop").run("INSERT INTO p VALUES (1); INSERT INTO c VALUES (1)").await;
         lone(&application, "PRAGMA foreign_keys = ON").await.unwrap();
         assert_eq!(lone(&migration, "DELETE FROM p").await.unwrap_err(), "SQL_INPUT_ERROR");
     }
