@@ -26,6 +26,8 @@ pub struct Handle {
     pub(super) plain: json_patch::Plain,
     /// As last given to [`Self::leave_keys_to`].
     pub(super) left_parents: RefCell<Vec<Table>>,
+    /// As last given to [`Self::run_actions`].
+    pub(super) runs_actions: Cell<bool>,
     pub hooks: Hooks,
 }
 
@@ -42,6 +44,7 @@ impl Handle {
             stepping: Cell::new(ptr::null_mut()),
             plain: json_patch::Plain::default(),
             left_parents: RefCell::default(),
+            runs_actions: Cell::new(true),
             hooks,
         });
         let mut db = ptr::null_mut();

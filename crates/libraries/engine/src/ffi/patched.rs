@@ -69,8 +69,13 @@ impl Handle {
 
     /// Foreign keys are checked either way. No statement may be running.
     pub(crate) fn run_actions(&self, runs: bool) {
+        self.runs_actions.set(runs);
         // SAFETY: the connection is open, and has one owner.
         unsafe { patches::tidewell_run_actions(self.db, runs.into()) }
+    }
+
+    pub(crate) fn runs_actions(&self) -> bool {
+        self.runs_actions.get()
     }
 
     pub(crate) fn counters(&self) -> Counters {

@@ -190,8 +190,10 @@ impl State {
         let mut children = used.iter().filter(|it| it.child != *name).peekable();
         if children.peek().is_some() {
             let orphans = OldOrphans::of(connection, &references, name)?;
+            // A push runs none, since its copy has settled what became of the children.
+            let has_action = |on_delete| on_delete != Action::None && connection.handle().runs_actions();
             // Only a transaction can bring the parents back.
-            if let Some(reference) = children.find(|it| is_autocommit || it.on_delete != Action::None) {
+            if let Some(reference) = children.find(|it| is_autocommit || has_action(it.on_delete)) {
                 let parent = rebuild::Parent {
                     table,
                     child: &reference.child,
