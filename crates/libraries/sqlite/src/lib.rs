@@ -48,6 +48,8 @@ unsafe extern "C" {
 
     pub fn tidewell_hide_samples(db: *mut sqlite3);
 
+    pub fn tidewell_keep_rowids(db: *mut sqlite3);
+
     pub fn tidewell_guard_like(db: *mut sqlite3, may_match: MayMatch);
 
     pub fn tidewell_limit_near(db: *mut sqlite3, phrases_max: c_int);

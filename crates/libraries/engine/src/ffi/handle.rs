@@ -79,6 +79,7 @@ impl Handle {
             );
             tidewell_sqlite::tidewell_spare_page_one(db);
             tidewell_sqlite::tidewell_hide_samples(db);
+            tidewell_sqlite::tidewell_keep_rowids(db);
             sys::sqlite3_set_authorizer(db, Some(authorize), hooks);
         }
         handle.use_patches();

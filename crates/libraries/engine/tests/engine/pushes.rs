@@ -163,6 +163,24 @@ async fn a_push_goes_by_rowid_only_where_the_copys_rowids_are_the_servers() {
     assert_eq!([db.all("notes").await, db.all("turso_sync_last_change_id").await], ["", "me|1|9"]);
 }
 
+/// The copy has pulled three rows, and deletes the second after the server has run `script`.
+async fn delete_the_second_row_after(script: &str) {
+    let db = TestDb::new(&format!("{NOTES}; INSERT INTO notes VALUES (1), (2), (3); {script}")).await;
+    db.push((0, 1), &[delete_note(2)]).await.unwrap();
+    assert_eq!(db.all("notes WHERE n > 1").await, "3", "another row was deleted");
+}
+
+#[tokio::test]
+async fn a_vacuum_gives_no_rowid_to_another_row() {
+    delete_the_second_row_after("DELETE FROM notes WHERE n = 1; VACUUM").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "another row was deleted")]
+async fn a_push_spares_a_row_that_has_taken_a_deleted_ones_rowid() {
+    delete_the_second_row_after("DELETE FROM notes WHERE n > 1; INSERT INTO notes VALUES (3)").await;
+}
+
 #[tokio::test]
 async fn changes_that_a_client_has_garbled_are_refused() {
     let db = TestDb::new("CREATE TABLE t (id PRIMARY KEY, a, b, c); INSERT INTO t VALUES (1, 1, 1, 1)").await;
