@@ -1,4 +1,4 @@
-// Keeps a local copy of the kind that the first argument names: `libsql` or `turso`. Each line of input is
+// Keeps a local copy of the kind that the first argument names: `libsql`, `offline` or `turso`. Each line of input is
 // `sync`, `pull`, `push` or a statement, and is answered with a line of JSON: the rows, or the error's message.
 import { createInterface } from "node:readline";
 
@@ -6,10 +6,9 @@ const { DATABASE_URL, DATABASE_TOKEN } = process.env;
 
 async function withLibsql() {
   const { createClient } = await import("@libsql/client");
-  const db = createClient({ url: "file:local.db", syncUrl: DATABASE_URL, authToken: DATABASE_TOKEN });
-  const pull = async () => {
-    if (!(await db.sync()).frames_synced) throw new Error("the gateway was not reached");
-  };
+  const options = process.argv[2] === "offline" ? { offline: true, syncInterval: 0.05 } : {};
+  const db = createClient({ url: "file:local.db", syncUrl: DATABASE_URL, authToken: DATABASE_TOKEN, ...options });
+  const pull = () => db.sync();
   return { sync: pull, pull, run: async (sql) => (await db.execute(sql)).rows.map((row) => Array.from(row)) };
 }
 

@@ -76,6 +76,17 @@ mod tests {
         }
     }
 
+    /// A client keeps only 32 bits.
+    #[test]
+    #[should_panic(expected = "two databases have one generation")]
+    fn no_replica_passes_for_another_databases() {
+        let mut seen = std::collections::BTreeSet::new();
+        for id in (0..1_000_000).map(|id| DatabaseId(tidewell_core::mix(id).into())) {
+            let generation = Numbering::of(&Row::new(id, String::new())).generation_at(Position(0));
+            assert!(seen.insert(generation), "two databases have one generation");
+        }
+    }
+
     #[test]
     fn the_numbers_that_clients_hold_never_change() {
         let row = Row::new(DatabaseId(1), "shop".into());

@@ -28,6 +28,20 @@ async fn an_offline_write_fails_at_once_or_reaches_the_server() {
     }
 }
 
+#[tokio::test]
+#[should_panic(expected = "the timer never pulled")]
+async fn javascripts_offline_copy_pulls_on_its_timer() {
+    let (_cluster, api, shop) = open_shop().await;
+    let mut replicas = Replica::of_kinds(&api, "shop", &["offline"]).await;
+    replicas[0].does(&["sync"]).await;
+    // Python's timer, of the same interval, serves as the clock.
+    for count in 1..40 {
+        shop.run(&add_notes(1, 20)).await;
+        eventually("Python's pull", async || replicas[1].ask(COUNT).await == json!([[count]])).await;
+    }
+    assert_ne!(replicas[0].ask(COUNT).await, json!([[0]]), "the timer never pulled");
+}
+
 async fn pull_without_a_gateway(kind: &str) {
     let (cluster, api, _) = open_shop().await;
     let mut replica = Replica::of_python(&api, kind).await;
