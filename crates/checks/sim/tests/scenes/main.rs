@@ -37,6 +37,8 @@ mod passing_names;
 mod power_cuts;
 mod previews;
 mod rebuilds;
+mod signing_keys;
+mod size_limits;
 mod slow_logs;
 mod snapshots;
 mod sound_restarts;

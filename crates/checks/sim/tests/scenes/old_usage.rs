@@ -63,3 +63,35 @@ fn it_gives_the_same_answers_outlives_a_rebuild_and_is_erased_with_its_database(
         assert_eq!(api.get(&paths[1]).await, before[1]);
     });
 }
+
+#[test]
+fn a_piece_that_lands_after_its_databases_erasure_is_deleted() {
+    play_without_detours(&[], async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        let mut pieces = Vec::new();
+        for name in ["erased", "kept"] {
+            api.create(name).await;
+            pieces.push(
+                format!("catalog/usage/db/{}/1-2", api.show(name).await["id"].as_str().unwrap()).into(),
+            );
+        }
+        api.erase("erased").await;
+        for _ in 0..2 {
+            sleep_ms(20_000).await;
+            pass_hours(lab, 1).await;
+        }
+        for piece in &pieces {
+            lab.bucket().put(piece, "counters".into()).await.unwrap();
+        }
+        sleep_ms(20_000).await;
+        pass_hours(lab, 6).await;
+        // The pause may have led to an election, and a new leader first looks after ten minutes.
+        for _ in 0..60 {
+            if keys(lab, "catalog/usage/db").await.len() == pieces.len() {
+                sleep_ms(10_000).await;
+            }
+        }
+        eventually("only its piece is gone", async || keys(lab, "catalog/usage/db").await == pieces[1..])
+            .await;
+    });
+}

@@ -164,3 +164,12 @@ fn a_queues_bytes_are_read() {
     assert_eq!((stored[0].0, &stored[0].1[..extent.len()]), (&b"G\0\x02"[..], &extent[..]));
     assert_eq!(stored[1], (&b"G\0\x02\0\0\0\0\0\0\0\x03\0\0\0\x07"[..], &[][..]));
 }
+
+/// An open bug. Old entries would have to move to the store.
+#[test]
+#[should_panic(expected = "the first erasure is forgotten")]
+fn no_number_of_erasures_pushes_out_an_earlier_one() {
+    let mut log = Log::new();
+    let calls = Vec::from_iter((0..FLOOD).map(|_| log.call(Some("red"), CallKind::Erasure, Some(204))));
+    assert_eq!(log.ids(Some("red"))[0], calls[0], "the first erasure is forgotten");
+}

@@ -193,6 +193,25 @@ async fn one_team_cannot_take_every_connection() {
     }
 }
 
+/// An open bug. A gateway can't tell a database's revoked token from a valid one until it has routed a request.
+#[tokio::test]
+#[should_panic(expected = "a revoked token holds the team's share")]
+async fn a_revoked_token_takes_none_of_its_teams_connections() {
+    let cluster = start(&["--gateways", "2", "--node-option", "gateway-1=--connections-max=16"]).await;
+    let red = with_new_token(&second_gateway(&cluster), "teams", json!({"name": "red"})).await;
+    red.create("shop").await;
+    let revoked = with_new_token(&red, "databases/shop/tokens", json!({"access": "read_write"})).await;
+    red.call("DELETE", "databases/shop/tokens", serde_json::Value::Null).await.unwrap();
+    let (mut sockets, mut status) = (Vec::new(), 0);
+    for api in [&revoked; 8].into_iter().chain([&red]) {
+        let mut socket = TcpStream::connect(cluster.node("gateway-1").address).await.unwrap();
+        socket.write_all(post("shop", &api.token, "SELECT 1").as_bytes()).await.unwrap();
+        status = answer(&mut socket).await.0;
+        sockets.push(socket);
+    }
+    assert_eq!(status, 200, "a revoked token holds the team's share");
+}
+
 #[tokio::test]
 async fn a_transaction_that_begins_after_its_client_has_left_is_closed() {
     let cluster = start(&["--computes", "1"]).await;

@@ -127,6 +127,22 @@ await sees("This statement writes");
 await run("INSERT INTO orders (note) SELECT note FROM orders WHERE id = 1 RETURNING id, note", "1201");
 assert.equal(await file(results, "CSV"), '\ufeff"id","note"\r\n1201,"order 1!"\r\n');
 
+// No spreadsheet finds a formula, whatever it drops and wherever it splits.
+await run("SELECT char(0) || '=6*7' AS hidden", "hidden");
+assert.equal(await file(results, "CSV"), `\ufeff"hidden"\r\n"'\0=6*7"\r\n`);
+for (const [query, place] of [
+  ["SELECT 'fine' AS body UNION ALL SELECT 'hello;=6*7'", "Row 2"],
+  ['SELECT 1 AS "hello\n=7*8"', "A column's name"],
+]) {
+  await run(query, place === "Row 2" ? "fine" : "7*8");
+  await named(results, "Download CSV").click();
+  await sees(`${place} has text that a spreadsheet`);
+}
+
+// The limit is on the file, in which a NUL takes a sixth of what it takes on its way.
+await run("SELECT CAST(zeroblob(1000000) AS TEXT) AS nuls FROM generate_series(1, 35)", "nuls");
+assert.equal((await file(results, "CSV")).split("\r\n").length, 37);
+
 const script = `SELECT ';' AS [a;b]; -- it's; a comment
   CREATE TABLE log (n); /* ; */ ;
   create trigger t after insert on pairs begin insert into log select case when 1 then 7 end; insert into log values (8); end;

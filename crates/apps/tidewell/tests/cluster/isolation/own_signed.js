@@ -58,6 +58,18 @@ assert.equal(await run(token("EdDSA", { a: "ro" }), "", "DELETE FROM t"), 400);
 assert.equal(await run(token("EdDSA"), "", "UPDATE t SET x = x"), 200);
 assert.equal((await send("DELETE", "/api/v1/databases/main", token("EdDSA"))).status, 403);
 
+for (const [type, options, status] of [
+  ["ec", { namedCurve: "P-521" }, 400],
+  ["ec", { namedCurve: "secp256k1" }, 400],
+  ["rsa", { modulusLength: 1024 }, 400],
+  ["ec", { namedCurve: "P-384" }, 201],
+]) {
+  pairs.ES384 = generateKeyPairSync(type, options);
+  assert.equal(await add(RED, { name: "other", public_key: pem("ES384") }), status, JSON.stringify(options));
+}
+const withP384 = (text) => sign("sha384", Buffer.from(text), { key: pairs.ES384.privateKey, dsaEncoding: "ieee-p1363" });
+assert.equal(await run(token("ES384", {}, withP384)), "red");
+
 const secret = pairs.EdDSA.privateKey.export({ type: "pkcs8", format: "pem" });
 assert.equal(await add(RED, { name: "mistake", public_key: secret }), 400);
 assert.doesNotMatch(await (await send("GET", "/api/v1/audit", RED)).text(), /PRIVATE/);

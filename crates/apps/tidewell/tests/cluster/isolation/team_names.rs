@@ -127,3 +127,18 @@ async fn the_command_line_empties_and_deletes_one_team() {
     assert_eq!(blue.call("GET", "databases", Value::Null).await.unwrap_err().status, 401);
     assert_eq!(red.database("main").value("SELECT x FROM t").await, "red");
 }
+
+#[tokio::test]
+async fn a_new_databases_hostname_is_a_dns_name_that_reaches_it() {
+    let cluster = start(&[]).await;
+    let (red, long) = (team(&cluster, "red").await, "a".repeat(60));
+    let create = |name: &str| {
+        Api::send(red.request("POST", "/v1/organizations/red/databases").json(&json!({"name": name})))
+    };
+    let made: Value = create(&long).await.unwrap().json().await.unwrap();
+    assert_eq!(made["database"]["Hostname"], format!("{long}.localhost"));
+    red.database(&long).run("CREATE TABLE t AS SELECT 'long' AS x").await;
+    assert_eq!(at_host(&red, &long).await.unwrap(), "long");
+    assert_eq!(create("-a").await.unwrap_err().status, 400);
+    assert_eq!(names(&red).await, [long]);
+}
