@@ -47,12 +47,15 @@ pub struct Permit {
 pub struct Running;
 
 impl Requester for Running {
-    async fn allow_commit() -> Result<(), ComputeError> {
+    async fn allow_commit(
+        last_check: impl FnOnce() -> Result<(), ComputeError> + Send,
+    ) -> Result<(), ComputeError> {
         let permit = RUNNING.with(Arc::clone);
         permit.check().await?;
         if let Some(setting) = permit.database.claim().limits().block_on_writes() {
             return Err(blocked(setting));
         }
+        last_check()?;
         // Noted now, since the request may be cut off at any moment after its record is queued.
         if let Some(lineage) = permit.lineage.get() {
             let position = permit.database.pages.versions().tip().position.next();

@@ -67,7 +67,7 @@ impl<R: Requester> Turn<R> {
             return Box::pin(self.publish_large(blank, commit)).await;
         };
         drop(commit);
-        self.admit(record.bytes_max()).await?;
+        self.admit(&record).await?;
         self.queue(record, Effect::Images(images))?;
         Ok(pages.snapshot())
     }

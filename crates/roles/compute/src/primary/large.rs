@@ -69,7 +69,7 @@ impl<R: Requester> Turn<R> {
         known: Option<(Vec<PageNo>, Commit)>,
     ) -> Result<Arc<dyn tidewell_engine::Snapshot>, ComputeError> {
         let (record, (changed, commit)) = (record.undated(), known.unzip());
-        self.admit(record.bytes_max()).await?;
+        self.admit(&record).await?;
         let tip = self.queue(record, Effect::Pointer { changed, stored_bytes })?;
         pin.keep();
         let primary = self.primary.clone();

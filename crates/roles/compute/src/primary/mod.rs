@@ -218,10 +218,10 @@ impl<R: Requester> Turn<R> {
     }
 
     /// Waits until a record may be queued.
-    async fn admit(&self, record_bytes: usize) -> Result<(), ComputeError> {
+    async fn admit(&self, record: &UndatedRecord) -> Result<(), ComputeError> {
         self.primary.pages.claim.context.node.until_clock_is_set().await;
-        self.room_for(record_bytes).await?;
-        R::allow_commit().await
+        self.room_for(record.bytes_max()).await?;
+        R::allow_commit(|| self.require_size_limit(record.page_count())).await
     }
 
     /// Waits for room on the log nodes, and in memory.

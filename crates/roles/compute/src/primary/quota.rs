@@ -46,19 +46,26 @@ pub(super) struct Quota {
 }
 
 impl<R: Requester> Turn<R> {
+    /// Refuses a commit that would grow the database past its limit.
+    pub(super) fn require_size_limit(&self, page_count: u32) -> Result<(), ComputeError> {
+        let pages = &self.primary.pages;
+        let size_bytes = u64::from(page_count) * pages.page_size.bytes() as u64;
+        match pages.claim.limits().size_bytes {
+            Some(limit) if size_bytes > limit && page_count > pages.versions().tip().page_count => {
+                let why = format_args!("the commit would pass the database's size limit of {limit} bytes");
+                Err(failure::invalid(403, code::SQLITE_FULL, why))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Sees to the quota for a commit that will leave the database with `page_count` pages.
     pub(super) async fn resize(&self, from: u32, page_count: u32) -> Result<(), ComputeError> {
         let primary = &self.primary;
         if page_count == from {
             return Ok(());
         }
-        let size_bytes = u64::from(page_count) * primary.pages.page_size.bytes() as u64;
-        if let Some(limit) =
-            primary.pages.claim.limits().size_bytes.filter(|it| page_count > from && size_bytes > *it)
-        {
-            let why = format_args!("the commit would pass the database's size limit of {limit} bytes");
-            return Err(failure::invalid(403, code::SQLITE_FULL, why));
-        }
+        self.require_size_limit(page_count)?;
         self.resizing.set(primary.quota.resizing.clone().lock_owned().await).expect("a turn commits once");
         if page_count > from && primary.quota.is_unconfirmed.swap(false, Relaxed) {
             let primary = primary.clone();

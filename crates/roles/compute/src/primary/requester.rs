@@ -7,5 +7,8 @@ pub trait Requester: Send + Sync + 'static {
     fn token() -> Token;
 
     /// The last check before a record goes to the log.
-    fn allow_commit() -> impl Future<Output = Result<(), ComputeError>> + Send;
+    /// `last_check` is made after the last wait.
+    fn allow_commit(
+        last_check: impl FnOnce() -> Result<(), ComputeError> + Send,
+    ) -> impl Future<Output = Result<(), ComputeError>> + Send;
 }
