@@ -9,6 +9,7 @@
 mod first_version;
 mod grant;
 mod own_signed;
+mod public_keys;
 mod secrets;
 
 use std::sync::Arc;
@@ -26,6 +27,7 @@ use tidewell_wire::team::Team;
 use self::grant::Standing;
 pub use self::grant::{Grant, Scope, Tenancy};
 pub use self::own_signed::OwnSigned;
+pub use self::public_keys::KINDS_OF_KEY;
 pub use self::secrets::{Secret, Secrets};
 use crate::failure::{Failure, Result};
 use crate::gateway::is_0_3;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use http_body_util::{BodyExt, Limited};
 use jsonwebtoken::jwk::Jwk;
-use jsonwebtoken::{AlgorithmFamily, DecodingKey, Validation};
+use jsonwebtoken::{DecodingKey, Validation};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use reqwest::Url;
@@ -22,6 +22,7 @@ use tidewell_wire::keyring::{Access, Key, PublicKeys, Purpose, Reach, Signer, Te
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until, timeout};
 
+use super::public_keys::{KINDS_OF_KEY, can_verify};
 use super::{Grant, Scope, invalid, read_keyring};
 use crate::failure::{Failure, Result};
 use crate::names::check_name;
@@ -31,12 +32,12 @@ const TOKEN_BYTES_MAX: usize = 8 << 10;
 /// Anyone can set off a read with a made-up token, so reads are few at once, and one team's are spaced out.
 const READS_AT_ONCE: usize = 16;
 const READ_GAP: Duration = Duration::from_millis(250);
-const READ_AGAIN_AFTER: Duration = Duration::from_secs(60);
+const READ_AGAIN_AFTER: Duration = Duration::from_secs(20);
 const WAIT_MAX: Duration = Duration::from_secs(10);
 const FETCH_GAP: Duration = Duration::from_secs(5);
 const FETCH_TIME_MAX: Duration = Duration::from_secs(4);
-/// How long a JWKS serves while its address doesn't answer.
-const FETCHED_LASTS: Duration = Duration::from_secs(60 * 60);
+/// How long a JWKS serves, and so how long a key outlasts its removal from that.
+const FETCHED_LASTS: Duration = Duration::from_secs(60);
 const JWKS_BYTES_MAX: usize = 64 << 10;
 const JWKS_KEYS_MAX: usize = 16;
 
@@ -157,31 +158,52 @@ impl OwnSigned {
             Some(Grant::Team { name: team.into(), id: *team_id, epoch: *epoch, mark, scope })
         };
         // The same key may have been registered again.
-        let seems_revoked = |grant: &Grant| matches!(grant, Grant::Team { id, epoch, .. } if epochs.last_heard(team, *id).is_some_and(|it| it.cover(*epoch, grant.serial())));
+        let unrevoked = async |reading: Option<Arc<Reading>>| {
+            let grant = grant(&*reading?)?;
+            let (team, standing) = grant.standings().next()?;
+            let revoked = epochs.unless_silent(team, standing.team_id).await.revoked;
+            standing.require_unrevoked(&revoked).is_ok().then_some(grant)
+        };
         let Ok(kept) =
             self.0.teams.get_or_insert_with(team, || Ok::<_, std::convert::Infallible>(Arc::default()));
         let (latest, came) = (kept.latest.lock().clone(), Instant::now());
-        if let Some(latest) = latest
-            && let Some(grant) = grant(&latest).filter(|it| !seems_revoked(it))
-        {
-            if latest.sent.elapsed() > READ_AGAIN_AFTER
+        if let Some(grant) = unrevoked(latest.clone()).await {
+            if latest.is_some_and(|latest| latest.sent.elapsed() > READ_AGAIN_AFTER)
                 && let Ok(turn) = kept.reading.clone().try_lock_owned()
             {
                 let (this, team) = (self.clone(), team.to_owned());
-                tokio::spawn(async move { (this.read(&team, &kept, came).await.is_ok(), turn).0 });
+                tokio::spawn(async move {
+                    this.fetch_again(&kept).await;
+                    this.read(&team, &kept, came).await.ok();
+                    drop(turn);
+                });
             }
             return Ok(grant);
         }
-        let read = timeout(WAIT_MAX, async {
-            let _turn = kept.reading.lock().await;
-            self.read(team, &kept, came).await
-        });
         let unknown = || Failure::unavailable("the team's signing keys can't be read");
-        let reading = read.await.map_err(|_| unknown())??;
-        grant(&reading).ok_or_else(|| match reading.verifiers.iter().any(|it| it.has_failed) {
-            true => unknown(),
-            false => refused("the token's signature, `iss` and `aud` fit none of its team's signing keys"),
-        })
+        let afresh = async {
+            let _turn = kept.reading.lock().await;
+            if let Some(grant) = unrevoked(self.fetch_again(&kept).await).await {
+                return Ok(grant);
+            }
+            let reading = self.read(team, &kept, came).await?;
+            grant(&reading).ok_or_else(|| match reading.verifiers.iter().any(|it| it.has_failed) {
+                true => unknown(),
+                false => {
+                    refused("the token's signature, `iss` and `aud` fit none of its team's signing keys")
+                }
+            })
+        };
+        timeout(WAIT_MAX, afresh).await.map_err(|_| unknown())?
+    }
+
+    /// Renews the kept keys that came from an address, if any did. That needs no catalog. The caller has the team's turn.
+    async fn fetch_again(&self, kept: &Kept) -> Option<Arc<Reading>> {
+        let last =
+            kept.latest.lock().clone().filter(|last| last.verifiers.iter().any(|it| it.fetched.is_some()))?;
+        let verifiers =
+            self.verifiers(last.verifiers.iter().map(|it| it.key.clone()).collect(), &last.verifiers).await;
+        Some(kept.latest.lock().insert(Reading { verifiers, ..*last }.into()).clone())
     }
 
     /// Gives a reading that was sent after `since`. The caller has the team's turn.
@@ -197,9 +219,16 @@ impl OwnSigned {
         drop(turn);
         let (team_id, keys) = found.map(|(team, ring)| (team.id, ring.keys)).unwrap_or_default();
         let earlier = last.as_ref().map_or(&[][..], |last| &last.verifiers);
-        let verifiers = join_all(keys.into_iter().map(|key| self.verifier(key, earlier))).await;
-        let reading = Reading { sent, team_id, verifiers: verifiers.into_iter().flatten().collect() };
+        let reading = Reading { sent, team_id, verifiers: self.verifiers(keys, earlier).await };
         Ok(kept.latest.lock().insert(reading.into()).clone())
+    }
+
+    async fn verifiers(&self, keys: Vec<Key>, earlier: &[Verifier]) -> Vec<Verifier> {
+        join_all(keys.into_iter().map(|key| self.verifier(key, earlier)))
+            .await
+            .into_iter()
+            .flatten()
+            .collect()
     }
 
     async fn verifier(&self, key: Key, earlier: &[Verifier]) -> Option<Verifier> {
@@ -225,9 +254,9 @@ impl OwnSigned {
             }
             PublicKeys::Pem(pem) => {
                 let readers = [DecodingKey::from_ed_pem, DecodingKey::from_ec_pem, DecodingKey::from_rsa_pem];
-                let key = readers.into_iter().find_map(|read| read(pem.as_bytes()).ok());
+                let key = readers.into_iter().find_map(|read| read(pem.as_bytes()).ok()).filter(can_verify);
                 key.map(|key| vec![(None, key)]).ok_or_else(|| {
-                    Failure::bad_request("public_key must be an Ed25519, ECDSA or RSA key in PEM")
+                    Failure::bad_request(format_args!("public_key must be in PEM, and be {KINDS_OF_KEY}"))
                 })
             }
             PublicKeys::JwksUrl(text) => {
@@ -266,8 +295,7 @@ impl OwnSigned {
         let keys = keys.into_iter().filter_map(|key| serde_json::from_value::<Jwk>(key).ok());
         let keys =
             keys.filter_map(|key| Some((key.common.key_id.clone(), DecodingKey::from_jwk(&key).ok()?)));
-        // Whoever can read a shared secret can sign with it.
-        Ok(keys.filter(|(_, key)| key.family() != AlgorithmFamily::Hmac).collect())
+        Ok(keys.filter(|(_, key)| can_verify(key)).collect())
     }
 }
 

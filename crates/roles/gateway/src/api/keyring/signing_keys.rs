@@ -10,7 +10,7 @@ use utoipa::ToSchema;
 use super::{Ring, Whose};
 use crate::api::Shared;
 use crate::api::extract::{Input, Name};
-use crate::auth::Secret;
+use crate::auth::{KINDS_OF_KEY, Secret};
 use crate::failure::{Failure, Result};
 
 const TEXT_BYTES_MAX: usize = 2048;
@@ -73,7 +73,7 @@ pub async fn add_key(
     };
     let turn = gateway.history_turn(&ring.grant).await?;
     if gateway.authority.own_signed.public_keys(&keys).await?.is_empty() {
-        return Err(Failure::bad_request("the JWKS has no Ed25519, ECDSA or RSA key"));
+        return Err(Failure::bad_request(format_args!("the JWKS has no key that is {KINDS_OF_KEY}")));
     }
     drop(turn);
     let key =
