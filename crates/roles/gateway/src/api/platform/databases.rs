@@ -19,19 +19,25 @@ use crate::failure::{Failure, Result};
 use crate::names::check_name;
 use crate::routing::DATABASE_ID;
 
+const DNS_LABEL_BYTES_MAX: usize = 63;
+
 fn name_of(own: &Value) -> &str {
     split(own["name"].as_str().unwrap_or_default()).0
 }
 
-/// A host at which no token of the team's reaches another database. A *twin* is named as this database's usual label, and
-/// has had that host since 3674eee or before.
+/// The first label of a host at which no token of the team's reaches another database. A *twin* is named as this
+/// database's usual label, and has had that host since 3674eee or before. `name` is as the caller knows it, so one that
+/// ends in its team's is another database's to the admin.
+fn label(name: &str, team: &str, has_twin: bool) -> Option<String> {
+    let (name, suffix) = split(name);
+    let usual = (!has_twin).then(|| host_label(name, team));
+    let plain = (suffix.is_none() && name_in_label(name, team).is_none()).then(|| name.to_owned());
+    usual.into_iter().chain(plain).find(|it| it.len() <= DNS_LABEL_BYTES_MAX && it.trim_matches('-') == it)
+}
+
+/// With no label, only its own tokens can name it.
 fn hostname(name: &str, team: &str, domain: &str, has_twin: bool) -> String {
-    match (has_twin, name_in_label(name, team)) {
-        (false, _) => format!("{}.{domain}", host_label(name, team)),
-        (true, None) => format!("{name}.{domain}"),
-        // No label is left, so only its own tokens can name it.
-        (true, Some(_)) => domain.into(),
-    }
+    label(name, team, has_twin).map_or_else(|| domain.into(), |label| format!("{label}.{domain}"))
 }
 
 impl Call {
@@ -54,9 +60,9 @@ impl Call {
 
     /// From one of Tidewell's own answers.
     fn describe(&self, own: &Value, has_twin: bool) -> Value {
-        let name = name_of(own);
+        let name = own["name"].as_str().unwrap_or_default();
         json!({
-            "Name": name,
+            "Name": name_of(own),
             "DbId": own["id"],
             "Hostname": hostname(name, &self.team, &self.platform.gateway.options.domain, has_twin),
             "group": own["group"],
@@ -174,6 +180,12 @@ pub async fn create(call: Call) -> Answer {
     let new: NewDatabase = call.body()?;
     refuse_if(new.is_schema, "is_schema").and(refuse_if(new.use_tursodb, "use_tursodb"))?;
     check_name(&new.name)?;
+    if label(&new.name, &call.team, false).is_none() {
+        return Err(Failure::bad_request(format_args!(
+            "`{}` can't start a host name: that takes at most {DNS_LABEL_BYTES_MAX} characters, with no hyphen first or last",
+            host_label(&new.name, &call.team)
+        )));
+    }
     let mut own = json!({"name": new.name, "team": call.team});
     match (new.group, new.group_id) {
         (Some(_), Some(_)) => return Err(Failure::bad_request("give a group or a group_id, not both")),
