@@ -40,7 +40,11 @@ async function run(connection, name, script) {
     const files =
       result.isCut && !isAlone
         ? h("span.faint.push", "To download its rows, run this query alone.")
-        : downloads(name, outcome, async () => (result.isCut ? connection.readAll(statements[0]) : result));
+        : downloads(name, outcome, async (take) => {
+            if (result.isCut) return (await connection.readAll(statements[0], take)).columns;
+            result.rows.forEach(take);
+            return result.columns;
+          });
     return [grid(result), h("div.row", h("span.faint", summary), files), outcome];
   });
   if (isAlone) return parts[0] ?? h("p.faint", `${rowCount(results[0].changed)} changed${time}`);

@@ -2,16 +2,19 @@
 // Rows on the page: a grid whose cells open in full, and buttons that download them.
 
 import { button, h, save, table } from "./dom.js";
-import { count } from "./format.js";
+import { bytes, count } from "./format.js";
 import { FORMATS, plain } from "./values.js";
 
 /**
  * @typedef {import("./sql.js").Result} Result
  * @typedef {import("./values.js").Value} Value
+ * @typedef {(take: (row: Value[]) => void) => Promise<string[]>} Source Hands over every row, and gives the columns.
  */
 
 /** A multiple of four, so that base64 can be cut there. */
 const CELL_CHARS_MAX = 200;
+const FILE_BYTES_MAX = 200e6;
+const PART_CHARS = 1e6;
 
 /** @param {number} number */
 export const rowCount = (number) => `${count(number)} ${number === 1 ? "row" : "rows"}`;
@@ -59,16 +62,37 @@ export function grid({ columns, rows }, headings = columns, edit = undefined) {
 }
 
 /**
+ * Writes each row as it arrives, so that only the file is held.
+ * @param {import("./values.js").Format} format
+ * @param {Source} source
+ */
+async function write(format, source) {
+  let [file, part, rows] = [new Blob(), "", 0];
+  /** @param {BlobPart[]} parts */
+  const gather = (...parts) => {
+    [file, part] = [new Blob(parts), ""];
+    if (file.size > FILE_BYTES_MAX)
+      throw new Error(`The rows take over ${bytes(FILE_BYTES_MAX)}. Select fewer, or export the database.`);
+  };
+  const columns = await source((row) => {
+    part += format.row(row, rows++);
+    if (part.length > PART_CHARS) gather(file, part);
+  });
+  gather(format.head(columns), file, part, format.tail);
+  return { file, rows };
+}
+
+/**
  * @param {string} name The file's, without its ending.
  * @param {HTMLElement} outcome
- * @param {() => Promise<Result>} whole
+ * @param {Source} source
  */
-export function downloads(name, outcome, whole) {
+export function downloads(name, outcome, source) {
   const buttons = Object.entries(FORMATS).map(([ending, format]) =>
     button("button", `Download ${ending.toUpperCase()}`, outcome, async () => {
-      const { columns, rows } = await whole();
-      save(`${name}.${ending}`, new Blob(format(columns, rows)));
-      return `Downloaded ${rowCount(rows.length)}.`;
+      const { file, rows } = await write(format, source);
+      save(`${name}.${ending}`, file);
+      return `Downloaded ${rowCount(rows)}.`;
     }),
   );
   return h("div.row.push", buttons);

@@ -1,8 +1,6 @@
 // @ts-check
 // Runs SQL. Each run keeps only as many rows as its caller wants, and leaves no transaction open.
 
-import { bytes } from "./format.js";
-
 /**
  * @typedef {import("./values.js").Value} Value
  * @typedef {{sql: string, args?: Value[]}} Statement
@@ -11,9 +9,8 @@ import { bytes } from "./format.js";
  * @typedef {ReturnType<typeof connect>} Connection
  */
 
-/** These count rows as they arrive, in JSON. */
+/** This counts rows as they arrive, in JSON. */
 const SHOWN_CHARS_MAX = 20e6;
-const DOWNLOAD_CHARS_MAX = 200e6;
 
 const TOKEN = /--[^\n]*|\/\*.*?(?:\*\/|$)|'[^']*'?|"[^"]*"?|`[^`]*`?|\[[^\]]*\]?|\s|[\w$\u0080-\uffff]+|./gs;
 const TRIGGER = /^(EXPLAIN (QUERY PLAN )?)?CREATE (TEMP |TEMPORARY )?TRIGGER /i;
@@ -90,8 +87,9 @@ export function connect(signal, send, name, ran) {
    * @param {Statement[]} statements
    * @param {number} rowsMax For each statement.
    * @param {boolean} endsWithPage Whether leaving the page stops it.
+   * @param {(row: Value[]) => void} [take] Gets every row, and none is kept. If it fails, so does the run.
    */
-  async function runOn(stream, statements, rowsMax, endsWithPage, charsMax = SHOWN_CHARS_MAX) {
+  async function runOn(stream, statements, rowsMax, endsWithPage, take) {
     const steps = statements.map((stmt, at) => ({ stmt, condition: at ? { type: "ok", step: at - 1 } : null }));
     /** @type {Result[]} */
     const results = [];
@@ -112,7 +110,14 @@ export function connect(signal, send, name, ran) {
         chars = 0;
       } else if (entry.type === "step_end") {
         [result.changed, isOver] = [entry.affected_row_count, isLast];
-      } else if (entry.type === "row" && result.rows.length < rowsMax && chars < charsMax) {
+      } else if (entry.type === "row" && take) {
+        try {
+          take(entry.row);
+        } catch (error) {
+          failure = error;
+          break;
+        }
+      } else if (entry.type === "row" && result.rows.length < rowsMax && chars < SHOWN_CHARS_MAX) {
         result.rows.push(entry.row);
         chars += line.length;
       } else if (entry.type === "row") {
@@ -151,17 +156,23 @@ export function connect(signal, send, name, ran) {
    * Runs a query in a transaction that can't write.
    * @param {Statement} query
    * @param {number} rowsMax
+   * @param {(row: Value[]) => void} [take]
    */
-  const read = async (query, rowsMax, charsMax = SHOWN_CHARS_MAX) =>
-    (await runOn(newStream(), [{ sql: "BEGIN READONLY" }, query], rowsMax, true, charsMax)).results[1];
+  const read = async (query, rowsMax, take) =>
+    (await runOn(newStream(), [{ sql: "BEGIN READONLY" }, query], rowsMax, true, take)).results[1];
 
-  /** Gives all of a query's rows, or fails. @param {Statement} query */
-  async function readAll(query) {
-    const result = await read(query, Infinity, DOWNLOAD_CHARS_MAX).catch((error) => {
+  /**
+   * Gives all of a query's rows, or hands them to `take`, or fails.
+   * @param {Statement} query
+   * @param {(row: Value[]) => void} [take]
+   */
+  async function readAll(query, take) {
+    /** @type {Value[][]} */
+    const rows = [];
+    const { columns } = await read(query, Infinity, take ?? ((row) => rows.push(row))).catch((error) => {
       throw error.code === "SQLITE_READONLY" ? new Error("This statement writes, so it was not run again.") : error;
     });
-    if (!result.isCut) return result;
-    throw new Error(`The rows take over ${bytes(DOWNLOAD_CHARS_MAX)}. Select fewer, or export the database.`);
+    return { columns, rows };
   }
 
   return { run, read, readAll };

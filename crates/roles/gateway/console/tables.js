@@ -91,7 +91,7 @@ async function tableView(signal, reader, draft, [name, definition]) {
     await list.restart();
   });
   const outcome = note();
-  const files = downloads(name, outcome, async () => ({ ...(await reader.readAll(query(columns))), columns }));
+  const files = downloads(name, outcome, (take) => reader.readAll(query(columns), take).then(() => columns));
   return [h("div.row", search, files), outcome, list, h("details", h("summary", "Definition"), h("pre", definition))];
 }
 

@@ -34,15 +34,26 @@ export function literal(it) {
   return `unistr(${text.replaceAll("\\", "\\\\").replaceAll("\0", "\\0000").replaceAll("\r", "\\000d")})`;
 }
 
+/** Where a spreadsheet that splits at semicolons or tabs would start a cell with a formula, in spite of the quotes. */
+const INNER_FORMULA = /[;\t\r\n](?:(?![\t\r\n])[\s\p{Cc}"])*[=+\-@]/u;
+
 /**
  * An apostrophe keeps a spreadsheet from taking text for a formula. Text that starts with one gets another, so that
- * dropping a first apostrophe always gives the text back.
+ * dropping a first apostrophe always gives the text back. For that reason, nothing within the text can be escaped.
  * @param {string} text
+ * @param {string} place
  */
-const csvText = (text) => quoted(/^(\s*[=+\-@]|['\t\r\n])/.test(text) ? `'${text}` : text);
+function csvText(text, place) {
+  if (INNER_FORMULA.test(text))
+    throw new Error(`${place} has text that a spreadsheet could split, and run as a formula. Download JSON instead.`);
+  return quoted(/^(['\p{Cc}]|[\s\p{Cc}]*[=+\-@])/u.test(text) ? `'${text}` : text);
+}
 
-/** @param {Value} it */
-const csvValue = (it) => (it.type === "text" ? csvText(it.value) : it.type === "null" ? "" : plain(it));
+/**
+ * @param {Value} it
+ * @param {string} place
+ */
+const csvValue = (it, place) => (it.type === "text" ? csvText(it.value, place) : it.type === "null" ? "" : plain(it));
 
 /** @param {Value} it */
 function jsonValue(it) {
@@ -50,16 +61,19 @@ function jsonValue(it) {
   return it.type === "text" ? JSON.stringify(it.value) : it.type === "null" ? "null" : plain(it);
 }
 
-/** Each gives a file's parts. @type {Record<string, (columns: string[], rows: Value[][]) => string[]>} */
+/** @typedef {{head: (columns: string[]) => string, row: (row: Value[], at: number) => string, tail: string}} Format */
+
+/** @type {Record<string, Format>} */
 export const FORMATS = {
-  // Excel reads UTF-8 only after a byte order mark.
-  csv: (columns, rows) => [
-    `\ufeff${columns.map(csvText).join()}\r\n`,
-    ...rows.map((row) => `${row.map(csvValue).join()}\r\n`),
-  ],
-  json: (columns, rows) => [
-    `{"columns":${JSON.stringify(columns)},"rows":[`,
-    ...rows.map((row, at) => `${at ? "," : ""}\n[${row.map(jsonValue).join()}]`),
-    "\n]}\n",
-  ],
+  csv: {
+    // Excel reads UTF-8 only after a byte order mark.
+    head: (columns) => `\ufeff${columns.map((it) => csvText(it, "A column's name")).join()}\r\n`,
+    row: (row, at) => `${row.map((it) => csvValue(it, `Row ${at + 1}`)).join()}\r\n`,
+    tail: "",
+  },
+  json: {
+    head: (columns) => `{"columns":${JSON.stringify(columns)},"rows":[`,
+    row: (row, at) => `${at ? "," : ""}\n[${row.map(jsonValue).join()}]`,
+    tail: "\n]}\n",
+  },
 };
