@@ -58,10 +58,17 @@ impl Format for Piece {
 
 pub fn folder(scope: &Scope) -> String {
     match scope {
-        Scope::Database(id) => format!("catalog/usage/db/{id}/"),
+        Scope::Database(id) => format!("{DATABASES_FOLDER}{id}/"),
         Scope::Team(name) => format!("catalog/usage/team/{name}/"),
         Scope::All => "catalog/usage/all/".into(),
     }
+}
+
+pub const DATABASES_FOLDER: &str = "catalog/usage/db/";
+
+/// The database in whose [`folder`] a key lies.
+pub fn database_of(key: &str) -> Option<tidewell_core::DatabaseId> {
+    key.strip_prefix(DATABASES_FOLDER)?.split_once('/')?.0.parse().ok()
 }
 
 pub fn key(scope: &Scope, Range { start, end }: &Range<u32>) -> String {

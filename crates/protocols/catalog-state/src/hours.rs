@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tidewell_core::{Format, Timestamp};
+use tidewell_core::{DatabaseId, Format, Timestamp};
 use tidewell_wire::hours::{Hour, Piece, RecentUsage, hour_of, key, report};
 use tidewell_wire::row::Usage;
 use tidewell_wire::team::{ReadUsage, Scope, USAGE_DAYS};
@@ -15,7 +15,7 @@ use crate::backup::hold;
 use crate::ledger::combine;
 use crate::op::{Verdict, require};
 use crate::table::{collect, collect_from, decode, keys_between, load};
-use crate::{Table, TableMut, keys};
+use crate::{Table, TableMut, keys, read};
 
 /// How long hourly usage is kept. Totals are kept for ever.
 const HOURS_KEPT: u32 = USAGE_DAYS as u32 * 24;
@@ -91,6 +91,21 @@ pub(crate) fn erase(table: &mut impl TableMut, scope: &Scope) {
         table.put(&keys::stored_usage(scope), &u32::MAX.to_be_bytes());
         table.put(&keys::moving_usage(scope), &[]);
     }
+}
+
+/// Whether any usage of this database that is still found, in the store or in the table, is to be deleted.
+pub fn is_erased(table: &impl Table, id: DatabaseId) -> bool {
+    table.get(&keys::row(id)).is_none() && read::is_spent(table, id) && !hold::is_in_force(table)
+}
+
+/// The next database that has a row or hours in the table. Earlier releases left the hours of erased ones there.
+pub fn database_after(table: &impl Table, id: DatabaseId) -> Option<DatabaseId> {
+    let from = keys::row(DatabaseId(id.0.checked_add(1)?));
+    collect_from(table, keys::ROWS, &from, 1, |key, _| keys::last_id(&key[..from.len()])).pop()
+}
+
+pub(crate) fn forget_erased(table: &mut impl TableMut, id: DatabaseId) -> Verdict {
+    require(is_erased(table, id)).map(|()| erase(table, &Scope::Database(id)))
 }
 
 /// Up to `limit` of the scopes that wait for a move.

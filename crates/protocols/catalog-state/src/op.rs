@@ -88,6 +88,8 @@ pub enum Op {
     },
     /// Records which secrets the keys from before version 8 may rest on, unless that is known.
     FirstSecrets(Vec<tidewell_wire::signed::Fingerprint>),
+    /// Drops the hours of usage that an earlier release left of an erased database.
+    ForgetUsage(DatabaseId),
 }
 
 impl From<Command> for Op {
@@ -230,6 +232,7 @@ impl<'a, T: TableMut> Machine<'a, T> {
             }
             Op::UsageMoved(moved) => crate::hours::record_move(self.table, moved),
             Op::FirstSecrets(secrets) => crate::secrets::note_first(self.table, secrets),
+            Op::ForgetUsage(database) => crate::hours::forget_erased(self.table, database),
             Op::Identify(cluster) => identity::identify(self.table, cluster),
             Op::Clear { era } => identity::clear(self.table, era),
         }

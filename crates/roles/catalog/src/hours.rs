@@ -1,5 +1,7 @@
 //! The leader's moves of [old hourly usage](tidewell_catalog_state::hours) to the store.
 
+mod sweep;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,6 +13,7 @@ use tidewell_wire::hours::{folder, hours_in};
 use tidewell_wire::team::Scope;
 use tokio::time::sleep;
 
+pub use self::sweep::sweep;
 use crate::member::Member;
 
 const LOOK_EVERY: Duration = Duration::from_secs(10);

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tidewell_catalog_state::hours::{self, Move};
-use tidewell_wire::hours::{Piece, cover, folder, hours_in, report};
+use tidewell_wire::hours::{Piece, cover, database_of, folder, hours_in, report};
 use tidewell_wire::team::{HourlyUsage, Quota, ReadUsage, Scope};
 
 use super::*;
@@ -48,6 +48,11 @@ impl Store {
             Op::UsageMoved(moved)
         };
         hours::queued(&catalog.table, None, 10).into_iter().map(serve).collect()
+    }
+
+    /// As the leader does every few hours.
+    fn sweep(&mut self, catalog: &Catalog) {
+        self.0.retain(|key, _| !database_of(key).is_some_and(|id| hours::is_erased(&catalog.table, id)));
     }
 
     fn has_pieces(&self, scope: &Scope) -> bool {
@@ -146,9 +151,7 @@ fn erase(catalog: &mut Catalog, store: &mut Store) {
     store.serve(catalog).into_iter().for_each(|op| catalog.ok(op));
 }
 
-/// An open bug. Nothing lists the folder again.
 #[test]
-#[should_panic(expected = "a piece is left")]
 fn a_deposed_leaders_late_upload_leaves_no_piece_of_an_erased_database() {
     let (mut catalog, mut store) = busy_until(200);
     let late = hours::plan(&catalog.table, catalog.now, Scope::Database(DB)).piece.unwrap();
@@ -156,15 +159,17 @@ fn a_deposed_leaders_late_upload_leaves_no_piece_of_an_erased_database() {
     store.0.insert(late.key.clone(), late);
     catalog.now.0 += 24 * HOUR_MS;
     store.serve(&catalog);
+    store.sweep(&catalog);
     assert!(!store.has_pieces(&Scope::Database(DB)), "a piece is left");
 }
 
-/// An open bug. Only a database that is known to have pieces costs its erasure a listing.
 #[test]
-#[should_panic(expected = "a piece is left")]
 fn an_erased_database_leaves_no_piece_though_a_rebuild_forgot_its_first_move() {
     let ((mut rebuilt, _), (_, mut store)) = (busy_until(135), busy_until(145));
+    store.sweep(&rebuilt);
+    assert!(store.has_pieces(&Scope::Database(DB)));
     erase(&mut rebuilt, &mut store);
+    store.sweep(&rebuilt);
     assert!(!store.has_pieces(&Scope::Database(DB)), "a piece is left");
 }
 
@@ -179,6 +184,19 @@ fn an_erased_database_leaves_no_piece_and_its_team_keeps_its_own() {
             .keys()
             .any(|key| key.starts_with(b"r") || key.starts_with(b"Wr") || key.starts_with(b"U"))
     );
+}
+
+#[test]
+fn the_hours_that_an_earlier_release_left_of_an_erased_database_are_found_and_dropped() {
+    let (mut catalog, mut store) = busy_until(110);
+    assert_eq!(catalog.run(Op::ForgetUsage(DB)), Err(Refusal::Superseded));
+    let mut left = catalog.table.clone();
+    left.retain(|key, _| key.starts_with(b"r") && key.get(17) == Some(&b'u'));
+    erase(&mut catalog, &mut store);
+    catalog.table.extend(left);
+    assert_eq!(hours::database_after(&catalog.table, DatabaseId(0)), Some(DB));
+    catalog.ok(Op::ForgetUsage(DB));
+    assert_eq!(hours::database_after(&catalog.table, DatabaseId(0)), None);
 }
 
 #[test]

@@ -170,6 +170,7 @@ async fn lead(member: &Arc<Member>, term: u64) -> anyhow::Result<()> {
     leader.spawn(leader.clone().tend_fleet());
     leader.spawn(leader.clone().balance());
     leader.spawn(crate::hours::keep(member.clone()));
+    leader.spawn(crate::hours::sweep(member.clone()));
     tokio::select! {
         failed = backup::keep(&leader) => failed,
         () = member.behind.until_in(era) => Ok(()),
