@@ -12,4 +12,4 @@ Waiting for the pin to go would not do, since it lasts until the database sleeps
 
 **Cost.** One more call for each awake database, and a migration waits for restores. It needs the cluster's version 8.
 
-**Test.** The scene `migrations::a_migration_waits_for_a_restore_that_is_under_way`.
+**Test.** The scenes `migrations::a_migration_hears_of_a_restore_whose_gateway_stands_still` and `a_migration_does_not_overtake_a_restore_that_is_being_rehearsed`.

@@ -138,7 +138,7 @@ fn a_database_that_is_renamed_out_of_the_prefix_is_left_alone() {
 }
 
 #[test]
-fn a_migration_waits_for_a_restore_that_is_under_way() {
+fn a_migration_hears_of_a_restore_whose_gateway_stands_still() {
     play(async |scene| {
         let (lab, near, far) = (&scene.lab, api(&scene.lab, 0), api(&scene.lab, 1));
         let names = tenants(&far, 1).await;
@@ -176,5 +176,28 @@ fn a_query_answers_once_for_a_database_that_is_renamed_onto_a_later_page() {
         sleep_ms(200).await;
         api.post("databases/t-000/rename", json!({"name": "t-last"})).await;
         assert_eq!(answer.text().await.unwrap().matches("marked").count(), 1);
+    });
+}
+
+#[test]
+fn a_migration_does_not_overtake_a_restore_that_is_being_rehearsed() {
+    play(async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        let names = tenants(&api, 1).await;
+        let mut last = api.database(TEMPLATE).stream();
+        last.rows("BEGIN IMMEDIATE").await;
+        last.rows("SELECT * FROM t").await;
+        start(&api).await;
+        api.until_statements(TEMPLATE, "lock", 1).await;
+        lab.role("page").into_iter().for_each(|server| lab.pause(server));
+        let meanwhile = async {
+            sleep_ms(300).await;
+            last.rows("ROLLBACK").await;
+            sleep_ms(700).await;
+            lab.heal().await;
+        };
+        tokio::join!(api.post("databases/t-old-0/restore", json!({"position": 1})), meanwhile);
+        until_done(&api).await;
+        each_has_it_once(&api, &names).await;
     });
 }

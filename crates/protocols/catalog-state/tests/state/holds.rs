@@ -177,3 +177,19 @@ fn the_first_version_of_a_hold_is_read() {
     catalog.ok(accept(1, Some(OldTokens::Keep), false));
     assert_eq!(catalog.row(DB).token_epoch, 4);
 }
+
+#[test]
+fn tokens_that_are_kept_open_a_database_that_got_its_file_during_the_hold() {
+    let epochs = [Catalog::default(), Catalog::default().finalized()].map(|mut catalog| {
+        let mut waiting = Row::new(DB, "db".into());
+        waiting.extras.awaits_upload = true;
+        catalog.ok(Command::Create { row: waiting.into(), branch_of: None });
+        catalog.hold(1);
+        let mut filled = Row { token_epoch: first_token_epoch(1), ..Row::new(OTHER, "db".into()) };
+        filled.extras.replaces = Some(DB);
+        catalog.ok(Command::Create { row: filled.into(), branch_of: None });
+        catalog.ok(accept(1, Some(OldTokens::Keep), false));
+        catalog.row(OTHER).token_epoch
+    });
+    assert_eq!(epochs, [first_token_epoch(1), 0], "an older cluster's log must apply as it did");
+}
