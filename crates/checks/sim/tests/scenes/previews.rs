@@ -68,3 +68,17 @@ fn a_request_that_meets_a_reset_waits_for_it() {
         scene.conclude().await;
     });
 }
+
+#[test]
+fn a_parent_that_is_reset_and_then_renamed_is_still_found() {
+    play(async |scene| {
+        let api = api(&scene.lab, 0);
+        api.create("main").await;
+        for (name, parent) in [("staging", "main"), ("preview", "staging")] {
+            api.post("databases", json!({"name": name, "from": {"database": parent}})).await;
+        }
+        api.post("databases/staging/reset", Value::Null).await;
+        api.post("databases/staging/rename", json!({"name": "next"})).await;
+        assert_eq!(api.show("preview").await["parent"]["name"], "next");
+    });
+}

@@ -42,12 +42,19 @@ pub(super) fn expiry(expires_in_s: Option<u64>) -> Result<Option<Timestamp>> {
 impl Gateway {
     /// The database that a row was branched from, unless that is deleted or out of the caller's reach.
     pub(super) async fn parent_of(&self, grant: &Grant, row: &Row) -> Result<Option<Row>> {
-        let Some((id, _)) = row.extras.parent else { return Ok(None) };
-        let Some(parent) = self.node.catalog.row(id).await? else { return Ok(None) };
-        // One that is in the trash has lost its name, perhaps to its own reset.
         let first = |row: &Row| row.extras.former_token_id.unwrap_or(row.token_id());
-        let named = self.node.catalog.call(&Lookup(parent.name.clone())).await?;
-        Ok(named.filter(|it| first(it) == first(&parent) && grant.check(&it.name, &it.into()).is_ok()))
+        let mut next = row.extras.parent.map(|(id, _)| id);
+        while let Some(id) = next
+            && let Some(parent) = self.node.catalog.row(id).await?
+        {
+            // One that is in the trash has lost its name, perhaps to its own reset, which may have been renamed since.
+            let named = self.node.catalog.call(&Lookup(parent.full_name())).await?;
+            if let Some(found) = named.filter(|it| first(it) == first(&parent)) {
+                return Ok(grant.check(&found.name, &(&found).into()).is_ok().then_some(found));
+            }
+            next = parent.successor();
+        }
+        Ok(None)
     }
 
     async fn require_parent(&self, grant: &Grant, row: &Row) -> Result<Row> {
