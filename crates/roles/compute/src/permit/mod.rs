@@ -167,7 +167,7 @@ impl Permit {
     /// The one check that the gateway may not have made before it sent the request.
     pub async fn check_epoch(&self) -> Result<(), ComputeError> {
         self.require_unblocked()?;
-        if matches!(self.token, Token::Team { serial: None, .. }) {
+        if matches!(self.token, Token::Team { .. }) || self.token.maker().is_some() {
             team::until_known(&self.database).await;
         }
         check_epoch(&self.token, &self.database).await
