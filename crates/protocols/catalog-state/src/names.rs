@@ -4,11 +4,13 @@
 //! keeps what it got. So the admin's URLs never pass to another database while theirs has its name.
 //! A command that asks for plain `NAME`, as all did up to 3674eee, needs that to be free in the cluster.
 
+use tidewell_core::DatabaseId;
 use tidewell_wire::catalog::Refusal;
 use tidewell_wire::names::{host_label, join, name_in_label, split};
 use tidewell_wire::row::Row;
 
 use crate::op::{Machine, Verdict, require};
+use crate::version::is_0_3;
 use crate::{Entry, Table, TableMut, keys};
 
 /// The name that a row gets if it asks for this one.
@@ -33,6 +35,15 @@ pub(crate) fn available(table: &impl Table, row: &Row, wanted: &str) -> Result<S
 }
 
 impl<T: TableMut> Machine<'_, T> {
+    /// A refusal for the name is final, since a late copy of the command could otherwise find that free.
+    pub(crate) fn rename_once(&mut self, id: DatabaseId, version: u64, name: String) -> Verdict {
+        let verdict = self.edit(id, |machine, entry| machine.rename(entry, version, name));
+        if matches!(verdict, Err(Refusal::NameTaken | Refusal::Conflict(_))) && is_0_3(self.table) {
+            self.edit(id, |_, entry| entry.configure(version, entry.row.settings.clone()))?;
+        }
+        verdict
+    }
+
     pub(crate) fn rename(&mut self, entry: &mut Entry, version: u64, name: String) -> Verdict {
         entry.require_live()?;
         entry.require_untrashed()?;

@@ -392,9 +392,7 @@ impl<'a, T: TableMut> Machine<'a, T> {
             }
             Command::Drain { node, seen, draining } => self.drain(&node, seen, draining),
             Command::Retire { node, disk } => self.edit_node(&node, |record| record.retire(disk)),
-            Command::Rename { database, version, name } => {
-                self.edit(database, |machine, entry| machine.rename(entry, version, name))
-            }
+            Command::Rename { database, version, name } => self.rename_once(database, version, name),
             Command::ChangeKeyring { team, change } => {
                 crate::keyring::change(self.table, self.now, &team, change)
             }

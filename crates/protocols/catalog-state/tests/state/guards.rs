@@ -112,3 +112,23 @@ fn no_call_applies_after_its_token_has_ended() {
         ended.iter_mut().for_each(|it| assert_eq!(it.run(call.clone()), Err(Refusal::TokenEnded), "{name}"));
     }
 }
+
+#[test]
+fn a_late_copy_of_a_refused_call_is_refused_too() {
+    let mut catalog = catalog();
+    catalog.ok(create(DatabaseId(2), "taken"));
+    let rename = Command::Rename { database: DB, version: catalog.row(DB).version, name: "taken".into() };
+    assert_eq!(catalog.run(rename.clone()), Err(Refusal::NameTaken));
+    catalog.ok(Command::Delete { database: DatabaseId(2) });
+    assert_eq!(catalog.run(rename), Err(Refusal::Superseded));
+
+    let protect = |catalog: &mut Catalog, delete_protection| {
+        let settings = Settings { delete_protection, ..Settings::default() };
+        catalog.ok(Command::Configure { database: DB, version: catalog.row(DB).version, settings });
+    };
+    protect(&mut catalog, true);
+    let erase = Command::Erase { database: DB, version: catalog.row(DB).version };
+    assert_eq!(catalog.run(erase.clone()), Err(Refusal::Protected));
+    protect(&mut catalog, false);
+    assert_eq!(catalog.run(erase), Err(Refusal::Superseded));
+}

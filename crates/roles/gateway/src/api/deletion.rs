@@ -47,10 +47,8 @@ pub async fn delete(
 ) -> Result<StatusCode> {
     let delete = async |row: Row| {
         let (guard, database, version) = (grant.guard().on(&row), row.id, row.version);
-        if erase == Some(true) {
-            gateway.erase(guard.over(Command::Delete { database }), row).await
-        } else if row.settings.history_ms == 0 {
-            // Refused if it has been given a window meanwhile.
+        if erase == Some(true) || row.settings.history_ms == 0 {
+            // Refused if it has been configured meanwhile, as with a window or the end of its protection.
             gateway.erase(guard.over(Command::Erase { database, version }), row).await
         } else {
             gateway.trash(guard.over(Command::Trash { database, version }), row).await
