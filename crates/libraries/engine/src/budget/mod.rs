@@ -1,6 +1,7 @@
 //! The threads, memory and spill space that one database's streams hold between them.
 
 mod crowd;
+mod held;
 mod size;
 mod team;
 
@@ -13,6 +14,7 @@ use tidewell_hrana::{Error, code};
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 
 use self::crowd::Crowd;
+pub(crate) use self::held::Held;
 pub(crate) use self::size::Size;
 pub use self::team::process_memory_bytes;
 pub(crate) use self::team::{Team, Teams};

@@ -3,6 +3,8 @@
 use tidewell_hrana::{Error, Value, code};
 
 use super::Connection;
+use crate::budget::Held;
+use crate::ffi::vector::Charge;
 use crate::ffi::{SqliteError, Statement, sys};
 use crate::sql::{self, Mode};
 use crate::state::Counters;
@@ -14,7 +16,17 @@ pub(crate) struct Traces {
     defers_keys: bool,
 }
 
+fn text_bytes(row: &[Value]) -> usize {
+    row.iter().filter_map(Value::as_text).map(str::len).sum()
+}
+
 impl Connection {
+    /// Due before the engine allocates so much for a note of its own.
+    pub fn hold(&self, bytes: usize) -> Result<Held, Error> {
+        let held = Held::take(&self.file().budget, bytes);
+        held.map_err(|error| self.explain(error))
+    }
+
     pub fn traces(&self) -> Traces {
         Traces { counters: self.handle().counters(), defers_keys: self.handle().defers_keys() }
     }
@@ -44,8 +56,10 @@ impl Connection {
 
     /// Runs one of the engine's own statements [aside](Self::aside), past the authorizer.
     pub fn run_own(&self, sql: &str, args: &[Value]) -> Result<Vec<Vec<Value>>, Error> {
-        let mut rows = Vec::new();
+        let (mut rows, mut bytes, mut memory) = (Vec::new(), 0, Charge::default());
         self.for_each_row(sql, args, |row| {
+            bytes += size_of_val(&row) + size_of_val(&row[..]) + text_bytes(&row);
+            memory.set(bytes)?;
             rows.push(row);
             Ok(())
         })?;

@@ -174,10 +174,10 @@ impl Connection {
     /// The same, with its program.
     pub fn examine(&self, text: &str) -> Result<(Vec<Write>, Statement), Error> {
         let (sql, written) = (sql::only_statement(text)?, &self.hooks().policy.written);
-        written.replace(Some(Vec::new()));
+        written.replace(Some(Ok(Vec::new())));
         let prepared = self.aside(|| Statement::prepare(self.handle(), sql));
-        let written = written.take().unwrap_or_default();
-        prepared.map(|program| (written, program)).map_err(|error| self.explain(error))
+        let written = written.take().unwrap_or(Ok(Vec::new()));
+        written.and_then(|written| Ok((written, prepared?))).map_err(|error| self.explain(error))
     }
 
     /// Whether the program for `sql` has such an instruction, going by its name and first two operands.

@@ -1,6 +1,6 @@
 //! Works out how a statement's new rows get their rowids, and remembers it for each connection.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidewell_hrana::{Error, Value};
@@ -100,7 +100,8 @@ impl Plan {
             None => Numbering::Unseen,
         };
         writes.retain(|write| write.action == sys::SQLITE_INSERT && write.table.0 == "main");
-        let strays = writes.into_iter().map(|write| write.table.1.into()).collect();
+        let strays = BTreeSet::from_iter(writes.into_iter().map(|write| write.table.1));
+        let strays = strays.into_iter().map(Into::into).collect();
         let plan = Arc::new(Self { numbering, has_journal, strays });
         connection.plans.keep(text, &plan);
         Ok(plan)
@@ -174,8 +175,8 @@ impl Target {
         if root.as_integer().unwrap_or(0) == 0 {
             return Ok(Self::Opaque);
         }
-        let options: Vec<_> = sql::tokens(definition).collect();
-        if options.iter().rev().take_while(|token| !token.is(")")).any(|token| token.is("WITHOUT")) {
+        let last = sql::tokens(definition).filter(|token| token.is_any(&[")", "WITHOUT"])).last();
+        if last.is_some_and(|token| token.is("WITHOUT")) {
             return Ok(Self::Unnumbered);
         }
         let table = quoted(name);
@@ -195,7 +196,7 @@ impl Target {
             key.chain(ROWID_NAMES.into_iter().filter(is_unused).map(Into::into)).collect();
         let Some(rowid) = rowid_names.first().map(|name| quoted(name)) else { return Ok(Self::Opaque) };
 
-        let never_reuses = options.iter().any(|token| token.is("AUTOINCREMENT"));
+        let never_reuses = sql::tokens(definition).any(|token| token.is("AUTOINCREMENT"));
         let sequence = match never_reuses {
             true => format!(
                 "coalesce((SELECT CAST(seq AS INTEGER) FROM main.sqlite_sequence WHERE name = '{}'), 0)",

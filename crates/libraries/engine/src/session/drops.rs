@@ -18,9 +18,15 @@ use super::references::{Action, OldOrphans, referring_to};
 use super::savepoints::Savepoints;
 use super::schema::{self, text};
 use crate::Database;
+use crate::budget::Held;
 use crate::connection::Connection;
 use crate::ffi::{SqliteError, sys};
 use crate::sql::{Kind, Table, TableChange};
+
+/// With its maps' first nodes.
+const STATE_BYTES: usize = 1536;
+/// What a name takes beside its letters.
+const NAME_BYTES: usize = 64;
 
 /// What the open transaction must make good before it commits.
 #[derive(Default)]
@@ -36,6 +42,8 @@ struct State {
     /// SQLite's count may have violations from before a drop, which it will never take off.
     is_overcounted: bool,
     rebuilds: Rebuilds,
+    /// Each savepoint may keep a copy of its own.
+    memory: Held,
 }
 
 /// What a statement will have done, if it succeeds.
@@ -115,6 +123,7 @@ pub(super) fn before(
         }
         _ => {}
     }
+    next.pay(connection)?;
     Ok(Effect { next: Some(next), ..effect })
 }
 
@@ -168,7 +177,20 @@ fn with_shadow_tables(connection: &Connection, schema: &str, table: String) -> R
 
 impl State {
     fn shared(self) -> Option<Arc<Self>> {
-        (self.is_overcounted || !self.tables.is_empty() || !self.rebuilds.is_idle()).then(|| self.into())
+        self.is_kept().then(|| self.into())
+    }
+
+    fn is_kept(&self) -> bool {
+        self.is_overcounted || !self.tables.is_empty() || !self.rebuilds.is_idle()
+    }
+
+    fn pay(&mut self, connection: &Connection) -> Result<(), Error> {
+        if self.is_kept() {
+            let names = self.tables.keys().map(|(_, name)| name.as_str()).chain(self.rebuilds.names());
+            let name_bytes: usize = names.map(|name| NAME_BYTES + name.len()).sum();
+            self.memory = connection.hold(STATE_BYTES + name_bytes)?;
+        }
+        Ok(())
     }
 
     /// False if no row refers to the table, so that SQLite's own drop will do.

@@ -93,6 +93,21 @@ impl Rebuilds {
         matches!(self.last_write, Stage::Other) && self.spared.is_empty()
     }
 
+    /// All that it keeps, with an empty one for each term of a copy that has none.
+    pub fn names(&self) -> Vec<&str> {
+        let mut names =
+            Vec::from_iter(self.spared.iter().flat_map(|((_, child), it)| [&**child, &it.rebuilt]));
+        if let Stage::Copied(Copy { copying, .. }) | Stage::Dropped(Copy { copying, .. }) = &self.last_write {
+            names.extend(
+                [&copying.into, &copying.from].into_iter().chain(&copying.columns).map(String::as_str),
+            );
+            names.extend(
+                copying.terms.iter().map(|term| if let Term::Column(name) = term { &**name } else { "" }),
+            );
+        }
+        names
+    }
+
     /// Due before any write. Gives the write before it, if that was a copy.
     pub fn admit(&mut self, change: Option<&TableChange>) -> Result<Option<Copy>, Error> {
         match (mem::take(&mut self.last_write), change) {

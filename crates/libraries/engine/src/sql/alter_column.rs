@@ -1,5 +1,6 @@
 //! The text of libSQL's `ALTER TABLE t ALTER COLUMN c TO c definition`, and of the definitions in a `CREATE TABLE`.
 
+use std::iter;
 use std::ops::Range;
 
 use super::ddl::TableName;
@@ -39,25 +40,25 @@ impl<'a> Definition<'a> {
 
     /// Those within the first parentheses.
     pub fn all_in(sql: &'a str) -> impl Iterator<Item = Self> {
-        let mut spans: Vec<Range<usize>> = Vec::new();
-        let (mut depth, mut is_next) = (0, true);
-        for token in tokens(sql).skip_while(|token| !token.is("(")).skip(1) {
-            let begins_constraints =
-                is_next && token.is_any(&["CONSTRAINT", "PRIMARY", "UNIQUE", "CHECK", "FOREIGN"]);
-            if depth == 0 && (token.is(")") || begins_constraints) {
-                break;
-            }
-            depth += token.nesting();
-            match spans.last_mut() {
-                _ if depth == 0 && token.is(",") => is_next = true,
-                Some(span) if !is_next => span.end = token.end(),
-                _ => {
-                    spans.push(token.start..token.end());
-                    is_next = false;
+        let mut rest = Some(tokens(sql).skip_while(|token| !token.is("(")).skip(1));
+        iter::from_fn(move || {
+            let (mut span, mut depth, mut ahead) = (None::<Range<usize>>, 0, rest.take()?);
+            while let Some(token) = ahead.next() {
+                let begins_constraints =
+                    span.is_none() && token.is_any(&["CONSTRAINT", "PRIMARY", "UNIQUE", "CHECK", "FOREIGN"]);
+                if depth == 0 && (token.is(")") || begins_constraints) {
+                    break;
+                }
+                depth += token.nesting();
+                if depth != 0 || !token.is(",") {
+                    span = Some(span.map_or(token.start, |span| span.start)..token.end());
+                } else if span.is_some() {
+                    rest = Some(ahead);
+                    break;
                 }
             }
-        }
-        spans.into_iter().map(|span| Self::at(sql, span))
+            Some(Self::at(sql, span?))
+        })
     }
 
     /// Whether it defines `column`, and holds nothing more.
@@ -78,19 +79,23 @@ impl<'a> Definition<'a> {
     }
 
     /// What follows each `keyword` outside parentheses: one term, with its sign or its parentheses.
-    pub fn expressions(&self, keyword: &str) -> Vec<&'a str> {
-        let mut terms: Vec<Token<'a>> = Vec::new();
-        let mut depth = 0;
-        for token in tokens(self.text).skip(1) {
-            match terms.last_mut() {
-                Some(term) if depth > 0 || term.is_any(&["-", "+"]) => {
-                    term.text = &self.text[term.start..token.end()];
-                }
-                _ => terms.push(token),
+    pub fn expressions(&self, keyword: &str) -> impl Iterator<Item = &'a str> {
+        self.terms().zip(self.terms().skip(1)).filter(|(word, _)| word.is(keyword)).map(|(_, term)| term.text)
+    }
+
+    fn terms(&self) -> impl Iterator<Item = Token<'a>> {
+        let (mut rest, mut depth) = (tokens(self.text).skip(1), 0);
+        iter::from_fn(move || {
+            let mut term = rest.next()?;
+            depth += term.nesting();
+            while (depth > 0 || term.is_any(&["-", "+"]))
+                && let Some(token) = rest.next()
+            {
+                term.text = &self.text[term.start..token.end()];
+                depth += token.nesting();
             }
-            depth += token.nesting();
-        }
-        terms.windows(2).filter(|pair| pair[0].is(keyword)).map(|pair| pair[1].text).collect()
+            Some(term)
+        })
     }
 }
 

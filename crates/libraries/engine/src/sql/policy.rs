@@ -8,7 +8,8 @@ use std::ffi::c_int;
 
 use super::optimizers;
 use super::pragmas::{self, Effect};
-use crate::ffi::sys;
+use crate::ffi::vector::Charge;
+use crate::ffi::{SqliteError, sys};
 
 /// One call of these may take the product of two lengths.
 const SLOW_FUNCTIONS: [&[u8]; 7] =
@@ -39,6 +40,7 @@ pub struct Write {
     pub table: Table,
     /// The one that an update sets.
     pub column: Option<String>,
+    _memory: Charge,
 }
 
 #[derive(Default)]
@@ -61,7 +63,7 @@ pub struct Policy {
     /// Whether the temporary database may have been written. No other stream may then have the connection.
     pub touched_temp: Cell<bool>,
     /// While present, gathers the changes that statements being prepared would make, through triggers and actions too.
-    pub written: RefCell<Option<Vec<Write>>>,
+    pub written: RefCell<Option<Result<Vec<Write>, SqliteError>>>,
 }
 
 impl Policy {
@@ -86,11 +88,24 @@ impl Policy {
             sys::SQLITE_DENY
         };
         if let (sys::SQLITE_INSERT | sys::SQLITE_UPDATE | sys::SQLITE_DELETE, Some(table)) = (action, first)
-            && let Some(written) = &mut *self.written.borrow_mut()
+            && let Some(gathered) = &mut *self.written.borrow_mut()
+            && let Ok(written) = gathered
         {
+            let mut _memory = Charge::default();
+            if let Err(refusal) =
+                _memory.set(2 * size_of::<Write>() + table.len() + second.map_or(0, <[u8]>::len))
+            {
+                *gathered = Err(refusal);
+                return sys::SQLITE_DENY;
+            }
             let name = String::from_utf8_lossy(table).to_ascii_lowercase();
             let column = second.map(|name| String::from_utf8_lossy(name).into_owned());
-            written.push(Write { action, table: (if is_temp { "temp" } else { "main" }, name), column });
+            written.push(Write {
+                action,
+                table: (if is_temp { "temp" } else { "main" }, name),
+                column,
+                _memory,
+            });
         }
         if let (sys::SQLITE_PRAGMA | sys::SQLITE_READ, Some(name)) = (action, first)
             && INTEGRITY_CHECKS.iter().any(|check| name.eq_ignore_ascii_case(check))

@@ -13,6 +13,7 @@ use crate::ffi::{Handle, SqliteError};
 use crate::sql::{TableName, Token, quoted, tokens};
 
 pub const FUNCTION: &str = "libsql_vector_idx";
+const TOKENS_MAX: usize = 4096;
 
 pub struct VectorIndex<'a> {
     sql: &'a str,
@@ -38,18 +39,22 @@ impl<'a> VectorIndex<'a> {
         let schema = TableName::parse(&mut rest)?.schema;
         rest.accept("ON").then_some(())?;
         let table = rest.next()?.name();
-        let (start, mut inside, mut depth) = (rest.next().filter(|it| it.is("("))?.end(), Vec::new(), 1);
+        let (start, mut depth) = (rest.next().filter(|it| it.is("("))?.end(), 1);
         let end = loop {
             let token = rest.next()?;
             depth += i32::from(token.is("(")) - i32::from(token.is(")"));
             if depth == 0 {
                 break token.start;
             }
-            inside.push(token);
         };
-        inside.array_windows().any(|[name, next]| is_function(name) && next.is("(")).then_some(())?;
+        let inside = tokens(&sql[start..end]);
+        let mut pairs = inside.clone().zip(inside.clone().skip(1));
+        pairs.any(|(name, next)| next.is("(") && is_function(&name)).then_some(())?;
+        let inside = inside.take(TOKENS_MAX + 1).map(|token| Token { start: start + token.start, ..token });
+        let inside = Vec::from_iter(inside);
         Some(match is_unique {
             true => Err("it can't be UNIQUE"),
+            false if inside.len() > TOKENS_MAX => Err("it has too many arguments"),
             false => arguments(&inside).map(|(column, options)| Self {
                 sql,
                 schema,

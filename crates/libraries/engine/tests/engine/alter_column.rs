@@ -424,3 +424,27 @@ async fn a_view_can_compare_a_column_without_naming_it() {
         assert_refused(&db, "", &change, "full-text index f").await;
     }
 }
+
+/// The first views are looked at again for each of the others, unless their words are mapped.
+#[tokio::test]
+async fn the_search_through_many_views_is_not_much_dearer_than_making_them() {
+    let views = |table| {
+        String::from_iter((0..700).map(|at| format!("CREATE VIEW {table}{at} AS SELECT a FROM {table};")))
+    };
+    let script = format!(
+        "BEGIN; CREATE TABLE t (a INTEGER); CREATE TABLE u (a); INSERT INTO t VALUES (1); {} {}
+        CREATE VIRTUAL TABLE words USING fts5(a, content=u); COMMIT",
+        views("u"),
+        views("t")
+    );
+    let cpu = || std::time::Duration::from(nix::time::ClockId::CLOCK_THREAD_CPUTIME_ID.now().unwrap());
+    let began = cpu();
+    let db = TestDb::new(&script).await;
+    let created = cpu();
+    db.stream().ok("ALTER TABLE t ALTER COLUMN a TO a TEXT").await;
+    let (creating, altering) = (created - began, cpu() - created);
+    assert!(
+        altering < 10 * creating,
+        "it took {altering:?} of CPU time, and creating the views {creating:?}"
+    );
+}

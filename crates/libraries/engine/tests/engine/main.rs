@@ -12,6 +12,7 @@ mod digits;
 mod endings;
 mod extras;
 mod following;
+mod footprint;
 mod giving_way;
 mod host;
 mod kept_rows;

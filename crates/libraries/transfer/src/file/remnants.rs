@@ -41,9 +41,10 @@ fn is_text_index(row: &SchemaRow) -> bool {
 pub fn content_option(definition: &str, name: &str) -> Option<String> {
     const NAMES: [&str; 4] = ["content", "contentless_delete", "contentless_unindexed", "content_rowid"];
     let meant = |start: &str| NAMES.into_iter().find(|it| it.starts_with(&start.to_ascii_lowercase()));
-    let words: Vec<_> = tokens(definition).collect();
-    let found = words.windows(3).find(|it| it[1].is("=") && meant(it[0].text) == Some(name))?;
-    Some(found[2].name().to_ascii_lowercase())
+    let from = |first| tokens(definition).skip(first);
+    let mut triples = from(0).zip(from(1)).zip(from(2));
+    let (_, value) = triples.find(|((option, sign), _)| sign.is("=") && meant(option.text) == Some(name))?;
+    Some(value.name().to_ascii_lowercase())
 }
 
 pub fn may_have_remnants(schema: &[SchemaRow]) -> bool {

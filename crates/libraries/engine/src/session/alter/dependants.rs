@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use tidewell_hrana::{Error, Value};
 
+use super::mentions::{Mentions, Words};
 use super::{Target, misfit, refuse};
 use crate::ffi::{Statement, sys};
 use crate::session::references::{self, Orphans, Reference};
@@ -14,26 +15,19 @@ use crate::sql::{Definition, quoted, tokens};
 const COMPARING: [&str; 12] =
     ["=", "<", ">", "between", "case", "distinct", "in", "is", "max", "min", "nullif", "select"];
 
-/// Every word of `sql`, without quotes and in lower case. Whatever it refers to is among them, or else `*` is: a
-/// natural join and `IN table` use columns without naming them.
-fn words(sql: &str) -> BTreeSet<String> {
-    let mut pairs = tokens(sql).zip(tokens(sql).skip(1));
-    let implies = pairs.any(|(word, next)| word.is("NATURAL") || word.is("IN") && !next.is("("));
-    tokens(sql).map(|token| token.name().to_ascii_lowercase()).chain(implies.then(|| "*".into())).collect()
-}
-
 impl Target<'_> {
     /// The column, and the generated ones that are computed from it.
-    pub fn with_derived_columns(&self) -> Vec<String> {
-        let mut others: Vec<_> = Definition::all_in(&self.create_table)
-            .filter(|it| it.name() != self.column)
-            .map(|it| (it.name(), words(&it.expressions("AS").concat())))
-            .collect();
-        let mut found = vec![self.column.clone()];
-        while let Some(at) = others.iter().position(|(_, words)| found.iter().any(|it| words.contains(it))) {
-            found.push(others.swap_remove(at).0);
+    pub fn with_derived_columns(&self) -> Result<Vec<String>, Error> {
+        let (mut mentions, mut others) = (Mentions::new(self.connection), Vec::new());
+        for other in Definition::all_in(&self.create_table).filter(|it| it.name() != self.column) {
+            others.push((Some(other.name()), mentions.words(&String::from_iter(other.expressions("AS")))?));
         }
-        found
+        let derived = mentions.spread(&others, |(_, words)| words.contains(&self.column))?;
+        Ok([&self.column]
+            .into_iter()
+            .chain(derived.into_iter().flat_map(|(name, _)| name))
+            .cloned()
+            .collect())
     }
 
     /// A full-text index with a `content` option keeps no copy of its text, and is damaged if that changes behind its
@@ -46,40 +40,48 @@ impl Target<'_> {
             return Ok(());
         }
         let objects = "SELECT type, lower(name), sql FROM main.sqlite_schema WHERE ifnull(rootpage, 0) = 0";
-        let (mut indexes, mut feeds) = (Vec::new(), Vec::new());
-        for row in self.connection.run_own(objects, &[])? {
-            let (kind, name, mut words) = (text(&row[0]), text(&row[1]), words(&text(&row[2])));
-            if kind != "table" {
-                feeds.push((kind == "view", name, words));
-            } else if (words.contains("fts4") || words.contains("fts5")) && has_content_option(&text(&row[2]))
-            {
+        let objects = self.connection.run_own(objects, &[])?;
+        let of_kind = |kind| objects.iter().filter(move |row| row[0].as_text() == Some(kind));
+        let (mut mentions, mut indexes, mut feeds) = (Mentions::new(self.connection), Vec::new(), Vec::new());
+        for row in of_kind("table") {
+            let mut words = mentions.words(&text(&row[2]))?;
+            if (words.contains("fts4") || words.contains("fts5")) && has_content_option(&text(&row[2])) {
                 // FTS4 can take its columns from the table.
                 let own = "SELECT lower(name) FROM pragma_table_info(?, 'main')";
                 words.extend(self.connection.run_own(own, &row[1..2])?.iter().map(|row| text(&row[0])));
-                indexes.push((name, words));
+                indexes.push((text(&row[1]), words));
             }
         }
-        let names = |words: &BTreeSet<String>, column: &String| {
+        if indexes.is_empty() {
+            return Ok(());
+        }
+        for kind in ["view", "trigger"] {
+            for row in of_kind(kind) {
+                feeds.push(((kind == "view").then(|| text(&row[1])), mentions.words(&text(&row[2]))?));
+            }
+        }
+        let names = |words: &Words, column: &String| {
             words.contains(&self.table) && (words.contains("*") || words.contains(column))
         };
-        let reads = |words: &BTreeSet<String>, views: &[String]| {
-            columns.iter().any(|it| names(words, it)) || views.iter().any(|view| words.contains(view))
-        };
-        let compares = |is_view: bool, words: &BTreeSet<String>| {
+        let reads = |words: &Words| columns.iter().any(|it| names(words, it));
+        let compares = |is_view: bool, words: &Words| {
             compares_anew
                 && names(words, &self.column)
                 && (is_view || COMPARING.iter().any(|it| words.contains(*it)))
         };
-        let (mut views, mut written) = (Vec::new(), BTreeSet::new());
-        while let Some(at) =
-            feeds.iter().position(|(is_view, _, words)| reads(words, &views) || compares(*is_view, words))
+        let (mut views, mut written) = (BTreeSet::new(), BTreeSet::new());
+        for feed in
+            mentions.spread(&feeds, |(view, words)| reads(words) || compares(view.is_some(), words))?
         {
-            match feeds.swap_remove(at) {
-                (true, name, _) => views.push(name),
-                (false, _, words) => written.extend(words),
+            match feed {
+                (Some(view), _) => _ = views.insert(view),
+                (None, words) => words.iter().for_each(|word| _ = written.insert(word)),
             }
         }
-        match indexes.iter().find(|(name, words)| written.contains(name) || reads(words, &views)) {
+        let is_fed = |(name, words): &&(String, Words)| {
+            written.contains(name) || reads(words) || words.iter().any(|word| views.contains(word))
+        };
+        match indexes.iter().find(is_fed) {
             Some((index, _)) => Err(refuse(format!(
                 "the new definition changes values of {} that the full-text index {index} holds. Drop {index}, \
                  alter the column, and then create and fill {index} again",

@@ -5,8 +5,11 @@
 //! or anything would be lost, nothing changes. It all happens within a savepoint. See journal/alter-column.md.
 
 mod dependants;
+mod mentions;
 mod shape;
 mod values;
+
+use std::collections::BTreeSet;
 
 use dependants::Keys;
 use shape::Shape;
@@ -137,7 +140,7 @@ impl<'a> Target<'a> {
         self.define(old.text)?;
 
         let retypes = will_be.affinity != was.affinity;
-        let recomputes = new.expressions("AS") != old.expressions("AS");
+        let recomputes = new.expressions("AS").ne(old.expressions("AS"));
         // These change how values compare, and so what indexes, keys and generated columns make of them.
         let reinterprets = retypes || recomputes || will_be.collation != was.collation;
         if !was.is_generated && (retypes || will_be.default != was.default) {
@@ -153,7 +156,7 @@ impl<'a> Target<'a> {
                 "ALTER COLUMN can't convert the key of a WITHOUT ROWID table; rebuild the table",
             ));
         }
-        let mut affected = if reinterprets { self.with_derived_columns() } else { Vec::new() };
+        let mut affected = if reinterprets { self.with_derived_columns()? } else { Vec::new() };
         let keys = Keys::survey(self, &affected)?;
         affected.retain(|name| converts || *name != self.column);
         self.check_text_indexes(&affected, reinterprets)?;
@@ -170,8 +173,8 @@ impl<'a> Target<'a> {
         if reinterprets {
             self.rewrite(&was, !affected.is_empty())?;
         }
-        let old_checks = old.expressions("CHECK");
-        let constrains = new.expressions("CHECK").iter().any(|check| !old_checks.contains(check))
+        let old_checks = BTreeSet::from_iter(old.expressions("CHECK"));
+        let constrains = new.expressions("CHECK").any(|check| !old_checks.contains(check))
             || self.is_strict && will_be.declared_type != was.declared_type;
         if reinterprets || constrains {
             let check = if reinterprets { "integrity_check" } else { "quick_check" };

@@ -10,7 +10,7 @@ use crate::sql::{Definition, quoted};
 impl Target<'_> {
     /// Reads the table if a new default will need that, so that writers don't wait while it comes from the store.
     pub fn fetch_rows_for(&self, new: &Definition<'_>) -> Result<(), Error> {
-        if new.expressions("DEFAULT") != self.old_definition()?.expressions("DEFAULT") {
+        if new.expressions("DEFAULT").ne(self.old_definition()?.expressions("DEFAULT")) {
             self.value_of(&format!("SELECT count(1) FROM {}", self.own_tree()?))?;
         }
         Ok(())

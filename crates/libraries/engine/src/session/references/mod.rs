@@ -6,9 +6,10 @@
 mod orphans;
 
 pub(super) use orphans::{OldOrphans, Orphans};
-use tidewell_hrana::{Error, code};
+use tidewell_hrana::{Error, Value, code};
 
 use super::schema::{self, columns, inspect, primary_key, text};
+use crate::budget::Held;
 use crate::connection::Connection;
 use crate::sql::quoted;
 
@@ -23,6 +24,7 @@ pub(crate) struct Reference {
     to: Vec<String>,
     pub on_delete: Action,
     pub on_update: Action,
+    _memory: Held,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -78,8 +80,12 @@ pub(super) fn involving(
                     Some("SET DEFAULT") => Action::SetDefault,
                     _ => Action::None,
                 });
+                let columns = key.iter().flat_map(|row| &row[3..5]).filter_map(Value::as_text);
+                let column_bytes: usize = columns.map(|name| size_of::<String>() + name.len()).sum();
+                let _memory = connection
+                    .hold(2 * size_of::<Reference>() + child.len() + parent.len() + column_bytes)?;
                 let (child, from, to) = (child.clone(), names(3), names(4));
-                found.push(Reference { schema, child, from, parent, to, on_delete, on_update });
+                found.push(Reference { schema, child, from, parent, to, on_delete, on_update, _memory });
             }
         }
     }

@@ -3,7 +3,7 @@
 //! Imported files often have orphans, which must not stop a migration. Their number won't do, since a change could then
 //! mend one row and break another.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use sha2::{Digest, Sha256};
 use tidewell_hrana::Error;
@@ -85,14 +85,14 @@ struct Key {
     columns: Vec<String>,
     is_primary: bool,
     /// The columns of each child that refers to it.
-    from: Vec<Vec<String>>,
+    from: BTreeSet<Vec<String>>,
 }
 
 impl Key {
     fn of(connection: &Connection, reference: &Reference, parent: &str) -> Result<Self, Error> {
         let columns = reference.key_in(connection, parent)?.unwrap_or_else(|| reference.to.clone());
         let is_primary = columns == schema::primary_key(connection, reference.schema, parent)?;
-        Ok(Self { columns, is_primary, from: vec![reference.from.clone()] })
+        Ok(Self { columns, is_primary, from: [reference.from.clone()].into() })
     }
 }
 
