@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tidewell_core::{PageNo, Position};
 use tidewell_layer_format::{Error, Result};
 
@@ -44,7 +44,9 @@ pub async fn changed_pages<F: Future<Output = Result<View>>>(
 }
 
 impl View {
+    /// Gives copies, since a page that was stored uncompressed would keep its whole group in memory.
     pub async fn read_all(&self, pages: Vec<PageNo>) -> Result<Vec<Bytes>> {
-        stream::iter(pages).map(|page| self.read(page)).buffered(READS_IN_FLIGHT).try_collect().await
+        let copy = |page| self.read(page).map_ok(|image| Bytes::copy_from_slice(&image));
+        stream::iter(pages).map(copy).buffered(READS_IN_FLIGHT).try_collect().await
     }
 }

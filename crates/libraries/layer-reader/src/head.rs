@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
 use tidewell_core::{
     DatabaseId, Format, FormatError, HeadRef, ObjectRef, PageSize, Position, Record, Timestamp, checksum,
@@ -78,12 +79,18 @@ impl Shelf {
     }
 
     pub async fn records(&self, epoch: &Epoch) -> Result<Records> {
-        self.records_in_turn(epoch, async |_| {}).await
+        self.records_in_turn(epoch, |_| async {}).await
     }
 
     /// The same, after waiting for `room` for so many bytes. A few kilobytes of records can expand to many megabytes.
-    pub async fn records_in_turn(&self, epoch: &Epoch, room: impl AsyncFnOnce(usize)) -> Result<Records> {
-        let chunks = self.chunks(epoch).await?;
+    /// So it may ask a second time, for more in place of the first. It holds no records while it waits.
+    pub async fn records_in_turn<F: Future<Output = ()>>(
+        &self,
+        epoch: &Epoch,
+        room: impl Fn(usize) -> F,
+    ) -> Result<Records> {
+        room(epoch.log_bytes() as usize).await;
+        let mut chunks = self.chunks(epoch).await?;
         let is_small = epoch.log_bytes() <= INLINE_DECODE_BYTES;
         let measured = chunks.clone();
         let measure = move || {
@@ -92,7 +99,11 @@ impl Shelf {
             Ok(records.map(|record| Record::expanded_bytes(&record)).sum::<usize>())
         };
         let bytes = if is_small { measure() } else { blocking(measure).await }?;
-        room(bytes).await;
+        if bytes as u64 > epoch.log_bytes() && room(bytes).now_or_never().is_none() {
+            chunks.clear();
+            room(bytes).await;
+            chunks = self.chunks(epoch).await?;
+        }
         let (database, start, log) = (self.database, epoch.start, epoch.log.clone());
         let index = move || {
             let records = Records::new(start);

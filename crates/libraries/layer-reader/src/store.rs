@@ -189,7 +189,12 @@ impl Store {
     /// The same store without its tier, and with an empty cache that lasts only as long as the result and its clones.
     #[must_use]
     pub fn with_own_cache(&self) -> Self {
-        Self { caches: Caches::new(Cache::new(self.shared.options.cache_bytes).into()), ..self.past_tier() }
+        self.with_own_cache_of(self.shared.options.cache_bytes)
+    }
+
+    #[must_use]
+    pub fn with_own_cache_of(&self, bytes: u64) -> Self {
+        Self { caches: Caches::new(Cache::new(bytes).into()), ..self.past_tier() }
     }
 
     /// The same store, for an attempt whose objects must be found again if it fails.

@@ -105,3 +105,14 @@ async fn a_damaged_part_or_root_is_refused_however_it_is_fetched() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn gathered_pages_keep_none_of_the_buffers_that_they_came_in() {
+    let (store, head) = stored().await;
+    let view = Head::open(&store, ID, &head).await.unwrap().view(Position(0)).await.unwrap();
+    let pages = view.read_all(vec![SCHEMA, LEAF]).await.unwrap();
+    assert!(pages == [image(SCHEMA), image(LEAF)]);
+    assert!(
+        pages.into_iter().all(|page| page.try_into_mut().is_ok_and(|own| own.capacity() == SIZE.bytes()))
+    );
+}

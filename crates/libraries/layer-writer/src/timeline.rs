@@ -154,16 +154,16 @@ impl Timeline {
         size: PageSize,
         head: Option<&HeadRef>,
     ) -> Result<Self> {
-        Self::open_in_turn(store, database, size, head, async |_| {}).await
+        Self::open_in_turn(store, database, size, head, |_| async {}).await
     }
 
     /// The same, after waiting for `room` for the memory that its records will take.
-    pub async fn open_in_turn(
+    pub async fn open_in_turn<F: Future<Output = ()>>(
         store: &Store,
         database: DatabaseId,
         size: PageSize,
         head: Option<&HeadRef>,
-        room: impl AsyncFnOnce(usize),
+        room: impl Fn(usize) -> F,
     ) -> Result<Self> {
         let shelf = Shelf { store: store.clone(), database, page_size: size };
         let usual = Shelf { store: store.in_class(ReadClass::Demand), ..shelf };

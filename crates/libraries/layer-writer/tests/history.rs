@@ -88,6 +88,21 @@ impl Story {
 }
 
 #[tokio::test]
+async fn a_load_fetches_no_records_until_it_has_room() {
+    let story = Story::begin(128).await;
+    story.fill(1).await;
+    story.upload(Depth::Log).await;
+    let reference = story.timeline.head().unwrap().reference;
+    let head = Head::open(&story.store.with_own_cache(), DATABASE, &reference).await.unwrap();
+    let shelf = tidewell_layer_reader::Shelf { store: story.store.with_own_cache(), ..head.shelf.clone() };
+    let read = || story.store.counters().bytes_read.load(std::sync::atomic::Ordering::Relaxed);
+    let (before, when_asked) = (read(), std::sync::OnceLock::new());
+    let room = |_| std::future::ready(_ = when_asked.set(read()));
+    assert_eq!(shelf.records_in_turn(&head.root.epoch, room).await.unwrap().end().position, Position(1));
+    assert!(when_asked.get() == Some(&before) && read() > before, "{before}, {when_asked:?}, {}", read());
+}
+
+#[tokio::test]
 async fn a_branch_made_past_an_unfinished_checkpoint_keeps_the_snapshot_before_it() {
     let mut story = Story::begin(128).await;
     story.fill(1).await;
