@@ -11,12 +11,12 @@ use futures::future::{Fuse, FusedFuture};
 use tidewell_core::DatabaseId;
 use tidewell_wire::row::Row;
 use tidewell_wire::sync::{AwaitCommit, AwaitRow, WAIT_MAX};
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Mutex, MutexGuard, Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::sharing::{Shared, Sharing};
 use super::{Puller, Tip, foreign_copy};
-use crate::failure::Result;
+use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
 
 /// After it has told of a commit, a watch rests this long for each poll that it told. So a busy database's copies take
@@ -37,7 +37,7 @@ pub struct Watch {
     seen: watch::Sender<Option<(u64, Result<Arc<Tip>>)>>,
     looks_begun: parking_lot::Mutex<u64>,
     look_wanted: Notify,
-    busy_until: parking_lot::Mutex<Option<Instant>>,
+    busy_until: Mutex<Option<Instant>>,
 }
 
 /// Keeps a poll's watch until its answer has had its turn.
@@ -45,13 +45,19 @@ pub struct Poll(Arc<Shared<DatabaseId, Watch>>);
 
 impl Poll {
     pub async fn await_turn(self, pages: u32) {
-        let turn = {
-            let (mut busy_until, earliest) = (self.0.busy_until.lock(), Instant::now() - BURST);
-            let turn = busy_until.map_or(earliest, |until| until.max(earliest));
-            *busy_until = Some(turn + TIME_AN_ANSWER_MAX.min(TIME_A_PAGE * pages));
-            turn
-        };
-        reach(Some(turn)).await;
+        let mut busy_until = self.0.await_front().await;
+        let earliest = Instant::now() - BURST;
+        let turn = busy_until.map_or(earliest, |until| until.max(earliest));
+        *busy_until = Some(turn + TIME_AN_ANSWER_MAX.min(TIME_A_PAGE * pages));
+    }
+}
+
+impl Watch {
+    /// Waits in line. Time is booked only at the front, so one that leaves the line delays nobody.
+    async fn await_front(&self) -> MutexGuard<'_, Option<Instant>> {
+        let busy_until = self.busy_until.lock().await;
+        reach(*busy_until).await;
+        busy_until
     }
 }
 
@@ -79,7 +85,10 @@ impl Puller<'_> {
             true => gateway.node.network.executor().spawn(keep(gateway.clone(), watch.clone(), row)),
             false => watch.look_wanted.notify_one(),
         }
-        drop(looks.wait_for(|look| look.as_ref().is_some_and(|(number, _)| *number > earlier)).await);
+        let look =
+            looks.wait_for(|look| look.as_ref().is_some_and(|(number, _)| *number > earlier)).map(drop);
+        let late = |_| Failure::unavailable("the database's newest commit wasn't found in time");
+        timeout_at(deadline + gateway.hold_time(), look).await.map_err(late)?;
         loop {
             let tip = looks.borrow_and_update().clone().expect("there has been a look").1?;
             // A watch follows an id, but a request reaches only the database that has its name.
@@ -126,8 +135,7 @@ async fn keep(gateway: Arc<Gateway>, mut watch: Arc<Shared<DatabaseId, Watch>>, 
                 () = watch.look_wanted.notified() => {}
             }
         }
-        let busy_until = *watch.busy_until.lock();
-        reach(busy_until).await;
+        drop(watch.await_front().await);
         let Err(wanted) = Arc::try_unwrap(watch) else { return };
         watch = wanted;
     }
@@ -147,4 +155,14 @@ async fn await_word(gateway: &Gateway, tip: Arc<Tip>) {
     if timeout(WAIT_MAX + Duration::from_secs(1), asked).await == Ok(false) {
         sleep(RETRY_PAUSE).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn polls_that_hang_up_give_their_turns_back() {
+    let watches = Watches::default();
+    let (watch, _) = watches.join(DatabaseId(1), Watch::default);
+    let turn = || Poll(watch.clone()).await_turn(2000);
+    let crowd = futures::future::join_all((0..2000).map(|_| turn()));
+    timeout(Duration::from_secs(1), crowd).await.expect_err("live polls are spread out");
+    timeout(2 * TIME_AN_ANSWER_MAX, turn()).await.expect("nobody is ahead");
 }
