@@ -40,3 +40,23 @@ fn late_copies_undo_neither_a_reinstatement_nor_a_later_setting_aside() {
     assert_eq!(catalog.run(reinstate), Err(Refusal::Superseded));
     assert_eq!(set_aside(&catalog), Some(Timestamp(1000)));
 }
+
+/// An open bug: crashes count against a database, and a team can make more of those.
+#[test]
+#[should_panic(expected = "the team can go on crashing computes")]
+fn a_team_that_crashes_computes_with_one_database_after_another_is_stopped() {
+    let mut catalog = Catalog::default();
+    catalog.ok(Command::CreateTeam { name: "red".into(), id: 1, quota: Default::default() });
+    let mut crashes_two = |number: u64| {
+        let database = DatabaseId(number.into());
+        let row = Row { team: Some("red".into()), ..Row::new(database, format!("db-{number}")) };
+        let runs = catalog.run(Command::Create { row: Box::new(row), branch_of: None }).is_ok()
+            && catalog.run(catalog.wake(database)).is_ok()
+            && read::crashes(&catalog.table, database).set_aside.is_none();
+        runs && [0, 1]
+            .iter()
+            .all(|nth| catalog.run(Command::Crashed { database, crash: 2 * number + nth }).is_ok())
+    };
+    assert!(crashes_two(1));
+    assert!(!(2..50).all(crashes_two), "the team can go on crashing computes");
+}

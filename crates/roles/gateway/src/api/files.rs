@@ -23,6 +23,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::Shared;
 use super::create::with_head;
 use super::databases::{DatabaseDetail, SettingsChange};
+use super::downloads::Downloads;
 use super::extract::{Exporter, Manager, Name, Query, Time};
 use super::history::{Pinned, Point};
 use crate::auth::Grant;
@@ -41,12 +42,17 @@ const HISTORY_CALLS_MAX: usize = 64;
 const BRANCHES_MAX: usize = 1024;
 /// So that one team's slow calls can't hold every turn.
 const TEAMS_SERVED_MIN: usize = 4;
+/// Many pulls run at once, and each reads a page only once.
+const PULL_CACHE_BYTES: u64 = 8 << 20;
+/// What an export reads ahead, and the chunk that is being sent.
+const EXPORT_BUFFER_BYTES: usize = 5 << 20;
 const SQLITE_FILE: &str = "application/vnd.sqlite3";
 
 pub struct Transfers {
     store: Store,
     spool_dir: PathBuf,
     files: Shares,
+    pub(super) downloads: Downloads,
     pushes: Shares,
     pub(super) history: Shares,
     pub(super) branches: Shares,
@@ -59,6 +65,7 @@ impl Transfers {
             spool_dir: node.args.data_dir.clone(),
             files: Shares::new(TRANSFERS_MAX, TRANSFERS_MAX / TEAMS_SERVED_MIN),
             pushes: Shares::new(LARGE_PUSHES_MAX, LARGE_PUSHES_MAX / TEAMS_SERVED_MIN),
+            downloads: Downloads::default(),
             history: Shares::new(HISTORY_CALLS_MAX, HISTORY_CALLS_MAX / TEAMS_SERVED_MIN),
             branches: Shares::new(BRANCHES_MAX, BRANCHES_MAX / TEAMS_SERVED_MIN),
         })
@@ -67,6 +74,10 @@ impl Transfers {
     /// Its cache ends with the call that uses it, so an eviction has nothing to find on a gateway.
     pub fn store(&self) -> Store {
         self.store.with_own_cache()
+    }
+
+    pub fn store_for_pulls(&self) -> Store {
+        self.store.with_own_cache_of(PULL_CACHE_BYTES)
     }
 }
 
@@ -168,6 +179,10 @@ impl Gateway {
         let (store, spool_dir, row) = (&pinned.store, &self.transfers.spool_dir, &pinned.row);
         let export = transfer::export(store, row.id, row.head.as_ref(), pinned.position, spool_dir);
         let export = self.read_stored(row, export).await?;
+        let team = TeamId::of(row.team.as_deref());
+        let disk = self.room_for_spool(team, export.size_bytes)?;
+        drop(turn);
+        let room = (disk, self.room_for_chunks(team, EXPORT_BUFFER_BYTES).await?);
         let headers = [
             (header::CONTENT_TYPE, SQLITE_FILE.to_owned()),
             (header::CONTENT_LENGTH, export.size_bytes.to_string()),
@@ -176,7 +191,7 @@ impl Gateway {
         ];
         self.check_still(&grant).await?;
         let chunks = self.while_granted(grant, row, export.stream.map_err(io::Error::other));
-        Ok((headers, Body::from_stream(chunks.inspect(move |_| _ = &turn))).into_response())
+        Ok((headers, Body::from_stream(chunks.inspect(move |_| _ = &room))).into_response())
     }
 
     /// Whether a token still stands. No compute checks a database's for a transfer, so this asks the catalog.

@@ -9,6 +9,7 @@ mod changes;
 mod create;
 mod databases;
 mod deletion;
+mod downloads;
 mod each;
 mod extract;
 mod files;

@@ -186,23 +186,34 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_flood_waits_behind_itself_and_is_then_refused() {
-        let (pace, catalog) = (Pace::default(), Mutex::new(0));
+        flood_through(1).await;
+    }
+
+    /// An open bug: each gateway has a window of its own.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "another team waited behind the flood")]
+    async fn a_flood_through_ten_gateways_waits_behind_itself_too() {
+        flood_through(10).await;
+    }
+
+    async fn flood_through(gateways: usize) {
+        let (paces, catalog) = (Vec::from_iter((0..gateways).map(|_| Pace::default())), Mutex::new(0));
         // Gives how many calls the catalog has served before this one.
-        let call = async |team: &str| {
+        let call = async |team: &str, number: usize| {
             let serve = async {
                 let mut served = catalog.lock().await;
                 sleep(Duration::from_millis(1)).await;
                 *served += 1;
                 *served
             };
-            pace.run(&Grant::for_team(team, 1, 0), 4, serve).await
+            paces[number % gateways].run(&Grant::for_team(team, 1, 0), 4, serve).await
         };
         let other = async {
             sleep(Duration::from_millis(1)).await;
-            call("blue").await
+            call("blue", 0).await
         };
-        let (flood, other) = tokio::join!(join_all((0..8000).map(|_| call("red"))), other);
-        assert!(other.unwrap() <= TEAM_WINDOW / 4 + 2);
+        let (flood, other) = tokio::join!(join_all((0..8000).map(|number| call("red", number))), other);
+        assert!(other.unwrap() <= TEAM_WINDOW / 4 + 2, "another team waited behind the flood");
         let refused = Vec::from_iter(flood.into_iter().filter_map(Result::err));
         assert!((1..4000).contains(&refused.len()) && refused.iter().all(|failure| failure.status == 429));
     }

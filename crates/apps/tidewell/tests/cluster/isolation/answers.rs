@@ -52,3 +52,19 @@ async fn reads_of_many_rows_keep_their_turns_while_the_catalog_is_slow() {
     members.iter().for_each(|member| cluster.resume(member));
     assert_eq!(first.status, 429, "{first:?}");
 }
+
+#[tokio::test]
+async fn slow_downloads_keep_no_turn_at_preparing_one() {
+    let cluster = start(&["--node-option", "gateway=--client-stall-ms=600000"]).await;
+    let red = team(&cluster, "red").await;
+    let database = red.create("app").await;
+    database.run("CREATE TABLE t (x); INSERT INTO t VALUES (zeroblob(24000000))").await;
+    let mut unread = Vec::new();
+    for _ in 0..9 {
+        // Pulls of one position would share a spool.
+        database.run("INSERT INTO t VALUES (1)").await;
+        for (method, path) in [("POST", "/db/app/pull-updates"), ("GET", "/api/v1/databases/app/file")] {
+            unread.push(Api::send(red.request(method, path)).await.expect(path));
+        }
+    }
+}

@@ -20,6 +20,8 @@ use crate::gateway::Gateway;
 /// A pull is several requests, so a cache outlasts its request by this much.
 const CACHE_LINGERS: Duration = Duration::from_secs(2);
 const LINGERING_MAX: usize = 16;
+/// A page server holds a call's pages until it has them all, and gives up on one that takes too long.
+const PAGES_A_CALL: usize = 256;
 
 /// An eviction ends the use of what was cached before it.
 type Key = (DatabaseId, Option<Timestamp>);
@@ -70,7 +72,7 @@ impl Gateway {
 
     fn store_of(&self, row: &Row) -> Arc<Shared<Key, Store>> {
         let Stores { shared, lingering } = &self.copies.stores;
-        let new = || self.transfers.store().for_tenant(TeamId::of(row.team.as_deref()));
+        let new = || self.transfers.store_for_pulls().for_tenant(TeamId::of(row.team.as_deref()));
         let (store, is_new) = shared.join((row.id, row.extras.evicted_at), new);
         if is_new && let Ok(turn) = lingering.clone().try_acquire_owned() {
             let held = (store.clone(), turn);
@@ -139,6 +141,14 @@ impl Source<'_> {
     }
 
     pub async fn read(&self, position: Position, pages: Vec<PageNo>) -> Result<Vec<Bytes>> {
+        let mut images = Vec::with_capacity(pages.len());
+        for batch in pages.chunks(PAGES_A_CALL) {
+            images.extend(self.read_batch(position, batch.into()).await?);
+        }
+        Ok(images)
+    }
+
+    async fn read_batch(&self, position: Position, pages: Vec<PageNo>) -> Result<Vec<Bytes>> {
         let Self { gateway, row, .. } = *self;
         match &self.origin {
             Origin::Server(server) => {

@@ -43,10 +43,10 @@ const SPOOLS_MAX: usize = 32;
 /// A spooled update with over this share of the pages reads the whole database, in its stored order.
 const SCAN_FROM_ONE_IN: u64 = 4;
 const TEAMS_SERVED_MIN: usize = 4;
-const CHUNK_PAGES: usize = 256;
+const CHUNK_PAGES: usize = 128;
 /// It has no rows, and differs at every position.
 const FILE_HEADER_BYTES: usize = 100;
-const CHUNKS_AHEAD: usize = 4;
+const CHUNKS_AHEAD: usize = 2;
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub struct Wanted {
@@ -222,8 +222,11 @@ impl Gateway {
         let encoder = Encoder { layout, copy, page_count, last_page: pages.max() };
         if pages.len() > HELD_PAGES_MAX {
             drop(turn);
-            let room = self.turn(spools.of(team), "large pulls").await?;
-            let spool = if pages.len() * SCAN_FROM_ONE_IN > page_count.into() {
+            let _turn = self.turn(spools.of(team), "large pulls").await?;
+            let scans = pages.len() * SCAN_FROM_ONE_IN > page_count.into();
+            let spooled = if scans { page_count.into() } else { pages.len() };
+            let room = self.room_for_spool(team, spooled * PAGE_BYTES as u64)?;
+            let spool = if scans {
                 self.at_point(row.clone(), Point::Position(position), |it| self.spool_all(row, it)).await?
             } else {
                 self.spool_some(&source, position, &pages).await?
@@ -341,9 +344,11 @@ impl Puller<'_> {
                 stream::iter(Vec::from_iter(chunks)).boxed()
             }
             Images::Spooled(spool, encoder) => {
+                let bytes = (CHUNKS_AHEAD + 1) * CHUNK_PAGES * PAGE_BYTES;
+                let room = self.gateway.room_for_chunks(TeamId::of(row.team.as_deref()), bytes).await?;
                 let parts = (spool.clone(), encoder.clone());
                 let read = move |pages: Vec<PageNo>| {
-                    let (spool, encoder) = parts.clone();
+                    let ((spool, encoder), _room) = (parts.clone(), &room);
                     let read =
                         move |&page: &PageNo| spool.read(page)?.ok_or_else(|| Error::never_written(page));
                     blocking(move || encoder.encode(&pages, pages.iter().map(read)))
