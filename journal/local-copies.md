@@ -163,9 +163,9 @@ Rust's `libsql` 0.10.0 passed 200 writes and a reopening by hand. It takes three
 
 Four clients follow one database that is written, restored, vacuumed and evicted. After each pull the run copies the client's files, takes the position from its `-info` file, and checks the whole state as it would a read of the primary.
 
-- libSQL's `sync()` hides a gateway that it can't reach, which would look like a stale pull. JavaScript's result shows it. Python's doesn't, so that client pulls through a write of no rows.
-- libSQL's SQLite 3.45 couldn't parse the workload's `RAISE` with an expression, so that database goes without the trigger.
-- A client's errors are only text, and the run accepts any. A copy that can't recover on the same files breaks the promise of progress.
+- Python at first pulled through a write of no rows, in the belief that `sync()` hides a gateway that it can't reach. It does so only with `offline`, so every client now calls it.
+- libSQL's SQLite 3.45 couldn't parse the workload's `RAISE` with an expression, so that database's trigger raises a fixed text.
+- A client's errors are only text, and the run at first accepted any. It now takes only refusals, and the texts that each client gave when its answers were cut or reset at five places. A copy that can't recover on the same files breaks the promise of progress.
 
 | run | files checked | result |
 | --- | --- | --- |

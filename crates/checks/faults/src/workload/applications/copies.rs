@@ -128,12 +128,15 @@ fn interpret(text: &str) -> Failure {
         "http dispatch error",
         "body error",
         "hyper::Error",
+        "connection closed",
         "PrimaryHandshakeTimeout",
     ];
     let tursos = [
         "fetch failed",
         "terminated",
         "IncompleteRead",
+        "http error",
+        "no header returned",
         "Remote end closed",
         "Connection refused",
         "Connection reset",
