@@ -42,6 +42,8 @@ unsafe extern "C" {
     /// `choice` is 1 for a journal and 0 for none. -1 lets the next preparation decide again.
     pub fn tidewell_choose_journal(statement: *mut sqlite3_stmt, choice: c_int);
 
+    pub fn tidewell_erase_cells(db: *mut sqlite3);
+
     pub fn tidewell_spare_page_one(db: *mut sqlite3);
 
     pub fn tidewell_run_actions(db: *mut sqlite3, runs: c_int);

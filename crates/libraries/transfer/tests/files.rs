@@ -395,6 +395,26 @@ async fn another_programs_definitions_are_kept_or_named_and_never_called_damage(
 }
 
 #[tokio::test]
+async fn an_r_tree_forgets_a_deleted_place() {
+    let secret = i64::from_be_bytes(*b"secretid");
+    let values = "1, 2, 3, 4";
+    for columns in ["rtree (id, a, b, c, d)", "rtree_i32 (id, a, b, +c, +d)"] {
+        let script = format!(
+            "CREATE VIRTUAL TABLE places USING {columns}; INSERT INTO places VALUES (1, {values}), ({secret}, {values});
+            DELETE FROM places WHERE id > 1"
+        );
+        let exported = round_trip(&build("", &script), u64::MAX).await.unwrap();
+        assert!(!exported.windows(8).any(|bytes| bytes == b"secretid"), "{columns}");
+        let dir = tempfile::tempdir().unwrap();
+        assert_eq!(integrity_check(&exported, dir.path()).unwrap(), "ok");
+        let kept = format!("SELECT 1 FROM places WHERE (a, b, c, d) = ({values})");
+        assert!(
+            Connection::open(dir.path().join("a.db")).unwrap().prepare(&kept).unwrap().exists([]).unwrap()
+        );
+    }
+}
+
+#[tokio::test]
 async fn no_table_of_the_users_is_taken_for_a_vector_indexs() {
     let meta = "CREATE TABLE libsql_vector_meta_shadow (name TEXT PRIMARY KEY, metadata BLOB) WITHOUT ROWID";
     let own = "libsql_vector_idx(v, ''tidewell=1 F32_BLOB(1) cosine'')";

@@ -205,3 +205,19 @@ async fn a_comment_hides_no_lines_that_end_in_a_bare_carriage_return() {
     let sound = "SELECT '--\r1' /* --\r1 */; -- Why.\r\r\nSELECT 2;\r-- Done.\r";
     succeeds(&mut fed(&cluster, &["each", "migrate", "-", "--name", "one", "--prefix="], sound)).await;
 }
+
+/// An open bug. The file has the bytes of one that was closed before its last commit.
+#[tokio::test]
+#[should_panic(expected = "a commit is missing")]
+async fn an_import_over_http_leaves_no_commit_in_a_wal_file() {
+    let cluster = start(&[]).await;
+    let (api, path) = (cluster.api(), cluster.dir().join("open.db"));
+    let source = rusqlite::Connection::open(&path).unwrap();
+    let script =
+        "PRAGMA journal_mode = WAL; CREATE TABLE t (x); PRAGMA wal_checkpoint; INSERT INTO t VALUES (1)";
+    source.execute_batch(script).unwrap();
+    let import = api.request("PUT", "/api/v1/databases/shop/file").body(fs::read(&path).unwrap());
+    if Api::send(import).await.is_ok() {
+        assert_eq!(api.database("shop").value("SELECT count(*) FROM t").await, 1, "a commit is missing");
+    }
+}

@@ -78,6 +78,7 @@ impl Handle {
                 Arc::as_ptr(&handle).cast_mut().cast(),
             );
             tidewell_sqlite::tidewell_spare_page_one(db);
+            tidewell_sqlite::tidewell_erase_cells(db);
             tidewell_sqlite::tidewell_hide_samples(db);
             tidewell_sqlite::tidewell_keep_rowids(db);
             sys::sqlite3_set_authorizer(db, Some(authorize), hooks);

@@ -3,7 +3,7 @@
 use tidewell_engine::Access;
 use tidewell_hrana::{Error, StreamRequest, code};
 
-use crate::host::{Client, TestDb};
+use crate::host::{Client, TestDb, execute};
 
 const FLEET: &str = "CREATE TABLE boat (id INTEGER PRIMARY KEY, name); CREATE TABLE trip (boat REFERENCES boat ON DELETE CASCADE);
     INSERT INTO boat (id) VALUES (1), (2), (3); INSERT INTO trip VALUES (1), (2), (3)";
@@ -127,6 +127,31 @@ async fn the_guard_refuses_just_the_actions_that_would_reach_a_row() {
         assert_eq!(stream.ok("SELECT * FROM trip WHERE boat NOTNULL").await, "1");
         assert_eq!(db.stream().fails("DELETE FROM boat").await, code::SQL_INPUT_ERROR);
     }
+}
+
+/// An open bug. A connection that sets it, and then has nothing to do, sends the same requests.
+#[tokio::test]
+#[should_panic(expected = "the setting was forgotten")]
+async fn a_setting_holds_or_is_refused_though_its_stream_closes_in_a_later_request() {
+    let db = TestDb::new(FLEET).await;
+    let mut stream = db.stream();
+    let is_set = stream.request(execute("PRAGMA query_only = ON")).await.is_ok();
+    let is_closed = stream.request(StreamRequest::Close).await.is_ok();
+    assert!(
+        !is_set || !is_closed || once(&db, "DELETE FROM trip").await.is_err(),
+        "the setting was forgotten"
+    );
+}
+
+#[tokio::test]
+async fn an_r_trees_node_keeps_no_deleted_place() {
+    let db = TestDb::new(
+        "CREATE VIRTUAL TABLE places USING rtree (id, low, high);
+        INSERT INTO places VALUES (1, 1, 2), (0x7365637265746964, 3, 4); DELETE FROM places WHERE id > 1",
+    )
+    .await;
+    let left = "SELECT instr(data, x'7365637265746964'), id, rtreecheck('places') FROM places_node, places";
+    assert_eq!(db.stream().ok(left).await, "0|1|ok");
 }
 
 #[tokio::test]

@@ -1,4 +1,5 @@
-//! Removes what SQLite's own tables keep of deleted rows: their words in full-text indexes, and the planner's samples.
+//! Removes what SQLite's own tables keep of deleted rows: words in full-text indexes, cells in R-Trees, and the planner's
+//! samples.
 //!
 //! An index drops a deleted row's words, and their order, only when its segments are next merged. So each is merged.
 //!
@@ -32,6 +33,10 @@ fn has_module(row: &SchemaRow, modules: &[&str]) -> bool {
     row.module().is_some_and(|module| modules.contains(&&*module))
 }
 
+fn is_r_tree(row: &SchemaRow) -> bool {
+    has_module(row, &["rtree", "rtree_i32"])
+}
+
 fn is_text_index(row: &SchemaRow) -> bool {
     has_module(row, &["fts3", "fts4", "fts5"])
 }
@@ -48,7 +53,7 @@ pub fn content_option(definition: &str, name: &str) -> Option<String> {
 }
 
 pub fn may_have_remnants(schema: &[SchemaRow]) -> bool {
-    schema.iter().any(|row| row.name == SAMPLES || is_text_index(row))
+    schema.iter().any(|row| row.name == SAMPLES || is_text_index(row) || is_r_tree(row))
 }
 
 /// It blocks its thread whenever it reads or writes a page.
@@ -63,6 +68,7 @@ pub async fn remove_remnants(spool: Arc<Spool>, schema: &[SchemaRow], temp_dir: 
                 }
                 _ if has_module(row, &["fts5"]) => merge_fts5(&database, row).await,
                 _ if is_text_index(row) => merge_fts4(&database, row).await,
+                _ if is_r_tree(row) => erase_cells(&database, row).await,
                 _ => continue,
             };
             outcome.or_else(
@@ -77,6 +83,31 @@ pub async fn remove_remnants(spool: Arc<Spool>, schema: &[SchemaRow], temp_dir: 
             format!("the words of deleted rows can't be removed from a full-text index: {cause:.200}");
         tidewell_layer_format::Error::Unavailable(message).into()
     })
+}
+
+/// Zeroes each node past its last cell. Its third and fourth bytes count the cells, each an id and its coordinates.
+async fn erase_cells(database: &Database, tree: &SchemaRow) -> Result<(), hrana::Error> {
+    let (nodes, mut columns) = (quoted(&format!("{}_node", tree.name)), [0usize; 2]);
+    for (suffix, count) in ["", "_rowid"].iter().zip(&mut columns) {
+        let list = format!("PRAGMA table_info({})", quoted(&format!("{}{suffix}", tree.name)));
+        spooled::run(database, &[&list], Access::ReadOnly, |_| *count += 1).await?;
+    }
+    // Both have the auxiliary columns: one beside the id and the coordinates, and the other beside two of its own.
+    let cell_bytes = 8 + 4 * (columns[0] + 1).saturating_sub(columns[1]);
+    let (counts, mut updates) = (format!("SELECT DISTINCT hex(substr(data, 3, 2)) FROM {nodes}"), Vec::new());
+    let plan = |row: Vec<Value>| {
+        let count = row[0].as_text().unwrap_or_default();
+        updates.extend(usize::from_str_radix(count, 16).ok().map(|cells| {
+            let used = 4 + cells * cell_bytes;
+            let erased = format!("unhex(hex(substr(data, 1, {used})) || hex(zeroblob(length(data) - {used})))");
+            format!("UPDATE {nodes} SET data = {erased} WHERE substr(data, 3, 2) = x'{count}' AND data != {erased}")
+        }));
+    };
+    spooled::run(database, &[&counts], Access::ReadOnly, plan).await?;
+    for update in updates {
+        spooled::run(database, &[&update], Access::ReadWrite, drop).await?;
+    }
+    Ok(())
 }
 
 fn optimize(index: &SchemaRow) -> String {
