@@ -8,4 +8,4 @@ An independent test of the real clients found it. Over HTTP, a `Promise.all` of 
 
 **Cost.** The refusal waits for the rest of the body, for 10 s at most. There is still just one result if it takes longer, or if what is kept passes 4 MiB or finds no room. An instance's first request has no baton, and is refused by its status. Knex then needs a new instance, as after a network error. No fix for these was tried.
 
-**Test.** `failed_requests::refusals::each_statement_of_a_pipeline_that_is_too_large_gets_its_error`. Beside it, `each_statement_gets_its_error_if_the_pipeline_is_too_large_even_without_its_long_texts` is expected to fail.
+**Test.** `failed_requests::refusals::each_statement_of_a_pipeline_that_is_too_large_gets_its_error`. [A later fix](bug-oversized-pipeline-gets-too-few-results.md) covers a body that is too large even without its long texts.

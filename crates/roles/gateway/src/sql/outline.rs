@@ -31,6 +31,8 @@ pub struct Request {
 
 #[derive(Deserialize)]
 struct Batch {
+    /// Absent if the body had to be boiled down that far.
+    #[serde(default)]
     steps: Vec<Step>,
 }
 
@@ -143,13 +145,13 @@ impl Request {
 
 impl Batch {
     fn may_commit(&self, committing: &BTreeSet<i32>) -> bool {
-        self.steps.iter().any(|step| step.stmt.may_commit(committing))
+        self.steps.is_empty() || self.steps.iter().any(|step| step.stmt.may_commit(committing))
     }
 }
 
 impl Stmt {
     fn may_commit(&self, committing: &BTreeSet<i32>) -> bool {
-        self.sql.is_some_and(|text| text.may_commit) || self.sql_id.is_some_and(|id| committing.contains(&id))
+        self.sql.map_or_else(|| self.sql_id.is_none_or(|id| committing.contains(&id)), |text| text.may_commit)
     }
 
     fn verb(&self) -> Verb {
@@ -238,7 +240,9 @@ impl<'a> Walk<'a> {
 
     /// The outcome of each of a cursor's steps that isn't skipped.
     pub fn cursor(&mut self, outline: &Outline) -> Vec<(u32, Result<StmtResult, Error>)> {
-        let Some(batch) = &outline.batch else { return vec![(0, Err(self.error.clone()))] };
+        let Some(batch) = outline.batch.as_ref().filter(|batch| !batch.steps.is_empty()) else {
+            return vec![(0, Err(self.error.clone()))];
+        };
         (0..).zip(&batch.steps).filter_map(|(index, step)| Some((index, self.step(step)?))).collect()
     }
 

@@ -88,7 +88,6 @@ async fn each_statement_of_a_pipeline_that_is_too_large_gets_its_error() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "too few results")]
 async fn each_statement_gets_its_error_if_the_pipeline_is_too_large_even_without_its_long_texts() {
     let (cluster, _) = shop(&[]).await;
     let mut client = Client::begun(&cluster.api(), "v2").await;
