@@ -13,4 +13,5 @@ The client had dropped its baton, so its `ROLLBACK` ended nothing. Each time-out
 **Open.** There is no mark if the gateway doesn't know its URL, or if it is `BEGIN IMMEDIATE` that times out. That one still commits nothing. The client sends nothing after it, just like one that has got its answer and pauses.
 A shorter limit for holders that had to wait would abort that one too, and wasn't tried. The manual asks for `option abortonclose`, with which writes recover at once.
 
-**Test.** `failed_requests::stragglers::the_rollback_of_a_client_that_has_lost_its_baton_frees_its_lock`. The one whose name adds `though_the_url_is_unknown` is expected to fail.
+**Tests.** `failed_requests::serverless::the_rollback_of_a_lost_transaction_frees_its_lock_and_spares_another_clients`.
+`serverless_losses::a_begin_whose_answer_was_lost_frees_its_lock_when_its_client_comes_back` is expected to fail.

@@ -41,6 +41,9 @@ pub struct Baton {
 }
 
 impl Baton {
+    /// The `sequence` of a baton that a gateway supplies for a client that has lost its own. Computes begin at 1.
+    pub const SPARE_SEQUENCE: u64 = 0;
+
     /// Whether the client believes that it is in a transaction. If so, failures must reach it as errors of single
     /// statements under status 200, with a baton, and an unanswered request must not be sent again.
     pub fn in_transaction(&self) -> bool {

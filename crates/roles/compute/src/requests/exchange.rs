@@ -93,7 +93,8 @@ impl Exchange {
         }
 
         // Its client can never end that transaction, and a proxy may have hidden its hang-up.
-        if let Some(stream) = manner.mark.filter(|_| baton.is_none()).and_then(|mark| mark.stream) {
+        let is_lost = baton.as_ref().is_none_or(|baton| baton.sequence == Baton::SPARE_SEQUENCE);
+        if let Some(stream) = manner.mark.filter(|_| is_lost).and_then(|mark| mark.stream) {
             visit.streams.give_up(Ticket { stream, sequence: 0 }, Position::default(), !sql.read_only);
         }
         let Resumed { mut session, ticket, listed } = resume(&visit, sql, baton.as_ref(), &gateway).await?;

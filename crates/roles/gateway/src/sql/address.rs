@@ -60,6 +60,8 @@ pub struct Address {
     pub replica: bool,
     pub endpoint: Endpoint,
     pub manner: Manner,
+    /// A [spare](super::spare) baton.
+    pub spare: Option<String>,
     pub caller: Caller,
     /// As of when the request began to arrive.
     pub meant: Meant,
@@ -100,6 +102,7 @@ impl Address {
         let name = segments.next_if_eq(&"db").and_then(|_| segments.next());
         let replica = segments.next_if_eq(&"replica").is_some();
         let mark = segments.next_if_map(|segment| mark::parse(segment).ok_or(segment));
+        let spare = segments.next_if_map(|segment| segment.strip_prefix(super::spare::PREFIX).ok_or(segment));
         let manner = Manner {
             mark,
             ..Manner::of_version(matches!(segments.peek(), None | Some(&("v1" | "v2" | "dump"))))
@@ -122,6 +125,7 @@ impl Address {
         };
         Self {
             name: name.map(str::to_owned),
+            spare: spare.map(str::to_owned),
             is_host: false,
             full_name: OnceLock::new(),
             replica,

@@ -22,7 +22,7 @@ use tokio::time::timeout;
 use super::address::{Address, Endpoint};
 use super::forward::{Answer, Query, Sender};
 use super::translate::Translator;
-use super::{caller, dump, first_api, mark, protobuf, socket, stranded};
+use super::{caller, dump, first_api, mark, protobuf, socket, spare, stranded};
 use crate::auth::{Grant, bearer};
 use crate::body::{Allowance, Lingering, Payer, SMALL_BYTES, SQL_BYTES_MAX, Unread};
 use crate::failure::{Failure, Result};
@@ -201,6 +201,7 @@ pub async fn relay(
     // A client whose URL has a mark already is known by that.
     let no_url = root.as_ref().err().copied().filter(|_| address.manner.mark.is_none());
     let manner = Manner { no_url, is_fetch: address.caller.is_fetch, ..address.manner };
+    let body = spare::supply(gateway, address, body);
     let to = match destination(address, &grant) {
         Ok(to) => to,
         Err(failure) => return stranded::answer(gateway, None, (endpoint, manner), &body, failure),

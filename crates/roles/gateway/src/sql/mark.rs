@@ -11,6 +11,7 @@ use tidewell_wire::names::without_host_mark;
 
 use super::address::Address;
 use super::forward::Answer;
+use super::spare;
 use super::stranded::leading_baton;
 use crate::gateway::Gateway;
 
@@ -43,21 +44,28 @@ fn of(baton: Baton) -> Option<Mark> {
     })
 }
 
-/// Gives the client a new `base_url`, if its mark is to change.
+/// Gives the client a new `base_url`, if its mark or its spare baton is to change.
 pub fn direct(gateway: &Gateway, address: &Address, (root, name): (&str, &str), answer: &mut Answer) {
     let start = answer.start().unwrap_or_default();
     // `@tursodatabase/serverless` 1.1 forgets its baton too, but its requests have no form of their own.
     let may_forget = address.caller.is_fetch || gateway.options.public_url.is_some();
-    let mark = leading_baton(gateway, &start)
+    let baton = leading_baton(gateway, &start);
+    let spare = baton.as_ref().and_then(|baton| spare::of(gateway, baton));
+    let mark = baton
         .filter(|baton| may_forget || baton.dialect.is_some_and(Dialect::forgets_its_baton))
         .and_then(of);
-    if mark == address.manner.mark {
+    if mark == address.manner.mark && spare == address.spare {
         return;
     }
     let Some(at) = start.windows(NO_BASE_URL.len()).position(|window| window == NO_BASE_URL) else { return };
-    let mark = mark.map(segment);
-    let segments =
-        [Some("db"), Some(without_host_mark(name)), address.replica.then_some("replica"), mark.as_deref()];
+    let (mark, spare) = (mark.map(segment), spare.map(|baton| [spare::PREFIX, &baton].concat()));
+    let segments = [
+        Some("db"),
+        Some(without_host_mark(name)),
+        address.replica.then_some("replica"),
+        mark.as_deref(),
+        spare.as_deref(),
+    ];
     let url = segments.into_iter().flatten().fold(format!("{root}/"), |url, segment| url + segment + "/");
     let (key, rest) = (&start[..at + NO_BASE_URL.len() - "null".len()], &start[at + NO_BASE_URL.len()..]);
     answer.replace_start(Bytes::from([key, &to_json(&url), rest].concat()));

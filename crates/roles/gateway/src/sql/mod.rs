@@ -17,6 +17,7 @@ mod own;
 mod protobuf;
 mod slow;
 mod socket;
+mod spare;
 mod stranded;
 mod translate;
 

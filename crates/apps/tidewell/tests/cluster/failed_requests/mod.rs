@@ -7,6 +7,7 @@ mod refusals;
 mod repeats;
 mod room;
 mod serverless;
+mod serverless_losses;
 mod tokens;
 
 use serde_json::{Value, json};

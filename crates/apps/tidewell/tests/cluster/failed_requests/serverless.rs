@@ -5,7 +5,7 @@ use super::*;
 const NO_URL: &str = "PUBLIC_URL_NEEDED";
 const SETTING: &str = "PRAGMA recursive_triggers = ON";
 
-struct Driver {
+pub(super) struct Driver {
     api: Api,
     url: String,
     baton: Value,
@@ -31,7 +31,7 @@ impl Driver {
     }
 
     /// Each statement must succeed.
-    async fn after(api: &Api, statements: &[&str]) -> Self {
+    pub async fn after(api: &Api, statements: &[&str]) -> Self {
         let mut driver = Self::new(api);
         for sql in statements {
             assert_eq!(driver.exec(sql).await, OK, "{sql}");
@@ -40,7 +40,7 @@ impl Driver {
     }
 
     /// As after a time-out.
-    fn forgetting(self) -> Self {
+    pub fn forgetting(self) -> Self {
         Self { baton: Value::Null, ..self }
     }
 
@@ -64,7 +64,7 @@ impl Driver {
         codes(&self.results).remove(0)
     }
 
-    async fn exec(&mut self, sql: &str) -> String {
+    pub async fn exec(&mut self, sql: &str) -> String {
         self.send(json!({"type": "sequence", "sql": sql})).await
     }
 
@@ -82,7 +82,7 @@ impl Driver {
     }
 
     /// It may read, but every kind of write gets `code`, even after another loss.
-    async fn held_back_with(mut self, code: &str) -> Self {
+    pub async fn held_back_with(mut self, code: &str) -> Self {
         for _ in 0..2 {
             assert_eq!(self.exec("SELECT * FROM t").await, OK);
             assert_eq!(self.exec(CREDIT).await, code);

@@ -1,0 +1,64 @@
+//! What a client that forgets its baton must not lose with it.
+
+use super::serverless::Driver;
+use super::*;
+
+#[tokio::test]
+async fn settings_outlive_a_lost_baton_and_temporary_tables_are_missed() {
+    let (cluster, shop) = shop(&[]).await;
+    let api = cluster.api();
+    let driver = Driver::after(&api, &["PRAGMA case_sensitive_like = ON", "BEGIN", DEBIT]).await;
+    let mut driver = driver.forgetting().held_back_with(UNKNOWN).await;
+    assert!(running(&api).await.is_empty(), "the lost transaction has kept its lock");
+    for sql in ["ROLLBACK", "PRAGMA case_sensitive_like = OFF"] {
+        assert_eq!(driver.exec(sql).await, OK);
+        driver = driver.forgetting();
+        assert_eq!(driver.exec("INSERT INTO t VALUES ('a' LIKE 'A')").await, OK);
+    }
+    let mut driver = Driver::after(&api, &["CREATE TEMP TABLE t (v)"]).await.forgetting();
+    assert_eq!(driver.exec("DELETE FROM t").await, "STREAM_EXPIRED");
+    assert_eq!(stored(&shop).await, "0,1");
+}
+
+#[tokio::test]
+async fn a_lost_transactions_writes_fail_after_a_drain_a_take_over_and_a_restart_of_the_catalog() {
+    let mut cluster = start(&["--computes", "3"]).await;
+    let api = cluster.api();
+    let shop = api.create("shop").await;
+    shop.run("CREATE TABLE t (v)").await;
+    for event in ["drain", "take-over", "catalog"] {
+        let driver = Driver::after(&api, &["BEGIN ", DEBIT]).await.forgetting();
+        let compute = api.compute_of("shop").await;
+        match event {
+            "drain" => {
+                api.post(&format!("nodes/{compute}/drain"), Value::Null).await;
+                eventually("it has left", async || api.show("shop").await["compute"] != *compute).await;
+            }
+            "take-over" => cluster.kill(&compute).await,
+            _ => {
+                api.suspend("shop").await;
+                let members = cluster.names("catalog");
+                for member in &members {
+                    cluster.kill(member).await;
+                }
+                for member in &members {
+                    cluster.restart(member).await;
+                }
+            }
+        }
+        eventually("it serves", async || shop.script("SELECT 1").await.is_ok()).await;
+        driver.held_back_with(UNKNOWN).await;
+    }
+    assert_eq!(stored(&shop).await, "");
+}
+
+/// An open bug. If a proxy hides its hang-up, a client whose `BEGIN` has timed out looks like one that pauses.
+#[tokio::test]
+#[should_panic(expected = "the first try has kept the lock")]
+async fn a_begin_whose_answer_was_lost_frees_its_lock_when_its_client_comes_back() {
+    let (cluster, _) = shop(&[]).await;
+    let api = cluster.api();
+    Driver::after(&api, &["BEGIN IMMEDIATE"]).await;
+    Driver::after(&api, &["SELECT 1"]).await;
+    assert!(running(&api).await.is_empty(), "the first try has kept the lock");
+}

@@ -1,0 +1,61 @@
+//! The spare baton in the URL of a client that forgets its baton.
+//!
+//! Such a client's next stream would lack its PRAGMAs, and would reach permanent tables in place of its temporary ones.
+//! So while a stream has either, its `base_url` holds a baton with just those, for a request that comes without one.
+
+use bytes::Bytes;
+use tidewell_core::Position;
+use tidewell_engine::SessionState;
+use tidewell_hrana::{Dialect, StreamState, to_json};
+use tidewell_wire::baton::Baton;
+use tidewell_wire::version::Version;
+
+use super::address::Address;
+use super::stranded::starts_a_stream;
+use crate::gateway::Gateway;
+
+pub const PREFIX: &str = "settings-";
+const NULL: &[u8] = b"null";
+
+/// `None` if a new stream would do as well.
+pub fn of(gateway: &Gateway, baton: &Baton) -> Option<String> {
+    if !baton.dialect.is_some_and(Dialect::forgets_its_baton)
+        || !gateway.node.versions().may_use(Version::RELEASE_0_3)
+    {
+        return None;
+    }
+    let settings = SessionState::decode(&baton.session)?.into_settings()?;
+    Some(gateway.batons.seal(&Baton {
+        stream: 0,
+        sequence: Baton::SPARE_SEQUENCE,
+        position: Position::default(),
+        state: StreamState::default(),
+        session: settings.encode().into(),
+        ..baton.clone().abandoned()
+    }))
+}
+
+/// Gives a body that has no baton the one in its URL, with what the URL's mark says of its transaction.
+pub fn supply(gateway: &Gateway, address: &Address, body: Bytes) -> Bytes {
+    let Some(text) = address.spare.as_deref().filter(|_| starts_a_stream(&body)) else { return body };
+    let marked = gateway.batons.read(text).zip(address.manner.mark).map(|(spare, mark)| {
+        let state = StreamState::orphaned(mark.is_for_one_transaction);
+        gateway.batons.seal(&Baton { state, ..spare.abandoned() })
+    });
+    let Some(at) = body.windows(NULL.len()).position(|window| window == NULL) else { return body };
+    let supplied =
+        [&body[..at], &to_json(&marked.as_deref().unwrap_or(text)), &body[at + NULL.len()..]].concat();
+    Bytes::from_owner(Supplied { supplied, _charged: body })
+}
+
+/// The first body holds the request's share of the gateway's budget.
+struct Supplied {
+    supplied: Vec<u8>,
+    _charged: Bytes,
+}
+
+impl AsRef<[u8]> for Supplied {
+    fn as_ref(&self) -> &[u8] {
+        &self.supplied
+    }
+}
