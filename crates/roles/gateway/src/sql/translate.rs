@@ -193,8 +193,16 @@ impl Translator<'_> {
         struct Request {
             batch: Batch,
         }
-        let (Request { batch }, charge) = self.parse(body, json_parts, from_json)?;
-        self.v1(StreamRequest::Batch { batch }, charge).await
+        let (Request { batch }, mut charge) = self.parse(body, json_parts, from_json)?;
+        if !is_djangos_block(&batch) {
+            return self.v1(StreamRequest::Batch { batch }, charge).await;
+        }
+        let chain = Batch::chain(batch.steps.into_iter().map(|step| step.stmt));
+        let (position, result) = self.batch(chain, &mut charge).await?;
+        if let Some(error) = result.step_errors.iter().flatten().next() {
+            return Err(Failure::of_statement(error.clone()));
+        }
+        Ok(respond(position, JSON, charge.attach(to_json(&Outcome { result })).into()))
     }
 
     /// Runs a batch on a stream of its own. Gives the results of the steps that ran, unless any failed.
@@ -218,10 +226,6 @@ impl Translator<'_> {
 
     /// Version 1 has no streams, and tells of a failed statement by status.
     async fn v1(self, request: StreamRequest, mut charge: Charge) -> Result<Response> {
-        #[derive(Serialize)]
-        struct Outcome<T> {
-            result: T,
-        }
         let pipeline = PipelineRequest { baton: None, requests: vec![request, StreamRequest::Close] };
         let (position, response) = self.pipeline(pipeline, &mut charge).await?;
         let body = match response.results.into_iter().next().map(|result| result.into_result()) {
@@ -232,6 +236,21 @@ impl Translator<'_> {
         };
         Ok(respond(position, JSON, charge.attach(body).into()))
     }
+}
+
+/// An answer of version 1.
+#[derive(Serialize)]
+struct Outcome<T> {
+    result: T,
+}
+
+/// Whether this is how django-libsql-backend sends an `atomic` block. It sets no conditions and reads no step's error,
+/// so the rest of a block would commit without a write that failed, and its program would never know.
+fn is_djangos_block(batch: &Batch) -> bool {
+    let [begin, keys, .., commit] = &batch.steps[..] else { return false };
+    [begin, keys, commit].map(|step| step.stmt.sql.as_deref())
+        == ["BEGIN", "PRAGMA foreign_keys = ON", "COMMIT"].map(Some)
+        && batch.steps.iter().all(|step| step.condition.is_none())
 }
 
 impl Cursor {
