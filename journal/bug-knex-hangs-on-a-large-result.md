@@ -10,3 +10,4 @@ A plain Node.js server shows the same, so no server can mend it. The project's t
 **Cost.** None in the system.
 
 **Test.** `clients/node/knex.js` reads a megabyte, in `clients::every_client_works_across_a_suspend_and_a_fail_over`.
+`clients::failures::defects::the_fetch_that_knexs_driver_asks_for_reads_a_large_answer` is expected to fail.

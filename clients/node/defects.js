@@ -24,6 +24,18 @@ const programs = {
     globalThis.fetch = send;
     await db.run("INSERT INTO hits VALUES (1)").catch(() => {});
   },
+  async large() {
+    const { fetch } = await import("knexs-fetch");
+    const body = JSON.stringify({ requests: [{ type: "execute", stmt: { sql: "SELECT zeroblob(1000000)" } }] });
+    const sent = fetch(`${url}v2/pipeline`, {
+      method: "POST",
+      headers: { authorization: `Bearer ${authToken}` },
+      body,
+    });
+    const patience = new Promise((resolve) => setTimeout(resolve, 5000, "it hangs"));
+    console.log(await Promise.race([sent.then((answer) => answer.json()).then(() => "ok"), patience]));
+    process.exit();
+  },
   async rollback() {
     const failed = db.transaction(() => db.exec("UPDATE accounts SET n = 1"))();
     await failed.catch(() => db.exec("INSERT INTO hits VALUES (1)")).catch(() => {});

@@ -60,17 +60,28 @@ def integer():
         db.execute("INSERT INTO notes VALUES (?)", (2**53 + 1,))
 
 
-def lost_commit():
+def after_a_network_error(sql):
     other = turso_serverless.connect(url, auth_token=token)
-    other.execute(HIT)
+    other.execute(sql)
     with (
         suppress(turso_serverless.Error),
         mock.patch.object(socket, "create_connection", side_effect=OSError),
     ):
         other.execute("SELECT 1")
+    return other
+
+
+def lost_commit():
+    other = after_a_network_error(HIT)
     with suppress(turso_serverless.Error):
         other.commit()
         return "committed"
+
+
+def setting():
+    other = after_a_network_error("PRAGMA query_only = ON")
+    with suppress(turso_serverless.Error), other:
+        other.execute(HIT)
 
 
 print(globals()[sys.argv[1]]() or "")

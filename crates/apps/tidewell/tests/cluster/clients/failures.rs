@@ -27,6 +27,7 @@ use crate::{sqlite_file, start};
 
 const POINTS: [&str; 4] = ["begin", "statement", "commit", "rollback"];
 const HARMLESS: &str = "UPDATE hits SET n = n";
+const HITS: &str = "SELECT count(*) FROM hits";
 const TOTAL: &str = "SELECT sum(n) FROM accounts";
 const SCHEMA: &str = "
     CREATE TABLE accounts (id INTEGER PRIMARY KEY, n CHECK (n != 1)); INSERT INTO accounts VALUES (1, 0), (2, 0);
@@ -178,6 +179,14 @@ async fn run(dir: &Path, line: &str, query: &str) -> (String, Value) {
     let said = application.hear().await.unwrap_or_default();
     assert!(timeout(PATIENCE, application.child.wait()).await.unwrap().unwrap().success());
     (said, api.database("shop").value(query).await)
+}
+
+async fn in_python(program: &str, query: &str) -> (String, Value) {
+    run(&installed().await.1, &format!(".venv/bin/python defects.py {program}"), query).await
+}
+
+async fn in_node(program: &str, query: &str) -> (String, Value) {
+    run(&installed().await.0, &format!("node defects.js {program}"), query).await
 }
 
 struct Matrix {

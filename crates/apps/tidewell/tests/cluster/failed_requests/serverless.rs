@@ -10,7 +10,7 @@ pub(super) struct Driver {
     url: String,
     baton: Value,
     /// As a proxy adds it.
-    forwarded_host: Option<&'static str>,
+    pub forwarded_host: Option<&'static str>,
     /// Version 1.1 never asks whether a transaction is open.
     is_old: bool,
     /// The latest answer's.

@@ -62,3 +62,14 @@ async fn a_begin_whose_answer_was_lost_frees_its_lock_when_its_client_comes_back
     Driver::after(&api, &["SELECT 1"]).await;
     assert!(running(&api).await.is_empty(), "the first try has kept the lock");
 }
+
+/// An open bug. Nothing of the stream is left in the client, and to refuse each PRAGMA would stop sound programs.
+#[tokio::test]
+#[should_panic(expected = "it has written under query_only")]
+async fn settings_outlive_a_lost_baton_though_the_gateway_knows_no_url() {
+    let (cluster, _) = shop(&[]).await;
+    let mut driver = Driver::after(&cluster.api(), &[]).await;
+    driver.forwarded_host = Some("db.example.com");
+    assert_eq!(driver.exec("PRAGMA query_only = ON").await, OK);
+    assert_ne!(driver.forgetting().exec(CREDIT).await, OK, "it has written under query_only");
+}

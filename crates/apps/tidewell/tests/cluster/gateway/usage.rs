@@ -101,11 +101,14 @@ async fn a_request_that_a_suspend_sends_round_again_counts_once() {
     let api = cluster.api();
     let shop = api.create("shop").await;
     shop.run("CREATE TABLE t (n)").await;
-    shop.stream().rows("BEGIN IMMEDIATE").await;
-    tokio::join!(shop.run("INSERT INTO t VALUES (1)"), async {
-        let waits =
-            async || api.get("databases/shop/running").await["running"].as_array().unwrap().len() != 1;
-        eventually("it waits for the lock", waits).await;
+    // It takes minutes on a snapshot without a row, and no time on one with it.
+    let query = "WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i FROM n WHERE i NOT IN t LIMIT 200000)
+        SELECT count(*) FROM n;";
+    let script = format!("BEGIN; {} COMMIT", query.repeat(5000));
+    tokio::join!(shop.run(&script), async {
+        let is_busy = async || api.get("databases/shop/usage").await["cpu_ms"].as_u64() > Some(200);
+        eventually("it has its snapshot", is_busy).await;
+        shop.run("INSERT INTO t VALUES (1)").await;
         api.suspend("shop").await;
     });
     api.suspend("shop").await;

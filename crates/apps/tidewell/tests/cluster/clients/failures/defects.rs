@@ -2,16 +2,6 @@
 
 use super::*;
 
-const HITS: &str = "SELECT count(*) FROM hits";
-
-async fn in_python(program: &str, query: &str) -> (String, Value) {
-    run(&installed().await.1, &format!(".venv/bin/python defects.py {program}"), query).await
-}
-
-async fn in_node(program: &str, query: &str) -> (String, Value) {
-    run(&installed().await.0, &format!("node defects.js {program}"), query).await
-}
-
 /// SQLAlchemy sends no `ROLLBACK` after a failed `Connection.commit()`.
 #[tokio::test]
 #[should_panic(expected = "the pool has kept an aborted stream")]
@@ -68,13 +58,6 @@ async fn serverless_reads_a_large_integer_whole() {
     assert_eq!(in_node("integer", HITS).await.0, "9007199254740993", "it was rounded");
 }
 
-/// It forgets its baton, and outside a transaction its URL has no mark.
-#[tokio::test]
-#[should_panic(expected = "it has written under query_only")]
-async fn serverless_keeps_its_settings_through_a_network_error() {
-    assert_eq!(in_node("setting", HITS).await.1, 0, "it has written under query_only");
-}
-
 /// A script is printed again like any statement, but never described.
 #[tokio::test]
 #[should_panic(expected = "the wrong row was deleted")]
@@ -120,4 +103,19 @@ async fn python_stores_a_large_integer_whole() {
 async fn turso_serverless_reports_no_commit_of_a_transaction_that_it_has_lost() {
     let (said, hits) = in_python("lost_commit", HITS).await;
     assert_eq!(said == "committed", hits == 1, "the commit has stored nothing");
+}
+
+/// Before a query, the backend commits the block's writes just as it does at a block's end.
+#[tokio::test]
+#[should_panic(expected = "the debit has committed alone")]
+async fn django_rolls_back_a_block_that_has_read() {
+    let (_, total) = run(&installed().await.1, ".venv/bin/python with_django.py raises", TOTAL).await;
+    assert_eq!(total, 0, "the debit has committed alone");
+}
+
+/// That `fetch` wraps the body in a second stream, which nobody reads.
+#[tokio::test]
+#[should_panic(expected = "it hangs")]
+async fn the_fetch_that_knexs_driver_asks_for_reads_a_large_answer() {
+    assert_eq!(in_node("large", HITS).await.0, "ok");
 }

@@ -78,7 +78,19 @@ async fn a_lone_begin_fails_on_a_socket_however_late_its_close_arrives() {
 
 #[tokio::test]
 async fn python_runs_no_statement_that_its_driver_would_change() {
-    let (_, python, _) = installed().await;
-    let outcome = run(python, ".venv/bin/python defects.py reprinted", "SELECT count(*) FROM accounts").await;
+    let outcome = in_python("reprinted", "SELECT count(*) FROM accounts").await;
     assert_eq!(outcome, ("ok".into(), 2.into()));
+}
+
+#[tokio::test]
+async fn the_serverless_drivers_keep_their_settings_through_a_network_error() {
+    let (node, python) = tokio::join!(in_node("setting", HITS), in_python("setting", HITS));
+    assert_eq!([node.1, python.1], [0, 0], "it has written under query_only");
+}
+
+#[tokio::test]
+async fn django_commits_nothing_of_a_block_whose_write_has_failed() {
+    let query = "SELECT sum(n) || ' ' || (SELECT count(*) FROM hits) FROM accounts";
+    let outcome = run(&installed().await.1, ".venv/bin/python with_django.py conflicts", query).await;
+    assert_eq!(outcome, ("IntegrityError".into(), "0 1".into()));
 }
