@@ -145,8 +145,8 @@ impl Shared {
 
     fn closed(&self, link: &Link) {
         let fleet = self.node.fleet();
-        let mut logs = fleet.nodes.values().map(|node| &node.info).filter(|node| node.role == Role::Log);
-        if let Some(node) = logs.find(|node| Some(node.address.as_str()) == link.dialed()) {
+        let node = link.meant_for().and_then(|name| fleet.nodes.get(name)).map(|node| &node.info);
+        if let Some(node) = node.filter(|node| node.role == Role::Log) {
             self.link_down(node.name.clone());
         }
     }

@@ -1,6 +1,7 @@
 //! Multiplexed, authenticated connections between nodes.
 //!
-//! A process has one [`Network`], which keeps one [`Link`] to each address that it talks to. Links are symmetric:
+//! A process has one [`Network`], which keeps one [`Link`] to each node that it talks to. A message for a node
+//! reaches that node or fails, whoever has its address. Links are symmetric:
 //! either end can send calls and notices, and the process's one [`Router`] handles whatever arrives.
 //!
 //! Sending never waits. A message is queued, and one task writes out every link that has something queued, so

@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tidewell_core::NodeName;
 use tidewell_core::format::append_postcard;
 use tidewell_executor::Executor;
 use tidewell_wire::row::Process;
@@ -61,11 +62,19 @@ thread_local! {
     static SCRATCH: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
 }
 
+/// Whom a link is dialed for.
+#[derive(Clone)]
+pub(crate) struct Target {
+    /// Absent if any node will do.
+    pub node: Option<NodeName>,
+    pub address: String,
+}
+
 #[derive(Clone)]
 pub struct Link(Arc<Shared>);
 
 struct Shared {
-    dialed: Option<String>,
+    dialed: Option<Target>,
     peer: OnceLock<Process>,
     flusher: Arc<Flusher>,
     state: Mutex<State>,
@@ -135,7 +144,7 @@ struct Sink {
 }
 
 impl Link {
-    pub(crate) fn new(dialed: Option<String>, flusher: Arc<Flusher>) -> Self {
+    pub(crate) fn new(dialed: Option<Target>, flusher: Arc<Flusher>) -> Self {
         let state = Mutex::new(State { scheduled: true, ..State::default() });
         let (peer, sink, is_closed, closing, reads, received_bytes) = Default::default();
         Self(Arc::new(Shared {
@@ -153,7 +162,12 @@ impl Link {
 
     /// The address that this end dialed, if it did.
     pub fn dialed(&self) -> Option<&str> {
-        self.0.dialed.as_deref()
+        Some(&self.0.dialed.as_ref()?.address)
+    }
+
+    /// The node that this end dialed, if it named one.
+    pub fn meant_for(&self) -> Option<&NodeName> {
+        self.0.dialed.as_ref()?.node.as_ref()
     }
 
     /// Who is at the other end. Always known inside a handler.

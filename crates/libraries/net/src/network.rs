@@ -6,12 +6,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
+use tidewell_core::NodeName;
 use tidewell_executor::Executor;
+use tidewell_wire::fleet::NodeInfo;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, SetOnce};
 use tokio::time::timeout;
 
 use crate::handshake::{Handshaker, Identity};
+use crate::link::Target;
 use crate::path::{Bearings, Connector, Opened};
 use crate::{Atlas, Link, Router};
 
@@ -27,7 +30,8 @@ pub struct Network(Arc<Shared>);
 struct Shared {
     connector: Arc<Connector>,
     router: SetOnce<Router>,
-    dialed: RwLock<HashMap<String, Link>>,
+    /// By the node that each is meant for, and then by its address.
+    dialed: RwLock<HashMap<Option<NodeName>, HashMap<String, Link>>>,
     flusher: Arc<Flusher>,
 }
 
@@ -132,29 +136,46 @@ impl Network {
         });
     }
 
-    /// The link to `address`, dialed if need be. Messages wait in it while it opens.
-    pub fn link(&self, address: &str) -> Link {
+    /// The link to a node, dialed if need be. Messages wait in it while it opens, and fail unsent if another node answers.
+    pub fn link(&self, name: &NodeName, address: &str) -> Link {
+        self.link_for(Some(name.clone()), address)
+    }
+
+    pub fn link_to(&self, node: &NodeInfo) -> Link {
+        self.link(&node.name, &node.address)
+    }
+
+    /// For an address that comes with no name, as in `--catalog`. The link ends once the address leads to another process.
+    pub fn link_to_whoever_has(&self, address: &str) -> Link {
+        self.link_for(None, address)
+    }
+
+    fn link_for(&self, node: Option<NodeName>, address: &str) -> Link {
         let current = |link: &&Link| match link.closed_at() {
             None => true,
             Some(at) => link.peer().is_none() && at.elapsed() < REDIAL_AFTER,
         };
-        if let Some(link) = self.0.dialed.read().get(address).filter(current) {
+        if let Some(link) =
+            self.0.dialed.read().get(&node).and_then(|links| links.get(address)).filter(current)
+        {
             return link.clone();
         }
         let mut dialed = self.0.dialed.write();
+        let dialed = dialed.entry(node.clone()).or_default();
         if let Some(link) = dialed.get(address).filter(current) {
             return link.clone();
         }
-        let link = Link::new(Some(address.to_owned()), self.0.flusher.clone());
+        let target = Target { node, address: address.to_owned() };
+        let link = Link::new(Some(target.clone()), self.0.flusher.clone());
         dialed.insert(address.to_owned(), link.clone());
-        let (network, new, address) = (self.clone(), link.clone(), address.to_owned());
-        self.executor().spawn(async move { network.dial(new, address).await });
+        let (network, new) = (self.clone(), link.clone());
+        self.executor().spawn(async move { network.dial(new, target).await });
         link
     }
 
-    /// The latest link to each address that has been dialed.
+    /// The latest link to each node and address that has been dialed.
     pub fn dialed_links(&self) -> Vec<Link> {
-        self.0.dialed.read().values().cloned().collect()
+        self.0.dialed.read().values().flat_map(HashMap::values).cloned().collect()
     }
 
     /// A link that is already broken, for a node whose address isn't known.
@@ -175,9 +196,9 @@ impl Network {
 
     /// A peer that has taken the connection and is slow to greet is busy, and dialing again would only add to its work.
     /// So the messages that have waited fail with their link, and a new link takes over the same handshake.
-    async fn dial(&self, mut link: Link, address: String) {
-        let socket = within(OPENING_WAIT_MAX, TcpStream::connect(&address));
-        let mut handshake = Box::pin(within(HANDSHAKE_TIME_MAX, self.0.connector.dial(&address, socket)));
+    async fn dial(&self, mut link: Link, target: Target) {
+        let socket = within(OPENING_WAIT_MAX, TcpStream::connect(&target.address));
+        let mut handshake = Box::pin(within(HANDSHAKE_TIME_MAX, self.0.connector.dial(&target, socket)));
         loop {
             match timeout(OPENING_WAIT_MAX, &mut handshake).await {
                 Ok(opened) => {
@@ -185,8 +206,9 @@ impl Network {
                     return self.run(link, opened).await;
                 }
                 Err(late) => {
-                    let next = Link::new(Some(address.clone()), self.0.flusher.clone());
-                    self.0.dialed.write().insert(address.clone(), next.clone());
+                    let next = Link::new(Some(target.clone()), self.0.flusher.clone());
+                    let Target { node, address } = target.clone();
+                    self.0.dialed.write().entry(node).or_default().insert(address, next.clone());
                     self.run(std::mem::replace(&mut link, next), Err(late.into())).await;
                 }
             }
@@ -253,6 +275,7 @@ mod tests {
     async fn a_dial_that_the_network_turns_back_takes_a_detour() {
         let ((_, server), (_, go_between)) = (node("").await, node("").await);
         let (client, _) = node(&go_between).await;
+        let server = Target { node: Some("node".into()), address: server };
         let dial =
             async |error: io::ErrorKind| client.0.connector.dial(&server, async { Err(error.into()) }).await;
         let detoured = async {

@@ -103,7 +103,7 @@ impl Scene {
                 });
             }
         });
-        third.link(&server.to_string()).call(&Ping).await.unwrap();
+        third.link_to_whoever_has(&server.to_string()).call(&Ping).await.unwrap();
 
         let client = network(Router::new());
         client.steer_by(Known(vec![go_between.to_string()]));
@@ -111,7 +111,7 @@ impl Scene {
     }
 
     fn link(&self) -> Link {
-        self.client.link(&self.server)
+        self.client.link(&"node".into(), &self.server)
     }
 
     async fn until_detour_is(&self, link: &Link, detour: Option<&String>) {
@@ -218,7 +218,9 @@ async fn searches_for_nodes_that_have_stopped_leave_room_for_a_cut() {
     let stopped = futures::future::join_all((0..60).map(|_| listen())).await;
     let search = async {
         loop {
-            stopped.iter().for_each(|(_, address)| drop(scene.client.link(&address.to_string())));
+            stopped
+                .iter()
+                .for_each(|(_, address)| drop(scene.client.link(&"node".into(), &address.to_string())));
             sleep(Duration::from_millis(100)).await;
         }
     };

@@ -102,7 +102,7 @@ fn load(vitals: &Vitals) -> impl PartialEq + use<> {
 
 async fn attend(node: Arc<Node>, network: Network, member: String) {
     loop {
-        let link = network.link(&member);
+        let link = network.link_to_whoever_has(&member);
         if node.allegiance.admits(&link).await {
             let mut summonses = link.stream(&Attend);
             while let Some(Ok(summons)) = summonses.next().await {

@@ -81,8 +81,7 @@ impl Node {
         let fleet = self.view().fleet.clone();
         let computes = fleet.nodes.values().filter(|node| node.info.role == Role::Compute && node.alive);
         let asked = computes.sample(&mut rand::rng(), COMPUTES_ASKED);
-        let ping =
-            |node: &NodeState| timeout(PROBE_PATIENCE, self.network.link(&node.info.address).call(&Ping));
+        let ping = |node: &NodeState| timeout(PROBE_PATIENCE, self.network.link_to(&node.info).call(&Ping));
         let answers: FuturesUnordered<_> = asked.into_iter().map(ping).collect();
         answers.any(|answer| std::future::ready(matches!(answer, Ok(Ok(_))))).await
     }

@@ -121,7 +121,7 @@ impl Node {
             self.refresh_fleet();
             return self.network.unreachable();
         };
-        let link = self.network.link(&node.info.address);
+        let link = self.network.link_to(&node.info);
         view.links.borrow_mut().insert(name.clone(), link.clone());
         link
     }

@@ -75,12 +75,12 @@ impl Node {
         keepers.sort_by_key(|node| !node.takes_work());
         let request = &AddNotes(notes);
         let ask = |(place, node): (usize, &NodeState)| {
-            let address = node.info.address.clone();
+            let keeper = node.info.clone();
             async move {
                 if let Some(turn) = place.checked_sub(MACHINES_ASKED_AT_ONCE) {
                     sleep(NEXT_MACHINE_AFTER * (turn as u32 + 1)).await;
                 }
-                self.network.link(&address).call(request).await
+                self.network.link_to(&keeper).call(request).await
             }
         };
         let asks = keepers.into_iter().take(MACHINES_ASKED_MAX).enumerate().map(ask);

@@ -3,15 +3,15 @@
 use std::time::Duration;
 
 use tidewell_catalog_state::leader::Probe;
-use tidewell_net::{CallError, Network};
+use tidewell_net::{CallError, Link};
 use tidewell_wire::Ping;
 
 const PROBE_TIME: Duration = Duration::from_secs(1);
 
-pub async fn dial(network: &Network, address: &str) -> Probe {
+pub async fn dial(link: impl Fn() -> Link) -> Probe {
     let ping = async {
         loop {
-            match network.link(address).call(&Ping).await {
+            match link().call(&Ping).await {
                 Ok(incarnation) => return Probe::Answered(incarnation),
                 Err(CallError::Refused) => return Probe::Refused,
                 // The old connection has broken, and only a new one tells why.

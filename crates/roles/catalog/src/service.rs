@@ -292,7 +292,7 @@ async fn remove_member(leader: &Leader, name: &NodeName, disk: DiskId) -> Answer
     }
     // A leader that this very call has let be elected has had no heartbeats yet, so it asks.
     let answers =
-        join_all(members.iter().map(|node| dial(&leader.member.node.network, &node.info.address))).await;
+        join_all(members.iter().map(|node| dial(|| leader.member.node.network.link_to(&node.info)))).await;
     let alive = members.iter().zip(answers).filter(|(_, probe)| matches!(probe, Probe::Answered(_)));
     let alive: Vec<_> = alive.map(|(node, _)| node.info.name.as_str()).collect();
     members::remove(&leader.member.raft, name.as_str(), &alive).await

@@ -51,7 +51,7 @@ impl Context {
     /// The link to a page server that the caller's own threads read.
     pub fn page_link(&self, server: &NodeName) -> Link {
         match self.node.view().fleet.nodes.get(server).filter(|_| self.wakes.executor().is_current()) {
-            Some(server) => self.wakes.link(&server.info.address),
+            Some(server) => self.wakes.link_to(&server.info),
             None => self.node.link(server),
         }
     }

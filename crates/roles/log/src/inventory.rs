@@ -71,7 +71,7 @@ impl Inventory {
     /// Reads every record. Fails if one has been trimmed or found damaged since it was listed. The next list then lacks it.
     async fn stamp(&self, mut segment: HeldSegment) -> Result<HeldSegment, String> {
         // By its address, since it may have had no list of the fleet yet.
-        let itself = self.server.node.network.link(&self.server.node.info.address);
+        let itself = self.server.node.network.link_to(&self.server.node.info);
         for range in &segment.held {
             let (mut next, mut passed_over, mut term) = (*range.start(), None, None);
             while next <= *range.end() {

@@ -13,6 +13,7 @@ use futures::future::select_ok;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use socket2::{SockRef, Socket};
+use tidewell_core::{Incarnation, NodeName};
 use tidewell_wire::Ping;
 use tidewell_wire::row::Process;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -23,6 +24,7 @@ use super::budget::Budget;
 use super::stream::{Sender, Stream};
 use super::watch::Watch;
 use crate::handshake::{Handshaker, Reader, Writer, tune};
+use crate::link::Target;
 use crate::{Link, Network};
 
 /// A first connection that takes longer than this has competition.
@@ -128,17 +130,20 @@ pub struct Connector {
     /// Watches count their ticks from here, so that they share a wake-up.
     pub origin: Instant,
     accepted: Mutex<HashMap<u128, Weak<Stream>>>,
+    /// The process that last answered in each node's place, so that it is logged once.
+    strangers: Mutex<HashMap<NodeName, Incarnation>>,
 }
 
 impl Connector {
     pub fn new(handshaker: Handshaker, bearings: Arc<Bearings>) -> Arc<Self> {
-        Arc::new(Self { handshaker, bearings, origin: Instant::now(), accepted: Mutex::default() })
+        let (accepted, strangers) = Default::default();
+        Arc::new(Self { handshaker, bearings, origin: Instant::now(), accepted, strangers })
     }
 
     /// Opens a link. If `socket` is slow to come or to greet, or the network turns it back, a go-between may get there first.
-    pub async fn dial(
+    pub(crate) async fn dial(
         self: &Arc<Self>,
-        address: &str,
+        Target { node, address }: &Target,
         socket: impl Future<Output = io::Result<TcpStream>>,
     ) -> io::Result<Opened> {
         let direct = async {
@@ -157,6 +162,14 @@ impl Connector {
             found = direct => found?,
             found = detour => found,
         };
+        if let Some(node) = node.as_ref().filter(|node| **node != connection.peer.node) {
+            let Process { node: other, incarnation } = connection.peer;
+            if self.strangers.lock().insert(node.clone(), incarnation) != Some(incarnation) {
+                tracing::warn!(%node, address, %other, "another node answers at a node's address");
+            }
+            // A refusal would say that the node is dead, and it may be running where DNS doesn't lead yet.
+            return Err(io::ErrorKind::HostUnreachable.into());
+        }
         let link = rand::random();
         connection.declare(&Purpose::Open { link }).await?;
         let Connection { peer, reader, writer } = connection;
@@ -235,7 +248,7 @@ impl Connector {
             Purpose::PassOn { to }
                 if self.bearings.atlas.get().is_some_and(|atlas| atlas.has_node_at(&to)) =>
             {
-                tokio::spawn(pass_on(reader, writer, network.link(&to), to));
+                tokio::spawn(pass_on(reader, writer, network.link_to_whoever_has(&to), to));
             }
             Purpose::PassOn { .. } => {}
         }

@@ -4,6 +4,7 @@
 //! through a go-between ends before the answer to one probe. Only that handshake is ever wasted, never a request.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,6 +26,7 @@ const STAY_MIN: Duration = Duration::from_secs(1);
 const STAY_MAX: Duration = Duration::from_secs(64);
 /// A direct way that takes longer to open is no better than the detour.
 const RETURN_TIME_MAX: Duration = Duration::from_millis(250);
+const DISPLACED: &str = "another process has the peer's address";
 
 pub struct Watch {
     connector: Arc<Connector>,
@@ -45,8 +47,10 @@ impl Watch {
 
     /// Runs for as long as the link lives.
     pub async fn keep(mut self, link: Link) {
+        let connector = self.connector.clone();
         tokio::select! {
             () = link.closed() => {}
+            () = until_displaced(&connector, &link) => link.close(&io::Error::other(DISPLACED)),
             Err(error) = self.steer(&link) => link.close(&error),
         }
     }
@@ -60,7 +64,7 @@ impl Watch {
                 found = way_back(&connector, address, stay), if is_detoured => found,
             };
             if link.peer() != Some(&connection.peer) {
-                return Err(io::Error::other("another process has the peer's address"));
+                return Err(io::Error::other(DISPLACED));
             }
             tracing::info!(peer = %connection.peer.node, go_between = way.go_between(), "a link moves");
             self.moves += 1;
@@ -149,5 +153,21 @@ async fn way_back(connector: &Connector, address: &str, stay: Duration) -> (Conn
             }
             Err(_) => patience = STAY_MAX.min(2 * patience),
         }
+    }
+}
+
+/// A link that names no node can't tell a stale answer of DNS from a right one. So it asks again, ever more seldom, and
+/// this returns if another process answers.
+async fn until_displaced(connector: &Connector, link: &Link) {
+    let is_unsure = |address: &&str| link.meant_for().is_none() && address.parse::<SocketAddr>().is_err();
+    let Some(address) = link.dialed().filter(is_unsure) else { return std::future::pending().await };
+    let mut pause = STAY_MIN;
+    loop {
+        sleep(pause).await;
+        let found = timeout(pause, Box::pin(connector.direct(address))).await;
+        if matches!(found, Ok(Ok((connection, _))) if link.peer() != Some(&connection.peer)) {
+            return;
+        }
+        pause = STAY_MAX.min(2 * pause);
     }
 }

@@ -214,7 +214,10 @@ impl Watcher {
         let mut all = BTreeMap::<_, Activity>::new();
         for (index, network) in self.working_networks().iter().enumerate() {
             for link in network.dialed_links() {
-                let Some((address, far)) = link.dialed().and_then(|it| self.names.get_key_value(it)) else {
+                let is_meant =
+                    |(_, far): &(_, &Far)| matches!(far, Far::Node(name) if link.meant_for() == Some(name));
+                let known = link.dialed().and_then(|it| self.names.get_key_value(it));
+                let Some((address, far)) = known.filter(is_meant) else {
                     continue;
                 };
                 let now = link.traffic();
@@ -253,7 +256,7 @@ impl Watcher {
             .boxed(),
             Action::Ping(Far::Node(name), way) => {
                 let network = if way == Way::Usual { &node.network } else { &self.aside };
-                let link = network.link(&self.fleet.nodes[&name].info.address);
+                let link = network.link_to(&self.fleet.nodes[&name].info);
                 let (sent, is_open) = (Instant::now(), link.peer().is_some());
                 let reply = match way {
                     Way::Large => link.call(&Echo(vec![0; LARGE_PING_BYTES])).map_ok(drop).left_future(),
@@ -280,8 +283,8 @@ impl Watcher {
             // Another page server, since that is where the work would go.
             Action::AskWitness(Far::Store) => {
                 let other = self.some_of(Role::Page).choose(&mut rand::rng()).copied();
-                let address = other.map(|name| &self.fleet.nodes[name].info.address);
-                let link = address.map_or_else(|| self.aside.unreachable(), |it| self.aside.link(it));
+                let other = other.map(|name| &self.fleet.nodes[name].info);
+                let link = other.map_or_else(|| self.aside.unreachable(), |it| self.aside.link_to(it));
                 let answer = timeout(WITNESS_TIME, link.call(&ProbeStore(STORE_PROBE_TIME)));
                 let testimony =
                     |answer| if answer == Ok(Ok(true)) { Testimony::Answers } else { Testimony::Nothing };

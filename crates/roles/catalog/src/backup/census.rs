@@ -79,7 +79,7 @@ async fn ask_within<C: Call>(
     request: C,
     time: Duration,
 ) -> Result<C::Reply, CallError> {
-    let link = member.node.network.link(&node.address);
+    let link = member.node.network.link_to(node);
     timeout(PING_TIME, link.call(&Ping)).await.unwrap_or(Err(CallError::Lost))?;
     timeout(time, link.call(&request)).await.unwrap_or(Err(CallError::Lost))
 }

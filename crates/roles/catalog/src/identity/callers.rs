@@ -93,7 +93,9 @@ async fn live_member<'a>(member: &Member, known: &'a [NodeState]) -> Option<&'a 
         *role == Role::Catalog && !node.retired_disks.contains(disk) && !ours.contains(address)
     });
     let answers = others.map(async |node| {
-        let answer = timeout(ANSWER_TIME, member.node.network.link(&node.info.address).call(&greeting)).await;
+        let answer =
+            timeout(ANSWER_TIME, member.node.network.link_to_whoever_has(&node.info.address).call(&greeting))
+                .await;
         matches!(answer, Ok(Ok(Some(_)))).then_some(&node.info)
     });
     join_all(answers).await.into_iter().flatten().next()

@@ -55,7 +55,7 @@ impl Call for HasPassed {
 }
 
 pub async fn has_passed(member: &Member, seat: &Seat) -> bool {
-    let answer = member.node.network.link(&member.directory.address(seat)).call(&HasPassed);
+    let answer = member.directory.link(&member.node.network, seat).call(&HasPassed);
     timeout(OWN_CHECK_TIME, answer).await == Ok(Ok(true))
 }
 
@@ -160,7 +160,7 @@ async fn ask_voters(gate: &Gate, probe: u128) -> Option<bool> {
     }
     let members = gate.holdings().await?.membership;
     let voters = members.voter_ids().filter_map(|id| members.get_node(&id));
-    let ask = |seat| gate.node.network.link(&gate.directory.address(seat)).call(&SeeProbe(probe));
+    let ask = |seat| gate.directory.link(&gate.node.network, seat).call(&SeeProbe(probe));
     let mut answers: FuturesUnordered<_> = voters.map(|seat| timeout(ANSWER_TIME, ask(seat))).collect();
     let (voters, mut found, mut missed) = (answers.len(), 0, 0);
     while let Some(answer) = answers.next().await {

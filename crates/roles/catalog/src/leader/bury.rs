@@ -41,7 +41,7 @@ impl Leader {
         let (nonce, (sender, answer)) = (rand::random(), oneshot::channel());
         self.seals.lock().insert(nonce, sender);
         let request = Request::Seal { handle: member.handle, nonce };
-        self.member.node.network.link(&state.info.address).notify(&ToLog { tag: nonce, segment, request });
+        self.member.node.network.link_to(&state.info).notify(&ToLog { tag: nonce, segment, request });
         matches!(tokio::time::timeout(SEAL_TIME, answer).await, Ok(Ok(())))
     }
 

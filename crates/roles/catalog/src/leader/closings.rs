@@ -35,7 +35,7 @@ impl Leader {
             let notice = ToLog { tag: 0, segment: segment.id, request: Request::Closed { end: segment.end } };
             let members = segment.members.iter().filter_map(|member| desk.fleet.peer(&member.node));
             for member in members.filter(|member| member.state.alive) {
-                self.member.node.network.link(&member.state.info.address).notify(&notice);
+                self.member.node.network.link_to(&member.state.info).notify(&notice);
             }
         }
     }

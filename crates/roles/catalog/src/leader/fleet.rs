@@ -107,7 +107,8 @@ impl Leader {
             desk.fleet.peer(name).filter(|peer| peer.state.alive).map(|peer| peer.state.info.address.clone())
         };
         let mut changes = self.fleet_changed.subscribe();
-        let link = self.member.node.network.link(&address().with_context(|| format!("{name} is dead"))?);
+        let link =
+            self.member.node.network.link(name, &address().with_context(|| format!("{name} is dead"))?);
         let dead = async { while changes.changed().await.is_ok() && address().is_some() {} };
         let reply = link.call(&request);
         drop(request);

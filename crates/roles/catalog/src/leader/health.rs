@@ -109,7 +109,7 @@ impl Leader {
     }
 
     async fn probe(&self, info: &NodeInfo) -> Probe {
-        let probe = dial(&self.member.node.network, &info.address).await;
+        let probe = dial(|| self.member.node.network.link_to(info)).await;
         let desk = &mut *self.desk.lock();
         if desk.fleet.probed(&info.name, info.incarnation, probe) {
             self.died(desk, &info.name);

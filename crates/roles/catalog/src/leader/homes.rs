@@ -25,7 +25,7 @@ impl Leader {
             let nodes = after.cached_on().unwrap_or_else(|| after.page_servers().collect());
             let peers = nodes.into_iter().filter_map(|node| desk.fleet.peer(node));
             for peer in peers.filter(|peer| peer.state.alive && peer.state.info.role == Role::Page) {
-                self.member.node.network.link(&peer.state.info.address).notify(&Dismiss(id));
+                self.member.node.network.link_to(&peer.state.info).notify(&Dismiss(id));
             }
         } else if let Some(node) = home {
             let served_by = &before.row.page_server;

@@ -47,7 +47,7 @@ pub(super) async fn is_in_force(gate: &Gate, pledge: &Pledge) -> bool {
 /// Returns once no pledge of member `id`'s that `holders` have is in force.
 pub(super) async fn withdraw(gate: &Gate, held: &Holdings, id: u64, holders: &[Seat]) {
     let forget = async |holder: &Seat| {
-        let link = gate.node.network.link(&gate.directory.address(holder));
+        let link = gate.directory.link(&gate.node.network, holder);
         let answer = timeout(ANSWER_TIME, link.call(&Forget(id))).await;
         matches!(answer, Ok(Ok(Some(name))) if name == holder.name)
     };

@@ -46,8 +46,8 @@ pub async fn succeed_the_dead(raft: &Raft, network: &Network, directory: &Direct
         let gone = async {
             let Some(seat) = members.get_node(&leader) else { return std::future::pending().await };
             loop {
-                network.link(&directory.address(seat)).closed().await;
-                if dial(network, &directory.address(seat)).await == Probe::Refused {
+                directory.link(network, seat).closed().await;
+                if dial(|| directory.link(network, seat)).await == Probe::Refused {
                     break;
                 }
             }

@@ -10,6 +10,7 @@ use openraft::async_runtime::WatchReceiver;
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use tidewell_core::ClusterId;
+use tidewell_net::{Link, Network};
 use tidewell_wire::catalog::{Answer, CatalogError};
 use tidewell_wire::{Call, Notice};
 
@@ -35,6 +36,10 @@ impl Directory {
 
     pub fn address(&self, seat: &Seat) -> String {
         self.0.read().get(&seat.name).unwrap_or(&seat.address).clone()
+    }
+
+    pub fn link(&self, network: &Network, seat: &Seat) -> Link {
+        network.link(&seat.name.as_str().into(), &self.address(seat))
     }
 }
 
@@ -84,7 +89,7 @@ pub fn introduce(Member { raft, node, directory, .. }: &Member, absent: &str) {
     {
         let leader = Seat { address: directory.address(leader), ..leader.clone() };
         let introduction = Introduce { to: seat.name.clone(), cluster: node.cluster(), leader };
-        node.network.link(&directory.address(seat)).notify(&introduction);
+        directory.link(&node.network, seat).notify(&introduction);
     }
 }
 

@@ -244,7 +244,7 @@ impl Peer {
     where
         To<M>: Call<Reply = Option<T>>,
     {
-        let (link, message) = (self.network.link(&self.directory.address(&self.seat)), To(self.id, message));
+        let (link, message) = (self.directory.link(&self.network, &self.seat), To(self.id, message));
         let reply = unless_shunned(&self.pledges, self.id, async move { link.call(&message).await });
         let reply = tokio::time::timeout(time, reply).await.map_err(|error| Unreachable::new(&error))?;
         let reply =

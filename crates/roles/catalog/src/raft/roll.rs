@@ -104,11 +104,9 @@ impl Roll {
     }
 }
 
-/// Another node may have its address by now.
 async fn answers(gate: &Gate, node: &NodeInfo, within: Duration) -> bool {
-    let link = gate.node.network.link(&node.address);
+    let link = gate.node.network.link_to(node);
     matches!(timeout(within, link.call(&Ping)).await, Ok(Ok(_)))
-        && link.peer().is_some_and(|peer| peer.node == node.name)
 }
 
 /// The nodes other than members that are worth a call. A sound cluster has none.

@@ -183,7 +183,7 @@ async fn answer(gate: Arc<Gate>, slot: Slot, request: Unstall) -> Outlook {
     let Some(own) = gate.holdings().await else { return outlook };
     let relayed = Unstall { is_relayed: true, ..request };
     let answers = own.voters().filter(|(_, seat)| !gate.roll.is_missing(&seat.name)).map(|(_, seat)| {
-        let link = gate.node.network.link(&gate.directory.address(seat));
+        let link = gate.directory.link(&gate.node.network, seat);
         timeout(ANSWER_TIME / 4, link.call(&relayed))
     });
     let answers: Vec<_> = answers.collect();

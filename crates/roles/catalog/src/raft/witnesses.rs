@@ -110,5 +110,5 @@ async fn ask_log_nodes(gate: &Gate, cluster: Option<ClusterId>) -> (Option<Progr
 
 /// How far a log node knows the catalog to have come, if it answers.
 async fn heard_by(gate: &Gate, node: &NodeInfo, cluster: ClusterId) -> Option<Option<Progress>> {
-    gate.node.network.link(&node.address).call(&ReadProgress(cluster)).await.ok()
+    gate.node.network.link_to(node).call(&ReadProgress(cluster)).await.ok()
 }

@@ -89,7 +89,7 @@ impl Succession {
                     next_tick = now + TICK;
                     for (&id, seat) in seen.membership_config.nodes() {
                         if others.contains(&id) && asked.insert(id) {
-                            let reply = timeout(ANSWER_TIME, node.network.link(&directory.address(seat)).call(&TakePulse(id)));
+                            let reply = timeout(ANSWER_TIME, directory.link(&node.network, seat).call(&TakePulse(id)));
                             answers.push(async move { (id, reply.await.ok().and_then(|reply| reply.ok()?), now.elapsed()) });
                         }
                     }

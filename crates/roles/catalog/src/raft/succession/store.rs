@@ -80,7 +80,7 @@ pub async fn watch(member: &Member, store: &Client) -> anyhow::Result<()> {
             let others = members.voter_ids().filter(|id| id != raft.node_id());
             let trials =
                 others.filter_map(|id| Some((id, members.get_node(&id)?))).map(async |(id, seat)| {
-                    let answer = node.network.link(&directory.address(seat)).call(&TryStore(id));
+                    let answer = directory.link(&node.network, seat).call(&TryStore(id));
                     (timeout(2 * HEIRS_TIME, answer).await == Ok(Ok(true))).then_some(id)
                 });
             let heir = join_all(trials.collect::<Vec<_>>()).await.into_iter().flatten().next();
