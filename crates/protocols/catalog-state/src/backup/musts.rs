@@ -5,10 +5,10 @@ use tidewell_core::Format;
 use tidewell_wire::catalog::Command;
 use tidewell_wire::fleet::Progress;
 use tidewell_wire::keyring::KeyChange;
+use tidewell_wire::migrations::{MigrationChange, State};
 use tidewell_wire::notes::{Mark, Note};
 use tidewell_wire::rebuild::{Acceptance, OldTokens};
 
-use super::is_replayed;
 use crate::table::load;
 use crate::{Op, Table, keys, read};
 
@@ -36,27 +36,117 @@ impl Musts {
 
     /// Takes in an op that was applied `at` that point, whatever its verdict.
     pub fn see(&mut self, at: Progress, op: &Op) {
-        match op {
-            Op::Command(Command::Guarded { command, .. }) => self.see(at, &command.bare().clone().into()),
-            Op::Command(
-                Command::RevokeTokens { .. }
-                | Command::RevokeTeamTokens { .. }
-                | Command::ChangeKeyring {
-                    change: KeyChange::Remove { .. } | KeyChange::Rotate { .. }, ..
-                }
-                | Command::DeleteTeam { .. }
-                | Command::AcceptRebuild(Acceptance { tokens: Some(OldTokens::Revoke), .. }),
-            ) => (self.changed, self.revoked) = (at, at),
-            Op::Command(Command::CreateBranch { .. } | Command::AcceptRebuild(_)) | Op::Christen(_) => {
-                self.changed = at
-            }
-            Op::Command(command) if is_replayed(command) => self.changed = at,
-            Op::RaiseVersion(to) if to.required > to.in_use => self.changed = at,
-            _ => {}
+        match weigh(op) {
+            Weight::Revocation => (self.changed, self.revoked) = (at, at),
+            Weight::Must => self.changed = at,
+            Weight::Dispensable => {}
         }
     }
 
     pub fn notes(self) -> Vec<Note> {
         vec![Mark::Changed.at(self.changed), Mark::Revoked.at(self.revoked)]
+    }
+}
+
+/// What it costs if a backup lacks an op. No match here has a catch-all, so a new op doesn't compile until it is weighed.
+enum Weight {
+    /// A token would work again.
+    Revocation,
+    /// Somebody's decision would be undone.
+    Must,
+    /// A rebuild works it out from the nodes and the store, or the cluster does it again, or no promise rests on it.
+    Dispensable,
+}
+
+fn weigh(op: &Op) -> Weight {
+    match op {
+        Op::Command(command) => weigh_command(command),
+        Op::Christen(_) => Weight::Must,
+        Op::RaiseVersion(to) if to.required > to.in_use => Weight::Must,
+        Op::RaiseVersion(_)
+        | Op::Assign { .. }
+        | Op::Bury { .. }
+        | Op::Copied { .. }
+        | Op::ExpirePins { .. }
+        | Op::Evicted { .. }
+        | Op::Node { .. }
+        | Op::BackedUp(_)
+        | Op::Load(_)
+        | Op::Identify(_)
+        | Op::Clear { .. }
+        | Op::CountSizes
+        | Op::Saved(..)
+        | Op::Stamp { .. }
+        | Op::Fenced(_)
+        | Op::BlindEnds(_)
+        | Op::Evicting(_)
+        | Op::UsageMoved(_)
+        | Op::GiveUp { .. } => Weight::Dispensable,
+    }
+}
+
+fn weigh_command(command: &Command) -> Weight {
+    match command {
+        Command::Guarded { command, .. } => weigh_command(command),
+        Command::RevokeTokens { .. }
+        | Command::RevokeTeamTokens { .. }
+        | Command::ChangeKeyring { change: KeyChange::Remove { .. } | KeyChange::Rotate { .. }, .. }
+        | Command::DeleteTeam { .. }
+        | Command::AcceptRebuild(Acceptance { tokens: Some(OldTokens::Revoke), .. }) => Weight::Revocation,
+        Command::ChangeMigration { change, .. } => match **change {
+            MigrationChange::Advance { state: State::Running, .. } => Weight::Dispensable,
+            MigrationChange::Start { .. } | MigrationChange::Advance { .. } => Weight::Must,
+        },
+        Command::Create { .. }
+        | Command::CreateBranch { .. }
+        | Command::Configure { .. }
+        | Command::Trash { .. }
+        | Command::TrashAndEvict { .. }
+        | Command::Undelete { .. }
+        | Command::UndeleteAsNew { .. }
+        | Command::Delete { .. }
+        | Command::Erase { .. }
+        | Command::Rename { .. }
+        | Command::SetExpiry { .. }
+        | Command::CreateTeam { .. }
+        | Command::ConfigureTeam { .. }
+        | Command::ChangeKeyring { change: KeyChange::Add(_), .. }
+        | Command::AcceptRebuild(_)
+        | Command::AcceptLoss { .. }
+        | Command::NoteKeysOff { .. } => Weight::Must,
+        // Without these a database or a node is treated as before, until the fault shows again.
+        Command::Crashed { .. }
+        | Command::Reinstate { .. }
+        | Command::Lose { .. }
+        | Command::NoteLostObject { .. }
+        | Command::Drain { .. }
+        | Command::Retire { .. } => Weight::Dispensable,
+        // A rebuild begins a new history, in which local copies start afresh.
+        Command::RaiseFramesFrom { .. } => Weight::Dispensable,
+        Command::Audit(_)
+        | Command::RecordCall { .. }
+        | Command::Intend { .. }
+        | Command::BeginBranch { .. }
+        | Command::IntendBranch { .. }
+        | Command::Purge { .. }
+        | Command::RaiseTerm { .. }
+        | Command::Switch(_)
+        | Command::SwapHead { .. }
+        | Command::SwapHeadUnchecked { .. }
+        | Command::AddReplica { .. }
+        | Command::RemoveReplica { .. }
+        | Command::Meter { .. }
+        | Command::Reserve { .. }
+        | Command::ReserveExactly { .. }
+        | Command::GiveBack { .. }
+        | Command::Settle { .. }
+        | Command::Discount { .. }
+        | Command::HandOnLosses { .. }
+        | Command::MoveHome { .. }
+        | Command::NoteCopier { .. }
+        | Command::Pin(_)
+        | Command::Unpin { .. }
+        | Command::BorrowOnly { .. }
+        | Command::Trimmed { .. } => Weight::Dispensable,
     }
 }
