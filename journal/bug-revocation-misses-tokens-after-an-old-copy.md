@@ -9,7 +9,7 @@ An independent test of the catalog found it.
 **Fix.** The rebuild asks log nodes, page servers and computes which era they have heard of, and passes that. A later one than the backup's also proves that the backup lacks acknowledged
 changes, so it counts as a gap: every token is revoked, and the report says so.
 
-**Not done.** If every node's disk is lost too, nothing remembers the era. One taken from the clock would overflow the token epochs that are built on it.
+**Not done.** If every node's disk is lost too, nothing remembers the era. One taken from the clock would overflow the token epochs that are built on it. [A later fix](bug-revoked-token-returns-with-an-older-copy.md) takes the epochs themselves from the clock.
 
 **Cost.** One call to each of those nodes in a rebuild, and 2 s if one is silent.
 

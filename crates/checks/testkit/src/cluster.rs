@@ -270,11 +270,16 @@ impl Cluster {
 
     /// Starts one more node, with the options of `like` but a name, addresses and a folder of its own.
     pub async fn add_node(&mut self, name: &str, like: &str) -> Node {
+        self.add_node_named(name, like, name).await
+    }
+
+    /// The same for a node that calls itself `own_name`, while the test calls it `name`.
+    pub async fn add_node_named(&mut self, name: &str, like: &str, own_name: &str) -> Node {
         let free = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
         let [address, metrics] = free.map(|listener| listener.local_addr().unwrap().to_string());
         let (mut node, data_dir) = (self.node(like), self.dir().join(name));
         let own = [
-            ("--name", name),
+            ("--name", own_name),
             ("--machine", name),
             ("--listen", &address),
             ("--metrics-listen", &metrics),

@@ -1,6 +1,6 @@
 //! The cluster's nodes, as the catalog's leader sees them, and the heartbeats that keep that view.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -31,6 +31,19 @@ impl Role {
             // Each holds objects that no other has.
             Self::Store => usize::MAX,
         }
+    }
+
+    /// How many of those it has among these nodes. Log nodes of one machine count as one, since a segment takes only one.
+    pub fn stand_ins<'a>(self, nodes: impl IntoIterator<Item = &'a NodeState>) -> usize {
+        let workers = nodes.into_iter().filter(|node| node.info.role == self && node.takes_work());
+        let mut machines = BTreeSet::new();
+        let counted = workers.filter(|node| self != Self::Log || machines.insert(&node.info.machine));
+        counted.take(self.stand_ins_needed()).count()
+    }
+
+    /// Whether the cluster serves with only these nodes of the role.
+    pub fn is_filled_by<'a>(self, nodes: impl IntoIterator<Item = &'a NodeState>) -> bool {
+        self.stand_ins(nodes) == self.stand_ins_needed()
     }
 
     pub fn as_str(self) -> &'static str {
@@ -155,6 +168,13 @@ pub struct HeartbeatReply {
     pub notes: Vec<crate::notes::Note>,
     /// When the next is due, if the node has no news before then.
     pub interval: Duration,
+}
+
+impl HeartbeatReply {
+    /// Another process has the sender's name, or the sender's disk has another name. Every other answer has a note.
+    pub fn ignores_the_sender(&self) -> bool {
+        self.notes.is_empty()
+    }
 }
 
 /// A node's standing call to each member of the catalog, which answers whenever it has something for the node.

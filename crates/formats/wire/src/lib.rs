@@ -26,6 +26,7 @@ pub mod notes;
 pub mod page;
 pub mod rebuild;
 pub mod ring;
+pub mod roster;
 pub mod row;
 pub mod signed;
 pub mod standstill;

@@ -7,7 +7,7 @@ use crate::StoreArgs;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct NodeArgs {
-    /// The node's name, unique in the cluster
+    /// The node's name, unique in the cluster. A folder that has joined the cluster keeps the name that it has
     #[arg(long)]
     pub name: String,
     /// The address to listen on

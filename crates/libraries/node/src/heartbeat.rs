@@ -18,6 +18,7 @@ use tidewell_wire::fleet::{
 };
 use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::name::Title;
 use crate::{Node, computes, joined, version};
 
 /// So that a flood of misses or of news can't become a flood of heartbeats.
@@ -46,7 +47,7 @@ async fn run(node: Arc<Node>) {
     let heard_version = tokio::sync::watch::Sender::new(None);
     tokio::spawn(version::remember(node.clone(), heard_version.subscribe()));
     node.is_disk_judged.subscribe().wait_for(|is_judged| *is_judged).await.ok();
-    let mut attended = HashSet::new();
+    let (mut attended, mut title) = (HashSet::new(), Title::default());
     loop {
         let began = Instant::now();
         let heartbeat = Heartbeat {
@@ -60,11 +61,15 @@ async fn run(node: Arc<Node>) {
         let mut interval = HEARTBEAT_INTERVAL;
         if let Ok(reply) = catalog.call_within(8 * HEARTBEAT_INTERVAL, &heartbeat).await {
             heard_version.send_replace(reply.version);
+            let is_ignored = reply.ignores_the_sender();
             node.witness.hear(reply.notes);
             interval = reply.interval;
             node.update_fleet(reply.update);
+            title.review(&node, is_ignored).await;
             // Not before, when the members have enough to do with finding a leader.
-            for member in members(&node).into_iter().filter(|member| attended.insert(member.clone())) {
+            for member in
+                members(&node).into_iter().filter(|member| !is_ignored && attended.insert(member.clone()))
+            {
                 tokio::spawn(attend(node.clone(), network.clone(), member));
             }
         }

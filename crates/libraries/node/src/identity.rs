@@ -64,6 +64,10 @@ impl Allegiance {
     /// Each member of the catalog is greeted again, under that id.
     pub fn relabel(&self, disk: DiskId) {
         self.info.write().disk = disk;
+        self.greet_again();
+    }
+
+    pub fn greet_again(&self) {
         self.greeted.write().clear();
     }
 

@@ -17,6 +17,7 @@ mod joined;
 mod late_uploads;
 mod links;
 pub mod metrics;
+mod name;
 mod node;
 mod restart;
 mod rotation;

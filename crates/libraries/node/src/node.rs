@@ -32,7 +32,7 @@ use crate::store_check::StoreCheck;
 use crate::supervision::Supervision;
 use crate::view::Stamp;
 use crate::witness::Witness;
-use crate::{Catalog, Credentials, NodeArgs, disk, heartbeat, joined, version};
+use crate::{Catalog, Credentials, NodeArgs, disk, heartbeat, joined, name, version};
 
 /// Deep enough for a storm of clients that all connect at once.
 const BACKLOG: u32 = 8192;
@@ -43,6 +43,8 @@ pub struct Node {
     pub args: NodeArgs,
     /// As it was at the start. A log node's disk may [get another id](Self::present_info).
     pub info: NodeInfo,
+    /// Its folder had recorded its name before this start.
+    pub(crate) has_named_folder: bool,
     pub credentials: Credentials,
     pub network: Network,
     pub catalog: Catalog,
@@ -62,6 +64,8 @@ pub struct Node {
     cpu: CpuMeter,
     vitals: OnceLock<VitalsSource>,
     pub(crate) has_said_ready: AtomicBool,
+    /// Its metrics show something that an operator must see, and a new process would forget.
+    pub has_an_alert: AtomicBool,
     suspected: Mutex<HashMap<NodeName, Instant>>,
     pub(crate) supervision: Supervision,
     _folder_lock: File,
@@ -79,6 +83,7 @@ impl Node {
         let credentials = Credentials::load(&args.credentials)?;
         let unusable = || format!("can't use the data folder {}", args.data_dir.display());
         let (disk, folder_lock) = disk::claim(&args.data_dir).with_context(unusable)?;
+        let (name, has_named_folder) = name::load(&args).with_context(unusable)?;
         let versions = version::load(&args).with_context(unusable)?;
         anyhow::ensure!(
             args.advertise.is_some() || !args.listen.ip().is_unspecified(),
@@ -88,7 +93,7 @@ impl Node {
         let address = args.advertise.clone().unwrap_or_else(|| args.listen.to_string());
         let host = address.rsplit_once(':').context("--advertise needs a port")?.0;
         let info = NodeInfo {
-            name: args.name.as_str().into(),
+            name,
             role,
             machine: args.machine.as_deref().unwrap_or(host).to_owned(),
             address,
@@ -137,6 +142,7 @@ impl Node {
             allegiance,
             args,
             info,
+            has_named_folder,
             credentials,
             network,
             metrics,
@@ -148,6 +154,7 @@ impl Node {
             cpu: CpuMeter::default(),
             vitals: OnceLock::new(),
             has_said_ready: AtomicBool::new(false),
+            has_an_alert: AtomicBool::new(false),
             suspected: Mutex::default(),
             supervision: Supervision::default(),
             _folder_lock: folder_lock,

@@ -131,8 +131,7 @@ impl Node {
 
     fn has_stand_ins(&self) -> bool {
         let (fleet, NodeInfo { name, role, .. }) = (self.leaders_fleet(), &self.info);
-        let others = fleet.nodes.values().filter(|it| it.info.role == *role && it.info.name != *name);
-        others.filter(|it| it.takes_work()).count() >= role.stand_ins_needed()
+        role.is_filled_by(fleet.nodes.values().filter(|it| it.info.name != *name))
     }
 
     async fn set_draining(&self, report: &NodeReport, draining: bool) {

@@ -16,10 +16,11 @@ pub use self::chain::{Absence, Canvass, Chain, Holdings, Ruling, Tip};
 pub use self::late::{is_about_a_team, is_replayed, replay};
 pub use self::musts::Musts;
 pub use self::restore::{
-    Doubt, Recovered, adopt, doubt, drop_intentions, free_name, pin_ancestor, recovered_name, rename, revive,
-    revoke_all, unfound,
+    Doubt, Occasion, Recovered, adopt, doubt, drop_intentions, free_name, pin_ancestor, recovered_name,
+    rename, revive, revoke_all, unfound,
 };
 pub use self::trash::{bring_back, renew_window};
+pub use crate::migrations::stop_migrations;
 pub use crate::spent::unspend_the_present;
 use crate::table::{collect, decode};
 use crate::{Entry, Op, Table, keys};
@@ -45,8 +46,8 @@ impl Format for Backup {
 /// Whether an op is worth a backup by itself. The others are saved along with the next that is.
 pub fn is_news(op: &Op) -> bool {
     match op {
-        // A rebuild waits for a drained log node, unless it knows that to have stopped.
-        Op::Node { info, alive } => info.role == Role::Log && !alive,
+        // A rebuild must know which log disks to read, and which have left.
+        Op::Node { info, .. } => info.role == Role::Log,
         Op::Fenced(databases) => databases.iter().any(|(_, next)| next.is_some()),
         Op::BackedUp(_) | Op::Saved(..) | Op::Stamp { .. } | Op::Command(Command::Meter { .. }) => false,
         Op::UsageMoved(_) => false,

@@ -8,16 +8,17 @@ use tidewell_wire::catalog::Refusal;
 use tidewell_wire::keyring::{
     DEFAULT_GROUP, Key, KeyChange, Keyring, Kind, Purpose, Reach, Revocations, Terms,
 };
-use tidewell_wire::rebuild::is_suspension;
+use tidewell_wire::rebuild::first_token_epoch;
 use tidewell_wire::row::Row;
 use tidewell_wire::team::Team;
 
+use crate::backup::hold::unsuspended_epoch;
 use crate::op::{Verdict, require};
 use crate::table::{has_any, load};
 use crate::version::is_0_3;
 use crate::{Table, TableMut, keys, read, secrets};
 
-const SERIALS_IN_AN_ERA: u64 = 1 << 32;
+const SERIALS_IN_AN_EPOCH: u64 = 1 << 16;
 
 #[derive(Default, Serialize, Deserialize)]
 struct StoredKeyring(Keyring);
@@ -41,10 +42,13 @@ impl Format for Revoked {
 pub fn keyring(table: &impl Table, now: Timestamp, team: &str) -> Option<(Team, Keyring)> {
     let team = read::team(table, team)?;
     let StoredKeyring(mut ring) = load(table, &keys::keyring(&team.name)).unwrap_or_default();
+    // Members of the release before keep every key under such an epoch, and all members must do the same.
+    let keeps_all = !is_0_3(table) && team.token_epoch.is_multiple_of(first_token_epoch(1));
+    let first = if keeps_all { 0 } else { unsuspended_epoch(table, &team) };
     ring.keys.retain(|key| match &key.purpose {
         Purpose::Group => true,
         Purpose::Token(terms) if terms.expires.is_some_and(|expires| expires <= now) => false,
-        _ => key.epoch >= team.token_epoch || is_suspension(team.token_epoch),
+        _ => key.epoch >= first,
     });
     if is_0_3(table) {
         let groups = ring.keys.iter().filter(|key| key.kind() == Kind::Group);
@@ -143,7 +147,11 @@ pub(crate) fn require_group(table: &impl Table, row: &Row) -> Verdict {
 
 /// Revokes every serial that a lost catalog may have given out since this table's backup. Nobody could list such a token,
 /// or revoke it singly.
-pub(crate) fn pass_lost_serials(table: &mut impl TableMut, team: &str, era: u64) {
+pub(crate) fn pass_lost_serials(table: &mut impl TableMut, team: &str, first_epoch: u32) {
     let StoredKeyring(ring) = load(table, &keys::keyring(team)).unwrap_or_default();
-    save(table, team, Keyring { next_serial: ring.next_serial.max(era * SERIALS_IN_AN_ERA), ..ring });
+    save(
+        table,
+        team,
+        Keyring { next_serial: ring.next_serial.max(u64::from(first_epoch) * SERIALS_IN_AN_EPOCH), ..ring },
+    );
 }

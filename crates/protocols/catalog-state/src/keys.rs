@@ -47,6 +47,7 @@
 //! | `B` | [`crate::Backup`] |
 //! | `M` | [`crate::backup::Musts`] |
 //! | `R` | the latest rebuild's report |
+//! | `Re` | the first epoch of tokens since that rebuild |
 //! | `H` database or team | the epoch that its tokens had before a rebuild [suspended](crate::backup::hold) them |
 //! | `O` database | nothing: it may be a branch, and no rebuild has found of what |
 //! | `I` | the number of the last [change](crate::changes) to a database |
@@ -75,6 +76,7 @@ pub const NODE_CHANGES: &[u8] = b"V";
 pub const BACKUP: &[u8] = b"B";
 pub const MUSTS: &[u8] = b"M";
 pub const REBUILD: &[u8] = b"R";
+pub const FIRST_EPOCH: &[u8] = b"Re";
 pub const SUSPENSIONS: &[u8] = b"H";
 pub const ORPHANS: &[u8] = b"O";
 pub const LAST_CHANGE: &[u8] = b"I";

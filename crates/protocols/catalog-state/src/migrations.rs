@@ -177,6 +177,18 @@ pub(crate) fn change(table: &mut impl TableMut, team: &Option<String>, change: M
     Ok(())
 }
 
+/// Stops all that run, in a table that may lack their stops. Gives each one's team and name.
+pub fn stop_migrations(table: &mut impl TableMut) -> Vec<(Option<String>, String)> {
+    let running = running_migrations(table);
+    let stop = |(team, name, seen): (Option<String>, String, u64)| {
+        let progress = latest(table, key_of(&team)).expect("it is running").progress;
+        let state = State::Stopped("the catalog was rebuilt from a backup that may lack its stop".into());
+        let stop = MigrationChange::Advance { seen, mark: !seen, state, progress, ends_round: false };
+        change(table, &team, stop).ok().map(|()| (team, name))
+    };
+    running.into_iter().filter_map(stop).collect()
+}
+
 pub(crate) fn forget_team(table: &mut impl TableMut, team: &str) {
     collect(table, &keys::migrations(team), |key, _| key.to_vec()).iter().for_each(|key| table.delete(key));
     table.delete(&keys::migrating(team));

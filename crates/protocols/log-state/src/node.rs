@@ -51,6 +51,8 @@ pub enum Output<P> {
 pub struct Stats {
     /// Not counting those that have only empty, unlisted segments here, for which no drain waits.
     pub databases: u64,
+    /// Those of them that no row needs here. Their records are kept for another rebuild.
+    pub shelved_databases: u64,
     pub segments: u64,
     pub live_bytes: u64,
     pub allocated_bytes: u64,
@@ -87,8 +89,8 @@ pub struct LogNode<P> {
     wanting: BTreeSet<SegmentId>,
     /// Segments with records that are `unreadable` or `due`.
     short: BTreeSet<SegmentId>,
-    /// Databases whose rows, when last read, listed none of their segments here.
-    strays: BTreeSet<DatabaseId>,
+    /// Databases whose rows, when last read, listed none of their segments here, and whether a rebuild left all those out.
+    strays: FxHashMap<DatabaseId, bool>,
     /// It found bad frames at start-up that could be any segment's.
     has_nameless_damage: bool,
     /// Since when frames have waited for the disk with no sync ending.
@@ -119,7 +121,7 @@ impl<P: Clone + PartialEq> LogNode<P> {
             dirty: Vec::new(),
             wanting: BTreeSet::new(),
             short: BTreeSet::new(),
-            strays: BTreeSet::new(),
+            strays: FxHashMap::default(),
             has_nameless_damage: false,
             syncing_since: None,
             read_deadlines: BTreeSet::new(),
@@ -158,9 +160,12 @@ impl<P: Clone + PartialEq> LogNode<P> {
     }
 
     pub fn stats(&self) -> Stats {
-        let strays = self.strays.iter().filter(|id| self.databases[id].live_bytes == 0);
+        let is_empty = |id: &DatabaseId| self.databases[id].live_bytes == 0;
+        let strays = self.strays.keys().filter(|id| is_empty(id));
+        let shelved = self.strays.iter().filter(|(id, is_left_out)| **is_left_out && !is_empty(id));
         Stats {
             databases: (self.databases.len() - strays.count()) as u64,
+            shelved_databases: shelved.count() as u64,
             segments: self.segments.len() as u64,
             live_bytes: self.files.live_bytes,
             allocated_bytes: self.files.allocated_bytes(),

@@ -22,7 +22,7 @@ use tidewell_wire::keyring::{ReadKeyring, ReadRevocations};
 use tidewell_wire::log::{PollRows, ReadEndings, ReadStamp, RecordEnds, RecordStamp};
 use tidewell_wire::migrations::{ListRunning, ReadRound};
 use tidewell_wire::names::{ListOwned, ReadAllOusted, ReadOusted, ReadUnnamed, Resolve};
-use tidewell_wire::rebuild::{AwaitBackup, ReadBackup, ReadEra, ReadRebuild, first_token_epoch};
+use tidewell_wire::rebuild::{AwaitBackup, ReadBackup, ReadEra, ReadRebuild, revocable, timed_epoch};
 use tidewell_wire::row::Row;
 use tidewell_wire::team::{ListTeams, ReadTeam, ReadTotals, ReadUsage};
 use tidewell_wire::trash::{ListTrash, ReadTrashed};
@@ -142,6 +142,11 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
         .call(|leader, ReadNode(name)| async move { Ok(leader.list_nodes(Some(&name)).await.pop()) })
         .call(|leader, join: Join| async move {
             leader.member.barrier.pass().await?;
+            // A new disk under that name has its record after its first heartbeat.
+            let record = leader.member.state.read(|table| read::node(table, &join.seat.name.as_str().into()));
+            if record.is_some_and(|it| it.state.is_retired()) {
+                return Err(CatalogError::Unavailable("that member's disk is retired".into()));
+            }
             members::join(&leader.member.raft, join).await
         })
         .read(|table, ReadRows(ids)| ids.into_iter().map(|id| read::row(table, id)).collect())
@@ -183,7 +188,12 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
 async fn command(leader: Arc<Leader>, mut command: Command) -> Answer<Applied> {
     if let Command::RevokeTokens { epoch, .. } | Command::RevokeTeamTokens { epoch, .. } = command.bare_mut()
     {
-        *epoch = first_token_epoch(leader.era).max(*epoch);
+        *epoch =
+            revocable(leader.member.state.read(|table| hold::first_epoch(table, leader.era)).max(*epoch));
+        // No epoch may outrun the clock, from which a later rebuild takes its first.
+        if *epoch > timed_epoch(Timestamp::now()) {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
     }
     let created = match command.bare() {
         Command::Create { row, .. } | Command::CreateBranch { row, .. } => Some(row.clone()),

@@ -9,6 +9,7 @@ mod disk;
 mod inventory;
 mod metrics;
 mod notes;
+mod roster;
 mod server;
 mod stamp_file;
 mod stamps;
@@ -24,11 +25,13 @@ use tidewell_net::{Link, Router};
 use tidewell_node::{Node, NodeArgs};
 use tidewell_wire::fleet::Role;
 use tidewell_wire::log::{CopySegment, FromLog, Request, ToLog, Trim};
+use tidewell_wire::roster::ReadRoster;
 
 use crate::copy::Copier;
 use crate::disk::Folder;
 use crate::inventory::Inventory;
 use crate::notes::Notes;
+use crate::roster::RosterFile;
 use crate::server::Server;
 use crate::stamp_file::Found;
 use crate::stamps::Stamper;
@@ -69,6 +72,8 @@ pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
     tokio::spawn(copier.clone().mend(to_mend));
     let (requests, trims, reads, replies) = (server.clone(), server.clone(), server.clone(), copier.clone());
     let inventory = Inventory::new(server.clone(), copier.clone());
+    let roster = RosterFile::start(node.clone()).await.context("can't read the roster")?;
+    let listed = roster.clone();
     node.serve(
         inventory
             .routes(Router::new())
@@ -89,6 +94,7 @@ pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
                     })
                 });
             })
+            .call(move |ReadRoster| std::future::ready(listed.roster()))
             .after_read(move |_| reads.start_batch())
             .notice(move |reply: FromLog, _| replies.hear(reply))
             .call(move |request: CopySegment| copier.clone().copy(request)),
@@ -96,7 +102,7 @@ pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
     // Beside the rest, since a catalog that has restarted or is being rebuilt asks this node before it answers.
     tokio::spawn(stamper.run(server.clone()));
     tokio::spawn(upkeep::rewrite(server.clone()));
-    metrics::report(server).await
+    metrics::report(server, roster).await
 }
 
 fn recover(folder: &Folder, state: &mut LogNode<Link>, stamp: &mut Found) -> anyhow::Result<()> {

@@ -1,11 +1,13 @@
 //! Copies the state machine's figures to the node's metrics and heartbeats, and tells it how full the disk is.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Release;
 
 use parking_lot::Mutex;
 use tidewell_log_state::Stats;
 use tidewell_wire::fleet::{HEARTBEAT_INTERVAL, Vitals};
 
+use crate::roster::RosterFile;
 use crate::server::Server;
 
 /// Left free on a disk that fills before the log reaches its limit, since others may be writing to it too.
@@ -13,7 +15,10 @@ const DISK_MARGIN_BYTES: u64 = 64 << 20;
 
 type Figure = (&'static str, &'static str, fn(&Stats) -> u64);
 
-const GAUGES: [Figure; 9] = [
+const GAUGES: [Figure; 10] = [
+    ("log_shelved_databases", "Databases whose records are kept only for another rebuild", |stats| {
+        stats.shelved_databases
+    }),
     ("log_databases", "Databases with a segment here", |stats| stats.databases),
     ("log_segments", "Segments known", |stats| stats.segments),
     ("log_short_segments", "Segments of which it lacks records", |stats| stats.short_segments),
@@ -39,7 +44,7 @@ fn permille(stats: &Stats) -> u64 {
 }
 
 /// Reports the node ready, and keeps its figures fresh for ever.
-pub async fn report(server: Arc<Server>) -> anyhow::Result<()> {
+pub async fn report(server: Arc<Server>, roster: Arc<RosterFile>) -> anyhow::Result<()> {
     let metrics = &server.node.metrics;
     let gauges = GAUGES.map(|(name, help, value)| (metrics.gauge(name, help), value));
     let counters = COUNTERS.map(|(name, help, value)| (metrics.counter(name, help), value));
@@ -47,10 +52,10 @@ pub async fn report(server: Arc<Server>) -> anyhow::Result<()> {
     let source = latest.clone();
     server.node.report(move || {
         let stats = *source.lock();
-        let (databases, pressure) = (stats.databases, permille(&stats) as u16);
+        let (databases, pressure) = (stats.databases - stats.shelved_databases, permille(&stats) as u16);
         let is_unsound = stats.short_segments > 0 || stats.is_stalled;
         Vitals {
-            ready: true,
+            ready: roster.is_enrolled(),
             is_unsound,
             databases,
             pressure,
@@ -64,6 +69,7 @@ pub async fn report(server: Arc<Server>) -> anyhow::Result<()> {
             state.set_disk_free(free_bytes);
             state.stats()
         });
+        server.node.has_an_alert.store(stats.lost_histories > 0, Release);
         *latest.lock() = stats;
         for (gauge, value) in &gauges {
             gauge.set(value(&stats) as i64);

@@ -51,8 +51,9 @@ struct Subject<'a> {
 
 impl<'a> Subject<'a> {
     async fn find(client: Client, store: &'a Store, name: &'a str) -> Result<Self> {
-        let shown = serde_json::from_value(client.get(&["databases", name]).await?)
-            .context("this needs the admin token")?;
+        // Only the admin is shown a head, so to anyone else every database would seem empty.
+        client.get(&["nodes"]).await.context(format!("{name} could not be checked"))?;
+        let shown = serde_json::from_value(client.get(&["databases", name]).await?)?;
         Ok(Self { client, store, name, shown })
     }
 

@@ -136,9 +136,9 @@ async fn supervise(options: &Options, dir: &Path) -> Result<()> {
     }
     let Credentials { secret, admin_token, .. } = credentials;
     let mut claims = twin::Claims::default();
-    claims.take(&secret, ports.addresses(Role::Catalog))?;
+    claims.take(dir, &secret, ports.addresses(Role::Catalog))?;
     let manifest = plan::plan(options, dir, &mut ports, admin_token)?;
-    claims.take(&secret, ports.addresses(Role::Catalog))?;
+    claims.take(dir, &secret, ports.addresses(Role::Catalog))?;
     ports.save()?;
 
     let mut child_ended = signal(SignalKind::child())?;

@@ -238,3 +238,20 @@ async fn a_store_is_all_that_a_new_cluster_needs_if_it_is_told_to_take_it_over()
     let mut sql = cluster.command(&["sql", "shop", "SELECT x + 41 FROM t"]);
     assert!(crate::succeeds(sql.env("TIDEWELL_DIR", dir.path())).await.contains("42"));
 }
+
+#[tokio::test]
+async fn a_new_machine_does_not_displace_a_running_node_of_its_name() {
+    let mut cluster = start(&[]).await;
+    let api = cluster.api();
+    for (twin, name) in [("twin-log", "log-1"), ("twin-member", "catalog-2")] {
+        cluster.add_node_named(twin, name, name).await;
+        eventually("it ends", async || !cluster.is_running(twin)).await;
+        assert!(cluster.log(twin).contains("another --name"), "{}", cluster.log(twin));
+        // Nor does it win the name while its holder restarts.
+        cluster.kill(name).await;
+        cluster.restart(twin).await;
+        eventually("it ends again", async || !cluster.is_running(twin)).await;
+        cluster.restart(name).await;
+        api.wait_until_healthy().await;
+    }
+}

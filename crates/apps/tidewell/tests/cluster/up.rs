@@ -149,11 +149,25 @@ async fn a_folder_comes_back_whole_without_the_flags_that_made_it() {
 
 #[tokio::test]
 async fn a_copy_of_the_folder_is_refused_beside_its_running_cluster() {
+    a_copy_is_refused_after(&[]).await;
+}
+
+#[tokio::test]
+async fn so_is_a_copy_from_before_a_rotation_of_the_secret() {
+    a_copy_is_refused_after(&["add", "use", "drop"]).await;
+}
+
+async fn a_copy_is_refused_after(rotation: &[&str]) {
     let mut cluster = start(&[]).await;
     cluster.api().create("shop").await.run("CREATE TABLE t (n)").await;
     cluster.stop().await;
     let copy = tempfile::tempdir().unwrap();
     succeeds(Command::new("cp").arg("-a").arg(cluster.dir().join(".")).arg(copy.path())).await;
+    let credentials = cluster.dir().join("credentials.json");
+    for step in rotation {
+        succeeds(&mut cluster.command(&["credentials", credentials.to_str().unwrap(), "--rotate", step]))
+            .await;
+    }
     cluster.start_again().await;
     // Nodes that don't answer, as after Ctrl-Z, will go on later.
     let nodes: Vec<_> = cluster.nodes().into_iter().map(|node| node.name).collect();

@@ -82,3 +82,23 @@ async fn a_cluster_goes_forward_back_and_forward_under_load_and_then_refuses_the
     tokio::time::timeout(PATIENCE, refusal).await.expect("the old release ends");
     run_release(&mut cluster, &api, &log.name, NEW).await;
 }
+
+#[tokio::test]
+async fn log_nodes_of_one_machine_stand_in_for_one() {
+    let mut cluster = start(&["--log-nodes", "4"]).await;
+    for name in ["log-1", "log-4"] {
+        cluster.restart_with(name, &["--machine=shared"]).await;
+    }
+    let api = cluster.api();
+    api.wait_until_healthy().await;
+    eventually("only they are safe to restart", async || {
+        let nodes = api.get("nodes").await["nodes"].take();
+        let safe = nodes
+            .as_array()
+            .unwrap()
+            .iter()
+            .filter(|it| it["role"] == "log" && it["safe_to_restart"] == true);
+        safe.map(|node| node["name"].as_str().unwrap()).eq(["log-1", "log-4"])
+    })
+    .await;
+}

@@ -6,6 +6,7 @@ use tidewell_faults::{patiently, sleep_ms};
 use tidewell_testkit::{Database, eventually};
 use tokio::time::{Duration, timeout};
 
+use crate::node_names::retire;
 use crate::slow_logs::{AWAKE, members};
 use crate::{api, play_without_detours};
 
@@ -120,11 +121,6 @@ fn the_writer_of_a_forgotten_wake_is_fenced_after_a_member_is_given_up() {
         lab.nodes[lost].rename();
         keeps_its_commits(lab, &shop).await;
     });
-}
-
-async fn retire(lab: &Lab, node: NodeId) {
-    let (api, path) = (api(lab, 0), format!("nodes/{}/retire", lab.nodes[node].name));
-    eventually("it is retired", async || api.call("POST", &path, Value::Null).await.is_ok()).await;
 }
 
 #[test]

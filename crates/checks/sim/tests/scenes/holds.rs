@@ -157,3 +157,23 @@ fn an_erasure_that_the_lost_catalog_began_waits_for_the_hold() {
         assert_eq!((objects.len() >= names.len(), keys(lab, "db").await), (true, objects));
     });
 }
+
+#[test]
+fn an_acceptance_decides_at_once_for_named_tokens() {
+    play_without_detours(&[crate::slow_logs::AWAKE], async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        api.post("teams", json!({"name": "red"})).await;
+        let shop = api.create("shop.red").await;
+        let make = || api.call("POST", "tokens?team=red", json!({"name": "app", "access": "read_only"}));
+        let named = api.with_token(make().await.unwrap()["token"].as_str().unwrap()).database("shop");
+        for (choice, works) in [("keep", true), ("revoke", false)] {
+            let saved = backup(lab).await;
+            api.post("teams", json!({"name": choice})).await;
+            rebuild_from(lab, &saved).await;
+            shop.run("SELECT 1").await;
+            accept(lab, choice).await.unwrap();
+            assert_eq!(named.script("SELECT 1").await.is_ok(), works, "after {choice}");
+        }
+        make().await.expect("the revoked token has left its name");
+    });
+}

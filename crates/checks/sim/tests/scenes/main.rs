@@ -29,6 +29,8 @@ mod long_waits;
 mod lost_copies;
 mod lost_uploads;
 mod migrations;
+mod node_names;
+mod old_buckets;
 mod old_disks;
 mod old_disks_under_a_writer;
 mod old_usage;

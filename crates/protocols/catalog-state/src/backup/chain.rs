@@ -11,6 +11,7 @@
 
 mod rewinds;
 mod settled;
+mod strangers;
 mod unlisted;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -7,8 +7,11 @@
 use serde::{Deserialize, Serialize};
 use tidewell_core::{DatabaseId, Format, Timestamp};
 use tidewell_wire::catalog::Refusal;
-use tidewell_wire::rebuild::{Acceptance, Hold, OldTokens, RebuildReport, first_token_epoch};
+use tidewell_wire::rebuild::{
+    Acceptance, Hold, OldTokens, RebuildReport, first_token_epoch, next_first_epoch,
+};
 use tidewell_wire::row::Pin;
+use tidewell_wire::team::Team;
 
 use super::ids;
 use crate::ledger::{self, StoredTeam};
@@ -89,8 +92,30 @@ pub fn keep_objects(table: &mut impl TableMut, now: Timestamp) {
     }
 }
 
+fn timed_first_epoch(table: &impl Table) -> Option<u32> {
+    table.get(keys::FIRST_EPOCH).map(|bytes| u32::from_be_bytes(bytes.try_into().expect("it is a u32")))
+}
+
+/// No token from before the last rebuild has an epoch this high, even one of a catalog that the backup never knew.
+pub fn first_epoch(table: &impl Table, era: u64) -> u32 {
+    timed_first_epoch(table).unwrap_or(0).max(first_token_epoch(era))
+}
+
+/// Takes the first epoch from the clock, if it has been before or now `may` be.
+pub fn time_first_epoch(table: &mut impl TableMut, now: Timestamp, may: bool) {
+    if let Some(last) = timed_first_epoch(table).or(may.then_some(0)) {
+        table.put(keys::FIRST_EPOCH, &next_first_epoch(last, now).to_be_bytes());
+    }
+}
+
+/// The epoch from which a team's tokens work, or will again if they are kept.
+pub(crate) fn unsuspended_epoch(table: &impl Table, team: &Team) -> u32 {
+    let suspension = load::<Suspension>(table, &keys::suspended_team(&team.name));
+    suspension.filter(|it| it.is == team.token_epoch).map_or(team.token_epoch, |it| it.was)
+}
+
 pub fn suspend_tokens(table: &mut impl TableMut, now: Timestamp, era: u64) {
-    let is = first_token_epoch(era);
+    let is = first_epoch(table, era);
     let suspend = |table: &mut _, key: Vec<u8>, team, epoch| {
         let earlier = load::<Suspension>(table, &key).filter(|earlier| earlier.is == epoch);
         let was = earlier.map_or(epoch, |earlier| earlier.was);
@@ -104,7 +129,7 @@ pub fn suspend_tokens(table: &mut impl TableMut, now: Timestamp, era: u64) {
     }
     for StoredTeam(team) in collect(table, keys::TEAMS, |_, team| decode(team)) {
         if !team.name.is_empty() {
-            crate::keyring::pass_lost_serials(table, &team.name, era);
+            crate::keyring::pass_lost_serials(table, &team.name, is);
             suspend(table, keys::suspended_team(&team.name), Some(team.name), team.token_epoch);
         }
     }

@@ -75,12 +75,14 @@ fn weigh(op: &Op) -> Weight {
         | Op::Identify(_)
         | Op::Clear { .. }
         | Op::CountSizes
+        | Op::FirstSecrets(_)
         | Op::Saved(..)
         | Op::Stamp { .. }
         | Op::Fenced(_)
         | Op::BlindEnds(_)
         | Op::Evicting(_)
         | Op::UsageMoved(_)
+        | Op::ForgetUsage(_)
         | Op::GiveUp { .. } => Weight::Dispensable,
     }
 }
@@ -110,9 +112,10 @@ fn weigh_command(command: &Command) -> Weight {
         | Command::SetExpiry { .. }
         | Command::CreateTeam { .. }
         | Command::ConfigureTeam { .. }
-        | Command::ChangeKeyring { change: KeyChange::Add(_), .. }
+        | Command::ChangeKeyring { change: KeyChange::Add(_) | KeyChange::AddUnder { .. }, .. }
         | Command::AcceptRebuild(_)
         | Command::AcceptLoss { .. }
+        | Command::OweMarks { .. }
         | Command::NoteKeysOff { .. } => Weight::Must,
         // Without these a database or a node is treated as before, until the fault shows again.
         Command::Crashed { .. }
@@ -131,6 +134,7 @@ fn weigh_command(command: &Command) -> Weight {
         | Command::Purge { .. }
         | Command::RaiseTerm { .. }
         | Command::Switch(_)
+        | Command::AnchoredSwitch(..)
         | Command::SwapHead { .. }
         | Command::SwapHeadUnchecked { .. }
         | Command::AddReplica { .. }

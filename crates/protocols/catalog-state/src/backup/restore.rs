@@ -4,7 +4,7 @@ use tidewell_core::{
     DatabaseId, Generation, HeadRef, Incarnation, NodeName, PinId, Position, Term, Timestamp,
 };
 use tidewell_wire::catalog::{Command, Refusal};
-use tidewell_wire::rebuild::{LEAP, first_token_epoch};
+use tidewell_wire::rebuild::{LEAP, lineage, next_lineage};
 use tidewell_wire::row::{Owner, Pin, PinPurpose, Process, Row};
 
 use super::{Chain, ids};
@@ -23,6 +23,14 @@ pub enum Doubt {
     Unseen,
     /// There are signs of commits that it lacks.
     Shortfall,
+}
+
+/// What tells one rebuild from every other, even of the very same backup.
+#[derive(Clone, Copy, Debug)]
+pub struct Occasion {
+    pub era: u64,
+    pub at: Timestamp,
+    pub drawn: u16,
 }
 
 /// What the store and the log nodes have of a database.
@@ -173,7 +181,7 @@ impl<T: TableMut> Machine<'_, T> {
 /// Ends every database's and team's token, for a table that may lack an acknowledged revocation.
 pub fn revoke_all(table: &mut impl TableMut, now: Timestamp, era: u64) {
     super::hold::forget_suspensions(table);
-    let first = first_token_epoch(era);
+    let first = super::hold::first_epoch(table, era);
     for database in ids(table) {
         let epoch = read::row(table, database).map_or(first, |row| row.token_epoch.max(first));
         apply(table, now, Command::RevokeTokens { database, epoch }.into());
@@ -213,7 +221,7 @@ pub fn pin_ancestor(
 pub fn revive(
     table: &mut impl TableMut,
     now: Timestamp,
-    era: u64,
+    Occasion { era, at, drawn }: Occasion,
     id: DatabaseId,
     found: Recovered,
     compute: &NodeName,
@@ -225,8 +233,9 @@ pub fn revive(
         let row = &mut entry.row;
         let last_term = row.term.max(found.term);
         row.version = leap(row.version, LEAP << 8);
-        row.term.0 = leap(last_term.0, LEAP);
-        row.generation.0 = leap(row.generation.max(found.generation).0, LEAP);
+        let highest = lineage(last_term.0.max(row.generation.max(found.generation).0));
+        let first = next_lineage(highest.max(2 * era), at, drawn) * LEAP;
+        (row.term.0, row.generation.0) = (first, first);
         row.replicas.clear();
         // Its process may be of the lost era.
         row.page_server = None;

@@ -13,6 +13,7 @@
 
 mod drains;
 mod links;
+mod names;
 
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};

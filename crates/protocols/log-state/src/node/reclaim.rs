@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewell_core::{DatabaseId, Position, SegmentId};
 use tidewell_wire::log::CopySegment;
-use tidewell_wire::rebuild::{LEAP, Uploaded};
+use tidewell_wire::rebuild::{LEAP, Uploaded, lineage};
 use tidewell_wire::row::{self, Row};
 
 use super::{Damage, LogNode, Output};
@@ -194,8 +194,11 @@ impl<P: Clone + PartialEq> LogNode<P> {
             now >= self.segments[id].heard_at + self.config.stale_after
                 && row.iter().flat_map(|row| &row.segments).all(|listed| listed.id != *id)
         };
+        let is_left_out = |id| row.is_none_or(|row| lineage(self.segments[id].term.0) < lineage(row.term.0));
         match self.databases.get(&database) {
-            Some(known) if known.segments.iter().all(is_stray) => self.strays.insert(database),
+            Some(known) if known.segments.iter().all(is_stray) => {
+                self.strays.insert(database, known.segments.iter().all(is_left_out))
+            }
             _ => self.strays.remove(&database),
         };
         let live_bytes = self.databases.get(&database).map_or(0, |known| known.live_bytes);

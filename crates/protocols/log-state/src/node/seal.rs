@@ -29,6 +29,7 @@ impl<P: Clone + PartialEq> LogNode<P> {
     pub fn seal_all(&mut self) -> Vec<HeldSegment> {
         let ids: Vec<_> = self.segments.keys().copied().collect();
         ids.into_iter().for_each(|id| self.stop_appends(id));
+        self.strays.clear();
         // The rebuild may lose those uploads, and then needs whatever the log still has of them.
         for database in self.databases.values_mut() {
             database.uploaded = Uploaded::default();

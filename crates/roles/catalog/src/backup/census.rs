@@ -1,5 +1,7 @@
 //! What the other nodes know that the backup may not: the log nodes' segments and creations, and the page servers' rows.
 
+mod newcomers;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -11,6 +13,7 @@ use tidewell_net::CallError;
 use tidewell_wire::fleet::{FleetVersion, NodeInfo, NodeState, Progress, ReadProgress, Role};
 use tidewell_wire::notes::{Fact, Mark, Note};
 use tidewell_wire::rebuild::{EndEra, ListRows, SealAll, Sealed, Uploaded};
+use tidewell_wire::roster::{ReadRoster, Roster};
 use tidewell_wire::row::Row;
 use tidewell_wire::{Call, Ping};
 use tokio::time::{Instant, sleep, timeout};
@@ -29,8 +32,12 @@ const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Census {
-    /// Every node that the backup lists or that has called, at its present address.
+    /// Every node that the backup or a roster lists, or that has called, at its present address.
     pub nodes: BTreeMap<NodeName, NodeInfo>,
+    /// Those of all the log nodes that answered.
+    roster: Roster,
+    /// The log nodes whose disks came after the backup, and were retired again.
+    pub departed: Vec<NodeInfo>,
     pub holdings: BTreeMap<DatabaseId, Holdings>,
     /// The latest of each database that a log node has a note of trimming for.
     pub uploads: BTreeMap<DatabaseId, Uploaded>,
@@ -128,6 +135,7 @@ impl Census {
             let callers = member.callers.of(read::cluster(table));
             census.nodes.extend(callers.into_iter().map(|node| (node.name.clone(), node)));
             let mut silent = census.seal(member, ANSWER_TIME.max(2 * began.elapsed())).await;
+            silent.extend(census.adopt_newcomers(table));
             // A disk may have moved to a node of another name.
             let is_unread =
                 |info: &NodeInfo| !is_spared(info) && census.log_nodes.iter().all(|it| it.disk != info.disk);
@@ -140,7 +148,9 @@ impl Census {
                     || !is_spared(old) && has_gone_back(old.disk)
             };
             let replaced = logs().map(|node| &node.info).filter(is_replaced);
-            let machines: BTreeSet<_> = replaced.chain(&silent).map(|node| &node.machine).collect();
+            let gone = census.gone_since(table);
+            let machines: BTreeSet<_> =
+                replaced.chain(&silent).chain(&gone).map(|node| &node.machine).collect();
             census.is_partial = machines.len() > 1;
             // A note is on two machines, if there are two.
             let unnoted: BTreeSet<_> = machines.iter().copied().chain(&census.unnoted).collect();
@@ -162,6 +172,14 @@ impl Census {
                      start every catalog member with --rebuild-without {names}"
                 );
                 tracing::warn!(?awaited, "{complaint}");
+                let shown = census.nodes.values().map(|info| {
+                    let retired_disks =
+                        read::node(table, &info.name).map(|it| it.state.retired_disks).unwrap_or_default();
+                    let state =
+                        NodeState { info: info.clone(), alive: false, draining: false, retired_disks };
+                    (state, awaited.contains(&&info.name))
+                });
+                member.gate.roll.note_census(shown.collect());
                 member.gate.stall.note_rebuild(complaint);
             }
             sleep(PAUSE).await;
@@ -248,9 +266,20 @@ impl Census {
         nodes.retain(|node| {
             self.log_nodes.iter().all(|read| (&read.name, read.disk) != (&node.name, node.disk))
         });
-        let answers = join_all(nodes.iter().map(|node| ask_within(member, node, SealAll, time))).await;
+        let read = async |node: &NodeInfo| {
+            let sealed = ask_within(member, node, SealAll, time).await?;
+            match ask(member, node, ReadRoster).await {
+                Err(CallError::Unsupported) => Ok((sealed, Roster::default())),
+                roster => roster.map(|roster| (sealed, roster)),
+            }
+        };
+        let answers = join_all(nodes.iter().map(read)).await;
         let mut silent = Vec::new();
         for (node, answer) in nodes.into_iter().zip(answers) {
+            let answer = answer.map(|(sealed, Roster(listed))| {
+                listed.into_values().for_each(|enrolment| self.roster.add(enrolment));
+                sealed
+            });
             match answer {
                 Ok(Ok(Sealed { node: info, stamp, segments, has_nameless_damage, notes }))
                     if info.name == node.name =>

@@ -11,8 +11,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use tidewell_catalog_state::backup::{
-    Doubt, Holdings, Recovered, adopt, bring_back, doubt, drop_intentions, hold, ids, is_about_a_team,
-    recovered_name, renew_window, replay, revive, revoke_all, unfound, unspend_the_present,
+    Doubt, Holdings, Occasion, Recovered, adopt, bring_back, doubt, drop_intentions, hold, ids,
+    is_about_a_team, recovered_name, renew_window, replay, revive, revoke_all, stop_migrations, unfound,
+    unspend_the_present,
 };
 use tidewell_catalog_state::{Op, apply, read};
 use tidewell_core::{DatabaseId, Generation, Position, Term, Timestamp};
@@ -23,6 +24,7 @@ use tidewell_wire::notes::Mark;
 use tidewell_wire::rebuild::{OldTokens, RebuildReport};
 use tidewell_wire::row::{Pin, Row};
 use tidewell_wire::trash::Trashed;
+use tidewell_wire::version::Version;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::branches::{pin_again, pin_packs};
@@ -174,13 +176,19 @@ impl Rebuild<'_> {
 
         let compute = seen.census.in_role(Role::Compute).next();
         let compute = compute.map_or("compute".into(), |node| node.name.clone());
+        self.member.node.until_clock_is_set().await;
+        let occasion = Occasion { era: self.era, at: Timestamp::now(), drawn: rand::random() };
+        // Nodes of the release before would take a timed suspension for a revocation. A store is taken over by new ones.
+        let may_time = self.member.takes_over_store()
+            || read::version(&self.table).is_some_and(|it| it.in_use >= Version::RELEASE_0_3);
+        hold::time_first_epoch(&mut self.table, occasion.at, may_time);
         for id in ids(&self.table) {
             if trash.contains_key(&id) {
                 self.undelete(id);
             }
             self.compare(id, &seen, !backed_up.contains(&id));
             self.keep_if_trashed(id, doubtful.contains(&id));
-            revive(&mut self.table, self.now, self.era, id, seen.take(id), &compute);
+            revive(&mut self.table, self.now, occasion, id, seen.take(id), &compute);
         }
         self.pin_branches(&seen.salvaged).await;
         let doubts = self.hold_unless_proven(&seen);
@@ -203,6 +211,9 @@ impl Rebuild<'_> {
             revoke_all(&mut self.table, self.now, self.era);
         } else if !doubts.is_empty() {
             hold::suspend_tokens(&mut self.table, self.now, self.era);
+        }
+        if !doubts.is_empty() {
+            self.findings.extend(stop_migrations(&mut self.table).into_iter().map(report::stopped_migration));
         }
         // An earlier hold must take in the databases that have been put back since.
         let held = hold::hold(&self.table);
@@ -271,6 +282,14 @@ impl Rebuild<'_> {
     /// No compute or page server is alive until it has started again.
     fn record_nodes(&mut self, census: &Census, backed_up: &[NodeState]) {
         let is_new = |name| backed_up.iter().all(|node| node.info.name != name);
+        for info in &census.departed {
+            apply(&mut self.table, self.now, Op::Node { info: info.clone(), alive: false });
+            apply(
+                &mut self.table,
+                self.now,
+                Command::Retire { node: info.name.clone(), disk: info.disk }.into(),
+            );
+        }
         for info in census.nodes.values().filter(|info| is_new(info.name.clone())) {
             apply(&mut self.table, self.now, Op::Node { info: info.clone(), alive: true });
         }
@@ -315,6 +334,8 @@ impl Rebuild<'_> {
         all.extend(objects.ids());
         all.extend(census.holdings.keys());
         all.extend(self.traces.iter().filter(|(_, trace)| !trace.is_erased).map(|(id, _)| id));
+        let lacks_notes = !census.has_every_note || census.mark(Mark::Overwritten) > self.reached;
+        let unnoted = if lacks_notes { u64::MAX } else { 0 };
         let look = |id: DatabaseId| {
             let holdings = census.holdings.get(&id).unwrap_or(nothing);
             let (entry, listed) = (read::entry(table, id), objects.of(id));
@@ -364,6 +385,7 @@ impl Rebuild<'_> {
                     objects: &listed.unwrap_or_default(),
                     doubt: doubt(table, id, Pin::STRAYS),
                     trace,
+                    trimmed_lineage: census.uploads.get(&id).map_or(0, |it| it.lineage).max(unnoted),
                     is_branch,
                     shuns_history: self.has_gap && is_branch,
                 };

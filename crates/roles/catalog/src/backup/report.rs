@@ -111,6 +111,13 @@ pub fn unnoted(row: &Row, salvage: Option<&Salvage>) -> String {
     )
 }
 
+pub fn stopped_migration((team, name): (Option<String>, String)) -> String {
+    let whose = team.map(|team| format!(" of team {team}")).unwrap_or_default();
+    format!(
+        "The migration {name}{whose} is stopped, since it may have been before. Resume it if it should go on."
+    )
+}
+
 /// For a database that may be a branch of any older one.
 pub fn orphan(name: &str) -> String {
     format!(

@@ -103,6 +103,8 @@ pub struct Subject<'a> {
     pub is_orphan: bool,
     pub objects: &'a Objects,
     pub trace: Trace,
+    /// The latest under which log nodes may have dropped a record of it.
+    pub trimmed_lineage: u64,
     /// Where and in which term an earlier rebuild ended it, if that couldn't vouch for it.
     pub doubt: Option<(Position, Term)>,
     /// The backup has it as a branch.
@@ -255,6 +257,12 @@ async fn follow(member: &Member, census: &Census, subject: &Subject<'_>) -> Resu
     let mut holdings = subject.holdings.clone();
     holdings.learn(row, &mut tip);
     let row = &if holdings.has_rewound(row, tip) { before_its_segments(row) } else { row.clone() };
+    let writers = heads.iter().filter(|head| head.end().position == tip.position).map(Candidate::generation);
+    if holdings.shun_strangers(row, tip, writers.max().unwrap_or_default(), subject.trimmed_lineage) {
+        salvage
+            .damage
+            .push("it was written after another rebuild, on a state that this store may lack".into());
+    }
     subject.strike_unmet(&mut holdings, &heads, tip).await?;
     let is_read = |held: &row::Member| census.log_nodes.iter().any(|node| node.disk == held.disk);
     if holdings.is_stranded(row, tip, is_read) {

@@ -13,12 +13,14 @@ use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use tidewell_catalog_state::{Table, read};
 use tidewell_core::{ClusterId, NodeName};
-use tidewell_net::Router;
+use tidewell_net::{CallError, Router};
 use tidewell_node::refuse;
 use tidewell_wire::fleet::{Greet, NodeInfo, NodeState, Role};
+use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 use crate::member::Member;
+use crate::probe::glance;
 use crate::raft::gate::Gate;
 
 const ANSWER_TIME: Duration = Duration::from_secs(1);
@@ -33,10 +35,26 @@ impl Callers {
     pub fn routes(&self, router: Router, gate: &Arc<Gate>) -> Router {
         let (callers, gate) = (self.clone(), gate.clone());
         router.call(move |greeting: Greet| {
-            callers.0.lock().insert(greeting.info.name.clone(), greeting);
-            // A folder from another cluster never gets through the gate.
-            std::future::ready(gate.state.read(read::cluster).filter(|_| gate.is_open()))
+            let (callers, gate) = (callers.clone(), gate.clone());
+            async move {
+                if !callers.is_taken(&gate, &greeting.info).await {
+                    callers.0.lock().insert(greeting.info.name.clone(), greeting);
+                }
+                // A folder from another cluster never gets through the gate.
+                gate.state.read(read::cluster).filter(|_| gate.is_open())
+            }
         })
+    }
+
+    /// Whether the disk that the table has under this caller's name is running elsewhere.
+    async fn is_taken(&self, gate: &Gate, new: &NodeInfo) -> bool {
+        let recorded = gate.state.read(|table| read::node(table, &new.name)).map(|it| it.state.info.disk);
+        let holder = self.0.lock().get(&new.name).map(|greeting| greeting.info.clone());
+        let rival = holder.filter(|it| it.address != new.address && Some(it.disk) == recorded);
+        let Some(rival) = rival.filter(|it| !matches!(it.role, Role::Gateway | Role::Store)) else {
+            return false;
+        };
+        glance(gate.node.network.link_to(&rival)).await == Some(rival.incarnation)
     }
 
     /// The latest process of each node, unless its folder belongs to another cluster than this.
@@ -75,28 +93,57 @@ pub async fn claim_store(member: &Member, table: &impl Table) {
         }
         sleep(PAUSE).await;
     }
-    if let Some(NodeInfo { name, address, .. }) = live_member(member, &known).await {
-        refuse(format_args!(
-            "the cluster in {args} is alive: its {name} answers at {address}. Stop that catalog before a rebuild. \
-             For a drill, use a copy of the bucket and new credentials"
-        ));
+    loop {
+        let former = former_members(member, &known);
+        let signs = join_all(former.iter().map(|node| sign_of_life(member, node))).await;
+        let Some((NodeInfo { name, address, .. }, sign)) =
+            former.into_iter().zip(signs).max_by_key(|(_, sign)| *sign)
+        else {
+            return;
+        };
+        match sign {
+            Life::Serves => refuse(format_args!(
+                "the cluster in {args} is alive: its {name} answers at {address}. Stop that catalog before a rebuild. \
+                 For a drill, use a copy of the bucket and new credentials"
+            )),
+            Life::Listens if !member.takes_over_store() => {
+                let complaint = format!(
+                    "the rebuild waits, since the cluster in {args} may be alive: something listens at {address}, where \
+                     its {name} was, and is paused or has other credentials. Stop it or, if it is no part of that \
+                     cluster, start every member with --take-over-store"
+                );
+                tracing::warn!("{complaint}");
+                member.gate.stall.note_rebuild(complaint);
+                sleep(ANSWER_TIME).await;
+            }
+            Life::Listens | Life::None => return,
+        }
     }
 }
 
-/// A member of the backup's catalog that still works, and isn't one of this catalog's.
-async fn live_member<'a>(member: &Member, known: &'a [NodeState]) -> Option<&'a NodeInfo> {
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Life {
+    None,
+    /// It takes a connection, but doesn't say who it is.
+    Listens,
+    Serves,
+}
+
+/// The members of the backup's catalog that aren't this catalog's.
+fn former_members<'a>(member: &Member, known: &'a [NodeState]) -> Vec<&'a NodeInfo> {
     let members = member.raft.server_metrics().borrow_watched().membership_config.clone();
     let ours: Vec<_> = members.nodes().map(|(_, seat)| member.directory.address(seat)).collect();
+    let former = known.iter().filter(|node| node.info.role == Role::Catalog && !node.is_retired());
+    former.map(|node| &node.info).filter(|node| !ours.contains(&node.address)).collect()
+}
+
+async fn sign_of_life(member: &Member, NodeInfo { address, .. }: &NodeInfo) -> Life {
     let greeting = Greet { info: member.node.info.clone(), cluster: member.node.cluster() };
-    let others = known.iter().filter(|node| {
-        let NodeInfo { role, disk, address, .. } = &node.info;
-        *role == Role::Catalog && !node.retired_disks.contains(disk) && !ours.contains(address)
-    });
-    let answers = others.map(async |node| {
-        let answer =
-            timeout(ANSWER_TIME, member.node.network.link_to_whoever_has(&node.info.address).call(&greeting))
-                .await;
-        matches!(answer, Ok(Ok(Some(_)))).then_some(&node.info)
-    });
-    join_all(answers).await.into_iter().flatten().next()
+    let link = member.node.network.link_to_whoever_has(address);
+    match timeout(ANSWER_TIME, link.call(&greeting)).await {
+        Ok(Ok(Some(_))) => Life::Serves,
+        Ok(Ok(None) | Err(CallError::Refused | CallError::Unsupported)) => Life::None,
+        _ if matches!(timeout(ANSWER_TIME, TcpStream::connect(address)).await, Ok(Ok(_))) => Life::Listens,
+        _ => Life::None,
+    }
 }

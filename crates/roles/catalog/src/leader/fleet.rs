@@ -214,6 +214,7 @@ impl Leader {
             for absent in self.nodes(Role::Catalog).iter().filter(|it| !it.alive) {
                 members::introduce(&self.member, absent.info.name.as_str());
             }
+            self.unseat_the_retired().await;
             self.hand_over_if_leaving().await;
             {
                 let desk = self.desk.lock();
@@ -222,6 +223,20 @@ impl Leader {
             self.tend_outboxes(&mut self.desk.lock());
             self.audit_computes(&mut short_rounds);
             self.settle_version().await;
+        }
+    }
+
+    /// Earlier releases let a retired disk join again.
+    async fn unseat_the_retired(&self) {
+        let members = self.nodes(Role::Catalog);
+        let alive = Vec::from_iter(members.iter().filter(|it| it.alive).map(|it| it.info.name.as_str()));
+        for NodeState { info, .. } in members.iter().filter(|it| it.is_removed()) {
+            // A rebuilt catalog may have a new member of that name, which has yet to send a heartbeat.
+            let is_new = |caller: &NodeInfo| caller.name == info.name && caller.disk != info.disk;
+            let is_judged = self.desk.lock().fleet.peer(&info.name).is_some_and(|peer| peer.judged);
+            if is_judged && !self.member.callers.of(None).iter().any(is_new) {
+                members::remove(&self.member.raft, info.name.as_str(), &alive).await.ok();
+            }
         }
     }
 

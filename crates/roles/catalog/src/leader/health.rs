@@ -9,8 +9,8 @@ use tidewell_catalog_state::backup::Musts;
 use tidewell_catalog_state::leader::{Peer, Probe};
 use tidewell_core::NodeName;
 use tidewell_wire::fleet::{
-    FleetVersion, Heartbeat, HeartbeatReply, NodeInfo, NodeReport, Progress, Role, Summon, Summons, Suspect,
-    Vitals,
+    FleetVersion, HEARTBEAT_INTERVAL, Heartbeat, HeartbeatReply, NodeInfo, NodeReport, Progress, Role,
+    Summon, Summons, Suspect, Vitals,
 };
 use tidewell_wire::links::Measure;
 use tidewell_wire::notes::Mark;
@@ -87,6 +87,13 @@ impl Leader {
         vitals.ready &= !known.has_outlived(info.role, self.era);
         let desk = &mut *self.desk.lock();
         let (name, role) = (info.name.clone(), info.role);
+        if !desk.fleet.admits(&info) {
+            // The holder of its name may have just stopped.
+            desk.fleet.summon(&name, false);
+            self.pursue(desk, &[name]);
+            let update = desk.fleet.update_since(known);
+            return HeartbeatReply { update, notes: Vec::new(), version, interval: HEARTBEAT_INTERVAL };
+        }
         let process = |desk: &Desk| desk.fleet.peer(&name).map(|peer| peer.state.info.incarnation);
         let before = process(desk);
         self.member.gate.roll.heard(&name);

@@ -14,9 +14,11 @@ use tidewell_net::{Link, Network};
 use tidewell_wire::catalog::{Answer, CatalogError};
 use tidewell_wire::{Call, Notice};
 
+use super::gate::Gate;
 use super::{Membership, Raft, Seat, not_leader};
 use crate::identity::has_passed;
 use crate::member::Member;
+use crate::probe::glance;
 
 /// How many entries behind a learner may be when it gets its vote.
 const LAG_MAX: u64 = 256;
@@ -69,6 +71,15 @@ impl Call for Join {
 
 pub fn find<'a>(members: &'a Membership, name: &str) -> Option<(u64, &'a Seat)> {
     members.membership().nodes().find(|(_, seat)| seat.name == name).map(|(id, seat)| (*id, seat))
+}
+
+/// Whether a member of this name is running elsewhere. Two processes must not share its id.
+pub async fn is_held_by_another(gate: &Gate, members: &Membership, new: &Seat) -> bool {
+    let (network, directory) = (&gate.node.network, &gate.directory);
+    let moved = find(members, &new.name).filter(|(_, seat)| directory.address(seat) != new.address);
+    let Some((_, seat)) = moved else { return false };
+    let Some(holder) = glance(directory.link(network, seat)).await else { return false };
+    glance(network.link(&new.name.as_str().into(), &new.address)).await != Some(holder)
 }
 
 fn current(raft: &Raft) -> Arc<Membership> {

@@ -135,6 +135,9 @@ pub fn routes(router: Router, gate: &Arc<Gate>) -> Router {
                 gate.leap_to(term).await.inspect_err(|error| tracing::warn!(%error)).ok()?;
             }
             let holdings = gate.holdings().await?;
+            if members::is_held_by_another(&gate, &holdings.membership, &from).await {
+                return None;
+            }
             gate.directory.learn(&from);
             let mut pledges = gate.pledges.lock();
             let pledge =

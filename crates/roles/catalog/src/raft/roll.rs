@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tidewell_catalog_state::read;
 use tidewell_core::NodeName;
 use tidewell_wire::Ping;
-use tidewell_wire::fleet::{NodeInfo, NodeReport, Role};
+use tidewell_wire::fleet::{NodeInfo, NodeReport, NodeState, Role};
 use tokio::time::{sleep, timeout};
 
 use super::gate::{ANSWER_TIME, Gate};
@@ -30,6 +30,8 @@ const LIST_TIME: Duration = Duration::from_millis(400);
 pub struct Roll {
     give_up_after: Option<Duration>,
     silent: Mutex<BTreeMap<NodeName, Silence>>,
+    /// The nodes that a rebuild knows of, while the table is empty, and whether it waits for each.
+    census: Mutex<Vec<(NodeState, bool)>>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -43,7 +45,11 @@ struct Silence {
 
 impl Roll {
     pub fn new(give_up_after: Option<Duration>) -> Self {
-        Self { give_up_after, silent: Mutex::default() }
+        Self { give_up_after, silent: Mutex::default(), census: Mutex::default() }
+    }
+
+    pub fn note_census(&self, nodes: Vec<(NodeState, bool)>) {
+        *self.census.lock() = nodes;
     }
 
     fn silence(&self, name: &str) -> Silence {
@@ -150,8 +156,14 @@ pub async fn keep(gate: &Gate) {
 pub(super) async fn list(gate: &Gate, attendants: &Attendants) -> Vec<NodeReport> {
     let (callers, awaited) = (gate.callers.of(gate.node.cluster()), gate.stall.awaited());
     let has_served = !gate.node.fleet().nodes.is_empty();
-    let reports = gate.state.read(read::nodes).into_iter().map(async |record| {
-        let mut state = record.state;
+    let mut nodes =
+        Vec::from_iter(gate.state.read(read::nodes).into_iter().map(|it| (it.state, it.changed, false)));
+    if nodes.is_empty() {
+        nodes.extend(
+            gate.roll.census.lock().iter().map(|(state, is_awaited)| (state.clone(), 0, *is_awaited)),
+        );
+    }
+    let reports = nodes.into_iter().map(async |(mut state, changed, is_awaited)| {
         let caller = callers.iter().find(|caller| caller.name == state.info.name);
         state.info = caller.cloned().unwrap_or(state.info);
         let name = state.info.name.clone();
@@ -162,12 +174,12 @@ pub(super) async fn list(gate: &Gate, attendants: &Attendants) -> Vec<NodeReport
         };
         let (vitals, links, measure) = Default::default();
         NodeReport {
-            is_awaited: awaited.contains(&name),
+            is_awaited: is_awaited || awaited.contains(&name),
             is_given_up: matches!(state.info.role, Role::Log | Role::Catalog)
                 && gate.roll.is_given_up(name.as_str()),
             healthy: false,
             is_unrepaired: false,
-            changed: record.changed,
+            changed,
             state,
             vitals,
             links,

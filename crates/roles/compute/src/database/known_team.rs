@@ -2,6 +2,7 @@
 
 use parking_lot::Mutex;
 use tidewell_wire::keyring::Revocations;
+use tidewell_wire::rebuild::is_suspension;
 use tokio::sync::SetOnce;
 
 #[derive(Default)]
@@ -20,8 +21,13 @@ impl KnownTeam {
         self.revoked.lock().clone()
     }
 
-    /// Whether such a token is revoked, if this is a primary that has read its team.
+    /// Whether such a token is revoked, if this is a primary that has read its team. A rebuild's suspension may have
+    /// been lifted since, so only a lease can speak for that.
     pub fn has_revoked(&self, team: u64, epoch: u32, serial: u64) -> Option<bool> {
-        (self.id.get() == Some(&team)).then(|| self.revoked.lock().cover(epoch, Some(serial)))
+        let revoked = self.revoked.lock();
+        let is_only_suspended = is_suspension(revoked.epoch)
+            && epoch < revoked.epoch
+            && !revoked.cover(revoked.epoch, Some(serial));
+        (self.id.get() == Some(&team) && !is_only_suspended).then(|| revoked.cover(epoch, Some(serial)))
     }
 }

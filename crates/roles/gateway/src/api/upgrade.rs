@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::State;
 use serde::Serialize;
 use tidewell_wire::catalog::CatalogError;
-use tidewell_wire::fleet::{ListNodes, NodeReport, Role};
+use tidewell_wire::fleet::{ListNodes, NodeInfo, NodeReport, Role};
 use tidewell_wire::version::{Finalize, Laggards, ReadVersion};
 use utoipa::ToSchema;
 
@@ -36,14 +36,11 @@ pub struct Upgrade {
 pub(super) fn restarts_safely(nodes: &[NodeReport]) -> impl Fn(&NodeReport) -> bool + use<> {
     let is_ailing = |node: &NodeReport| !node.healthy && (node.is_unrepaired || !node.state.is_retired());
     let ailing = nodes.iter().filter(|node| is_ailing(node)).count();
-    let workers = ORDER.map(|role| {
-        (role, nodes.iter().filter(|node| node.state.info.role == role && node.state.takes_work()).count())
-    });
+    let states: Vec<_> = nodes.iter().map(|node| node.state.clone()).collect();
     move |node| {
-        let role = node.state.info.role;
-        let alike = workers.iter().find(|(it, _)| *it == role).map_or(0, |(_, count)| *count);
-        let others = alike - usize::from(node.state.takes_work());
-        !node.state.alive || ailing == usize::from(is_ailing(node)) && others >= role.stand_ins_needed()
+        let NodeInfo { name, role, .. } = &node.state.info;
+        let others = states.iter().filter(|other| other.info.name != *name);
+        !node.state.alive || ailing == usize::from(is_ailing(node)) && role.is_filled_by(others)
     }
 }
 

@@ -132,10 +132,12 @@ async fn log_disks_that_have_moved_to_nodes_of_other_names_are_read() {
         let new = format!("moved-{old}");
         cluster.kill(&old).await;
         fs::rename(cluster.node(&old).data_dir, cluster.dir().join(&new)).unwrap();
+        if old == "log-1" {
+            // As the folders of earlier releases are.
+            fs::remove_file(cluster.dir().join(&new).join("name")).ok();
+        }
         cluster.add_node(&new, &old).await;
-        let retire = format!("nodes/{old}/retire");
-        eventually("it is retired", async || api.call("POST", &retire, Value::Null).await.is_ok()).await;
-        eventually("it has moved", async || api.healthy(Some(&new)).await).await;
+        eventually("it has kept its name", async || api.healthy(Some(&old)).await).await;
     }
     let backup = backup(&cluster).await;
     fail_writes(&cluster, Some("db/")).await;

@@ -97,3 +97,12 @@ async fn a_branch_may_lose_its_parents_signposts_and_not_its_packs() {
     let folder = format!("db/{}/", api.show("shop").await["id"].as_str().unwrap());
     fails(&mut cluster.command(&["check", "twig"]), &folder).await;
 }
+
+#[tokio::test]
+async fn a_token_that_is_not_shown_the_head_checks_nothing() {
+    let cluster = start(&[]).await;
+    let team = cluster.api().post("teams", json!({"name": "acme"})).await;
+    let token = team["token"].as_str().unwrap();
+    cluster.api().with_token(token).import("shop", sqlite_file("CREATE TABLE t (x)")).await.unwrap();
+    fails(cluster.command(&["check", "shop"]).env("TIDEWELL_TOKEN", token), "admin token").await;
+}

@@ -81,12 +81,10 @@ async fn a_retired_node_is_listed_until_its_copies_are_made_again() {
 }
 
 #[tokio::test]
-async fn a_retired_node_that_returns_is_not_healthy_until_its_folder_is_emptied() {
+async fn a_node_that_is_retired_while_it_runs_is_not_healthy_until_it_starts_anew() {
     let mut cluster = start(&[]).await;
     let api = cluster.api();
-    cluster.kill("log-1").await;
-    api.post("nodes/log-1/retire", Value::Null).await;
-    cluster.restart("log-1").await;
+    succeeds(&mut cluster.command(&["nodes", "retire", "log-1", "--force"])).await;
     let is_explained =
         async || succeeds(&mut cluster.command(&["nodes", "list"])).await.contains("empty folder");
     eventually("the list says why it takes no work", is_explained).await;

@@ -39,7 +39,7 @@ fn lacks_without(zone: &String, nodes: &[&NodeState]) -> Vec<String> {
     if 2 * voters <= members {
         lacks.push(format!("{voters} of {members} catalog members would be left"));
     }
-    let machines = left(Role::Log).map(|node| &node.info.machine).collect::<BTreeSet<_>>().len();
+    let machines = Role::Log.stand_ins(left(Role::Log).copied());
     let log_zones: Vec<_> = working(Role::Log).filter_map(|node| node.info.zone.as_ref()).collect();
     if machines < Role::Log.stand_ins_needed() {
         lacks.push(format!("{machines} of the 3 log machines that a wake needs would be left"));

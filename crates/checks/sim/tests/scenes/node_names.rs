@@ -1,0 +1,73 @@
+//! A disk has one name for life, a retired disk never serves, and the operator is told who is missing.
+
+use serde_json::{Value, json};
+use tidewell_faults::lab::{Lab, NodeId};
+use tidewell_faults::sleep_ms;
+use tidewell_testkit::eventually;
+
+use crate::lost_copies::start;
+use crate::rebuilds::{backup, rebuild};
+use crate::slow_logs::AWAKE;
+use crate::{api, play_without_detours};
+
+pub async fn retire(lab: &Lab, node: NodeId) {
+    let (api, path) = (api(lab, 0), format!("nodes/{}/retire", lab.nodes[node].present_name()));
+    eventually("it is retired", async || api.call("POST", &path, Value::Null).await.is_ok()).await;
+}
+
+#[test]
+fn log_disks_keep_their_names_on_renamed_hosts() {
+    play_without_detours(&[AWAKE], async |scene| {
+        let (lab, shop) = (&scene.lab, api(&scene.lab, 0).create("shop").await);
+        shop.run("CREATE TABLE t AS SELECT 7 AS x").await;
+        let nodes = ["log", "compute", "page"].map(|role| lab.role(role)).concat();
+        nodes.iter().for_each(|node| lab.kill(*node));
+        lab.role("log").into_iter().for_each(|node| lab.nodes[node].rename());
+        start(lab, &nodes).await;
+        sleep_ms(5000).await;
+        assert_eq!(shop.rows("SELECT x FROM t").await, json!([[7]]));
+    });
+}
+
+#[test]
+fn a_node_that_starts_on_a_retired_disk_comes_back_as_a_new_one() {
+    play_without_detours(&[], async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        for node in ["log", "compute", "page", "gateway"].map(|role| lab.role(role)[1]) {
+            lab.kill(node);
+            retire(lab, node).await;
+            lab.start_node(node).await;
+            eventually("it serves", async || api.healthy(Some(&lab.nodes[node].name)).await).await;
+        }
+    });
+}
+
+#[test]
+fn the_nodes_are_listed_while_a_rebuild_waits_for_them() {
+    play_without_detours(&[], async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        backup(lab).await;
+        lab.empty_catalog();
+        let late = &lab.role("log")[..2];
+        late.iter().for_each(|node| lab.kill(*node));
+        let look = async {
+            sleep_ms(30_000).await;
+            let nodes = api.get("nodes").await["nodes"].take();
+            let logs = nodes.as_array().unwrap().iter().filter(|node| node["role"] == "log");
+            assert_eq!(logs.filter(|node| node["alive"] == false).count(), 2, "{nodes}");
+            start(lab, late).await;
+        };
+        tokio::join!(rebuild(lab), look);
+    });
+}
+
+#[test]
+fn going_on_does_not_succeed_while_no_database_can_wake() {
+    play_without_detours(&[], async |scene| {
+        let lab = &scene.lab;
+        lab.role("log")[2..].iter().for_each(|node| lab.kill(*node));
+        sleep_ms(10_000).await;
+        let refusal = api(lab, 0).call("POST", "nodes/go-on", Value::Null).await.unwrap_err();
+        assert!(refusal.status == 409 && refusal.message.contains("three machines"), "{refusal:?}");
+    });
+}

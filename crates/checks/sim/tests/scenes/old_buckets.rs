@@ -1,0 +1,196 @@
+//! Recoveries from copies of the bucket that lack nodes, decisions, or whole earlier recoveries.
+
+use object_store::path::Path as Key;
+use object_store::{ObjectStoreExt, PutPayload};
+use serde_json::{Value, json};
+use tidewell_faults::lab::{Lab, NodeId};
+use tidewell_faults::sleep_ms;
+use tidewell_testkit::{Database, eventually};
+
+use crate::lost_copies::start;
+use crate::node_names::retire;
+use crate::rebuilds::{backup, holds, rebuild, rebuild_from};
+use crate::slow_logs::AWAKE;
+use crate::{api, keys, play_without_detours};
+
+const TAKE_OVER: &str = "catalog=--take-over-store";
+
+type Objects = Vec<(Key, PutPayload)>;
+
+/// Once the database is uploaded, and the log nodes have dropped its records.
+async fn copy(lab: &Lab) -> Objects {
+    lab.store_faults(json!({"error_rate": 0.0})).await;
+    api(lab, 0).evict("shop").await;
+    sleep_ms(15_000).await;
+    let mut objects = Vec::new();
+    for key in [backup(lab).await, keys(lab, "db").await].concat() {
+        objects.push((key.clone(), lab.bucket().get(&key).await.unwrap().bytes().await.unwrap().into()));
+    }
+    objects
+}
+
+/// Gives the report. Only the log nodes can keep their disks.
+async fn recover(lab: &Lab, objects: &Objects, keeps_log: bool) -> String {
+    lab.empty_catalog();
+    let roles = ["compute", "page"].into_iter().chain((!keeps_log).then_some("log"));
+    let emptied: Vec<_> = roles.flat_map(|role| lab.role(role)).collect();
+    emptied.iter().for_each(|node| lab.wipe(*node));
+    sleep_ms(5000).await;
+    for key in [keys(lab, "catalog/backup").await, keys(lab, "db").await].concat() {
+        lab.bucket().delete(&key).await.unwrap();
+    }
+    for (key, bytes) in objects {
+        lab.bucket().put(key, bytes.clone()).await.unwrap();
+    }
+    for node in [emptied, lab.role("gateway")].concat() {
+        lab.restart(node).await;
+    }
+    rebuild(lab).await;
+    api(lab, 0).get("rebuild").await["report"].to_string()
+}
+
+/// Gives a backup with one log node, and three that came later and alone have the database's commit.
+async fn commit_to_newcomers(lab: &Lab) -> (Vec<Key>, Vec<NodeId>, Database) {
+    let (api, mut old) = (api(lab, 0), lab.role("log"));
+    let (shop, new) = (api.create("shop").await, old.split_off(1));
+    for node in &new {
+        lab.wipe(*node);
+        retire(lab, *node).await;
+        lab.nodes[*node].rename();
+    }
+    let saved = backup(lab).await;
+    start(lab, &new).await;
+    for node in old {
+        api.post(&format!("nodes/{}/drain", lab.nodes[node].name), Value::Null).await;
+    }
+    sleep_ms(5000).await;
+    shop.run("CREATE TABLE t AS SELECT 7 AS x").await;
+    (saved, new, shop)
+}
+
+#[test]
+fn a_rebuild_waits_for_log_nodes_that_its_backup_lacks() {
+    play_without_detours(&[AWAKE], async |scene| {
+        let lab = &scene.lab;
+        let (saved, new, shop) = commit_to_newcomers(lab).await;
+        lab.empty_catalog();
+        new.iter().for_each(|node| lab.kill(*node));
+        for node in [lab.role("compute"), lab.role("page")].concat() {
+            lab.restart(node).await;
+        }
+        let late = async {
+            sleep_ms(15_000).await;
+            start(lab, &new).await;
+        };
+        tokio::join!(rebuild_from(lab, &saved), late);
+        assert_eq!(shop.rows("SELECT x FROM t").await, json!([[7]]));
+        assert_eq!(holds(lab).await, [false; 2]);
+    });
+}
+
+#[test]
+fn log_disks_that_came_and_went_since_the_backup_leave_a_doubt_once() {
+    play_without_detours(&[], async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        let (saved, new, _) = commit_to_newcomers(lab).await;
+        api.evict("shop").await;
+        for node in new {
+            lab.wipe(node);
+            retire(lab, node).await;
+        }
+        sleep_ms(2000).await;
+        rebuild_from(lab, &saved).await;
+        assert_eq!(holds(lab).await, [true; 2], "their notes of uploads are gone");
+        api.post("rebuild/accept", json!({"tokens": "keep", "allow_deletion": true})).await;
+        rebuild(lab).await;
+        assert_eq!(holds(lab).await, [false; 2]);
+    });
+}
+
+#[test]
+fn a_migration_stays_stopped_though_the_backup_lacks_its_stop() {
+    play_without_detours(&[], async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        let shop = api.create("shop").await;
+        shop.run("CREATE TABLE t AS SELECT 7 AS x").await;
+        api.evict("shop").await;
+        lab.role("compute").into_iter().for_each(|node| lab.kill(node));
+        api.post("migrations", json!({"name": "oops", "sql": "DELETE FROM t;", "prefix": "shop"})).await;
+        let saved = backup(lab).await;
+        api.post("migrations/oops/stop", Value::Null).await;
+        for gateway in lab.role("gateway") {
+            lab.restart(gateway).await;
+        }
+        rebuild_from(lab, &saved).await;
+        scene.heal().await;
+        sleep_ms(30_000).await;
+        assert_eq!(shop.rows("SELECT x FROM t").await, json!([[7]]));
+        assert_eq!(api.get("migrations/oops").await["state"], "stopped");
+    });
+}
+
+#[test]
+fn a_commit_is_not_put_on_another_historys_head() {
+    play_without_detours(&[AWAKE], async |scene| {
+        let (lab, shop) = (&scene.lab, api(&scene.lab, 0).create("shop").await);
+        shop.run("CREATE TABLE orders (id); CREATE TABLE payments (id)").await;
+        let monday = copy(lab).await;
+        shop.run("INSERT INTO orders VALUES (2)").await;
+        let tuesday = copy(lab).await;
+        recover(lab, &monday, true).await;
+        shop.run("INSERT INTO orders VALUES (3)").await;
+        copy(lab).await;
+        shop.run("INSERT INTO payments VALUES (3)").await;
+
+        let report = recover(lab, &tuesday, true).await;
+        let state = "SELECT (SELECT id FROM orders), (SELECT id FROM payments)";
+        assert_eq!(shop.rows(state).await, json!([[2, null]]));
+        assert!(report.contains("Database shop may have lost commits"), "{report}");
+        backup(lab).await;
+        rebuild(lab).await;
+        assert_eq!(shop.rows(state).await, json!([[2, null]]), "the next rebuild takes it for missed");
+
+        // The records that are kept for another rebuild hold up no drain.
+        let api = api(lab, 0);
+        api.evict("shop").await;
+        let is_empty = |node: &Value| node["role"] != "log" || node["databases"] == 0;
+        let are_empty = async || api.get("nodes").await["nodes"].as_array().unwrap().iter().all(is_empty);
+        eventually("no log node counts a database", are_empty).await;
+    });
+}
+
+#[test]
+fn two_recoveries_of_one_copy_share_no_term_and_no_token() {
+    play_without_detours(&[TAKE_OVER], async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        api.post("teams", json!({"name": "acme"})).await;
+        api.post("databases", json!({"name": "shop", "team": "acme"})).await;
+        let objects = copy(lab).await;
+        let make = async |path: &str, body: Value| {
+            api.with_token(api.post(path, body).await["token"].as_str().unwrap()).database("shop")
+        };
+        recover(lab, &objects, false).await;
+        let first_term = api.show("shop").await["term"].as_u64().unwrap();
+        let mut old = vec![make("teams/acme/tokens", Value::Null).await];
+        for _ in 0..60 {
+            api.call("DELETE", "databases/shop/tokens", Value::Null).await.unwrap();
+        }
+        old.push(make("databases/shop/tokens", json!({"access": "read_write"})).await);
+
+        recover(lab, &objects, false).await;
+        let is_later = api.show("shop").await["term"].as_u64().unwrap() > first_term;
+        let mut refusals = Vec::new();
+        for shop in &old {
+            refusals.push(shop.script("SELECT 1").await.err().map(|it| it.status));
+        }
+        assert_eq!((is_later, refusals), (true, vec![Some(401); 2]));
+
+        let held = make("teams/acme/tokens", Value::Null).await;
+        api.post("rebuild/accept", json!({"tokens": "keep"})).await;
+        eventually("a token of the hold works", async || held.script("SELECT 1").await.is_ok()).await;
+        api.call("DELETE", "teams/acme/tokens", Value::Null).await.unwrap();
+        for shop in old.iter().chain([&held]) {
+            assert_eq!(shop.script("SELECT 1").await.unwrap_err().status, 401);
+        }
+    });
+}

@@ -1,0 +1,21 @@
+//! Which process may speak under a name. A name has one running disk, and a disk has one name.
+
+use tidewell_wire::fleet::NodeInfo;
+
+use super::{Liveness, Peer};
+
+impl Liveness {
+    /// Whether to heed this process's heartbeats.
+    pub fn admits(&self, new: &NodeInfo) -> bool {
+        let holder = self.peer(&new.name);
+        let has_disk = |peer: &Peer| peer.state.info.disk == new.disk;
+        let is_displaced = |holder: &Peer| {
+            // Two processes can't have one address. A disk that has merely moved needn't wait for a new leader's verdict.
+            let is_elsewhere =
+                holder.state.info.address != new.address && (holder.judged || !has_disk(holder));
+            is_elsewhere && holder.state.alive && !holder.state.is_retired()
+        };
+        let is_renamed = || self.peers().any(|other| has_disk(other) && !other.state.is_retired());
+        !holder.is_some_and(is_displaced) && (holder.is_some_and(has_disk) || !is_renamed())
+    }
+}
