@@ -8,4 +8,6 @@ The manual listed it as a defect that no server could see. An independent tester
 
 **Cost.** None.
 
+**Open.** Rust's `execute` describes nothing, so its bytes are those of the first statement alone. `clients::failures::defects::rusts_execute_runs_or_refuses_a_second_statement` is expected to fail.
+
 **Test.** The engine's `reprinted::several_statements_are_refused_to_the_driver_that_would_drop_all_but_one`.

@@ -119,3 +119,24 @@ async fn django_rolls_back_a_block_that_has_read() {
 async fn the_fetch_that_knexs_driver_asks_for_reads_a_large_answer() {
     assert_eq!(in_node("large", HITS).await.0, "ok");
 }
+
+/// The driver keeps its one stream, which is closed for good.
+#[tokio::test]
+#[should_panic(expected = "it stays broken")]
+async fn knex_reconnects_after_a_network_error() {
+    let mut matrix = Matrix::start(|name| name == "knex-http").await;
+    let (tenant, write) = (&mut matrix.tenants[0], "write INSERT INTO hits VALUES (1)");
+    tenant.network.loses_one.store(true, Relaxed);
+    assert_ne!(tenant.order(write).await, "ok");
+    assert_eq!(tenant.order(write).await, "ok", "it stays broken");
+}
+
+/// Unlike `query` and `prepare`, it never sends its original text.
+#[tokio::test]
+#[should_panic(expected = "the second was dropped")]
+async fn rusts_execute_runs_or_refuses_a_second_statement() {
+    let mut matrix = Matrix::start(|name| name == "rust").await;
+    let tenant = &mut matrix.tenants[0];
+    let said = tenant.order("write DELETE FROM hits; INSERT INTO hits VALUES (1)").await;
+    assert_eq!(said == "ok", tenant.own(HITS).await[0][0] == 1, "the second was dropped");
+}
