@@ -81,7 +81,9 @@ impl HeadRef {
     pub const SMALL_BYTES_MAX: usize = 256 << 10;
 
     pub fn hot_pages(&self) -> Option<HotObject> {
-        self.hot_set.as_ref()?.pages
+        let hot_set = self.hot_set.as_ref()?;
+        // A branch that an earlier release made may name pages from after its position.
+        hot_set.pages.filter(|pages| pages.owner.is_none() || hot_set.position <= self.position)
     }
 
     pub fn habit(&self) -> Habit {

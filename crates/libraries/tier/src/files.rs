@@ -131,6 +131,10 @@ impl Files {
             .iter()
             .filter(|&&slot| u64::from(slot) < count)
             .try_for_each(|&slot| self.record(slot, &[[0; RECORD_BYTES]]))?;
+        self.sync_index()
+    }
+
+    pub fn sync_index(&self) -> io::Result<()> {
         self.index.sync_data()
     }
 

@@ -339,6 +339,19 @@ impl Tier {
         self.shared.state.lock().index.protected.set(resident, objects);
     }
 
+    /// How much it holds of a resident's objects that a restart would lose.
+    pub fn unsynced_bytes(&self, resident: DatabaseId) -> u64 {
+        self.shared.state.lock().index.unsynced_bytes(resident)
+    }
+
+    /// Waits until there are no such bytes, or the disk has failed.
+    pub async fn until_synced(&self, resident: DatabaseId) {
+        let mut progress = self.shared.progress.subscribe();
+        while self.unsynced_bytes(resident) > 0 && self.shared.state.lock().is_working {
+            progress.changed().await.ok();
+        }
+    }
+
     pub fn release(&self, resident: DatabaseId) {
         self.shared.state.lock().index.protected.set(resident, Default::default());
     }

@@ -16,7 +16,7 @@ use crate::{Allowance, Shared, State};
 
 /// An idle tier looks at its disk's free space this often.
 const IDLE_PAUSE: Duration = Duration::from_secs(1);
-/// A round gathers ranges for up to this long, since it takes two syncs, which a log on the same disk may wait for.
+/// A round gathers ranges for up to this long, since it takes up to three syncs, which a log on the same disk may wait for.
 const GATHER_TIME: Duration = Duration::from_millis(200);
 /// Writes may be this far ahead of their pace, which makes up for the time that syncs take.
 const ADVANCE_MAX: Duration = Duration::from_millis(50);
@@ -99,11 +99,14 @@ fn round(shared: &Shared, files: &Files, pace: &mut Allowance) -> io::Result<()>
         let mut held = batch.clone();
         held.retain(|(slot, entry)| shared.state.lock().index.holds(*slot, entry));
         held.sort_unstable_by_key(|&(slot, _)| slot);
-        held.chunk_by(|a, b| a.0 + 1 == b.0)
-            .try_for_each(|run| files.record(run[0].0, &Vec::from_iter(run.iter().map(|it| it.1.record()))))
+        held.chunk_by(|a, b| a.0 + 1 == b.0).try_for_each(|run| {
+            files.record(run[0].0, &Vec::from_iter(run.iter().map(|it| it.1.record())))
+        })?;
+        if held.is_empty() { Ok(()) } else { files.sync_index() }
     };
     let outcome = change();
     let State { index, is_soiled, .. } = &mut *shared.state.lock();
+    index.in_round.clear();
     if outcome.is_ok() {
         shared.progress.send_replace(scrubs);
     } else {

@@ -9,9 +9,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_core::DatabaseId;
-use tidewell_wire::catalog::{ReadBorrowed, ReadRows};
+use tidewell_wire::Call;
+use tidewell_wire::catalog::{Answer, ReadBorrowed, ReadRows};
 use tidewell_wire::fleet::Fleet;
 use tidewell_wire::page::Evict;
+use tidewell_wire::row::Row;
+use tidewell_wire::trash::ReadTrashed;
 use tokio::time::sleep;
 
 use crate::keeper::RETRY_PAUSE;
@@ -30,10 +33,43 @@ impl Server {
         self.residents.look_again(branches);
     }
 
-    /// Takes a deleted database off the disk, but for what its resident branches use.
-    pub fn purge_deleted(&self, id: DatabaseId) {
+    /// The same, but the disk keeps what its resident branches use.
+    fn purge_unless_used(&self, id: DatabaseId) {
         self.residents.forget(&self.tier, id);
-        self.tier.purge_unless_used(id);
+        self.store.evict_unless_used(id);
+    }
+}
+
+async fn until_answered<T, C: Call<Reply = Answer<T>>>(server: &Server, read: &C) -> T {
+    loop {
+        match server.node.catalog.call(read).await {
+            Ok(answer) => return answer,
+            Err(_) => sleep(RETRY_PAUSE).await,
+        }
+    }
+}
+
+/// Most of a branch's pages lie in these databases' packs.
+async fn ancestors(server: &Server, id: DatabaseId) -> Vec<DatabaseId> {
+    until_answered(server, &ReadBorrowed(id)).await.into_keys().collect()
+}
+
+/// Whether the database is a tombstone, or in the trash.
+async fn is_gone(server: &Server, row: &Row) -> bool {
+    row.deleted
+        || row.extras.evicted_at.is_some() && until_answered(server, &ReadTrashed(row.id)).await.is_some()
+}
+
+/// Wipes a deleted database, and those of its ancestors that are deleted too.
+pub async fn dismiss(server: &Server, id: DatabaseId) {
+    server.purge_unless_used(id);
+    let ancestors = ancestors(server, id).await;
+    for ids in ancestors.chunks(ROWS_AT_ONCE) {
+        for row in until_answered(server, &ReadRows(ids.to_vec())).await.into_iter().flatten() {
+            if is_gone(server, &row).await {
+                server.purge_unless_used(row.id);
+            }
+        }
     }
 }
 
@@ -43,9 +79,7 @@ pub async fn evict(server: Arc<Server>, Evict(id): Evict) {
         server.reread(id).await.ok();
     }
     server.purge(id);
-    // Most of a branch's pages lie in its ancestors' packs.
-    let ancestors = server.node.catalog.call(&ReadBorrowed(id)).await.unwrap_or_default();
-    ancestors.into_keys().for_each(|ancestor| server.tier.purge_unless_used(ancestor));
+    ancestors(&server, id).await.into_iter().for_each(|ancestor| server.tier.purge_unless_used(ancestor));
     server.tier.scrub().await;
 }
 
@@ -55,21 +89,27 @@ pub async fn patrol(server: &Server) -> ! {
     let era = server.node.watch_fleet().wait_for(is_known).await.expect("the node is alive").version.era;
     server.tier.enter_era(era);
     while !server.tier.scrub().await {}
-    let (mut tombstones, mut pause) = (HashMap::new(), Duration::ZERO);
+    let (mut seen, mut pause) = (HashMap::new(), Duration::ZERO);
     loop {
-        tombstones = go_round(server, &tombstones, pause).await;
+        seen = go_round(server, &seen, pause).await;
         pause = RETRY_PAUSE.max(Duration::from_millis(server.options.grace_ms) / CALLS_A_GRACE);
     }
 }
 
-/// Gives the versions of the tombstones that it met. Their branches read their packs again, so each is purged only when
-/// it has changed.
+/// A row that was once evicted or deleted, as the last round found it.
+struct Seen {
+    version: u64,
+    is_gone: bool,
+}
+
+/// A deleted database's branches read its packs again, so it is wiped only when its row has changed. Each upload and each
+/// visit ends with such a change.
 async fn go_round(
     server: &Server,
-    purged: &HashMap<DatabaseId, u64>,
+    before: &HashMap<DatabaseId, Seen>,
     pause: Duration,
-) -> HashMap<DatabaseId, u64> {
-    let (mut tombstones, mut from) = (HashMap::new(), Some(DatabaseId(0)));
+) -> HashMap<DatabaseId, Seen> {
+    let (mut seen, mut from) = (HashMap::new(), Some(DatabaseId(0)));
     while let Some(first) = from {
         sleep(pause).await;
         let mut ids = server.tier.databases_from(first, ROWS_AT_ONCE + 1);
@@ -82,21 +122,25 @@ async fn go_round(
             continue;
         };
         for (id, row) in ids.into_iter().zip(rows) {
-            match row {
-                None => server.purge(id),
-                Some(row) if row.deleted => {
-                    tombstones.insert(id, row.version);
-                    if purged.get(&id) != Some(&row.version) {
-                        server.purge_deleted(id);
-                    }
-                }
-                Some(row) if row.extras.evicted_at.is_some_and(|at| server.tier.has_from_before(id, at)) => {
-                    server.purge(id)
-                }
-                Some(_) => {}
+            let Some(row) = row else {
+                server.purge(id);
+                continue;
+            };
+            let (is_gone, is_news) = match before.get(&id).filter(|seen| seen.version == row.version) {
+                Some(seen) => (seen.is_gone, false),
+                None => (is_gone(server, &row).await, true),
+            };
+            if is_gone && is_news {
+                dismiss(server, id).await;
+            } else if !is_gone && row.extras.evicted_at.is_some_and(|at| server.tier.has_from_before(id, at))
+            {
+                server.purge(id);
+            }
+            if is_gone || row.extras.evicted_at.is_some() {
+                seen.insert(id, Seen { version: row.version, is_gone });
             }
         }
         from = next;
     }
-    tombstones
+    seen
 }

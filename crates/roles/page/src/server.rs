@@ -156,7 +156,10 @@ impl Server {
             .stream(move |request, replies| prepared.clone().prepare(request, replies))
             .notice(move |clues, _| told.follow(clues))
             .notice(move |trail, _| drop(tokio::spawn(lessons::follow_trail(trailed.clone(), trail))))
-            .notice(move |Dismiss(id), _| dismissed.purge_deleted(id))
+            .notice(move |Dismiss(id), _| {
+                let server = dismissed.clone();
+                tokio::spawn(async move { crate::purges::dismiss(&server, id).await });
+            })
             .notice(move |UploadSoon(databases), _| {
                 for database in databases.into_iter().filter_map(|id| pressed.attached(id)) {
                     database.demand(|demands| demands.press(Timestamp::now()));

@@ -1,5 +1,6 @@
 //! Residents and their homes, through restarts, drains and deaths.
 
+mod erased_rows;
 mod lost_objects;
 
 use object_store::ObjectStoreExt;
@@ -299,5 +300,17 @@ fn a_resident_puts_back_what_the_store_has_lost_without_holding_up_a_read() {
         assert_eq!(lab.metric(home, "tidewell_page_objects_put_back_total").await, Some(1.0));
         shop.api.evict(NAME).await;
         shop.read(200).await;
+    });
+}
+
+#[test]
+fn a_warmed_database_is_on_a_slow_disk_when_the_call_returns() {
+    play(&["page=--warm-mb=0", "page=--disk-cache-mb=64", "page=--disk-write-mb-s=1"], async |shop| {
+        let home = shop.warm().await;
+        shop.lab.kill(home);
+        shop.lab.start_node(home).await;
+        assert!(shop.lab.require_health().await);
+        assert_eq!(shop.warm().await, home);
+        assert_eq!(shop.lab.metric(home, "tidewell_page_copied_bytes_total").await, Some(0.0));
     });
 }

@@ -44,6 +44,8 @@ pub struct Index {
     unwritten: HashMap<Slot, Bytes>,
     /// Some may have been removed since.
     queue: VecDeque<(Slot, Entry)>,
+    /// Those that the writer has taken, and whose records it has yet to sync.
+    pub in_round: Vec<(Slot, Entry)>,
     pub unwritten_bytes: u64,
     pub protected: Protected,
     /// Objects that the store has lost. The hand passes over these too.
@@ -292,7 +294,15 @@ impl Index {
                 batch.push((slot, entry));
             }
         }
+        self.in_round.clone_from(&batch);
         batch
+    }
+
+    pub fn unsynced_bytes(&self, resident: DatabaseId) -> u64 {
+        let unsynced = self.queue.iter().chain(&self.in_round);
+        let used = unsynced
+            .filter(|(slot, it)| self.protected.is_used_by(resident, &it.object) && self.holds(*slot, it));
+        used.map(|(_, entry)| u64::from(entry.length)).sum()
     }
 
     /// How many changes wait for the disk.

@@ -39,6 +39,10 @@ impl Protected {
         self.users.contains_key(object)
     }
 
+    pub fn is_used_by(&self, resident: DatabaseId, object: &Object) -> bool {
+        self.by_resident.get(&resident).is_some_and(|own| own.contains_key(object))
+    }
+
     pub fn users_of(&self, objects: impl Iterator<Item = Object>) -> Vec<DatabaseId> {
         let used: HashSet<_> = objects.filter(|object| self.has(object)).collect();
         if used.is_empty() {

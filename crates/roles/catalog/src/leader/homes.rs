@@ -21,8 +21,12 @@ impl Leader {
 
     pub(super) fn tell_home(self: &Arc<Self>, desk: &mut Desk, before: &Entry, after: &Entry) {
         let (id, home) = (after.row.id, &before.row.extras.home);
-        if before.name().is_some() && after.name().is_none() {
-            let nodes = after.cached_on().unwrap_or_else(|| after.page_servers().collect());
+        // An upload or a visit in the trash has filled that server's tier again.
+        let visitor = before.row.page_server.as_ref();
+        let visitor = visitor.filter(|_| after.is_trashed() && after.row.page_server.as_ref() != visitor);
+        if before.name().is_some() && after.name().is_none() || visitor.is_some() {
+            let mut nodes = after.cached_on().unwrap_or_else(|| after.page_servers().collect());
+            nodes.extend(visitor.filter(|node| !nodes.contains(node)));
             let peers = nodes.into_iter().filter_map(|node| desk.fleet.peer(node));
             for peer in peers.filter(|peer| peer.state.alive && peer.state.info.role == Role::Page) {
                 self.member.node.network.link_to(&peer.state.info).notify(&Dismiss(id));

@@ -1,4 +1,4 @@
-//! Works out what each resident lacks, and copies that from the store behind all other reads.
+//! Works out what each resident lacks, and copies that from the store in its team's turn, behind that team's statements.
 //!
 //! One task looks at the databases that have news, so that it is never held up by a copy. The other copies, a helping at a
 //! time, and teams take turns. Each *visit* starts afresh from the catalog's row, so none depends on an earlier one.
@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
-use tidewell_core::{DatabaseId, ReadClass};
+use tidewell_core::DatabaseId;
 use tidewell_layer_reader::{Head, Holdings, Store};
 use tidewell_wire::page::PageError;
 use tidewell_wire::row::Row;
@@ -24,8 +24,6 @@ const HELPING_BYTES: u64 = 512 << 20;
 /// With requests of 8 MiB, that is about 200 MB/s from a slow store.
 const REQUESTS_AT_ONCE: usize = 6;
 const YIELD_PAUSE: Duration = Duration::from_millis(50);
-/// A request gives way for no longer than keeps this pace. Warm-ups would otherwise hold up the copies that end them.
-const BYTES_PER_S_MIN: f64 = 16e6;
 /// A store that has failed counts as strained until it has answered some reads, and these may be the only ones.
 const STRAINED_PAUSE: Duration = Duration::from_secs(2);
 /// The pause after a failure doubles so many times.
@@ -148,6 +146,7 @@ async fn visit_row(server: &Server, row: &Row, task: Task) -> anyhow::Result<()>
         if task == Task::Copying {
             let before = bytes_of(&lacking);
             copy(server, server.store_for(row.team.as_deref()), lacking).await?;
+            tier.until_synced(id).await;
             lacking = reckon(server, id, &holdings);
             anyhow::ensure!(
                 bytes_of(&lacking) < before.max(1),
@@ -157,6 +156,7 @@ async fn visit_row(server: &Server, row: &Row, task: Task) -> anyhow::Result<()>
         }
     }
     if is_arriving && lacking.is_empty() {
+        tier.until_synced(id).await;
         moves::become_home(server, row).await?;
     }
     Ok(())
@@ -199,17 +199,14 @@ pub(super) fn reckon(server: &Server, id: DatabaseId, holdings: &Holdings) -> Ve
 }
 
 async fn copy(server: &Server, store: Store, mut requests: Vec<(String, Range<u64>)>) -> anyhow::Result<()> {
-    let (store, mut before) = (&store.in_class(ReadClass::Speculative), 0);
+    let (store, mut before) = (&store.background(), 0);
     requests.retain(|(_, range)| {
         before += range.end - range.start;
         before <= HELPING_BYTES
     });
     let fetch = |(key, range): (String, Range<u64>)| async move {
-        // Even a warm-up has a session that is about to wait for it.
         let (began, bytes) = (Instant::now(), range.end - range.start);
-        while store.load_now().waiting > 0 && began.elapsed().as_secs_f64() < bytes as f64 / BYTES_PER_S_MIN
-            || store.client().is_strained() && began.elapsed() < STRAINED_PAUSE
-        {
+        while store.client().is_strained() && began.elapsed() < STRAINED_PAUSE {
             sleep(YIELD_PAUSE).await;
         }
         store.copy_to_tier(&key, range).await?;

@@ -94,7 +94,8 @@ pub async fn read(server: Arc<Server>, ReadResidency(id): ReadResidency) -> Opti
     let bytes = state.ranking.databases.get(&id).filter(is_resident).and_then(|it| it.bytes(it.levels))?;
     let copy = state.copies.get(&id);
     let failure = copy.and_then(|it| it.failure.clone());
-    Some(Residency { bytes, lacking_bytes: copy.map_or(bytes, |it| it.lacking_bytes.min(bytes)), failure })
+    let lacking_bytes = copy.map_or(bytes, |it| bytes.min(it.lacking_bytes + server.tier.unsynced_bytes(id)));
+    Some(Residency { bytes, lacking_bytes, failure })
 }
 
 #[cfg(test)]
