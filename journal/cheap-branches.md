@@ -60,7 +60,7 @@ If the cluster's clock is put back by over 12 hours, the span gives way, so that
 ## A template that only a cache has
 
 With a sleeping template's objects removed from the bucket, a branch got 201, took a commit, and was `DAMAGED` after its eviction. The last release refused that branch, since it read the head from the store.
-A page server now asks for the head's length beside the branch's write. A request for each branch would have made 4.1 of 3.1, so siblings share one for a second. A lost pack under a head that is there still goes unseen, as it always has.
+A page server now asks for the head's length beside the branch's write. A request for each branch would have made 4.1 of 3.1, so siblings share one for a second. Its packs [are asked for too](bug-branch-of-a-lost-pack.md).
 
 ## Wrong guesses
 

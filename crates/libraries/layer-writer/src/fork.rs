@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewell_core::{
@@ -13,7 +14,7 @@ use tidewell_core::{
 use tidewell_layer_format::{
     Chunk, Epoch, Error, Extent, Ledger, ObjectId, Outline, Point, Result, Retention, in_object, signposts,
 };
-use tidewell_layer_reader::{Head, Reader, Shelf, Store};
+use tidewell_layer_reader::{Head, Object, Reader, Shelf, Store};
 
 use crate::checkpoint::{Changes, Checkpoint};
 use crate::draft::{Draft, is_whole_object};
@@ -24,6 +25,9 @@ use crate::{Spool, Trees};
 /// Objects written before there is a row carry the generation that the row starts with.
 const GENERATION: Generation = Generation(0);
 const COPIES_IN_FLIGHT: usize = 32;
+const QUESTIONS_AT_ONCE: usize = 256;
+/// A template's branches share the store's word on a pack for this long.
+const WORD_LASTS: Duration = Duration::from_secs(1);
 
 async fn finish(draft: Draft) -> Result<HeadRef> {
     let keep_all = Retention { now: Timestamp::now(), history_ms: 0, grace_ms: 0, hold: None, pins: None };
@@ -86,10 +90,11 @@ pub async fn copy_to(head: &Head, position: Position, target: DatabaseId) -> Res
     let Shelf { store, database, .. } = &head.shelf;
     let epoch = &head.epoch_at(position).await?;
     let snapshot = head.shelf.reader(epoch.snapshot).await?.snapshot;
+    let (signposts, hot_set) = aids_at(head, position, &snapshot.outline);
     // No pin holds an ancestor's signposts, so a branch's copy goes without until it is next written.
-    let signposts = head.root.signposts.filter(|signposts| signposts.owner.is_none());
+    let signposts = signposts.filter(|signposts| signposts.owner.is_none());
     let (signposts, hot_set) =
-        tokio::join!(copy_signposts(head, signposts, target), copy_hot_set(head, target));
+        tokio::join!(copy_signposts(head, signposts, target), copy_hot_set(head, hot_set, target));
     let signposts = signposts?;
     // Where it can, the store copies the head too.
     let new_head = position != head.reference.position
@@ -122,6 +127,14 @@ pub async fn copy_to(head: &Head, position: Position, target: DatabaseId) -> Res
     })
 }
 
+/// The aids that a database inherits at a position, whose snapshot has this outline. Later ones would do for reads, but
+/// they hold bytes of later rows, which would then outlast their source's erasure.
+fn aids_at(head: &Head, position: Position, outline: &Outline) -> (Option<Signposts>, Option<HotSet>) {
+    let was_surveyed = position == head.reference.position || head.root.images_surveyed <= outline.images;
+    let hot_set = head.reference.hot_set.as_deref().filter(|hot_set| hot_set.position <= position);
+    (head.root.signposts.filter(|_| was_surveyed), hot_set.cloned())
+}
+
 /// No pin holds signposts, and a copy can do without them.
 async fn copy_signposts(
     head: &Head,
@@ -139,8 +152,8 @@ async fn copy_signposts(
 }
 
 /// No pin holds a hot set's pages, and a copy can do without them.
-async fn copy_hot_set(head: &Head, target: DatabaseId) -> Option<HotSet> {
-    let (Shelf { store, database, .. }, mut hot_set) = (&head.shelf, *head.reference.hot_set.clone()?);
+async fn copy_hot_set(head: &Head, hot_set: Option<HotSet>, target: DatabaseId) -> Option<HotSet> {
+    let (Shelf { store, database, .. }, mut hot_set) = (&head.shelf, hot_set?);
     if let Some(object) = hot_set.pages {
         let (id, owner) = (ObjectId::from(object), object.owner.unwrap_or(*database));
         hot_set.pages = store.copy(&id.key(owner), &id.key(target)).await.ok().map(|()| object);
@@ -151,11 +164,19 @@ async fn copy_hot_set(head: &Head, target: DatabaseId) -> Option<HotSet> {
 /// Makes `child` a branch that uses this database's packs in place, and says which.
 ///
 /// `position` must be pinned for the child's life, and this head must have been read no earlier than the pin
-/// was made. The branch's head stays in the cache.
+/// was made. The branch's head stays in the cache. It fails unless the store has each of those packs.
 pub async fn branch(head: &Head, position: Position, child: DatabaseId) -> Result<(HeadRef, Loans)> {
-    let parent = head.shelf.database;
-    let aids = (head.root.signposts, head.reference.hot_set.as_deref().cloned());
-    fork(head, &head.epoch_at(position).await?, position, child, aids, |owner| owner.or(Some(parent))).await
+    let (Shelf { store, database: parent, .. }, epoch) = (&head.shelf, &head.epoch_at(position).await?);
+    let snapshot = head.shelf.lazy_reader(epoch.snapshot).await?.snapshot;
+    let aids = aids_at(head, position, &snapshot.outline);
+    let packs = snapshot.outline.packs.iter();
+    let packs: Vec<_> = packs.map(|it| Object { owner: it.owner.unwrap_or(*parent), id: it.id }).collect();
+    let questions = stream::iter(packs).map(|pack| store.confirm(pack, WORD_LASTS));
+    let (made, confirmed) = tokio::join!(
+        fork(head, epoch, position, child, aids, |owner| owner.or(Some(*parent))),
+        questions.buffer_unordered(QUESTIONS_AT_ONCE).try_collect::<()>()
+    );
+    confirmed.and(made)
 }
 
 async fn fork(

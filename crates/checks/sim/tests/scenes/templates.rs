@@ -54,15 +54,15 @@ fn branches_share_one_read_of_their_template_until_it_is_evicted() {
         let reads = async || lab.store_total("get").await.unwrap();
         let before = reads().await;
         branch(&api, 0..40).await;
-        // One request reads the head, and one sees that the store still has it.
-        assert!((2..=2 * lab.role("page").len() as u64).contains(&(reads().await - before)));
+        // One request reads the head, and two see that the store still has it and its pack.
+        assert!((3..=3 * lab.role("page").len() as u64).contains(&(reads().await - before)));
 
         sleep_ms(1000).await;
         api.evict("template").await;
         let before = reads().await;
         branch(&api, 40..41).await;
         assert_eq!(api.database("branch-40").value("SELECT count(*) FROM sqlite_schema").await, 1);
-        assert_eq!(reads().await - before, 2, "the template's head is read again, and the branch's isn't");
+        assert_eq!(reads().await - before, 3, "the template's head is read again, and the branch's isn't");
 
         api.evict("branch-0").await;
         let before = reads().await;
@@ -84,6 +84,33 @@ fn no_branch_is_made_of_a_template_that_only_caches_have() {
         sleep_ms(1000).await;
         let body = json!({"name": "late", "from": {"database": "template"}});
         assert_eq!(api.call("POST", "databases", body).await.expect_err("it is made").code, "DAMAGED");
+    });
+}
+
+#[test]
+fn no_branch_is_made_of_a_template_that_has_only_its_head_left() {
+    play_without_detours(&[], async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        lab.store_faults(json!({"error_rate": 0.0})).await;
+        let keys = keys(lab, &format!("db/{}", template(&api).await)).await;
+        branch(&api, 0..4).await;
+        let head = api.show("template").await["head"]["object"]["key"].clone();
+        let mut lost = Vec::new();
+        for key in keys.into_iter().filter(|key| head != key.as_ref()) {
+            lost.push((lab.bucket().get(&key).await.unwrap().bytes().await.unwrap(), key.clone()));
+            lab.bucket().delete(&key).await.unwrap();
+        }
+        sleep_ms(1000).await;
+        let body = json!({"name": "late", "from": {"database": "template"}});
+        assert_eq!(
+            api.call("POST", "databases", body.clone()).await.expect_err("it is made").code,
+            "DAMAGED"
+        );
+        for (bytes, key) in lost {
+            lab.bucket().put(&key, bytes.into()).await.unwrap();
+        }
+        api.post("databases", body).await;
+        is_whole_from_cold(&api, "late").await;
     });
 }
 
