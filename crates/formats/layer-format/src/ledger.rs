@@ -256,6 +256,10 @@ impl Ledger {
         self.objects.entry(object).or_insert(Owned { bytes, epochs: None }).bytes = bytes;
     }
 
+    pub fn bytes_of(&self, object: ObjectId) -> Option<u64> {
+        Some(self.objects.get(&object)?.bytes)
+    }
+
     /// Gives their object, unless it is an ancestor's.
     pub fn own_signposts(&mut self, signposts: Option<Signposts>) -> Option<ObjectId> {
         let own = signposts.filter(|signposts| signposts.owner.is_none())?;

@@ -178,7 +178,8 @@ impl Head {
         let begin = |transfer| fetch(transfer, database, id, reference.object.clone());
         let root: Arc<Root> =
             store.load(Key { database, object: id, offset: 0 }, begin).await.inspect_err(|error| {
-                if error.is_damage() {
+                // Of a missing one, a tier that was late or not yet open may have the last copy.
+                if matches!(error, Error::Damaged { .. }) {
                     store.forget(key);
                 }
             })?;
@@ -232,6 +233,14 @@ impl Head {
             }
             ledger => ledger,
         }
+    }
+
+    /// The length of an earlier head that holds a part of its epoch, if its ledger is sure of that.
+    pub async fn earlier_bytes(&self, id: ObjectId) -> Result<Option<u64>> {
+        let ledger = self.ledger().await?;
+        let ends = self.root.epoch.extents().filter(|it| it.object == id).map(|it| it.range().end);
+        let end = ends.max();
+        Ok(ledger.bytes_of(id).filter(|&bytes| ledger.carried().is_none() && Some(bytes) >= end))
     }
 
     /// Whether a ledger that it has given isn't its own, which is damaged.

@@ -71,10 +71,7 @@ pub async fn transfer_piece<T>(
     if let Some(piece) = Box::pin(warmed).await {
         return decode(piece).map_err(in_object(&key));
     }
-    let fetch = async {
-        let fetched = transfer.fetch_range(&key, extent.range()).await;
-        transfer.store.or_remnants((&key, extent.range()), fetched).await
-    };
+    let fetch = transfer.fetch_range(&key, extent.range());
     transfer.store.kept_or((&key, extent.range()), fetch, |sealed| decode(extent.unseal(sealed)?)).await
 }
 
@@ -115,9 +112,7 @@ pub async fn fetch_many<T>(
         };
         let pieces =
             |bytes| members.iter().map(|&extent| piece(&bytes, extent)).collect::<Result<Vec<_>, _>>();
-        let fetch = async {
-            store.or_remnants((&key, run.clone()), store.fetch_range(&key, run.clone()).await).await
-        };
+        let fetch = store.fetch_range(&key, run.clone());
         store.kept_or((&key, run.clone()), fetch, pieces).await
     });
     Ok(try_join_all(fetches).await?.into_iter().flatten().collect())

@@ -6,6 +6,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewell_layer_format::{Error, Result};
 
@@ -56,18 +57,19 @@ impl Store {
         self.kept(key, range).await.ok_or_else(failed)
     }
 
-    /// A range as it was fetched, or else from remnants. Reads past the tier pass over those too.
-    pub(crate) async fn or_remnants(
-        &self,
-        (key, range): (&str, Range<u64>),
-        fetched: Result<Bytes>,
-    ) -> Result<Bytes> {
-        match fetched {
-            Err(loss @ Error::Missing(_)) if self.tier().is_some() => {
-                Box::pin(self.read_remnants(key, range)).await?.ok_or(loss)
+    /// A range whose fetch has failed, from remnants. Reads past the tier pass over those too.
+    pub(crate) fn remnants_or<'a>(
+        &'a self,
+        key: &'a str,
+        range: Range<u64>,
+        failure: Error,
+    ) -> BoxFuture<'a, Result<Bytes>> {
+        Box::pin(async move {
+            if matches!(failure, Error::Missing(_)) && self.tier().is_some() && remnant_of(key) == key {
+                return self.read_remnants(key, range).await?.ok_or(failure);
             }
-            fetched => fetched,
-        }
+            Err(failure)
+        })
     }
 
     async fn read_remnants(&self, key: &str, mut range: Range<u64>) -> Result<Option<Bytes>> {

@@ -404,7 +404,14 @@ impl Store {
         let mut succeeded = scopeguard::guard(false, |succeeded| {
             self.shared.recent.note(Read { request, joined, sent, ended: Instant::now(), succeeded });
         });
-        let answer = client.get_range(key, range.clone(), urgency).await.map_err(about(key))?;
+        let answer = match client.get_range(key, range.clone(), urgency).await {
+            Ok(answer) => answer,
+            Err(error) => {
+                // A remnant's read needs a ticket of its own.
+                drop((ticket, succeeded));
+                return self.remnants_or(key, range, about(key)(error)).await;
+            }
+        };
         *succeeded = true;
         ticket.finish(answer.body_time, client.lateness());
         self.hear_of_transfer(key, sent);

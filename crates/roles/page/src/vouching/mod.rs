@@ -220,6 +220,10 @@ async fn check(
             match server.store.confirm(object, if was_lost { Duration::ZERO } else { age_max }).await {
                 Ok(()) => {}
                 Err(error @ Error::Missing(_)) => {
+                    let length = match length {
+                        None => head.earlier_bytes(object.id).await.unwrap_or_default(),
+                        known => known,
+                    };
                     rescue::rescue(server, database, object, length, judge(error).await).await?;
                 }
                 Err(error) => return Err(judge(error).await),

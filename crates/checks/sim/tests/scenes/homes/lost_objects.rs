@@ -9,6 +9,7 @@ use tidewell_faults::lab::NodeId;
 use tidewell_faults::{patiently, sleep_ms};
 
 use super::{NAME, PATIENT, Shop, play};
+use crate::keys;
 
 impl Shop<'_> {
     async fn write(&self, id: u64) {
@@ -52,6 +53,25 @@ impl Shop<'_> {
             self.lab.restart(server).await;
         }
         assert!(self.lab.require_health().await);
+    }
+
+    async fn head(&self) -> Key {
+        self.api.show(NAME).await["head"]["object"]["key"].as_str().unwrap().into()
+    }
+
+    /// The database is awake, and stays with its page server.
+    async fn lose_and_have_it_found(&self, object: &Key) {
+        let server = self.page_server().await;
+        for other in self.lab.role("page").into_iter().filter(|it| *it != server) {
+            self.api.post(&format!("nodes/{}/drain", self.lab.names(&[other])), json!({})).await;
+        }
+        sleep_ms(3000).await;
+        self.lab.bucket().delete(object).await.unwrap();
+        self.restart_page_servers().await;
+        let read =
+            || async { self.api.database(NAME).script("SELECT twice FROM e WHERE id = 900").await.ok() };
+        patiently(read).await.expect("the tier has the object");
+        sleep_ms(5000).await;
     }
 
     async fn commit_to_that_part(&self) {
@@ -282,4 +302,35 @@ fn a_first_commit_waits_for_its_own_objects_and_not_for_a_listing_of_the_history
             shop.lab.store_faults(json!({"latency_ms": [1, 1], "listed_keys_max": 1000})).await;
         });
     }
+}
+
+#[test]
+fn a_lost_head_is_read_from_its_remnants() {
+    play(PATIENT, async |shop| {
+        let head = shop.head().await;
+        shop.api.database(NAME).run("SELECT twice FROM c WHERE id = 200").await;
+        shop.lose_and_have_it_found(&head).await;
+        assert!(!keys(shop.lab, &format!("{head}.saved")).await.is_empty());
+        shop.lose_every_cache().await;
+        let read = || async { shop.api.database(NAME).script("SELECT sum(twice) FROM c").await.ok() };
+        patiently(read).await.expect("the remnants have all that a read needs");
+    });
+}
+
+#[test]
+fn a_lost_earlier_head_is_put_back_whole() {
+    play(&["page=--warm-mb=0", "page=--disk-cache-mb=64", "page=--upload-age-ms=120000"], async |shop| {
+        shop.write(200).await;
+        shop.api.suspend(NAME).await;
+        let head = shop.head().await;
+        let stored = async || shop.lab.bucket().get(&head).await.expect("it is lost").bytes().await.unwrap();
+        let before = stored().await;
+        shop.write(1).await;
+        // That brings on an upload.
+        shop.api.get(&format!("databases/{NAME}/commit")).await;
+        shop.until(|it| it["head"]["object"]["key"] != head.as_ref()).await;
+        shop.lose_and_have_it_found(&head).await;
+        assert!(stored().await == before);
+        shop.write(1).await;
+    });
 }
