@@ -3,7 +3,7 @@
 //! A task renews them long before they expire, so only a process's first request waits for the provider.
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Context as _;
 use futures::FutureExt;
@@ -15,6 +15,7 @@ use reqsign_command_execute_tokio::TokioCommandExecute;
 use reqsign_core::{Context, OsEnv, ProvideCredential};
 use reqsign_file_read_tokio::TokioFileRead;
 use reqsign_http_send_reqwest::ReqwestHttpSend;
+use tidewell_core::Timestamp;
 use tidewell_store_client::{KeyProvider, Keys};
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -108,7 +109,8 @@ impl KeySource {
                     let keys = Keys { key_id: access_key_id, secret_key: secret_access_key, token };
                     latest.send_replace(Some(Ok(keys.into())));
                     retry_after = PAUSE_MIN;
-                    let left = expiry.map(|at| at.as_system_time().duration_since(SystemTime::now()));
+                    let now = UNIX_EPOCH + Duration::from_millis(Timestamp::now().0);
+                    let left = expiry.map(|at| at.as_system_time().duration_since(now));
                     left.map_or(Duration::MAX, |left| left.unwrap_or_default() / 2)
                 }
                 Err(error) => {

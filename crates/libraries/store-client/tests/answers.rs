@@ -4,8 +4,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::TryStreamExt;
 use md5::{Digest, Md5};
 use parking_lot::Mutex;
+use tidewell_core::Timestamp;
 use tidewell_store_client::{Bucket, Client, Encryption, Error, Style, Urgency};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpListener;
@@ -153,6 +155,7 @@ async fn in_a_versioned_bucket_each_version_is_deleted_and_none_is_hidden_first(
         ),
         page(Some(("b1", "5")), &[entry("Version", "a1", "null"), entry("Version", "b1", "5")]),
         page(None, &[entry("Version", "z1", "6"), entry("Version", "z12", "7")]),
+        page(None, &[entry("Version", "z12", "7")]),
     ]);
     let deletions = Arc::new(Mutex::new(Vec::new()));
     let sent = deletions.clone();
@@ -171,6 +174,52 @@ async fn in_a_versioned_bucket_each_version_is_deleted_and_none_is_hidden_first(
     let asked = asked.lock();
     assert!(asked[2].contains("key-marker=d%2Fa1&prefix=d%2F&version-id-marker=3&"), "{}", asked[2]);
     assert!(asked[3].contains("key-marker=d%2Fz&prefix=d%2F&versions="), "{}", asked[3]);
+}
+
+/// A bucket with versions of `d/a`, which it lists one at a time with MinIO's markers. It ignores so many deletions.
+/// Gives the versions that outlast the key's deletion.
+async fn versions_left(mut versions: Vec<u32>, mut ignored: u32) -> Vec<u32> {
+    let left = Arc::new(Mutex::new(versions.clone()));
+    let shown = left.clone();
+    let answer = move |head: &str, body| {
+        let body = String::from_utf8(body).unwrap();
+        if head.starts_with("POST") {
+            if body.contains("<VersionId>") {
+                versions.retain(|id| ignored > 0 || !body.contains(&format!("<VersionId>{id}<")));
+                ignored = ignored.saturating_sub(1);
+                shown.lock().clone_from(&versions);
+            }
+            return (200, MARKED.into());
+        }
+        let listed = versions.iter().position(|id| head.contains(&format!("version-id-marker={id}&")));
+        let entry = versions.get(listed.map_or(0, |at| at + 1)).map(|id| {
+            format!(
+                "<IsTruncated>true</IsTruncated><NextKeyMarker>d/a[minio_cache:v2,return:]</NextKeyMarker>\
+                <NextVersionIdMarker>{id}</NextVersionIdMarker><Version><Key>d/a</Key><VersionId>{id}</VersionId></Version>"
+            )
+        });
+        (200, format!("<ListVersionsResult>{}</ListVersionsResult>", entry.unwrap_or_default()))
+    };
+    store_by(answer).await.0.delete(&["d/a".into()]).await.unwrap();
+    left.lock().clone()
+}
+
+#[tokio::test]
+async fn a_marker_that_is_no_key_hides_no_version_from_a_deletion() {
+    assert_eq!(versions_left((1..20).collect(), 0).await, [0; 0]);
+}
+
+#[tokio::test]
+async fn a_deletion_is_repeated_until_a_listing_shows_no_version() {
+    assert_eq!(versions_left(vec![1], 1).await, [0; 0]);
+}
+
+/// As on SeaweedFS, in a versioned bucket.
+#[tokio::test]
+async fn a_listing_after_a_key_lacks_that_key_though_the_store_gives_it() {
+    let keys = "<Contents><Key>d/a</Key></Contents><Contents><Key>d/b</Key></Contents>";
+    let client = store([(200, format!("<ListBucketResult>{keys}</ListBucketResult>"))]).await.0;
+    assert_eq!(client.listing("d/", Some("d/a".into())).try_collect::<Vec<_>>().await.unwrap(), ["d/b"]);
 }
 
 fn stored_nothing() -> Answer {
@@ -207,6 +256,7 @@ async fn a_new_client_erases_what_an_earlier_one_has_hidden() {
         let answer = move |head: &str, body| {
             *count.lock() += String::from_utf8(body).unwrap().matches("<VersionId>").count();
             match &head[..3] {
+                "GET" if *count.lock() > 0 => (200, "<ListVersionsResult></ListVersionsResult>".into()),
                 "GET" => listed.clone(),
                 "PUT" => stored_nothing(),
                 _ => (200, "<DeleteResult></DeleteResult>".into()),
@@ -477,4 +527,13 @@ async fn a_virtual_hosted_bucket_is_in_the_host_and_not_in_the_path() {
     assert!(heads.iter().all(|head| head.contains("\nhost: b.localhost:")), "{heads:?}");
     let paths: Vec<_> = heads.iter().map(|head| head.split([' ', '?']).nth(1).unwrap()).collect();
     assert_eq!(paths, ["/a", "/c", "/a", "/a", "/a", "/"]);
+}
+
+/// No other test here depends on the process's clock.
+#[tokio::test]
+async fn requests_are_dated_by_the_clusters_clock() {
+    const JULY_2001_US: i64 = 994_000_000_000_000;
+    Timestamp::set_booted_at(JULY_2001_US - 1000 * Timestamp::if_booted_at(0).0 as i64);
+    let heads = each_call(Style::default()).await;
+    assert!(heads.iter().all(|head| head.contains("\nx-amz-date: 200107")), "{heads:?}");
 }

@@ -69,10 +69,14 @@ impl S3 {
         }
         let erasure = async {
             let keys = keys.iter().map(|key| key.as_str()).chain([&*absent]).collect();
-            for versions in self.versions(&keys, patience).await?.chunks(DELETE_KEYS_MAX) {
+            let found = self.versions(&keys, patience).await?;
+            for versions in found.chunks(DELETE_KEYS_MAX) {
                 self.delete_objects(versions, patience).await?;
             }
-            Ok(())
+            if found.is_empty() || self.versions(&keys, patience).await?.is_empty() {
+                return Ok(());
+            }
+            Err(Fault::Failed("it still lists versions of deleted keys".into()))
         };
         let outcome = erasure.await.map_err(kept);
         if matches!(outcome, Err(Fault::VersionsStay(_))) {
@@ -152,11 +156,15 @@ impl S3 {
         let mut after = latest(just_before(first));
         loop {
             let page = self.page_of_versions(first, prefix, &after, patience).await?;
+            // The store's marker need be no key, so only a listed one tells how far it has got.
+            let listed = page.versions.iter().chain(&page.markers).map(|it| &it.key).max().cloned();
             versions.extend(page.versions.into_iter().filter(|it| keys.contains(&*it.key)));
             markers.extend(page.markers.into_iter().filter(|it| keys.contains(&*it.key)));
-            let wanted = page.next.as_ref().and_then(|next| keys.iter().find(|key| **key >= &*next.key));
+            let wanted =
+                keys.range(listed.as_deref().unwrap_or_default()..).next().map(|key| just_before(key));
             let Some((wanted, next)) = wanted.zip(page.next) else { return Ok([versions, markers].concat()) };
-            after = if just_before(wanted) > &*next.key { latest(just_before(wanted)) } else { next };
+            after =
+                if listed.as_deref().is_some_and(|listed| wanted > listed) { latest(wanted) } else { next };
         }
     }
 

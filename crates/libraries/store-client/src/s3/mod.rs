@@ -10,6 +10,7 @@ mod bucket;
 mod crc;
 mod deletion;
 mod endpoint;
+mod signature;
 mod xml;
 
 use std::collections::BTreeMap;
@@ -17,12 +18,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use aws_sigv4::http_request::SignableBody;
 use data_encoding::{BASE64, HEXLOWER};
 use futures::FutureExt;
 use futures::future::{OptionFuture, try_join_all};
 use md5::Md5;
-use object_store::aws::AwsAuthorizer;
-use object_store::client::HttpRequestBody;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode as encode};
 use sha2::{Digest, Sha256};
 use tidewell_core::{DatabaseId, checksum};
@@ -157,16 +157,15 @@ impl S3 {
             headers.chain(self.encryption.iter().filter(|_| makes_object).flat_map(Encryption::headers));
         let blank = ::http::Request::builder().method(method).uri(url);
         let unsigned = headers.fold(blank, |request, (name, value)| request.header(name, value));
-        let mut request = unsigned.body(HttpRequestBody::empty()).map_err(unsendable)?;
-        let host = request.headers()["host"].clone();
-        AwsAuthorizer::new(&keys, "s3", &self.region)
-            .with_sign_payload(payload.is_none() || endpoint.signs_uploads)
-            .try_authorize(&mut request, sha256)
-            .map_err(unsendable)?;
-        // Signing takes the host from the URL, and sending takes it from the header.
-        request.headers_mut().insert("host", host);
+        let mut request = unsigned.body(()).map_err(unsendable)?;
+        let body = match (payload, sha256) {
+            (None, _) => SignableBody::empty(),
+            (_, Some(sha256)) => SignableBody::Precomputed(HEXLOWER.encode(sha256)),
+            (_, None) => SignableBody::UnsignedPayload,
+        };
+        signature::sign(&mut request, body, &keys, &self.region).map_err(unsendable)?;
         *request.uri_mut() = request.uri().path_and_query().cloned().map(Into::into).unwrap_or_default();
-        Ok(request.map(drop))
+        Ok(request)
     }
 
     /// Gives an answer whose status says success.
@@ -373,7 +372,9 @@ impl Backend for S3 {
             prefix.strip_prefix(DATABASES).is_some_and(|id| id.len() < 2 * size_of::<DatabaseId>());
         let has_more = token.is_some() || (is_spread && shard + 1 < self.endpoints.len());
         let next = has_more.then(|| Cursor::Next { shard: shard + usize::from(token.is_none()), token });
-        Ok(Page { keys: contents.into_iter().map(|object| object.key).collect(), next })
+        // In a versioned bucket, SeaweedFS also lists the key that it should start after.
+        let is_due = |key: &String| !matches!(cursor, Cursor::After(after) if key <= after);
+        Ok(Page { keys: contents.into_iter().map(|object| object.key).filter(is_due).collect(), next })
     }
 
     async fn delete(&self, keys: &[String], patience: Duration) -> Attempt<()> {
