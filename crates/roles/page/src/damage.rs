@@ -29,6 +29,10 @@ pub async fn judge(
 ) -> PageError {
     match error {
         Error::Missing(_) => Box::pin(confirm(server, database, head, page_error(error))).await,
+        Error::Scratch(_) => {
+            Box::pin(server.give_away(&database.row())).await;
+            page_error(error)
+        }
         _ => page_error(error),
     }
 }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use futures::future::{Either, select};
 use tidewell_core::{Generation, HeadRef, NodeName, Signposts, Timestamp, TreeShape};
-use tidewell_layer_format::Retention;
+use tidewell_layer_format::{Error, Retention};
 use tidewell_layer_reader::{Head, Store};
 use tidewell_layer_writer::{
     Backlog, Depth, Lesson, Listing, Timeline, Upload, delete_database, wants_survey, with_signposts,
@@ -103,6 +103,11 @@ impl<'a> Keeper<'a> {
                     continue;
                 }
             };
+            if let Err(error) = &outcome
+                && let Some(Error::Scratch(_)) = error.downcast_ref()
+            {
+                Box::pin(station.server.give_away(&row)).await;
+            }
             let failure = outcome.err().map(chore_error);
             if matches!(chore, Chore::Checkpoint | Chore::Upload(Depth::Checkpoint | Depth::Settle)) {
                 let is_damage = matches!(failure, Some(PageError::Damaged(_)));
@@ -392,7 +397,7 @@ impl<'a> Keeper<'a> {
 }
 
 pub fn chore_error(error: anyhow::Error) -> PageError {
-    match error.downcast_ref::<tidewell_layer_format::Error>() {
+    match error.downcast_ref::<Error>() {
         Some(cause) if cause.is_damage() => PageError::Damaged(format!("{error:#}")),
         _ => PageError::Unavailable(format!("{error:#}")),
     }

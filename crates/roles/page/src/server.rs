@@ -13,7 +13,7 @@ use tidewell_net::{Replies, Router};
 use tidewell_node::Node;
 use tidewell_wire::Call;
 use tidewell_wire::activity::ReadStoreReads;
-use tidewell_wire::catalog::RowsChanged;
+use tidewell_wire::catalog::{LeavePageServer, RowsChanged};
 use tidewell_wire::fleet::Vitals;
 use tidewell_wire::homes::Dismiss;
 use tidewell_wire::log::{ReadFollowed, Trim};
@@ -39,6 +39,7 @@ const RELEASES_REMEMBERED: usize = 8192;
 const GONE: u64 = u64::MAX;
 /// Loads of heads that nobody waits for. A dead server leaves thousands, and all at once they would hold up wakes.
 const UNAWAITED_LOADS_AT_ONCE: usize = 16;
+const GIVE_AWAY_AFTER: Duration = Duration::from_secs(2);
 const COUNT_FAILING_EVERY: Duration = Duration::from_secs(5);
 
 pub struct Server {
@@ -276,6 +277,19 @@ impl Server {
             self.released.insert(row.id, row.version);
         }
         self.count(&mut databases);
+    }
+
+    /// Has another server, if there is one, take a database whose work this one's disk has failed.
+    pub async fn give_away(self: &Arc<Self>, row: &Row) {
+        // Servers whose disks are all bad would otherwise pass it round as fast as they can.
+        tokio::time::sleep(GIVE_AWAY_AFTER).await;
+        let leave = LeavePageServer { database: row.id, generation: row.generation };
+        if let Ok(Some(moved)) = self.node.catalog.call(&leave).await
+            && moved.page_server != row.page_server
+        {
+            tracing::warn!(database = %row.id, "the disk has failed a scratch file, so another server takes over");
+            self.learn(moved);
+        }
     }
 
     /// Lets go of a database whose row is gone.

@@ -4,7 +4,7 @@ use serde_json::json;
 use tidewell_faults::sleep_ms;
 use tidewell_testkit::eventually;
 
-use crate::{api, play};
+use crate::{api, play, play_without_detours};
 
 /// As after an upgrade from a release without that file.
 #[test]
@@ -42,5 +42,21 @@ fn a_node_whose_new_folder_is_on_a_full_disk_waits_for_room() {
         sleep_ms(5000).await;
         scene.heal().await;
         scene.conclude().await;
+    });
+}
+
+#[test]
+fn a_page_server_with_a_full_disk_gives_away_a_database_that_has_a_large_commit() {
+    play_without_detours(&[], async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        let database = api.create("db").await;
+        database.run("CREATE TABLE t (x)").await;
+        let server = api.show("db").await["page_server"].clone();
+        lab.fill_disk(lab.named(server.as_str().unwrap()).unwrap());
+        database.run("INSERT INTO t VALUES (randomblob(6000000))").await;
+        let body = json!({"name": "branch", "from": {"database": "db"}});
+        eventually("it is uploaded", async || api.call("POST", "databases", body.clone()).await.is_ok())
+            .await;
+        assert_eq!(api.database("branch").value("SELECT length(x) FROM t").await, 6_000_000);
     });
 }
