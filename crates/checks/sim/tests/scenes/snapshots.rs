@@ -1,4 +1,4 @@
-//! A read that began before a take-over, and goes on after it.
+//! A read that began before a take-over or a restore, and goes on after it.
 
 use serde_json::json;
 use tidewell_faults::client::{Statement, Stream, Transport};
@@ -7,7 +7,7 @@ use tidewell_faults::patiently;
 use tidewell_faults::record::Source;
 use tidewell_faults::workload::Session;
 
-use crate::{Scene, play_without_detours};
+use crate::{Scene, api, play_without_detours};
 
 async fn run(session: &Session, sql: &str) -> Option<Vec<String>> {
     let mut stream = Stream::new(&session.client, "shop", Source::Primary, Transport::Pipeline);
@@ -63,5 +63,27 @@ fn a_zombies_open_read_never_sees_its_successors_pages() {
         assert!(end.contains("before"), "the snapshot's last row is wrong: {end}");
         scene.heal().await;
         scene.conclude().await;
+    });
+}
+
+#[test]
+fn a_snapshot_from_before_a_restore_fetches_each_page_of_a_blob_once() {
+    play_without_detours(&[], async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        let database = api.create("shop").await;
+        let empty = database.run("CREATE TABLE t (x)").await;
+        database.run("INSERT INTO t VALUES (randomblob(409600)), (randomblob(409600))").await;
+        api.evict("shop").await;
+        database.run("SELECT sum(length(hex(x))) FROM t").await;
+        let mut reader = database.stream();
+        reader.rows("BEGIN").await;
+        reader.rows("SELECT count(*) FROM t").await;
+        api.post("databases/shop/restore", json!({"position": empty})).await;
+        let compute = lab.named(&api.compute_of("shop").await).unwrap();
+        let fetched = async || lab.metric(compute, "tidewell_compute_fetched_pages_total").await.unwrap();
+        let before = fetched().await;
+        assert_eq!(reader.rows("SELECT sum(length(hex(x))) FROM t").await, json!([[4 * 409_600]]));
+        let pages = fetched().await - before;
+        assert!((200.0..400.0).contains(&pages), "{pages} pages");
     });
 }

@@ -23,6 +23,8 @@ use super::{Pages, server};
 /// A prefetch that brings nothing for this long is given up.
 const PREFETCH_PATIENCE: Duration = Duration::from_secs(10);
 
+/// The most that a page server sends with one page.
+const CHAIN_BYTES_MAX: usize = 1 << 20;
 const UNASKED_MAX: usize = 4096;
 
 impl Pages {
@@ -62,8 +64,11 @@ impl Pages {
         // Another term may fill an uncommitted position with other changes, and older snapshots share what is fetched.
         let unchanged_until = snapshot.position.min(self.versions().committed());
         // The page may be part of a chain. If the cache turned the rest down, each of those would bring them again.
-        let follows_chains =
-            class.blocks_a_statement() && wanted.len() == 1 && !self.paging.cache.budget().is_far_exceeded();
+        let has_room = |(page, at): Version| match self.versions().is_outdated(page, snapshot.position, at) {
+            true => self.paging.cache.room_ahead.available_permits() >= CHAIN_BYTES_MAX,
+            false => !self.paging.cache.budget().is_far_exceeded(),
+        };
+        let follows_chains = class.blocks_a_statement() && wanted.len() == 1 && has_room(wanted[0].0);
         let route = route.or(follows_chains.then(Bytes::new));
         let call = |link, patience| {
             let left = wanted.iter().filter(|(_, fetch)| !fetch.image.initialized());
@@ -146,14 +151,16 @@ impl Pages {
         drop(unasked);
         let (mut fetching, mut versions) = (self.fetching.lock(), self.versions());
         versions.trust.hear(reply.doubt);
-        for (page, at, image) in
-            reply.onward.iter().filter(|(.., image)| image.len() == self.page_size.bytes())
-        {
-            versions.offered(*page, snapshot, *at, image);
-        }
+        let mut onward: Vec<_> = (reply.onward.into_iter())
+            .filter(|(.., image)| image.len() == self.page_size.bytes())
+            .filter_map(|(page, at, image)| {
+                Some(((page, versions.offered(page, snapshot, at, &image)?), image))
+            })
+            .collect();
         for (page, at, image) in reply.pages {
             if let Some(fetch) = wanted.remove(&(page, at)).filter(|fetch| !fetch.image.initialized()) {
                 versions.fetched(page, snapshot.position, at, &image);
+                *fetch.onward.lock() = std::mem::take(&mut onward);
                 end(&mut fetching, (page, at), &fetch, Ok(image));
             }
         }

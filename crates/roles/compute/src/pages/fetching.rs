@@ -19,6 +19,8 @@ pub struct Fetch {
     pub image: SetOnce<Result<Bytes, ComputeError>>,
     /// The most urgent class in which it has been asked for.
     pub class: Mutex<Option<ReadClass>>,
+    /// The pages that came with it, and that the cache turned down.
+    pub onward: Mutex<Vec<(Version, Bytes)>>,
 }
 
 /// A fetch is listed until it ends, and ends only under the list's lock.

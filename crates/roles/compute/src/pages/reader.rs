@@ -12,7 +12,7 @@ use tidewell_core::{HeadRef, PageNo, PageSize, Position, ReadClass};
 use tidewell_hrana::Error;
 
 use super::ahead::Ahead;
-use super::fetching::{Fetching, Version};
+use super::fetching::{Fetch, Fetching, Version};
 use super::outage::Outages;
 use super::paging::Paging;
 use super::trail::Trail;
@@ -117,6 +117,17 @@ impl View {
             .filter_map(|page| self.find(page).err())
     }
 
+    /// The fetch may have been another snapshot's.
+    fn keep_onward(&self, fetch: &Fetch) {
+        let onward = std::mem::take(&mut *fetch.onward.lock());
+        for ((page, _), image) in
+            onward.into_iter().filter(|(version, _)| self.find(version.0) == Err(*version))
+        {
+            let (bytes, arrived) = (image.len(), Fetch { image: Ok(image).into(), ..Fetch::default() });
+            self.ahead.lock().keep(page, arrived.into(), bytes, &self.pages.paging.cache.room_ahead);
+        }
+    }
+
     fn find(&self, page: PageNo) -> Result<Bytes, Version> {
         match self.pages.versions().find(page, self.at.position) {
             Found::Image(image) => Ok(image),
@@ -157,15 +168,13 @@ impl tidewell_engine::Snapshot for View {
             fetching[&version].clone()
         });
         Box::pin(async move {
-            match found {
-                Ok(image) => Ok(image),
-                Err(fetch) => self
-                    .pages
-                    .outages
-                    .wait_for(&self.pages.claim, &fetch, class)
-                    .await
-                    .map_err(failure::for_statement),
-            }
+            let fetch = match found {
+                Ok(image) => return Ok(image),
+                Err(fetch) => fetch,
+            };
+            let image = self.pages.outages.wait_for(&self.pages.claim, &fetch, class).await;
+            self.keep_onward(&fetch);
+            image.map_err(failure::for_statement)
         })
     }
 

@@ -167,8 +167,7 @@ impl Versions {
 
     /// Keeps an image that a snapshot fetched at the position that [`Versions::find`] named.
     pub fn fetched(&mut self, page: PageNo, snapshot: Position, at: Position, image: &Bytes) {
-        let outdated = snapshot < self.merged && self.last_changed(page) > at;
-        if outdated || !self.resident.has_room() {
+        if self.is_outdated(page, snapshot, at) || !self.resident.has_room() {
             return;
         }
         let changes = self.recent.get_mut(&page);
@@ -185,13 +184,27 @@ impl Versions {
     }
 
     /// Keeps an image that wasn't asked for, if the page hasn't changed between the position of the image and the snapshot.
-    pub fn offered(&mut self, page: PageNo, snapshot: Snapshot, read_at: Position, image: &Bytes) {
+    /// Gives its version if the snapshot can use it, but it is too old to keep.
+    pub fn offered(
+        &mut self,
+        page: PageNo,
+        snapshot: Snapshot,
+        read_at: Position,
+        image: &Bytes,
+    ) -> Option<Position> {
         if (1..=snapshot.page_count).contains(&page.0)
             && let Found::At(at) = self.find(page, snapshot.position)
             && (at..=snapshot.position).contains(&read_at)
         {
             self.fetched(page, snapshot.position, at, image);
+            return self.is_outdated(page, snapshot.position, at).then_some(at);
         }
+        None
+    }
+
+    /// Whether the cache has gone past that version of a page.
+    pub fn is_outdated(&self, page: PageNo, snapshot: Position, at: Position) -> bool {
+        snapshot < self.merged && self.last_changed(page) > at
     }
 
     /// Adds the next transaction, which is not committed yet.
