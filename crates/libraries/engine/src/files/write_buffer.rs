@@ -136,7 +136,8 @@ impl WriteBuffer {
         let pages_left = rewritten as u64 + u64::from(self.page_count - self.kept_count);
         let (page_count, base_count) = (self.page_count, base.page_count());
         let (base, pages) = (base.position(), pages_left);
-        let commit = Commit { base, page_count, buffer: self, olds, last: 0, pages, pages_left };
+        let commit =
+            Commit { base, page_count, only_removes: false, buffer: self, olds, last: 0, pages, pages_left };
         (pages_left > 0 || page_count != base_count).then_some(commit)
     }
 
@@ -156,6 +157,8 @@ pub struct Commit {
     /// The position that the transaction started from.
     pub base: Position,
     pub page_count: u32,
+    /// Its statements only delete, drop or compact. It may add pages even so, as a full-text index does to note a deletion.
+    pub only_removes: bool,
     buffer: WriteBuffer,
     /// Ascending.
     olds: VecDeque<(u32, Bytes)>,

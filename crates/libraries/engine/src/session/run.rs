@@ -96,6 +96,8 @@ impl Run<'_, '_> {
 
     fn execute(&mut self, text: &str, kind: Kind, stmt: &Stmt) -> Result<StmtResult, Error> {
         let (connection, database) = (&mut *self.connection, self.database);
+        let had_added = !connection.file().adds_nothing && connection.handle().is_writing();
+        connection.file().adds_nothing = !had_added && kind.adds_nothing(text);
         let was_autocommit = connection.handle().is_autocommit();
         if kind == Kind::AlterColumn {
             return self

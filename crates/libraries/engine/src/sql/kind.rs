@@ -5,7 +5,7 @@ use std::iter;
 use tidewell_hrana::{Error, code};
 
 use super::pragmas;
-use super::tokens::{Tokens, tokens};
+use super::tokens::{Token, Tokens, tokens};
 
 /// Each statement's text, up to its semicolon. Empty ones are left out.
 pub fn statements(script: &str) -> impl Iterator<Item = &str> {
@@ -99,6 +99,32 @@ pub enum Kind {
     Other,
 }
 
+/// Takes the tokens up to a statement's verb, which may follow a `WITH` clause.
+fn verb<'a>(tokens: &mut Tokens<'a>) -> Option<Token<'a>> {
+    let mut verb = tokens.next()?;
+    if verb.is("WITH") {
+        let mut depth = 0;
+        for token in tokens {
+            if depth == 0 && verb.is(")") && !token.is_any(&["AS", ","]) {
+                return Some(token);
+            }
+            depth += token.nesting();
+            verb = token;
+        }
+    }
+    Some(verb)
+}
+
+/// Whether it is `INSERT INTO x (x) VALUES ('optimize')`, which clears a full-text index of deleted rows.
+fn optimizes(statement: &str) -> bool {
+    let mut tokens = tokens(statement);
+    let mut name_after =
+        |words: &[&str]| words.iter().all(|word| tokens.accept(word)).then(|| tokens.next())?;
+    let names = name_after(&["INSERT", "INTO"]).zip(name_after(&["("]));
+    name_after(&[")", "VALUES", "("]).is_some_and(|command| command.is("'optimize'"))
+        && names.is_some_and(|(table, column)| table.name().eq_ignore_ascii_case(&column.name()))
+}
+
 impl Kind {
     /// `statement` comes from [`statements`].
     pub fn of(statement: &str) -> Self {
@@ -107,18 +133,7 @@ impl Kind {
             // SQLite applies some PRAGMAs while preparing them, explained or not.
             return if tokens.accept("PRAGMA") { Self::Pragma { may_write: false } } else { Self::Query };
         }
-        let Some(mut verb) = tokens.next() else { return Self::Other };
-        if verb.is("WITH") {
-            let mut depth = 0;
-            for token in tokens.by_ref() {
-                if depth == 0 && verb.is(")") && !token.is_any(&["AS", ","]) {
-                    verb = token;
-                    break;
-                }
-                depth += token.nesting();
-                verb = token;
-            }
-        }
+        let Some(verb) = verb(&mut tokens) else { return Self::Other };
         match () {
             () if verb.is_any(&["SELECT", "VALUES"]) => Self::Query,
             () if verb.is_any(&["INSERT", "REPLACE"]) => Self::Insert,
@@ -159,6 +174,18 @@ impl Kind {
     /// Whether a statement of this kind is sure to need the write lock, temporary tables aside.
     pub fn needs_lock(self) -> bool {
         matches!(self, Self::Insert | Self::UpdateOrDelete | Self::BeginWrite)
+    }
+
+    /// Whether a statement of this kind adds nothing to a database, except through triggers and indexes.
+    pub fn adds_nothing(self, statement: &str) -> bool {
+        match self {
+            Self::UpdateOrDelete | Self::Other => {
+                verb(&mut tokens(statement)).is_some_and(|verb| verb.is_any(&["DELETE", "DROP"]))
+            }
+            Self::Insert => optimizes(statement),
+            Self::AlterColumn | Self::Pragma { may_write: true } => false,
+            _ => true,
+        }
     }
 
     /// Whether it may open a transaction.

@@ -40,7 +40,8 @@ impl<R: Requester> WriteLock for Turn<R> {
 }
 
 impl<R: Requester> Turn<R> {
-    async fn publish(self, mut commit: Commit) -> Result<Arc<dyn Snapshot>, ComputeError> {
+    async fn publish(mut self, mut commit: Commit) -> Result<Arc<dyn Snapshot>, ComputeError> {
+        self.only_removes = commit.only_removes;
         let pages = &self.primary.pages;
         let base = pages.versions().tip();
         assert_eq!(commit.base, base.position, "a transaction commits on the tip");

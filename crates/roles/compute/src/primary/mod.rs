@@ -175,7 +175,13 @@ impl Primary {
             Denial::Closed => ComputeError::NotHere,
         })?;
         reach_front();
-        Ok(Turn { primary: self.clone(), resizing: OnceLock::new(), _permit: permit, requester: PhantomData })
+        Ok(Turn {
+            primary: self.clone(),
+            resizing: OnceLock::new(),
+            only_removes: false,
+            _permit: permit,
+            requester: PhantomData,
+        })
     }
 
     fn not_admitted(&self) -> ComputeError {
@@ -197,6 +203,8 @@ struct Turn<R> {
     primary: Arc<Primary>,
     /// Set once its commit sets out to change the page count.
     resizing: OnceLock<OwnedMutexGuard<()>>,
+    /// Its commit may pass a limit on the size.
+    only_removes: bool,
     _permit: OwnedSemaphorePermit,
     requester: PhantomData<R>,
 }

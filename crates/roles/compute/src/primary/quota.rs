@@ -28,6 +28,12 @@ const CATALOG_WAIT_MAX: Duration = Duration::from_secs(8);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// A team that had no quota a moment ago must not need the catalog to grow.
 const SECOND_LOOK_WAIT: Duration = Duration::from_millis(200);
+/// A commit that only removes may go up to this many times a limit, since a deletion from a full-text index adds to it.
+const REMOVAL_TIMES: u64 = 2;
+
+fn unknown() -> ComputeError {
+    failure::unavailable("the catalog can't say whether the team's quota has room")
+}
 
 #[derive(Default)]
 pub(super) struct Quota {
@@ -50,8 +56,12 @@ impl<R: Requester> Turn<R> {
     pub(super) fn require_size_limit(&self, page_count: u32) -> Result<(), ComputeError> {
         let pages = &self.primary.pages;
         let size_bytes = u64::from(page_count) * pages.page_size.bytes() as u64;
+        let times = if self.only_removes { REMOVAL_TIMES } else { 1 };
         match pages.claim.limits().size_bytes {
-            Some(limit) if size_bytes > limit && page_count > pages.versions().tip().page_count => {
+            Some(limit)
+                if size_bytes > limit.saturating_mul(times)
+                    && page_count > pages.versions().tip().page_count =>
+            {
                 let why = format_args!("the commit would pass the database's size limit of {limit} bytes");
                 Err(failure::invalid(403, code::SQLITE_FULL, why))
             }
@@ -74,7 +84,10 @@ impl<R: Requester> Turn<R> {
         }
         let page_count_max = primary.quota.page_count_max.load(Relaxed);
         if page_count > from.max(page_count_max) {
-            return Box::pin(primary.reserve(page_count)).await;
+            let fits = Box::pin(primary.reserve(page_count)).await?
+                || self.only_removes && Box::pin(primary.overdraw(from, page_count)).await?;
+            let why = "the commit would pass the team's quota of stored bytes";
+            return fits.then_some(()).ok_or_else(|| failure::invalid(403, code::SQLITE_FULL, why));
         }
         if page_count < from && page_count_max != u32::MAX {
             tokio::spawn(primary.clone().give_back());
@@ -128,7 +141,6 @@ impl Primary {
     /// Has it count for just its size, once no commit is changing that. It doesn't wait for an open transaction,
     /// which will ask before it grows the database.
     async fn give_back(self: Arc<Self>) -> Result<(), ComputeError> {
-        let claim = &self.pages.claim;
         let (resizing, _giving_back) = loop {
             // Not while commits are held up, since the catalog may be away.
             drop(self.quota.giving_back.lock().await);
@@ -141,9 +153,15 @@ impl Primary {
         let tip = self.pages.versions().tip();
         drop(resizing);
         self.durable(tip.position).await?;
+        self.count_for(tip.page_count).await
+    }
+
+    /// Has it count for so many pages, whatever the quota.
+    async fn count_for(&self, page_count: u32) -> Result<(), ComputeError> {
+        let claim = &self.pages.claim;
         while !claim.has_ended() {
             let (database, version) = (claim.database(), claim.row().version);
-            let command = Command::Settle { database, term: self.term, version, page_count: tip.page_count };
+            let command = Command::Settle { database, term: self.term, version, page_count };
             let Ok(applied) = claim.context.node.catalog.call(&command).await else {
                 sleep(RETRY_PAUSE).await;
                 continue;
@@ -156,8 +174,25 @@ impl Primary {
         Err(ComputeError::NotHere)
     }
 
-    async fn reserve(&self, page_count: u32) -> Result<(), ComputeError> {
-        let unknown = || failure::unavailable("the catalog can't say whether the team's quota has room");
+    /// Whether a commit that only removes may pass the quota. If so, its team is charged for it first.
+    async fn overdraw(self: &Arc<Self>, from: u32, page_count: u32) -> Result<bool, ComputeError> {
+        let claim = &self.pages.claim;
+        let read = ReadTeam(claim.row().team.clone().ok_or_else(unknown)?);
+        let team = claim.context.node.catalog.call_within(CATALOG_WAIT_MAX, &read).await;
+        let team = team.ok().flatten().ok_or_else(unknown)?;
+        let wanted =
+            team.totals.charged_bytes() + u64::from(page_count - from) * self.pages.page_size.bytes() as u64;
+        // Several databases may be told of the same room, so each is also bound by its own size.
+        let fits = u64::from(page_count) <= REMOVAL_TIMES * u64::from(from)
+            && team.quota.stored_bytes.is_none_or(|quota| wanted <= quota.saturating_mul(REMOVAL_TIMES));
+        if fits {
+            timeout(CATALOG_WAIT_MAX, self.count_for(page_count)).await.map_err(|_| unknown())??;
+        }
+        Ok(fits)
+    }
+
+    /// Gives whether the quota has the room.
+    async fn reserve(&self, page_count: u32) -> Result<bool, ComputeError> {
         drop(timeout(CATALOG_WAIT_MAX, self.quota.giving_back.lock()).await.map_err(|_| unknown())?);
         let (claim, page_bytes) = (&self.pages.claim, self.pages.page_size.bytes() as u64);
         let spare_bytes = (self.quota.room_bytes.load(Relaxed) / SPARE_SHARE).min(SPARE_BYTES_MAX);
@@ -168,17 +203,13 @@ impl Primary {
             match answer.map(|applied| applied.verdict) {
                 Ok(Ok(())) => {
                     self.quota.page_count_max.store(wanted, Relaxed);
-                    return Ok(());
+                    return Ok(true);
                 }
                 Ok(Err(Refusal::Quota(_))) => self.quota.room_bytes.store(0, Relaxed),
                 Ok(Err(_)) => return Err(ComputeError::NotHere),
                 Err(_) => return Err(unknown()),
             }
         }
-        Err(failure::invalid(
-            403,
-            code::SQLITE_FULL,
-            "the commit would pass the team's quota of stored bytes",
-        ))
+        Ok(false)
     }
 }

@@ -69,7 +69,7 @@ impl DatabaseFile {
                 writes.remove(1);
             }
         }
-        if let Some(commit) = writes.into_commit(&*base)
+        if let Some(mut commit) = writes.into_commit(&*base)
             && self.changes_anything(&commit)?
         {
             self.check()?;
@@ -83,6 +83,7 @@ impl DatabaseFile {
                 None => header::schema_cookie(&first_page.map_or_else(|| self.stored_page(1), Ok)?),
             };
             let lock = self.write_lock.take().ok_or_else(crate::session::stale)?;
+            commit.only_removes = self.adds_nothing;
             self.made_large_commit = commit.bytes() >= LARGE_COMMIT_BYTES;
             let published = fiber::block_on(lock.commit(commit))??;
             let (position, epoch) = (published.position(), published.epoch());

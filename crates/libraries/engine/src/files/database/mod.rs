@@ -58,6 +58,8 @@ pub(crate) struct DatabaseFile {
     nearby: Nearby,
     /// The running statement is an integrity check, so no page that is fetched for it goes unused.
     pub reads_everything: bool,
+    /// What the transaction's [`Commit::only_removes`](crate::Commit::only_removes) will be.
+    pub adds_nothing: bool,
     /// The running statement may begin to write without the lock.
     pub may_write_tentatively: bool,
     /// The transaction keeps a lock that it was lent, though it has yet to write.
@@ -120,6 +122,7 @@ impl DatabaseFile {
             read_ahead: ReadAhead::default(),
             nearby: Nearby::default(),
             reads_everything: false,
+            adds_nothing: false,
             may_write_tentatively: false,
             keeps_write_lock: false,
             held_up: None,
