@@ -10,3 +10,5 @@ Databases that pass a quota at the same moment may each be told of the same room
 **Cost.** A few tokens of each write are read once more. Such a commit past a quota waits for four calls to the catalog.
 
 **Test.** `only_deletions_may_pass_a_limit_and_none_may_pass_twice_that`.
+
+**Left.** One of the tester's six deletions was still refused in one of two runs, under a quota. The likely cause is that stored history counts towards the doubled quota.

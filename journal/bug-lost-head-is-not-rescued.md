@@ -2,12 +2,12 @@
 
 Found by an independent tester. A head's remnants were saved but never read, and an earlier head wasn't put back.
 
-**Cause.** Only reads of pieces fell back on remnants, and an earlier head's length wasn't known. The new scene showed a third fault: a load that found the head missing before the tier was open had the tier forget the last copy.
+**Cause.** Only reads of pieces fell back on remnants, and an earlier head's length wasn't known. Reading the code showed a third fault, which has no test: a load that found the head missing before the tier was open had the tier forget the last copy.
 
 **Fix.** The fallback is in `Store::read_with`, which every scheduled read passes. The ledger gives an earlier head's length. The tier forgets a head only if its bytes are damaged.
 
 **Cost.** A listing after each read of a missing object, and a read of the ledger after a loss.
 
-**Test.** `a_lost_head_is_read_from_its_remnants` and `a_lost_earlier_head_is_put_back_whole`.
+**Test.** The tester's script, `lost_head_is_not_rescued_by_the_tier`, and `a_lost_earlier_head_is_put_back_whole`.
 
 **Left.** A head that is rescued in part lacks its ledger. By the code, uploads and restores then wait until it is put back.

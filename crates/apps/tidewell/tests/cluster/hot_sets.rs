@@ -106,9 +106,9 @@ async fn a_returning_user_needs_no_group_whatever_has_happened_to_the_database()
     }
     assert_remembered(&cluster, "copy", 100, "old").await;
     assert_remembered(&cluster, "branch", 100, "old").await;
-    // These two have copies of pages that aren't theirs, at first.
-    wake(&cluster, "past").await;
+    assert!(hot_set(&cluster, "past").await.is_null(), "it names pages from after its position");
     assert_eq!(first_page(&api.database("past"), 100).await, vec![json!("new"); TABLES]);
+    // At first it then has copies of pages that aren't its own.
     api.post("databases/app/restore", json!({"position": before})).await;
     // The branch has left those packs on disk, and only a cold session is sure to teach.
     api.evict("app").await;

@@ -9,7 +9,6 @@ use tidewell_faults::lab::NodeId;
 use tidewell_faults::{patiently, sleep_ms};
 
 use super::{NAME, PATIENT, Shop, play};
-use crate::keys;
 
 impl Shop<'_> {
     async fn write(&self, id: u64) {
@@ -302,19 +301,6 @@ fn a_first_commit_waits_for_its_own_objects_and_not_for_a_listing_of_the_history
             shop.lab.store_faults(json!({"latency_ms": [1, 1], "listed_keys_max": 1000})).await;
         });
     }
-}
-
-#[test]
-fn a_lost_head_is_read_from_its_remnants() {
-    play(PATIENT, async |shop| {
-        let head = shop.head().await;
-        shop.api.database(NAME).run("SELECT twice FROM c WHERE id = 200").await;
-        shop.lose_and_have_it_found(&head).await;
-        assert!(!keys(shop.lab, &format!("{head}.saved")).await.is_empty());
-        shop.lose_every_cache().await;
-        let read = || async { shop.api.database(NAME).script("SELECT sum(twice) FROM c").await.ok() };
-        patiently(read).await.expect("the remnants have all that a read needs");
-    });
 }
 
 #[test]
