@@ -194,3 +194,88 @@ fn two_recoveries_of_one_copy_share_no_term_and_no_token() {
         }
     });
 }
+
+#[test]
+fn a_database_that_was_written_after_its_expiry_is_not_deleted_for_it() {
+    play_without_detours(&[AWAKE], async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        let made = api.post("databases", json!({"name": "undeleted", "expires_in_s": 5})).await;
+        api.post("databases", json!({"name": "lifted", "expires_in_s": 40})).await;
+        sleep_ms(20_000).await;
+        let saved = backup(lab).await;
+        api.post(&format!("deleted/{}/undelete", made["id"].as_str().unwrap()), Value::Null).await;
+        api.call("PUT", "databases/lifted/expiry", json!({"expires_in_s": 86_400})).await.unwrap();
+        sleep_ms(30_000).await;
+        let databases = ["undeleted", "lifted"].map(|name| api.database(name));
+        for database in &databases {
+            database.run("CREATE TABLE t (x)").await;
+        }
+        for node in lab.role("page") {
+            lab.kill(node);
+        }
+        rebuild_from(lab, &saved).await;
+        scene.heal().await;
+        sleep_ms(10_000).await;
+        for database in &databases {
+            database.run("SELECT x FROM t").await;
+        }
+    });
+}
+
+#[test]
+fn what_is_deleted_during_a_hold_stays_in_the_trash() {
+    play_without_detours(&[], async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        api.post("databases", json!({"name": "shop", "history_ms": 5000})).await;
+        let saved = backup(lab).await;
+        api.call("PATCH", "databases/shop", json!({"history_ms": 3_600_000})).await.unwrap();
+        rebuild_from(lab, &saved).await;
+        api.delete("shop").await;
+        sleep_ms(30_000).await;
+        assert_eq!(api.get("deleted").await["deleted"].as_array().unwrap().len(), 1);
+    });
+}
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "the revoked token works again")]
+fn a_revocation_outlives_a_bucket_and_log_disks_that_go_back_together() {
+    play_without_detours(&[], async |scene| {
+        let (lab, api, logs) = (&scene.lab, api(&scene.lab, 0), scene.lab.role("log"));
+        api.create("shop").await;
+        let token = api.post("databases/shop/tokens", json!({"access": "read_only"})).await;
+        let saved = backup(lab).await;
+        sleep_ms(3000).await;
+        for node in &logs {
+            lab.save_disk(*node).await;
+        }
+        api.call("DELETE", "databases/shop/tokens", Value::Null).await.unwrap();
+        lab.empty_catalog();
+        logs.iter().for_each(|node| lab.kill(*node));
+        logs.iter().for_each(|node| lab.put_back_disk(*node));
+        start(lab, &logs).await;
+        for node in ["page", "compute", "gateway"].map(|role| lab.role(role)).concat() {
+            lab.restart(node).await;
+        }
+        rebuild_from(lab, &saved).await;
+        let revoked = api.with_token(token["token"].as_str().unwrap()).database("shop");
+        assert!(revoked.script("SELECT 1").await.is_err(), "the revoked token works again");
+    });
+}
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "the deleted database's token works again")]
+fn keeping_tokens_brings_back_no_deleted_databases() {
+    play_without_detours(&[], async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        api.create("shop").await;
+        let token = api.post("databases/shop/tokens", json!({"access": "read_only"})).await;
+        let saved = backup(lab).await;
+        api.delete("shop").await;
+        rebuild_from(lab, &saved).await;
+        api.call("POST", "rebuild/accept", json!({"tokens": "keep"})).await.ok();
+        let deleted = api.with_token(token["token"].as_str().unwrap()).database("shop");
+        assert!(deleted.script("SELECT 1").await.is_err(), "the deleted database's token works again");
+    });
+}

@@ -46,7 +46,18 @@ pub async fn rebuild(lab: &Lab) {
 
 #[test]
 fn a_record_that_a_take_over_left_out_stays_out_however_often_the_catalog_is_rebuilt() {
-    play_without_detours(&["compute=--idle-timeout-ms=600000"], async |scene| {
+    a_record_that_a_take_over_left_out_stays_out(0);
+}
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "the deletion is back")]
+fn it_stays_out_though_the_first_rebuild_lacks_two_log_disks() {
+    a_record_that_a_take_over_left_out_stays_out(2);
+}
+
+fn a_record_that_a_take_over_left_out_stays_out(lost_disks: usize) {
+    play_without_detours(&["compute=--idle-timeout-ms=600000"], async move |scene| {
         let (lab, api) = (&scene.lab, api(&scene.lab, 0));
         let shop = api.create("shop").await;
         shop.run("CREATE TABLE t AS SELECT 7 AS x").await;
@@ -67,9 +78,14 @@ fn a_record_that_a_take_over_left_out_stays_out_however_often_the_catalog_is_reb
         api.evict("shop").await;
         scene.heal().await;
 
-        for _ in 0..3 {
+        for lost_disks in [lost_disks, 0, 0] {
             // A deletion waits for the backup, even one of nothing.
             api.call("DELETE", "databases/nothing", Value::Null).await.unwrap_err();
+            for node in &others[..lost_disks] {
+                lab.empty_catalog();
+                lab.wipe(*node);
+                lab.restart(*node).await;
+            }
             rebuild(lab).await;
             assert_eq!(shop.rows("SELECT x FROM t").await, json!([[7]]), "the deletion is back");
             api.evict("shop").await;

@@ -17,6 +17,7 @@ use super::ids;
 use crate::ledger::{self, StoredTeam};
 use crate::op::{Machine, Verdict, require};
 use crate::table::{collect, collect_from, decode, load};
+use crate::version::is_0_3;
 use crate::{Table, TableMut, keys, read};
 
 const HOLDER: DatabaseId = DatabaseId(Pin::HOLD.0);
@@ -140,12 +141,14 @@ pub(super) fn forget_suspensions(table: &mut impl TableMut) {
     first_keys(table, keys::SUSPENSIONS, usize::MAX).iter().for_each(|key| table.delete(key));
 }
 
-/// Whether a database is in the trash from before a rebuild that holds it, and so may have been undeleted, or by an
-/// expiry, which may have been lifted.
+/// Whether a database is in the trash, and held. The backup may lack its undeletion, a lifted expiry or a longer window.
+/// Members of the release before hold only the first two.
 pub(crate) fn holds_in_trash(table: &impl Table, id: DatabaseId) -> bool {
     table.get(&keys::pin(id, Pin::HOLD)).is_some()
         && read::trashed(table, id).zip(report(table)).is_some_and(|(trashed, report)| {
-            trashed.at <= report.at || trashed.row.extras.expires_at.is_some_and(|at| at <= trashed.at)
+            is_0_3(table)
+                || trashed.at <= report.at
+                || trashed.row.extras.expires_at.is_some_and(|at| at <= trashed.at)
         })
 }
 

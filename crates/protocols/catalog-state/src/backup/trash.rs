@@ -23,7 +23,8 @@ pub fn bring_back(table: &mut impl TableMut, now: Timestamp, id: DatabaseId) {
     let back = Machine::new(table, now).edit(id, |machine, entry| {
         entry.row.name = regained_name(machine.table, &entry.row);
         machine.table.put(&keys::named(id), &now.0.to_be_bytes());
-        entry.grave = None;
+        // As an undeletion does.
+        (entry.grave, entry.row.extras.expires_at) = (None, None);
         entry.row.version += 1;
         entry.configured = entry.row.version;
         Ok(())

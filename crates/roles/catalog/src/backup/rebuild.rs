@@ -214,6 +214,7 @@ impl Rebuild<'_> {
         }
         if !doubts.is_empty() {
             self.findings.extend(stop_migrations(&mut self.table).into_iter().map(report::stopped_migration));
+            ids(&self.table).into_iter().for_each(|id| self.doubt_expiry(id, seen));
         }
         // An earlier hold must take in the databases that have been put back since.
         let held = hold::hold(&self.table);
@@ -221,6 +222,24 @@ impl Rebuild<'_> {
             hold::keep_objects(&mut self.table, self.now);
         }
         doubts
+    }
+
+    /// The backup may lack a change to an expiry, and one that is due takes effect before an operator can repeat that.
+    fn doubt_expiry(&mut self, database: DatabaseId, seen: &Evidence) {
+        let row = read::row(&self.table, database).expect("the row was listed");
+        let Some(due) = row.extras.expires_at.filter(|at| *at <= Timestamp::now()) else { return };
+        if row.deleted || read::trashed(&self.table, database).is_some() {
+            return;
+        }
+        let was_lifted = seen.salvaged.get(&database).is_some_and(|it| it.written > due);
+        if was_lifted {
+            apply(
+                &mut self.table,
+                self.now,
+                Command::SetExpiry { database, version: u64::MAX, at: None }.into(),
+            );
+        }
+        self.findings.push(report::expiry(&row.name, was_lifted));
     }
 
     async fn gather(&mut self, nodes: &[NodeState], backed_up: &BTreeSet<DatabaseId>) -> Evidence {

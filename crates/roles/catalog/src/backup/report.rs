@@ -45,7 +45,8 @@ pub fn write(
     if let Some(end) = doubted_end.map(date).transpose()? {
         let whose = if doubted_end == changed { "The" } else { "An earlier rebuild's" };
         lines.push(format!(
-            "{whose} backup ends at {end}. Later deletions, teams, settings and uploads may be undone."
+            "{whose} backup ends at {end}. Later deletions, teams, settings and uploads may be undone, \
+             and so may renames, resets, undeletions and changes to expiries."
         ));
     }
     let Hold { suspends_tokens, keeps_objects, .. } = hold::hold(table);
@@ -109,6 +110,15 @@ pub fn unnoted(row: &Row, salvage: Option<&Salvage>) -> String {
         "Database {} may have lost commits after position {end}, if the store has lost a later head.",
         row.name
     )
+}
+
+pub fn expiry(name: &str, is_lifted: bool) -> String {
+    match is_lifted {
+        true => format!("Database {name} was written after its expiry, which is therefore lifted."),
+        false => format!(
+            "Database {name} is deleted, since its expiry has passed. Undelete it if that was lifted."
+        ),
+    }
 }
 
 pub fn stopped_migration((team, name): (Option<String>, String)) -> String {

@@ -27,7 +27,7 @@ async fn tokens_and_deletion_wait_for_the_operator_and_nodes_start_again_by_them
     let _members = start_members(&cluster, &[]);
     until_it_serves(&api).await;
     api.wait_until_healthy().await;
-    reports(&cluster, "Later deletions, teams, settings and uploads may be undone");
+    reports(&cluster, "Later deletions, teams, settings and uploads may be undone, and so may renames");
     for name in [cluster.names("compute"), cluster.names("page")].concat() {
         let log = std::fs::read_to_string(cluster.dir().join(format!("logs/{name}.log"))).unwrap();
         assert_eq!(log.matches(r#""message":"starting""#).count(), 2, "{name}");
