@@ -1,5 +1,6 @@
-//! A large transaction that is abandoned in the store.
+//! A large transaction that is abandoned in the store, and a restore that can't be stored.
 
+use object_store::ObjectStoreExt;
 use serde_json::json;
 use tidewell_faults::sleep_ms;
 
@@ -20,5 +21,31 @@ fn a_large_transaction_that_is_abandoned_before_the_first_head_leaves_nothing() 
         api.suspend("db").await;
         sleep_ms(120_000).await;
         assert!(keys(lab, "db").await.is_empty(), "the abandoned objects stay");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the restore holds up every upload")]
+fn a_restore_whose_target_is_lost_after_its_rehearsal_holds_up_no_upload() {
+    play_without_detours(&["page=--disk-cache-mb=0"], async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        let database = api.create("db").await;
+        let target = database.run("CREATE TABLE t AS SELECT randomblob(2000000) AS x").await;
+        api.evict("db").await;
+        let its_objects = keys(lab, "db").await;
+        database.run("UPDATE t SET x = 1; VACUUM").await;
+        api.evict("db").await;
+        lab.store_faults(json!({"put_error_rate": 1.0, "put_error_keys": "db/"})).await;
+        api.post("databases/db/restore", json!({"position": target})).await;
+        for key in its_objects {
+            lab.bucket().delete(&key).await.unwrap();
+        }
+        for server in lab.role("page") {
+            lab.restart(server).await;
+        }
+        lab.store_faults(json!({"put_error_rate": 0.0})).await;
+        sleep_ms(30_000).await;
+        let suspended = api.call("POST", "databases/db/suspend", json!({})).await;
+        suspended.expect("the restore holds up every upload");
     });
 }
