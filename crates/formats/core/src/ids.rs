@@ -141,7 +141,7 @@ impl DatabaseId {
 const UNPINNED_MARK: u128 = 0x756e_7069;
 
 impl PinId {
-    /// For a large transaction whose pin the catalog can't record. The id itself says how long its objects are needed.
+    /// For a large transaction. The id itself says how long its objects are needed.
     pub fn for_upload_at(position: Position) -> Self {
         Self(UNPINNED_MARK << 96 | u128::from(position.0) << 48 | Self::random().0 >> 80)
     }

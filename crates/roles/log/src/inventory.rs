@@ -32,7 +32,7 @@ impl Inventory {
             .call(move |ReadDiskStamp| std::future::ready(stamped.apply(|state, _| state.stamps.synced())))
             .call(move |AddNotes(notes)| {
                 notes.iter().for_each(|note| server.node.witness.recall(note.progress));
-                server.notes.clone().add(notes)
+                server.notes.clone().add_for_good(notes)
             })
             .call(move |SealAll| sealed.clone().seal_all())
             .call(move |request: ListWritten| listed.clone().written(request))

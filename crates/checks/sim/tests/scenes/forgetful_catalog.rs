@@ -396,3 +396,56 @@ fn a_commit_after_a_forgotten_acceptance_of_a_loss_is_kept() {
         assert_eq!(shop.rows(READ).await, json!([[0], [0], [0], [7]]));
     });
 }
+
+#[test]
+fn a_large_transaction_outlives_its_forgotten_pin() {
+    play_without_detours(&[AWAKE], async |scene| {
+        let (lab, shop) = (&scene.lab, shop(&scene.lab).await);
+        shop.run(READ).await;
+        sleep_ms(4000).await;
+        lab.store_faults(json!({"put_bytes_per_s": 1_500_000})).await;
+        let lagging = blind_the_witnesses(lab).await;
+        let forget_and_sweep = async {
+            sleep_ms(300).await;
+            forget(lab, lagging);
+            start(lab, "catalog").await;
+            until_it_serves(lab).await;
+            for history_ms in (3_600_000..3_600_008).rev() {
+                sleep_ms(2000).await;
+                api(lab, 0).call("PATCH", "databases/shop", json!({"history_ms": history_ms})).await.ok();
+            }
+        };
+        let large = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 300) \
+                     INSERT INTO t SELECT randomblob(100000) FROM n";
+        tokio::join!(shop.run(large), forget_and_sweep);
+        start(lab, "compute").await;
+        lab.heal().await;
+        eventually("it is taken over", async || shop.script("SELECT 1").await.is_ok()).await;
+        assert_eq!(shop.value("SELECT count(hex(x)) FROM t").await, 301);
+    });
+}
+
+#[test]
+fn a_catalog_that_forgets_a_restores_pin_is_rebuilt() {
+    play_without_detours(&[AWAKE, "page=--upload-age-ms=600000"], async |scene| {
+        let (lab, shop) = (&scene.lab, shop(&scene.lab).await);
+        shop.run("INSERT INTO t VALUES (1)").await;
+        api(lab, 0).evict("shop").await;
+        shop.run(READ).await;
+        sleep_ms(4000).await;
+        // Or the log nodes would hear of the restore's upload.
+        crate::slow_logs::stop_uploads(lab).await;
+        let lagging = blind_the_witnesses(lab).await;
+        let (gateway, is_restored) = (api(lab, 0), async || shop.rows(READ).await == json!([[0]]));
+        let restore = gateway.call("POST", "databases/shop/restore", json!({"position": 1}));
+        timeout(Duration::from_millis(400), restore).await.ok();
+        eventually("it is restored", is_restored).await;
+        forget(lab, lagging);
+        start(lab, "page").await;
+        start(lab, "catalog").await;
+        until_it_serves(lab).await;
+        assert!(was_rebuilt(lab), "nothing keeps the restore's history");
+        lab.heal().await;
+        keeps_its_commits(lab, &shop).await;
+    });
+}

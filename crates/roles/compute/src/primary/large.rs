@@ -10,15 +10,20 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
 use futures::future::BoxFuture;
-use tidewell_core::{Body, ObjectRef, PageNo, PinId, Position, ReadClass, Record};
+use futures::stream::FuturesUnordered;
+use tidewell_core::{Body, ObjectRef, PageNo, PinId, Position, ReadClass, Record, Term};
 use tidewell_engine::{ChangedPage, Commit};
 use tidewell_hrana::Error;
 use tidewell_layer_format::upload_prefix;
 use tidewell_layer_reader::Store;
 use tidewell_layer_writer::LargeWriter;
-use tidewell_wire::catalog::{Command, Refusal};
+use tidewell_wire::catalog::{Command, ReadPins, Refusal};
 use tidewell_wire::compute::{ComputeError, OUTSIDE_HISTORY};
+use tidewell_wire::fleet::Progress;
+use tidewell_wire::notes::{AddNotes, Mark};
+use tidewell_wire::rebuild::ReadBackup;
 use tidewell_wire::row::{Pin, PinPurpose};
 use tokio::time::timeout;
 
@@ -31,8 +36,8 @@ use crate::pages::{Pages, Snapshot};
 
 /// A transaction's uploads are stuck if they don't move for this long, or longer if many bytes are under way.
 const STILL_TIME_MAX: Duration = Duration::from_secs(20);
-/// How long a large transaction waits for the catalog before it goes on without a pin.
-const PIN_WAIT_MAX: Duration = Duration::from_secs(2);
+const PIN_AGAIN_AFTER: Duration = Duration::from_secs(2);
+const NOTES_WAIT_MAX: Duration = Duration::from_secs(10);
 const BATCH_PAGES: usize = 512;
 
 impl<R: Requester> Turn<R> {
@@ -45,7 +50,7 @@ impl<R: Requester> Turn<R> {
         let bytes = commit.bytes();
         let pages = self.primary.pages.clone();
         let context = &pages.claim.context;
-        let pin = Pinned::for_upload(&pages.claim, &record).await?;
+        let pin = Pinned::for_upload(&pages.claim, &record);
         let _uploading = context.node.catalog.uploading(record.database);
         let writer = LargeWriter::new(&context.store, record.database, pin.id, pages.page_size);
         let prefix = upload_prefix(record.database, pin.id);
@@ -141,18 +146,33 @@ async fn unless_stuck<T>(
     Err(failure::unavailable(format_args!("a transaction this large goes to the store, {why}")))
 }
 
-/// A pin that is taken back when dropped, unless a queued record names it. The catalog drops those by itself.
+/// A restore's pin is taken back when dropped, unless a queued record names it. The catalog drops the rest by itself.
 pub(super) struct Pinned {
     pub id: PinId,
     claim: Option<Arc<Claim>>,
 }
 
 impl Pinned {
-    pub async fn new(claim: &Arc<Claim>, purpose: PinPurpose) -> Result<Self, ComputeError> {
+    /// Returns once no catalog can forget the pin unnoticed.
+    pub async fn for_restore(
+        claim: &Arc<Claim>,
+        position: Position,
+        term: Term,
+    ) -> Result<Self, ComputeError> {
+        let (catalog, database) = (&claim.context.node.catalog, claim.database());
+
         let pinned = Self { id: PinId::random(), claim: Some(claim.clone()) };
-        let command = Command::Pin(Pin { id: pinned.id, database: claim.database(), purpose });
-        match claim.context.node.catalog.call(&command).await.map_err(failure::unavailable)?.verdict {
-            Ok(()) => Ok(pinned),
+        let pin = Pin { id: pinned.id, database, purpose: PinPurpose::Restore { position, term } };
+        match catalog.call(&Command::Pin(pin.clone())).await.map_err(failure::unavailable)?.verdict {
+            Ok(()) => {
+                witness_the_catalog(claim).await?;
+                // It may have been forgotten before that.
+                let is_kept =
+                    catalog.call(&ReadPins(database)).await.map_err(failure::unavailable)?.contains(&pin);
+                is_kept
+                    .then_some(pinned)
+                    .ok_or_else(|| failure::unavailable("the catalog has lost the restore's pin"))
+            }
             Err(outside @ Refusal::OutsideHistory { .. }) => {
                 Err(failure::invalid(400, OUTSIDE_HISTORY, outside))
             }
@@ -164,28 +184,44 @@ impl Pinned {
         }
     }
 
-    /// Commits don't need the catalog. Without it, the upload gets an id that page servers spare by its position.
-    async fn for_upload(claim: &Arc<Claim>, record: &Record) -> Result<Self, ComputeError> {
+    /// The catalog may be away, or forget a pin. So the upload gets an id that page servers spare by its position.
+    fn for_upload(claim: &Arc<Claim>, record: &Record) -> Self {
         let purpose = PinPurpose::Upload { position: record.position, term: record.term };
-        match timeout(PIN_WAIT_MAX, Self::new(claim, purpose.clone())).await {
-            Err(_) | Ok(Err(ComputeError::Unavailable { .. })) => {}
-            Ok(answer) => return answer,
-        }
         let id = PinId::for_upload_at(record.position);
         let (command, holder) =
             (Command::Pin(Pin { id, database: claim.database(), purpose }), claim.clone());
-        // A late pin protects nothing, but has the objects swept as soon as it is spent.
+        // The pin protects nothing, but has the objects swept as soon as it is spent.
         tokio::spawn(async move {
             while !holder.has_ended() && holder.context.node.catalog.call(&command).await.is_err() {
-                tokio::time::sleep(PIN_WAIT_MAX).await;
+                tokio::time::sleep(PIN_AGAIN_AFTER).await;
             }
         });
-        Ok(Self { id, claim: Some(claim.clone()) })
+        Self { id, claim: None }
     }
 
     fn keep(mut self) {
         self.claim = None;
     }
+}
+
+/// Has two log nodes note how far the catalog has come. One that restarts with less is then rebuilt, which pins all history.
+async fn witness_the_catalog(claim: &Claim) -> Result<(), ComputeError> {
+    let node = &claim.context.node;
+    let reach = node.catalog.call(&ReadBackup).await.map_err(failure::unavailable)?;
+    let notes = AddNotes(vec![Mark::Heard.at(Progress { era: reach.era, index: reach.applied })]);
+    let members = claim.row().open_segment().ok_or(ComputeError::NotHere)?.members.clone();
+    let mut answers = FuturesUnordered::from_iter(
+        members.map(|it| timeout(NOTES_WAIT_MAX, node.link(&it.node).call(&notes))),
+    );
+    let mut noted = 0;
+    while noted < 2 {
+        let answer = answers
+            .next()
+            .await
+            .ok_or_else(|| failure::unavailable("the log nodes can't note the restore"))?;
+        noted += usize::from(matches!(answer, Ok(Ok(Ok(())))));
+    }
+    Ok(())
 }
 
 impl Drop for Pinned {

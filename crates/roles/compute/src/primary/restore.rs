@@ -6,7 +6,6 @@ use std::time::Duration;
 use tidewell_core::{Body, PinId, Position};
 use tidewell_wire::compute::ComputeError;
 use tidewell_wire::page::{Describe, Description, RehearseRestore, Rehearsed};
-use tidewell_wire::row::PinPurpose;
 use tokio::time::{Instant, sleep};
 
 use super::Primary;
@@ -31,8 +30,7 @@ impl Primary {
     ) -> Result<Option<Position>, ComputeError> {
         let _under_way = self.restores.read().await;
         let prepare = async {
-            let purpose = PinPurpose::Restore { position: target, term: self.term };
-            let pin = Pinned::new(&self.pages.claim, purpose).await?;
+            let pin = Pinned::for_restore(&self.pages.claim, target, self.term).await?;
             let Some(rehearsed) = self.rehearse(target, pin.id).await? else { return Ok(None) };
             let turn = self.take_turn::<R>().await?;
             with_lock.await.map(|()| Some((pin, rehearsed.page_count, turn)))

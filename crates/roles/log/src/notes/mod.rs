@@ -76,6 +76,13 @@ impl Notes {
         self.sync().await.map_err(|error| error.to_string())
     }
 
+    /// Also syncs progress that was merely heard, since the caller will rely on it.
+    pub async fn add_for_good(self: Arc<Self>, notes: Vec<Note>) -> Result<(), String> {
+        notes.into_iter().try_for_each(|note| self.put(note))?;
+        self.sheet.lock().have_marks_synced();
+        self.add(Vec::new()).await
+    }
+
     /// Returns once the records under these uploads may go. A failure must not keep a full disk from being freed, so it is
     /// left to the next sync.
     pub async fn add_uploads(self: &Arc<Self>, uploads: impl IntoIterator<Item = (DatabaseId, Uploaded)>) {

@@ -158,6 +158,11 @@ impl Sheet {
         Ok(())
     }
 
+    pub fn have_marks_synced(&mut self) {
+        self.changed_blocks.insert(0);
+        self.needs_sync = true;
+    }
+
     fn raise(&mut self, mark: Mark, progress: Progress) {
         if self.mark(mark) < Some(progress) {
             self.set_mark(mark, progress);
