@@ -39,10 +39,20 @@ async fn until_both_have_pledged(cluster: &Cluster, one: &str, other: &str) {
     until_pledged(cluster, other, one).await;
 }
 
-/// Their pledges die with them.
+/// An open bug. Their pledges die with them.
 #[tokio::test]
+#[should_panic(expected = "the two wait for the dead member")]
 async fn the_others_restart_together_while_one_is_dead() {
-    let mut cluster = start(&["--give-up-after-ms", "3000"]).await;
+    restart_two_beside_a_dead_one(&[]).await;
+}
+
+#[tokio::test]
+async fn with_a_timer_the_others_restart_together_while_one_is_dead() {
+    restart_two_beside_a_dead_one(&["--give-up-after-ms", "3000"]).await;
+}
+
+async fn restart_two_beside_a_dead_one(options: &[&str]) {
+    let mut cluster = start(options).await;
     let (api, [dead, one, other]) = (cluster.api(), members(&cluster).await);
     api.create("kept").await.run("CREATE TABLE t AS SELECT 7 AS x").await;
     api.evict("kept").await;
@@ -52,7 +62,12 @@ async fn the_others_restart_together_while_one_is_dead() {
     cluster.kill(&other).await;
     cluster.restart(&one).await;
     cluster.restart(&other).await;
-    let serves = async || api.call("GET", "databases", Value::Null).await.is_ok();
+    let serves = async || match api.call("GET", "databases", Value::Null).await {
+        Err(error) if options.is_empty() && error.message.contains("go-on") => {
+            panic!("the two wait for the dead member")
+        }
+        answer => answer.is_ok(),
+    };
     eventually("the catalog serves", serves).await;
     assert_eq!(api.database("kept").value("SELECT x FROM t").await, 7);
 }

@@ -190,6 +190,28 @@ fn primaries_stay_while_a_gateway_that_serves_them_is_cut_from_the_catalog() {
     });
 }
 
+/// An open bug. A move is a suspend, and only the catalog can tell a gateway where to wake the database.
+#[test]
+#[should_panic(expected = "a move has stranded a database")]
+fn a_gateway_that_loses_the_catalog_during_a_move_still_reaches_the_database() {
+    crate::play_without_detours(OPTIONS, async |scene| {
+        let (lab, cut_off, api) = (&scene.lab, &api(&scene.lab, 0), &api(&scene.lab, 1));
+        let names = &crowd(api, 8).await;
+        let until_one_is_between_computes = async {
+            set_drains(api, "DELETE").await;
+            let has_owner = |shown: &Value| shown["state"] == "active";
+            while api.get("databases").await["databases"].as_array().unwrap().iter().all(has_owner) {
+                sleep_ms(2).await;
+            }
+        };
+        beside_load(cut_off, names, false, until_one_is_between_computes).await;
+        lab.network.cut(&[scene.near_gateway()], &lab.role("catalog"));
+        for name in names {
+            cut_off.database(name).script("SELECT n FROM t").await.expect("a move has stranded a database");
+        }
+    });
+}
+
 #[test]
 fn databases_stay_while_their_page_server_has_no_room_for_their_backlog() {
     const SMALL_PAGE_SERVERS: &[&str] = &[OPTIONS[0], OPTIONS[1], "page=--ingest-mb=4"];

@@ -188,6 +188,25 @@ fn a_take_over_without_two_of_its_disks_waits_until_that_is_accepted() {
 }
 
 #[test]
+fn a_take_over_without_two_of_its_disks_waits_however_little_the_third_has() {
+    play_with(&[AWAKE], async |scene| {
+        let (lab, shop) = (&scene.lab, create(&scene.lab, "shop").await);
+        stop_uploads(lab).await;
+        sleep_ms(100).await;
+        lab.pause(members(lab, "shop").await[2]);
+        shop.run(SMALL).await;
+        let two = commit_to_two(lab, &shop, Lab::kill).await;
+        [lab.role("compute"), lab.role("page")].concat().into_iter().for_each(|node| lab.kill(node));
+        two.iter().for_each(|node| lab.wipe(*node));
+        lab.heal().await;
+        sleep_ms(60_000).await;
+        shop.execute("SELECT 1", &[]).await.expect_err("it serves");
+        assert_eq!(accept_loss(lab).await.unwrap()["accepted"], true);
+        goes_on_with(lab, &shop, 0).await;
+    });
+}
+
+#[test]
 fn a_log_node_that_returns_with_commits_past_a_rewind_reports_them() {
     play_with(&[AWAKE], async |scene| {
         let (lab, shop) = (&scene.lab, create(&scene.lab, "shop").await);

@@ -95,6 +95,54 @@ fn the_cluster_waits_and_says_for_whom_until_one_call_has_it_go_on() {
     });
 }
 
+/// An open bug. A restarted node can't prove that its disk is current.
+#[test]
+#[should_panic(expected = "the take-over waits for")]
+fn a_database_serves_unaided_after_a_power_cut_that_leaves_one_log_node_dead() {
+    play_with(OPTIONS, async |scene| {
+        let (lab, holders) = (&scene.lab, thinly_kept(&scene.lab).await);
+        lab.cut_power(&lab.all());
+        let shop = come_back_without(lab, &holders[..1]).await;
+        sleep_ms(60_000).await;
+        assert_eq!(shop.value(COUNT).await, 2);
+    });
+}
+
+/// An open bug. The catalog can't tell that the two hold no segment of a wake that it has forgotten.
+#[test]
+#[should_panic(expected = "the catalog waits for two dead log nodes")]
+fn the_catalog_serves_unaided_after_a_power_cut_that_leaves_two_log_nodes_dead() {
+    play_with(OPTIONS, async |scene| {
+        let lab = &scene.lab;
+        shop(lab).await;
+        lab.cut_power(&lab.all());
+        come_back_without(lab, &lab.role("log")[..2]).await;
+        sleep_ms(60_000).await;
+        assert!(serves(lab).await, "the catalog waits for two dead log nodes");
+    });
+}
+
+/// An open bug. The nodes that answer hold just what they would if the commit had never been made.
+#[test]
+#[should_panic(expected = "going on has lost a commit")]
+fn going_on_beside_an_old_disk_that_no_stamp_gives_away_loses_nothing() {
+    play_with(OPTIONS, async |scene| {
+        let lab = &scene.lab;
+        for node in lab.role("log") {
+            lab.save_recent_disk(node).await;
+        }
+        let holders = thinly_kept(lab).await;
+        lab.cut_power(&lab.all());
+        lab.put_back_disk(holders[1]);
+        let shop = come_back_without(lab, &holders[..1]).await;
+        sleep_ms(20_000).await;
+        go_on(lab).await.ok();
+        shop.script(READ).await.ok();
+        scene.heal().await;
+        assert_eq!(shop.value(COUNT).await, 2, "going on has lost a commit");
+    });
+}
+
 #[test]
 fn a_log_node_that_has_come_back_is_waited_for_again() {
     play_with(OPTIONS, async |scene| {
