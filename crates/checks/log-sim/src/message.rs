@@ -42,6 +42,8 @@ pub enum Message {
     Alarm(u64),
     /// The next request of the client of the primary with this tag.
     Client(u64),
+    /// A writer may roll over as a precaution.
+    Turn(u64),
     Synced,
     /// A log node has written its stamp or its label.
     StampSynced(StampTask),

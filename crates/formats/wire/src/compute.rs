@@ -197,7 +197,17 @@ pub struct Survey {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PingWakes(pub Option<String>);
 
+/// Asks a compute for the oldest position at which it has a snapshot of the database, or may yet take one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadOldestSnapshot(pub DatabaseId);
+
+/// Asks a compute for the log nodes that may have commits which its writers wait for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListAwaited;
+
 crate::calls! {
+    0x0490: ReadOldestSnapshot => Option<Position>;
+    0x0491: ListAwaited => Vec<tidewell_core::NodeName>;
     0x0420: PingWakes => ();
     0x0410: Survey => Result<Option<Signposts>, ComputeError>;
     0x0400: Sql => Result<SqlAnswer, ComputeError>;

@@ -184,7 +184,11 @@ pub struct ReadFollowed {
     pub end: Position,
 }
 
-/// Asks the catalog how the segments that a compute has receipts for have ended, linearizably.
+/// Has a page server keep a compute's receipts too. Each is a segment, with its database and its commit point.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeepReceipts(pub Vec<(SegmentId, (DatabaseId, Position))>);
+
+/// Asks the catalog how the segments that a node has receipts for have ended, linearizably.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadEndings(pub Vec<(DatabaseId, SegmentId)>);
 
@@ -226,6 +230,7 @@ crate::calls! {
     0x012c: ReadEndings => Answer<Vec<Ending>>;
     0x012d: RecordEnds => Answer<()>;
     0x0203: ReadFollowed => Option<Position>;
+    0x0390: KeepReceipts => ();
     0x0120: PollRows => Answer<Vec<Option<Row>>>;
     0x0202: CopySegment => Result<(), String>;
 }

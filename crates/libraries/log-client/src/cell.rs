@@ -170,8 +170,14 @@ impl<M: Watched> Cell<M> {
                 }
             }
             Output::Propose { ticket, command } => self.shared.propose(Proposal { tag, ticket, command }),
+            Output::AskForTurn => self.shared.give_turn(tag),
             Output::Doubt { position, nodes } => self.shared.report_loss(database, position, None, &nodes),
-            Output::Receipt { segment, commit } => self.shared.receipts.keep(database, segment, commit),
+            Output::Receipt { segment, commit, page_server } => {
+                self.shared.receipts.keep(database, segment, commit);
+                if let Some(page_server) = page_server {
+                    self.shared.receipts.share(segment, page_server);
+                }
+            }
             Output::AskPageServer { ticket, to, question } => {
                 let (shared, reply) = (self.shared.clone(), self.shared.node.link(&to).call(&question));
                 tokio::spawn(async move {

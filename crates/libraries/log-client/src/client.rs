@@ -12,13 +12,13 @@ use tidewell_net::{Link, Router};
 use tidewell_node::Node;
 use tidewell_node::metrics::Counter;
 use tidewell_wire::fleet::Role;
-use tidewell_wire::log::FromLog;
+use tidewell_wire::log::{FromLog, KeepReceipts};
 use tidewell_wire::row::Row;
 use tidewell_writer::{Input, Start};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 
 use crate::cell::{Cell, Stepped};
-use crate::proposals::{COMMANDS_A_CALL_MAX, Proposal};
+use crate::proposals::{COMMANDS_A_CALL_MAX, Proposal, TURNS};
 use crate::receipts::Receipts;
 use crate::timers::Timers;
 use crate::{Batcher, Follower, Writer};
@@ -44,8 +44,11 @@ pub struct Shared {
     pub machines: AtomicU64,
     pub timers: Timers,
     doubts: Counter,
+    /// A page server can find one loss both by what it has read and by a receipt.
+    counted_losses: Mutex<BTreeSet<(DatabaseId, Position)>>,
     pub receipts: Receipts,
     pub proposals: Batcher<Proposal>,
+    pub turns: Arc<Semaphore>,
     down: Mutex<BTreeSet<NodeName>>,
     went_down: Notify,
     due_a_tick: Mutex<Vec<u64>>,
@@ -68,8 +71,10 @@ impl LogClient {
             machines,
             timers,
             doubts,
+            counted_losses: Mutex::default(),
             receipts,
             proposals,
+            turns: Semaphore::new(TURNS).into(),
             down,
             went_down,
             due_a_tick,
@@ -78,14 +83,21 @@ impl LogClient {
         tokio::spawn(shared.clone().tick());
         tokio::spawn(shared.clone().sweep());
         tokio::spawn(shared.clone().save_receipts());
+        tokio::spawn(shared.clone().share_receipts());
         tokio::spawn(shared.clone().check_receipts());
         tokio::spawn(crate::untold::migrate(shared.node.clone()));
         Self(shared)
     }
 
     pub fn routes(&self, router: Router) -> Router {
-        let (replies, closes) = (self.0.clone(), self.0.clone());
+        let (replies, closes, witness) = (self.0.clone(), self.0.clone(), self.0.clone());
         router
+            .call(move |KeepReceipts(receipts)| {
+                for (segment, (database, commit)) in receipts {
+                    witness.receipts.keep(database, segment, commit);
+                }
+                std::future::ready(())
+            })
             .notice(move |FromLog { tag, segment, reply }, link| {
                 if let Some(peer) = link.peer() {
                     replies.step(tag, Input::Log { from: peer.node.clone(), segment, reply });
@@ -132,7 +144,9 @@ impl Shared {
         committed: Option<Position>,
         nodes: &[NodeName],
     ) {
-        self.doubts.inc();
+        if self.counted_losses.lock().insert((database, position)) {
+            self.doubts.inc();
+        }
         let nodes = nodes.iter().map(|node| node.as_str()).collect::<Vec<_>>().join(", ");
         let committed = committed.map(|position| position.0);
         tracing::error!(%database, %position, committed, nodes, "commits from here on may be lost: two of their disks failed");

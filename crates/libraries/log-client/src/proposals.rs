@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_wire::catalog::{Change, Command, Commands};
+use tidewell_wire::fleet::{NodeState, Role};
 use tidewell_writer::Input;
 
 use crate::client::Shared;
@@ -11,6 +12,10 @@ use crate::client::Shared;
 pub const COMMANDS_A_CALL_MAX: usize = 64;
 /// Databases that are suspended together each take a moment to get here.
 const SUSPEND_PATIENCE: Duration = Duration::from_millis(1);
+
+/// Roll-overs that no commit waits for, in the whole fleet. They keep the leader's queue for them busy, and short.
+pub const TURNS: usize = 64;
+const TURNS_A_COMPUTE_MIN: usize = 2;
 
 pub struct Proposal {
     pub tag: u64,
@@ -28,7 +33,7 @@ impl Shared {
         match change {
             Some(Change::Wake { .. }) => self.proposals.push(proposal, Duration::ZERO),
             Some(Change::Suspend { .. }) => self.proposals.push(proposal, SUSPEND_PATIENCE),
-            // The leader may keep a roll-over waiting for seconds, and a take-over must wait for nothing.
+            // The leader may keep a roll-over waiting, and a take-over must wait for nothing.
             Some(Change::Roll { .. } | Change::Rewind { .. }) | None => {
                 let (shared, Proposal { tag, ticket, command }) = (self.clone(), proposal);
                 tokio::spawn(async move {
@@ -37,6 +42,17 @@ impl Shared {
                 });
             }
         }
+    }
+
+    pub fn give_turn(self: &Arc<Self>, tag: u64) {
+        let shared = self.clone();
+        tokio::spawn(async move {
+            let is_compute = |node: &&NodeState| node.info.role == Role::Compute && node.alive;
+            let computes = shared.node.fleet().nodes.values().filter(is_compute).count();
+            let share = computes.clamp(1, TURNS / TURNS_A_COMPUTE_MIN) as u32;
+            let turn = shared.turns.clone().acquire_many_owned(share).await.expect("it is never closed");
+            shared.step(tag, Input::Turn(Arc::new(turn)));
+        });
     }
 
     pub async fn send_proposals(self: Arc<Self>) {

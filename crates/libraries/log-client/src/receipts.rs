@@ -1,8 +1,8 @@
-//! A third record of commits that only two log nodes have, on their writer's own disk.
+//! A third record of commits that only two log nodes have, on the disks of their compute and their page server.
 //!
-//! If both of those disks go back too little for their stamps to show it, nothing in the log shows that the commits were
-//! made. So while a member misses commits, their compute keeps a receipt: the segment and its commit point. The catalog
-//! records where a take-over that can't trust the log's disks has ended a segment, and a compute with a later receipt
+//! If both log disks go back too little for their stamps to show it, nothing in the log shows that the commits were
+//! made. So while a member misses commits, those two nodes keep a receipt: the segment and its commit point. The catalog
+//! records where a take-over that can't trust the log's disks has ended a segment, and a node with a later receipt
 //! reports the loss.
 //!
 //! No commit and no take-over waits for any of this.
@@ -14,11 +14,12 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidewell_core::{DatabaseId, Format, Position, SegmentId};
+use tidewell_core::{DatabaseId, Format, NodeName, Position, SegmentId};
 use tidewell_wire::fleet::{Fleet, Role};
-use tidewell_wire::log::{BlindEnd, Ending, ReadEndings};
+use tidewell_wire::log::{BlindEnd, Ending, KeepReceipts, ReadEndings};
+use tidewell_wire::version::Version;
 use tokio::sync::Notify;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::client::Shared;
 use crate::reserved::Reserved;
@@ -54,6 +55,9 @@ pub struct Receipts {
     stored: Mutex<Stored>,
     changed: Notify,
     added: Notify,
+    /// The segments whose receipts each page server has yet to get.
+    unshared: Mutex<BTreeMap<NodeName, BTreeSet<SegmentId>>>,
+    to_share: Notify,
 }
 
 impl Receipts {
@@ -62,13 +66,25 @@ impl Receipts {
             stored: Stored::load(folder).unwrap_or_default().into(),
             changed: Notify::new(),
             added: Notify::new(),
+            unshared: Mutex::default(),
+            to_share: Notify::new(),
         }
     }
 
     pub fn keep(&self, database: DatabaseId, segment: SegmentId, commit: Position) {
-        self.stored.lock().commits.insert(segment, (database, commit));
+        self.stored
+            .lock()
+            .commits
+            .entry(segment)
+            .and_modify(|(_, known)| *known = commit.max(*known))
+            .or_insert((database, commit));
         self.changed.notify_one();
         self.added.notify_one();
+    }
+
+    pub fn share(&self, segment: SegmentId, page_server: NodeName) {
+        self.unshared.lock().entry(page_server).or_default().insert(segment);
+        self.to_share.notify_one();
     }
 
     fn take(&self, segment: SegmentId) -> Option<Position> {
@@ -100,6 +116,29 @@ impl Shared {
                 self.receipts.stored.lock().serial += 1;
                 sleep(SAVE_PAUSE).await;
             }
+        }
+    }
+
+    /// Apart from their saving, which a stalled disk holds up.
+    pub async fn share_receipts(self: Arc<Self>) {
+        loop {
+            self.receipts.to_share.notified().await;
+            let unshared = std::mem::take(&mut *self.receipts.unshared.lock());
+            if self.node.versions().may_use(Version::RELEASE_0_3) {
+                for (page_server, segments) in unshared {
+                    tokio::spawn(self.clone().send_receipts(page_server, segments));
+                }
+            }
+            sleep(SAVE_PAUSE).await;
+        }
+    }
+
+    async fn send_receipts(self: Arc<Self>, page_server: NodeName, segments: BTreeSet<SegmentId>) {
+        let kept = |segment| Some((segment, *self.receipts.stored.lock().commits.get(&segment)?));
+        let request = KeepReceipts(segments.into_iter().filter_map(kept).collect());
+        if !matches!(timeout(CHECK_EVERY, self.node.link(&page_server).call(&request)).await, Ok(Ok(()))) {
+            sleep(RETRY_PAUSE).await;
+            request.0.into_iter().for_each(|(segment, _)| self.receipts.share(segment, page_server.clone()));
         }
     }
 

@@ -193,6 +193,11 @@ impl Writer {
         self.0.read(State::claim)
     }
 
+    /// See [`State::awaited`].
+    pub fn awaited(&self) -> Vec<NodeName> {
+        self.0.read(|state| state.awaited().cloned().collect())
+    }
+
     /// Why it is held up, for the message of a refusal.
     pub fn waiting_for(&self) -> String {
         self.0.with(|state, cx| state.waiting_for(cx))

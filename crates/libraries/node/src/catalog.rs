@@ -11,6 +11,7 @@ use tidewell_net::{CallError, Network};
 use tidewell_wire::Call;
 use tidewell_wire::catalog::{Answer, Applied, CatalogError, Command, Commands, ReadRows};
 use tidewell_wire::fleet::Role;
+use tidewell_wire::rebuild::ReadEra;
 use tidewell_wire::row::Row;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -162,9 +163,30 @@ impl Catalog {
         link.call(request).await
     }
 
-    async fn find_leader<T, C: Call<Reply = Answer<T>>>(&self, request: &C) -> Answer<Delivered<T>> {
+    /// Gives a leader that another request has found, or the one that was passed over for this member, once it answers.
+    async fn until_another_leads(&self, address: &str) -> String {
         let mut leader = self.leader.subscribe();
-        let mut next = leader.borrow_and_update().clone();
+        let known = leader.borrow_and_update().clone().filter(|known| known != address);
+        let confirmed = async {
+            let Some(known) = &known else { return std::future::pending().await };
+            loop {
+                sleep(CONNECT_TIME).await;
+                if let Ok(Ok(_)) = Box::pin(self.attempt(known, &ReadEra)).await {
+                    return known.clone();
+                }
+            }
+        };
+        let is_news = |new: &Option<String>| *new != known && new.as_ref().is_some_and(|new| new != address);
+        let found = async { leader.wait_for(is_news).await.ok()?.clone() };
+        tokio::select! {
+            biased;
+            Some(new) = found => new,
+            known = confirmed => known,
+        }
+    }
+
+    async fn find_leader<T, C: Call<Reply = Answer<T>>>(&self, request: &C) -> Answer<Delivered<T>> {
+        let mut next = self.leader.borrow().clone();
         let mut turn = rand::random_range(0..self.listed.len());
         let mut may_have_run = false;
         let started = Instant::now();
@@ -175,15 +197,10 @@ impl Catalog {
                 members.swap_remove(turn % members.len())
             });
             let reply = timeout(self.attempt_time, self.attempt(&address, request));
-            let elsewhere =
-                leader.wait_for(|leader| leader.as_ref().is_some_and(|leader| *leader != address));
-            let known = self.leader.borrow().as_ref().is_none_or(|leader| *leader == address);
             let reply = tokio::select! {
                 biased;
                 reply = reply => reply.ok(),
-                // Another request has found a new leader, so don't wait for the old one.
-                Ok(new) = elsewhere, if known => {
-                    next.clone_from(&new);
+                leader = self.until_another_leads(&address) => { next = Some(leader);
                     None
                 }
             };

@@ -128,6 +128,8 @@ struct File {
     written: u64,
     synced: u64,
     live_bytes: u64,
+    /// It has a bad frame that the next process must find too.
+    is_kept: bool,
 }
 
 pub(crate) struct Files {
@@ -219,13 +221,16 @@ impl Files {
         self.bytes_max < self.config.files_bytes_max
     }
 
-    /// Takes in a file found at start-up, whose good frames end at `end`. It is never appended to again.
+    /// Takes in a file found at start-up, whose frames, good or bad, end at `end`. It is never appended to again.
     pub fn adopt(&mut self, id: FileId, length: u64, end: u64) {
         let bytes = end.next_multiple_of(self.config.block_bytes);
         if (1..length).contains(&bytes) {
             self.queue.push(DiskOp::Truncate { file: id, bytes });
         }
-        self.files.insert(id.number, File { salt: id.salt, bytes, written: end, synced: end, live_bytes: 0 });
+        self.files.insert(
+            id.number,
+            File { salt: id.salt, bytes, written: end, synced: end, live_bytes: 0, is_kept: false },
+        );
         self.used_bytes += bytes;
         self.next_number = self.next_number.max(id.number + self.number_gap);
     }
@@ -278,8 +283,10 @@ impl Files {
         let id = FileId { number: self.next_number, salt: rng.random() };
         self.next_number += 1;
         self.queue.push(DiskOp::Create { file: id, bytes: size, shared, reuse });
-        self.files
-            .insert(id.number, File { salt: id.salt, bytes: size, written: 0, synced: 0, live_bytes: 0 });
+        self.files.insert(
+            id.number,
+            File { salt: id.salt, bytes: size, written: 0, synced: 0, live_bytes: 0, is_kept: false },
+        );
         if shared && let Some(closed) = self.active.replace(id.number) {
             self.free_if_empty(closed);
         }
@@ -331,8 +338,21 @@ impl Files {
         oldest
     }
 
+    pub fn keep(&mut self, number: u64, is_kept: bool) {
+        self.files.get_mut(&number).expect("a bad frame's file exists").is_kept = is_kept;
+        self.free_if_empty(number);
+    }
+
+    /// Those that have a live frame, and how much of each is synced.
+    pub fn live(&self) -> Vec<(FileId, u64)> {
+        let live = self.files.iter().filter(|(_, file)| file.live_bytes > 0);
+        live.map(|(number, file)| (self.id(*number), file.synced)).collect()
+    }
+
     pub fn free_if_empty(&mut self, number: u64) {
-        if self.active == Some(number) || self.files.get(&number).is_none_or(|file| file.live_bytes > 0) {
+        if self.active == Some(number)
+            || self.files.get(&number).is_none_or(|file| file.live_bytes > 0 || file.is_kept)
+        {
             return;
         }
         let id = self.id(number);
@@ -365,7 +385,9 @@ impl Files {
         let density = |file: &File| file.live_bytes as f64 / file.bytes as f64;
         self.files
             .iter()
-            .filter(|(number, file)| self.active != Some(**number) && file.synced == file.written)
+            .filter(|(number, file)| {
+                self.active != Some(**number) && file.synced == file.written && !file.is_kept
+            })
             // A record with a file to itself would only get another like it.
             .filter(|(_, file)| file.bytes - file.live_bytes >= self.config.block_bytes)
             .filter(|(_, file)| density(file) <= density_max)

@@ -117,6 +117,8 @@ pub struct Scan {
     pub unreadable: Vec<Frame>,
     /// Some of those stretches have no such header.
     pub has_nameless_damage: bool,
+    /// A file that is cut off no earlier than this still shows all its damage.
+    pub damage_end: u64,
 }
 
 impl Scan {
@@ -156,6 +158,8 @@ pub fn scan(file: &Bytes, salt: u64) -> Result<Scan, FormatError> {
                     }
                     None => scan.has_nameless_damage = true,
                 }
+                scan.damage_end =
+                    scan.damage_end.max(expected.max(offset + HEADER_BYTES).min(file.len()) as u64);
                 from = offset + 1;
             }
         }
@@ -165,6 +169,7 @@ pub fn scan(file: &Bytes, salt: u64) -> Result<Scan, FormatError> {
         && let Ok((frame, ..)) = Frame::decode_header(&[&marker, rest].concat(), salt)
     {
         scan.skipped += 1;
+        scan.damage_end = file.len() as u64;
         scan.unreadable.push(frame);
     }
     Ok(scan)

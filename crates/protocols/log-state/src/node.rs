@@ -5,6 +5,7 @@
 
 mod allowance;
 mod append;
+mod damage;
 mod read;
 mod reclaim;
 mod repair;
@@ -33,7 +34,7 @@ use crate::{Config, Stamps};
 
 /// How often waiting writers' credit is looked at.
 const GRANT_EVERY: Duration = Duration::from_millis(5);
-/// Writers are told to prefer other nodes once a sync has taken this long.
+/// Writers are told to prefer other nodes once a frame has waited this long for its sync.
 const OVERDUE_AFTER: Duration = Duration::from_secs(1);
 /// And after this long the node is unsound.
 const STALLED_AFTER: Duration = Duration::from_secs(5);
@@ -93,8 +94,11 @@ pub struct LogNode<P> {
     strays: FxHashMap<DatabaseId, bool>,
     /// It found bad frames at start-up that could be any segment's.
     has_nameless_damage: bool,
+    bad_frames: damage::BadFrames,
     /// Since when frames have waited for the disk with no sync ending.
     syncing_since: Option<Duration>,
+    /// When the oldest frame came that is in the batch under way, and the oldest that waits for the next.
+    oldest_frames: [Option<Duration>; 2],
     /// When each long poll ends.
     read_deadlines: BTreeSet<(Duration, SegmentId)>,
     grant_at: Duration,
@@ -123,7 +127,9 @@ impl<P: Clone + PartialEq> LogNode<P> {
             short: BTreeSet::new(),
             strays: FxHashMap::default(),
             has_nameless_damage: false,
+            bad_frames: damage::BadFrames::default(),
             syncing_since: None,
+            oldest_frames: [None; 2],
             read_deadlines: BTreeSet::new(),
             grant_at: Duration::ZERO,
             sweep: reclaim::Sweep::default(),
@@ -137,7 +143,7 @@ impl<P: Clone + PartialEq> LogNode<P> {
     /// Takes in a file of `length` bytes that was found at start-up, and has been synced since.
     /// Files come oldest first, before any request.
     pub fn recover(&mut self, file: FileId, length: u64, scan: &Scan) {
-        self.files.adopt(file, length, scan.end());
+        self.files.adopt(file, length, scan.end().max(scan.damage_end));
         self.counts.damaged_frames += scan.skipped;
         for (offset, frame) in &scan.frames {
             let extent = Extent { file: file.number, offset: *offset, bytes: frame.bytes() as u32 };
@@ -146,10 +152,12 @@ impl<P: Clone + PartialEq> LogNode<P> {
             self.files.hold(extent);
             self.index(frame.segment, frame.position, Stored { extent, cached: None });
         }
-        self.has_nameless_damage |= scan.has_nameless_damage;
+        if scan.has_nameless_damage {
+            self.note_nameless_damage(file.number);
+        }
         for frame in &scan.unreadable {
             self.segment_entry(Duration::ZERO, frame.segment, frame.database, frame.term);
-            self.note_unreadable(frame.segment, frame.position);
+            self.note_unreadable(file.number, frame.segment, frame.position);
         }
         self.files.free_if_empty(file.number);
     }
@@ -206,7 +214,7 @@ impl<P: Clone + PartialEq> LogNode<P> {
                     });
                 }
                 if self.files.is_cramped() && self.files.fill() >= SLOW_FROM
-                    || self.has_synced_nothing_for(OVERDUE_AFTER, now)
+                    || self.oldest_frames.iter().flatten().any(|since| *since + OVERDUE_AFTER <= now)
                 {
                     self.reply(sender.clone(), id, Reply::Cramped);
                 }
@@ -317,6 +325,7 @@ impl<P: Clone + PartialEq> LogNode<P> {
         let Some(stored) = self.files.append(frame, claim, &mut self.rng) else { return false };
         self.written_at = now;
         self.syncing_since.get_or_insert(now);
+        self.oldest_frames[1].get_or_insert(now);
         self.index(id, position, stored);
         true
     }
@@ -366,6 +375,7 @@ impl<P: Clone + PartialEq> LogNode<P> {
                 closed: false,
                 unreadable: Vec::new(),
                 due: None,
+                is_excused: false,
                 heard_at: now,
                 waiters: Vec::new(),
             }

@@ -30,6 +30,8 @@ pub(crate) struct Segment<P> {
     pub unreadable: Vec<Position>,
     /// Positions of a closed segment that the catalog counts on it for, while it lacks some of them.
     pub due: Option<RangeInclusive<Position>>,
+    /// Its row lists it no longer, or not yet, so nobody counts on what it lacks.
+    pub is_excused: bool,
     /// When it was made, or its writer last spoke.
     pub heard_at: Duration,
     /// Readers that wait for the commit point to rise.

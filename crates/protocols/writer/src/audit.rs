@@ -16,6 +16,8 @@ use crate::replication::Replication;
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 const ASK_AGAIN_AFTER_MAX: Duration = Duration::from_millis(500);
+/// About a second.
+const RETRIES_PROMPT_MAX: u32 = 4;
 /// No read waits for this round of confirmation.
 const NO_ROUND: u64 = 0;
 
@@ -98,6 +100,10 @@ impl Audit {
             self.retries += 1;
         }
         None
+    }
+
+    pub fn is_held_up(&self) -> bool {
+        self.retries > RETRIES_PROMPT_MAX
     }
 
     pub fn deadline(&self) -> Duration {

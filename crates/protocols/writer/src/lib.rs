@@ -22,5 +22,5 @@ mod writer;
 mod zones;
 
 pub use follower::{Followed, Follower};
-pub use machine::{Context, Input, Machine, Output};
+pub use machine::{Context, Input, Machine, Output, Turn};
 pub use writer::{End, Start, Status, Writer};

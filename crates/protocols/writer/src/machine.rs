@@ -1,5 +1,7 @@
 //! What goes into a state machine, and what comes out.
 
+use std::fmt::Debug;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_core::{NodeName, Position, SegmentId};
@@ -15,6 +17,9 @@ pub trait Machine {
     /// When it next wants [`Input::Tick`]. Ask again after every call.
     fn deadline(&self) -> Option<Duration>;
 }
+
+/// Leave to roll over as a precaution. It passes to another writer when it is dropped.
+pub type Turn = Arc<dyn Debug + Send + Sync>;
 
 #[derive(Clone, Debug)]
 pub enum Input {
@@ -44,6 +49,8 @@ pub enum Input {
     },
     /// A copy of the row, which may be stale.
     Row(Box<Row>),
+    /// Answers [`Output::AskForTurn`]. Every such request must get an answer.
+    Turn(Turn),
 }
 
 #[derive(Clone, Debug)]
@@ -66,15 +73,18 @@ pub enum Output {
         to: NodeName,
         question: ReadFollowed,
     },
+    AskForTurn,
     /// A take-over has ended the log before `position`, though these nodes may have acknowledged that and then lost it.
     Doubt {
         position: Position,
         nodes: Vec<NodeName>,
     },
-    /// The segment has commits up to here that one of its members misses. Keep that on the writer's own disk.
+    /// The segment has commits up to here that one of its members misses. Keep that on the writer's own disk, and
+    /// on its page server's.
     Receipt {
         segment: SegmentId,
         commit: Position,
+        page_server: Option<NodeName>,
     },
 }
 

@@ -133,6 +133,10 @@ impl Opening {
         self.retry_at.min(self.began_at + GIVE_UP_AFTER)
     }
 
+    pub fn is_cramped(&self, node: &NodeName) -> bool {
+        self.cramped.contains(node)
+    }
+
     pub fn has_run_out(&self, cx: &Context<'_>) -> bool {
         self.began_at + GIVE_UP_AFTER <= cx.now
     }

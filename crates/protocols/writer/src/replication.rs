@@ -35,6 +35,7 @@ pub struct Goal<'a> {
     /// The latest round of confirmation.
     pub nonce: u64,
     pub patience: Patience,
+    pub page_server: Option<&'a NodeName>,
 }
 
 /// Why a segment should be replaced, least pressing first.
@@ -283,7 +284,11 @@ impl Replication {
         }
         if commit > self.receipted && self.members.iter().any(|member| member.misses(commit, cx)) {
             self.receipted = commit;
-            cx.out.push(Output::Receipt { segment: self.segment.id, commit });
+            cx.out.push(Output::Receipt {
+                segment: self.segment.id,
+                commit,
+                page_server: goal.page_server.cloned(),
+            });
             if self.next_hurry <= cx.now {
                 self.next_hurry = cx.now + HURRY_LASTS / 2;
                 for (member, address) in self.members.iter().zip(&self.segment.members) {
@@ -341,7 +346,7 @@ impl Replication {
             self.anchor.is_some_and(|at| useless(&(&self.members[at], &self.segment.members[at])));
         if lacks_anchor || self.members.iter().zip(&self.segment.members).filter(useless).count() >= 2 {
             Some(Trouble::Stuck)
-        } else if (0..3).any(|index| self.is_unfit(index, cx)) {
+        } else if !self.is_fit(cx) {
             Some(Trouble::Weak)
         } else {
             self.members
@@ -364,9 +369,11 @@ impl Replication {
         lagging.map(|(_, member)| member.node.clone()).collect()
     }
 
-    fn is_unfit(&self, index: usize, cx: &Context<'_>) -> bool {
-        let member = &self.segment.members[index];
-        self.members[index].lost || cx.fleet.nodes.get(&member.node).is_some_and(|node| !node.takes_work())
+    /// Whether no member is dead, restarted or draining.
+    pub fn is_fit(&self, cx: &Context<'_>) -> bool {
+        self.members.iter().zip(&self.segment.members).all(|(member, address)| {
+            !member.lost && cx.fleet.nodes.get(&address.node).is_none_or(|node| node.takes_work())
+        })
     }
 
     pub fn deadline(&self) -> Option<Duration> {

@@ -16,6 +16,8 @@ use crate::recovery::run_after;
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(20);
 const ASK_AGAIN_AFTER_MAX: Duration = Duration::from_secs(1);
+/// About a second.
+const RETRIES_PROMPT_MAX: u32 = 6;
 
 pub struct Survey {
     /// Names the seals and the reads of the row. It changes whenever an earlier answer may no longer hold.
@@ -112,6 +114,10 @@ impl Survey {
             self.retry_at = Some(cx.now + backoff(ASK_AGAIN_AFTER, self.retries, ASK_AGAIN_AFTER_MAX));
             self.retries += 1;
         }
+    }
+
+    pub fn is_held_up(&self) -> bool {
+        self.retries > RETRIES_PROMPT_MAX
     }
 
     pub fn deadline(&self) -> Option<Duration> {

@@ -14,11 +14,11 @@ use tidewell_core::{NodeName, Position, SegmentId, Term};
 use tidewell_wire::catalog::Refusal;
 use tidewell_wire::fleet::FleetVersion;
 use tidewell_wire::log::Reply;
-use tidewell_wire::row::{Owner, Process, Row, Segment, Usage};
+use tidewell_wire::row::{Member, Owner, Process, Row, Segment, Usage};
 
 use crate::audit::Audit;
 use crate::dropped::Dropped;
-use crate::machine::{Asking, Context, Input, Machine, earliest};
+use crate::machine::{Asking, Context, Input, Machine, Turn, earliest};
 use crate::opening::Opening;
 use crate::patience::Patience;
 use crate::recovery::{Recovered, Recovery};
@@ -80,6 +80,7 @@ pub struct Writer {
     /// Of `current`, while it holds up a roll-over's `Switch`.
     audit: Option<Box<Audit>>,
     survey: Survey,
+    turn: Option<Turn>,
     /// Where its take-over has ended the log, if that was blind.
     blind_end: Option<Position>,
     tail: Tail,
@@ -112,6 +113,9 @@ enum Phase {
     Steady,
     /// Opens a segment at this time.
     Due(Duration, Trouble),
+    /// The segment still commits, so its roll-over waits for a turn. It waits here, and not at the catalog, since a writer
+    /// that has proposed can neither suspend nor roll over again.
+    Queued(Trouble),
     Opening(Box<Opening>),
     /// The new segment is open. Until it is dropped or the `Switch` is decided, both segments must agree to every
     /// commit and confirmation. It is proposed once it holds everything that may have been acknowledged.
@@ -135,6 +139,7 @@ impl Writer {
             current: None,
             audit: None,
             survey: Survey::new(claim),
+            turn: None,
             blind_end: None,
             tail: Tail::after(row.position),
             commit: row.position,
@@ -266,13 +271,23 @@ impl Writer {
         }
     }
 
+    /// The log nodes that were sent commits which it can't find.
+    pub fn awaited(&self) -> impl Iterator<Item = &NodeName> {
+        let audited = self
+            .current
+            .iter()
+            .filter(|_| self.audit.as_ref().is_some_and(|audit| audit.is_held_up()))
+            .map(|current| &current.segment);
+        let unseen = self
+            .survey
+            .unseen(&self.row)
+            .filter(|_| self.status == Status::Serving && self.is_searching() && self.survey.is_held_up());
+        audited.chain(unseen).flat_map(Segment::holders)
+    }
+
     /// What it waits for, in words for an operator.
     pub fn waiting_for(&self, cx: &Context<'_>) -> String {
-        let audited = self.current.iter().filter(|_| self.audit.is_some()).map(|current| &current.segment);
-        let unseen =
-            self.survey.unseen(&self.row).filter(|_| self.status == Status::Serving && self.is_searching());
-        let holders: BTreeSet<_> =
-            audited.chain(unseen).flat_map(Segment::holders).map(NodeName::as_str).collect();
+        let holders: BTreeSet<_> = self.awaited().map(NodeName::as_str).collect();
         match &self.phase {
             Phase::Recovering(recovery) => recovery.waiting_for(cx),
             _ if !holders.is_empty() => format!(
@@ -285,7 +300,9 @@ impl Writer {
             }
             Phase::Due(..) | Phase::Opening(_) => "three log nodes on three machines are needed".to_owned(),
             Phase::Joint(_, Some(_)) | Phase::Closing(_) => "the catalog isn't answering".to_owned(),
-            Phase::New | Phase::Steady | Phase::Joint(_, None) => "the log nodes are slow or full".to_owned(),
+            Phase::New | Phase::Steady | Phase::Queued(_) | Phase::Joint(_, None) => {
+                "the log nodes are slow or full".to_owned()
+            }
         }
     }
 
@@ -335,6 +352,20 @@ impl Writer {
             && opening.id == segment
             && let Some(next) = opening.hear(from, reply, cx)
         {
+            // The tail would only join the same queues again, or others as long.
+            let is_no_better = |current: &Replication| {
+                let is_known = |new: &Member| {
+                    current.segment.members.iter().any(|old| old.incarnation == new.incarnation)
+                };
+                current.is_fit(cx)
+                    && next.segment.members.iter().all(|new| is_known(new) || opening.is_cramped(&new.node))
+            };
+            if self.current.as_ref().is_some_and(is_no_better) {
+                if self.has_lost_patience {
+                    self.patience.gave_up();
+                }
+                return self.start_again(cx);
+            }
             self.dropped.close_again(&next.segment, cx);
             self.phase = Phase::Joint(next.into(), None);
         }
@@ -364,8 +395,13 @@ impl Writer {
         if self.nonce_confirmed == self.nonce_sent {
             self.nonce_sent = self.nonce_wanted;
         }
-        let goal =
-            Goal { tail: &self.tail, commit: self.commit, nonce: self.nonce_sent, patience: self.patience };
+        let goal = Goal {
+            tail: &self.tail,
+            commit: self.commit,
+            nonce: self.nonce_sent,
+            patience: self.patience,
+            page_server: self.row.page_server.as_ref(),
+        };
         let mut needless = self.commit;
         for replication in segments(&mut self.current, &mut self.phase) {
             if cx.is_due(self.reannounce_at) {
@@ -450,7 +486,10 @@ impl Machine for Writer {
                 self.see(row, cx);
             }
             (_, Input::Read { answer: Ok(None), .. }) => self.end(End::Fenced(None)),
-            (_, Input::Tick | Input::Read { .. } | Input::Followed { .. }) => {}
+            (&Phase::Queued(trouble), Input::Turn(turn)) => {
+                (self.phase, self.turn) = (Phase::Due(cx.now, trouble), Some(turn))
+            }
+            (_, Input::Tick | Input::Turn(_) | Input::Read { .. } | Input::Followed { .. }) => {}
         }
         self.advance(cx);
     }
@@ -459,7 +498,7 @@ impl Machine for Writer {
         let phase = match &self.phase {
             Phase::New => Some(Duration::ZERO),
             Phase::Recovering(recovery) => recovery.deadline(),
-            Phase::Steady => None,
+            Phase::Steady | Phase::Queued(_) => None,
             Phase::Due(at, _) => Some(*at),
             Phase::Opening(opening) => Some(opening.deadline()),
             Phase::Joint(next, asking) => {

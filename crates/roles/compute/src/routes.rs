@@ -9,7 +9,10 @@ use tidewell_wire::Call;
 use tidewell_wire::activity::{KeepSlowRequest, ReadRunning, ReadSlowRequests, ReadStatements};
 use tidewell_wire::balance::MovePrimary;
 use tidewell_wire::catalog::RowsChanged;
-use tidewell_wire::compute::{Abandon, Halt, Inspect, PingWakes, Recover, Survey, Suspend, Target, Vouch};
+use tidewell_wire::compute::{
+    Abandon, Halt, Inspect, ListAwaited, PingWakes, ReadOldestSnapshot, Recover, Survey, Suspend, Target,
+    Vouch,
+};
 use tidewell_wire::fleet::HandOn;
 use tidewell_wire::migrations::AwaitRestores;
 use tidewell_wire::page::Evict;
@@ -45,6 +48,13 @@ pub fn routes(desk: &Arc<Desk>) -> Router {
         .call(on(host, |host, name| async move { host.find_awake(name).await }))
         .call(on(host, |host, Inspect(target)| inspection::inspect(host, target)))
         .call(on(host, news::await_commit))
+        .call(on(host, |host, ReadOldestSnapshot(database)| async move {
+            host.awake(database).map(|it| it.pages.versions().oldest()).min()
+        }))
+        // On tokio's threads, since it looks at every database.
+        .call(on(host, |host, ListAwaited| async {
+            tokio::spawn(async move { host.awaited_log_nodes() }).await.unwrap_or_default()
+        }))
         .call(on(host, |host, Vouch(database)| inspection::vouch(host, database)))
         .call(on(host, |host, Suspend(target)| async move { host.suspend(target).await }))
         .call(on(desk, |desk, HandOn(target)| departure::hand_on(desk, target, Cause::Drain)))

@@ -10,6 +10,7 @@ mod inventory;
 mod metrics;
 mod notes;
 mod roster;
+mod scrub;
 mod server;
 mod stamp_file;
 mod stamps;
@@ -102,6 +103,8 @@ pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
     // Beside the rest, since a catalog that has restarted or is being rebuilt asks this node before it answers.
     tokio::spawn(stamper.run(server.clone()));
     tokio::spawn(upkeep::rewrite(server.clone()));
+    tokio::spawn(scrub::run(server.clone()));
+    tokio::spawn(scrub::outlast_nameless_damage(server.clone()));
     metrics::report(server, roster).await
 }
 

@@ -149,7 +149,8 @@ impl<'a> Keeper<'a> {
     }
 
     /// By the newest row, since a turn at the store can be long in coming.
-    fn retention(&self, pins: &[Pin]) -> (Retention, Premises) {
+    async fn retention(&self, pins: &[Pin]) -> (Retention, Premises) {
+        let held = self.station.held().await;
         let row = self.station.row();
         let premises = Premises::new(&row.settings, pins);
         let (awake, terms) = (row.owner.is_some() || !row.replicas.is_empty(), self.station.terms());
@@ -166,7 +167,7 @@ impl<'a> Keeper<'a> {
             now: Timestamp::now(),
             history_ms: premises.history_ms.max(least_ms),
             grace_ms: terms.grace_ms,
-            hold: if holds_all { Some(row.floor()) } else { self.station.held().filter(|_| awake) },
+            hold: if holds_all { Some(row.floor()) } else { held.filter(|_| awake) },
             pins: Some(premises.positions.clone()),
         };
         (retention, premises)
@@ -181,7 +182,7 @@ impl<'a> Keeper<'a> {
 
     async fn checkpoint(&self) -> anyhow::Result<()> {
         let Self { station, timeline, .. } = *self;
-        let (turn, retention) = (station.turn().await, &self.retention(&[]).0);
+        let (turn, retention) = (station.turn().await, &self.retention(&[]).await.0);
         timeline.close_span();
         let mut making = pin!(async move {
             let _turn = turn;
@@ -222,7 +223,7 @@ impl<'a> Keeper<'a> {
         let upload_age_ms = station.terms().upload_age_ms;
         let turn = station.turn().await;
         let (began, pins) = (Timestamp::now(), self.pins_to_delete_by().await?);
-        let (retention, premises) = self.retention(&pins);
+        let (retention, premises) = self.retention(&pins).await;
         let upload = self.plan(depth, &retention, lesson);
         let send = async {
             // The recorded head's garbage goes meanwhile. If that fails, it stays listed.
@@ -340,7 +341,7 @@ impl<'a> Keeper<'a> {
         head: &Head,
         survey: (Option<Signposts>, u64),
     ) -> anyhow::Result<()> {
-        let (retention, premises) = self.retention(&self.pins().await?);
+        let (retention, premises) = self.retention(&self.pins().await?).await;
         let mut head = with_signposts(head, survey.0, survey.1, row.generation, &retention).await?;
         // The rest of the tidying is still to do.
         head.due_by(HeadRef::DUE_AT_ONCE);
@@ -379,7 +380,7 @@ impl<'a> Keeper<'a> {
         if !timeline.backlog().settled || row.head.is_none() {
             return Ok(());
         }
-        let (retention, premises) = self.retention(&pins);
+        let (retention, premises) = self.retention(&pins).await;
         match timeline.retimed(&retention).await? {
             Some(mut head) => {
                 if station.owes_loans(&head).await? || timeline.has_strays() {

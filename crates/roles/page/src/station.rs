@@ -5,12 +5,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use futures::future::join_all;
 use tidewell_core::{Generation, PinId, Position, Signposts, Timestamp};
 use tidewell_layer_reader::Head;
 use tidewell_layer_writer::Lesson;
 use tidewell_wire::catalog::{Answer, Applied, Command, ReadBorrowed, ReadPins};
+use tidewell_wire::compute::ReadOldestSnapshot;
 use tidewell_wire::rebuild::{AwaitBackup, ReadEra};
 use tidewell_wire::row::{Pin, Row};
+use tidewell_wire::version::Version;
 use tokio::time::{sleep, timeout};
 
 use crate::database::Database;
@@ -21,6 +24,8 @@ use crate::schedule::{self, Demands};
 use crate::server::Server;
 use crate::survey::{self, Surveying};
 
+/// How long an upload waits to hear of its computes' snapshots.
+const SNAPSHOTS_TIME: Duration = Duration::from_millis(250);
 /// A transaction may sit idle for a minute, and its snapshot must last.
 const AWAKE_HISTORY_MS: u64 = 75_000;
 
@@ -96,9 +101,22 @@ impl Station {
         self.database.amend(change);
     }
 
-    /// The oldest position that an open snapshot reads.
-    pub fn held(&self) -> Option<Position> {
-        self.database.held()
+    /// A position that no open snapshot is below. A compute that doesn't answer may have one anywhere.
+    pub async fn held(&self) -> Option<Position> {
+        let (row, node) = (self.row(), &self.server.node);
+        let computes = row
+            .owner
+            .iter()
+            .map(|owner| &owner.process)
+            .chain(row.replicas.iter().map(|replica| &replica.process));
+        let answers = computes.filter(|_| node.versions().may_use(Version::RELEASE_0_3)).map(|compute| {
+            timeout(SNAPSHOTS_TIME, node.link(&compute.node).call(&ReadOldestSnapshot(row.id)))
+        });
+        let answers = join_all(Vec::from_iter(answers)).await;
+        let oldest = answers
+            .into_iter()
+            .filter_map(|answer| if let Ok(Ok(oldest)) = answer { oldest } else { Some(row.floor()) });
+        oldest.chain(self.database.held()).min()
     }
 
     /// Takes what this wake has read, if that is worth an upload.

@@ -1,5 +1,6 @@
 //! A writer or a follower, wired to the simulated network as the log client wires it to the real one.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
@@ -39,10 +40,11 @@ impl<M: Machine> Cell<M> {
                 Output::Propose { ticket, command } => {
                     io.ask(self.database, Asker::Proposer { tag, ticket }, Question::apply(command));
                 }
+                Output::AskForTurn => io.after(io.env.weather.request_gap, Message::Turn(tag)),
                 Output::Doubt { .. } => io.env.mark(Mark::DoubtReported, true),
                 // It saves commits only after two disks have failed, and a take-over must be right without it.
                 Output::AskPageServer { .. } => {}
-                Output::Receipt { segment, commit } => {
+                Output::Receipt { segment, commit, .. } => {
                     io.env.mark(Mark::Receipt, true);
                     io.env.oracle.bound(segment, commit..=Position(u64::MAX));
                 }
@@ -87,6 +89,7 @@ impl<M: Machine> Cell<M> {
             {
                 Input::Tick
             }
+            Message::Turn(tag) if *tag == self.tag => Input::Turn(Arc::new(())),
             Message::Row(row) if row.id == self.database => Input::Row(row.clone()),
             Message::LinkDown(node) => Input::LinkDown(node.clone()),
             Message::Fleet(..) => Input::Tick,

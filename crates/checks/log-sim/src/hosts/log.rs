@@ -201,6 +201,9 @@ impl Host for LogHost {
             Message::Alarm(_) if process.alarm.take_if(|at| *at <= now).is_some() => process.state.tick(now),
             Message::Tick => {
                 process.rewrite(io, &self.disk);
+                if io.env.healed {
+                    process.state.forget_nameless_damage();
+                }
                 if io.env.mishap(0.3) {
                     self.backup = Some(self.disk.clone());
                 }

@@ -48,8 +48,12 @@ pub async fn start(lab: &Lab, nodes: &[NodeId]) {
 }
 
 pub async fn reports(lab: &Lab) -> f64 {
-    let count = |compute| lab.metric(compute, "tidewell_compute_doubtful_take_overs_total");
-    join_all(lab.role("compute").into_iter().map(count)).await.into_iter().flatten().sum()
+    reports_by(lab, "compute").await
+}
+
+async fn reports_by(lab: &Lab, role: &str) -> f64 {
+    let count = |node| lab.metric(node, "tidewell_compute_doubtful_take_overs_total");
+    join_all(lab.role(role).into_iter().map(count)).await.into_iter().flatten().sum()
 }
 
 pub async fn rows(shop: &Database) -> Value {
@@ -198,6 +202,18 @@ fn commits_that_two_old_disks_lose_are_reported_though_their_take_over_dies_besi
         lab.heal().await;
         sleep_ms(5000).await;
         assert_eq!(reports(lab).await, 1.0);
+    });
+}
+
+#[test]
+fn commits_that_two_old_disks_lose_are_reported_by_their_page_server_if_their_computes_disk_is_lost() {
+    play_with(&[AWAKE], async |scene| {
+        let lab = &scene.lab;
+        let (shop, _) = lose_commits(lab, Lab::wipe).await;
+        lab.heal().await;
+        assert_eq!(rows(&shop).await, 0);
+        sleep_ms(5000).await;
+        assert_eq!(reports_by(lab, "page").await, 1.0);
     });
 }
 

@@ -245,3 +245,41 @@ fn a_segment_returns_to_a_zone_whose_only_disk_had_stalled() {
         assert!(is_member_after_a_commit().await);
     });
 }
+
+async fn total(lab: &Lab, series: &str) -> f64 {
+    join_all(lab.role("log").into_iter().map(|node| lab.metric(node, series)))
+        .await
+        .into_iter()
+        .flatten()
+        .sum()
+}
+
+#[test]
+fn a_late_record_is_not_sent_again_to_the_nodes_that_have_it() {
+    play_with(&[AWAKE], async |scene| {
+        let lab = &scene.lab;
+        lab.kill(lab.role("log")[3]);
+        let shop = create(lab, "shop").await;
+        lab.role("log").into_iter().for_each(|node| lab.slow_disk(node, Duration::from_secs(3)));
+        shop.run(SMALL).await;
+        assert_eq!(total(lab, "tidewell_log_appends_total").await, 6.0);
+    });
+}
+
+/// A writer that has proposed a roll-over can neither suspend nor roll over again, until the catalog has decided.
+#[test]
+fn only_a_few_writers_at_a_time_wait_for_the_catalog_as_a_precaution() {
+    play_without_detours(&[AWAKE], async |scene| {
+        let lab = &scene.lab;
+        join_all((0..150).map(async |number| create(lab, &format!("shop-{number}")).await)).await;
+        sleep_ms(1000).await;
+        let (restarted, series) = (lab.role("log")[0], "tidewell_log_segments");
+        lab.role("catalog").into_iter().for_each(|member| lab.pause(member));
+        let before = total(lab, series).await - lab.metric(restarted, series).await.unwrap();
+        lab.restart(restarted).await;
+        sleep_ms(5000).await;
+        let opened = total(lab, series).await - lab.metric(restarted, series).await.unwrap() - before;
+        assert!((3.0..=3.0 * 64.0).contains(&opened), "{opened}");
+        scene.heal().await;
+    });
+}

@@ -3,10 +3,11 @@
 use serde_json::json;
 use tidewell_faults::client::{Statement, Stream, Transport};
 use tidewell_faults::lab::NodeId;
-use tidewell_faults::patiently;
 use tidewell_faults::record::Source;
 use tidewell_faults::workload::Session;
+use tidewell_faults::{patiently, sleep_ms};
 
+use crate::slow_logs::{AWAKE, SMALL, create};
 use crate::{Scene, api, play_without_detours};
 
 async fn run(session: &Session, sql: &str) -> Option<Vec<String>> {
@@ -85,5 +86,24 @@ fn a_snapshot_from_before_a_restore_fetches_each_page_of_a_blob_once() {
         assert_eq!(reader.rows("SELECT sum(length(hex(x))) FROM t").await, json!([[4 * 409_600]]));
         let pages = fetched().await - before;
         assert!((200.0..400.0).contains(&pages), "{pages} pages");
+    });
+}
+
+#[test]
+fn history_lasts_as_long_as_a_snapshot_that_reads_only_cached_pages() {
+    play_without_detours(&[AWAKE], async |scene| {
+        let (api, shop) = (api(&scene.lab, 0), create(&scene.lab, "shop").await);
+        api.call("PATCH", "databases/shop", json!({"history_ms": 1000})).await.unwrap();
+        let (position, mut report) = (shop.run(SMALL).await, shop.stream());
+        for (sql, name, is_kept) in [("BEGIN", "open", true), ("COMMIT", "ended", false)] {
+            report.rows(sql).await;
+            for _ in 0..16 {
+                report.rows("SELECT x FROM t").await;
+                shop.run(SMALL).await;
+                sleep_ms(8000).await;
+            }
+            let branch = json!({"name": name, "from": {"database": "shop", "position": position}});
+            assert_eq!(api.call("POST", "databases", branch).await.is_ok(), is_kept, "{name}");
+        }
     });
 }

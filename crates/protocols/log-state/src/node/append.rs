@@ -98,6 +98,7 @@ impl<P: Clone + PartialEq> LogNode<P> {
         if !self.has_batch() {
             return None;
         }
+        self.oldest_frames = [self.oldest_frames[1], None];
         let acks = self.dirty.drain(..).filter_map(|segment| {
             let grant = self.segments.get_mut(&segment)?.grant.as_mut()?;
             let bytes = grant.queued_bytes.take()?;
@@ -109,6 +110,7 @@ impl<P: Clone + PartialEq> LogNode<P> {
     /// The batch is durable: acknowledges its appends.
     pub fn synced(&mut self, now: Duration, batch: &Batch) {
         self.files.synced(&batch.ops);
+        self.oldest_frames[0] = None;
         if batch.ops.iter().any(|op| matches!(op, DiskOp::Write { .. })) {
             self.stamps.renew();
         }

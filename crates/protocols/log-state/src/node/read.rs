@@ -205,25 +205,4 @@ impl<P: Clone + PartialEq> LogNode<P> {
             Output::Reply(reader.peer, read.run(|_, _, _| Bytes::new()).0)
         });
     }
-
-    /// Drops a record that can't be read back, unless it had merely moved or been trimmed meanwhile.
-    /// Returns whether it was lost.
-    pub fn damaged(&mut self, damage: Damage) -> bool {
-        let Some(segment) = self.segments.get_mut(&damage.segment) else { return false };
-        if segment.records.extent(damage.position) != Some(damage.extent) {
-            return false;
-        }
-        let lost = segment.records.remove(damage.position..=damage.position);
-        // A trusted answer must list all that the node acknowledged, and this one no longer could.
-        let grant = segment.grant.take();
-        let database = segment.database;
-        self.release(database, lost);
-        self.wake_readers(damage.segment);
-        self.counts.damaged_frames += 1;
-        if let Some(grant) = grant {
-            self.reply(grant.writer, damage.segment, Reply::Rejected);
-        }
-        self.note_unreadable(damage.segment, damage.position);
-        true
-    }
 }

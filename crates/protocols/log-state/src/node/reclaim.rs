@@ -13,7 +13,7 @@ use tidewell_wire::log::CopySegment;
 use tidewell_wire::rebuild::{LEAP, Uploaded, lineage};
 use tidewell_wire::row::{self, Row};
 
-use super::{Damage, LogNode, Output};
+use super::{LogNode, Output};
 use crate::files::{Claim, Extent, FileId};
 use crate::frame::Frame;
 
@@ -120,7 +120,8 @@ impl<P: Clone + PartialEq> LogNode<P> {
     fn forget_if_spent(&mut self, id: SegmentId) {
         let is_short = self.review_shortage(id);
         let segment = &self.segments[&id];
-        if !is_short && segment.records.is_empty() && (segment.closed || segment.grant.is_none()) {
+        let is_blank = segment.records.is_empty() && segment.unreadable.is_empty();
+        if !is_short && is_blank && (segment.closed || segment.grant.is_none()) {
             self.forget(id);
         }
     }
@@ -151,16 +152,22 @@ impl<P: Clone + PartialEq> LogNode<P> {
         }
         let Some(known) = self.databases.get(&database) else { return concern };
         for id in known.segments.clone() {
-            let segment = &self.segments[&id];
+            let segment = self.segments.get_mut(&id).expect("a listed segment exists");
             let silent = now >= segment.heard_at + self.config.stale_after;
+            let listed = row.iter().flat_map(|row| &row.segments).find(|listed| listed.id == id);
+            segment.is_excused = silent && listed.is_none();
+            self.review_shortage(id);
+            let segment = &self.segments[&id];
             // A writer's silence proves nothing: its `Switch` may be on its way, even after its death.
             let is_over =
                 |row: &Row| row.term > segment.term || row.term == segment.term && row.owner.is_none();
-            let is_unwanted = segment.grant.is_none() || row.is_none_or(is_over);
+            let is_unwanted = segment.closed
+                || segment.grant.is_none() && segment.unreadable.is_empty()
+                || row.is_none_or(is_over);
             let is_superseded =
                 |row: &Row| row.deleted || (1..LEAP).contains(&row.term.0.saturating_sub(segment.term.0));
             // Upload cures a lost copy, and frees the node of a segment whose upload is overdue.
-            match row.iter().flat_map(|row| &row.segments).find(|listed| listed.id == id) {
+            match listed {
                 // The catalog knows what its holders lack, and judges their health.
                 listed @ Some(_) if segment.closed && listed == row.and_then(Row::holed_segment) => {
                     concern.upload = true;
@@ -185,7 +192,9 @@ impl<P: Clone + PartialEq> LogNode<P> {
                 None if silent => {
                     let is_current = row.is_some_and(|row| row.term == segment.term);
                     concern.upload |= is_current && !segment.records.is_empty();
-                    self.excuse(id);
+                    if is_unwanted {
+                        self.excuse(id);
+                    }
                 }
                 None => {}
             }
@@ -262,6 +271,7 @@ impl<P: Clone + PartialEq> LogNode<P> {
         }
 
         self.sweep_at = now + stale_after / if self.files.fill() >= URGE_FROM / 2.0 { 12 } else { 3 };
+        self.release_bad_frames();
         if now >= self.written_at + self.config.release_after {
             self.files.release_unused();
             self.segments.shrink_to(self.segments.len() * 2);
@@ -331,14 +341,6 @@ impl<P: Clone + PartialEq> LogNode<P> {
     /// Every good frame of the file has been through [`Self::rewrite`], so whatever is still live there is
     /// damaged. Returns how many records were lost.
     pub fn rewritten(&mut self, file: FileId) -> usize {
-        if !self.needs(file) {
-            return 0;
-        }
-        let mut lost = Vec::new();
-        for (&segment, held) in &self.segments {
-            let left = held.records.from(Position(0)).filter(|(_, stored)| stored.extent.file == file.number);
-            lost.extend(left.map(|(position, stored)| Damage { segment, position, extent: stored.extent }));
-        }
-        lost.into_iter().filter(|damage| self.damaged(*damage)).count()
+        self.lose_records(file, |_| true)
     }
 }

@@ -14,11 +14,6 @@ use crate::files::Claim;
 use crate::frame::Frame;
 
 impl<P: Clone + PartialEq> LogNode<P> {
-    pub(super) fn note_unreadable(&mut self, id: SegmentId, position: Position) {
-        self.segments.get_mut(&id).expect("a bad frame's segment is known").unreadable.push(position);
-        self.review_shortage(id);
-    }
-
     /// The whole of a closed segment is due if its row counts this process as a holder.
     pub(super) fn note_due(&mut self, listed: &row::Segment, end: Position) {
         let members = listed.members.iter().map(|member| member.incarnation);
@@ -29,7 +24,7 @@ impl<P: Clone + PartialEq> LogNode<P> {
         }
     }
 
-    /// Nobody counts on the segment's records, since no row lists it or its row marks a hole in it.
+    /// Nobody counts on the segment's records, since no row will list it or its row marks a hole in it.
     pub(super) fn excuse(&mut self, id: SegmentId) {
         let segment = self.segments.get_mut(&id).expect("a polled segment is known");
         (segment.unreadable, segment.due) = Default::default();
@@ -43,7 +38,7 @@ impl<P: Clone + PartialEq> LogNode<P> {
         let (records, needed) = (&segment.records, database.uploaded.covers(segment.term).next());
         segment.unreadable.retain(|position| *position >= needed && records.extent(*position).is_none());
         segment.due.take_if(|due| records.holds(needed.max(*due.start())..=*due.end()));
-        let is_short = !segment.unreadable.is_empty() || segment.due.is_some();
+        let is_short = !segment.is_excused && (!segment.unreadable.is_empty() || segment.due.is_some());
         if !is_short {
             self.short.remove(&id);
         } else if self.short.insert(id) {

@@ -360,3 +360,36 @@ fn an_empty_segment_keeps_its_handle_until_its_term_is_known_to_be_over() {
     row.owner = None;
     assert_eq!(confirm_after(&row), [Reply::Rejected]);
 }
+
+#[test]
+fn a_bad_frame_stays_on_disk_until_its_record_is_uploaded() {
+    let (mut bench, file, database) =
+        (Bench::new(8 * MIB), FileId { number: 1, salt: 0x0123_4567_89ab_cdef }, DatabaseId(1));
+    let (position, commit, record) = (Position(1), Position(0), Bytes::from_static(b"good"));
+    let frame = Frame { database, segment: SegmentId(1), term: Term(1), position, commit, record };
+    let bytes = Bytes::from([&frame.header(file.salt)[..], b"evil"].concat());
+    bench.node.recover(file, 4096, &crate::frame::scan(&bytes, file.salt).unwrap());
+    bench.node.row_read(Duration::from_secs(60), database, Some(&Row::new(database, "shop".into())));
+    bench.node.tick(Duration::from_secs(60));
+    assert!(!bench.node.has_batch(), "its file is changed");
+    bench.node.trim(Duration::from_secs(61), database, Uploaded { lineage: 0, position });
+    bench.node.tick(Duration::from_secs(120));
+    assert_eq!(bench.node.stats().allocated_bytes, 0);
+}
+
+/// An open bug. A restarted catalog may have listed such a segment, and the node can't tell that it hasn't.
+#[test]
+#[should_panic(expected = "it keeps a segment that was given up")]
+fn a_restarted_node_drops_a_segment_that_its_take_over_has_given_up() {
+    let (mut bench, record) = (Bench::new(8 * MIB), Bytes::from_static(b"tail"));
+    let (position, commit) = (Position(1), Position(0));
+    let frame =
+        Frame { database: DatabaseId(1), segment: SegmentId(1), term: Term(2), position, commit, record };
+    bench.node.recover(
+        FileId { number: 1, salt: 1 },
+        4096,
+        &Scan { frames: vec![(0, frame)], ..Scan::default() },
+    );
+    bench.send(1, Request::Closed { end: None });
+    assert_eq!(bench.node.stats().live_bytes, 0, "it keeps a segment that was given up");
+}

@@ -48,8 +48,15 @@ impl Writer {
         if matches!(self.phase, Phase::Steady | Phase::Due(..)) {
             self.schedule(cx);
         }
+        let is_stuck =
+            || self.current.as_ref().is_none_or(|current| current.trouble(cx) == Some(Trouble::Stuck));
         match &mut self.phase {
+            &mut Phase::Due(at, trouble) if at <= cx.now && self.turn.is_none() && !is_stuck() => {
+                cx.out.push(Output::AskForTurn);
+                self.phase = Phase::Queued(trouble);
+            }
             &mut Phase::Due(at, trouble) if at <= cx.now => self.open(trouble, cx),
+            Phase::Queued(_) if is_stuck() => self.open(Trouble::Stuck, cx),
             Phase::Opening(opening) if opening.has_run_out(cx) => self.start_again(cx),
             Phase::Opening(opening) => opening.tick(cx),
             Phase::Joint(_, None) if self.audit.is_some() => self.switch_if_whole(cx),
@@ -65,7 +72,12 @@ impl Writer {
                 }
             }
             Phase::Joint(_, Some(asking)) | Phase::Closing(asking) => asking.tick(cx),
-            Phase::New | Phase::Recovering(_) | Phase::Steady | Phase::Due(..) => {}
+            Phase::New | Phase::Recovering(_) | Phase::Steady | Phase::Due(..) | Phase::Queued(_) => {}
+        }
+        if self.audit.as_ref().is_some_and(|audit| audit.is_held_up())
+            || !matches!(self.phase, Phase::Opening(_) | Phase::Joint(..))
+        {
+            self.turn = None;
         }
     }
 
@@ -149,7 +161,7 @@ impl Writer {
         }
     }
 
-    fn start_again(&mut self, cx: &mut Context<'_>) {
+    pub(super) fn start_again(&mut self, cx: &mut Context<'_>) {
         self.drop_next(cx);
         let pause = backoff(Duration::from_millis(20), self.failures, Duration::from_millis(500));
         self.failures += 1;
@@ -209,7 +221,11 @@ impl Writer {
             }
             Some(Finding::Short) => {
                 // So the take-over's end is reported, even if no member was known to miss a commit.
-                cx.out.push(Output::Receipt { segment: old.segment.id, commit: self.commit });
+                cx.out.push(Output::Receipt {
+                    segment: old.segment.id,
+                    commit: self.commit,
+                    page_server: self.row.page_server.clone(),
+                });
                 self.drop_next(cx);
                 self.end(End::Fenced(Some(self.row.clone().into())));
             }

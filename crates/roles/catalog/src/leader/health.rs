@@ -8,13 +8,15 @@ use futures::future::join_all;
 use tidewell_catalog_state::backup::Musts;
 use tidewell_catalog_state::leader::{Peer, Probe};
 use tidewell_core::NodeName;
+use tidewell_wire::compute::ListAwaited;
 use tidewell_wire::fleet::{
-    FleetVersion, HEARTBEAT_INTERVAL, Heartbeat, HeartbeatReply, NodeInfo, NodeReport, Progress, Role,
-    Summon, Summons, Suspect, Vitals,
+    FleetVersion, HEARTBEAT_INTERVAL, Heartbeat, HeartbeatReply, NodeInfo, NodeReport, NodeState, Progress,
+    Role, Summon, Summons, Suspect, Vitals,
 };
 use tidewell_wire::links::Measure;
 use tidewell_wire::notes::Mark;
 use tidewell_wire::row::Process;
+use tidewell_wire::version::Version;
 use tokio::time::timeout;
 
 use super::{Desk, Leader};
@@ -177,6 +179,24 @@ impl Leader {
         }
     }
 
+    /// No row shows that a writer can't find a commit, so the computes are asked, if a log node in question is dead.
+    async fn awaited_by_writers(&self, only: Option<&NodeName>) -> Vec<NodeName> {
+        let is_missed = |node: &NodeState| {
+            !node.alive && !node.is_retired() && only.is_none_or(|name| *name == node.info.name)
+        };
+        if !self.nodes(Role::Log).iter().any(is_missed)
+            || !self.member.node.versions().may_use(Version::RELEASE_0_3)
+        {
+            return Vec::new();
+        }
+        let computes = self.nodes(Role::Compute);
+        let answers = computes
+            .iter()
+            .filter(|node| node.alive)
+            .map(|node| self.call(&node.info.name, SUSPECT_WAIT, ListAwaited));
+        join_all(answers).await.into_iter().flatten().flatten().collect()
+    }
+
     /// Dials each node too: its last heartbeat may be from a process that has just been killed.
     pub async fn list_nodes(&self, only: Option<&NodeName>) -> Vec<NodeReport> {
         let is_wanted = |peer: &&Peer| only.is_none_or(|name| *name == peer.state.info.name);
@@ -194,14 +214,15 @@ impl Leader {
                 !can_be_dialed(&info) || self.probe(&info).await == Probe::Answered(info.incarnation);
             answered.then_some((info.name, info.incarnation))
         });
-        let answering: HashMap<_, _> = join_all(answers).await.into_iter().flatten().collect();
+        let (answers, by_writers) = tokio::join!(join_all(answers), self.awaited_by_writers(only));
+        let answering: HashMap<_, _> = answers.into_iter().flatten().collect();
         let desk = self.desk.lock();
         let mut unrepaired: HashSet<_> = desk.short.values().flatten().collect();
         let is_log =
             |name: &&NodeName| desk.fleet.peer(name).is_some_and(|peer| peer.state.info.role == Role::Log);
         let unreviewed: HashSet<_> = desk.to_scan.iter().chain(&desk.scanning).filter(is_log).collect();
         unrepaired.extend(&unreviewed);
-        let awaited: HashSet<_> = desk.awaited.values().flatten().collect();
+        let awaited: HashSet<_> = desk.awaited.values().flatten().chain(&by_writers).collect();
         let mut links = desk.fleet.links_at_both_ends();
         let reports = desk.fleet.peers().filter(is_wanted).map(|peer| {
             let NodeInfo { name, incarnation, role, .. } = &peer.state.info;

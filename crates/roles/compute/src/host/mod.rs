@@ -9,7 +9,7 @@ mod slot;
 mod stay;
 mod wake;
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -18,7 +18,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use tidewell_core::DatabaseId;
-use tidewell_core::TeamId;
+use tidewell_core::{NodeName, TeamId};
 use tidewell_log_client::Writer;
 use tidewell_shares::Shares;
 use tidewell_wire::catalog::Placement;
@@ -141,6 +141,11 @@ impl Host {
         let database = self.find(&Target::awake(id, name.replica)).await.ok()?;
         database.confirmed_tip().await.ok()?;
         Some((Row::clone(&database.claim().row()), database.naming()))
+    }
+
+    pub fn awaited_log_nodes(&self) -> Vec<NodeName> {
+        let writers: Vec<_> = self.slots.read().values().filter_map(Slot::writer).cloned().collect();
+        Vec::from_iter(writers.iter().flat_map(Writer::awaited).collect::<BTreeSet<_>>())
     }
 
     pub fn all_awake(&self) -> Vec<Arc<Database>> {

@@ -29,6 +29,13 @@ impl Slot {
         if let Self::Awake(database) = self { Some(database) } else { None }
     }
 
+    pub fn writer(&self) -> Option<&Writer> {
+        match self {
+            Self::Starting(start) => start.writer.as_ref(),
+            Self::Awake(database) => Some(&database.primary()?.writer),
+        }
+    }
+
     pub fn observe(&self, row: &Row) {
         match self {
             Self::Awake(database) => database.observe(row),

@@ -136,6 +136,11 @@ impl Versions {
         self.tip
     }
 
+    /// No snapshot is older, or will be.
+    pub fn oldest(&self) -> Position {
+        self.snapshots.front().map_or(self.committed, |open| open.0.min(self.committed))
+    }
+
     pub fn close(&mut self, snapshot: Position) {
         let index =
             self.snapshots.binary_search_by_key(&snapshot, |open| open.0).expect("the snapshot is open");
@@ -310,7 +315,7 @@ impl Versions {
     }
 
     fn merge(&mut self) {
-        let oldest = self.snapshots.front().map_or(self.committed, |open| open.0);
+        let oldest = self.oldest();
         while self.merged < self.committed
             && (self.merged < oldest
                 || self.recent_bytes > HELD_BACK_BYTES_MAX
