@@ -154,6 +154,22 @@ async fn an_r_trees_node_keeps_no_deleted_place() {
     assert_eq!(db.stream().ok(left).await, "0|1|ok");
 }
 
+/// An open bug. Other builds of SQLite leave a deleted cell's bytes behind a node's last cell.
+#[tokio::test]
+#[should_panic(expected = "the deleted place shows")]
+async fn an_r_trees_node_shows_no_place_that_was_deleted_before_an_import() {
+    let db = TestDb::new(
+        "CREATE VIRTUAL TABLE places USING rtree (id, low, high); INSERT INTO places VALUES (0x6c6976696e676964, 1, 2)",
+    )
+    .await;
+    let (mut file, only_cell) = (db.storage.file().to_vec(), b"\0\0\0\x01livingid");
+    let node = file.windows(only_cell.len()).position(|bytes| bytes == only_cell).unwrap();
+    file[node + 20..][..8].copy_from_slice(b"secretid");
+    db.storage.load(&file.into());
+    let left = db.stream().ok("SELECT instr(data, CAST('secretid' AS BLOB)) FROM places_node").await;
+    assert_eq!(left, "0", "the deleted place shows");
+}
+
 #[tokio::test]
 async fn text_that_is_not_utf8_is_never_sent_changed() {
     let db = TestDb::new(
