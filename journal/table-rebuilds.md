@@ -116,6 +116,6 @@ A plain `INSERT` then fails, and `OR IGNORE` and `REPLACE` give SQLite's rows. T
 
 A program that puts the children back later and leaves out their own keys still doubles them. Its `INSERT` has the bytes of an application's next row, so only dropping the exception would stop it.
 
-Keys with no action need no exception, since no row changes. A transaction may now give their children to other rows with the same keys. SQLite commits that too if the key is deferred.
+Keys with no action need no exception, since no row changes. Simply deferring them [gave their children to a reseed](bug-reseed-takes-the-children-of-a-key-with-no-action.md), so there values are still compared, though only to refuse.
 
 SQLite's count is no longer second-guessed either. A patch makes it skip the keys to a dropped name, so it neither adds nor subtracts for them, and the join at the commit is their only judge.

@@ -3,16 +3,18 @@
 //! With foreign keys on, SQLite's drop first deletes every row, and `ON DELETE` actions follow. Here a drop runs no
 //! action. One whose action would reach a row is refused, unless it is part of a tool's [rebuild](super::rebuild).
 //!
-//! Each key has one judge. From the drop of a table with children to the end of its transaction, SQLite leaves the keys
-//! to that name alone, and a join at the commit judges them. SQLite judges all others. Whatever must be read for a
-//! statement is read before it runs, so that none fails after it has taken effect. See journal/table-rebuilds.md.
+//! Each key has one judge. From the drop of a table with children until its [heir](super::heirs) has them all, SQLite
+//! leaves the keys to that name alone, and a join at the commit judges them. SQLite judges all others. Whatever must be
+//! read for a statement is read before it runs, so that none fails after it has taken effect. See
+//! journal/table-rebuilds.md.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidewell_hrana::Error;
 
 use super::Access;
+use super::heirs::{Heir, Parents, keys_in_use};
 use super::rebuild::{self, LoneCopy, Rebuilds};
 use super::references::{Action, OldOrphans, referring_to};
 use super::savepoints::Savepoints;
@@ -39,6 +41,9 @@ pub(crate) struct Drops {
 struct State {
     /// The dropped tables that rows referred to, with the orphans that each had already.
     tables: BTreeMap<Table, Arc<OldOrphans>>,
+    /// Those of them whose parents aren't known to be back.
+    heirs: BTreeMap<Table, Heir>,
+    last_write_inserted: bool,
     /// SQLite's count may have violations from before a drop, which it will never take off.
     is_overcounted: bool,
     rebuilds: Rebuilds,
@@ -90,6 +95,11 @@ pub(super) fn before(
     let mut next = now.as_deref().cloned().unwrap_or_default();
     let change = (kind == Kind::Other).then(|| TableChange::parse(sql)).flatten();
     let copy = next.rebuilds.admit(change.as_ref())?;
+    // Once is enough for a run of inserts.
+    if !(kind == Kind::Insert && next.last_write_inserted) {
+        next.settle_heirs(connection, change.as_ref())?;
+    }
+    next.last_write_inserted = kind == Kind::Insert;
     if let Some(change) = &change {
         rebuild::keep_place(connection, change)?;
     }
@@ -116,8 +126,11 @@ pub(super) fn before(
         }
         None if matches!(kind, Kind::Insert | Kind::UpdateOrDelete) => {
             // Even one that fails may leave changes in the copy.
-            if copy.is_some() {
+            if copy.is_some() || !next.heirs.is_empty() {
                 drops.borrow_mut().now = next.clone().shared();
+            }
+            if kind == Kind::UpdateOrDelete {
+                next.hand_back_keys(connection, sql)?;
             }
             effect.lone_copy = next.rebuilds.before_rows(connection, database, sql)?;
         }
@@ -186,7 +199,12 @@ impl State {
 
     fn pay(&mut self, connection: &Connection) -> Result<(), Error> {
         if self.is_kept() {
-            let names = self.tables.keys().map(|(_, name)| name.as_str()).chain(self.rebuilds.names());
+            let names = self
+                .tables
+                .keys()
+                .chain(self.heirs.keys())
+                .map(|(_, name)| name.as_str())
+                .chain(self.rebuilds.names());
             let name_bytes: usize = names.map(|name| NAME_BYTES + name.len()).sum();
             self.memory = connection.hold(STATE_BYTES + name_bytes)?;
         }
@@ -210,24 +228,68 @@ impl State {
             }
         }
         let mut children = used.iter().filter(|it| it.child != *name).peekable();
-        if children.peek().is_some() {
+        if let Some(&first) = children.peek() {
             let orphans = OldOrphans::of(connection, &references, name)?;
+            let parent =
+                rebuild::Parent { table, child: &first.child, references: &references, orphans: &orphans };
             // A push runs none, since its copy has settled what became of the children.
             let has_action = |on_delete| on_delete != Action::None && connection.handle().runs_actions();
             // Only a transaction can bring the parents back.
             if let Some(reference) = children.find(|it| is_autocommit || has_action(it.on_delete)) {
-                let parent = rebuild::Parent {
-                    table,
-                    child: &reference.child,
-                    references: &references,
-                    orphans: &orphans,
-                };
+                let parent = rebuild::Parent { child: &reference.child, ..parent };
                 self.rebuilds.before_drop(connection, database, &parent, copy)?;
+            } else if connection.handle().runs_actions() && !self.heirs.contains_key(table) {
+                let heir = match copy {
+                    Some(copy) if copy.is_whole(connection, &parent)? => Heir::Copy(copy.name().into()),
+                    _ => Heir::Same(Parents::of(connection, &keys_in_use(connection, table)?, name)?),
+                };
+                self.heirs.insert(table.clone(), heir);
             }
             self.tables.entry(table.clone()).or_insert(orphans.into());
         }
         // A row's own table counts too: the action would run there, and fire its triggers.
         Ok(!used.is_empty())
+    }
+
+    /// Due before a write. Forgets the heirs of the tables whose parents are all back, or whose children are all gone.
+    fn settle_heirs(&mut self, connection: &Connection, change: Option<&TableChange>) -> Result<(), Error> {
+        for (table, heir) in std::mem::take(&mut self.heirs) {
+            let keys = keys_in_use(connection, &table)?;
+            let parents = match (heir, change) {
+                (Heir::Copy(copy), Some(TableChange::Rename(old, new)))
+                    if old.name.eq_ignore_ascii_case(&copy) && new.eq_ignore_ascii_case(&table.1) =>
+                {
+                    continue;
+                }
+                (Heir::Copy(copy), _) => Parents::of(connection, &keys, &copy)?,
+                (Heir::Same(parents), _) => parents,
+            };
+            if !keys.is_empty() && !schema::has_rows(connection, table.0, &table.1)?
+                || self.tables[&table].child_with_another(connection, &keys, &table.1)?.is_some()
+                || parents.child_with_another(connection, &keys, &table)?.is_some()
+            {
+                self.heirs.insert(table, Heir::Same(parents));
+            }
+        }
+        Ok(())
+    }
+
+    /// Has SQLite judge the keys to a table that is whole again, before a statement can take parents out of it. An
+    /// orphan, even an old one, would upset SQLite's count.
+    fn hand_back_keys(&mut self, connection: &Connection, sql: &str) -> Result<(), Error> {
+        if self.tables.is_empty() || !connection.handle().runs_actions() {
+            return Ok(());
+        }
+        for table in BTreeSet::from_iter(connection.writes_of(sql)?.into_iter().map(|write| write.table)) {
+            if self.tables.contains_key(&table) && !self.heirs.contains_key(&table) {
+                let keys = referring_to(connection, table.0, &table.1)?;
+                if OldOrphans::default().child_with_another(connection, &keys, &table.1)?.is_none() {
+                    self.tables.remove(&table);
+                }
+            }
+        }
+        connection.handle().leave_keys_to(self.tables.keys());
+        Ok(())
     }
 
     /// References follow a table to its new name, and so do those to a virtual table's shadow tables.
@@ -236,7 +298,11 @@ impl State {
             if let Some(rest) = name.strip_prefix(old)
                 && with_shadow_tables(connection, schema, old.to_owned())?.contains(&name)
             {
-                self.tables.entry((schema, format!("{new}{rest}"))).or_insert(orphans);
+                let renamed = (schema, format!("{new}{rest}"));
+                if let Some(heir) = self.heirs.get(&(schema, name)).cloned() {
+                    self.heirs.entry(renamed.clone()).or_insert(heir);
+                }
+                self.tables.entry(renamed).or_insert(orphans);
             }
         }
         self.rebuilds.follow_rows(old, new);
@@ -253,6 +319,18 @@ impl State {
             };
             if let Some(child) = allowed.child_with_another(connection, &references, table)? {
                 return Err(refusal(table, &format!("rows of {child} refer to {table}, {what}")));
+            }
+        }
+        for (table @ (_, name), heir) in &self.heirs {
+            if let Heir::Same(parents) = heir
+                && let Some(child) =
+                    parents.child_with_another(connection, &keys_in_use(connection, table)?, table)?
+            {
+                let cause = format!(
+                    "rows of {child} would get other parents, since this transaction dropped {name} and gave their \
+                     keys to rows with other values"
+                );
+                return Err(refusal(name, &cause));
             }
         }
         if self.is_overcounted && connection.handle().has_deferred_violations() {

@@ -10,6 +10,7 @@ mod drops;
 mod foresight;
 mod forgotten;
 mod give_way;
+mod heirs;
 mod migrations;
 mod push;
 mod rebuild;

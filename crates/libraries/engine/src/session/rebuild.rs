@@ -276,8 +276,12 @@ impl Rebuilds {
 }
 
 impl Copy {
+    pub fn name(&self) -> &str {
+        &self.copying.into
+    }
+
     /// Whether it took every row of the parent, with its keys, into an empty table.
-    fn is_whole(&self, connection: &Connection, parent: &Parent<'_>) -> Result<bool, Error> {
+    pub fn is_whole(&self, connection: &Connection, parent: &Parent<'_>) -> Result<bool, Error> {
         let (Copying { into, from, .. }, (schema, table)) = (&*self.copying, parent.table);
         if from != table || into == table {
             return Ok(false);

@@ -14,6 +14,7 @@ const NEW_FEE: &str =
 const ROWS: &str =
     "SELECT coalesce(group_concat(lower(name) || pence), '') || ' ' || (SELECT count(*) FROM note)
     FROM fee JOIN member ON member.id = fee.member";
+const NO_ACTIONS: [&str; 3] = ["NO ACTION", "RESTRICT", "NO ACTION DEFERRABLE INITIALLY DEFERRED"];
 const WHOLE: &str = "al300,bo450 1";
 
 fn schema(action: &str) -> String {
@@ -114,6 +115,45 @@ async fn any_other_drop_whose_action_would_reach_a_row_is_refused() {
             let refusal = migrate(action, &script).await.expect_err(&script);
             let cures = ["foreign_keys = OFF before BEGIN", "DELETE FROM member"];
             assert!(cures.iter().all(|cure| refusal.contains(cure)), "{action}: {script}: {refusal}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_key_with_no_action_gives_its_children_to_no_other_parents() {
+    let renamed = AFRESH.replace("name TEXT, role", "called, rank");
+    for script in [
+        format!("{AFRESH}; {OTHERS}"),
+        format!("{NEW}; {COPY}; {AFRESH}; {OTHERS}"),
+        format!("{AFRESH}; {OTHERS}; {NEW}; {COPY}; {SWAP}"),
+        format!("{AFRESH}; ALTER TABLE member RENAME TO m; {}", OTHERS.replace("member", "m")),
+        format!("{AFRESH}; SAVEPOINT s; DELETE FROM fee; {OTHERS}; ROLLBACK TO s; {OTHERS}"),
+        format!("{renamed}; INSERT INTO member VALUES (1, 'Cy', 'user'), (2, 'Di', 'user')"),
+        format!("{NEW}; INSERT INTO new SELECT 3 - id, name, role FROM member; {SWAP}"),
+        format!(
+            "{NEW}; {COPY}; DROP TABLE member; UPDATE new SET id = -id; UPDATE new SET id = 3 + id;
+            ALTER TABLE new RENAME TO member"
+        ),
+    ] {
+        for action in NO_ACTIONS {
+            let refusal = migrate(action, &script).await.expect_err(&script);
+            assert!(refusal.contains("other parents"), "{action}: {script}: {refusal}");
+        }
+    }
+    let script = format!("{NEW}; {COPY}; {SWAP}; DELETE FROM member; {OTHERS}");
+    migrate("NO ACTION", &script).await.expect_err(&script);
+}
+
+#[tokio::test]
+async fn a_key_with_no_action_lets_the_same_parents_return_or_the_children_go() {
+    let back = format!("{AFRESH}; INSERT INTO member SELECT * FROM new");
+    for (script, rows) in [
+        (format!("{NEW}; {COPY}; {back}; {OTHERS}; UPDATE member SET role = 0"), WHOLE),
+        (format!("{NEW}; {COPY} | {back} WHERE id = 1; DELETE FROM fee WHERE id = 2"), "al300 1"),
+        (format!("{AFRESH}; DELETE FROM fee; {OTHERS}; INSERT INTO fee VALUES (1, 2, 5)"), "di5 0"),
+    ] {
+        for action in NO_ACTIONS {
+            assert_eq!(migrate(action, &script).await.as_deref(), Ok(rows), "{action}: {script}");
         }
     }
 }

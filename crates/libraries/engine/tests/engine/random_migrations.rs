@@ -2,6 +2,9 @@
 //!
 //! There are two differences. The drop in a tool's whole rebuild runs no action, and the keys to a dropped table are
 //! judged only at the commit. So the model is plain SQLite with every key deferred, and with keys off for such a drop.
+//! The model would let a reseed give children to other parents, so those are watched apart.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -53,16 +56,40 @@ fn has_new_orphan(plain: &Connection) -> bool {
     })
 }
 
+/// The parent's row for each key that a child table uses.
+fn parents(plain: &Connection) -> BTreeMap<String, String> {
+    let query = "SELECT 'c' || c.k, json_array(p.k, p.v) FROM c JOIN p ON p.id = c.k
+        UNION SELECT 'g' || g.k, json_array(c.k, c.v) FROM g JOIN c ON c.id = g.k";
+    let mut query = plain.prepare(query).unwrap();
+    query.query_map([], |row| row.try_into()).unwrap().map(Result::unwrap).collect()
+}
+
+/// Pairs of [`parents`].
+#[derive(Default)]
+struct Lineage {
+    seen: BTreeSet<(String, String)>,
+    /// Those that first came with a drop that was no rebuild.
+    strangers: BTreeSet<(String, String)>,
+}
+
 /// Each step comes with whether it is a tool's rebuild.
-fn model(plain: &Connection, steps: &[(String, bool)]) -> rusqlite::Result<()> {
+fn model(plain: &Connection, steps: &[(String, bool)], lineage: &mut Lineage) -> rusqlite::Result<()> {
+    lineage.seen.extend(parents(plain));
     plain.execute_batch("BEGIN; PRAGMA defer_foreign_keys = ON")?;
     for (step, is_rebuild) in steps {
+        let before = parents(plain);
         for sql in step.split(';') {
             plain.set_db_config(
                 DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY,
                 !(*is_rebuild && sql.contains("DROP")),
             )?;
             plain.execute_batch(sql)?;
+        }
+        for pair in parents(plain) {
+            let is_new = lineage.seen.insert(pair.clone());
+            if is_new && !is_rebuild && step.contains("DROP") && before.contains_key(&pair.0) {
+                lineage.strangers.insert(pair);
+            }
         }
     }
     Ok(())
@@ -109,13 +136,21 @@ async fn run_seed(seed: u64) {
     let stock_commits = stock.execute_batch(&script).is_ok();
     let outcome = db.stream().request(StreamRequest::Sequence { sql: Some(script), sql_id: None }).await;
     let (ours, _our_file) = db.plain();
+    let mut lineage = Lineage::default();
+    let modelling = model(&modelled, &steps, &mut lineage);
     if let Err(error) = outcome {
         assert_eq!(contents(&ours), before, "{context}");
         let is_tools = has_keys && steps.iter().all(|(_, is_rebuild)| *is_rebuild);
-        let is_plain = !has_actions && stock_commits && !has_new_orphan(&stock);
+        let keys = BTreeSet::from_iter(lineage.seen.iter().map(|(key, _)| key));
+        let is_reseed = keys.len() < lineage.seen.len() && error.message.contains("other parents");
+        let is_plain = !has_actions && !is_reseed && stock_commits && !has_new_orphan(&stock);
         assert!(has_old_orphan || !is_tools && !is_plain, "{context}\n{error}");
     } else {
-        model(&modelled, &steps).expect(&context);
+        modelling.expect(&context);
+        assert!(
+            !parents(&ours).into_iter().any(|it| lineage.strangers.contains(&it)),
+            "other parents: {context}"
+        );
         assert_eq!(contents(&ours), contents(&modelled), "{context}");
         // In SQLite too, deleting an old orphan takes a new one off the count.
         let is_sqlites = has_old_orphan && stock_commits && has_new_orphan(&stock);
