@@ -275,16 +275,28 @@ impl State {
     }
 
     /// Has SQLite judge the keys to a table that is whole again, before a statement can take parents out of it. An
-    /// orphan, even an old one, would upset SQLite's count.
+    /// orphan, even an old one, would upset SQLite's count. So beside one, the parents that go must return as after a drop.
     fn hand_back_keys(&mut self, connection: &Connection, sql: &str) -> Result<(), Error> {
         if self.tables.is_empty() || !connection.handle().runs_actions() {
             return Ok(());
         }
-        for table in BTreeSet::from_iter(connection.writes_of(sql)?.into_iter().map(|write| write.table)) {
+        let writes = connection.writes_of(sql)?;
+        for table in BTreeSet::from_iter(writes.iter().map(|write| write.table.clone())) {
             if self.tables.contains_key(&table) && !self.heirs.contains_key(&table) {
-                let keys = referring_to(connection, table.0, &table.1)?;
+                let mut keys = referring_to(connection, table.0, &table.1)?;
                 if OldOrphans::default().child_with_another(connection, &keys, &table.1)?.is_none() {
                     self.tables.remove(&table);
+                    continue;
+                }
+                keys.retain(|key| key.child != table.1 && key.on_delete == Action::None);
+                let mut columns = vec!["rowid".to_owned()];
+                for key in &keys {
+                    columns.extend(key.key_in(connection, &table.1)?.unwrap_or_default());
+                }
+                let is_key = |name: &str| columns.iter().any(|column| column.eq_ignore_ascii_case(name));
+                if writes.iter().any(|it| it.table == table && it.column.as_deref().is_none_or(is_key)) {
+                    let parents = Parents::of(connection, &keys, &table.1)?;
+                    self.heirs.insert(table, Heir::Same(parents));
                 }
             }
         }

@@ -125,6 +125,7 @@ async fn a_key_with_no_action_gives_its_children_to_no_other_parents() {
     for script in [
         format!("{AFRESH}; {OTHERS}"),
         format!("{NEW}; {COPY}; {AFRESH}; {OTHERS}"),
+        format!("{NEW}; INSERT INTO new (name) SELECT name FROM member ORDER BY id DESC; {SWAP}"),
         format!("{AFRESH}; {OTHERS}; {NEW}; {COPY}; {SWAP}"),
         format!("{AFRESH}; ALTER TABLE member RENAME TO m; {}", OTHERS.replace("member", "m")),
         format!("{AFRESH}; SAVEPOINT s; DELETE FROM fee; {OTHERS}; ROLLBACK TO s; {OTHERS}"),
@@ -140,8 +141,14 @@ async fn a_key_with_no_action_gives_its_children_to_no_other_parents() {
             assert!(refusal.contains("other parents"), "{action}: {script}: {refusal}");
         }
     }
-    let script = format!("{NEW}; {COPY}; {SWAP}; DELETE FROM member; {OTHERS}");
-    migrate("NO ACTION", &script).await.expect_err(&script);
+    let orphan = "PRAGMA foreign_keys = OFF; INSERT INTO fee VALUES (9, 99, 0); PRAGMA foreign_keys = ON";
+    for before in ["", orphan] {
+        for removal in ["DELETE FROM member", "UPDATE member SET id = -id"] {
+            let others = "INSERT INTO member VALUES (1, 'Cy', 'user'), (2, 'Di', 'user')";
+            let script = format!("{before} | {NEW}; {COPY}; {SWAP}; {removal}; {others}");
+            migrate("NO ACTION", &script).await.expect_err(&script);
+        }
+    }
 }
 
 #[tokio::test]
