@@ -266,7 +266,8 @@ impl Rebuilds {
             {
                 let cause = format!(
                     "SQLite's drop of {rebuilt} would delete rows of {child}. They can't be kept, since {child} has \
-                     no primary key to stop them from being put back twice"
+                     no primary key to stop them from being put back twice. Give it one, or a unique index on NOT NULL \
+                     columns"
                 );
                 return Err(refusal(rebuilt, &cause));
             }
