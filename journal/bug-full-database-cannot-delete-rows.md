@@ -11,4 +11,4 @@ Databases that pass a quota at the same moment may each be told of the same room
 
 **Test.** `only_deletions_may_pass_a_limit_and_none_may_pass_twice_that`.
 
-**Left.** One of the tester's six deletions was still refused in one of two runs, under a quota. The likely cause is that stored history counts towards the doubled quota.
+**Left.** One of the tester's six deletions was still refused in one of two runs, under a quota. The likely cause is that stored history counts towards the doubled quota. `a_deletion_passes_a_quota_that_history_has_filled_twice` shows such a refusal, as an expected failure.

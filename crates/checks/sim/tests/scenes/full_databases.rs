@@ -1,6 +1,7 @@
 //! A database at its size limit or its team's quota, whose deletions add pages.
 
 use serde_json::json;
+use tidewell_faults::sleep_ms;
 
 use crate::{api, play_without_detours};
 
@@ -31,5 +32,25 @@ fn only_deletions_may_pass_a_limit_and_none_may_pass_twice_that() {
             is_refused("DELETE FROM t WHERE id = 4").await;
             database.run("DELETE FROM notes; VACUUM").await;
         }
+    });
+}
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "the deletion is refused: SQLITE_FULL")]
+fn a_deletion_passes_a_quota_that_history_has_filled_twice() {
+    play_without_detours(&[], async |scene| {
+        let api = api(&scene.lab, 0);
+        api.post("teams", json!({"name": "red", "quota": {"stored_bytes": ROOM}})).await;
+        api.post("databases", json!({"name": "shop", "team": "red"})).await;
+        let shop = api.database("shop");
+        shop.run(SCHEMA).await;
+        for _ in 0..3 {
+            shop.run("UPDATE notes SET note = randomblob(900000)").await;
+            api.suspend("shop").await;
+        }
+        sleep_ms(5000).await;
+        let deleted = shop.script("DELETE FROM t WHERE id = 1").await;
+        deleted.unwrap_or_else(|it| panic!("the deletion is refused: {}", it.code));
     });
 }

@@ -1,4 +1,4 @@
-//! Nodes that start on a disk with no room.
+//! Nodes whose disks have no room.
 
 use serde_json::json;
 use tidewell_faults::sleep_ms;
@@ -58,5 +58,38 @@ fn a_page_server_with_a_full_disk_gives_away_a_database_that_has_a_large_commit(
         eventually("it is uploaded", async || api.call("POST", "databases", body.clone()).await.is_ok())
             .await;
         assert_eq!(api.database("branch").value("SELECT length(x) FROM t").await, 6_000_000);
+    });
+}
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "the full disk has ended the node")]
+fn a_log_node_outlives_a_full_disk() {
+    outlives_a_full_disk("log");
+}
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "the full disk has ended the node")]
+fn a_catalog_member_outlives_a_full_disk() {
+    outlives_a_full_disk("catalog");
+}
+
+fn outlives_a_full_disk(role: &'static str) {
+    play_without_detours(&[], async move |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        let leader = lab.leader_among(&lab.role("catalog")).await;
+        let node = lab.role(role).into_iter().find(|node| Some(*node) != leader).unwrap();
+        assert!(api.healthy(Some(&lab.nodes[node].name)).await);
+        lab.fill_disk(node);
+        for name in ["a", "b", "c", "d", "e", "f", "g", "h"] {
+            api.create(name).await.run("CREATE TABLE t AS SELECT randomblob(500000)").await;
+            // A member's log has some room in advance.
+            let sql = format!("CREATE TABLE u (x DEFAULT '{}');", "x".repeat(60_000));
+            api.post("migrations", json!({"name": name, "sql": sql, "prefix": name})).await;
+        }
+        lab.mend_disk(node);
+        sleep_ms(60_000).await;
+        assert!(api.healthy(Some(&lab.nodes[node].name)).await, "the full disk has ended the node");
     });
 }

@@ -13,12 +13,12 @@ use crate::rebuilds::{backup, holds, rebuild, rebuild_from};
 use crate::slow_logs::AWAKE;
 use crate::{api, keys, play_without_detours};
 
-const TAKE_OVER: &str = "catalog=--take-over-store";
+pub const TAKE_OVER: &str = "catalog=--take-over-store";
 
 type Objects = Vec<(Key, PutPayload)>;
 
 /// Once the database is uploaded, and the log nodes have dropped its records.
-async fn copy(lab: &Lab) -> Objects {
+pub async fn copy(lab: &Lab) -> Objects {
     lab.store_faults(json!({"error_rate": 0.0})).await;
     api(lab, 0).evict("shop").await;
     sleep_ms(15_000).await;
@@ -29,19 +29,23 @@ async fn copy(lab: &Lab) -> Objects {
     objects
 }
 
-/// Gives the report. Only the log nodes can keep their disks.
-async fn recover(lab: &Lab, objects: &Objects, keeps_log: bool) -> String {
-    lab.empty_catalog();
-    let roles = ["compute", "page"].into_iter().chain((!keeps_log).then_some("log"));
-    let emptied: Vec<_> = roles.flat_map(|role| lab.role(role)).collect();
-    emptied.iter().for_each(|node| lab.wipe(*node));
-    sleep_ms(5000).await;
+pub async fn put_back(lab: &Lab, objects: &Objects) {
     for key in [keys(lab, "catalog/backup").await, keys(lab, "db").await].concat() {
         lab.bucket().delete(&key).await.unwrap();
     }
     for (key, bytes) in objects {
         lab.bucket().put(key, bytes.clone()).await.unwrap();
     }
+}
+
+/// Gives the report. Only the log nodes can keep their disks.
+pub async fn recover(lab: &Lab, objects: &Objects, keeps_log: bool) -> String {
+    lab.empty_catalog();
+    let roles = ["compute", "page"].into_iter().chain((!keeps_log).then_some("log"));
+    let emptied: Vec<_> = roles.flat_map(|role| lab.role(role)).collect();
+    emptied.iter().for_each(|node| lab.wipe(*node));
+    sleep_ms(5000).await;
+    put_back(lab, objects).await;
     for node in [emptied, lab.role("gateway")].concat() {
         lab.restart(node).await;
     }

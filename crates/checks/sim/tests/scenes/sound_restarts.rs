@@ -88,3 +88,30 @@ fn a_restart_of_the_catalog_during_a_take_over_sets_off_no_rebuild() {
         goes_on_without_a_rebuild(lab, &shop, 2).await;
     });
 }
+
+/// An open bug. The log nodes have run on, so the take-over trusts all three.
+#[test]
+#[should_panic(expected = "sound disks have set off a rebuild")]
+fn nor_does_one_during_a_take_over_that_copies_a_record_of_one_trusted_member() {
+    play_without_detours(OPTIONS, async |scene| {
+        let (lab, computes) = (&scene.lab, scene.lab.role("compute"));
+        let (shop, old) = awake(lab).await;
+        lab.network.cut(&computes, &old[1..]);
+        let die = async {
+            sleep_ms(50).await;
+            lab.cut_power(&computes);
+        };
+        tokio::join!(leave_in_doubt(&shop), die);
+        computes.iter().for_each(|node| lab.network.reset(*node));
+        // The take-over must hear the member that has the record.
+        lab.network.join(&computes, &old[1..2]);
+        sleep_ms(3000).await;
+        let appends = || lab.metric(old[1], "tidewell_log_appends_total");
+        let before = appends().await;
+        lab.role("log").into_iter().for_each(|node| lab.slow_disk(node, Duration::from_secs(3)));
+        start(lab, "compute").await;
+        eventually("the record is copied", async || appends().await > before).await;
+        lab.role("catalog").into_iter().for_each(|member| lab.kill(member));
+        goes_on_without_a_rebuild(lab, &shop, 2).await;
+    });
+}

@@ -4,7 +4,7 @@ use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use tidewell_catalog_state::backup::{Holdings, Tip};
 use tidewell_core::{PinId, Position, SegmentId, Term, Timestamp};
-use tidewell_wire::rebuild::{HeldSegment, LEAP, Need, Stamp, lineage};
+use tidewell_wire::rebuild::{HeldSegment, LEAP, Need, Stamp, lineage, next_lineage};
 use tidewell_wire::row::Row;
 
 use crate::chain::node;
@@ -76,4 +76,13 @@ proptest! {
             prop_assert!(swept.is_some() || is_last_unheard && tip.term.is_none(), "a needless loss: {chain:?}");
         }
     }
+}
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "two histories share a lineage")]
+fn two_recoveries_of_one_copy_in_the_same_second_get_different_lineages() {
+    let [first, second] =
+        [1, 900].map(|ms| next_lineage(0, Timestamp(1_800_000_000_000 + u64::from(ms)), ms));
+    assert_ne!(first, second, "two histories share a lineage");
 }

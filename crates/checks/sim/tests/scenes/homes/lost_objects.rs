@@ -9,6 +9,7 @@ use tidewell_faults::lab::NodeId;
 use tidewell_faults::{patiently, sleep_ms};
 
 use super::{NAME, PATIENT, Shop, play};
+use crate::keys;
 
 impl Shop<'_> {
     async fn write(&self, id: u64) {
@@ -66,7 +67,7 @@ impl Shop<'_> {
         }
         sleep_ms(3000).await;
         self.lab.bucket().delete(object).await.unwrap();
-        self.restart_page_servers().await;
+        self.lab.restart(server).await;
         let read =
             || async { self.api.database(NAME).script("SELECT twice FROM e WHERE id = 900").await.ok() };
         patiently(read).await.expect("the tier has the object");
@@ -265,6 +266,22 @@ fn a_loss_that_only_memory_hides_is_found_at_the_next_wake() {
     });
 }
 
+/// An open bug.
+#[test]
+#[should_panic(expected = "it rests on a lost pack")]
+fn so_is_an_object_that_is_cut_short() {
+    play(&["page=--warm-mb=0", "page=--disk-cache-mb=0"], async |shop| {
+        let (pack, bytes) = shop.largest_pack().await;
+        shop.lose_a_partly_kept_pack().await;
+        shop.lab.bucket().put(&pack, bytes[..20].to_vec().into()).await.unwrap();
+        shop.api.suspend(NAME).await;
+        sleep_ms(7000).await;
+        shop.api.database(NAME).run("SELECT twice FROM c WHERE id = 200").await;
+        sleep_ms(2000).await;
+        shop.refuses_a_commit_to_that_part().await;
+    });
+}
+
 #[test]
 fn a_first_commit_waits_for_its_own_objects_and_not_for_a_listing_of_the_history() {
     for is_lost in [false, true] {
@@ -301,6 +318,21 @@ fn a_first_commit_waits_for_its_own_objects_and_not_for_a_listing_of_the_history
             shop.lab.store_faults(json!({"latency_ms": [1, 1], "listed_keys_max": 1000})).await;
         });
     }
+}
+
+#[test]
+fn a_lost_head_is_read_from_its_remnants() {
+    play(PATIENT, async |shop| {
+        let head = shop.head().await;
+        // By then every tier is open.
+        sleep_ms(6000).await;
+        shop.api.database(NAME).run("SELECT twice FROM c WHERE id = 200").await;
+        shop.lose_and_have_it_found(&head).await;
+        assert!(!keys(shop.lab, &format!("{head}.saved")).await.is_empty());
+        shop.lose_every_cache().await;
+        let read = || async { shop.api.database(NAME).script("SELECT sum(twice) FROM c").await.ok() };
+        patiently(read).await.expect("the remnants have all that a read needs");
+    });
 }
 
 #[test]

@@ -1,0 +1,89 @@
+//! Copies of a live cluster's disks are started on other machines, which can reach it.
+
+use std::fs::File;
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+
+use clap::Parser;
+use serde_json::json;
+use tidewell::node::{Role, serve};
+use tidewell_faults::lab::{LISTEN_PORT, Lab, NodeId, Signal};
+use tidewell_faults::{patiently, sleep_ms};
+use tidewell_kernel::{Machine, Process, Program};
+
+use crate::lost_copies::start;
+use crate::slow_logs::AWAKE;
+use crate::{api, stage};
+
+fn ip_of_copy(node: NodeId) -> Ipv4Addr {
+    [127, 0, 2, node as u8 + 1].into()
+}
+
+/// Starts the node's saved disk. Its options name only other copies.
+fn start_copy(lab: &Lab, node: NodeId) -> Process {
+    let address = |node| format!("{}:{LISTEN_PORT}", ip_of_copy(node));
+    let (name, dir) = (&lab.nodes[node].name, lab.dir.display());
+    let arguments = [
+        "node".into(),
+        lab.nodes[node].role.into(),
+        format!("--name={name}"),
+        format!("--machine=copy-of-{name}"),
+        format!("--listen={}", address(node)),
+        format!("--catalog={}", Vec::from_iter(lab.role("catalog").into_iter().map(address)).join(",")),
+        format!("--store-url=http://{}", address(lab.role("store")[0])),
+        "--store-plain-http".into(),
+        "--threads=2".into(),
+        format!("--data-dir={dir}/{name}.old"),
+        format!("--credentials={dir}/credentials.json"),
+    ];
+    let main = Arc::new(move || {
+        let ended = serve(Role::parse_from(&arguments), std::future::pending());
+        ended.inspect_err(|error| eprintln!("error: {error:#}")).map_or(1, |()| 0)
+    });
+    let log = Some(File::create(format!("{dir}/logs/copy-of-{name}.log")).unwrap());
+    Machine::new(ip_of_copy(node)).start(Program { main, log, clock_ahead_s: 0 })
+}
+
+/// An open bug. The members restart just as their copies start, and the seed decides who finds whom.
+#[test]
+#[should_panic(expected = "the copies have left commits lost or in doubt")]
+fn copies_of_a_live_clusters_disks_cost_it_no_commit() {
+    stage(
+        0..24,
+        |_| false,
+        &[AWAKE, "page=--upload-age-ms=600000"],
+        async |scene| {
+            let (lab, shop) = (&scene.lab, api(&scene.lab, 0).create("shop").await);
+            shop.run("CREATE TABLE t (x)").await;
+            let members = lab.role("catalog");
+            members.iter().for_each(|member| lab.kill(*member));
+            let copied = ["store", "catalog", "log"].map(|role| lab.role(role)).concat();
+            for node in &copied {
+                lab.save_disk(*node).await;
+            }
+            let copies = Vec::from_iter(copied.iter().map(|node| start_copy(lab, *node)));
+            let mut acknowledged = 0;
+            for step in 0..200 {
+                if step == 3 {
+                    start(lab, &members).await;
+                }
+                acknowledged += u64::from(shop.script("INSERT INTO t VALUES (1)").await.is_ok());
+                sleep_ms(40).await;
+            }
+            copies.into_iter().for_each(|copy| copy.kill(Signal::SIGKILL as i32));
+            for node in lab.all() {
+                lab.restart(node).await;
+            }
+            let count = format!("SELECT min(count(*), {acknowledged}) FROM t");
+            let read = || async {
+                match shop.execute(&count, &[]).await {
+                    Ok(answer) => Some(Ok(answer.rows)),
+                    Err(it) => (it.code == "DAMAGED" || it.message.contains("accept-loss"))
+                        .then_some(Err(it.message)),
+                }
+            };
+            let found = patiently(read).await.expect("the cluster answers");
+            assert_eq!(found, Ok(json!([[acknowledged]])), "the copies have left commits lost or in doubt");
+        },
+    );
+}
