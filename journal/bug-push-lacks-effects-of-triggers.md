@@ -4,9 +4,9 @@ A new test of [pushes](pushes.md) under kills ended with 1 ledger row of 28 from
 
 **Cause.** That client leaves a trigger's change out of its push in an upsert, a `REPLACE` or a statement of several rows. The server's own firing had hidden that, by doubling the rest.
 
-**Fix.** The server tries each of that client's changes with triggers on, undoes it, and refuses a push that has fewer possible effects than the tries made.
+**Fix.** The server [checks each effect](pushes.md#triggers). The first fix only counted them, and [missed some](bug-push-loses-effects-of-a-delete-trigger.md).
 Firing a trigger where no neighbouring change looks like its effect would repair some pushes, but a neighbour may belong to the next statement.
 
-**Cost.** Such a copy must start afresh, and its changes to tables with triggers run twice. The count still misses a loss if the same push writes directly to what the trigger writes.
+**Cost.** Such a copy must start afresh, and its changes to tables with triggers run twice. The check can still miss a loss if the same push writes directly to what the trigger writes.
 
 **Test.** `a_push_stores_all_of_its_triggers_effects_or_nothing`. The test under kills now inserts single rows.

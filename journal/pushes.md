@@ -6,10 +6,25 @@ Turso's sync sends a copy's changes as an ordinary batch, and Tidewell ran it as
 
 Triggers and the actions of foreign keys are off, and keys are deferred. SQLite has a flag for the actions, but a key keeps the trigger that it has once built, and returns it in spite of the flag. So a patch sets the flag and clears those.
 
-Programs rely on a cascade on the server, since a copy has keys off. Before each deletion or change of a key, the push reads the key that goes, and at the end runs the action for each that is still gone.
+Programs rely on a cascade on the server, since a copy has keys off. Before each deletion or change of a key, the push reads the key that goes. Children follow a change at once. A deletion's action runs when another row moves onto the key, or at the end if the key is still gone.
 Acting on every orphan instead would delete an import's old ones, and silently drop a pushed child whose parent another client had deleted. SQL that an application's `transform` has put in a change's place gets no action, unless it has the client's own form. Its orphans fail the commit.
 
-Turning triggers off uncovered [a defect of one client](bug-push-lacks-effects-of-triggers.md).
+## Triggers
+
+The rule: a change is stored only with the effects that the server's triggers give it. Trusting the copy failed, and so did [counting](bug-push-lacks-effects-of-triggers.md).
+
+A push doesn't label its effects, so each change that a trigger could have made is a *candidate*. With no candidate, nothing can be doubled, and the server fires its triggers. Otherwise it tries each other change with triggers on, lists the changed rows by SQLite's update hook, and undoes the try. Each row must claim a candidate that leaves it the same, or the push is refused. Clients send some effects before their cause, so a cause is tried ahead of each candidate until one try fits. Unclaimed candidates are direct writes.
+
+Comparing whole tables after two runs would scan them, and refuse every direct write. Always dropping the candidates and firing would lose direct writes.
+
+Runs with both clients corrected the first version twice. An upsert is sent as setting every column, which fired `UPDATE OF` wrongly, so it is narrowed to the columns that differ. And a trigger may delete a key and insert it again.
+
+The gaps:
+
+- Values from a clock or a random number can't be compared. Words in the schema show where those may be, and then only a key that is the rowid counts.
+- A candidate's own triggers aren't tried, nor those of the causes at a piece's edges.
+- The hook misses tables without rowids, and a `DELETE` with no `WHERE`.
+- If a push updates a child's reference itself, a cascade to that column fires no triggers, since a copy with keys on has sent their effects.
 
 ## Tables without a key
 

@@ -28,6 +28,7 @@ pub struct Handle {
     pub(super) left_parents: RefCell<Vec<Table>>,
     /// As last given to [`Self::run_actions`].
     pub(super) runs_actions: Cell<bool>,
+    pub(super) watch: Box<super::watch::Watch>,
     pub hooks: Hooks,
 }
 
@@ -44,6 +45,7 @@ impl Handle {
             stepping: Cell::new(ptr::null_mut()),
             plain: json_patch::Plain::default(),
             left_parents: RefCell::default(),
+            watch: Box::default(),
             runs_actions: Cell::new(true),
             hooks,
         });

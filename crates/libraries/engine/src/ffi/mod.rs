@@ -26,6 +26,7 @@ mod table;
 mod text;
 pub mod vector;
 mod vfs;
+mod watch;
 
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ptr;
@@ -36,6 +37,7 @@ pub use functions::add_functions;
 pub use handle::Handle;
 pub use rusqlite::ffi as sys;
 pub use statement::Statement;
+pub use watch::RowChange;
 
 /// SQLite takes its global settings only before its first use, which any crate in the process might make.
 #[ctor::ctor(unsafe)]

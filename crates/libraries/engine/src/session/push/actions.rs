@@ -1,20 +1,21 @@
-//! Runs the actions of foreign keys at a push's end, for the parents that are still gone then.
+//! Runs the actions of foreign keys, which a copy has off by default.
 //!
-//! A copy has foreign keys off by default, and sends a `REPLACE` as a deletion and an insert. An orphan that no action
-//! reaches is left for the commit to refuse.
+//! Children follow a changed key at once. A `REPLACE` is sent as a deletion and an insert, so a deletion's action waits
+//! until another row moves onto its key, or the push ends without that key. An orphan that no action reaches is left for
+//! the commit to refuse.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_hrana::{Error, Stmt, Value, to_json};
 
 use super::Change;
 use crate::Database;
 use crate::budget::Reservation;
-use crate::connection::Connection;
+use crate::connection::{Connection, Effects};
 use crate::ffi::SqliteError;
 use crate::session::references::{Action, Reference, referring_to};
 use crate::session::request::Request;
-use crate::session::schema::{inspect, text};
+use crate::session::schema::{inspect, primary_key, text};
 use crate::sql::quoted;
 
 type Columns = Vec<String>;
@@ -24,45 +25,100 @@ type Children = BTreeMap<Columns, Vec<Reference>>;
 
 pub struct Actions {
     children: BTreeMap<String, Children>,
-    gone: BTreeMap<String, BTreeMap<Columns, Gone>>,
+    gone: BTreeMap<String, BTreeMap<Columns, Vec<Values>>>,
+    /// The tables and columns that the push updates.
+    updated: BTreeSet<(String, String)>,
     bytes: usize,
     reservation: Reservation,
 }
 
-#[derive(Default)]
-struct Gone {
-    deleted: Vec<Values>,
-    /// From and to, in order.
-    moved: Vec<(Values, Values)>,
+/// A change of a key that children may refer to.
+pub struct Move {
+    columns: Columns,
+    old: Values,
+    new: Values,
 }
 
 impl Actions {
     pub fn new(database: &Database) -> Self {
         let reservation = Reservation::new(database.budget().clone());
-        Self { children: BTreeMap::new(), gone: BTreeMap::new(), bytes: 0, reservation }
+        Self {
+            children: BTreeMap::new(),
+            gone: BTreeMap::new(),
+            updated: BTreeSet::new(),
+            bytes: 0,
+            reservation,
+        }
     }
 
-    /// Notes the keys that an update or a deletion is about to take away.
-    pub fn before(&mut self, connection: &Connection, change: &Change<'_>) -> Result<(), Error> {
-        let Change { table, set, key, filter } = change;
+    pub fn expect(&mut self, change: &Change<'_>) {
+        self.updated.extend(change.set.iter().map(|(column, _)| (change.table.clone(), column.clone())));
+    }
+
+    /// Notes the keys that a change is about to delete, and gives those that it is about to move.
+    pub fn before(&mut self, connection: &Connection, change: &Change<'_>) -> Result<Vec<Move>, Error> {
+        let Change { table, row, set, key, filter } = change;
         if !self.children.contains_key(table) {
             self.children.insert(table.clone(), children_of(connection, table)?);
         }
-        let given = |column: &String| set.iter().find(|(name, _)| name == column).map(|(_, value)| *value);
-        let is_touched = |columns: &&Columns| set.is_empty() || columns.iter().any(|it| given(it).is_some());
+        let mut moves = Vec::new();
+        let given = |column: &String| set.iter().chain(row).find(|it| it.0 == *column).map(|it| it.1);
+        let deletes = set.is_empty() && !key.is_empty();
+        let is_touched = |columns: &&Columns| deletes || columns.iter().any(|it| given(it).is_some());
         for columns in self.children[table].keys().filter(is_touched) {
+            let (filter, args) = if key.is_empty() {
+                // An insert overwrites the row that has its primary key.
+                let key = primary_key(connection, "main", table)?;
+                let args: Option<Values> = key.iter().map(|it| given(it).cloned()).collect();
+                let Some(args) = args.filter(|it| !it.is_empty()) else { break };
+                (list(&key, " AND ", |name, _| format!("{name} = ?")), args)
+            } else {
+                ((*filter).to_owned(), key.iter().map(|part| part.1.clone()).collect())
+            };
             let names = list(columns, ", ", |name, _| name);
             let find = format!("SELECT {names} FROM main.{} WHERE {filter}", quoted(table));
-            let gone = self.gone.entry(table.clone()).or_default().entry(columns.clone()).or_default();
-            for old in connection.run_own(&find, &Values::from_iter(key.iter().map(|part| part.1.clone())))? {
+            for old in connection.run_own(&find, &args)? {
                 let new = Values::from_iter(
                     columns.iter().zip(&old).map(|(name, old)| given(name).unwrap_or(old).clone()),
                 );
-                self.bytes += to_json(&(&old, &new)).len() + 2 * size_of::<Values>();
-                if set.is_empty() { gone.deleted.push(old) } else { gone.moved.push((old, new)) }
+                if deletes {
+                    self.bytes += to_json(&old).len() + size_of::<Values>();
+                    self.gone.entry(table.clone()).or_default().entry(columns.clone()).or_default().push(old);
+                } else if old != new {
+                    moves.push(Move { columns: columns.clone(), old, new });
+                }
             }
         }
-        self.reservation.resize(self.bytes).then_some(()).ok_or_else(|| SqliteError::out_of_memory().into())
+        self.reservation
+            .resize(self.bytes)
+            .then_some(moves)
+            .ok_or_else(|| SqliteError::out_of_memory().into())
+    }
+
+    /// Due once the row of `table` has moved.
+    pub fn follow(&self, request: &mut Request<'_>, table: &str, moved: &Move) -> Result<(), Error> {
+        let Move { columns, old, new } = moved;
+        let collations = collations(request, table, columns)?;
+        let was_deleted =
+            self.gone.get(table).and_then(|it| it.get(columns)).is_some_and(|it| it.contains(new));
+        if is_there(request, table, (columns, &collations), old)? {
+            return Ok(());
+        }
+        for reference in &self.children[table][columns] {
+            // A copy with keys on sends the action's changes, and their triggers' effects.
+            let child = reference.child.to_ascii_lowercase();
+            let is_sent = reference
+                .from
+                .iter()
+                .any(|it| self.updated.contains(&(child.clone(), it.to_ascii_lowercase())));
+            request.stream.held().allow(if is_sent { Effects::None } else { Effects::TriggersAndActions });
+            for keys in was_deleted.then_some((new, None)).into_iter().chain([(old, Some(new))]) {
+                let due = request.between_steps(|it| action(it, reference, &collations, keys))?;
+                due.map(|stmt| request.execute(&stmt, None)).transpose()?;
+            }
+        }
+        request.stream.held().allow(Effects::None);
+        Ok(())
     }
 
     pub fn forget_schema(&mut self) {
@@ -79,20 +135,14 @@ impl Actions {
             for (columns, references) in
                 request.between_steps(|connection| children_of(connection, &table))?
             {
-                let Gone { deleted, moved } = gone.remove(&columns).unwrap_or_default();
-                let handle = request.stream.held().handle();
-                let collations = columns.iter().map(|column| handle.collation(&table, column));
-                let collations = collations.collect::<Result<Vec<_>, _>>()?;
-                let find =
-                    format!("SELECT 1 FROM main.{} WHERE {}", quoted(&table), has_key(&columns, &collations));
-                let moves = last_places(moved).map(|(old, new)| (old, Some(new)));
-                for (old, new) in moves.chain(deleted.into_iter().map(|old| (old, None))) {
-                    if !request.between_steps(|connection| connection.run_own(&find, &old))?.is_empty() {
+                let collations = collations(request, &table, &columns)?;
+                for old in gone.remove(&columns).unwrap_or_default() {
+                    if is_there(request, &table, (&columns, &collations), &old)? {
                         continue;
                     }
                     for reference in &references {
-                        let due = request
-                            .between_steps(|it| action(it, reference, &collations, (&old, new.as_ref())))?;
+                        let due =
+                            request.between_steps(|it| action(it, reference, &collations, (&old, None)))?;
                         due.map(|stmt| request.execute(&stmt, None)).transpose()?;
                     }
                 }
@@ -114,14 +164,19 @@ fn children_of(connection: &Connection, table: &str) -> Result<Children, Error> 
     Ok(children)
 }
 
-/// For each key, where the first row that left it has ended up.
-fn last_places(moves: Vec<(Values, Values)>) -> impl Iterator<Item = (Values, Values)> {
-    let mut places = BTreeMap::<_, (Values, Values)>::new();
-    for (old, new) in moves.into_iter().rev() {
-        let last = places.get(&to_json(&new)).map_or(new, |(_, last)| last.clone());
-        places.insert(to_json(&old), (old, last));
-    }
-    places.into_values()
+fn collations(request: &mut Request<'_>, table: &str, columns: &[String]) -> Result<Vec<String>, Error> {
+    let handle = request.stream.held().handle();
+    Ok(columns.iter().map(|column| handle.collation(table, column)).collect::<Result<_, _>>()?)
+}
+
+fn is_there(
+    request: &mut Request<'_>,
+    table: &str,
+    (columns, collations): (&[String], &[String]),
+    key: &[Value],
+) -> Result<bool, Error> {
+    let find = format!("SELECT 1 FROM main.{} WHERE {}", quoted(table), has_key(columns, collations));
+    Ok(!request.between_steps(|connection| connection.run_own(&find, key))?.is_empty())
 }
 
 /// What is due to the children of the key `old`, whose row has been deleted unless it has a `new` one.

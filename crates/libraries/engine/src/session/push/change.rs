@@ -11,6 +11,8 @@ type Part<'a> = (String, &'a Value);
 /// What is done to one row.
 pub struct Change<'a> {
     pub table: String,
+    /// Empty but for an insert that names its columns.
+    pub row: Vec<Part<'a>>,
     /// Empty but for an update.
     pub set: Vec<Part<'a>>,
     /// Empty for an insert.
@@ -22,15 +24,16 @@ pub struct Change<'a> {
 impl<'a> Change<'a> {
     /// `None` for a change of schema, and for most SQL that an application has put in a change's place.
     pub fn parse(sql: &'a str, mut args: &'a [Value]) -> Option<Self> {
-        if let Some((table, _)) = table_after(sql, &["INSERT", "INTO"]) {
-            return Some(Self { table, set: Vec::new(), key: Vec::new(), filter: "" });
+        if let Some((table, rest)) = table_after(sql, &["INSERT", "INTO"]) {
+            let row = row(rest, args).unwrap_or_default();
+            return Some(Self { table, row, set: Vec::new(), key: Vec::new(), filter: "" });
         }
         let (table, mut rest) =
             table_after(sql, &["UPDATE"]).or_else(|| table_after(sql, &["DELETE", "FROM"]))?;
         let set = parts(&mut rest, ["SET", ","], &mut args)?;
         let filter = &sql[rest.clone().nth(1)?.start..];
         let key = parts(&mut rest, ["WHERE", "AND"], &mut args)?;
-        rest.next().is_none().then_some(Self { table, set, key, filter })
+        rest.next().is_none().then_some(Self { table, row: Vec::new(), set, key, filter })
     }
 
     /// As the authorizer has it.
@@ -47,6 +50,15 @@ impl<'a> Change<'a> {
         let [(column, rowid)] = &self.key[..] else { return None };
         rowid.as_integer().filter(|_| ["rowid", "_rowid_", "oid"].contains(&&**column))
     }
+}
+
+/// Takes `(column, ...)`.
+fn row<'a>(mut rest: Tokens<'_>, mut args: &'a [Value]) -> Option<Vec<Part<'a>>> {
+    let mut parts = Vec::new();
+    while rest.accept("(") || rest.accept(",") {
+        parts.push((rest.next()?.name().to_ascii_lowercase(), args.split_off_first()?));
+    }
+    Some(parts)
 }
 
 /// Takes each `column = ?` that follows one of `words`.

@@ -56,8 +56,12 @@ impl Garbled {
 
     /// `@tursodatabase/sync` 0.7 looks for a row whose key has changed under its new key.
     pub fn after(&mut self, change: &Change<'_>, result: &StmtResult) -> Result<(), Error> {
-        let Change { table, set, key, .. } = change;
-        if result.affected_row_count == 0 && key.iter().any(|part| set.contains(part)) {
+        let Change { table, set, key, filter, .. } = change;
+        // Later releases compare keys with IS, and send the old one.
+        if filter.ends_with("= ?")
+            && result.affected_row_count == 0
+            && key.iter().any(|part| set.contains(part))
+        {
             return Err(refusal(format_args!(
                 "it sets the key of a row in {table}, and its client doesn't send the old one. Give the server a row with \
                  the new key, and push again"

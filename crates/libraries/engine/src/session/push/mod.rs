@@ -1,10 +1,10 @@
 //! Stores a [push](tidewell_hrana::push) whole and once, or not at all.
 //!
 //! A push looks like a batch, but it is a list of finished changes, with the effects of the copy's triggers among them.
-//! So it sets off nothing, its foreign keys count only at its end, and its first failure rolls it back.
+//! So it sets off nothing twice, its foreign keys count only at its end, and its first failure rolls it back.
 //!
-//! [`repeats`] finds what has run before, [`actions`] deals with children whose parents stay gone, [`rowids`] with tables
-//! that have no key, and [`garbled`] and [`effects`] with clients' own mistakes. A refused change comes again with every
+//! [`repeats`] finds what has run before, [`actions`] deals with children whose parents go or move, [`rowids`] with tables
+//! that have no key, [`effects`] with triggers, and [`garbled`] with clients' mistakes. A refused change comes again with every
 //! later push, so checks wait for the end if they can, where a further write may have cured them. See journal/pushes.md.
 
 mod actions;
@@ -18,16 +18,17 @@ use std::collections::BTreeMap;
 
 use actions::Actions;
 use change::Change;
-use effects::Shortfall;
+use effects::{Changes, Triggers};
 use garbled::Garbled;
 pub(crate) use repeats::Pushers;
 use repeats::Run;
 use rowids::Rowids;
 use tidewell_hrana::push::{Mark, Push, READ_MARK, reader_of_mark};
-use tidewell_hrana::{BatchResult, Error, StmtResult, StreamState, code};
+use tidewell_hrana::{BatchResult, Error, Stmt, StmtResult, StreamState, code};
 
 use super::request::Request;
 use crate::connection::{Connection, Effects};
+use crate::ffi::fiber;
 use crate::prefetch::Work;
 use crate::sql::{Kind, TableChange, only_statement};
 
@@ -37,7 +38,6 @@ pub(super) struct Pushing {
     actions: Actions,
     rowids: Rowids,
     garbled: Garbled,
-    shortfall: Shortfall,
 }
 
 fn refusal(why: impl std::fmt::Display) -> Error {
@@ -101,17 +101,27 @@ impl<'a> Request<'a> {
             Some(pushing) => self.require_transaction().map(|()| (pushing, 0))?,
             None => return Err(ended()),
         };
-        let tries = pushing.shortfall.plan(self.stream.held(), push, 2 + repeated)?;
+        let mut changes = Changes::new();
+        for (at, step) in push.steps.iter().enumerate().take(write).skip(2 + repeated) {
+            fiber::share_thread()?;
+            if let Some(change) = Change::parse(step.stmt.sql.as_deref().unwrap_or_default(), &step.stmt.args)
+            {
+                pushing.actions.expect(&change);
+                changes.insert(at, change);
+            }
+        }
+        let mut triggers = Triggers::plan(self.stream.held(), push, &changes, repeated > 0)?;
         self.require_transaction()?;
         self.stream.held().allow(Effects::None);
         self.stream.held().handle().defer_keys();
         for (step, result) in results.iter_mut().enumerate().take(write).skip(2) {
             pushing.run.add(&push.steps[step].stmt)?;
-            if let Some(kinds) = tries.get(&step) {
-                pushing.shortfall.try_step(self, push, step, *kinds)?;
-            }
-            if step >= 2 + repeated {
-                *result = Some(self.run_change(&mut pushing, push, step)?);
+            if let Some(stmt) = triggers.before(self, push, &changes, step)? {
+                self.stream.held().allow(Effects::Triggers);
+                *result = Some(self.run_change(&mut pushing, &stmt, step)?);
+                self.stream.held().allow(Effects::None);
+            } else if step >= 2 + repeated {
+                *result = Some(self.run_change(&mut pushing, &push.steps[step].stmt, step)?);
             }
         }
         if !push.ends {
@@ -119,8 +129,7 @@ impl<'a> Request<'a> {
             return Ok(());
         }
         results[write] = Some(self.run_step(push, write)?);
-        let Pushing { run, actions, rowids, garbled, shortfall } = *pushing;
-        shortfall.finish()?;
+        let Pushing { run, actions, rowids, garbled } = *pushing;
         self.stream.held().allow(Effects::TriggersAndActions);
         actions.run(self)?;
         self.between_steps(|connection| {
@@ -148,31 +157,24 @@ impl<'a> Request<'a> {
             let Some((run, repeated)) = database.pushers().admit(push, stored, arrival)? else {
                 return Ok(None);
             };
-            let (garbled, shortfall) = Default::default();
+            let garbled = Garbled::default();
             let (rowids, actions) = (Rowids::load(connection, push, repeated > 0)?, Actions::new(&database));
-            Ok(Some((Pushing { run, actions, rowids, garbled, shortfall }.into(), repeated)))
+            Ok(Some((Pushing { run, actions, rowids, garbled }.into(), repeated)))
         })
     }
 
-    fn run_change(
-        &mut self,
-        pushing: &mut Pushing,
-        push: Push<'_>,
-        step: usize,
-    ) -> Result<StmtResult, Error> {
-        let stmt = &push.steps[step].stmt;
+    fn run_change(&mut self, pushing: &mut Pushing, stmt: &Stmt, step: usize) -> Result<StmtResult, Error> {
         self.step = step as u32;
         let sql = only_statement(stmt.sql.as_deref().unwrap_or_default())?;
         let (kind, change) = (Kind::of(sql), Change::parse(sql, &stmt.args));
         if matches!(kind, Kind::Commit | Kind::Rollback | Kind::Savepoint) {
             return Err(refusal("one of its changes would end or undo a part of it"));
         }
-        self.between_steps(|connection| match &change {
-            Some(change) if change.key.is_empty() => Ok(()),
+        let moves = self.between_steps(|connection| match &change {
             Some(change) => pushing.actions.before(connection, change),
-            None => pushing.garbled.before(connection, sql),
+            None => pushing.garbled.before(connection, sql).map(|()| Vec::new()),
         })?;
-        let result = match self.run_step(push, step) {
+        let result = match self.execute(stmt, None) {
             // Another copy has pushed the same column.
             Err(error) if error.message.contains("duplicate column name") && change::adds_column(sql) => {
                 StmtResult::default()
@@ -184,6 +186,7 @@ impl<'a> Request<'a> {
         if let Some(change) = &change {
             pushing.garbled.after(change, &result)?;
             self.between_steps(|connection| pushing.rowids.after(connection, change, &result))?;
+            moves.iter().try_for_each(|moved| pushing.actions.follow(self, &change.table, moved))?;
         } else if kind.may_change_schema() {
             pushing.follow_schema(sql);
         }

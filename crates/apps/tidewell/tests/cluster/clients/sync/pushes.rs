@@ -2,6 +2,8 @@
 
 use std::cell::Cell;
 
+use tidewell_hrana::push::{CREATE_MARKS, MARKS_TABLE};
+
 use super::*;
 
 const PRICES: &str = "CREATE TABLE prices (id INTEGER PRIMARY KEY, n); INSERT INTO prices VALUES (1, 100)";
@@ -60,6 +62,25 @@ async fn a_push_undoes_no_reset() {
         assert_eq!(api.database("shop").rows(ALL).await, json!([[1, 100]]));
         assert_eq!(api.get("databases/shop/diff").await["changes"], json!([]));
     }
+}
+
+#[tokio::test]
+#[should_panic(expected = "a mark is lost")]
+async fn a_reset_carries_the_marks_of_any_number_of_copies() {
+    let cluster = start(&[]).await;
+    let api = cluster.api();
+    api.create("parent").await.run(PRICES).await;
+    api.post("databases", json!({"name": "shop", "from": {"database": "parent"}})).await;
+    let shop = api.database("shop");
+    shop.run(CREATE_MARKS).await;
+    shop.run(&format!(
+        "INSERT INTO {MARKS_TABLE} SELECT 'copy-' || value, 0, 1 FROM generate_series(1, 4097)"
+    ))
+    .await;
+    api.post("databases/shop/reset", Value::Null).await;
+    eventually("the marks", async || shop.script(&format!("SELECT 1 FROM {MARKS_TABLE}")).await.is_ok())
+        .await;
+    assert_eq!(shop.value(&format!("SELECT count(*) FROM {MARKS_TABLE}")).await, 4097, "a mark is lost");
 }
 
 #[tokio::test]
