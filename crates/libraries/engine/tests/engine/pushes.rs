@@ -402,3 +402,22 @@ async fn an_upsert_fires_the_triggers_of_only_those_columns_that_it_changes() {
         assert_eq!(db.all("log").await, rows);
     }
 }
+
+#[tokio::test]
+async fn a_reused_id_is_refused_until_the_push_deals_with_its_children() {
+    for (cure, orders) in [
+        (change("DELETE FROM orders WHERE id IS ?", &[1]), ""),
+        (change("UPDATE orders SET user = ? WHERE id IS ?", &[2, 1]), "1|2"),
+    ] {
+        let db = TestDb::new(
+            "CREATE TABLE users (id INTEGER PRIMARY KEY, name); INSERT INTO users VALUES (1, 1), (2, 2);
+            CREATE TABLE orders (id PRIMARY KEY, user REFERENCES users ON DELETE CASCADE);
+            INSERT INTO orders VALUES (1, 2)",
+        )
+        .await;
+        let changes = [delete_user(2), upsert("users", "name", [2, 7]), cure];
+        assert!(db.push((0, 9), &changes[..2]).await.unwrap_err().contains("has children"));
+        db.push((0, 9), &changes).await.unwrap();
+        assert_eq!(db.all("orders").await, orders);
+    }
+}

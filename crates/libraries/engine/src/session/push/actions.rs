@@ -2,13 +2,14 @@
 //!
 //! Children follow a changed key at once. A `REPLACE` is sent as a deletion and an insert, so a deletion's action waits
 //! until another row moves onto its key, or the push ends without that key. An orphan that no action reaches is left for
-//! the commit to refuse.
+//! the commit to refuse. A new row that is given a deleted one's id has a `REPLACE`'s form too, so that is refused if
+//! children depend on which it was.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_hrana::{Error, Stmt, Value, to_json};
 
-use super::Change;
+use super::{Change, refusal};
 use crate::Database;
 use crate::budget::Reservation;
 use crate::connection::{Connection, Effects};
@@ -28,6 +29,8 @@ pub struct Actions {
     gone: BTreeMap<String, BTreeMap<Columns, Vec<Values>>>,
     /// The tables and columns that the push updates.
     updated: BTreeSet<(String, String)>,
+    /// The keys, after their tables, that came back with children and may belong to new rows.
+    doubts: BTreeSet<(String, i64)>,
     bytes: usize,
     reservation: Reservation,
 }
@@ -46,6 +49,7 @@ impl Actions {
             children: BTreeMap::new(),
             gone: BTreeMap::new(),
             updated: BTreeSet::new(),
+            doubts: BTreeSet::new(),
             bytes: 0,
             reservation,
         }
@@ -71,6 +75,21 @@ impl Actions {
                 let key = primary_key(connection, "main", table)?;
                 let args: Option<Values> = key.iter().map(|it| given(it).cloned()).collect();
                 let Some(args) = args.filter(|it| !it.is_empty()) else { break };
+                if let [Value::Integer(id)] = args[..]
+                    && key == *columns
+                    && self
+                        .gone
+                        .get(table)
+                        .and_then(|it| it.get(columns))
+                        .is_some_and(|it| it.iter().rev().any(|it| *it == args))
+                    && is_next_id(connection, table, id)?
+                {
+                    for reference in &self.children[table][columns] {
+                        if has_children(connection, reference, id)? {
+                            self.doubts.insert((table.clone(), id));
+                        }
+                    }
+                }
                 (list(&key, " AND ", |name, _| format!("{name} = ?")), args)
             } else {
                 ((*filter).to_owned(), key.iter().map(|part| part.1.clone()).collect())
@@ -106,11 +125,7 @@ impl Actions {
         }
         for reference in &self.children[table][columns] {
             // A copy with keys on sends the action's changes, and their triggers' effects.
-            let child = reference.child.to_ascii_lowercase();
-            let is_sent = reference
-                .from
-                .iter()
-                .any(|it| self.updated.contains(&(child.clone(), it.to_ascii_lowercase())));
+            let is_sent = is_updated(&self.updated, reference);
             request.stream.held().allow(if is_sent { Effects::None } else { Effects::TriggersAndActions });
             for keys in was_deleted.then_some((new, None)).into_iter().chain([(old, Some(new))]) {
                 let due = request.between_steps(|it| action(it, reference, &collations, keys))?;
@@ -138,6 +153,14 @@ impl Actions {
                 let collations = collations(request, &table, &columns)?;
                 for old in gone.remove(&columns).unwrap_or_default() {
                     if is_there(request, &table, (&columns, &collations), &old)? {
+                        let id = old[0].as_integer().filter(|&id| self.doubts.contains(&(table.clone(), id)));
+                        for reference in references.iter().filter(|it| !is_updated(&self.updated, it)) {
+                            if let Some(id) = id
+                                && request.between_steps(|it| has_children(it, reference, id))?
+                            {
+                                return Err(doubt(&table, id, reference));
+                            }
+                        }
                         continue;
                     }
                     for reference in &references {
@@ -162,6 +185,43 @@ fn children_of(connection: &Connection, table: &str) -> Result<Children, Error> 
         }
     }
     Ok(children)
+}
+
+fn is_updated(updated: &BTreeSet<(String, String)>, reference: &Reference) -> bool {
+    reference
+        .from
+        .iter()
+        .any(|it| updated.contains(&(reference.child.to_ascii_lowercase(), it.to_ascii_lowercase())))
+}
+
+/// Whether an insert that names no key would get this one, even if it was used before.
+fn is_next_id(connection: &Connection, table: &str, id: i64) -> Result<bool, Error> {
+    let find = format!(
+        "SELECT 1 FROM main.sqlite_schema WHERE type = 'table' AND lower(name) = ? AND NOT instr(lower(sql), 'autoincrement') \
+         AND ? = (SELECT coalesce(max(_rowid_), 0) + 1 FROM main.{})",
+        quoted(table)
+    );
+    // Any primary key but the rowid has an index.
+    let is_rowid = inspect(connection, "main", "index_list", table)?.iter().all(|it| text(&it[3]) != "pk");
+    Ok(is_rowid && !connection.run_own(&find, &[table.into(), id.into()])?.is_empty())
+}
+
+/// Only those count that a deletion would act on.
+fn has_children(connection: &Connection, reference: &Reference, id: i64) -> Result<bool, Error> {
+    let find = format!(
+        "SELECT 1 FROM main.{} WHERE {} = ? LIMIT 1",
+        quoted(&reference.child),
+        quoted(&reference.from[0])
+    );
+    Ok(reference.on_delete != Action::None && !connection.run_own(&find, &[id.into()])?.is_empty())
+}
+
+fn doubt(table: &str, id: i64, reference: &Reference) -> Error {
+    let (child, column) = (quoted(&reference.child), quoted(&reference.from[0]));
+    refusal(format_args!(
+        "row {id} of {table} may be a replaced row or a new one, and has children. In the copy, delete those that should \
+         go, run UPDATE {child} SET {column} = {id} WHERE {column} = {id}, and push again"
+    ))
 }
 
 fn collations(request: &mut Request<'_>, table: &str, columns: &[String]) -> Result<Vec<String>, Error> {
