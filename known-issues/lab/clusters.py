@@ -13,9 +13,11 @@ import subprocess
 import tempfile
 import threading
 import time
+import urllib.request
 
 now = time.monotonic
 _local = threading.local()
+_open = urllib.request.build_opener(urllib.request.ProxyHandler({})).open
 
 
 def call(url, token, method, path, body=None, headers=None, timeout=70):
@@ -72,6 +74,10 @@ def statement(s):
         return {"type": "integer" if isinstance(v, int) else "text", "value": str(v)}
 
     return {"sql": s} if isinstance(s, str) else {"sql": s[0], "args": [value(v) for v in s[1:]]}
+
+
+def series(n):
+    return f"WITH RECURSIVE n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n WHERE i < {n}) "
 
 
 QUICK_STORE = ["--store-latency-ms", "1..3", "--store-error-rate", "0"]
@@ -188,6 +194,25 @@ class Cluster:
                 file=self.relay.stdin,
             )
 
+    def pause(self, *names):
+        for n in names:
+            self.send(n, signal.SIGSTOP)
+            self.paused.add(n)
+            self.signals += 1
+
+    def resume(self, *names):
+        for n in names:
+            self.send(n, signal.SIGCONT)
+            self.paused.discard(n)
+
+    def wipe(self, *names):
+        for n in names:
+            shutil.rmtree(self.nodes[n]["data_dir"], ignore_errors=True)
+
+    def put_back(self, n):
+        self.wipe(n)
+        os.rename(f"{self.root}/old-{n}", self.nodes[n]["data_dir"])
+
     def api(self, method, path, body=None, timeout=70, token=None):
         for g, n in zip(self.gateways, self.role("gateway")):
             if n in self.paused:
@@ -250,6 +275,22 @@ class Cluster:
         db = sqlite3.connect(":memory:")
         db.executescript(script)
         return db.serialize()
+
+    def metric(self, n, name):
+        try:
+            for entry in _open(self.nodes[n]["metrics_url"], timeout=1).read().decode().splitlines():
+                if entry.startswith(name + " "):
+                    return float(entry.split()[1])
+        except (OSError, http.client.HTTPException):
+            pass
+
+    def leader(self):
+        for _ in range(50):
+            for n in self.role("catalog"):
+                if n not in self.down | self.paused and self.metric(n, "tidewell_catalog_leader") == 1:
+                    return n
+            time.sleep(0.1)
+        return self.role("catalog")[0]
 
     def unhealthy(self):
         st, _, b = self.api("GET", "nodes", timeout=25)

@@ -1,5 +1,7 @@
-"""What the checks of the log and the catalog share."""
+"""What the checks of the log and the catalog share: slow disks, a private network, and clients that keep count."""
 
+import glob
+import re
 import time
 
 from lab.clusters import now
@@ -16,14 +18,21 @@ def until(test, limit, step=0.1):
     return result
 
 
-def row(cluster, db):
-    return cluster.do("GET", f"databases/{db}")
+def row(C, db):
+    return C.do("GET", f"databases/{db}")
 
 
-def values(cluster, db, **k):
+def values(C, db, **k):
     """The set of x in table t, or the error as text."""
-    rows = cluster.read(db, "SELECT x FROM t", **k)
+    rows = C.read(db, "SELECT x FROM t", **k)
     return rows if isinstance(rows, str) else {r[0] for r in rows}
+
+
+def reported(C, db):
+    """Whether a rebuild's report or a node's log names the database as having lost something."""
+    files = glob.glob(C.dir + "/catalog-*/*.txt") + glob.glob(C.dir + "/logs/*")
+    lines = (line for f in files for line in open(f, errors="replace"))
+    return any(re.search(rf"\b{db}\b", line) and re.search("los[st]|lack|missing", line) for line in lines)
 
 
 TABLE = "CREATE TABLE t (x, pad)"
