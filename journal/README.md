@@ -171,6 +171,13 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [The compute in layers](compute-layers.md)
 - [Repeated code, dead code, and switches that are off](repeats-and-switches.md)
 
+## Rules that replaced special cases
+
+- [Every commit in two zones](commits-in-two-zones.md)
+- [A commit builds only on confirmed objects](confirmed-objects.md)
+- [A push is a list of changes, and a mark never goes back](pushes.md)
+- [Settling a segment before the catalog ends it](settling-segments.md)
+
 ## Bugs
 
 Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its fix, what that cost, and its test. [What the fixes cost](cost-of-the-fixes.md) has their sum.
@@ -646,3 +653,192 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [The comparison with SQLite looked away from lost transactions](bug-comparison-with-sqlite-skips-lost-transactions.md)
 - [The scene of late reads raced the leader's verdict](bug-late-reads-scene-races-a-verdict.md)
 - [The test kit took a dying node for a dead one](bug-test-kit-takes-a-dying-node-for-dead.md)
+
+#### In 0.3.0
+
+Each file says what is left of its bug, if anything.
+
+- [An accepted signing key opened nothing](bug-accepted-signing-key-opens-nothing.md)
+- [Alembic was refused, and its cure failed](bug-alembic-is-refused-and-its-cure-fails.md)
+- [ALTER COLUMN outlasted the time limit](bug-alter-column-outlasts-the-time-limit.md)
+- [Another program's PRAGMA ended the guard against cascades](bug-another-programs-pragma-ends-the-guard.md)
+- [Bare carriage returns hid part of a script](bug-bare-carriage-returns-hide-part-of-a-script.md)
+- [A branch was made of a lost pack](bug-branch-of-a-lost-pack.md)
+- [A team got a branch of another team's namesake](bug-branch-of-another-teams-namesake.md)
+- [A brief step of the clock spoils later restores](bug-brief-clock-step-spoils-later-restores.md)
+- [`tidewell check` passed a lost database under a team's token](bug-check-passes-with-a-teams-token.md)
+- [A clustered search missed new subjects](bug-clustered-search-misses-new-subjects.md)
+- [A writer commits above a hole](bug-commits-above-a-hole.md)
+- [Commits go on after a known loss](bug-commits-go-on-after-a-known-loss.md)
+- [Commits wait behind roll-overs](bug-commits-wait-behind-roll-overs.md)
+- [A conflicting pull locks the copy](bug-conflicting-pull-locks-the-copy.md)
+- [Connections failed for ever after a reset](bug-connections-fail-for-ever-after-a-reset.md)
+- [The console forgot a PRAGMA](bug-console-forgets-a-pragma.md)
+- [The console opened another team's database](bug-console-opens-another-teams-database.md)
+- [A copy of a folder started beside its cluster after a rotation](bug-copied-folder-starts-after-a-rotation.md)
+- [A copy kept later rows of its erased source](bug-copy-keeps-rows-of-its-erased-source.md)
+- [A cut pull passed for a whole one](bug-cut-pull-passes-for-whole.md)
+- [A deleted branch lived on after a reset](bug-deleted-branch-lives-on-after-a-reset.md)
+- [A deleted branch stayed on the tier](bug-deleted-branch-stays-on-the-tier.md)
+- [A deleted database stayed on the tier](bug-deleted-database-stays-on-the-tier.md)
+- [Django's migration stopped half way](bug-django-cannot-migrate-a-model-with-children.md)
+- [Django committed a block past a write that had failed](bug-django-commits-past-a-failed-write.md)
+- [A migration was `done`, and had missed a restore](bug-done-migration-misses-a-restore.md)
+- [Downloaded text became a formula](bug-downloaded-text-becomes-a-formula.md)
+- [A drain never ended after a rebuild that lost commits](bug-drain-counts-records-kept-for-a-rebuild.md)
+- [Wrong values that arise inside the drivers (open)](bug-drivers-give-wrong-values.md)
+- [A dump by `quote()` changed a real](bug-dump-by-quote-changes-a-real.md)
+- [A dump changed the digits of reals](bug-dump-changes-the-digits-of-reals.md)
+- [One dump filled a gateway's memory](bug-dump-fills-a-gateways-memory.md)
+- [A dump forgot `user_version`](bug-dump-forgets-user-version.md)
+- [`each migrate` failed a key to a unique column](bug-each-migrate-fails-a-key-to-a-unique-column.md)
+- [`each migrate` gave rows to other parents](bug-each-migrate-gives-rows-to-other-parents.md)
+- [Eight slow copies stopped a team's syncs](bug-eight-slow-copies-stop-a-teams-syncs.md)
+- [Ended named tokens were listed, and signing keys outlived a leak](bug-ended-named-tokens-are-listed-as-valid.md)
+- [`db erase` erased other teams' databases](bug-erase-takes-other-teams-databases.md)
+- [An erased database left its hourly counters](bug-erased-database-leaves-its-usage.md)
+- [An erased parent's later rows stayed on the tier](bug-erased-parents-later-rows-stay-on-the-tier.md)
+- [An erasure destroyed a database that had been renamed](bug-erasure-beside-a-rename.md)
+- [An erasure left an object on MinIO](bug-erasure-leaves-an-object-on-minio.md)
+- [An export kept deleted locations](bug-export-keeps-deleted-locations.md)
+- [An export left out a table named like a graph](bug-export-leaves-out-a-table-named-shadow.md)
+- [A failed INSERT in a rebuild kept its rows](bug-failed-insert-in-a-rebuild-keeps-its-rows.md)
+- [A failed push committed half](bug-failed-push-commits-half.md)
+- [Half a transaction committed after a failed `RELEASE`](bug-failed-release-commits-half-a-transaction.md)
+- [A restarted catalog drops the commits of a silent log node](bug-fence-drops-a-silent-nodes-commits.md)
+- [A first write waits for a listing of the whole history](bug-first-write-waits-for-a-listing-of-all-history.md)
+- [The history's floor passes an open snapshot](bug-floor-passes-an-open-snapshot.md)
+- [A forgotten pin loses a large commit](bug-forgotten-pin-loses-a-large-commit.md)
+- [A full database couldn't delete rows](bug-full-database-cannot-delete-rows.md)
+- [`nodes go-on` succeeds while a writer still waits](bug-go-on-succeeds-beside-a-damaged-record.md)
+- [`nodes go-on` succeeded in vain, and `nodes list` failed during a rebuild](bug-go-on-succeeds-with-too-few-log-nodes.md)
+- [A healthy list hides damaged records](bug-healthy-list-hides-damaged-records.md)
+- [A `Hostname` was no DNS name](bug-hostname-is-no-dns-name.md)
+- [An import on a full disk dropped a vector index](bug-import-on-a-full-disk-drops-a-vector-index.md)
+- [An imported table of an extension couldn't be dropped](bug-imported-table-of-an-extension-cannot-be-dropped.md)
+- [A kept token was refused after an upload during a hold](bug-kept-token-is-refused-after-an-upload-in-a-hold.md)
+- [Kept tokens were refused for a minute after a rebuild was accepted](bug-kept-tokens-are-refused-for-a-minute.md)
+- [A key that was added again refused a valid token](bug-key-added-again-refuses-a-valid-token.md)
+- [A key was trusted for an hour after it had left its JWKS](bug-key-outlasts-its-jwks.md)
+- [A large commit passed a size limit](bug-large-commit-passes-a-size-limit.md)
+- [A large push, or one with an infinity, never succeeded](bug-large-push-never-succeeds.md)
+- [A late cascade reached the rebuilt table](bug-late-cascade-reaches-the-rebuilt-table.md)
+- [A late copy of a refused call could take effect](bug-late-copy-of-a-refused-call.md)
+- [Loads passed the page server's budget](bug-loads-pass-the-page-servers-budget.md)
+- [A local write was merged at every 64th commit](bug-local-write-is-merged-at-a-generations-end.md)
+- [Log nodes forget a live writer's handle](bug-log-nodes-forget-a-live-writers-handle.md)
+- [`execute("BEGIN")` succeeded, and began nothing](bug-lone-begin-succeeds-and-begins-nothing.md)
+- [A long CREATE INDEX filled a compute's memory](bug-long-create-index-fills-a-computes-memory.md)
+- [Long polls hung after a crowd had left](bug-long-polls-hang-after-a-crowd-has-left.md)
+- [The tier didn't rescue a lost head](bug-lost-head-is-not-rescued.md)
+- [A lost object takes commits where there is no tier](bug-lost-object-takes-commits-without-a-tier.md)
+- [One zone's loss stops databases for good](bug-lost-zone-stops-databases.md)
+- [A migration changed a database outside its prefix](bug-migration-changes-a-database-outside-its-prefix.md)
+- [A migration was `done`, and had missed a database of its last round](bug-migration-misses-its-last-round.md)
+- [A migration outlived a rotated token](bug-migration-outlives-a-rotated-token.md)
+- [A migration overwrote a column with its name](bug-migration-overwrites-a-column-with-its-name.md)
+- [Suspends and moves wait behind roll-overs](bug-moves-wait-behind-roll-overs.md)
+- [Near-duplicates were missed together](bug-near-duplicates-are-missed-together.md)
+- [New machines displaced running log nodes of their names](bug-new-machines-displace-running-nodes.md)
+- [A table's name ended the guard against cascades](bug-new-table-ends-the-guard-against-cascades.md)
+- [A new token read deleted rows through a partial copy](bug-new-token-reads-deleted-rows-through-a-partial-copy.md)
+- [Two old log disks lose commits from an outage of the catalog](bug-old-disks-in-a-catalog-outage.md)
+- [An old orphan stopped a rebuild](bug-old-orphan-stops-a-rebuild.md)
+- [An old snapshot fetched each blob many times](bug-old-snapshot-fetches-each-blob-many-times.md)
+- [One wrong clock deletes unexpired rows](bug-one-wrong-clock-deletes-unexpired-rows.md)
+- [One wrong clock refused large commits and exports](bug-one-wrong-clock-refuses-large-commits.md)
+- [Optimizing two text indexes stopped a compute](bug-optimizing-two-text-indexes-stops-a-compute.md)
+- [An oversized pipeline got too few results](bug-oversized-pipeline-gets-too-few-results.md)
+- [The JavaScript package committed half of a task that its block didn't await](bug-package-commits-half-of-an-async-callback.md)
+- [The JavaScript package committed past an error that nobody caught](bug-package-commits-past-an-error-that-nobody-caught.md)
+- [The JavaScript package read outside its transaction](bug-package-reads-outside-its-transaction.md)
+- [A page server without a disk kept its databases](bug-page-server-without-a-disk-keeps-its-databases.md)
+- [A partial copy hung after one failed fetch](bug-partial-copy-hangs-after-one-failed-fetch.md)
+- [A partial copy hung after the history window](bug-partial-copy-hangs-after-the-history-window.md)
+- [A partial copy of an analyzed database never opened](bug-partial-copy-of-an-analyzed-database-never-opens.md)
+- [Payload's migration stopped half way](bug-payloads-migration-stops-half-way.md)
+- [Pods that came back on retired disks never worked](bug-pods-that-come-back-never-work.md)
+- [Polling for changes overloaded the catalog](bug-polling-for-changes-overloads-the-catalog.md)
+- [Pulls filled a gateway's memory](bug-pulls-fill-a-gateways-memory.md)
+- [Pulls passed the page server's budget](bug-pulls-pass-the-page-servers-budget.md)
+- [A push beside a slow pull ran twice](bug-push-beside-a-pull-runs-twice.md)
+- [A push deleted another client's row](bug-push-changes-another-clients-row.md)
+- [A push deleted children that the copy kept](bug-push-deletes-child-rows.md)
+- [A push dropped the real table for a temporary one](bug-push-drops-the-real-table-for-a-temporary-one.md)
+- [A push fired triggers twice](bug-push-fires-triggers-twice.md)
+- [A push gave one parent's children to another](bug-push-gives-children-to-another-parent.md)
+- [A push lacked some of its triggers' effects](bug-push-lacks-effects-of-triggers.md)
+- [A push lost the change of a key](bug-push-loses-a-row-whose-key-changed.md)
+- [A push lost effects of a DELETE trigger](bug-push-loses-effects-of-a-delete-trigger.md)
+- [A push undid a reset or a restore](bug-push-undoes-a-reset.md)
+- [A pushed row fired its trigger nowhere](bug-pushed-row-fires-its-trigger-nowhere.md)
+- [Two pushes lost a trigger's count](bug-pushes-lose-a-triggers-count.md)
+- [Python's `execute` dropped all but its first statement](bug-python-drops-all-but-the-first-statement.md)
+- [The Python package gave another statement's rowid](bug-python-package-gives-another-statements-rowid.md)
+- [Python's serverless driver couldn't read a line separator](bug-python-serverless-cannot-read-a-line-separator.md)
+- [Python swapped the numbers of a `LIMIT` (open in part)](bug-python-swaps-limit-and-offset.md)
+- [A query answered twice for a renamed database](bug-query-answers-a-renamed-database-twice.md)
+- [A rebuild deleted a database for an expiry that had been lifted](bug-rebuild-applies-a-lifted-expiry.md)
+- [A rebuild dropped the commits of log nodes that its backup lacked](bug-rebuild-drops-commits-of-late-log-nodes.md)
+- [A second recovery put a commit on another history's head](bug-rebuild-from-a-newer-copy-mixes-histories.md)
+- [A rebuild goes on without a late log node](bug-rebuild-goes-on-without-a-late-log-node.md)
+- [A rebuild hid lost commits after log nodes had come and gone](bug-rebuild-hides-commits-of-removed-log-nodes.md)
+- [A rebuild undid renames, and didn't say that it might](bug-rebuild-undoes-renames-unreported.md)
+- [A rebuild upset SQLite's count of violations](bug-rebuild-upsets-the-count-of-violations.md)
+- [A pattern stopped a compute](bug-regexp-pattern-stops-a-compute.md)
+- [`regexp_replace` stored other text than sqlean's](bug-regexp-replace-differs-from-sqleans.md)
+- [`regexp_replace` forgot its groups](bug-regexp-replace-forgets-its-groups.md)
+- [Log disks under new host names counted as lost](bug-renamed-hosts-lose-their-log-disks.md)
+- [A repeated push was applied twice](bug-repeated-push-is-applied-twice.md)
+- [A repeated `RELEASE` was refused, though it had committed](bug-repeated-release-is-refused-though-it-committed.md)
+- [A reseed passed for a rebuild](bug-reseed-passes-for-a-rebuild.md)
+- [A reseed took the children of a key with no action](bug-reseed-takes-the-children-of-a-key-with-no-action.md)
+- [A parent that was reset and then renamed seemed deleted](bug-reset-and-renamed-parent-seems-deleted.md)
+- [A reset wiped a database that had been renamed](bug-reset-overwrites-a-renamed-database.md)
+- [A reset wiped a branch that had `block_writes`](bug-reset-wipes-a-blocked-branch.md)
+- [A restore to before a reset gave the parent's rows](bug-restore-to-before-a-reset-gives-the-parents-rows.md)
+- [A restore to a time in the future said "Restored"](bug-restore-to-the-future.md)
+- [A retired member got a vote that no list showed](bug-retired-member-gets-a-hidden-vote.md)
+- [Keys that an acceptance had revoked stayed listed](bug-revoked-keys-block-their-successors.md)
+- [A revoked token got a pull that had waited](bug-revoked-token-gets-a-waiting-pull.md)
+- [A revoked token came back with a copy from before a rebuild](bug-revoked-token-returns-with-an-older-copy.md)
+- [A revoked token survived a reset](bug-revoked-token-survives-a-reset.md)
+- ["Safe to restart" counted log nodes, where a wake needs machines](bug-safe-to-restart-ignores-shared-machines.md)
+- [A scoped token stopped working if the catalog died just after a wake](bug-scoped-token-stops-with-the-catalog-after-a-wake.md)
+- [An undeleted database took another team's plain name](bug-second-namesake-takes-the-plain-name.md)
+- [Two recoveries gave a database the same history](bug-second-recovery-mixes-local-copies.md)
+- [A second restart forgets a damaged commit](bug-second-restart-forgets-damage.md)
+- [A series with a fraction lost its rows](bug-series-with-a-fraction-loses-its-rows.md)
+- [The serverless drivers forgot their PRAGMAs and temporary tables (open in part)](bug-serverless-forgets-its-settings.md)
+- [A self-signed token got rows deleted just before it](bug-signed-token-gets-rows-deleted-just-before-it.md)
+- [A 65th token ended another's guard against cascades](bug-sixty-fifth-token-ends-a-guard.md)
+- [Slow writers leave for the same log nodes](bug-slow-writers-leave-for-the-same-nodes.md)
+- [A download of 16 MB was refused as over 200 MB](bug-small-download-is-refused-as-over-200-mb.md)
+- [A small request filled a compute's memory](bug-small-request-fills-a-computes-memory.md)
+- [Sound pushes were refused](bug-sound-push-is-refused.md)
+- [One stale answer of DNS hung databases for good](bug-stale-dns-answer-hangs-databases.md)
+- [A restarted pod stayed down after a stale answer of DNS](bug-stale-dns-answer-keeps-a-pod-down.md)
+- [Statistics showed deleted rows](bug-statistics-show-deleted-rows.md)
+- [A stopped migration ran again after a rebuild](bug-stopped-migration-runs-after-a-rebuild.md)
+- [A token outlived its group](bug-token-outlives-its-group.md)
+- [A token outlived its maker after a rotation](bug-token-outlives-its-maker-after-a-rotation.md)
+- [The trash expired during a rebuild's hold](bug-trash-expires-during-a-hold.md)
+- [Turso's sync failed on virtual tables, with no cause named](bug-turso-sync-cannot-follow-virtual-tables.md)
+- [Two writers after `nodes go-on`](bug-two-writers-after-go-on.md)
+- [An unpushed write landed in another column](bug-unpushed-write-lands-in-another-column.md)
+- [Unread diffs filled a gateway's memory](bug-unread-diffs-fill-a-gateways-memory.md)
+- [An upload dropped the expiry](bug-upload-drops-the-expiry.md)
+- [An upload filled a database beyond its token's reach](bug-upload-fills-a-renamed-database.md)
+- [Usage counted a request twice that Tidewell ran again](bug-usage-counts-a-request-that-ran-again-twice.md)
+- [Usage counted the hour after its end](bug-usage-counts-the-hour-after-its-end.md)
+- [One team's usage was given for another's](bug-usage-of-one-team-is-given-for-another.md)
+- [A VACUUM made a push delete the wrong row](bug-vacuum-makes-a-push-delete-the-wrong-row.md)
+- [A vacuumed libSQL file was called damaged](bug-vacuumed-libsql-file-is-called-damaged.md)
+- [A revoked token was called valid](bug-validate-passes-a-revoked-token.md)
+- [A versioned SeaweedFS bucket was refused](bug-versioned-seaweedfs-is-refused.md)
+- [Wakes go back to the lost leader](bug-wakes-go-back-to-the-lost-leader.md)
+- [A warming returned before the disk had it](bug-warm-returns-before-the-disk-has-it.md)
+- [A warming starved beside cold reads](bug-warming-starves-beside-cold-reads.md)
+- [A write committed alone after a `ROLLBACK` or `COMMIT` statement](bug-write-commits-alone-after-a-rollback-statement.md)
+- [A zone is lost soon after another returns](bug-zone-lost-after-another-returns.md)
+- [One zone's loss takes all three copies](bug-zone-takes-all-three-copies.md)

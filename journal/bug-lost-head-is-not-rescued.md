@@ -8,7 +8,7 @@ Found by an independent tester. A head's remnants were saved but never read, and
 
 **Cost.** A listing after each read of a missing object, and a read of the ledger after a loss.
 
-**Test.** The tester's script, `lost_head_is_not_rescued_by_the_tier`, and `a_lost_earlier_head_is_put_back_whole`.
+**Test.** `a_lost_head_is_read_from_its_remnants` and `a_lost_earlier_head_is_put_back_whole`.
 
 **Left.** A head that is rescued in part lacks its ledger. By the code, uploads and restores then wait until it is put back.
 `a_lost_head_is_read_from_its_remnants` tests reading. Its first version restarted both page servers, which ended the other's drain, so the database moved away from its tier.
