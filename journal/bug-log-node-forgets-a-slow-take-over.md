@@ -10,4 +10,4 @@ Found by the log simulator's seeds with slow records, in about one of five.
 
 **Cost.** Such a segment, which holds no record, is remembered for a minute if its writer dies and nobody follows.
 
-**Test.** `a_take_overs_segment_waits_for_a_record_that_is_slow_to_arrive_but_not_for_ever`, and the log simulator's seeds from 1,000,000,000 on.
+**Test.** `an_empty_segment_keeps_its_handle_until_its_term_is_known_to_be_over`, and the log simulator's seeds from 1,000,000,000 on.

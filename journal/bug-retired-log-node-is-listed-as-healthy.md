@@ -10,4 +10,4 @@ Found by an independent test of the operator's tools.
 
 **Cost.** None.
 
-**Test.** `log_faults::missing_copies::a_retired_node_that_returns_is_not_healthy_until_its_folder_is_emptied`.
+**Test.** `log_faults::missing_copies::a_node_that_is_retired_while_it_runs_is_not_healthy_until_it_starts_anew`.

@@ -51,3 +51,7 @@ So did the same run on 54e1c506 and b208504f (seed 4202), and 150 simulator seed
 
 The archive `0.2.0-dfb80bb` stands for 3674eee, whose formats are the same. A cluster that 3674eee's own binary stored also opened, as it was and rebuilt, and was not kept.
 `0.2.0-b208504` has the formats of version 7. It lacks a vector index with clusters, which needs 200,000 rows, and a local copy's revision.
+
+## From 7bae59b3 to version 8
+
+`deploy/test_upgrade.py` went forward, back and forward to a debug build of dfc13733, and finalized. It now runs an embedded replica and Turso's sync too. None of 126,004 requests failed, and the longest wait was 545 ms.
