@@ -11,6 +11,7 @@
 //! | `requests` | clients' requests, from their JSON to their answers | `Desk` |
 //! | `host` | lists the databases that are here, and wakes them | `Host` |
 //! | `supervisor` | the one task of a database: its time limits, its usage and its suspend | |
+//! | `marks` | carries local copies' marks across a restore or a reset | |
 //! | `permit` | holds a request to its token | |
 //! | `database` | one awake database: its engine, and the requests in it | `Commons` |
 //! | `primary`, `replica`, `streams` | its commits, its following of the log, and its held connections | `AllStreams` |
@@ -30,6 +31,7 @@ mod control;
 mod database;
 mod failure;
 mod host;
+mod marks;
 mod metrics;
 mod options;
 mod ownership;

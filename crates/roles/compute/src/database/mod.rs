@@ -3,7 +3,6 @@
 mod activity;
 mod commons;
 mod known_team;
-mod marks;
 mod scales;
 
 use std::ops::Deref;
@@ -52,7 +51,16 @@ pub struct Database {
     pub activity: Mutex<Activity>,
     pub scales: Mutex<Scales>,
     named: Mutex<Named>,
-    marks: marks::Marks,
+    pub marks: Marks,
+}
+
+/// Orders the carrying of local copies' marks across a restore or a reset.
+#[derive(Default)]
+pub struct Marks {
+    /// Held while the note is set or cleared, and for the whole of a restore. It is taken before the write lock.
+    pub turn: tokio::sync::Mutex<()>,
+    /// Rises between a restore's note and its commit.
+    pub notes: std::sync::atomic::AtomicU64,
 }
 
 struct Named {
@@ -81,7 +89,7 @@ impl Database {
             engine: tidewell_engine::Database::sharing(commons.spares.clone(), team, storage),
             streams: Streams::new(commons.streams.clone(), group, position),
             team: KnownTeam::default(),
-            marks: marks::Marks::default(),
+            marks: Marks::default(),
             activity: Mutex::new(Activity::new()),
             scales: Mutex::new(Scales::new(tokio::time::Instant::now())),
             named: Mutex::new(Named { at: Timestamp::default(), version: 0, known_since: Instant::now() }),

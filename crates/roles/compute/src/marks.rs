@@ -5,7 +5,6 @@
 //! on whichever primary, and then clears the note. Writing them twice does no harm, since no mark is lowered.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
@@ -17,9 +16,8 @@ use tidewell_wire::catalog::Command;
 use tidewell_wire::compute::{ComputeError, Token};
 use tidewell_wire::sync::OwedMark;
 use tidewell_wire::version::Version;
-use tokio::sync::Mutex;
 
-use super::Database;
+use crate::database::Database;
 use crate::failure;
 use crate::pages::Snapshot;
 use crate::permit::{Permit, Running};
@@ -27,14 +25,6 @@ use crate::permit::{Permit, Running};
 const CATALOG_WAIT_MAX: Duration = Duration::from_secs(10);
 /// The row can change under each.
 const TRIES_MAX: usize = 8;
-
-#[derive(Default)]
-pub struct Marks {
-    /// Held while the note is set or cleared, and for the whole of a restore. It is taken before the write lock.
-    turn: Mutex<()>,
-    /// Rises between a restore's note and its commit.
-    notes: AtomicU64,
-}
 
 impl Database {
     /// As [`Primary::restore`](crate::primary::Primary::restore).
