@@ -21,6 +21,8 @@ use crate::upload::Multiparts;
 #[derive(Default)]
 pub(crate) struct Counters {
     pub get: Counter,
+    /// The part of `get` that asked for no bytes.
+    pub head: Counter,
     pub put: Counter,
     pub copy: Counter,
     pub list: Counter,
@@ -32,10 +34,11 @@ pub(crate) struct Counters {
 }
 
 impl Counters {
-    fn named(&self) -> [(&'static str, &Counter); 9] {
-        let Self { get, put, copy, list, delete, bytes_in, bytes_out, connections, slow_down } = self;
+    fn named(&self) -> [(&'static str, &Counter); 10] {
+        let Self { get, head, put, copy, list, delete, bytes_in, bytes_out, connections, slow_down } = self;
         [
             ("get", get),
+            ("head", head),
             ("put", put),
             ("copy", copy),
             ("list", list),

@@ -97,7 +97,12 @@ async fn the_hot_set_learns_from_wakes_that_only_read_one_row() {
     eventually("the fourth wake teaches", async || stored().await != imported).await;
     // The head and the hot set, in one round.
     api.evict("shop").await;
-    let before = gets(&cluster).await;
+    // A `HEAD` confirms the page's pack, and no read waits for that.
+    let fetches = async || {
+        let stats = cluster.store().stats().await;
+        stats["get"].as_u64().unwrap() - stats["head"].as_u64().unwrap()
+    };
+    let (before, heads) = (fetches().await, cluster.store().total("head").await);
     database.rows("SELECT n FROM small").await;
     let landed = async || {
         let mut bytes = 0.0;
@@ -108,7 +113,8 @@ async fn the_hot_set_learns_from_wakes_that_only_read_one_row() {
     };
     eventually("the hot set comes with the head", landed).await;
     assert_eq!(database.value("SELECT length(pad) FROM people WHERE rowid IN (3000)").await, 400);
-    assert_eq!(gets(&cluster).await - before, 2);
+    eventually("its pack is confirmed", async || cluster.store().total("head").await > heads).await;
+    assert_eq!(fetches().await - before, 2);
 }
 
 #[tokio::test]

@@ -217,6 +217,7 @@ impl WarmUp {
             && let Ok(bytes) =
                 store.past_tier().with_packs_in_flight(1).read_with(ticket, store.class(), &key, range).await
         {
+            store.hear_of_transfer(&key, asked);
             let length = bytes.len() as u64;
             store.prefetched()[Predictor::HotGroups as usize].asked.fetch_add(length, Relaxed);
             if self.runs.advance(place, State::Landed(bytes.clone())) {

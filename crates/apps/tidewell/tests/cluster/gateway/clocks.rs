@@ -291,7 +291,7 @@ async fn the_slow_clock_of_one_machine_of_two_dates_no_deletion() {
 
 /// The write is sent as `@tursodatabase/serverless` sends it through a proxy.
 #[tokio::test]
-async fn a_step_back_of_the_clusters_clock_does_not_prolong_the_refusals_after_a_take_over() {
+async fn a_step_back_of_the_clusters_clock_holds_up_no_write_after_a_take_over() {
     let mut cluster = start(&["--computes", "1"]).await;
     let (api, members) = (cluster.api(), restart_members(&cluster, Vec::new(), -3600).await);
     let shop = api.create("shop").await;
@@ -300,9 +300,13 @@ async fn a_step_back_of_the_clusters_clock_does_not_prolong_the_refusals_after_a
     eventually("it is taken over", async || shop.script("SELECT 1").await.is_ok()).await;
     set_ahead(&cluster);
     let _members = restart_members(&cluster, members, -3600).await;
+    let has_gone_back = async || {
+        shop.value("SELECT unixepoch()").await.as_i64().unwrap() < jiff::Timestamp::now().as_second() - 3000
+    };
+    eventually("the cluster's time has gone back", has_gone_back).await;
     let requests =
         json!([{"type": "sequence", "sql": "INSERT INTO t VALUES (1)"}, {"type": "get_autocommit"}]);
-    eventually("the refusals end", async || {
+    eventually("it takes writes", async || {
         let request = api.request("POST", "/db/shop/v3/pipeline").json(&json!({"requests": requests}));
         let Ok(response) = Api::send(request).await else { return false };
         response.json::<Value>().await.unwrap()["results"][0]["type"] == "ok"
