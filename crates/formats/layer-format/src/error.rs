@@ -38,6 +38,11 @@ impl ObjectName {
         let within = key.strip_prefix(crate::ROOT).and_then(|rest| rest.split_once('/'));
         Self(within.map_or(key, |(_database, name)| name).into())
     }
+
+    /// If it is a head or a pack.
+    pub fn id(&self) -> Option<crate::ObjectId> {
+        crate::ObjectId::named(&self.0)
+    }
 }
 
 impl Display for ObjectName {

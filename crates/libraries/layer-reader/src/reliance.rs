@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use tidewell_core::DatabaseId;
-use tidewell_layer_format::{Extent, ObjectId, Result, database_of};
+use tidewell_layer_format::{Error, Extent, ObjectId, Result, database_of};
 
 use crate::{Reader, Store};
 
@@ -88,7 +88,11 @@ impl Store {
         let _turn = word.asking.lock().await;
         if !self.has_word_on(object, age_max + called.elapsed()) {
             let asked = Instant::now();
-            self.length(&object.key()).await?;
+            let answer = self.length(&object.key()).await;
+            if let Err(Error::Missing(_)) = answer {
+                *word.at.lock() = None;
+            }
+            answer?;
             self.hear_of(object, asked);
         }
         Ok(())

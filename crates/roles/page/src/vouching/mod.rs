@@ -11,6 +11,7 @@
 
 mod look;
 mod rescue;
+mod suspects;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -19,7 +20,7 @@ use std::time::{Duration, Instant};
 use futures::{StreamExt, stream};
 use quick_cache::sync::Cache;
 use tidewell_core::{DatabaseId, Timestamp};
-use tidewell_layer_format::Error;
+use tidewell_layer_format::{Error, ObjectId};
 use tidewell_layer_reader::{Head, Object, Reliance};
 use tidewell_layer_writer::Timeline;
 use tidewell_wire::catalog::Command;
@@ -64,6 +65,7 @@ pub struct Verdict {
     stay: Stay,
     /// With the refusal that names each.
     lost: watch::Sender<BTreeMap<Object, PageError>>,
+    suspects: watch::Sender<BTreeSet<ObjectId>>,
     /// Whether a look has had the store's word on every object.
     has_looked: watch::Sender<bool>,
     look_is_wanted: Notify,
@@ -85,8 +87,8 @@ impl Vouching {
         let before = earlier.iter().flat_map(Stay::objects).filter(|(_, since)| since.elapsed() < WORD_TIME);
         let stay = Stay { reliance: Arc::default(), before: Arc::new(before.collect()) };
         self.earlier.insert(id, stay.clone());
-        let (lost, has_looked, look_is_wanted) = Default::default();
-        Verdict { stay, lost, has_looked, look_is_wanted }
+        let (lost, suspects, has_looked, look_is_wanted) = Default::default();
+        Verdict { stay, lost, suspects, has_looked, look_is_wanted }
     }
 }
 
@@ -164,6 +166,7 @@ pub async fn watch(server: &Arc<Server>, database: &Database, timeline: &Timelin
     tokio::select! {
         biased;
         never = look::keep_looking(server, database, timeline) => never,
+        never = suspects::keep_asking(server, database, timeline) => never,
         never = keep_mark(server, database) => never,
     }
 }

@@ -22,6 +22,9 @@ pub async fn rescue(
     let PageError::Damaged(_) = loss else { return Err(loss) };
     let is_news = database.verdict.lost.send_if_modified(|lost| lost.insert(object, loss.clone()).is_none());
     database.verdict.want_first_look();
+    if is_news {
+        super::suspects::tell_all_who_rely_on(server, object);
+    }
     let key = object.key();
     server.tier.set_last_copy(&key, true);
     let _turn = server.vouching.rescue_turn.lock().await;

@@ -352,3 +352,23 @@ fn a_lost_earlier_head_is_put_back_whole() {
         shop.write(1).await;
     });
 }
+
+#[test]
+fn a_loss_that_a_read_finds_stops_commits_in_its_database_and_in_a_branch() {
+    play(PATIENT, async |shop| {
+        for other in shop.lab.role("page").into_iter().skip(1) {
+            shop.lab.kill(other);
+        }
+        sleep_ms(5000).await;
+        shop.api.post("databases", json!({"name": "preview", "from": {"database": NAME}})).await;
+        let preview = shop.api.database("preview");
+        preview.run("SELECT twice FROM c WHERE id = 200").await;
+        shop.lose_a_partly_kept_pack().await;
+        let read = shop.api.database(NAME).script("SELECT sum(twice) FROM d").await;
+        assert_eq!(read.unwrap_err().code, "DAMAGED");
+        sleep_ms(2000).await;
+        shop.refuses_a_commit_to_that_part().await;
+        let commit = preview.script("UPDATE c SET twice = 401 WHERE id = 200").await;
+        assert_eq!(commit.expect_err("the branch rests on that pack too").code, "DAMAGED");
+    });
+}
