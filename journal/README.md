@@ -842,3 +842,4 @@ Each file says what is left of its bug, if anything.
 - [A write committed alone after a `ROLLBACK` or `COMMIT` statement](bug-write-commits-alone-after-a-rollback-statement.md)
 - [A zone is lost soon after another returns](bug-zone-lost-after-another-returns.md)
 - [One zone's loss takes all three copies](bug-zone-takes-all-three-copies.md)
+- [Commits go on after a read has found the loss](bug-commits-go-on-after-a-read-found-the-loss.md)

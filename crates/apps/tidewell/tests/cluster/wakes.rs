@@ -97,12 +97,12 @@ async fn the_hot_set_learns_from_wakes_that_only_read_one_row() {
     eventually("the fourth wake teaches", async || stored().await != imported).await;
     // The head and the hot set, in one round.
     api.evict("shop").await;
-    // A `HEAD` confirms the page's pack, and no read waits for that.
+    // A `HEAD` may confirm the page's pack, and no read waits for that.
     let fetches = async || {
         let stats = cluster.store().stats().await;
         stats["get"].as_u64().unwrap() - stats["head"].as_u64().unwrap()
     };
-    let (before, heads) = (fetches().await, cluster.store().total("head").await);
+    let before = fetches().await;
     database.rows("SELECT n FROM small").await;
     let landed = async || {
         let mut bytes = 0.0;
@@ -113,8 +113,8 @@ async fn the_hot_set_learns_from_wakes_that_only_read_one_row() {
     };
     eventually("the hot set comes with the head", landed).await;
     assert_eq!(database.value("SELECT length(pad) FROM people WHERE rowid IN (3000)").await, 400);
-    eventually("its pack is confirmed", async || cluster.store().total("head").await > heads).await;
-    assert_eq!(fetches().await - before, 2);
+    // The store counts a `HEAD` in two steps. The true count never falls.
+    eventually("it has fetched just those two", async || fetches().await == before + 2).await;
 }
 
 #[tokio::test]

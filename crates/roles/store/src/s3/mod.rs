@@ -104,7 +104,7 @@ impl<'a> Call<'a> {
             _ => return Err(Refusal(405, "MethodNotAllowed").into()),
         };
         counter.inc();
-        counters.head.inc_by((request.method == "HEAD" && !key.is_empty()).into());
+        counters.head.inc_by((request.method == "HEAD").into());
         if store.injector.lacks(call.name(request)) {
             return Err(Refusal(501, "NotImplemented").into());
         }
