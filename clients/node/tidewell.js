@@ -85,6 +85,11 @@ async function readsOn(tx) {
   await tx.get("SELECT missing").catch(() => {});
   read = await tx.get("SELECT n FROM accounts");
 }
-await assert.rejects(transaction(db, readsOn), { code: "TRANSACTION_CLOSED" });
+await assert.rejects(transaction(db, readsOn), { code: "TRANSACTION_CLOSED", message: /by a network error/ });
 assert.equal(read, undefined);
+
+// An end that the server has reported is not blamed on the network.
+globalThis.fetch = send;
+const endsItself = (tx) => tx.run("ROLLBACK");
+await assert.rejects(transaction(db, endsItself), { code: "TRANSACTION_CLOSED", message: /or by the server$/ });
 console.log("ok");

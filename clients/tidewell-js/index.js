@@ -113,8 +113,13 @@ export async function transaction(db, work, mode) {
 
     /** The driver hides some network errors, and would go on in a new stream. No public field shows that. */
     function checkStream() {
-      if (/** @type {any} */ (open).session?.inTransaction === true) return;
-      stop ??= closed("this transaction has ended before its block, by one of its statements or by a network error");
+      const { session } = /** @type {any} */ (open);
+      if (session?.inTransaction === true) return;
+      stop ??= closed(
+        session?.baton === null
+          ? "this transaction has ended before its block, since its stream was lost, as by a network error"
+          : "this transaction has ended before its block, by one of its statements or by the server",
+      );
     }
 
     /**
