@@ -91,7 +91,7 @@ impl Tenant {
         admin.import(name, sqlite_file(SCHEMA)).await.unwrap();
         let application = Application::on_existing(&near, name, scheme, dir, line).await;
         let mut tenant = Self { application, network, admin, notes: 0 };
-        tenant.goes_on("its start").await;
+        tenant.goes_on("its start", false).await;
         tenant
     }
 
@@ -134,7 +134,7 @@ impl Tenant {
     }
 
     /// A failure may cost the connection further tries, since some clients learn of it only then.
-    async fn goes_on(&mut self, cell: &str) {
+    async fn goes_on(&mut self, cell: &str, began_with_rollback: bool) {
         let name = self.application.name;
         self.notes += 1;
         for order in
@@ -146,8 +146,9 @@ impl Tenant {
             {
                 assert!(started.elapsed() < PATIENCE, "{name} doesn't work after {cell}: {failure}");
                 // The server can't know that this program has left its failed transaction, until it begins another.
-                let awaits_begin = ["lost its stream in a transaction", "Write in a new transaction"];
-                if name == "serverless-shared" && awaits_begin.iter().any(|words| failure.contains(words)) {
+                let awaits_begin = failure.contains("lost its stream in a transaction")
+                    || began_with_rollback && failure.contains("that this stream began with");
+                if name == "serverless-shared" && awaits_begin {
                     self.changes_its_mind(cell).await;
                 }
                 sleep(Duration::from_millis(250)).await;
@@ -225,7 +226,10 @@ impl Matrix {
                     if changes_its_mind {
                         tenant.changes_its_mind(cell).await;
                     }
-                    tenant.goes_on(cell).await;
+                    // An open bug refuses lone writes after a stream's first transaction is rolled back.
+                    let has_new_stream =
+                        point == "begin" && matches!(fault, Fault::LostRequest | Fault::LostNetwork);
+                    tenant.goes_on(cell, has_new_stream && changes_its_mind).await;
                 });
             join_all(checks).await;
         }

@@ -29,7 +29,7 @@ async fn serverless_commits_nothing_after_a_lost_statement_whether_or_not_it_hol
         tenant.network.loses_one.store(true, Relaxed);
         tenant.order("").await;
         assert_eq!(tenant.transfers("a lost statement").await, before);
-        tenant.goes_on("a lost statement").await;
+        tenant.goes_on("a lost statement", false).await;
     }
 }
 
