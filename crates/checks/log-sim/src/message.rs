@@ -28,6 +28,9 @@ pub enum Message {
     /// Wake the database or take it over, or else check on its log nodes. Names the page server to use.
     Recover(Box<Row>, NodeName),
     Abandoned(DatabaseId),
+    /// A log node asks whether it is healthy. Only a yes is answered.
+    AskHealth(Process),
+    Healthy(Incarnation),
     StartReplica(Box<Row>, NodeName),
     Upload(DatabaseId),
 

@@ -224,7 +224,12 @@ pub struct RecordStamp {
     pub is_on_tick: bool,
 }
 
+/// Has the catalog use up the terms of these wakes, unless they have been recorded. Needs version 8.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EndWakes(pub Vec<(DatabaseId, Term)>);
+
 crate::calls! {
+    0x0190: EndWakes => Answer<()>;
     0x012a: ReadStamp => Answer<Timestamp>;
     0x012b: RecordStamp => Answer<()>;
     0x012c: ReadEndings => Answer<Vec<Ending>>;

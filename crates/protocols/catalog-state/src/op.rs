@@ -1,7 +1,9 @@
 //! What Raft replicates, and the one path by which every change reaches the table.
 
 use serde::{Deserialize, Serialize};
-use tidewell_core::{ClusterId, DatabaseId, DiskId, Format, Generation, NodeName, SegmentId, Timestamp};
+use tidewell_core::{
+    ClusterId, DatabaseId, DiskId, Format, Generation, NodeName, SegmentId, Term, Timestamp,
+};
 use tidewell_wire::catalog::{Applied, Command, Refusal};
 use tidewell_wire::fleet::NodeInfo;
 use tidewell_wire::log::BlindEnd;
@@ -90,6 +92,8 @@ pub enum Op {
     FirstSecrets(Vec<tidewell_wire::signed::Fingerprint>),
     /// Drops the hours of usage that an earlier release left of an erased database.
     ForgetUsage(DatabaseId),
+    /// Uses up the term of a wake that was never recorded, so that log nodes can forget its segment.
+    EndWake(DatabaseId, Term),
 }
 
 impl From<Command> for Op {
@@ -232,6 +236,7 @@ impl<'a, T: TableMut> Machine<'a, T> {
             }
             Op::UsageMoved(moved) => crate::hours::record_move(self.table, moved),
             Op::FirstSecrets(secrets) => crate::secrets::note_first(self.table, secrets),
+            Op::EndWake(database, term) => self.edit(database, |_, entry| entry.end_wake(term)),
             Op::ForgetUsage(database) => crate::hours::forget_erased(self.table, database),
             Op::Identify(cluster) => identity::identify(self.table, cluster),
             Op::Clear { era } => identity::clear(self.table, era),

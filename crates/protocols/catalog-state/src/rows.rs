@@ -330,6 +330,15 @@ impl Entry {
         Ok(())
     }
 
+    /// Leaves the term and segments as a rival would that won this wake, and suspended with no commit.
+    pub(crate) fn end_wake(&mut self, term: Term) -> Verdict {
+        self.require_live()?;
+        self.require_whole()?;
+        require(self.row.owner.is_none() && self.row.term.next() == term)?;
+        self.row.term = term;
+        Ok(())
+    }
+
     pub(crate) fn raise_term(&mut self, term: Term, owner: Owner) -> Verdict {
         self.require_live()?;
         require(self.row.term == term && self.row.open_segment().is_some())?;

@@ -19,7 +19,7 @@ use tidewell_wire::crashes::ReadCrashes;
 use tidewell_wire::fleet::{FindProbe, Heartbeat, ListNodes, ReadNode, Role, Suspect};
 use tidewell_wire::homes::FindHome;
 use tidewell_wire::keyring::{ReadKeyring, ReadRevocations};
-use tidewell_wire::log::{PollRows, ReadEndings, ReadStamp, RecordEnds, RecordStamp};
+use tidewell_wire::log::{EndWakes, PollRows, ReadEndings, ReadStamp, RecordEnds, RecordStamp};
 use tidewell_wire::migrations::{ListRunning, ReadRound};
 use tidewell_wire::names::{ListOwned, ReadAllOusted, ReadOusted, ReadUnnamed, Resolve};
 use tidewell_wire::rebuild::{AwaitBackup, ReadBackup, ReadEra, ReadRebuild, revocable, timed_epoch};
@@ -133,6 +133,10 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
         })
         .call(|leader, RecordEnds(ends)| async move {
             leader.member.proposer.propose(Op::BlindEnds(ends)).await.map(drop)
+        })
+        .call(|leader, EndWakes(wakes)| async move {
+            let end = |(database, term)| leader.member.proposer.propose(Op::EndWake(database, term));
+            futures::future::try_join_all(wakes.into_iter().map(end)).await.map(drop)
         })
         .read(|table, ReadEndings(segments)| {
             segments.into_iter().map(|(database, id)| read::ending(table, database, id)).collect()

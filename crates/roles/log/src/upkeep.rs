@@ -11,10 +11,11 @@ use tidewell_log_state::FileId;
 use tidewell_log_state::frame::{self, Frame};
 use tidewell_wire::catalog::Route;
 use tidewell_wire::compute::Recover;
-use tidewell_wire::log::PollRows;
+use tidewell_wire::log::{EndWakes, PollRows};
 use tidewell_wire::page::UploadSoon;
 use tidewell_wire::rebuild::Uploaded;
 use tidewell_wire::row::Row;
+use tidewell_wire::version::Version;
 
 use crate::server::Server;
 
@@ -39,12 +40,14 @@ pub fn poll(server: &Arc<Server>, databases: Vec<DatabaseId>) {
             let uploaded = Vec::from_iter(rows.iter().flatten().map(|row| (row.id, Uploaded::of(row))));
             server.note_uploads(&uploaded).await;
             let mut uploads = BTreeMap::<NodeName, Vec<DatabaseId>>::new();
+            let mut dead_wakes = Vec::new();
             for (&database, row) in chunk.iter().zip(rows) {
                 let concern = server.update(|state, now| state.row_read(now, database, row.as_ref()));
                 let Some(row) = row else { continue };
                 if let Some((position, committed)) = concern.lost.map(|lost| lost.into_inner()) {
                     tracing::error!(%database, %position, %committed, "commits from here on are lost: a take-over went on without them");
                 }
+                dead_wakes.extend(concern.dead_wake.map(|term| (database, term)));
                 concern.copies.into_iter().for_each(|copy| drop(server.short.try_send(copy)));
                 if let Some(page_server) = row.page_server.clone().filter(|_| concern.upload) {
                     uploads.entry(page_server).or_default().push(database);
@@ -59,6 +62,9 @@ pub fn poll(server: &Arc<Server>, databases: Vec<DatabaseId>) {
             }
             for (page_server, databases) in uploads {
                 server.node.link(&page_server).notify(&UploadSoon(databases));
+            }
+            if !dead_wakes.is_empty() && server.node.versions().may_use(Version::RELEASE_0_3) {
+                server.node.catalog.call(&EndWakes(dead_wakes)).await.ok();
             }
         }
     });

@@ -16,7 +16,7 @@ use tidewell_log_state::StampTask;
 use tidewell_wire::catalog::{Applied, Change, Command};
 use tidewell_wire::fleet::{Role, Vitals};
 use tidewell_wire::log::{CopySegment, Ending, FromLog, Reply, Request, ToLog};
-use tidewell_wire::row::Row;
+use tidewell_wire::row::{Process, Row};
 
 use super::Host;
 use super::pages::head_key;
@@ -289,6 +289,15 @@ impl Host for CatalogHost {
                 {
                     io.env.mark(Mark::AbandonedReported, true);
                     self.recover(io, &entry, None);
+                }
+            }
+            Message::AskHealth(Process { node, incarnation }) => {
+                let is_present = self.liveness.peer(&node).is_some_and(|peer| {
+                    peer.judged && peer.state.alive && peer.state.info.incarnation == incarnation
+                });
+                let is_unrepaired = |entry| leader::lost_by(entry, &self.liveness).contains(&node);
+                if is_present && !self.entries.values().any(is_unrepaired) {
+                    io.send(from, Message::Healthy(incarnation));
                 }
             }
             Message::Tick => self.tick(io),

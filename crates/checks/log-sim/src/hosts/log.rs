@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rand::RngExt;
+use tidewell_catalog_state::Op;
 use tidewell_core::{DatabaseId, DiskId, NodeName, Position, SegmentId, Term, Timestamp};
 use tidewell_log_state::{Batch, DiskOp, DiskRead, LogNode, Output, StampTask, Stamps, frame};
 use tidewell_wire::catalog::Applied;
@@ -153,6 +154,13 @@ impl Host for LogHost {
                     if concern.abandoned {
                         io.send(CATALOG, Message::Abandoned(call.database));
                     }
+                    if let Some(term) = concern.dead_wake {
+                        io.ask(
+                            call.database,
+                            Asker::Host,
+                            Question::Apply(Op::EndWake(call.database, term).into()),
+                        );
+                    }
                     for request in concern.copies {
                         io.env.mark(Mark::SegmentMended, true);
                         process.copy(io, request, false);
@@ -189,6 +197,9 @@ impl Host for LogHost {
                 }
                 process.state.stamps.done(task);
             }
+            Message::Healthy(asker) if asker == io.node.info.incarnation => {
+                process.state.forget_nameless_damage()
+            }
             Message::StampAgain => {
                 process.stamping.take_if(|task| matches!(task, StampTask::Ask(_) | StampTask::Tell(..)));
             }
@@ -201,8 +212,8 @@ impl Host for LogHost {
             Message::Alarm(_) if process.alarm.take_if(|at| *at <= now).is_some() => process.state.tick(now),
             Message::Tick => {
                 process.rewrite(io, &self.disk);
-                if io.env.healed {
-                    process.state.forget_nameless_damage();
+                if process.state.has_nameless_damage() {
+                    io.send(CATALOG, Message::AskHealth(io.process()));
                 }
                 if io.env.mishap(0.3) {
                     self.backup = Some(self.disk.clone());

@@ -114,3 +114,31 @@ fn a_rebuild_waits_for_a_late_log_node_that_may_be_in_an_unlisted_segment() {
         has_every_row_once_all_are_back(lab, &shop).await;
     });
 }
+
+#[test]
+fn a_wake_that_died_long_ago_does_not_stop_a_restarted_catalog() {
+    play_without_detours(OPTIONS, async |scene| {
+        let (lab, logs) = (&scene.lab, scene.lab.role("log"));
+        let shop = api(lab, 0).create("shop").await;
+        let (near, far) = logs.split_at(2);
+        let cut_off = [&logs[1..], &lab.role("catalog")].concat();
+        lab.network.cut(&lab.role("compute"), &cut_off);
+        tokio::select! {
+            _ = shop.script("CREATE TABLE t (x)") => panic!("its wake has ended"),
+            () = sleep_ms(800) => {}
+        }
+        [lab.role("gateway"), lab.role("compute")].concat().into_iter().for_each(|node| lab.kill(node));
+        assert!(lab.metric(near[0], "tidewell_log_segments").await >= Some(1.0));
+        lab.heal().await;
+        sleep_ms(60_000).await;
+
+        lab.restart(near[1]).await;
+        sleep_ms(5000).await;
+        [far, &lab.role("catalog")].concat().into_iter().for_each(|node| lab.kill(node));
+        come_back_without(lab, far).await;
+        sleep_ms(20_000).await;
+        // The catalog goes on. This lab then has too few log nodes for a wake.
+        let said = api(lab, 0).call("POST", "nodes/go-on", Value::Null).await.unwrap_err().message;
+        assert_eq!(said, "even so, no database can wake until log nodes take work on three machines");
+    });
+}

@@ -79,6 +79,7 @@ fn weigh(op: &Op) -> Weight {
         | Op::Saved(..)
         | Op::Stamp { .. }
         | Op::Fenced(_)
+        | Op::EndWake(..)
         | Op::BlindEnds(_)
         | Op::Evicting(_)
         | Op::UsageMoved(_)

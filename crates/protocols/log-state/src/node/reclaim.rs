@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewell_core::{DatabaseId, Position, SegmentId};
+use tidewell_core::{DatabaseId, Position, SegmentId, Term};
 use tidewell_wire::log::CopySegment;
 use tidewell_wire::rebuild::{LEAP, Uploaded, lineage};
 use tidewell_wire::row::{self, Row};
@@ -29,8 +29,10 @@ const POLL_DOUBLINGS_MAX: u32 = 3;
 /// A database that is being written is polled this many times less often, in case its `Trim`s are being lost.
 const BUSY_POLL_FACTOR: u32 = 40;
 /// An open segment with no records costs almost nothing to keep, and is as a rule a database's that is only being read.
-/// After its first poll it counts as stale this many times later, by when that has usually been suspended.
+/// Once a poll has found it listed, it counts as stale this many times later, by when that has usually been suspended.
 const UNWRITTEN_POLL_FACTOR: u32 = 15;
+/// A wake counts as dead once its segment has been stale this many times over. One that was only slow must start again.
+const DEAD_WAKE_FACTOR: u32 = 3;
 /// Commits wait while a sweep runs, so it goes in steps.
 const SWEPT_AT_ONCE: usize = 512;
 const CACHED_LOOKED_AT_MAX: usize = 4096;
@@ -55,6 +57,8 @@ pub struct Concern {
     pub upload: bool,
     /// Its open segment has long been sealed or lost here, and nobody has replaced it: have it taken over.
     pub abandoned: bool,
+    /// A wake of this term has long had a segment here, and was never recorded: have the catalog end it.
+    pub dead_wake: Option<Term>,
     /// Closed segments that lack records here. Copy each from its other holders.
     pub copies: Vec<CopySegment>,
     /// Positions that it knows to have been committed, and that a rewind has given out again.
@@ -166,6 +170,13 @@ impl<P: Clone + PartialEq> LogNode<P> {
                 || row.is_none_or(is_over);
             let is_superseded =
                 |row: &Row| row.deleted || (1..LEAP).contains(&row.term.0.saturating_sub(segment.term.0));
+            if row.is_some_and(|row| row.owner.is_none() && row.term.next() == segment.term)
+                && segment.records.is_empty()
+                && segment.unreadable.is_empty()
+                && now >= segment.heard_at + self.config.stale_after * DEAD_WAKE_FACTOR
+            {
+                concern.dead_wake = Some(segment.term);
+            }
             // Upload cures a lost copy, and frees the node of a segment whose upload is overdue.
             match listed {
                 // The catalog knows what its holders lack, and judges their health.
@@ -250,7 +261,10 @@ impl<P: Clone + PartialEq> LogNode<P> {
             let waited = now.saturating_sub(database.checked_at);
             let stale = |id: &SegmentId| {
                 let segment = &self.segments[id];
-                let is_unwritten = segment.is_open() && segment.records.is_empty() && database.polls > 0;
+                let is_unwritten = segment.is_open()
+                    && segment.records.is_empty()
+                    && database.polls > 0
+                    && !segment.is_excused;
                 self.short.contains(id)
                     || now
                         >= segment.heard_at

@@ -362,6 +362,20 @@ fn an_empty_segment_keeps_its_handle_until_its_term_is_known_to_be_over() {
 }
 
 #[test]
+fn a_wake_counts_as_dead_only_after_a_long_silence_and_while_it_is_unrecorded() {
+    let mut bench = Bench::new(64 * MIB);
+    bench.open(1, None);
+    let mut dead_after = |seconds, row: &Row| {
+        bench.node.row_read(bench.now + Duration::from_secs(seconds), row.id, Some(row)).dead_wake
+    };
+    let mut row = Row::new(DatabaseId(1), "shop".into());
+    assert_eq!([dead_after(4, &row), dead_after(10, &row)], [None, Some(Term(1))]);
+    let process = row::Process { node: "compute-1".into(), incarnation: Incarnation(1) };
+    (row.term, row.owner) = (Term(1), Some(row::Owner { process, claim: 1, taking_over: false }));
+    assert_eq!(dead_after(20, &row), None);
+}
+
+#[test]
 fn a_bad_frame_stays_on_disk_until_its_record_is_uploaded() {
     let (mut bench, file, database) =
         (Bench::new(8 * MIB), FileId { number: 1, salt: 0x0123_4567_89ab_cdef }, DatabaseId(1));
