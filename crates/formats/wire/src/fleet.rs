@@ -115,6 +115,11 @@ impl NodeState {
         self.retired_disks.contains(&self.info.disk)
     }
 
+    /// Whether that process is on one of its retired disks, and a disk at another address has taken that one's place.
+    pub fn has_replaced(&self, other: &NodeInfo) -> bool {
+        self.retired_disks.contains(&other.disk) && !self.is_retired() && self.info.address != other.address
+    }
+
     /// It has been retired, and its process has ended. Only its retired disks still matter.
     pub fn is_removed(&self) -> bool {
         !self.alive && self.is_retired()
@@ -211,6 +216,10 @@ pub struct ListNodes;
 /// One entry of [`ListNodes`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadNode(pub NodeName);
+
+/// Asks whether a log node is in an open segment whose take-over may be unable to do without it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IsLogNeeded(pub NodeName);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeReport {
@@ -313,4 +322,5 @@ crate::calls! {
     0x0183: Attend => Summons;
     0x0182: ListNodes => Answer<Vec<NodeReport>>;
     0x0172: ReadNode => Answer<Option<NodeReport>>;
+    0x017b: IsLogNeeded => Answer<bool>;
 }

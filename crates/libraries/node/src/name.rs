@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Acquire;
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
 use tidewell_core::{DiskId, Format, NodeName};
-use tidewell_wire::fleet::{NodeInfo, Role};
+use tidewell_wire::fleet::{HEARTBEAT_INTERVAL, IsLogNeeded, NodeInfo, Role};
 
 use crate::{Node, NodeArgs, disk, read_label, refuse, start_again};
 
@@ -70,6 +70,18 @@ impl Title {
                 if node.record(FILE, &NameLabel(former.info.name.clone())).await {
                     or_refuse(start_again());
                 }
+            } else if let Some(holder) = listed.filter(|it| it.has_replaced(&own)) {
+                if own.role == Role::Catalog {
+                    // It ends, or it would go on asking for its replacement's seat.
+                    start_anew(node).await;
+                } else if self.refusals.is_multiple_of(REFUSALS_MAX) {
+                    let replacement = &holder.info.address;
+                    tracing::error!(
+                        replacement,
+                        "this node's disk is retired and replaced, so it gets no work"
+                    );
+                }
+                self.refusals += 1;
             } else if let Some(holder) = listed.filter(|it| it.alive) {
                 self.give_way(node, &holder.info).await;
             }
@@ -81,7 +93,7 @@ impl Title {
         }
         let is_retired = listed.is_some_and(|it| it.retired_disks.contains(&own.disk));
         if listed.is_some() && *self.began_retired.get_or_insert(is_retired) {
-            start_anew(node);
+            start_anew(node).await;
         } else if listed.is_some_and(|it| it.info == own) && !node.has_named_folder && !self.is_recorded {
             self.is_recorded = true;
             // No heartbeat waits for the disk.
@@ -106,7 +118,7 @@ impl Title {
 }
 
 /// For a process that has started on a retired disk.
-fn start_anew(node: &Node) {
+async fn start_anew(node: &Node) {
     let folder = &node.args.data_dir;
     match node.info.role {
         Role::Catalog => refuse(format_args!(
@@ -117,6 +129,8 @@ fn start_anew(node: &Node) {
         // A database may yet need its records, and finds them by the disk's id.
         Role::Log if !node.reports() || node.vitals().databases > 0 => {}
         Role::Log if node.has_an_alert.load(Acquire) => {}
+        // A take-over needs the id even for an empty segment, which a restart forgets.
+        Role::Log if may_be_needed(node).await => {}
         Role::Log | Role::Page | Role::Compute | Role::Gateway => {
             tracing::warn!("this node's disk is retired, so it is starting again as a new one");
             or_refuse(
@@ -124,6 +138,11 @@ fn start_anew(node: &Node) {
             );
         }
     }
+}
+
+async fn may_be_needed(node: &Node) -> bool {
+    let question = IsLogNeeded(node.info.name.clone());
+    node.catalog.call_within(4 * HEARTBEAT_INTERVAL, &question).await.unwrap_or(true)
 }
 
 fn or_refuse(outcome: anyhow::Result<Infallible>) -> ! {

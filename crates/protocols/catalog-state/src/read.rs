@@ -116,6 +116,18 @@ pub fn entries_on(
     ids.into_iter().filter_map(|id| entry(table, id)).collect()
 }
 
+/// Whether a log node shares an open segment with a disk that is dead, retired or replaced.
+pub fn is_log_needed(table: &impl Table, name: &NodeName) -> bool {
+    let next = |after| entries_on(table, name, after, 1).pop();
+    std::iter::successors(next(None), |entry| next(Some(entry.row.id))).any(|entry| {
+        let members = entry.row.open_segment().into_iter().flat_map(|open| &open.members);
+        members.filter(|other| other.node != *name).any(|other| {
+            let state = node(table, &other.node).map(|it| it.state);
+            state.is_none_or(|it| !it.alive || it.is_retired() || it.info.disk != other.disk)
+        })
+    })
+}
+
 /// How many duties each node has.
 pub fn duty_counts(table: &impl Table) -> BTreeMap<NodeName, u64> {
     let mut counts: Vec<(Vec<u8>, u64)> = Vec::new();

@@ -16,7 +16,7 @@ use tidewell_wire::catalog::{
     ReadBorrowed, ReadPins, ReadRemains, ReadRows, Route, Spread,
 };
 use tidewell_wire::crashes::ReadCrashes;
-use tidewell_wire::fleet::{FindProbe, Heartbeat, ListNodes, ReadNode, Role, Suspect};
+use tidewell_wire::fleet::{FindProbe, Heartbeat, IsLogNeeded, ListNodes, ReadNode, Role, Suspect};
 use tidewell_wire::homes::FindHome;
 use tidewell_wire::keyring::{ReadKeyring, ReadRevocations};
 use tidewell_wire::log::{EndWakes, PollRows, ReadEndings, ReadStamp, RecordEnds, RecordStamp};
@@ -154,6 +154,7 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
             members::join(&leader.member.raft, join).await
         })
         .read(|table, ReadRows(ids)| ids.into_iter().map(|id| read::row(table, id)).collect())
+        .read(|table, IsLogNeeded(node)| read::is_log_needed(table, &node))
         .read(|table, ReadCrashes(database)| read::crashes(table, database))
         .read(|table, ReadPins(database)| read::pins(table, database))
         .read(|table, ReadBorrowed(branch)| read::borrowed(table, branch))

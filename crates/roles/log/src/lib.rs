@@ -87,7 +87,9 @@ pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
             .notice(move |Trim(uploads), _| {
                 let trims = trims.clone();
                 tokio::spawn(async move {
-                    trims.note_uploads(&uploads).await;
+                    trims
+                        .note_uploads(uploads.iter().map(|&(id, new)| (id, new, new.lineage)).collect())
+                        .await;
                     trims.update(|state, now| {
                         uploads
                             .into_iter()

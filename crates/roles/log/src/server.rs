@@ -150,9 +150,14 @@ impl Server {
     }
 
     /// Due before a trim for these uploads. It returns once there is a note of each that the node has records under.
-    pub async fn note_uploads(&self, uploads: &[(DatabaseId, Uploaded)]) {
-        let mut due = uploads.to_vec();
-        due.retain(|(database, uploaded)| self.shared.lock().state.has_records_under(*database, *uploaded));
+    ///
+    /// Each comes with the lineage that wrote its head. A note names a later one only if records of that go, since a
+    /// rebuild doubts every lineage that a note reaches.
+    pub async fn note_uploads(&self, uploads: Vec<(DatabaseId, Uploaded, u64)>) {
+        let due = Vec::from_iter(uploads.into_iter().filter_map(|(database, uploaded, writer)| {
+            let dropped = self.shared.lock().state.last_lineage_under(database, uploaded)?;
+            Some((database, Uploaded { lineage: writer.max(dropped), ..uploaded }))
+        }));
         if !due.is_empty() {
             self.notes.add_uploads(due).await;
         }

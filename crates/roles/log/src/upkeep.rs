@@ -7,13 +7,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewell_core::{DatabaseId, NodeName};
+use tidewell_layer_format::written_by;
 use tidewell_log_state::FileId;
 use tidewell_log_state::frame::{self, Frame};
 use tidewell_wire::catalog::Route;
 use tidewell_wire::compute::Recover;
 use tidewell_wire::log::{EndWakes, PollRows};
 use tidewell_wire::page::UploadSoon;
-use tidewell_wire::rebuild::Uploaded;
+use tidewell_wire::rebuild::{Uploaded, lineage};
 use tidewell_wire::row::Row;
 use tidewell_wire::version::Version;
 
@@ -37,8 +38,10 @@ pub fn poll(server: &Arc<Server>, databases: Vec<DatabaseId>) {
         let mut reports = 0;
         for chunk in databases.chunks(ROWS_PER_READ) {
             let Ok(rows) = server.node.catalog.call(&PollRows(chunk.to_vec())).await else { return };
-            let uploaded = Vec::from_iter(rows.iter().flatten().map(|row| (row.id, Uploaded::of(row))));
-            server.note_uploads(&uploaded).await;
+            let uploaded = Vec::from_iter(
+                rows.iter().flatten().map(|row| (row.id, Uploaded::of(row), lineage_of_head(row))),
+            );
+            server.note_uploads(uploaded).await;
             let mut uploads = BTreeMap::<NodeName, Vec<DatabaseId>>::new();
             let mut dead_wakes = Vec::new();
             for (&database, row) in chunk.iter().zip(rows) {
@@ -68,6 +71,16 @@ pub fn poll(server: &Arc<Server>, databases: Vec<DatabaseId>) {
             }
         }
     });
+}
+
+/// The row's own, unless its head is known to be from before its last rebuild.
+fn lineage_of_head(row: &Row) -> u64 {
+    match row.head.as_ref().and_then(|head| written_by(&head.object.key)) {
+        Some((id, writer)) if id == row.id && lineage(writer.0) < lineage(row.generation.0) => {
+            lineage(writer.0.min(row.term.0))
+        }
+        _ => lineage(row.term.0),
+    }
 }
 
 /// Asks the compute that the catalog names to take the database over, if its segment is still the open one.

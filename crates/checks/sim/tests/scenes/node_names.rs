@@ -7,7 +7,7 @@ use tidewell_testkit::eventually;
 
 use crate::lost_copies::start;
 use crate::rebuilds::{backup, rebuild};
-use crate::slow_logs::AWAKE;
+use crate::slow_logs::{AWAKE, members};
 use crate::{api, play_without_detours};
 
 pub async fn retire(lab: &Lab, node: NodeId) {
@@ -38,6 +38,41 @@ fn a_node_that_starts_on_a_retired_disk_comes_back_as_a_new_one() {
             retire(lab, node).await;
             lab.start_node(node).await;
             eventually("it serves", async || api.healthy(Some(&lab.nodes[node].name)).await).await;
+        }
+    });
+}
+
+#[test]
+fn retired_log_disks_that_are_put_back_vouch_for_an_empty_segment() {
+    play_without_detours(&[AWAKE], async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        let shop = api.create("shop").await;
+        shop.run("CREATE TABLE t AS SELECT 7 AS x").await;
+        api.evict("shop").await;
+        sleep_ms(15_000).await;
+        shop.run("SELECT x FROM t").await;
+        sleep_ms(5000).await;
+        let (two, computes) = (&members(lab, "shop").await[..2], lab.role("compute"));
+        two.iter().chain(&computes).for_each(|node| lab.kill(*node));
+        start(lab, &computes).await;
+        sleep_ms(3000).await;
+        for node in two {
+            retire(lab, *node).await;
+        }
+        // No take-over can ask them before they have heard that they are retired.
+        computes.iter().for_each(|node| lab.kill(*node));
+        start(lab, two).await;
+        sleep_ms(30_000).await;
+        start(lab, &computes).await;
+        // The next segment needs a third log node that isn't retired.
+        sleep_ms(10_000).await;
+        lab.wipe(two[1]);
+        lab.restart(two[1]).await;
+
+        eventually("it serves", async || shop.script("SELECT x FROM t").await.is_ok()).await;
+        assert_eq!(shop.rows("SELECT x FROM t").await, json!([[7]]));
+        for node in two {
+            eventually("it is as new", async || api.healthy(Some(&lab.nodes[*node].name)).await).await;
         }
     });
 }

@@ -10,7 +10,7 @@ use tidewell_testkit::{Database, eventually};
 use crate::lost_copies::start;
 use crate::node_names::retire;
 use crate::rebuilds::{backup, holds, rebuild, rebuild_from};
-use crate::slow_logs::AWAKE;
+use crate::slow_logs::{AWAKE, members};
 use crate::{api, keys, play_without_detours};
 
 pub const TAKE_OVER: &str = "catalog=--take-over-store";
@@ -160,6 +160,26 @@ fn a_commit_is_not_put_on_another_historys_head() {
         let is_empty = |node: &Value| node["role"] != "log" || node["databases"] == 0;
         let are_empty = async || api.get("nodes").await["nodes"].as_array().unwrap().iter().all(is_empty);
         eventually("no log node counts a database", are_empty).await;
+    });
+}
+
+#[test]
+fn a_late_trim_of_old_records_casts_no_doubt_on_the_commits_after_a_rebuild() {
+    play_without_detours(&[AWAKE], async |scene| {
+        let (lab, shop) = (&scene.lab, api(&scene.lab, 0).create("shop").await);
+        shop.run("CREATE TABLE t (x)").await;
+        sleep_ms(1000).await;
+        let late = members(lab, "shop").await[0];
+        lab.kill(late);
+        let objects = copy(lab).await;
+        lab.empty_catalog();
+        lab.start_node(late).await;
+        rebuild(lab).await;
+        eventually("it trims", async || lab.metric(late, "tidewell_log_live_bytes").await == Some(0.0)).await;
+        shop.run("INSERT INTO t VALUES (7)").await;
+
+        let report = recover(lab, &objects, true).await;
+        assert_eq!(shop.rows("SELECT x FROM t").await, json!([[7]]), "{report}");
     });
 }
 

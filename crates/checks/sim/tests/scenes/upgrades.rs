@@ -8,6 +8,7 @@ use tidewell_sim::{defaults, start_lab};
 use tidewell_testkit::{Api, eventually};
 
 use crate::api;
+use crate::old_buckets::{copy, recover};
 use crate::rebuilds::{backup, holds, rebuild, rebuild_from};
 
 /// On a cluster of version 6, whose nodes have all gone forward.
@@ -83,5 +84,24 @@ fn a_backup_from_before_the_upgrade_is_known_to_be_old_and_leaves_the_upgrade_fi
         rebuild_from(lab, &old).await;
         assert_eq!(holds(lab).await, [true, true]);
         eventually("it is in use again", async || is_in_use(&api).await).await;
+    });
+}
+
+#[test]
+fn a_copy_from_before_the_upgrade_revokes_the_tokens_of_a_rebuild_after_it() {
+    play_before_finalizing(async |lab, api| {
+        let objects = copy(lab).await;
+        api.post("upgrade/finalize", Value::Null).await;
+        eventually("the new version is in use", async || is_in_use(&api).await).await;
+        backup(lab).await;
+        rebuild(lab).await;
+        let revoke = async || api.call("DELETE", "databases/shop/tokens", Value::Null).await.unwrap();
+        revoke().await;
+        let token = api.post("databases/shop/tokens", json!({"access": "read_write"})).await;
+        revoke().await;
+
+        recover(lab, &objects, true).await;
+        let revoked = api.with_token(token["token"].as_str().unwrap()).database("shop");
+        assert_eq!(revoked.script("SELECT 1").await.err().map(|it| it.status), Some(401));
     });
 }

@@ -284,3 +284,20 @@ fn a_large_fleet_stays_level_with_few_peers_and_warm_wakes_go_home_in_a_storm() 
     assert_eq!(at_home, 1000);
     assert!(large.placer.held(&"page-new".into()) > 10_000 / 300);
 }
+
+#[test]
+fn a_retired_disk_does_not_take_the_name_of_a_stopped_replacement_elsewhere() {
+    let (mut catalog, mut fleet) = (Catalog::default(), fleet());
+    catalog.record(&mut fleet);
+    let mut retire = |fleet: &mut Liveness, disk| {
+        let command = Command::Retire { node: "log-1".into(), disk: DiskId(disk) };
+        fleet.recorded(&apply(&mut catalog.table, catalog.now, command.into()).node.unwrap());
+    };
+    retire(&mut fleet, 2);
+    kill(&mut fleet, "log-1");
+    let elsewhere = NodeInfo { address: "old".into(), ..info("log-1", 2) };
+    assert!(!fleet.admits(&elsewhere));
+    assert!(fleet.admits(&info("log-1", 2)), "it was put back in its replacement's place");
+    retire(&mut fleet, 1);
+    assert!(fleet.admits(&elsewhere));
+}

@@ -66,13 +66,14 @@ pub struct Concern {
 }
 
 impl<P: Clone + PartialEq> LogNode<P> {
-    /// Whether it holds a record that this upload covers.
-    pub fn has_records_under(&self, database: DatabaseId, uploaded: Uploaded) -> bool {
+    /// The latest lineage of the segments in which it holds a record that this upload covers.
+    pub fn last_lineage_under(&self, database: DatabaseId, uploaded: Uploaded) -> Option<u64> {
         let ids = self.databases.get(&database).into_iter().flat_map(|known| &known.segments);
-        ids.map(|id| &self.segments[id]).any(|segment| {
+        let covered = ids.map(|id| &self.segments[id]).filter(|segment| {
             let first = segment.records.from(Position(0)).next();
             first.is_some_and(|(first, _)| first <= uploaded.covers(segment.term))
-        })
+        });
+        covered.map(|segment| lineage(segment.term.0)).max()
     }
 
     /// The catalog has recorded `uploaded` for the database.

@@ -147,7 +147,9 @@ impl Rebuild<'_> {
         let (of_teams, of_databases): (Vec<_>, _) = late.into_iter().partition(|(_, it)| is_about_a_team(it));
         self.replay(of_teams);
 
+        let era_after_backup = self.era;
         let mut seen = self.gather(&nodes, &backed_up).await;
+        let lacks_a_rebuild = self.era > era_after_backup;
         let mut fenced_at = Instant::now();
         tracing::info!("the rebuild brings the rows up to date");
         self.findings.extend_from_slice(&seen.census.findings);
@@ -179,7 +181,9 @@ impl Rebuild<'_> {
         self.member.node.until_clock_is_set().await;
         let occasion = Occasion { era: self.era, at: Timestamp::now(), drawn: rand::random() };
         // Nodes of the release before would take a timed suspension for a revocation. A store is taken over by new ones.
+        // A rebuild that the backup lacks may have timed its epochs, whatever the backup's version. This one then revokes.
         let may_time = self.member.takes_over_store()
+            || lacks_a_rebuild
             || read::version(&self.table).is_some_and(|it| it.in_use >= Version::RELEASE_0_3);
         hold::time_first_epoch(&mut self.table, occasion.at, may_time);
         for id in ids(&self.table) {

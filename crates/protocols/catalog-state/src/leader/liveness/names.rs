@@ -13,7 +13,7 @@ impl Liveness {
             // Two processes can't have one address. A disk that has merely moved needn't wait for a new leader's verdict.
             let is_elsewhere =
                 holder.state.info.address != new.address && (holder.judged || !has_disk(holder));
-            is_elsewhere && holder.state.alive && !holder.state.is_retired()
+            is_elsewhere && holder.state.alive && !holder.state.is_retired() || holder.state.has_replaced(new)
         };
         let is_renamed = || self.peers().any(|other| has_disk(other) && !other.state.is_retired());
         !holder.is_some_and(is_displaced) && (holder.is_some_and(has_disk) || !is_renamed())
