@@ -67,7 +67,8 @@ for (const [type, options, status] of [
   pairs.ES384 = generateKeyPairSync(type, options);
   assert.equal(await add(RED, { name: "other", public_key: pem("ES384") }), status, JSON.stringify(options));
 }
-const withP384 = (text) => sign("sha384", Buffer.from(text), { key: pairs.ES384.privateKey, dsaEncoding: "ieee-p1363" });
+const withP384 = (text) =>
+  sign("sha384", Buffer.from(text), { key: pairs.ES384.privateKey, dsaEncoding: "ieee-p1363" });
 assert.equal(await run(token("ES384", {}, withP384)), "red");
 
 const secret = pairs.EdDSA.privateKey.export({ type: "pkcs8", format: "pem" });
