@@ -9,7 +9,6 @@ use tidewell_hrana::{Verb, code, refuse_to_close};
 use super::request::Request;
 use super::standing::verb;
 use crate::prefetch::Work;
-use crate::sql::Kind;
 
 /// Where a request that closes its stream began the open transaction. No statement has failed since.
 pub(super) struct Opening {
@@ -70,7 +69,9 @@ impl Request<'_> {
             self.opening = Some(Opening { index, step, has_only_queried: None });
         } else if let Some(Opening { has_only_queried: so_far @ (None | Some(true)), .. }) = &mut self.opening
         {
-            *so_far = Some(stmt.want_rows != Some(false) && Kind::of(text) == Kind::Query);
+            // A PRAGMA that changes a setting writes nothing either, but has no rows to give.
+            let is_query = verb(text) == Verb::Read && result.as_ref().is_ok_and(|it| !it.cols.is_empty());
+            *so_far = Some(stmt.want_rows != Some(false) && is_query);
         }
         match result {
             _ if !self.continues_transaction => {}

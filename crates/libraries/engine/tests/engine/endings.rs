@@ -66,6 +66,25 @@ async fn a_close_may_end_a_transaction_that_only_gave_queries_one_snapshot() {
     assert_eq!(errors(&mut shop().await.stream(), &requests).await, []);
 }
 
+#[tokio::test]
+async fn a_pragma_that_only_reads_is_one_of_a_snapshots_queries() {
+    let db = shop().await;
+    for (sql, failures) in [
+        ("PRAGMA user_version", 0),
+        ("PRAGMA table_info(t)", 0),
+        ("PRAGMA table_info(absent)", 0),
+        ("PRAGMA integrity_check", 0),
+        ("PRAGMA foreign_key_check", 0),
+        ("PRAGMA data_version", 0),
+        ("EXPLAIN QUERY PLAN DELETE FROM t", 0),
+        ("PRAGMA user_version = 1", 3),
+        ("PRAGMA defer_foreign_keys = ON", 3),
+    ] {
+        let requests = [execute("BEGIN"), execute(sql), execute(STORED), StreamRequest::Close];
+        assert_eq!(errors(&mut db.stream(), &requests).await.len(), failures, "{sql}");
+    }
+}
+
 /// A stream as `transaction()` of `@libsql/client` opens it, which has made its debit.
 async fn in_a_transaction_object(db: &TestDb) -> Session {
     let (mut stream, manner) = (db.stream(), Manner::of_version(true));
