@@ -13,6 +13,24 @@ pub struct Statement<'a> {
     pub has_keys: Option<bool>,
 }
 
+impl Statement<'_> {
+    /// As `has_keys`, but also absent if they are on and have nothing to check.
+    pub fn needed_keys(&self) -> Option<bool> {
+        self.has_keys.filter(|&are_on| !are_on || !leaves_references(self.sql))
+    }
+}
+
+/// Whether it is a write by which no row gains or loses a parent.
+fn leaves_references(sql: &str) -> bool {
+    let (has, mut words) = (|word| tokens(sql).any(|token| token.is(word)), tokens(sql));
+    if words.accept("ALTER") {
+        // A new column with no default refers to nothing yet.
+        return !has("REFERENCES") || has("ADD") && !has("DEFAULT");
+    }
+    words.accept("DROP") && !words.accept("TABLE")
+        || tokens(sql).next().is_some_and(|it| it.is_any(&["ANALYZE", "REINDEX", "PRAGMA"]))
+}
+
 fn sets(sql: &str, pragma: &str) -> Option<bool> {
     Assignment::parse(sql).filter(|it| it.name == pragma).map(|it| it.is_on())
 }

@@ -19,8 +19,8 @@ pub struct Script {
     pub batch: Batch,
     /// Of its tokens, so that line endings and comments don't count.
     pub digest: String,
-    /// It turns foreign keys on or off inside its transaction, which a compute of an older version would ignore.
-    switches_keys: bool,
+    /// It depends on turning foreign keys on or off inside its transaction, which an older compute would ignore.
+    needs_switch: bool,
     /// For each step between the opening and the commit, the number of its statement in the script.
     numbers: Vec<usize>,
 }
@@ -61,7 +61,8 @@ impl Script {
                 "a migration is one transaction, so it may have BEGIN only first, with COMMIT last: remove `{sql:.60}`"
             )));
         }
-        let mut has_keys = body.iter().find_map(|it| it.has_keys).unwrap_or(true);
+        let mut has_keys = body.iter().find_map(Statement::needed_keys).unwrap_or(true);
+        let needs_switch = body.iter().any(|it| it.needed_keys() == Some(!has_keys));
         let opening = [
             Stmt::new(if has_keys { "PRAGMA foreign_keys" } else { "PRAGMA foreign_keys = OFF" }),
             // Any other kind may be taken for `BEGIN CONCURRENT`.
@@ -82,12 +83,12 @@ impl Script {
             numbers.resize(own.len(), statement.number);
         }
         let batch = Batch::chain(opening.into_iter().chain(own).chain([Stmt::new("COMMIT")]));
-        Ok(Self { batch, digest, switches_keys: numbers.len() > body.len(), numbers })
+        Ok(Self { batch, digest, needs_switch, numbers })
     }
 
     /// Fails unless every compute would run it as it is meant.
     pub async fn check_version(&self, gateway: &Gateway) -> Result<()> {
-        if self.switches_keys && !is_0_3(&gateway.node).await? {
+        if self.needs_switch && !is_0_3(&gateway.node).await? {
             return Err(Failure::conflict(
                 "CONFLICT",
                 "the script writes both with foreign keys on and with them off: finalize the upgrade first, or make it two migrations",
@@ -139,4 +140,39 @@ fn a_script_is_one_transaction_however_it_was_saved() {
     ] {
         assert!(script(sql).is_err(), "{sql}");
     }
+}
+
+#[cfg(test)]
+const REBUILD: &str =
+    "CREATE TABLE new (x); INSERT INTO new SELECT x FROM u; DROP TABLE u; ALTER TABLE new RENAME TO u";
+
+#[test]
+fn a_rebuild_waits_for_an_upgrade_only_beside_a_statement_that_needs_keys() {
+    let rebuild = format!("PRAGMA foreign_keys=OFF; {REBUILD}; PRAGMA foreign_keys=ON");
+    for (other, waits) in [
+        ("ALTER TABLE t ADD title text", false),
+        ("ALTER TABLE t ADD x REFERENCES u", false),
+        ("ALTER TABLE t DROP COLUMN x", false),
+        ("DROP INDEX i", false),
+        ("PRAGMA user_version = 2", false),
+        ("ALTER TABLE t ADD x DEFAULT 1 REFERENCES u", true),
+        ("ALTER TABLE t ALTER COLUMN x TO x REFERENCES u", true),
+        ("WITH old AS (SELECT 1) DELETE FROM t", true),
+        ("INSERT INTO t VALUES (1)", true),
+        ("drop table t", true),
+    ] {
+        for sql in [format!("{rebuild}; {other}"), format!("{other}; {rebuild}")] {
+            let script = Script::new("one", &sql).unwrap();
+            assert_eq!(script.needs_switch, waits, "{sql}");
+            let opening = script.batch.steps[0].stmt.sql.as_deref();
+            assert!(waits || opening == Some("PRAGMA foreign_keys = OFF"), "{sql}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "it waits for the upgrade")]
+fn drizzle_kits_file_of_two_rebuilds_runs_during_an_upgrade() {
+    let sql = format!("PRAGMA foreign_keys=OFF; {REBUILD}; PRAGMA foreign_keys=ON; {REBUILD}");
+    assert!(!Script::new("one", &sql).unwrap().needs_switch, "it waits for the upgrade");
 }
