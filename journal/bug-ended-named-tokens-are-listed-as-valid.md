@@ -8,7 +8,7 @@
 
 The first design had each new leader remove such keys. One start with the wrong credentials file would then have revoked every team's keys for good.
 
-An older key ends once none is left of the secrets that the cluster accepted at its upgrade. So a token that a rotation from before the upgrade ends stays listed.
+An older token ends once none is left of the secrets that the cluster accepted at its upgrade. So a token that a rotation from before the upgrade ends stays listed. An older signing key [ends sooner](bug-signing-key-outlives-a-rotation-before-finalize.md).
 
 **Cost.** `end-old-tokens` ends signing keys too, so teams must add theirs again. It needs the cluster's version 8.
 

@@ -41,7 +41,8 @@ fn rotate_file(file: &Path, step: RotationStep) -> Result<()> {
         RotationStep::Use => "Then give your tools its new admin_token, and run this with `--rotate drop`.",
         RotationStep::Drop => "The old secret and admin token are then refused.",
         RotationStep::EndOldTokens => {
-            "Tokens and signing keys from before the last rotation are then refused, as are those that such tokens made."
+            "Tokens and signing keys from before the last rotation are then refused, as are those that such tokens made. \
+             If the upgrade to version 8 isn't final, finalize it before you copy the file, or signing keys go on working."
         }
     };
     println!("Changed {}. Copy it to every machine, and restart the nodes in turn. {then}", file.display());

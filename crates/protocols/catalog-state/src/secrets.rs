@@ -52,11 +52,14 @@ fn has_ended<'a, T: Table>(
     accepted: &'a [Fingerprint],
 ) -> impl Fn(&Key) -> bool + use<'a, T> {
     let SecretsOfKeys(secrets) = load(table, &keys::secrets_of_keys(team)).unwrap_or_default();
-    let have_first_ended = load(table, keys::FIRST_SECRETS)
-        .is_some_and(|FirstSecrets(first)| !first.iter().any(|secret| accepted.contains(secret)));
-    move |key| {
-        key.kind() != Kind::Group
-            && secrets.get(&key.id).map_or(have_first_ended, |secret| !accepted.contains(secret))
+    let first = load(table, keys::FIRST_SECRETS).map(|FirstSecrets(first)| first);
+    let is_gone = |secret: &Fingerprint| !accepted.contains(secret);
+    move |key| match (key.kind(), secrets.get(&key.id), &first) {
+        (Kind::Group, ..) | (_, None, None) => false,
+        (_, Some(secret), _) => is_gone(secret),
+        // A token's own signature ends it in time. Nothing else would end a signing key.
+        (Kind::Token, None, Some(first)) => first.iter().all(is_gone),
+        (Kind::Signer, None, Some(first)) => first.iter().any(is_gone),
     }
 }
 

@@ -124,6 +124,24 @@ fn a_key_ends_with_its_secret_and_an_older_one_with_the_last_that_may_be_its_own
 }
 
 #[test]
+fn an_older_signing_key_ends_with_any_secret_that_may_be_its_own() {
+    use tidewell_wire::keyring::{PublicKeys, ReadKeyringUnder, Signer};
+    use tidewell_wire::signed::Fingerprint;
+
+    let [old, new, next] = ["old", "new", "next"].map(Fingerprint::of);
+    let mut catalog = Catalog::with_red();
+    let signer = Signer { keys: PublicKeys::JwksUrl("u".into()), issuer: None, audience: None };
+    catalog.ok(catalog.add_key(1, Purpose::Signer(signer)));
+    let mut catalog = catalog.finalized();
+    catalog.ok(Op::FirstSecrets(vec![new, old]));
+    let works = |accepted| {
+        let read = ReadKeyringUnder { team: "red".into(), accepted };
+        read::keyring_under(&catalog.table, catalog.now, &read).unwrap().1.keys.iter().any(|key| key.id == 1)
+    };
+    assert_eq!([vec![new, old], vec![next, new, old], vec![new]].map(works), [true, true, false]);
+}
+
+#[test]
 fn an_upload_replaces_only_a_database_that_still_awaits_it() {
     let mut catalog = Catalog::default();
     let create = |id, token_epoch| {
