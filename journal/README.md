@@ -843,3 +843,11 @@ Each file says what is left of its bug, if anything.
 - [A zone is lost soon after another returns](bug-zone-lost-after-another-returns.md)
 - [One zone's loss takes all three copies](bug-zone-takes-all-three-copies.md)
 - [Commits go on after a read has found the loss](bug-commits-go-on-after-a-read-found-the-loss.md)
+- [A dead wake stopped the catalog long after](bug-dead-wake-stops-the-catalog.md)
+- [A late trim made a second recovery drop whole commits](bug-late-trim-drops-whole-commits.md)
+- [Retired log disks that were put back saved no database](bug-retired-disks-that-are-put-back-save-no-database.md)
+- [Retired log disks displaced their replacements](bug-retired-log-disks-displace-their-replacements.md)
+- [A revoked token came back with a copy from before the upgrade](bug-revoked-token-returns-with-a-copy-from-before-the-upgrade.md)
+- [A signing key outlived a rotation that began before `finalize`](bug-signing-key-outlives-a-rotation-before-finalize.md)
+- [A read of one snapshot failed if it had a PRAGMA](bug-snapshot-read-with-a-pragma-fails-at-its-close.md)
+- [An upgrade stopped a drizzle-kit migration](bug-upgrade-stops-a-drizzle-migration.md)

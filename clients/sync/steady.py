@@ -56,7 +56,7 @@ for number in itertools.count():
             began = time.monotonic()
             try:
                 request(copies, number)
-            except Exception as error:
+            except Exception as error:  # noqa: BLE001 (every failure is a result)
                 event["error"] = repr(error)
             print(
                 json.dumps({**event, "ms": 1000 * (time.monotonic() - began)}),
