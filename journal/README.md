@@ -851,3 +851,4 @@ Each file says what is left of its bug, if anything.
 - [A signing key outlived a rotation that began before `finalize`](bug-signing-key-outlives-a-rotation-before-finalize.md)
 - [A read of one snapshot failed if it had a PRAGMA](bug-snapshot-read-with-a-pragma-fails-at-its-close.md)
 - [An upgrade stopped a drizzle-kit migration](bug-upgrade-stops-a-drizzle-migration.md)
+- [A revoked token works after going back from a recovery (open)](bug-revoked-token-works-after-going-back.md)
