@@ -148,6 +148,7 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 
 ## Checking and measuring
 
+- [What the fixes of 0.3.0 cost](cost-of-0.3.0.md)
 - [The baseline: e808f55](baseline.md)
 - [Earlier figures](earlier-figures.md)
 - [The figures of 834c3bd](final-figures.md)
