@@ -853,3 +853,7 @@ Each file says what is left of its bug, if anything.
 - [A read of one snapshot failed if it had a PRAGMA](bug-snapshot-read-with-a-pragma-fails-at-its-close.md)
 - [An upgrade stopped a drizzle-kit migration](bug-upgrade-stops-a-drizzle-migration.md)
 - [A revoked token works after going back from a recovery (open)](bug-revoked-token-works-after-going-back.md)
+- [A push deletes children that were moved before their parent](bug-push-deletes-children-that-were-moved-first.md)
+- [A push loses a write to a child that followed its parent (open)](bug-push-loses-a-write-to-a-child-that-followed.md)
+- [Any update of a reference lets a push reuse an id](bug-push-reuses-an-id-beside-any-update.md)
+- [A push stores a stale total past the check of triggers (open)](bug-push-stores-a-stale-total.md)

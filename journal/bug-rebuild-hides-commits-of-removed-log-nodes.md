@@ -11,3 +11,5 @@ An independent tester found it.
 **Cost.** Every change to a log node's record is now backed up, even in an idle cluster.
 
 **Test.** The scene `old_buckets::log_disks_that_came_and_went_since_the_backup_leave_a_doubt_once`.
+
+**Left.** A rebuild can wait for the log node that was retired last, probably because the rosters hadn't heard of that. The tester's script then gives no verdict. An independent tester got past the wait with `--rebuild-without`, as `nodes list` advises, and the loss was then reported.

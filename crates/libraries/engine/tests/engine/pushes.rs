@@ -312,6 +312,26 @@ async fn children_follow_their_own_parent_when_its_key_is_used_again() {
     }
 }
 
+#[tokio::test]
+async fn a_child_that_may_be_meant_for_either_holder_of_a_key_is_refused() {
+    let rename = |id, name| change("UPDATE users SET name = ? WHERE id IS ?", &[name, id]);
+    let point = |id, of| change("UPDATE pets SET owner = ? WHERE id IS ?", &[of, id]);
+    for (key, changes) in [
+        ("name", vec![delete_user(2), point(1, 2), rename(1, 2)]),
+        ("name", vec![point(2, 5), point(1, 2), rename(2, 5), rename(1, 2)]),
+        ("id", vec![delete_user(2), upsert("users", "name", [2, 7]), point(1, 1)]),
+    ] {
+        let db = TestDb::new(&format!(
+            "CREATE TABLE users (id INTEGER PRIMARY KEY, name UNIQUE); INSERT INTO users VALUES (1, 1), (2, 2);
+            CREATE TABLE pets (id PRIMARY KEY, owner REFERENCES users ({key}) ON DELETE CASCADE ON UPDATE CASCADE);
+            INSERT INTO pets VALUES (1, 1), (2, 2)"
+        ))
+        .await;
+        assert!(db.push((0, 9), &changes).await.is_err(), "{changes:?}");
+        assert_eq!(db.all("pets").await, "1|1;2|2");
+    }
+}
+
 /// A `REPLACE` has this form too.
 #[tokio::test]
 #[should_panic(expected = "the new user has the old one's orders")]

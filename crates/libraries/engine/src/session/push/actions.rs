@@ -6,6 +6,7 @@
 //! children depend on which it was.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use tidewell_hrana::{Error, Stmt, Value, to_json};
 
@@ -21,6 +22,8 @@ use crate::sql::quoted;
 
 type Columns = Vec<String>;
 type Values = Vec<Value>;
+/// A hash of a table, one of its columns, and a value.
+type Cell = u64;
 /// The references to one table that have actions, by the columns that they refer to.
 type Children = BTreeMap<Columns, Vec<Reference>>;
 
@@ -29,6 +32,10 @@ pub struct Actions {
     gone: BTreeMap<String, BTreeMap<Columns, Vec<Values>>>,
     /// The tables and columns that the push updates.
     updated: BTreeSet<(String, String)>,
+    /// The values that its updates have written so far.
+    written: BTreeSet<Cell>,
+    /// The values of the keys that it has deleted or moved so far.
+    freed: BTreeSet<Cell>,
     /// The keys, after their tables, that came back with children and may belong to new rows.
     doubts: BTreeSet<(String, i64)>,
     bytes: usize,
@@ -49,6 +56,8 @@ impl Actions {
             children: BTreeMap::new(),
             gone: BTreeMap::new(),
             updated: BTreeSet::new(),
+            written: BTreeSet::new(),
+            freed: BTreeSet::new(),
             doubts: BTreeSet::new(),
             bytes: 0,
             reservation,
@@ -64,6 +73,9 @@ impl Actions {
         let Change { table, row, set, key, filter } = change;
         if !self.children.contains_key(table) {
             self.children.insert(table.clone(), children_of(connection, table)?);
+        }
+        for (column, value) in set {
+            self.bytes += keep(&mut self.written, cell(table, column, value));
         }
         let mut moves = Vec::new();
         let given = |column: &String| set.iter().chain(row).find(|it| it.0 == *column).map(|it| it.1);
@@ -100,6 +112,11 @@ impl Actions {
                 let new = Values::from_iter(
                     columns.iter().zip(&old).map(|(name, old)| given(name).unwrap_or(old).clone()),
                 );
+                if deletes || old != new {
+                    for (column, value) in columns.iter().zip(&old) {
+                        self.bytes += keep(&mut self.freed, cell(table, column, value));
+                    }
+                }
                 if deletes {
                     self.bytes += to_json(&old).len() + size_of::<Values>();
                     self.gone.entry(table.clone()).or_default().entry(columns.clone()).or_default().push(old);
@@ -124,6 +141,16 @@ impl Actions {
             return Ok(());
         }
         for reference in &self.children[table][columns] {
+            // Such a child may be meant for either holder of the key.
+            if has_all(&self.freed, table, columns, new)
+                && has_all(&self.written, &reference.child, &reference.from, new)
+            {
+                return Err(refusal(format_args!(
+                    "a row of {} is pointed at a key that then passes from one row of {table} to another. Start the copy \
+                     afresh, and change the parents first",
+                    reference.child
+                )));
+            }
             // A copy with keys on sends the action's changes, and their triggers' effects.
             let is_sent = is_updated(&self.updated, reference);
             request.stream.held().allow(if is_sent { Effects::None } else { Effects::TriggersAndActions });
@@ -154,7 +181,9 @@ impl Actions {
                 for old in gone.remove(&columns).unwrap_or_default() {
                     if is_there(request, &table, (&columns, &collations), &old)? {
                         let id = old[0].as_integer().filter(|&id| self.doubts.contains(&(table.clone(), id)));
-                        for reference in references.iter().filter(|it| !is_updated(&self.updated, it)) {
+                        for reference in
+                            references.iter().filter(|it| !has_all(&self.written, &it.child, &it.from, &old))
+                        {
                             if let Some(id) = id
                                 && request.between_steps(|it| has_children(it, reference, id))?
                             {
@@ -185,6 +214,20 @@ fn children_of(connection: &Connection, table: &str) -> Result<Children, Error> 
         }
     }
     Ok(children)
+}
+
+fn cell(table: &str, column: &str, value: &Value) -> Cell {
+    let parts = (table.to_ascii_lowercase(), column.to_ascii_lowercase(), to_json(value));
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(parts)
+}
+
+/// Gives the bytes that it takes.
+fn keep(cells: &mut BTreeSet<Cell>, cell: Cell) -> usize {
+    usize::from(cells.insert(cell)) * 2 * size_of::<Cell>()
+}
+
+fn has_all(cells: &BTreeSet<Cell>, table: &str, columns: &[String], values: &[Value]) -> bool {
+    columns.iter().zip(values).all(|(column, value)| cells.contains(&cell(table, column, value)))
 }
 
 fn is_updated(updated: &BTreeSet<(String, String)>, reference: &Reference) -> bool {
