@@ -8,7 +8,7 @@ That gave three bugs: [commits after a known loss](bug-commits-go-on-after-a-kno
 A commit builds only on objects that the store has lately confirmed, and none is taken once a loss is known. Nothing waits for work that grows with the history.
 
 - The layer reader keeps the time of the store's last *word* on each object, and each loaded database notes the objects that hold the pages which it served.
-- A reply of pages says whether any of those lacks a word of the last 15 minutes. The compute then asks at once, and the server sends a `HEAD` for each. An answer clears only the doubts that the compute had heard before it asked.
+- A reply of pages says whether any of those lacks a word of the last 15 minutes. The compute then asks at once, and the server sends a `HEAD` for each, which the store's client makes as a read of one byte. An answer clears only the doubts that the compute had heard before it asked.
 - A compute keeps pages for the next wake only if none is in doubt, and the oldest is under 15 minutes old. A wake with kept pages has the server list the keys, in the background.
 - The server that finds a loss sets `lost_object` in the row. The leader pushes rows to their owners. While the mark is there, each commit asks the page server, which asks the store again. So commits go on as soon as the object is back.
 

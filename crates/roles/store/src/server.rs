@@ -21,7 +21,7 @@ use crate::upload::Multiparts;
 #[derive(Default)]
 pub(crate) struct Counters {
     pub get: Counter,
-    /// The part of `get` that asked for no bytes.
+    /// The part of `get` that asked only whether an object is there: by `HEAD`, or for its first byte.
     pub head: Counter,
     pub put: Counter,
     pub copy: Counter,

@@ -104,7 +104,9 @@ impl<'a> Call<'a> {
             _ => return Err(Refusal(405, "MethodNotAllowed").into()),
         };
         counter.inc();
-        counters.head.inc_by((request.method == "HEAD").into());
+        counters
+            .head
+            .inc_by((request.method == "HEAD" || request.header("range") == Some("bytes=0-0")).into());
         if store.injector.lacks(call.name(request)) {
             return Err(Refusal(501, "NotImplemented").into());
         }
