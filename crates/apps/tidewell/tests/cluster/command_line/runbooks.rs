@@ -42,3 +42,12 @@ fn the_unit_reads_the_very_file_that_the_operator_installs() {
         "groupadd --system {group}\ninstall -D -m 640 -g {group} credentials.json {file}\n"
     )));
 }
+
+#[test]
+fn the_unit_tells_machines_of_one_short_name_apart() {
+    let unit = text_of("deploy/tidewell@.service").replace("%l", "db1");
+    let [east, west] = ["db1.east", "db1.west"].map(|host| unit.replace("%H", host));
+    for option in ["--name ", "--machine "] {
+        assert_ne!(word_after(&east, option), word_after(&west, option));
+    }
+}
