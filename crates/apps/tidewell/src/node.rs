@@ -4,7 +4,7 @@ use anyhow::Result;
 use rustix::process::{Resource, getrlimit};
 use tidewell_engine::{TREE_SHAPE, follow_route};
 use tidewell_executor::never_preempt;
-use tidewell_node::NodeArgs;
+use tidewell_node::{NodeArgs, is_disk_fault, recover_from};
 use tokio::signal::unix::{SignalKind, signal};
 
 /// A storm's worth of connections.
@@ -65,7 +65,7 @@ pub fn serve(role: Role, terminated: impl Future<Output = ()>) -> Result<()> {
         Role::Compute(arguments) => {
             arguments.run(|node, options| tidewell_compute::run(node, options, terminated))
         }
-        Role::Log(arguments) => arguments.run(tidewell_log::run),
+        Role::Log(arguments) => outlast_disk(arguments.run(tidewell_log::run)),
         // A commit waits for a log node, and as a rule not for a page server. But one that misses a page waits with the
         // write lock held, so a page server keeps its share of the CPU. See journal/starvation.md.
         Role::Page(arguments) => {
@@ -73,8 +73,16 @@ pub fn serve(role: Role, terminated: impl Future<Output = ()>) -> Result<()> {
             Arguments { never_preempts: true, blocking_threads_max: PAGE_BLOCKING_THREADS_MAX, ..arguments }
                 .run(async |node, options| tidewell_page::run(node, options, TREE_SHAPE, follow_route).await)
         }
-        Role::Catalog(arguments) => arguments.run(tidewell_catalog::run),
+        Role::Catalog(arguments) => outlast_disk(arguments.run(tidewell_catalog::run)),
         Role::Store(arguments) => arguments.run(tidewell_store::run),
+    }
+}
+
+/// A disk that made a node start again may still be bad when it does.
+fn outlast_disk(ended: Result<()>) -> Result<()> {
+    match ended {
+        Err(error) if is_disk_fault(&error) => recover_from(format_args!("{error:#}")),
+        ended => ended,
     }
 }
 

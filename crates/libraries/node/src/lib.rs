@@ -37,7 +37,7 @@ pub use disk::{create_atomically, read_label, write_atomically, write_in_place};
 pub use identity::refuse;
 pub use late_uploads::Uploading;
 pub use node::Node;
-pub use restart::start_again;
+pub use restart::{is_disk_fault, recover_from, start_again};
 pub use rotation::RotationStep;
 pub use store::StoreArgs;
 pub use store_check::{CHECK_FOLDER, probe_key};

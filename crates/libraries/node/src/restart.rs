@@ -1,15 +1,21 @@
 //! Starting a node's process again in place, which needs no supervisor.
 
 use std::convert::Infallible;
-use std::env;
+use std::fmt::Display;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+use std::{env, io};
 
 use anyhow::Context;
 use tidewell_core::Incarnation;
 
-use crate::Node;
+use crate::{Node, refuse};
+
+/// So that a disk which stays bad doesn't keep a core busy.
+const DISK_FAULT_PAUSE: Duration = Duration::from_millis(250);
+const EIO: i32 = 5;
 
 /// The process keeps its id, its arguments and its standard files.
 pub fn start_again() -> anyhow::Result<Infallible> {
@@ -19,6 +25,25 @@ pub fn start_again() -> anyhow::Result<Infallible> {
     let errors =
         Vec::from_iter(paths.map(|path| Command::new(path).arg0(&name).args(env::args_os().skip(1)).exec()));
     Err(errors.into_iter().next().expect("there is a path")).context("can't start again")
+}
+
+/// For a node that keeps data, after a write or a sync has failed. Nobody knows what its files then hold, until a new
+/// process has read them back.
+pub fn recover_from(fault: impl Display) -> ! {
+    tracing::error!(%fault, "the disk is full or has failed, so the node is starting again");
+    std::thread::sleep(DISK_FAULT_PAUSE);
+    let Err(error) = start_again();
+    refuse(format_args!("{error:#}"))
+}
+
+/// Whether the disk was to blame for an error, and not what it holds. That may pass.
+pub fn is_disk_fault(error: &anyhow::Error) -> bool {
+    use io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
+    let is_fault = |cause: &io::Error| {
+        matches!(cause.kind(), StorageFull | QuotaExceeded | FileTooLarge)
+            || cause.raw_os_error() == Some(EIO)
+    };
+    error.chain().filter_map(|cause| cause.downcast_ref()).any(is_fault)
 }
 
 impl Node {

@@ -22,9 +22,10 @@ mod service;
 use std::sync::Arc;
 
 use anyhow::Context;
+use openraft::errors::Fatal;
 use tidewell_core::NodeName;
 use tidewell_net::Router;
-use tidewell_node::{Node, NodeArgs};
+use tidewell_node::{Node, NodeArgs, recover_from};
 use tidewell_wire::fleet::{Role, Vitals};
 
 use crate::disk::{LogStore, State};
@@ -112,6 +113,11 @@ pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
             watched.watch_raft()
         )
     });
-    tokio::try_join!(async { watch.await? }, disk::keep(&member), leader::take_turns(&member))?;
-    Ok(())
+    let keep =
+        async { disk::keep(&member).await.inspect_err(|error| recover_from(format_args!("{error:#}"))) };
+    let ended = tokio::try_join!(async { watch.await? }, keep, leader::take_turns(&member));
+    if let Err(Fatal::StorageError(fault)) = member.raft.is_initialized().await {
+        recover_from(fault);
+    }
+    ended.map(drop)
 }

@@ -258,9 +258,7 @@ impl Server {
         let started = Instant::now();
         if let Err(error) = batch.ops.iter().try_for_each(|op| self.stamp_file.around(op, || disk.apply(op)))
         {
-            // After a failed write or sync nobody knows what the file holds, until recovery has read it back.
-            tracing::error!(%error, folder = %self.folder, "can't write the log, so the node is stopping");
-            std::process::exit(1);
+            tidewell_node::recover_from(format_args!("can't write the log in {}: {error}", self.folder));
         }
         let took = started.elapsed();
         self.node.network.flush_after(|| self.apply(|state, now| state.synced(now, &batch)));

@@ -61,16 +61,12 @@ fn a_page_server_with_a_full_disk_gives_away_a_database_that_has_a_large_commit(
     });
 }
 
-/// An open bug.
 #[test]
-#[should_panic(expected = "the full disk has ended the node")]
 fn a_log_node_outlives_a_full_disk() {
     outlives_a_full_disk("log");
 }
 
-/// An open bug.
 #[test]
-#[should_panic(expected = "the full disk has ended the node")]
 fn a_catalog_member_outlives_a_full_disk() {
     outlives_a_full_disk("catalog");
 }
@@ -81,9 +77,12 @@ fn outlives_a_full_disk(role: &'static str) {
         let leader = lab.leader_among(&lab.role("catalog")).await;
         let node = lab.role(role).into_iter().find(|node| Some(*node) != leader).unwrap();
         assert!(api.healthy(Some(&lab.nodes[node].name)).await);
+        let names = ["a", "b", "c", "d", "e", "f", "g", "h"];
+        let databases = join_all(names.map(|name| api.create(name))).await;
         lab.fill_disk(node);
-        for name in ["a", "b", "c", "d", "e", "f", "g", "h"] {
-            api.create(name).await.run("CREATE TABLE t AS SELECT randomblob(500000)").await;
+        // All at once, so that some reach a log node before it has seen that its disk is full.
+        join_all(databases.iter().map(|it| it.run("CREATE TABLE t AS SELECT randomblob(500000)"))).await;
+        for name in names {
             // A member's log has some room in advance.
             let sql = format!("CREATE TABLE u (x DEFAULT '{}');", "x".repeat(60_000));
             api.post("migrations", json!({"name": name, "sql": sql, "prefix": name})).await;
@@ -91,5 +90,8 @@ fn outlives_a_full_disk(role: &'static str) {
         lab.mend_disk(node);
         sleep_ms(60_000).await;
         assert!(api.healthy(Some(&lab.nodes[node].name)).await, "the full disk has ended the node");
+        let log =
+            std::fs::read_to_string(lab.dir.join(format!("logs/{}.log", lab.nodes[node].name))).unwrap();
+        assert!(log.contains("No space left"), "no write has failed");
     });
 }

@@ -47,7 +47,19 @@ fn open(folder: &Path, name: &str, cache_bytes: usize) -> io::Result<Database> {
     io::copy(&mut io::BufReader::with_capacity(1 << 20, std::fs::File::open(&path)?), &mut io::sink())?;
     let file = checked::CheckedFile::new(paced::PacedFile::open(&path)?);
     let mut builder = Database::builder();
-    builder.set_cache_size(cache_bytes).set_check_integrity_on_open(true).create_with_backend(file).or_io()
+    builder
+        .set_cache_size(cache_bytes)
+        .set_check_integrity_on_open(true)
+        .create_with_backend(file)
+        .map_err(cause)
+}
+
+/// Keeps the disk's own error as it is, by which a fault that may pass is told from damage.
+fn cause(error: impl Into<redb::Error>) -> io::Error {
+    match error.into() {
+        redb::Error::Io(fault) => fault,
+        other => io::Error::other(other),
+    }
 }
 
 /// Raft's storage traits speak in `io::Error`.

@@ -17,12 +17,12 @@ use redb::{
 use serde::{Deserialize, Serialize};
 use tidewell_catalog_state::{Duty, Op, Outcome, apply, duties, likely_keys, read};
 use tidewell_core::{DatabaseId, Format, NodeName};
-use tidewell_wire::catalog::Applied;
+use tidewell_wire::catalog::{Applied, Refusal};
 use tokio::sync::{Notify, oneshot};
 use tokio::task::spawn_blocking;
 
 use super::table::{Changes, Draft, FileTable, Layers};
-use super::{Image, OrIo, Transfer};
+use super::{Image, OrIo, Transfer, cause};
 use crate::raft::{Batch, Entry, LogId, Membership, SnapshotMeta, Types};
 
 pub(super) type KeyValues<'a> = TableDefinition<'a, &'static [u8], &'static [u8]>;
@@ -266,8 +266,8 @@ pub(super) fn write(
 ) -> io::Result<()> {
     let mut transaction = database.begin_write().or_io()?;
     transaction.set_quick_repair(true);
-    change(&transaction).or_io()?;
-    transaction.commit().or_io()
+    change(&transaction).map_err(cause)?;
+    transaction.commit().map_err(cause)
 }
 
 fn save_progress(transaction: &WriteTransaction, applied: &SnapshotMeta) -> Result<(), redb::Error> {
