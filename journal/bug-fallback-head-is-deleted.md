@@ -10,8 +10,8 @@ An independent test of the fixes to the rebuild found it, and proposed the fix.
 
 **Cost.** One more read of the catalog for each upload or tidying.
 
-**Still open.** An independent test of this fix found that a deletion which the store's client is already retrying lands on the bucket that was put back. After 5 s of 503s from the store, that took 1 to 6 of 12 heads in 8 of 9 runs, and none with restarted page servers.
-It goes unreported if it lands after the rebuild. No check before a request can stop one that is on its way, so nothing was tried. `a_deletion_that_is_being_retried_spares_a_bucket_that_is_restored_in_place` is an expected failure. By reading, a tidying's sweep also goes by pins that it reads without the check.
+**Left, and [since fixed](bug-retried-deletion-hits-a-restored-bucket.md).** An independent test of this fix found that a deletion which the store's client is already retrying lands on the bucket that was put back. After 5 s of 503s from the store, that took 1 to 6 of 12 heads in 8 of 9 runs, and none with restarted page servers.
+It goes unreported if it lands after the rebuild. No check before a request can stop one that is on its way, so nothing was tried. By reading, a tidying's sweep also goes by pins that it reads without the check.
 
 **Test.** `catalog_recovery::old_copies::an_upload_that_waited_for_the_catalog_spares_the_head_that_the_rebuild_went_back_to`, which failed 10 times of 10 without the fix.
 

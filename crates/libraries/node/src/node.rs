@@ -187,6 +187,9 @@ impl Node {
         self.network.route(router.call(move |Ping| async move { incarnation }));
         if !self.args.catalog.is_empty() {
             heartbeat::start(self.clone())?;
+            if self.info.role == Role::Page {
+                self.delete_only_within_era();
+            }
             match self.info.role {
                 Role::Gateway | Role::Compute | Role::Page => self.check_store_with_leader()?,
                 Role::Log | Role::Catalog | Role::Store => {}

@@ -17,7 +17,7 @@ use tidewell_core::Incarnation;
 use tidewell_net::Link;
 use tidewell_store_client::{Client, Error, Guard};
 use tidewell_wire::fleet::{FindProbe, Role};
-use tidewell_wire::rebuild::{CheckProbe, NameStore};
+use tidewell_wire::rebuild::{CheckProbe, NameStore, ReadEra};
 use tokio::time::sleep;
 
 use crate::{Node, refuse};
@@ -149,6 +149,19 @@ impl Node {
             node.check_store(&store, |probe| async move { catalog.call(&FindProbe(probe)).await.ok() }).await;
         });
         Ok(())
+    }
+
+    /// Has each attempt at a deletion first see that the catalog which decided on it still serves. The bucket may be put back
+    /// once that is lost, and a retry would hit what the rebuilt one needs.
+    pub(crate) fn delete_only_within_era(self: &Arc<Self>) {
+        let node = self.clone();
+        self.store_check.guard.ask_before_deleting(move || {
+            let node = node.clone();
+            Box::pin(async move {
+                let era = node.catalog.call_within(PATIENCE, &ReadEra).await;
+                era.is_ok_and(|era| !node.fleet().version.has_outlived(node.info.role, era))
+            })
+        });
     }
 
     /// Returns once the store has passed, and ends the process if it is another. `store` must have no guard, and

@@ -36,6 +36,8 @@ pub(crate) enum Fault {
          s3:DeleteObjectVersion, and no object lock holds it: {0}"
     )]
     VersionsStay(String),
+    #[error("it was not sent, since nothing is deleted while the catalog is away")]
+    Withheld,
     /// The store or the way to it is out of order.
     #[error("{0}")]
     Failed(String),
@@ -66,9 +68,11 @@ impl From<&Fault> for Error {
             Fault::CutShort => Self::CutShort,
             Fault::Archived => Self::Archived,
             Fault::Throttled => Self::Throttled,
-            Fault::Silent | Fault::Refused(_) | Fault::VersionsStay(_) | Fault::Failed(_) => {
-                Self::Unavailable
-            }
+            Fault::Silent
+            | Fault::Withheld
+            | Fault::Refused(_)
+            | Fault::VersionsStay(_)
+            | Fault::Failed(_) => Self::Unavailable,
         }
     }
 }

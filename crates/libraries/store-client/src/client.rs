@@ -47,6 +47,7 @@ pub struct Client {
     pub(crate) backend: Arc<dyn Backend>,
     pub(crate) pace: Arc<Pace>,
     logged_at: Arc<Mutex<Option<Instant>>>,
+    guard: Guard,
 }
 
 /// For tests.
@@ -62,7 +63,7 @@ impl Client {
     }
 
     pub fn connect_guarded(bucket: &Bucket, guard: Guard) -> anyhow::Result<Self> {
-        Ok(Self::over(S3::new(bucket, guard)?))
+        Ok(Self { guard: guard.clone(), ..Self::over(S3::new(bucket, guard)?) })
     }
 
     pub fn in_memory() -> Self {
@@ -70,7 +71,12 @@ impl Client {
     }
 
     fn over(backend: impl Backend + 'static) -> Self {
-        Self { backend: Arc::new(backend), pace: Arc::default(), logged_at: Arc::default() }
+        Self {
+            backend: Arc::new(backend),
+            pace: Arc::default(),
+            logged_at: Arc::default(),
+            guard: Guard::lifted(),
+        }
     }
 
     pub fn counters(&self) -> &Counters {
@@ -262,11 +268,18 @@ impl Client {
         pages.try_flatten().boxed()
     }
 
+    async fn delete_once(&self, keys: &[String], patience: Duration) -> Attempt<()> {
+        if !self.guard.may_delete().await {
+            return Err(Fault::Withheld);
+        }
+        self.backend.delete(keys, patience).await
+    }
+
     /// Deletes objects with all their versions, whether or not they still exist. Versions that the store won't delete are
     /// only hidden, since uploads and backups must go on. [`Self::erase_hidden`] finds them again.
     pub async fn delete(&self, keys: &[String]) -> Result<()> {
         for keys in keys.chunks(DELETE_KEYS_MAX) {
-            let attempt = |patience| self.backend.delete(keys, patience);
+            let attempt = |patience| self.delete_once(keys, patience);
             if let Err(fault) = self.pace.retry(Access::Write, attempt).await {
                 let error = self.report("DeleteObjects", &keys[0], &fault);
                 if !matches!(fault, Fault::VersionsStay(_)) {
@@ -284,7 +297,7 @@ impl Client {
         let mut keys = self.call(Access::Write, "ListObjectVersions", prefix, list).await?;
         keys.retain(meant);
         for keys in keys.chunks(DELETE_KEYS_MAX) {
-            let attempt = |patience| self.backend.delete(keys, patience);
+            let attempt = |patience| self.delete_once(keys, patience);
             self.call(Access::Write, "DeleteObjects", &keys[0], attempt).await?;
         }
         Ok(())

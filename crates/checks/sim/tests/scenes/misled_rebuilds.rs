@@ -24,7 +24,6 @@ async fn shop_with_new_token(api: &Api) -> Database {
 }
 
 #[test]
-#[should_panic(expected = "a late deletion has taken restored heads")]
 fn a_deletion_that_is_being_retried_spares_a_bucket_that_is_restored_in_place() {
     play_without_detours(&[AWAKE, "page=--grace-ms=2000"], async |scene| {
         let (lab, api, servers) = (&scene.lab, api(&scene.lab, 0), scene.lab.role("page"));

@@ -199,7 +199,7 @@ impl<'a> Tries<'a> {
     /// Gives the fault back if it ends the call.
     pub fn failed(&mut self, fault: Fault) -> Attempt<()> {
         if fault.is_answer()
-            || matches!(fault, Fault::VersionsStay(_))
+            || matches!(fault, Fault::VersionsStay(_) | Fault::Withheld)
             || matches!(fault, Fault::Silent) && std::mem::replace(&mut self.was_silent, true)
         {
             return Err(fault);
