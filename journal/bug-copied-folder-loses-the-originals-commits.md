@@ -15,3 +15,5 @@ Found by an independent test of the operator's tools.
 Giving each folder its own key for links would have let both run. But two copies on one real bucket would then delete each other's objects, and a rebuild could no longer hear the live catalog.
 
 Copies of disks that are started by hand with `tidewell node` can still do this, as [deploy.md](../docs/deploy.md#the-clusters-identity) says.
+
+**Since.** Those are [refused too](bug-copied-disks-pass-for-the-cluster.md).

@@ -86,6 +86,7 @@ pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
     let router = succession.routes(slot.attendants.routes(router));
     node.serve(identity::check_store(gate.callers.routes(router, &gate), &gate, &slot))?;
 
+    identity::refuse_if_copied(&gate).await;
     let caller = gate.clone();
     tokio::spawn(async move { raft::roll::keep(&caller).await });
     let raft = gate.start_raft(identity::may_found(&gate, &options)).await?;

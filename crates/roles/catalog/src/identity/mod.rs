@@ -1,12 +1,14 @@
 //! Ties the catalog to its store and its nodes, and makes it fit to serve.
 //!
 //! `store` checks that a member's store is the cluster's. `callers` answers nodes' greetings, and keeps a rebuild off
-//! the store of a cluster that may be alive.
+//! the store of a cluster that may be alive. `moved` keeps copies of its disks off its nodes.
 
 mod callers;
+mod moved;
 mod store;
 
 pub use callers::{Callers, claim_store};
+pub use moved::refuse_if_copied;
 pub use store::{check_store, find_probe, has_passed, may_found};
 use tidewell_catalog_state::{Op, read};
 
