@@ -20,6 +20,7 @@ pub mod metrics;
 mod name;
 mod node;
 mod restart;
+mod rosters;
 mod rotation;
 mod store;
 mod store_check;

@@ -38,6 +38,7 @@ use crate::raft::members::{self, Join};
 
 /// How long a deletion's sender, and a wake that meets one, wait for its seal.
 const SEAL_WAIT: Duration = Duration::from_secs(3);
+const ROSTER_WAIT: Duration = Duration::from_secs(2);
 
 struct Routes<'a>(Router, &'a Slot);
 
@@ -204,8 +205,11 @@ async fn command(leader: Arc<Leader>, mut command: Command) -> Answer<Applied> {
         Command::Create { row, .. } | Command::CreateBranch { row, .. } => Some(row.clone()),
         _ => None,
     };
+    let mut retired_log = None;
     if let Command::Retire { node, disk } = &command {
         remove_member(&leader, node, *disk).await?;
+        retired_log =
+            leader.nodes(Role::Log).into_iter().find(|it| it.info.name == *node && it.info.disk == *disk);
     }
     let fills_trash = match command.bare() {
         Command::Create { row, .. } | Command::CreateBranch { row, .. } => row.extras.resets.is_some(),
@@ -228,6 +232,15 @@ async fn command(leader: Arc<Leader>, mut command: Command) -> Answer<Applied> {
     if let Some(row) = created.filter(|_| applied.row.as_ref().is_some_and(is_nameless)) {
         applied = proposer.propose(Op::Christen(row)).await?;
         applied.row.take_if(|row| is_nameless(row));
+    }
+    if let Some(retired) = retired_log {
+        // Until the rosters have this, a rebuild from an older backup would wait for that node.
+        let listed = async {
+            while !leader.member.node.do_rosters_show(&retired.info, false).await {
+                tokio::time::sleep(Duration::from_millis(25)).await;
+            }
+        };
+        tokio::time::timeout(ROSTER_WAIT, Box::pin(listed)).await.ok();
     }
     if let Some(row) = applied.row.as_ref().filter(|_| crashed) {
         leader.crashed(row);

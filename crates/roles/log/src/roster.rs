@@ -3,27 +3,19 @@
 //! A new folder isn't ready until it is *enrolled*: running log nodes on two other machines have its name on disk, or all
 //! that run do. A rebuild reads all the machines that it knows of but one, so it comes to know of this one too.
 
-use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
-use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 use tidewell_core::Format;
-use tidewell_net::CallError;
 use tidewell_node::{Node, read_label, write_atomically, write_in_place};
-use tidewell_wire::fleet::{NodeInfo, Role};
-use tidewell_wire::roster::{ReadRoster, Roster};
+use tidewell_wire::roster::Roster;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 const FILE: &str = "roster";
-const ASKED_MAX: usize = 8;
 const ASK_EVERY: Duration = Duration::from_millis(25);
-const ANSWER_TIME: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
 
@@ -102,7 +94,7 @@ impl RosterFile {
         let mut fleets = self.node.watch_fleet();
         fleets.wait_for(|fleet| fleet.nodes.contains_key(&self.node.info.name)).await.ok();
         let mut complained = Instant::now();
-        while !self.is_listed_by_others().await {
+        while !self.node.do_rosters_show(&self.node.info, true).await {
             if complained.elapsed() >= COMPLAIN_EVERY {
                 complained = Instant::now();
                 tracing::warn!("waiting for two other log machines to put this node on their rosters");
@@ -111,29 +103,5 @@ impl RosterFile {
         }
         self.is_enrolled.send_replace(true);
         self.node.refresh_fleet();
-    }
-
-    async fn is_listed_by_others(&self) -> bool {
-        let (Node { info: own, network, .. }, fleet) = (&*self.node, self.node.fleet());
-        let running = fleet.nodes.values().filter(|it| it.alive && !it.is_retired()).map(|it| &it.info);
-        let others: Vec<_> = running.filter(|it| it.role == Role::Log && it.machine != own.machine).collect();
-        let needed = BTreeSet::from_iter(others.iter().map(|other| &other.machine)).len().min(2);
-        let ask = |other: NodeInfo| async move {
-            let has_it = match timeout(ANSWER_TIME, network.link_to(&other).call(&ReadRoster)).await.ok()? {
-                Ok(roster) => roster.awaits(&own.name),
-                // The release before keeps none, and can't be waited for.
-                Err(error) => error == CallError::Unsupported,
-            };
-            has_it.then_some(other.machine)
-        };
-        let asked = others.into_iter().cloned().sample(&mut rand::rng(), ASKED_MAX);
-        let (mut answers, mut machines) =
-            (FuturesUnordered::from_iter(asked.into_iter().map(ask)), BTreeSet::new());
-        while machines.len() < needed
-            && let Some(machine) = answers.next().await
-        {
-            machines.extend(machine);
-        }
-        machines.len() >= needed
     }
 }

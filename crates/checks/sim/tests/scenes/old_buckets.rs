@@ -112,6 +112,24 @@ fn log_disks_that_came_and_went_since_the_backup_leave_a_doubt_once() {
 }
 
 #[test]
+fn a_rebuild_does_not_wait_for_a_log_node_whose_retirement_had_just_returned() {
+    play_without_detours(&[], async |scene| {
+        let lab = &scene.lab;
+        let ((saved, new, _), old) = (commit_to_newcomers(lab).await, lab.role("log")[0]);
+        api(lab, 0).evict("shop").await;
+        new.iter().for_each(|node| lab.wipe(*node));
+        sleep_ms(5000).await;
+        lab.slow_disk(old, std::time::Duration::from_millis(100));
+        for node in new {
+            retire(lab, node).await;
+        }
+        lab.cut_power(&[lab.role("catalog"), vec![old]].concat());
+        lab.start_node(old).await;
+        rebuild_from(lab, &saved).await;
+    });
+}
+
+#[test]
 fn a_migration_stays_stopped_though_the_backup_lacks_its_stop() {
     play_without_detours(&[], async |scene| {
         let (lab, api) = (&scene.lab, api(&scene.lab, 0));
