@@ -62,15 +62,21 @@ impl Title {
     pub async fn review(&mut self, node: &Arc<Node>, is_ignored: bool) {
         let (own, fleet) = (node.present_info(), node.leaders_fleet());
         let listed = fleet.nodes.get(&own.name);
+        let is_retired = listed.is_some_and(|it| it.retired_disks.contains(&own.disk));
+        let is_unlisted = is_ignored && listed.is_none_or(|it| it.info.disk != own.disk);
+        let mut others = fleet.nodes.values().filter(|it| it.info.name != own.name && !it.is_retired());
+        // The release before ignores the folder's name, so the disk may have served under another since.
+        if (is_unlisted || self.began_retired.unwrap_or(is_retired))
+            && let Some(other) = others.find(|it| it.info.disk == own.disk)
+        {
+            tracing::warn!(name = %other.info.name, "the node takes the name that the catalog has for its disk");
+            if node.record(FILE, &NameLabel(other.info.name.clone())).await {
+                or_refuse(start_again());
+            }
+            return;
+        }
         if is_ignored {
-            let mut others = fleet.nodes.values().filter(|it| it.info.name != own.name && !it.is_retired());
-            let is_unlisted = listed.is_none_or(|it| it.info.disk != own.disk);
-            if is_unlisted && let Some(former) = others.find(|it| it.info.disk == own.disk) {
-                tracing::warn!(name = %former.info.name, "the node takes the name that the catalog has for its disk");
-                if node.record(FILE, &NameLabel(former.info.name.clone())).await {
-                    or_refuse(start_again());
-                }
-            } else if let Some(holder) = listed.filter(|it| it.has_replaced(&own)) {
+            if let Some(holder) = listed.filter(|it| it.has_replaced(&own)) {
                 if own.role == Role::Catalog {
                     // It ends, or it would go on asking for its replacement's seat.
                     start_anew(node).await;
@@ -91,7 +97,6 @@ impl Title {
         if std::mem::take(&mut self.refusals) > 0 {
             node.allegiance.greet_again();
         }
-        let is_retired = listed.is_some_and(|it| it.retired_disks.contains(&own.disk));
         if listed.is_some() && *self.began_retired.get_or_insert(is_retired) {
             start_anew(node).await;
         } else if listed.is_some_and(|it| it.info == own) && !node.has_named_folder && !self.is_recorded {
@@ -122,7 +127,7 @@ async fn start_anew(node: &Node) {
     let folder = &node.args.data_dir;
     match node.info.role {
         Role::Catalog => refuse(format_args!(
-            "this member's disk is retired. To join as a new member, empty the data folder {}",
+            "this node's disk is retired, so it is no longer a member. To join as a new one, empty the data folder {}",
             folder.display()
         )),
         Role::Store => {}

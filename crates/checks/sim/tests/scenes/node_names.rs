@@ -1,12 +1,13 @@
 //! A disk has one name for life, a retired disk never serves, and the operator is told who is missing.
 
 use serde_json::{Value, json};
-use tidewell_faults::lab::{Lab, NodeId};
+use tidewell_faults::lab::{Lab, NodeId, Signal};
 use tidewell_faults::sleep_ms;
 use tidewell_testkit::eventually;
 
+use crate::copied_disks::start_copy;
 use crate::lost_copies::start;
-use crate::rebuilds::{backup, rebuild};
+use crate::rebuilds::{backup, holds, rebuild};
 use crate::slow_logs::{AWAKE, members};
 use crate::{api, play_without_detours};
 
@@ -26,6 +27,57 @@ fn log_disks_keep_their_names_on_renamed_hosts() {
         start(lab, &nodes).await;
         sleep_ms(5000).await;
         assert_eq!(shop.rows("SELECT x FROM t").await, json!([[7]]));
+    });
+}
+
+/// The release before ignores the folder's name, and takes the one in its options.
+#[test]
+fn a_disk_keeps_a_name_that_it_took_after_going_back() {
+    play_without_detours(&[], async |scene| {
+        let (lab, api, node) = (&scene.lab, api(&scene.lab, 0), scene.lab.role("log")[0]);
+        let file = lab.dir.join(format!("{0}.volume/{0}/name", lab.nodes[node].name));
+        lab.kill(node);
+        retire(lab, node).await;
+        let first = std::fs::read(&file).unwrap();
+        std::fs::remove_file(&file).unwrap();
+        lab.nodes[node].rename();
+        let name = lab.nodes[node].present_name();
+        for _ in 0..2 {
+            lab.start_node(node).await;
+            sleep_ms(10_000).await;
+            assert!(api.healthy(Some(&name)).await, "it has gone back to its retired name");
+            lab.kill(node);
+            std::fs::write(&file, &first).unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_rebuild_reads_a_replacement_and_not_the_retired_disk_of_its_name() {
+    play_without_detours(&[], async |scene| {
+        let (lab, api, logs) = (&scene.lab, api(&scene.lab, 0), scene.lab.role("log"));
+        api.create("shop").await;
+        lab.save_disk(logs[0]).await;
+        lab.wipe(logs[0]);
+        retire(lab, logs[0]).await;
+        scene.heal().await;
+        backup(lab).await;
+        let nodes = api.get("nodes").await["nodes"].take();
+        let members = nodes.as_array().unwrap().iter().filter(|node| node["role"] == "catalog");
+        let members = Vec::from_iter(members.map(|node| node["address"].as_str().unwrap().to_owned()));
+
+        lab.empty_catalog();
+        lab.wipe(logs[1]);
+        lab.start_node(logs[1]).await;
+        lab.pause(logs[0]);
+        let retired = start_copy(lab, logs[0], &members);
+        let late = async {
+            sleep_ms(15_000).await;
+            lab.resume(logs[0]);
+        };
+        tokio::join!(rebuild(lab), late);
+        assert_eq!(holds(lab).await, [false; 2], "the replacement is unread");
+        retired.kill(Signal::SIGKILL as i32);
     });
 }
 

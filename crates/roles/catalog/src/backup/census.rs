@@ -132,7 +132,8 @@ impl Census {
         let (began, mut complained) = (Instant::now(), Instant::now());
         let (silent, lacks_a_disk) = loop {
             let all_have_called = began.elapsed() >= CALLING_TIME;
-            let callers = member.callers.of(read::cluster(table));
+            let mut callers = member.callers.of(read::cluster(table));
+            callers.retain(|caller| !census.is_replaced_elsewhere(table, caller));
             census.nodes.extend(callers.into_iter().map(|node| (node.name.clone(), node)));
             let mut silent = census.seal(member, ANSWER_TIME.max(2 * began.elapsed())).await;
             silent.extend(census.adopt_newcomers(table));

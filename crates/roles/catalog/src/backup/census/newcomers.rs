@@ -18,6 +18,13 @@ impl Census {
         later.collect()
     }
 
+    /// Whether that process is on a retired disk, and so must not stand in for its replacement.
+    pub(super) fn is_replaced_elsewhere(&self, table: &impl Table, caller: &NodeInfo) -> bool {
+        let recorded = read::node(table, &caller.name).map(|record| record.state);
+        let listed = self.roster.0.get(&caller.name).map(|listed| &listed.state);
+        recorded.iter().chain(listed).any(|state| state.has_replaced(caller))
+    }
+
     /// Adds the nodes that have come, or come back, and that haven't called. Gives those that it hadn't added yet.
     pub(super) fn adopt_newcomers(&mut self, table: &impl Table) -> Vec<NodeInfo> {
         let mut newcomers = Vec::new();
@@ -25,7 +32,9 @@ impl Census {
         for (Enrolment { state, .. }, known) in self.later_than(table) {
             let is_new_disk = known.as_ref().is_none_or(|known| known.info.disk != state.info.disk);
             let is_back = known.as_ref().is_some_and(|known| has_left(known) && known.info != state.info);
-            let has_called = self.nodes.get(&state.info.name) != known.as_ref().map(|known| &known.info);
+            let present = self.nodes.get(&state.info.name);
+            let has_called = present != known.as_ref().map(|known| &known.info)
+                && !present.is_some_and(|caller| state.has_replaced(caller));
             if state.is_retired() {
                 self.departed.extend(is_new_disk.then_some(state.info));
             } else if (is_new_disk || is_back) && !has_called {
