@@ -34,7 +34,7 @@
 
 **Wrong guess.** A test with four log nodes expected overwritten notes after 280 uploads. Each node had only about 210, and the old code had claimed a loss as soon as it asked about the backup.
 
-**Left.** A proof needs one sound copy of the note among the machines that are read. If one of its two machines is unread and the other has an old disk, and no heartbeat had spread it, a lost end passes.
+**Left.** A proof needs one sound copy of the note among the machines that are read. If one of its two machines is unread and the other has an old disk, and no heartbeat had spread it, a lost end passed, [until restarted nodes ceased to count](bug-one-old-and-one-unread-note-prove-a-backup.md).
 
 ## A missing file proved every backup whole
 

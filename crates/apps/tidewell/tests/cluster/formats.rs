@@ -101,13 +101,14 @@ async fn check(archive: &Path) {
             (1..=3).for_each(|n| fs::remove_dir_all(cluster.dir().join(format!("catalog-{n}"))).unwrap());
             flags.push("--node-option=catalog-1=--rebuild");
         }
-        // Only these can prove a backup whole.
         let has_notes = cluster.dir().join("log-1/notes").exists();
         cluster.start_again_with(&flags).await;
         if rebuild {
-            assert_eq!(cluster.api().get("rebuild").await["tokens_suspended"], !has_notes, "{archive:?}");
-        }
-        if rebuild && !has_notes {
+            // Stored notes are read, and show no lost end. But restarted log nodes prove nothing.
+            let report = cluster.api().get("rebuild").await["report"].to_string();
+            let doubts =
+                ["have restarted", "have given their notes", "lost the end"].map(|it| report.contains(it));
+            assert_eq!(doubts, [has_notes, !has_notes, false], "{archive:?}: {report}");
             cluster.api().post("rebuild/accept", json!({"tokens": "keep", "allow_deletion": true})).await;
         }
         check_databases(&cluster, &expected).await;

@@ -1,5 +1,6 @@
 //! Nodes whose disks have no room.
 
+use futures::future::join_all;
 use serde_json::json;
 use tidewell_faults::sleep_ms;
 use tidewell_testkit::eventually;
@@ -8,7 +9,6 @@ use crate::{api, play, play_without_detours};
 
 /// As after an upgrade from a release without that file.
 #[test]
-#[should_panic(expected = "a creation needs room on the log disks: OUTCOME_UNKNOWN")]
 fn a_database_is_created_while_log_nodes_have_no_room_for_their_notes() {
     play(async |scene| {
         let (lab, api) = (&scene.lab, api(&scene.lab, 0));

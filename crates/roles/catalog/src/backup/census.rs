@@ -63,6 +63,9 @@ pub struct Census {
     pub is_partial: bool,
     /// The notes that were read include one of every change that was acknowledged.
     pub has_every_note: bool,
+    /// That is so even if each log node that has restarted since the backup's end is on an old copy of its disk. The
+    /// backup's stamps can't tell, where the store has gone back as far.
+    pub has_witnesses: bool,
     /// The machines whose notes are damaged, or were never written.
     unnoted: BTreeSet<String>,
     pub findings: Vec<String>,
@@ -154,9 +157,16 @@ impl Census {
                 replaced.chain(&silent).chain(&gone).map(|node| &node.machine).collect();
             census.is_partial = machines.len() > 1;
             // A note is on two machines, if there are two.
-            let unnoted: BTreeSet<_> = machines.iter().copied().chain(&census.unnoted).collect();
-            census.has_every_note =
-                unnoted.len() <= 1 && census.log_nodes.iter().any(|node| !unnoted.contains(&node.machine));
+            let are_few = |lacking: &BTreeSet<&String>| {
+                lacking.len() <= 1 && census.log_nodes.iter().any(|node| !lacking.contains(&node.machine))
+            };
+            let mut unnoted: BTreeSet<_> = machines.iter().copied().chain(&census.unnoted).collect();
+            census.has_every_note = are_few(&unnoted);
+            let has_restarted = |node: &&NodeInfo| {
+                !is_spared(node) && logs().all(|old| old.info.incarnation != node.incarnation)
+            };
+            unnoted.extend(census.log_nodes.iter().filter(has_restarted).map(|node| &node.machine));
+            census.has_witnesses = are_few(&unnoted);
             let names = silent.iter().map(|node| &node.name);
             let awaited: Vec<_> = names.filter(|name| !is_given_up(member, name)).collect();
             let can_spare_one = || {

@@ -203,12 +203,32 @@ impl Rebuild<'_> {
         Ending { doubts, fenced_at }
     }
 
+    /// Only the clock can outdo the tokens of a catalog that the backup never knew, and the release before can't revoke
+    /// tokens whose epochs follow it. So such a recovery ends the way back. Gives whether there is none.
+    fn finalize_if_needed(&mut self, lacks_a_rebuild: bool) -> bool {
+        let (required, own) = (Version::RELEASE_0_3, self.member.node.versions());
+        let present = read::version(&self.table).or(own.cluster);
+        if present.is_some_and(|it| it.required >= required) {
+            return true;
+        }
+        let is_needed = own.newest >= required && (self.member.takes_over_store() || lacks_a_rebuild);
+        // A catalog that has no version gets the newest.
+        if let Some(present) = present.filter(|_| is_needed) {
+            apply(&mut self.table, self.now, Op::RaiseVersion(ClusterVersion { required, ..present }));
+            self.findings.push(report::FINALIZED.into());
+        }
+        is_needed
+    }
+
     /// Gives the reasons to doubt that the backup has every acknowledged change. An earlier rebuild's hold stays in any case.
     fn hold_unless_proven(&mut self, seen: &Evidence) -> Vec<&'static str> {
         let doubts = [
             self.has_gap.then_some(report::GAP),
             (seen.census.mark(Mark::Changed) > self.reached && !self.has_gap).then_some(report::LOST_END),
             (!seen.census.has_every_note).then_some(report::UNREAD_NOTES),
+            // A catalog that rebuilds itself has a member's disk, which has vouched for the store.
+            (seen.census.has_every_note && !seen.census.has_witnesses && self.member.behind.era().is_none())
+                .then_some(report::RESTARTED_LOGS),
         ];
         let doubts = Vec::from_iter(doubts.into_iter().flatten());
         if self.has_gap {

@@ -69,10 +69,10 @@ pub(super) async fn ask(gate: &Gate, cluster: Option<ClusterId>, held: Progress)
         let is_ours = is_ours.ok()? || cluster.is_none();
         Some(later.ok()?.last().copied().filter(|_| is_ours))
     };
-    let (store, (heard, logs_vouch)) =
+    let (store, (heard, logs_vouch, has_every_note)) =
         tokio::join!(gate.within_patience(store), ask_log_nodes(gate, cluster));
     let is_slow = matches!(store, Err(true));
-    gate.stall.note_store(is_slow);
+    gate.stall.note_store(is_slow || !has_every_note && !matches!(store, Ok(Some(_))));
     match store.ok().flatten() {
         Some(Some(later)) if later.era > held.era.max(heard.map_or(0, |heard| heard.era)) && logs_vouch => {
             Verdict::Supplanted
@@ -84,7 +84,7 @@ pub(super) async fn ask(gate: &Gate, cluster: Option<ClusterId>, held: Progress)
             Verdict::Behind("the backup in the store has later changes than most members hold".into())
         }
         Some(None) if logs_vouch => Verdict::Sound,
-        None if logs_vouch && !is_slow && cluster.is_some() => Verdict::Sound,
+        None if logs_vouch && has_every_note && !is_slow && cluster.is_some() => Verdict::Sound,
         _ => {
             sleep(PAUSE).await;
             Verdict::Unknown
@@ -92,10 +92,10 @@ pub(super) async fn ask(gate: &Gate, cluster: Option<ClusterId>, held: Progress)
     }
 }
 
-/// Gives the latest that any has heard of, and whether enough have answered.
-async fn ask_log_nodes(gate: &Gate, cluster: Option<ClusterId>) -> (Option<Progress>, bool) {
+/// Gives the latest that any has heard of, whether enough have answered, and whether enough of those have notes.
+async fn ask_log_nodes(gate: &Gate, cluster: Option<ClusterId>) -> (Option<Progress>, bool, bool) {
     // No log node keeps word of a catalog without an id.
-    let Some(id) = cluster else { return (None, true) };
+    let Some(id) = cluster else { return (None, true, true) };
     let nodes = present(gate, Role::Log);
     let answers = join_all(nodes.iter().map(async |(node, has_called)| {
         let ask = async { timeout(LOG_NODE_TIME, heard_by(gate, node, id)).await.ok()? };
@@ -105,7 +105,11 @@ async fn ask_log_nodes(gate: &Gate, cluster: Option<ClusterId>) -> (Option<Progr
     }));
     let answers = answers.await;
     let silent = nodes.iter().zip(&answers).filter(|(_, answer)| answer.is_none());
-    (answers.iter().copied().flatten().flatten().max(), are_enough(gate, silent.map(|((node, _), _)| node)))
+    let blank = nodes.iter().zip(&answers).filter(|(_, answer)| answer.flatten().is_none());
+    let has_every_note = !answers.contains(&Some(None))
+        || BTreeSet::from_iter(blank.map(|((node, _), _)| &node.machine)).len() <= 1;
+    let heard = answers.iter().copied().flatten().flatten().max();
+    (heard, are_enough(gate, silent.map(|((node, _), _)| node)), has_every_note)
 }
 
 /// How far a log node knows the catalog to have come, if it answers.

@@ -61,7 +61,11 @@ impl Notes {
     /// Makes the file if there is room, and keeps the notes in step with the catalog from then on.
     pub async fn start(self: &Arc<Self>, node: &Arc<Node>) {
         self.sync().await.ok();
-        self.sheet.lock().mark(Mark::Heard).inspect(|heard| node.witness.recall(*heard));
+        self.sheet
+            .lock()
+            .mark(Mark::Heard)
+            .filter(|_| self.has_file())
+            .inspect(|heard| node.witness.recall(*heard));
         tokio::spawn(self.clone().follow_leader(node.clone()));
         tokio::spawn(self.clone().follow_backup(node.clone()));
     }
@@ -77,10 +81,21 @@ impl Notes {
     }
 
     /// Also syncs progress that was merely heard, since the caller will rely on it.
+    ///
+    /// A node that has had no room for the file keeps them in memory. A restart leaves it with no marks, and not with
+    /// old ones, so it then vouches for nothing. That won't do for a creation, whose row has no other copy.
     pub async fn add_for_good(self: Arc<Self>, notes: Vec<Note>) -> Result<(), String> {
+        let are_only_proof = notes.iter().all(|note| !matches!(note.fact, Fact::Created(_)));
         notes.into_iter().try_for_each(|note| self.put(note))?;
         self.sheet.lock().have_marks_synced();
-        self.add(Vec::new()).await
+        match self.sync().await {
+            Err(_) if are_only_proof && !self.has_file() => Ok(()),
+            synced => synced.map_err(|error| error.to_string()),
+        }
+    }
+
+    fn has_file(&self) -> bool {
+        self.folder.join(FILE).try_exists().unwrap_or(true)
     }
 
     /// Returns once the records under these uploads may go. A failure must not keep a full disk from being freed, so it is

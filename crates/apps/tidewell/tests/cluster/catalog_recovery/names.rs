@@ -233,6 +233,7 @@ async fn a_database_that_was_created_while_the_store_took_no_writes_survives_a_r
     cluster.wipe("log-1").await;
     restart_all(&mut cluster, "log").await;
     let _members = rebuild(&mut cluster, &[]).await;
+    cluster.api().post("rebuild/accept", json!({"tokens": "keep"})).await;
     assert_eq!(names(&team).await, ["unwritten"]);
     assert_eq!(team.show("unwritten").await["idle_timeout_ms"], 7000);
     let keeps_it = |node: &String| {
