@@ -11,3 +11,5 @@ An independent test of the catalog found it, by a script and by a random model.
 **Not done.** A database with such a pin can still get a discarded tail from a second rebuild. The first one's report then names it, or says that several log disks were unread. The pin's term is no lower bound for what was missed, so it can't tell the two apart.
 
 **Test.** The scene `rebuilds::a_record_that_a_take_over_left_out_stays_out_however_often_the_catalog_is_rebuilt`.
+
+**Since.** [A second pin](bug-doubtful-rebuild-lets-an-aborted-transaction-back.md) tells the two apart.

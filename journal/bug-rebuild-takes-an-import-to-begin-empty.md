@@ -12,3 +12,5 @@ A large transaction's record doesn't list its pages, so there the sign is an obj
 **Not covered.** A branch at position 0 whose first commit is a large transaction, and which has left no other trace, is still taken to have begun empty. This is a case of [the branch with no trace](bug-rebuild-pins-nothing-for-an-unreadable-branch.md).
 
 **Tests.** `catalog_recovery::unreadable_heads::an_imports_*`.
+
+**Since.** The rebuild [counts a large transaction's pages](bug-large-first-commit-hides-a-branch.md).

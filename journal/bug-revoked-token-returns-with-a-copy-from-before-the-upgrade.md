@@ -8,6 +8,6 @@ An independent tester found it, in [the timed epochs](bug-revoked-token-returns-
 
 **Fix.** A rebuild also uses the clock if a node has heard of a rebuild that the backup lacks. It then revokes every token, so an older node has no suspension to misread. Asking the nodes for their version would miss a take-over before the upgrade was final, which is timed too.
 
-**Cost.** After such a recovery epochs stay timed, as after a take-over, even if the upgrade isn't final. Older nodes would take a later rebuild's suspension for a revocation. A later rebuild by the older release would count eras again, and its suspension would lower the epochs. Neither was run.
+**Cost.** Such a recovery [makes the upgrade final](bug-revoked-token-works-after-going-back.md).
 
 **Test.** The scene `upgrades::a_copy_from_before_the_upgrade_revokes_the_tokens_of_a_rebuild_after_it`.

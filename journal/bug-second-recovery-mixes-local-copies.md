@@ -10,7 +10,7 @@ An independent tester found it.
 
 Random bits alone would have told the two apart, but the later would be lower half of the time. Trimming, sweeping and the search for forks all take a greater lineage for a later one, and would each have needed a case for two with no order. Adding random bits below the seconds would push `term` in the API past what a JSON number holds exactly.
 
-**Left.** Two clusters that are rebuilt from one copy side by side, in the same second, share a lineage.
+**Left.** Two clusters that are rebuilt from one copy side by side, in the same second, share a lineage, but [not a history](bug-recoveries-in-one-second-share-a-history.md).
 
 **Cost.** A rebuilt database's terms and generations take 4 more bytes each. No format changes.
 

@@ -29,6 +29,20 @@ pub enum Fact {
     Uploaded(DatabaseId, Uploaded),
     /// This database was created while the backup was stalled.
     Created(Box<Row>),
+    /// A command asked for this change to a database. A rebuild whose backup lacks that names it.
+    Changed(DatabaseId, Decision),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Decision {
+    Deletion,
+    Undeletion,
+    Renaming,
+    /// Its expiry counts as one of them.
+    Settings,
+    Reset,
+    /// Its own creation, as a branch.
+    Branching,
 }
 
 /// A fact of which a node keeps only the latest note.

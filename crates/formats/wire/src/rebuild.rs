@@ -33,6 +33,10 @@ pub fn next_lineage(highest: u64, now: Timestamp, drawn: u16) -> u64 {
     if by_clock >= least { by_clock } else { least + u64::from(drawn) }
 }
 
+/// A rebuild starts a lineage's terms up to this far in, at random. That tells its [history](Row::history) from that of
+/// another recovery whose clock read the same.
+pub const SALT_MAX: u32 = 1 << 22;
+
 const TOKEN_EPOCHS_IN_AN_ERA: u32 = 1 << 16;
 /// From here on epochs follow the clock. Each second has an even one for a suspension, and an odd one for a revocation.
 const FIRST_TIMED_EPOCH: u32 = 1 << 24;

@@ -88,6 +88,8 @@ stored::extras! {
     47 => former_token_id: Option<DatabaseId>,
     /// Every quorum of this open segment includes this member, since the other two share a zone.
     50 => anchor: Option<(SegmentId, NodeName)>,
+    /// How far into its lineage the last rebuild began its terms.
+    55 => salt: u32,
     /// When the catalog added it. Rows from before the cluster's version 8 lack this.
     67 => made_at: Option<Timestamp>,
     /// The store has lost an object of its present state, so each commit needs its page server's leave.
@@ -162,7 +164,7 @@ impl Row {
     }
 
     pub fn history(&self) -> History {
-        let rebuilt = Term(lineage(self.term.0) * LEAP);
+        let rebuilt = Term(lineage(self.term.0) * LEAP + u64::from(self.extras.salt));
         History(self.extras.rewind.map_or(rebuilt, |rewind| rewind.term.max(rebuilt)))
     }
 
@@ -371,6 +373,8 @@ impl Pin {
     pub const ALL_HISTORY: PinId = PinId(0);
     /// The id of a pin that keeps the objects which no head lists, since a later rebuild may find commits in them.
     pub const STRAYS: PinId = PinId(1);
+    /// The id of a doubt that holds nothing. It says that no term before its own has committed past its position.
+    pub const SETTLED: PinId = PinId(2);
     /// The id of the pin with which a rebuild that can't prove its backup whole keeps all of a database's objects.
     pub const HOLD: PinId = PinId(u128::MAX);
     /// The position of a branch whose packs a rebuild found in no snapshot of the ancestor's head. It holds no history,

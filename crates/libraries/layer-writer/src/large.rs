@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tidewell_core::{
     DatabaseId, Format, Generation, ObjectRef, PageNo, PageSize, PinId, TreeShape, checksum,
 };
-use tidewell_layer_format::{Block, Entry, LargeManifest, Result, upload_prefix};
+use tidewell_layer_format::{Block, Entry, Error, LargeManifest, Result, upload_prefix};
 use tidewell_layer_reader::{Store, blocking, fetch_many, joined};
 use tokio::task::JoinHandle;
 
@@ -79,11 +79,43 @@ impl LargeWriter {
     pub async fn finish(mut self) -> Result<ObjectRef> {
         self.end_block(0).await?;
         let bytes = Bytes::from(self.manifest.encode());
-        let key = format!("{}manifest", upload_prefix(self.manifest.database, self.manifest.pin));
+        let key = manifest_key(self.manifest.database, self.manifest.pin);
         let reference = ObjectRef { key, length: bytes.len() as u64, checksum: checksum(&bytes) };
         tokio::try_join!(self.packer.finish(), self.store.put(&reference.key, bytes))?;
         Ok(reference)
     }
+}
+
+/// Whether the transaction under this pin has all of a database's pages, as the first commit of an empty one does.
+/// One that is damaged doesn't.
+pub async fn makes_every_page(
+    store: &Store,
+    database: DatabaseId,
+    pin: PinId,
+    page_count: u32,
+) -> Result<bool> {
+    let count = async {
+        let key = manifest_key(database, pin);
+        let manifest =
+            LargeManifest::decode(&store.get(&key).await?).map_err(|cause| Error::damaged(&key, cause))?;
+        let mut pages = 0;
+        for blocks in manifest.blocks.chunks(BLOCKS_A_FETCH) {
+            let extents = blocks.iter().map(|block| block.2).collect();
+            let blocks = fetch_many(store, extents, |extent| manifest.key(extent), Block::decode).await?;
+            pages += blocks.iter().map(|(_, block)| block.entries().count()).sum::<usize>();
+        }
+        Ok::<_, Error>(pages)
+    };
+    // SQLite never writes the page that has its lock bytes.
+    let unwritten = usize::from(page_count as usize * PageSize::DEFAULT.bytes() > 1 << 30);
+    match count.await {
+        Err(error) if error.is_damage() => Ok(false),
+        pages => Ok(pages? + unwritten >= page_count as usize),
+    }
+}
+
+fn manifest_key(database: DatabaseId, pin: PinId) -> String {
+    format!("{}manifest", upload_prefix(database, pin))
 }
 
 pub(crate) async fn to_spool(

@@ -14,10 +14,10 @@ use tidewell_wire::fleet::Role;
 
 pub use self::chain::{Absence, Canvass, Chain, Holdings, Ruling, Tip};
 pub use self::late::{is_about_a_team, is_replayed, replay};
-pub use self::musts::Musts;
+pub use self::musts::{Musts, decision};
 pub use self::restore::{
-    Doubt, Occasion, Recovered, adopt, doubt, drop_intentions, free_name, pin_ancestor, recovered_name,
-    rename, revive, revoke_all, unfound,
+    Doubt, Occasion, Recovered, adopt, doubt, drop_intentions, free_name, pin_ancestor, pin_settled,
+    recovered_name, rename, revive, revoke, revoke_all, unfound,
 };
 pub use self::trash::{bring_back, renew_window};
 pub use crate::migrations::stop_migrations;

@@ -56,9 +56,9 @@ impl Lab {
         note("copy the bucket");
         let erased = self.make("old-erased").await?;
         self.make("old-deleted").await?;
-        let token =
-            self.call("POST", "databases/old-deleted/tokens", json!({"access": "read_write"})).await?;
-        let holder = session.client.with_token(token["token"].as_str().unwrap_or_default());
+        self.make("old-kept").await?;
+        let (holder, keeper) =
+            (self.with_new_token("old-deleted").await?, self.with_new_token("old-kept").await?);
         require(session.evict_all(databases).await, Promise::Progress, "an evict failed")?;
         // Such a copy is of one moment.
         self.role("page").into_iter().for_each(|node| self.kill(node));
@@ -104,6 +104,11 @@ impl Lab {
         let tokens = fastrand::choice(["keep", "revoke"]).unwrap();
         self.call("POST", "rebuild/accept", json!({"tokens": tokens, "allow_deletion": true})).await?;
         let read = sql(&holder, "old-deleted", "SELECT 1").await?;
+        // Before an upgrade is final, no note names the deletion.
+        let is_named =
+            self.call("GET", "rebuild", Value::Null).await?.to_string().contains("database old-deleted");
+        require(read.is_err() || !is_named, Promise::Access, "a deleted database's token is kept")?;
+        let read = sql(&keeper, "old-kept", "SELECT 1").await?;
         require(
             read.is_ok() == (tokens == "keep"),
             Promise::Access,
@@ -111,6 +116,13 @@ impl Lab {
         )?;
         let is_gone = || async { self.keys(&erased).await.ok()?.is_empty().then_some(()) };
         patiently(is_gone).await.ok_or((Promise::Leftovers, "an erased database outlasts the hold".into()))
+    }
+
+    async fn with_new_token(&self, database: &str) -> Checked<Client> {
+        let made = self
+            .call("POST", &format!("databases/{database}/tokens"), json!({"access": "read_write"}))
+            .await?;
+        Ok(self.session.client.with_token(made["token"].as_str().unwrap_or_default()))
     }
 
     async fn require_hold(&self, copy: &Objects, holder: &Client) -> Checked {

@@ -177,3 +177,42 @@ fn an_acceptance_decides_at_once_for_named_tokens() {
         make().await.expect("the revoked token has left its name");
     });
 }
+
+#[test]
+fn the_report_names_the_changes_that_the_backup_lacks() {
+    play_without_detours(&[], async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        for name in ["deleted", "renamed", "tuned", "undeleted", "untouched"] {
+            api.create(name).await;
+        }
+        api.database("untouched").run("CREATE TABLE t (x)").await;
+        api.evict("untouched").await;
+        let token = api.post("databases/undeleted/tokens", json!({"access": "read_only"})).await;
+        let (id, saved) = (api.show("undeleted").await["id"].take(), backup(lab).await);
+        api.delete("deleted").await;
+        api.post("databases/renamed/rename", json!({"name": "other"})).await;
+        api.call("PATCH", "databases/tuned", json!({"history_ms": 3_600_000})).await.unwrap();
+        api.delete("undeleted").await;
+        api.post(&format!("deleted/{}/undelete", id.as_str().unwrap()), Value::Null).await;
+        let branch =
+            api.post("databases", json!({"name": "branch", "from": {"database": "untouched"}})).await;
+        let branch = branch["id"].as_str().unwrap();
+        lab.empty_catalog();
+        for key in keys(lab, &format!("db/{branch}")).await {
+            lab.bucket().delete(&key).await.unwrap();
+        }
+        lab.role("page").into_iter().for_each(|server| lab.wipe(server));
+        rebuild_from(lab, &saved).await;
+        scene.heal().await;
+
+        let report = api.get("rebuild").await["report"].to_string();
+        for line in
+            ["deletion of database deleted", "renaming of database renamed", "of database tuned", branch]
+        {
+            assert!(report.contains(line), "no {line:?} in {report}");
+        }
+        assert!(!report.contains("untouched") && !report.contains("database undeleted"), "{report}");
+        accept(lab, "keep").await.unwrap();
+        api.with_token(token["token"].as_str().unwrap()).database("undeleted").run("SELECT 1").await;
+    });
+}

@@ -1,4 +1,4 @@
-//! Open bugs: rebuilds that a late request, a missing trace or a wrong clock misleads.
+//! Rebuilds that a late request, a missing trace or a wrong clock could mislead.
 
 use futures::future::join_all;
 use object_store::ObjectStoreExt;
@@ -67,7 +67,6 @@ fn a_deletion_that_is_being_retried_spares_a_bucket_that_is_restored_in_place() 
 }
 
 #[test]
-#[should_panic(expected = "the revoked token works again")]
 fn a_revocation_outlives_its_backup_though_one_note_is_unread_and_the_other_has_gone_back() {
     play_without_detours(&[], async |scene| {
         let (lab, api, logs) = (&scene.lab, api(&scene.lab, 0), scene.lab.role("log"));
@@ -92,7 +91,6 @@ fn a_revocation_outlives_its_backup_though_one_note_is_unread_and_the_other_has_
 }
 
 #[test]
-#[should_panic(expected = "the branch is taken to have begun empty")]
 fn a_branch_at_position_0_with_a_large_first_commit_waits_for_its_head() {
     play_without_detours(&[AWAKE], async |scene| {
         let (lab, api) = (&scene.lab, api(&scene.lab, 0));
@@ -126,7 +124,26 @@ fn a_branch_at_position_0_with_a_large_first_commit_waits_for_its_head() {
     });
 }
 
-/// Each start draws another clock, so some recovery's is behind that of the one before.
+#[test]
+fn an_empty_database_with_a_large_first_commit_needs_no_head() {
+    play_without_detours(&[AWAKE], async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        let saved = backup(lab).await;
+        let (shop, id) = (api.create("shop").await, api.show("shop").await["id"].take());
+        lab.network.cut(&lab.role("page"), &lab.role("log"));
+        let large = "AS SELECT 7 AS x, randomblob(6000000)";
+        shop.run(&format!("BEGIN; CREATE TABLE u {large}; CREATE TABLE t {large}; DROP TABLE u; COMMIT"))
+            .await;
+        lab.role("page").into_iter().for_each(|server| lab.wipe(server));
+        lab.network.heal();
+        rebuild_from(lab, &saved).await;
+        scene.heal().await;
+        let found = api.database(&format!("recovered-{}", id.as_str().unwrap()));
+        assert_eq!(found.value("SELECT x FROM t").await, 7);
+    });
+}
+
+/// An open bug. Each start draws another clock, so some recovery's is behind that of the one before.
 #[test]
 #[should_panic(expected = "a forgotten recovery's token works")]
 fn a_recovery_refuses_the_tokens_of_a_forgotten_one_whose_clock_was_ahead() {
@@ -143,5 +160,32 @@ fn a_recovery_refuses_the_tokens_of_a_forgotten_one_whose_clock_was_ahead() {
             let refusal = forgotten.script("SELECT 1").await.expect_err("a forgotten recovery's token works");
             assert_eq!(refusal.status, 401);
         }
+    });
+}
+
+#[test]
+fn a_call_that_its_guard_refused_stays_undone_beyond_a_gap() {
+    play_without_detours(&[], async |scene| {
+        let (lab, near, far) = (&scene.lab, api(&scene.lab, 0), api(&scene.lab, 1));
+        let team = far.post("teams", json!({"name": "acme"})).await;
+        let team = near.with_token(team["token"].as_str().unwrap());
+        let before = backup(lab).await;
+        team.create("shop").await;
+        let gap = Vec::from_iter(backup(lab).await.into_iter().filter(|key| !before.contains(key)));
+        lab.network.slow_links(&[scene.near_gateway()], &lab.role("catalog"), 100, None);
+        let create = async |number: u64| {
+            sleep_ms(25 * number).await;
+            team.call("POST", "databases", json!({"name": format!("db-{number}")})).await.ok();
+        };
+        let revoke = async {
+            sleep_ms(700).await;
+            far.call("DELETE", "teams/acme/tokens", Value::Null).await.unwrap();
+        };
+        tokio::join!(join_all((0..40).map(create)), revoke);
+        let count = async || far.get("databases").await["databases"].as_array().unwrap().len();
+        let (made, mut saved) = (count().await, backup(lab).await);
+        saved.retain(|key| !gap.contains(key));
+        rebuild_from(lab, &saved).await;
+        assert!(count().await <= made, "a revoked token's creation has taken effect");
     });
 }

@@ -88,7 +88,8 @@ fn a_rebuild_waits_for_log_nodes_that_its_backup_lacks() {
         };
         tokio::join!(rebuild_from(lab, &saved), late);
         assert_eq!(shop.rows("SELECT x FROM t").await, json!([[7]]));
-        assert_eq!(holds(lab).await, [false; 2]);
+        let report = api(lab, 0).get("rebuild").await["report"].to_string();
+        assert!(report.contains("Findings: 0") && !report.contains("Too few log nodes"), "{report}");
     });
 }
 
@@ -278,9 +279,7 @@ fn what_is_deleted_during_a_hold_stays_in_the_trash() {
     });
 }
 
-/// An open bug.
 #[test]
-#[should_panic(expected = "the revoked token works again")]
 fn a_revocation_outlives_a_bucket_and_log_disks_that_go_back_together() {
     play_without_detours(&[], async |scene| {
         let (lab, api, logs) = (&scene.lab, api(&scene.lab, 0), scene.lab.role("log"));
@@ -305,18 +304,28 @@ fn a_revocation_outlives_a_bucket_and_log_disks_that_go_back_together() {
     });
 }
 
-/// An open bug.
+#[test]
+fn keeping_tokens_brings_back_no_deleted_databases() {
+    keep_tokens_after_a_deletion(true);
+}
+
+/// An open bug. Nothing that is left has heard of the deletion.
 #[test]
 #[should_panic(expected = "the deleted database's token works again")]
-fn keeping_tokens_brings_back_no_deleted_databases() {
-    play_without_detours(&[], async |scene| {
+fn nor_does_it_where_only_the_bucket_is_left() {
+    keep_tokens_after_a_deletion(false);
+}
+
+fn keep_tokens_after_a_deletion(keeps_log: bool) {
+    play_without_detours(if keeps_log { &[] } else { &[TAKE_OVER] }, async move |scene| {
         let (lab, api) = (&scene.lab, api(&scene.lab, 0));
         api.create("shop").await;
         let token = api.post("databases/shop/tokens", json!({"access": "read_only"})).await;
-        let saved = backup(lab).await;
+        let objects = copy(lab).await;
         api.delete("shop").await;
-        rebuild_from(lab, &saved).await;
-        api.call("POST", "rebuild/accept", json!({"tokens": "keep"})).await.ok();
+        recover(lab, &objects, keeps_log).await;
+        api.post("rebuild/accept", json!({"tokens": "keep"})).await;
+        api.database("shop").run("SELECT 1").await;
         let deleted = api.with_token(token["token"].as_str().unwrap()).database("shop");
         assert!(deleted.script("SELECT 1").await.is_err(), "the deleted database's token works again");
     });

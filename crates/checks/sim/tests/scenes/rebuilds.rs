@@ -49,9 +49,7 @@ fn a_record_that_a_take_over_left_out_stays_out_however_often_the_catalog_is_reb
     a_record_that_a_take_over_left_out_stays_out(0);
 }
 
-/// An open bug.
 #[test]
-#[should_panic(expected = "the deletion is back")]
 fn it_stays_out_though_the_first_rebuild_lacks_two_log_disks() {
     a_record_that_a_take_over_left_out_stays_out(2);
 }

@@ -105,3 +105,18 @@ fn a_copy_from_before_the_upgrade_revokes_the_tokens_of_a_rebuild_after_it() {
         assert_eq!(revoked.script("SELECT 1").await.err().map(|it| it.status), Some(401));
     });
 }
+
+/// The release before can't revoke tokens whose epochs follow the clock.
+#[test]
+fn a_recovery_that_times_its_epochs_ends_the_way_back() {
+    play_before_finalizing(async |lab, api| {
+        let objects = copy(lab).await;
+        rebuild(lab).await;
+        sleep_ms(10_000).await;
+        assert!(!is_in_use(&api).await, "an ordinary rebuild keeps it");
+
+        let report = recover(lab, &objects, true).await;
+        eventually("the upgrade is final", async || is_in_use(&api).await).await;
+        assert!(report.contains("has made the upgrade final"), "{report}");
+    });
+}

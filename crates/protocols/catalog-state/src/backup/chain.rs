@@ -156,9 +156,9 @@ impl Holdings {
         self.0.values().filter(is_written).flat_map(Logged::held).map(|held| *held.start()).min()
     }
 
-    /// What the records need of the store.
-    pub fn needs(&self) -> BTreeSet<(Position, Need)> {
-        self.stamps().filter_map(|stamp| Some((stamp.position, stamp.need?))).collect()
+    /// What the records need of the store, each with the page count after it.
+    pub fn needs(&self) -> BTreeSet<(Position, Need, u32)> {
+        self.stamps().filter_map(|stamp| Some((stamp.position, stamp.need?, stamp.page_count))).collect()
     }
 
     /// Leaves out the record that has this need, which the store can't meet.
@@ -189,6 +189,12 @@ impl Holdings {
             }
         }
         self.drop_rewound(*tip);
+    }
+
+    /// Forgets what the segments of terms before `term` have past `position`, since that never committed.
+    pub fn drop_tails(&mut self, position: Position, term: Term) {
+        let forks = self.0.values().map(|logged| (logged.term < term).then(|| position.next())).collect();
+        self.cut_at(forks);
     }
 
     /// Ends each segment, in order, before its fork.
@@ -284,7 +290,7 @@ impl Holdings {
             let recent = self.0.iter().filter(|(id, logged)| logged.term >= least && !is_closed(row, **id));
             recent.map(|(id, _)| *id).collect()
         };
-        let later = from_term(row.open_segment().map_or(row.term.next(), |open| open.term));
+        let later = from_term(first_open_term(row));
         let written =
             end > tip.position || later.iter().any(|id| self.0[id].stamps.keys().any(|at| *at > end));
         let least = tip.term.unwrap_or(Term(tip.lineage * LEAP));
@@ -379,6 +385,11 @@ impl Holdings {
             copies: further.map(|it| Process { node: it.node, incarnation: it.incarnation }).collect(),
         }
     }
+}
+
+/// No segment of an earlier term can commit past the row's position.
+pub(super) fn first_open_term(row: &Row) -> Term {
+    row.open_segment().map_or(row.term.next(), |open| open.term)
 }
 
 fn is_closed(row: &Row, id: SegmentId) -> bool {

@@ -7,6 +7,7 @@ use tidewell_wire::catalog::{Command, Refusal};
 use tidewell_wire::rebuild::{LEAP, lineage, next_lineage};
 use tidewell_wire::row::{Owner, Pin, PinPurpose, Process, Row};
 
+use super::chain::first_open_term;
 use super::{Chain, ids};
 use crate::entry::Grave;
 use crate::ledger::StoredTeam;
@@ -31,6 +32,8 @@ pub struct Occasion {
     pub era: u64,
     pub at: Timestamp,
     pub drawn: u16,
+    /// Zero while the release before may run, which doesn't count it in a history.
+    pub salt: u32,
 }
 
 /// What the store and the log nodes have of a database.
@@ -178,14 +181,18 @@ impl<T: TableMut> Machine<'_, T> {
     }
 }
 
+/// Ends one database's tokens, even if they are suspended and then kept.
+pub fn revoke(table: &mut impl TableMut, now: Timestamp, era: u64, database: DatabaseId) {
+    let first = super::hold::first_epoch(table, era);
+    let epoch = read::row(table, database).map_or(first, |row| row.token_epoch.max(first));
+    apply(table, now, Command::RevokeTokens { database, epoch }.into());
+}
+
 /// Ends every database's and team's token, for a table that may lack an acknowledged revocation.
 pub fn revoke_all(table: &mut impl TableMut, now: Timestamp, era: u64) {
     super::hold::forget_suspensions(table);
     let first = super::hold::first_epoch(table, era);
-    for database in ids(table) {
-        let epoch = read::row(table, database).map_or(first, |row| row.token_epoch.max(first));
-        apply(table, now, Command::RevokeTokens { database, epoch }.into());
-    }
+    ids(table).into_iter().for_each(|database| revoke(table, now, era, database));
     for StoredTeam(team) in collect(table, keys::TEAMS, |_, team| decode(team)) {
         let revocation = Command::RevokeTeamTokens { epoch: team.token_epoch.max(first), name: team.name };
         apply(table, now, revocation.into());
@@ -198,6 +205,21 @@ pub fn doubt(table: &impl Table, database: DatabaseId, id: PinId) -> Option<(Pos
         PinPurpose::Doubt { position, term } if pin.id == id => Some((position, term)),
         _ => None,
     })
+}
+
+/// Records what a row knows of its closed segments, before a rebuild that doubts it raises its term. A later rebuild looks
+/// for commits that this one missed, and must not take a record for one that a take-over had left out.
+pub fn pin_settled(table: &mut impl TableMut, now: Timestamp, database: DatabaseId) {
+    // After an earlier doubt, the row's own term proves nothing.
+    if doubt(table, database, Pin::STRAYS).is_none() {
+        let pinned = Machine::new(table, now).edit(database, |machine, entry| {
+            let purpose =
+                PinPurpose::Doubt { position: entry.row.position, term: first_open_term(&entry.row) };
+            machine.put_pin(entry, Pin { id: Pin::SETTLED, database, purpose });
+            Ok(())
+        });
+        pinned.expect("the row exists");
+    }
 }
 
 /// Makes or moves a branch's pin on one ancestor. The branch keeps its loan.
@@ -221,7 +243,7 @@ pub fn pin_ancestor(
 pub fn revive(
     table: &mut impl TableMut,
     now: Timestamp,
-    Occasion { era, at, drawn }: Occasion,
+    Occasion { era, at, drawn, salt }: Occasion,
     id: DatabaseId,
     found: Recovered,
     compute: &NodeName,
@@ -235,7 +257,7 @@ pub fn revive(
         row.version = leap(row.version, LEAP << 8);
         let highest = lineage(last_term.0.max(row.generation.max(found.generation).0));
         let first = next_lineage(highest.max(2 * era), at, drawn) * LEAP;
-        (row.term.0, row.generation.0) = (first, first);
+        (row.term.0, row.generation.0, row.extras.salt) = (first + u64::from(salt), first, salt);
         row.replicas.clear();
         // Its process may be of the lost era.
         row.page_server = None;

@@ -2,13 +2,14 @@
 
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
-use tidewell_catalog_state::backup::{Holdings, Tip};
+use tidewell_catalog_state::backup::{Holdings, Occasion, Recovered, Tip, revive};
+use tidewell_catalog_state::{MemoryTable, apply, read};
 use tidewell_core::{PinId, Position, SegmentId, Term, Timestamp};
-use tidewell_wire::rebuild::{HeldSegment, LEAP, Need, Stamp, lineage, next_lineage};
+use tidewell_wire::rebuild::{HeldSegment, LEAP, Need, Stamp, lineage};
 use tidewell_wire::row::Row;
 
 use crate::chain::node;
-use crate::{DB, segment};
+use crate::{DB, create, segment};
 
 /// The terms of the two segments, before and after the first rebuild. A segment's id is its place here.
 const TERMS: [u64; 2] = [1, 2 * LEAP + 1];
@@ -78,11 +79,14 @@ proptest! {
     }
 }
 
-/// An open bug.
 #[test]
-#[should_panic(expected = "two histories share a lineage")]
-fn two_recoveries_of_one_copy_in_the_same_second_get_different_lineages() {
-    let [first, second] =
-        [1, 900].map(|ms| next_lineage(0, Timestamp(1_800_000_000_000 + u64::from(ms)), ms));
-    assert_ne!(first, second, "two histories share a lineage");
+fn two_recoveries_of_one_copy_in_the_same_second_get_different_histories() {
+    let [first, second] = [1, 900].map(|drawn: u16| {
+        let (mut table, at) = (MemoryTable::new(), Timestamp(1_800_000_000_000 + u64::from(drawn)));
+        apply(&mut table, Timestamp(0), create(DB, "shop").into());
+        let occasion = Occasion { era: 1, at, drawn, salt: drawn.into() };
+        revive(&mut table, at, occasion, DB, Recovered::default(), &"compute".into());
+        read::row(&table, DB).unwrap().history()
+    });
+    assert_ne!(first, second);
 }

@@ -18,6 +18,7 @@ use tidewell_wire::row::Row;
 use tidewell_wire::{Call, Ping};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::undone::Decisions;
 use crate::member::Member;
 
 const PING_TIME: Duration = Duration::from_secs(2);
@@ -43,6 +44,7 @@ pub struct Census {
     pub uploads: BTreeMap<DatabaseId, Uploaded>,
     /// The latest of each kind that they have noted.
     marks: BTreeMap<Mark, Progress>,
+    pub decisions: Decisions,
     /// The log nodes that answered.
     pub log_nodes: Vec<NodeInfo>,
     /// Their disks'.
@@ -264,6 +266,10 @@ impl Census {
                 *latest = uploaded.max(*latest);
             }
             Fact::Created(row) => self.creations.push(*row),
+            Fact::Changed(database, decision) => {
+                let latest = self.decisions.entry((database, decision)).or_default();
+                *latest = progress.max(*latest);
+            }
         }
     }
 

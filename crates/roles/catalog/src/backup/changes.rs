@@ -17,6 +17,7 @@ use tidewell_wire::fleet::Progress;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
+use super::undone::decisions_in;
 use super::{batches, put_log, save_base};
 use crate::member::Member;
 use crate::raft::succession::store::minding;
@@ -169,9 +170,12 @@ impl Changes<'_> {
             if let Some(last) = backup.through.filter(|_| backup.through > recorded.through) {
                 let at = |index| Progress { era: backup.era, index };
                 match batches(member, seen + 1, last).await? {
-                    Some(saved) => saved
-                        .iter()
-                        .for_each(|(index, it)| it.ops.iter().for_each(|op| musts.see(at(*index), op))),
+                    Some(saved) => {
+                        saved
+                            .iter()
+                            .for_each(|(index, it)| it.ops.iter().for_each(|op| musts.see(at(*index), op)));
+                        member.saved.unnoted.lock().extend(decisions_in(backup.era, &saved));
+                    }
                     // Any of the entries that the log has dropped may have been a revocation.
                     None => musts = Musts { changed: at(last), revoked: at(last) },
                 }

@@ -25,6 +25,7 @@ mod rebuild;
 mod report;
 mod salvage;
 mod saved;
+mod undone;
 
 use std::fmt::Display;
 use std::time::Duration;
@@ -42,11 +43,13 @@ pub use self::saved::{Saved, catch_up, progress};
 use crate::disk::Pairs;
 use crate::leader::Leader;
 use crate::member::Member;
-use crate::raft::Batch;
+use crate::raft::{Batch, Entry};
 
 const FOLDER: &str = "catalog/backup/";
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const PUTS_IN_FLIGHT: usize = 16;
+/// A new leader has the decisions in so many of the last entries noted again.
+const NOTED_AGAIN: u64 = 256;
 
 #[derive(Serialize, Deserialize)]
 enum Piece {
@@ -122,7 +125,12 @@ pub async fn keep(leader: &Leader) -> anyhow::Result<()> {
     let member = &*leader.member;
     let backup = member.state.read(tidewell_catalog_state::read::backup).expect("the catalog is founded");
     member.saved.through.send_replace(0);
-    member.saved.stored.send_replace((backup.through.unwrap_or(0), member.state.read(Musts::of)));
+    let through = backup.through.unwrap_or(0);
+    // The last leader may have stored these and not noted them. Their senders now wait for this one.
+    let latest =
+        member.log.clone().try_get_log_entries(through.saturating_sub(NOTED_AGAIN)..=through).await?;
+    *member.saved.unnoted.lock() = undone::decisions_in(backup.era, &batches_of(member, latest));
+    member.saved.stored.send_replace((through, member.state.read(Musts::of)));
     tokio::select! {
         failed = changes::store(member, backup) => failed,
         never = saved::note(leader) => never,
@@ -136,11 +144,18 @@ pub async fn batches(member: &Member, first: u64, last: u64) -> std::io::Result<
     }
     let entries = member.log.clone().try_get_log_entries(first..=last).await?;
     let whole = entries.len() as u64 == last + 1 - first;
+    Ok(whole.then(|| batches_of(member, entries)))
+}
+
+/// Leaves out the commands that their guards refused. They changed nothing, and beyond a gap no rebuild could tell.
+fn batches_of(member: &Member, entries: Vec<Entry>) -> Vec<(u64, Batch)> {
     let batches = entries.into_iter().filter_map(|entry| match entry.payload {
-        EntryPayload::Normal(batch) => Some((entry.log_id.index, batch)),
+        EntryPayload::Normal(batch) => {
+            Some((entry.log_id.index, member.state.without_barred(entry.log_id.index, batch)))
+        }
         EntryPayload::Blank | EntryPayload::Membership(_) => None,
     });
-    Ok(whole.then(|| batches.collect()))
+    batches.collect()
 }
 
 async fn put(member: &Member, key: String, piece: Piece) -> anyhow::Result<u64> {

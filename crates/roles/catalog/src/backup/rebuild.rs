@@ -12,8 +12,8 @@ use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use tidewell_catalog_state::backup::{
     Doubt, Holdings, Occasion, Recovered, adopt, bring_back, doubt, drop_intentions, hold, ids,
-    is_about_a_team, recovered_name, renew_window, replay, revive, revoke_all, stop_migrations, unfound,
-    unspend_the_present,
+    is_about_a_team, pin_settled, recovered_name, renew_window, replay, revive, revoke_all, stop_migrations,
+    unfound, unspend_the_present,
 };
 use tidewell_catalog_state::{Op, apply, read};
 use tidewell_core::{DatabaseId, Generation, Position, Term, Timestamp};
@@ -21,10 +21,10 @@ use tidewell_wire::catalog::Command;
 use tidewell_wire::fleet::{NodeState, Progress, Role};
 use tidewell_wire::names::READ_LEASE;
 use tidewell_wire::notes::Mark;
-use tidewell_wire::rebuild::{OldTokens, RebuildReport};
+use tidewell_wire::rebuild::{OldTokens, RebuildReport, SALT_MAX};
 use tidewell_wire::row::{Pin, Row};
 use tidewell_wire::trash::Trashed;
-use tidewell_wire::version::Version;
+use tidewell_wire::version::{ClusterVersion, Version};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::branches::{pin_again, pin_packs};
@@ -33,7 +33,7 @@ use super::listing::{Listing, Objects, first_keys};
 use super::names::{give_back_names, make_way_for_creations};
 use super::read::{Restored, Trace, place, restore};
 use super::salvage::{Salvage, Subject, has_unknown_head, salvage, unknown_head};
-use super::{RETRY_PAUSE, insist, marker, report};
+use super::{RETRY_PAUSE, insist, marker, report, undone};
 use crate::disk::Scratch;
 use crate::member::Member;
 
@@ -179,23 +179,28 @@ impl Rebuild<'_> {
         let compute = seen.census.in_role(Role::Compute).next();
         let compute = compute.map_or("compute".into(), |node| node.name.clone());
         self.member.node.until_clock_is_set().await;
-        let occasion = Occasion { era: self.era, at: Timestamp::now(), drawn: rand::random() };
-        // Nodes of the release before would take a timed suspension for a revocation. A store is taken over by new ones.
-        // A rebuild that the backup lacks may have timed its epochs, whatever the backup's version. This one then revokes.
-        let may_time = self.member.takes_over_store()
-            || lacks_a_rebuild
-            || read::version(&self.table).is_some_and(|it| it.in_use >= Version::RELEASE_0_3);
-        hold::time_first_epoch(&mut self.table, occasion.at, may_time);
+        let is_final = self.finalize_if_needed(lacks_a_rebuild);
+        let salt = if is_final { rand::random_range(1..=SALT_MAX) } else { 0 };
+        let occasion = Occasion { era: self.era, at: Timestamp::now(), drawn: rand::random(), salt };
+        hold::time_first_epoch(&mut self.table, occasion.at, is_final);
         for id in ids(&self.table) {
             if trash.contains_key(&id) {
                 self.undelete(id);
             }
             self.compare(id, &seen, !backed_up.contains(&id));
             self.keep_if_trashed(id, doubtful.contains(&id));
-            revive(&mut self.table, self.now, occasion, id, seen.take(id), &compute);
+            let found = seen.take(id);
+            // The row may then be a page server's, from after a rebuild whose own doubts are lost.
+            if found.doubt != Doubt::None && !lacks_a_rebuild {
+                pin_settled(&mut self.table, self.now, id);
+            }
+            revive(&mut self.table, self.now, occasion, id, found, &compute);
         }
         self.pin_branches(&seen.salvaged).await;
         let doubts = self.hold_unless_proven(&seen);
+        let undone =
+            undone::account_for(&mut self.table, self.now, self.era, &seen.census.decisions, self.reached);
+        self.findings.extend(undone);
         if seen.census.is_partial {
             census::outlast(self.member, seen.census.in_role(Role::Compute)).await;
             fenced_at = Instant::now();
@@ -427,6 +432,7 @@ impl Rebuild<'_> {
                     is_orphan,
                     objects: &listed.unwrap_or_default(),
                     doubt: doubt(table, id, Pin::STRAYS),
+                    settled: doubt(table, id, Pin::SETTLED),
                     trace,
                     trimmed_lineage: census.uploads.get(&id).map_or(0, |it| it.lineage).max(unnoted),
                     is_branch,

@@ -13,7 +13,7 @@ use tidewell_core::{
 };
 use tidewell_layer_format::{ObjectId, Point, Result, written_by};
 use tidewell_layer_reader::Store;
-use tidewell_layer_writer::{Candidate, Packs, borrowed_by, is_undercut};
+use tidewell_layer_writer::{Candidate, Packs, borrowed_by, is_undercut, makes_every_page};
 use tidewell_wire::rebuild::{Need, lineage};
 use tidewell_wire::row::{self, Rewind, Row};
 
@@ -107,6 +107,8 @@ pub struct Subject<'a> {
     pub trimmed_lineage: u64,
     /// Where and in which term an earlier rebuild ended it, if that couldn't vouch for it.
     pub doubt: Option<(Position, Term)>,
+    /// Beside that doubt: past this position, nothing has committed before this term.
+    pub settled: Option<(Position, Term)>,
     /// The backup has it as a branch.
     pub is_branch: bool,
     /// It is a branch whose ancestors may have given up what its older history uses, in a gap of the backup.
@@ -174,17 +176,27 @@ impl Subject<'_> {
     }
 
     /// Leaves out the records that can't be replayed. A restarted log node offers even those that it had trimmed.
-    async fn strike_unmet(&self, holdings: &mut Holdings, heads: &[Candidate], tip: Tip) -> Result<()> {
+    async fn strike_unmet(
+        &self,
+        store: &Store,
+        holdings: &mut Holdings,
+        heads: &[Candidate],
+        tip: Tip,
+    ) -> Result<()> {
         let is_baseless = self.is_unknown && heads.is_empty();
-        let began_with_a_head = self.objects.has_first_generation || self.trace.is_branch;
-        'needs: for (position, need) in holdings.needs() {
+        'needs: for (position, need, page_count) in holdings.needs() {
             match need {
                 Need::FirstHead if !is_baseless => continue,
                 Need::FirstHead => {}
+                Need::Upload(pin) if !self.objects.manifests.contains(&pin) => {}
                 // A large transaction's record doesn't say which pages it makes.
-                Need::Upload(_) if is_baseless && position == Position(1) && began_with_a_head => {}
-                Need::Upload(pin) if self.objects.manifests.contains(&pin) => continue,
-                Need::Upload(_) => {}
+                Need::Upload(pin) if is_baseless && position == Position(1) => {
+                    let began_with_a_head = self.objects.has_first_generation || self.trace.is_branch;
+                    if !began_with_a_head && makes_every_page(store, self.row.id, pin, page_count).await? {
+                        continue;
+                    }
+                }
+                Need::Upload(_) => continue,
                 Need::History(target) if position <= tip.position || target >= tip.position => continue,
                 Need::History(target) => {
                     for head in heads {
@@ -255,6 +267,7 @@ async fn follow(member: &Member, census: &Census, subject: &Subject<'_>) -> Resu
     salvage.may_borrow_from_any =
         heads.is_empty() && !salvage.damage.is_empty() && (subject.is_unknown || has_unknown_head(row));
     let mut holdings = subject.holdings.clone();
+    subject.settled.inspect(|(position, term)| holdings.drop_tails(*position, *term));
     holdings.learn(row, &mut tip);
     let row = &if holdings.has_rewound(row, tip) { before_its_segments(row) } else { row.clone() };
     let writers = heads.iter().filter(|head| head.end().position == tip.position).map(Candidate::generation);
@@ -263,7 +276,7 @@ async fn follow(member: &Member, census: &Census, subject: &Subject<'_>) -> Resu
             .damage
             .push("it was written after another rebuild, on a state that this store may lack".into());
     }
-    subject.strike_unmet(&mut holdings, &heads, tip).await?;
+    subject.strike_unmet(store, &mut holdings, &heads, tip).await?;
     let is_read = |held: &row::Member| census.log_nodes.iter().any(|node| node.disk == held.disk);
     if holdings.is_stranded(row, tip, is_read) {
         let unread = row.segments.iter().flat_map(|segment| &segment.members).filter(|held| !is_read(held));

@@ -6,14 +6,18 @@
 
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tidewell_catalog_state::backup::Musts;
 use tidewell_catalog_state::read;
 use tidewell_wire::catalog::{Answer, CatalogError};
 use tidewell_wire::fleet::{Progress, Role};
+use tidewell_wire::notes::{Fact, Note};
 use tidewell_wire::rebuild::BackupReach;
+use tidewell_wire::version::Version;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
+use super::undone::Decisions;
 use crate::leader::Leader;
 use crate::member::Member;
 
@@ -25,7 +29,9 @@ const NOTE_PAUSE: Duration = Duration::from_millis(100);
 pub struct Saved {
     /// The store has every change up to this index, and these are the last that it must hold.
     pub(super) stored: watch::Sender<(u64, Musts)>,
-    /// The log nodes have noted those too.
+    /// What it has of decisions on databases, until they are being noted.
+    pub(super) unnoted: Mutex<Decisions>,
+    /// The log nodes have noted all those too.
     pub(super) through: watch::Sender<u64>,
     pub(super) wanted: Notify,
 }
@@ -59,12 +65,21 @@ pub(super) async fn note(leader: &Leader) -> ! {
     let Member { saved, node, .. } = &*leader.member;
     // A new leader can't know what the last had noted.
     let (mut stored, mut noted) = (saved.stored.subscribe(), Musts::default());
+    let mut decisions = Decisions::new();
     loop {
         let (through, musts) = *stored.borrow_and_update();
-        if musts != noted && !node.leave_notes(&leader.nodes(Role::Log), musts.notes()).await {
+        decisions.append(&mut saved.unnoted.lock());
+        if leader.version().is_none_or(|it| it.in_use < Version::RELEASE_0_3) {
+            decisions.clear();
+        }
+        let note = |(&(id, decision), &progress)| Note { progress, fact: Fact::Changed(id, decision) };
+        let notes = Vec::from_iter(musts.notes().into_iter().chain(decisions.iter().map(note)));
+        let has_news = musts != noted || !decisions.is_empty();
+        if has_news && !node.leave_notes(&leader.nodes(Role::Log), notes).await {
             sleep(NOTE_PAUSE).await;
             continue;
         }
+        decisions.clear();
         noted = musts;
         saved.through.send_replace(through);
         stored.changed().await.expect("the member has the sender");

@@ -1,6 +1,6 @@
 //! Raft's state machine: applies entries to the table, flushes it, and tells the leader what changed.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::ops::RangeInclusive;
 use std::path::Path;
@@ -39,6 +39,7 @@ const SCATTERED_KEYS_MAX: usize = 32_768;
 /// From this size on, a batch is worth a thread that unpacks its blocks ahead of it.
 const READ_AHEAD_OPS: usize = 64;
 const DEPARTURES_MAX: usize = 8192;
+const BARRED_MAX: usize = 65_536;
 
 /// Hears of each op once readers can see it, and before its sender does.
 pub trait Watcher: Send + Sync {
@@ -76,6 +77,8 @@ pub(super) struct Shared {
     audience: Mutex<Audience>,
     /// What the file holds. Locked while the file's table is being changed.
     flushed: Mutex<Option<LogId>>,
+    /// The latest commands that their guards refused, by their entries' indexes and their places in those.
+    barred: Mutex<BTreeSet<(u64, usize)>>,
     pub flush_wanted: Notify,
     pub receiving: Mutex<Option<Transfer>>,
 }
@@ -99,6 +102,7 @@ impl State {
             flushed: Mutex::new(applied.last_log_id),
             current: RwLock::new(Current { layers: Layers::new(file, values_bytes), applied }),
             audience: Mutex::default(),
+            barred: Mutex::default(),
             flush_wanted: Notify::new(),
             receiving: Mutex::default(),
         })))
@@ -186,6 +190,25 @@ impl State {
         Ok(())
     }
 
+    fn note_barred(&self, index: u64, outcomes: &[Outcome]) {
+        for (place, outcome) in outcomes.iter().enumerate() {
+            if let Err(Refusal::TokenEnded | Refusal::Moved) = outcome.applied.verdict {
+                let mut barred = self.0.barred.lock();
+                barred.insert((index, place));
+                if barred.len() > BARRED_MAX {
+                    barred.pop_first();
+                }
+            }
+        }
+    }
+
+    /// The batch that was applied at this index, without the commands that their guards refused.
+    pub fn without_barred(&self, index: u64, Batch { now, ops }: Batch) -> Batch {
+        let barred = self.0.barred.lock();
+        let kept = ops.into_iter().enumerate().filter(|(place, _)| !barred.contains(&(index, *place)));
+        Batch { now, ops: kept.map(|(_, op)| op).collect() }
+    }
+
     fn apply_entry(&self, entry: Entry) -> Vec<Applied> {
         let mut audience = self.0.audience.lock();
         let current = self.0.current.upgradable_read();
@@ -207,6 +230,7 @@ impl State {
             }
             EntryPayload::Blank => Vec::new(),
         };
+        self.note_barred(entry.log_id.index, &outcomes);
         let changes = draft.changes;
         let mut current = RwLockUpgradableReadGuard::upgrade(current);
         changes.into_iter().for_each(|(key, value)| current.layers.change(key, value));

@@ -7,7 +7,7 @@
 //! A cell has 64 bytes, so none crosses a sector. A note starts a cell, and zeros fill its last. The uploads are a ring with a
 //! cell for each recent database. A new one takes the oldest cell that the backup has or, while that is stalled, the
 //! oldest of all, and [`Mark::Overwritten`] then says how far a backup must reach to make up for it. A creation may be the
-//! only copy of its row, so it stays until the backup has it.
+//! only copy of its row, so it stays until the backup has it. Decisions on databases share the uploads' ring.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
@@ -15,7 +15,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use tidewell_core::{DatabaseId, Format};
 use tidewell_wire::fleet::Progress;
-use tidewell_wire::notes::{Fact, Mark, Note};
+use tidewell_wire::notes::{Decision, Fact, Mark, Note};
 use tidewell_wire::rebuild::Uploaded;
 
 pub const CELL_BYTES: usize = 64;
@@ -145,6 +145,10 @@ impl Sheet {
         match &note.fact {
             Fact::Mark(mark) => self.raise(*mark, note.progress),
             Fact::Uploaded(database, uploaded) => self.add_upload(*database, *uploaded, note.progress),
+            Fact::Changed(..) => {
+                let cell = self.free_cell();
+                self.set(cell, Some(note));
+            }
             Fact::Created(_) => {
                 let Range { start, end } = self.layout.creations;
                 let last = self.notes.range(start..).next_back();
@@ -178,18 +182,28 @@ impl Sheet {
     }
 
     fn add_upload(&mut self, database: DatabaseId, uploaded: Uploaded, progress: Progress) {
-        let cell = self.uploads.get(&database).copied().unwrap_or_else(|| self.spare_cell());
+        let cell = self.uploads.get(&database).copied().unwrap_or_else(|| self.free_cell());
+        let is_known = |note: &Note| matches!(note.fact, Fact::Uploaded(id, known) if id == database && known >= uploaded);
+        if !self.notes.get(&cell).is_some_and(is_known) {
+            self.set(cell, Some(Note { progress, fact: Fact::Uploaded(database, uploaded) }));
+        }
+    }
+
+    /// Gives a cell of the ring, once the marks make up for its note.
+    fn free_cell(&mut self) -> usize {
+        let cell = self.spare_cell();
         match self.notes.get(&cell) {
-            Some(Note { fact: Fact::Uploaded(id, known), .. }) if *id == database && *known >= uploaded => {
-                return;
+            Some(&Note { fact: Fact::Uploaded(..), progress }) => {
+                self.overwritten_unsaved += u64::from(progress == Note::UNSAVED);
+                self.raise(Mark::Overwritten, progress);
             }
-            Some(&Note { fact: Fact::Uploaded(id, _), progress: its }) if id != database => {
-                self.overwritten_unsaved += u64::from(its == Note::UNSAVED);
-                self.raise(Mark::Overwritten, its);
+            // Nothing says any longer whose tokens it ended.
+            Some(&Note { fact: Fact::Changed(_, Decision::Deletion), progress }) => {
+                self.raise(Mark::Revoked, progress)
             }
             _ => {}
         }
-        self.set(cell, Some(Note { progress, fact: Fact::Uploaded(database, uploaded) }));
+        cell
     }
 
     fn spare_cell(&mut self) -> usize {

@@ -1,4 +1,5 @@
 use tidewell_core::{Format, Position};
+use tidewell_wire::notes::Decision;
 use tidewell_wire::row::Row;
 
 use super::sheet::{CELL_BYTES, Stored};
@@ -45,6 +46,18 @@ fn uploads(notes: &Notes) -> Vec<u128> {
 
 fn creations(notes: &Notes) -> usize {
     notes.list().iter().filter(|note| matches!(note.fact, Fact::Created(_))).count()
+}
+
+#[tokio::test]
+async fn a_deletion_whose_note_is_overwritten_counts_as_a_revocation() {
+    let folder = tempfile::tempdir().unwrap();
+    let deletion = Note { progress: BACKUP, fact: Fact::Changed(DatabaseId(u128::MAX), Decision::Deletion) };
+    open(&folder, 4).await.add(vec![deletion.clone()]).await.unwrap();
+    let notes = open(&folder, 4).await;
+    fill(&notes, 1..RING).await;
+    assert!(notes.list().contains(&deletion) && mark(&notes, Mark::Revoked).is_none());
+    fill(&notes, 0..1).await;
+    assert_eq!((notes.list().contains(&deletion), mark(&notes, Mark::Revoked)), (false, Some(BACKUP)));
 }
 
 #[tokio::test]

@@ -21,7 +21,7 @@ async fn tokens_and_deletion_wait_for_the_operator_and_nodes_start_again_by_them
     }
     let old = with_new_token(&api, "databases/shop/tokens", json!({"access": "read_only"})).await;
     let (erased, saved) = (format!("db/{}", id_of(&api, "erased").await), backup(&cluster).await);
-    api.delete("shop").await;
+    api.delete("erased").await;
     lose_the_catalog(&cluster, &saved).await;
 
     let _members = start_members(&cluster, &[]);

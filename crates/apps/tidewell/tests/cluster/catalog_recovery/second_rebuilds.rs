@@ -111,6 +111,12 @@ async fn give_up_a_head(cluster: &mut Cluster) -> (Vec<Child>, Key) {
         add(&api, "shop", x).await;
     }
     api.evict("shop").await;
+    for log in cluster.names("log") {
+        eventually("it has trimmed", async || {
+            cluster.metric(&log, "tidewell_log_live_bytes").await == Some(0.0)
+        })
+        .await;
+    }
     let head = head_of(&api, "shop").await;
     lose_the_catalog(cluster, &backup).await;
     flip(cluster, &head, 30).await;
