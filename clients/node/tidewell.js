@@ -68,7 +68,35 @@ for (const event of ["uncaughtException", "unhandledRejection"]) {
   assert.equal(process.listenerCount(event), 0);
 }
 
-// So does a task that outlives the block.
+// A task may pass the failure on as an error of its own.
+for (const event of ["uncaughtException", "unhandledRejection"]) {
+  const cause = new Error("the credit failed");
+  process.once(event, (error) => assert.equal(error, cause));
+  async function wraps(tx) {
+    await tx.run(broken).catch(() => {});
+    throw cause;
+  }
+  const careless = (tx) => void wraps(tx) ?? tx.run(debit);
+  await assert.rejects(transaction(db, careless), { code: "TRANSACTION_CLOSED", cause });
+}
+
+// No statement commits a part of the transaction, or puts another in its place.
+for (const split of [
+  (tx) => tx.exec("ROLLBACK; BEGIN"),
+  (tx) => tx.exec(`SELECT '--'; /* ' */ end; ${hit}`),
+  (tx) => tx.exec("CREATE TRIGGER idle AFTER DELETE ON hits BEGIN SELECT 1; END; END"),
+  (tx) => tx.batch(["ROLLBACK -- TO", { sql: "SAVEPOINT s" }]),
+  (tx) => tx.run("COMMIT"),
+]) {
+  const work = async (tx) => [await tx.run(debit), await split(tx).catch(() => {}), await tx.run(hit)];
+  await assert.rejects(transaction(db, work), { code: "TRANSACTION_CLOSED", message: /Leave out COMMIT/ });
+}
+await transaction(db, (tx) =>
+  tx.exec(`SAVEPOINT s; ${debit}; ROLLBACK TO"s"; RELEASE s; SELECT '; COMMIT' AS [; END]; -- ; COMMIT
+    CREATE TRIGGER"idle"AFTER DELETE ON hits BEGIN SELECT CASE 1 WHEN 1 THEN 2 END; END; SELECT 1`),
+);
+
+// A task that outlives the block ends the transaction.
 const pause = () => new Promise((resolve) => setTimeout(resolve, 1));
 function leavesATask(tx) {
   task = (async () => [await tx.run(debit), await pause(), await tx.run(hit)])().catch((error) => error.code);

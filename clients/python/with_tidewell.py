@@ -72,6 +72,8 @@ with suppress(KeyError), tidewell.transaction(url, token) as tx:
     assert repr(tx.execute("SELECT ?, ?, ?, ?, ?, ?, ?", values).fetchone()) == repr(
         values
     )
+    assert tx.execute("SELECT 1", None).fetchone() == (1,)
+    assert tx.execute("/* a */ SELECT CASE 1 WHEN 1 THEN 2 /* b */ END").fetchone()
     assert tx.execute("SELECT :a, :b", {"b": 2, "a": 1}).fetchone() == (1, 2)
     raise KeyError("it has changed its mind")
 
@@ -82,4 +84,14 @@ with (
 ):
     tx.execute("ROLLBACK")
     tx.execute(debit)
+
+# No statement commits a part of it.
+for end in ["COMMIT", "; /* now */ -- then\n end transaction"]:
+    with (
+        check.assertRaisesRegex(tidewell.TransactionError, "leave out COMMIT"),
+        tidewell.transaction(url, token) as tx,
+    ):
+        tx.execute(debit)
+        with suppress(ValueError):
+            tx.execute(end)
 print("ok")

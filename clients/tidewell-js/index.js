@@ -17,6 +17,23 @@ function closed(why) {
   return { error: new DatabaseError(why, "TRANSACTION_CLOSED") };
 }
 
+const QUOTED_OR_COMMENT = /'[^']*'?|"[^"]*"?|`[^`]*`?|\[[^\]]*\]?|--[^\n]*|\/\*.*?(?:\*\/|$)/gs;
+const TRIGGER = /\bCREATE\s+(?:TEMP\w*\s+)?TRIGGER\b.*?(?:;\s*END\b|$)/gis;
+
+/**
+ * Whether a script or a batch would commit, or go on after a rollback. Its answer would show that too late, or never.
+ * @param {any} given
+ */
+function splitsTransaction(given) {
+  const statements = [given]
+    .flat()
+    .map((statement) => String(statement?.sql ?? statement))
+    .flatMap((sql) => sql.replace(QUOTED_OR_COMMENT, " ").replace(TRIGGER, "CREATE").split(";"))
+    .filter((sql) => sql.trim());
+  const rollsBack = (/** @type {string} */ sql) => /^\s*ROLLBACK\b/i.test(sql) && !/\sTO\s/i.test(sql);
+  return statements.some((sql) => /^\s*(?:COMMIT|END)\b/i.test(sql)) || statements.slice(0, -1).some(rollsBack);
+}
+
 /**
  * `await` calls the `then` of a subclass, though not that of a plain promise.
  * @template T
@@ -69,7 +86,7 @@ class Failures {
     return watched;
   }
 
-  /** A task that awaits a failure passes it on to a promise of its own, which only the runtime can see. */
+  /** A task that awaits a failure passes it on to a promise of its own, perhaps as another error. Only the runtime sees that. */
   #listen() {
     const scope = /** @type {Partial<EventTarget> & { process?: Partial<Emitter> }} */ (globalThis);
     const note = (/** @type {unknown} */ error) => void this.#unhandled.add(error);
@@ -89,7 +106,13 @@ class Failures {
   async uncaught() {
     // Runtimes report unhandled rejections between turns of the event loop.
     if (this.#all.length > 0) await new Promise((resolve) => setTimeout(resolve, 0));
-    return this.#all.find(({ error, isHeard }) => !isHeard() || this.#unhandled.has(error));
+    const own = this.#all.find(({ error, isHeard }) => !isHeard() || this.#unhandled.has(error));
+    if (own || this.#unhandled.size === 0) return own;
+    const doubt = closed(
+      "this transaction was rolled back, since an error that nothing caught followed a failed statement",
+    );
+    Object.assign(doubt.error, { cause: [...this.#unhandled][0] });
+    return doubt;
   }
 
   close() {
@@ -131,7 +154,14 @@ export async function transaction(db, work, mode) {
     function queued(method) {
       return (...args) => {
         let isAwaited = false;
-        const result = last.then(() => (stop ? Promise.reject(stop.error) : method.apply(open, args)));
+        const result = last.then(() => {
+          if (splitsTransaction(args[0])) {
+            stop ??= closed(
+              "this transaction was rolled back, since only its block may end it. Leave out COMMIT and ROLLBACK",
+            );
+          }
+          return stop ? Promise.reject(stop.error) : method.apply(open, args);
+        });
         const succeed = () => {
           if (hasReturned && isAwaited) {
             straggler ??= closed("this transaction was rolled back, since its block didn't await one of its tasks");

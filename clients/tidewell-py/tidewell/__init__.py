@@ -5,6 +5,7 @@ that the next try joins the first. It also changes some statements, values and c
 stream of its own, always sends `BEGIN`, and reports just what the server has answered.
 """
 
+import re
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from itertools import islice
@@ -19,6 +20,7 @@ Mode = Literal["DEFERRED", "IMMEDIATE", "EXCLUSIVE"]
 Row = tuple[Any, ...]
 
 _CLOSE = {"type": "close"}
+_COMMIT = re.compile(r"(?:[\s;\ufeff]|--[^\n]*\n|/\*(?:(?!\*/).)*\*/)*(?:COMMIT|END)\b", re.IGNORECASE | re.DOTALL)
 
 
 class Cursor:
@@ -46,7 +48,7 @@ class Cursor:
 
 
 class TransactionError(ValueError):
-    """A statement or a commit was not sent, since its transaction has ended or lost a request."""
+    """A statement or a commit was not sent, since its transaction has ended, lost a request or was given COMMIT."""
 
 
 class Transaction:
@@ -62,6 +64,8 @@ class Transaction:
         with self._turn:
             self._check()
             try:
+                if _COMMIT.match(sql):
+                    raise TransactionError("a transaction commits at the end of its block, so leave out COMMIT")
                 result, *rest = self._stream.send(execute(sql, parameters), {"type": "get_autocommit"})
                 # After any failure but one of SQL's, it is unknown whether the statement ran.
                 if result["type"] == "error" and not result["error"]["code"].startswith(("SQL", "ARGS_")):

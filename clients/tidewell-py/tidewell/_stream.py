@@ -10,7 +10,7 @@ from typing import Any
 from urllib.parse import urlsplit
 
 Json = dict[str, Any]
-Parameters = Sequence[Any] | Mapping[str, Any]
+Parameters = Sequence[Any] | Mapping[str, Any] | None
 
 _CONNECTIONS: dict[str, type[HTTPConnection]] = {
     "http": HTTPConnection,
@@ -52,7 +52,7 @@ def execute(sql: str, parameters: Parameters = ()) -> Json:
     if isinstance(parameters, Mapping):
         arguments = {"named_args": [{"name": name, "value": _encode(value)} for name, value in parameters.items()]}
     else:
-        arguments = {"args": [_encode(value) for value in parameters]}
+        arguments = {"args": [_encode(value) for value in (() if parameters is None else parameters)]}
     return {"type": "execute", "stmt": {"sql": sql, **arguments}}
 
 
