@@ -30,6 +30,7 @@ pub struct Gateway {
     pub transfers: Transfers,
     pub copies: crate::api::sync::Copies,
     pub pace: Pace,
+    pub reviews: crate::server::Reviews,
     /// Turns at visiting all of a team's databases, to tell them of a revocation.
     pub revocations: Shares,
     pub queries_on_each: Shares,
@@ -62,7 +63,8 @@ impl Gateway {
             peers: Peers::new(node.clone(), metrics.clone()),
             transfers: Transfers::new(&node)?,
             copies: Default::default(),
-            pace: Pace::default(),
+            pace: Pace::in_fleet_of(node.clone()),
+            reviews: Default::default(),
             revocations: Shares::new(16, 2),
             queries_on_each: Shares::new(32, 2),
             leaving: CancellationToken::new(),

@@ -195,7 +195,7 @@ impl Gateway {
     }
 
     /// Whether a token still stands. No compute checks a database's for a transfer, so this asks the catalog.
-    pub(super) async fn check_still(&self, grant: &Grant) -> Result<()> {
+    pub async fn check_still(&self, grant: &Grant) -> Result<()> {
         if let Grant::Database { name, .. } = grant {
             self.lookup(grant, name, Meant::now()).await?;
         }

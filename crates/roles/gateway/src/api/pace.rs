@@ -3,18 +3,22 @@
 //! A fixed rate would be too low for a quick catalog, and too high for a busy one. So a team has a *window* of commands. A
 //! call takes as many as it will set off, and holds them for twice as long as the catalog takes over its first. A flood
 //! therefore waits at its own gateway, and slows down as the catalog does. The queue that other teams meet stays short.
+//! All gateways share the window: at each, a call counts once for every gateway that is alive.
 //!
 //! A [read of many rows](ReadMany) is paced where it is sent, whichever call makes it, and keeps its turn until it is answered.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::Method;
 use scopeguard::ScopeGuard;
 use tidewell_core::{DatabaseId, TeamId};
+use tidewell_node::Node;
 use tidewell_shares::{Permit, Shares};
 use tidewell_wire::Call;
 use tidewell_wire::audit::{AuditEntry, ReadAudit};
 use tidewell_wire::catalog::{Answer, List, ReadRows};
+use tidewell_wire::fleet::Role;
 use tidewell_wire::migrations::{Migration, ReadMigrations};
 use tidewell_wire::names::ListOwned;
 use tidewell_wire::row::Row;
@@ -43,12 +47,7 @@ pub struct Pace {
     calls: Shares,
     /// Apart from that of calls, since a call waits for it in its own turn.
     rows: Shares,
-}
-
-impl Default for Pace {
-    fn default() -> Self {
-        Self { calls: Shares::new(WINDOW, TEAM_WINDOW), rows: Shares::new(WINDOW, TEAM_WINDOW) }
-    }
+    count_gateways: Box<dyn Fn() -> usize + Send + Sync>,
 }
 
 /// A part of a window. Once it is dropped, it rests for as long as it was held.
@@ -106,9 +105,26 @@ pub fn cost(method: &Method, route: &str) -> usize {
 }
 
 impl Pace {
+    pub fn in_fleet_of(node: Arc<Node>) -> Self {
+        Self::among(move || {
+            node.fleet().nodes.values().filter(|it| it.alive && it.info.role == Role::Gateway).count()
+        })
+    }
+
+    fn among(count_gateways: impl Fn() -> usize + Send + Sync + 'static) -> Self {
+        let window = || Shares::new(WINDOW, TEAM_WINDOW);
+        Self { calls: window(), rows: window(), count_gateways: Box::new(count_gateways) }
+    }
+
+    /// How much of this gateway's window a cost takes. A team can always have two calls under way.
+    fn weigher(&self) -> impl Fn(usize) -> usize + use<> {
+        let gateways = (self.count_gateways)().max(1);
+        move |cost| (cost * gateways).min(TEAM_WINDOW / 2)
+    }
+
     /// Runs a call's first work with the catalog, in its team's turn.
     pub async fn run<T>(&self, grant: &Grant, cost: usize, work: impl Future<Output = T>) -> Result<T> {
-        let turn = Turn::take(&self.calls, grant.owner(), cost, WAIT_MAX).await?;
+        let turn = Turn::take(&self.calls, grant.owner(), self.weigher()(cost), WAIT_MAX).await?;
         let mut work = std::pin::pin!(work);
         if let Ok(done) = timeout(HELD_MAX / 2, &mut work).await {
             return Ok(done);
@@ -125,11 +141,12 @@ impl Pace {
         rows_max: usize,
         read: impl Future<Output = Result<(usize, T)>> + Send + 'static,
     ) -> Result<(T, Turn)> {
-        let mut turn = Turn::take(&self.rows, team, cost_of_rows(rows_max), patience).await?;
+        let weigh = self.weigher();
+        let mut turn = Turn::take(&self.rows, team, weigh(cost_of_rows(rows_max)), patience).await?;
         // The catalog serves it even if its client hangs up, so the turn must outlast that.
         let reading = tokio::spawn(async move {
             let (rows, found) = read.await?;
-            turn.0.0.shrink_to(cost_of_rows(rows));
+            turn.0.0.shrink_to(weigh(cost_of_rows(rows)));
             Ok((found, turn))
         });
         reading.await.map_err(Failure::unavailable)?
@@ -189,15 +206,14 @@ mod tests {
         flood_through(1).await;
     }
 
-    /// An open bug: each gateway has a window of its own.
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "another team waited behind the flood")]
     async fn a_flood_through_ten_gateways_waits_behind_itself_too() {
         flood_through(10).await;
     }
 
     async fn flood_through(gateways: usize) {
-        let (paces, catalog) = (Vec::from_iter((0..gateways).map(|_| Pace::default())), Mutex::new(0));
+        let (paces, catalog) =
+            (Vec::from_iter((0..gateways).map(|_| Pace::among(move || gateways))), Mutex::new(0));
         // Gives how many calls the catalog has served before this one.
         let call = async |team: &str, number: usize| {
             let serve = async {

@@ -3,6 +3,7 @@
 mod direct;
 mod places;
 mod plain;
+mod review;
 mod socket;
 
 use std::convert::Infallible;
@@ -32,6 +33,7 @@ use tokio_rustls::TlsAcceptor;
 use self::direct::Direct;
 pub use self::places::Place;
 use self::places::Places;
+pub use self::review::Reviews;
 use self::socket::Socket;
 use crate::auth::bearer;
 use crate::body::Lingering;

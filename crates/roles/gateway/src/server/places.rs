@@ -4,10 +4,11 @@
 //! the database if it has no team. A tenant may take another only while it holds fewer than all tenants together have
 //! left, so one gets at most half, and some always remain for the next. A request past that is refused, and its
 //! connection stays what it was. When every place is taken, the oldest stranger is cut off to let a newcomer in.
+//! A connection whose token is [found to have ended](super::review) is a stranger again.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 use std::task::Context;
 use std::time::{Duration, Instant};
@@ -41,14 +42,21 @@ pub struct Places {
 struct Register {
     last_number: u64,
     strangers: BTreeMap<u64, (Instant, Weak<Place>)>,
+    holders: BTreeMap<u64, (TeamId, Weak<Place>)>,
+}
+
+impl Register {
+    fn remove(&mut self, number: u64) -> Option<Weak<Place>> {
+        let stranger = self.strangers.remove(&number).map(|(_, place)| place);
+        stranger.or_else(|| Some(self.holders.remove(&number)?.1))
+    }
 }
 
 /// One connection's place. A WebSocket takes it along from its upgrade request.
 pub struct Place {
     places: Arc<Places>,
     number: u64,
-    claim: Mutex<Option<Permit>>,
-    is_stranger: AtomicBool,
+    claim: Mutex<Option<(Permit, Grant)>>,
     is_cut_off: AtomicBool,
     task: AtomicWaker,
     /// An answer has begun that only the connection's end delimits, so an early end must look like a failure.
@@ -79,7 +87,6 @@ impl Places {
             places: self.clone(),
             number: register.last_number,
             claim: Mutex::default(),
-            is_stranger: true.into(),
             is_cut_off: false.into(),
             task: AtomicWaker::new(),
             must_reset: false.into(),
@@ -103,27 +110,56 @@ impl Places {
     }
 }
 
+pub(super) fn tenant_of(grant: &Grant) -> TeamId {
+    match (grant.owner(), grant) {
+        (None, Grant::Database { id, .. }) => TeamId::alone(*id),
+        (team, _) => TeamId::of(team),
+    }
+}
+
 impl Place {
     /// Counts the connection as the grant's, if its tenant's share allows.
-    pub fn claim(&self, grant: &Grant) -> Result<()> {
-        let places = &*self.places;
-        let tenant = match (grant.owner(), grant) {
-            (None, Grant::Database { id, .. }) => TeamId::alone(*id),
-            (team, _) => TeamId::of(team),
-        };
+    pub(super) fn claim(&self, grant: &Grant) -> Result<()> {
+        let (places, tenant) = (&*self.places, tenant_of(grant));
         let mut claim = self.claim.lock();
-        if claim.as_ref().and_then(Permit::team) == Some(&tenant) {
+        if let Some((_, latest)) = claim.as_mut().filter(|(permit, _)| permit.team() == Some(&tenant)) {
+            latest.clone_from(grant);
             return Ok(());
         }
         let (mut register, share) = (places.register.lock(), places.claimed.of(tenant));
-        let has_room = *grant == Grant::Admin || share.held() == 0 || share.is_modest(places.count);
-        // A stranger that isn't listed has been cut off.
-        if !(has_room && (claim.is_some() || register.strangers.remove(&self.number).is_some())) {
-            return Err(Failure::overloaded("the team has too many connections to this gateway", 1000));
+        let refusal = || Failure::overloaded("the team has too many connections to this gateway", 1000);
+        if !(*grant == Grant::Admin || share.held() == 0 || share.is_modest(places.count)) {
+            return Err(refusal());
         }
-        *claim = Some(share.count(1));
-        self.is_stranger.store(false, Relaxed);
+        // One that isn't listed has been cut off.
+        let place = register.remove(self.number).ok_or_else(refusal)?;
+        register.holders.insert(self.number, (tenant, place));
+        *claim = Some((share.count(1), grant.clone()));
         Ok(())
+    }
+
+    pub(super) fn is_held_by(&self, grant: &Grant) -> bool {
+        self.claim.lock().as_ref().is_some_and(|(_, latest)| latest == grant)
+    }
+
+    /// The gateway's connections that count as a tenant's, each with its latest grant.
+    pub(super) fn all_of(&self, tenant: TeamId) -> Vec<(Weak<Self>, Grant)> {
+        let register = self.places.register.lock();
+        let own = Vec::from_iter(register.holders.values().filter(|(holder, _)| *holder == tenant).cloned());
+        drop(register);
+        let grant_of = |place: &Weak<Self>| Some(place.upgrade()?.claim.lock().as_ref()?.1.clone());
+        own.into_iter().filter_map(|(_, place)| grant_of(&place).map(|grant| (place, grant))).collect()
+    }
+
+    /// Makes it a stranger again, unless it has shown another grant since.
+    pub(super) fn disown(&self, grant: &Grant) {
+        let mut claim = self.claim.lock();
+        let mut register = self.places.register.lock();
+        if claim.take_if(|(_, latest)| latest == grant).is_some()
+            && let Some(place) = register.remove(self.number)
+        {
+            register.strangers.insert(self.number, (Instant::now(), place));
+        }
     }
 
     /// Says what is to be done when the connection ends, in place of what was said before.
@@ -133,9 +169,6 @@ impl Place {
 
     /// If it isn't, the task is woken once it is.
     pub fn is_cut_off(&self, task: &Context<'_>) -> bool {
-        if !self.is_stranger.load(Relaxed) {
-            return false;
-        }
         self.task.register(task.waker());
         self.is_cut_off.load(SeqCst)
     }
@@ -143,9 +176,8 @@ impl Place {
 
 impl Drop for Place {
     fn drop(&mut self) {
-        if self.claim.get_mut().take().is_none() {
-            self.places.register.lock().strangers.remove(&self.number);
-        }
+        self.claim.get_mut().take();
+        self.places.register.lock().remove(self.number);
         self.at_end.get_mut().take().into_iter().for_each(|action| action());
     }
 }

@@ -176,9 +176,9 @@ fn destination<'a>(address: &'a Address, grant: &'a Result<Grant>) -> Result<Des
 }
 
 /// Fails for a bad token. The inner failure is one that may pass: the team has too many connections.
-pub async fn admit(gateway: &Gateway, place: &Place, token: &str) -> Result<Result<Grant>> {
+pub async fn admit(gateway: &Arc<Gateway>, place: &Place, token: &str) -> Result<Result<Grant>> {
     let grant = gateway.authority.authenticate_sql(token).await?;
-    Ok(place.claim(&grant).map(|()| grant))
+    Ok(gateway.claim(place, &grant).await.map(|()| grant))
 }
 
 /// Answers a request for an endpoint that computes speak. `reading` is its minimum position, unless its headers or

@@ -193,9 +193,7 @@ async fn one_team_cannot_take_every_connection() {
     }
 }
 
-/// An open bug. A gateway can't tell a database's revoked token from a valid one until it has routed a request.
 #[tokio::test]
-#[should_panic(expected = "a revoked token holds the team's share")]
 async fn a_revoked_token_takes_none_of_its_teams_connections() {
     let cluster = start(&["--gateways", "2", "--node-option", "gateway-1=--connections-max=16"]).await;
     let red = with_new_token(&second_gateway(&cluster), "teams", json!({"name": "red"})).await;

@@ -176,8 +176,7 @@ impl Connection {
 
     async fn hello(&mut self, token: String) -> Result<(), Closing> {
         let Socket { gateway, place, address, .. } = &*self.socket;
-        let grant = gateway.authority.authenticate_sql(&token).await;
-        let grant = grant.and_then(|grant| place.claim(&grant).map(|()| grant));
+        let grant = crate::sql::admit(gateway, place, &token).await.flatten();
         let payer = match grant
             .and_then(|grant| address.destination(&grant).map(|to| gateway.bodies.payer(to)))
         {
