@@ -19,5 +19,4 @@ Entries from earlier releases are in no queue, and leave by age.
 Each queue and log remembers where its keys start, and drops 64 at a time. In a test of 101,000 calls that is fewer than 20 scans, none from below a deleted key.
 `full_audit_log_slows_the_catalog` passes, on a loaded machine.
 
-**What is left.** A team's 100,000 successful erasures push out its own earlier one. The cure is to move old entries to the store. A queue already yields its oldest batch in order of time, and
-every entry leaves through `forget`, so a mover can write that batch out first and then have a command drop it.
+A full queue of destructive calls now [moves its oldest to the store](bug-erasures-push-out-an-erasure.md).

@@ -8,6 +8,6 @@ An independent tester found it. After `end-old-tokens` a team's token got 401, b
 
 **Cost.** A key that was added with the new secret before `finalize` ends too, and must be added again. Older keys also end if a rotation that had reached `add` at `finalize` is given up by putting the earlier file back.
 
-**Still open.** If all four steps come before `finalize`, the catalog never learns of the old secret, and the key works until it is removed. A fix needs a record of the rotation's time, which the credentials file lacks. The manual and the command say to finalize first.
+**With all four steps before `finalize`,** the catalog never learnt of the old secret. The credentials file now records that old tokens have been ended. Until `finalize`, a gateway with such a file accepts no signing key, and refuses to add one. At `finalize`, the first secrets include one that no file has, so the older keys stay ended. Comparing a key's time with the step's was rejected: a leaked token can add a key between the step and the restart.
 
-**Test.** `keyring::an_older_signing_key_ends_with_any_secret_that_may_be_its_own`.
+**Tests.** `keyring::an_older_signing_key_ends_with_any_secret_that_may_be_its_own`, and `rotations::a_signing_key_ends_though_the_upgrade_is_not_final`.

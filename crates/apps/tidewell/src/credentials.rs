@@ -42,7 +42,7 @@ fn rotate_file(file: &Path, step: RotationStep) -> Result<()> {
         RotationStep::Drop => "The old secret and admin token are then refused.",
         RotationStep::EndOldTokens => {
             "Tokens and signing keys from before the last rotation are then refused, as are those that such tokens made. \
-             If the upgrade to version 8 isn't final, finalize it before you copy the file, or signing keys go on working."
+             If the upgrade to version 8 isn't final, finalize it, so that teams can add keys again."
         }
     };
     println!("Changed {}. Copy it to every machine, and restart the nodes in turn. {then}", file.display());

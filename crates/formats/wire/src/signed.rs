@@ -17,6 +17,8 @@ const TAG_BYTES: usize = 16;
 pub struct Fingerprint([u8; TAG_BYTES]);
 
 impl Fingerprint {
+    pub const NOBODYS: Self = Self([0; TAG_BYTES]);
+
     pub fn of(secret: &str) -> Self {
         Self(Signer::new(&[secret], "tidewell fingerprint").tag(&[]))
     }

@@ -19,6 +19,9 @@ pub struct Rotation {
     /// These admit no node. They only check the tokens and batons that they signed.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     retired_secrets: Vec<String>,
+    /// Whether the tokens of an earlier secret have ever been ended.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    has_ended_tokens: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -55,6 +58,19 @@ impl Credentials {
         self.signing_secrets().into_iter().map(Fingerprint::of).collect()
     }
 
+    /// If so, a signing key whose secret is recorded nowhere may rest on one that has ended.
+    pub fn has_ended_tokens(&self) -> bool {
+        self.rotation.has_ended_tokens
+    }
+
+    /// Those of the signing secrets, and one that stands for all that have ended.
+    pub fn fingerprints_ever_used(&self) -> Vec<Fingerprint> {
+        self.signing_fingerprints()
+            .into_iter()
+            .chain(self.has_ended_tokens().then_some(Fingerprint::NOBODYS))
+            .collect()
+    }
+
     /// Each belongs with the [signing secret](Self::signing_secrets) at the same place.
     pub fn admin_tokens(&self) -> Vec<&str> {
         [&*self.admin_token].into_iter().chain(self.other_pairs().map(|pair| &*pair.admin_token)).collect()
@@ -66,7 +82,7 @@ impl Credentials {
 
     /// Refuses a step that is out of turn, and then changes nothing.
     pub fn rotate(&mut self, step: RotationStep) -> Result<()> {
-        let Rotation { next, previous, retired_secrets } = &mut self.rotation;
+        let Rotation { next, previous, retired_secrets, has_ended_tokens } = &mut self.rotation;
         match (step, next.clone(), previous.clone()) {
             (RotationStep::Add, None, None) => {
                 let Self { secret, admin_token, .. } = Self::generate();
@@ -87,6 +103,7 @@ impl Credentials {
                     "the file has no earlier secret: the next step is `add`"
                 );
                 retired_secrets.clear();
+                *has_ended_tokens = true;
             }
             (_, Some(_), _) => anyhow::bail!("the next step of this file's rotation is `use`"),
             (_, None, Some(_)) => anyhow::bail!("the next step of this file's rotation is `drop`"),

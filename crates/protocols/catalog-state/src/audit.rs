@@ -1,10 +1,12 @@
 //! The audit log: one for the cluster, and one for each team, each in order of time.
 //!
-//! An entry also stands in one *queue*, with the calls of the same team and [`CallKind`]. A full queue drops its own
-//! oldest entries from both logs, so a call can push out only a call like itself. A log drops entries only for their age.
+//! An entry also stands in one *queue*, with the calls of the same team and [`CallKind`]. A full queue of routine calls
+//! drops its oldest entries from both logs. Any other's go to the [`archive`]. A log drops entries only for their age.
 //!
 //! Keys that were deleted lately slow a scan that crosses them. So each log and queue remembers where its keys start,
 //! and is scanned only once it has a batch to drop. Entries leave through [`forget`] alone.
+
+pub mod archive;
 
 use serde::{Deserialize, Serialize};
 use tidewell_core::{Format, Timestamp};
@@ -14,7 +16,7 @@ use crate::read::PAGE_MAX;
 use crate::table::{collect_from, decode, load};
 use crate::{Table, TableMut, keys, read};
 
-/// A queue keeps at least this many.
+/// A queue keeps at least this many in the table.
 pub const AUDIT_QUEUE_LENGTH: u64 = 100_000;
 const KEPT_MS: u64 = 92 * 24 * 3_600_000;
 /// How far past its time the oldest entry gets before a batch is dropped.
@@ -95,7 +97,9 @@ fn join_queue(table: &mut impl TableMut, team: &str, queue: CallKind, id: CallId
     table.put(&keys::with_call(&key, id), &[]);
     start = start.min(id);
     let mut excess = Vec::new();
-    if length >= AUDIT_QUEUE_LENGTH + BATCH as u64 {
+    if length >= AUDIT_QUEUE_LENGTH && queue != CallKind::Routine && read::is_0_3(table) {
+        archive::LongQueue { team: team.into(), kind: queue }.list(table);
+    } else if length >= AUDIT_QUEUE_LENGTH + BATCH as u64 {
         excess = oldest(table, &key, start);
         start = excess.pop().expect("the queue is longer than a batch");
     }
@@ -138,6 +142,7 @@ fn forget(table: &mut impl TableMut, log: &str, id: CallId, queues: &[CallKind])
     }
 }
 
+/// Only the entries that the table has.
 pub fn audit(table: &impl Table, ReadAudit { team, after, limit }: &ReadAudit) -> Vec<AuditEntry> {
     let log = team.as_deref().unwrap_or(CLUSTER);
     let (from, limit) = (keys::after(keys::audit(log, Some(*after))), PAGE_MAX.min(*limit as usize));

@@ -26,6 +26,8 @@
 //! | `G` team or all, 255 | where that log starts |
 //! | `G` team or none, kind | where that queue of the audit log starts, and its length |
 //! | `G` team or none, kind, time, number | nothing: the entry is in that queue |
+//! | `G` 254, team or none, kind, time, number | the [piece](crate::archive) of that queue that ends with this call |
+//! | `G` 255, team or none, kind | that queue, if it has or needs pieces |
 //! | `T` team | the team. The one without a name holds the cluster's totals. A deleted one has the last epoch |
 //! | `J` team | its keyring, unless that has only ever had the default group |
 //! | `J` team, `s` | the [secret](crate::secrets) that each of its keys rests on |
@@ -65,6 +67,7 @@ pub const DUTIES: &[u8] = b"o";
 pub const DUE: &[u8] = b"d";
 pub const SPENT: &[u8] = b"x";
 pub const SPENT_SPANS: &[u8] = b"X";
+pub const LONG_AUDIT_QUEUES: &[u8] = b"G\xff";
 pub const TEAMS: &[u8] = b"T";
 pub const KEYRINGS: &[u8] = b"J";
 pub const FIRST_SECRETS: &[u8] = b"J\xff";
@@ -229,6 +232,14 @@ pub fn audit_extent(team: &str) -> Vec<u8> {
 
 pub fn audit_queue(team: &str, kind: CallKind) -> Vec<u8> {
     [of_team(b'G', team), vec![kind as u8]].concat()
+}
+
+pub fn long_audit_queue(team: &str, kind: CallKind) -> Vec<u8> {
+    [LONG_AUDIT_QUEUES, &audit_queue(team, kind)[1..]].concat()
+}
+
+pub fn audit_pieces(team: &str, kind: CallKind) -> Vec<u8> {
+    [b"G\xfe", &audit_queue(team, kind)[1..]].concat()
 }
 
 pub fn keyring(team: &str) -> Vec<u8> {

@@ -40,7 +40,7 @@ mod trash;
 mod version;
 
 pub use ahead::likely_keys;
-pub use audit::AUDIT_QUEUE_LENGTH;
+pub use audit::{AUDIT_QUEUE_LENGTH, archive};
 pub use backup::Backup;
 pub use entry::{Duty, Entry, duties};
 pub use keys::is_dense;

@@ -10,6 +10,7 @@ use tidewell_wire::log::BlindEnd;
 use tidewell_wire::row::{PinPurpose, Process, Row, Segment};
 use tidewell_wire::version::ClusterVersion;
 
+use crate::archive::{Archiving, LongQueue};
 use crate::version::is_0_3;
 use crate::{
     Backup, Entry, TableMut, audit, crashes, entry, identity, keys, ledger, migrations, quota, read,
@@ -94,6 +95,8 @@ pub enum Op {
     ForgetUsage(DatabaseId),
     /// Uses up the term of a wake that was never recorded, so that log nodes can forget its segment.
     EndWake(DatabaseId, Term),
+    /// The leader has stored or deleted pieces of the audit log.
+    Archive(LongQueue, Archiving),
 }
 
 impl From<Command> for Op {
@@ -237,6 +240,7 @@ impl<'a, T: TableMut> Machine<'a, T> {
             Op::UsageMoved(moved) => crate::hours::record_move(self.table, moved),
             Op::FirstSecrets(secrets) => crate::secrets::note_first(self.table, secrets),
             Op::EndWake(database, term) => self.edit(database, |_, entry| entry.end_wake(term)),
+            Op::Archive(queue, change) => queue.apply(self.table, change),
             Op::ForgetUsage(database) => crate::hours::forget_erased(self.table, database),
             Op::Identify(cluster) => identity::identify(self.table, cluster),
             Op::Clear { era } => identity::clear(self.table, era),

@@ -5,6 +5,7 @@
 //! while this member leads, and so does `backup`. `identity` ties the catalog to its store and its nodes.
 //! What to do is decided in `tidewell-catalog-state`; this crate does the I/O.
 
+mod archive;
 mod attendants;
 mod backup;
 mod barrier;

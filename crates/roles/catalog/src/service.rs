@@ -10,7 +10,6 @@ use tidewell_catalog_state::{Op, read};
 use tidewell_core::{DatabaseId, DiskId, NodeName, Timestamp};
 use tidewell_net::Router;
 use tidewell_wire::Call;
-use tidewell_wire::audit::ReadAudit;
 use tidewell_wire::catalog::{
     Answer, Applied, CatalogError, Command, Commands, EvictEverywhere, List, Lookup, Peek, Placement,
     ReadBorrowed, ReadPins, ReadRemains, ReadRows, Route, Spread,
@@ -162,7 +161,7 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
         .read(|table, ReadRemains(database)| read::remains(table, database))
         .read(|table, list: ListTrash| read::list_trash(table, &list))
         .read(|table, ReadTrashed(database)| read::trashed(table, database))
-        .read(|table, request: ReadAudit| read::audit(table, &request))
+        .call(|leader, request| async move { crate::archive::read(&leader.member, request).await })
         .read(|table, Lookup(name)| read::lookup(table, &name).map(|entry| entry.row))
         .read(|table, list: List| read::list(table, &list))
         .read(|table, ListOwned(team)| read::owned(table, &team))
@@ -174,7 +173,11 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
         .call(|leader, ListRunning| async move { Ok(leader.member.state.read(read::running_migrations)) })
         .read(|table, ReadTeam(name)| read::team(table, &name))
         .read(|table, ReadKeyring(team)| read::keyring(table, Timestamp::now(), &team))
-        .read(|table, request| read::keyring_under(table, Timestamp::now(), &request))
+        .call(|leader, request| async move {
+            leader.member.barrier.pass().await?;
+            leader.record_first_secrets().await?;
+            Ok(leader.member.state.read(|table| read::keyring_under(table, Timestamp::now(), &request)))
+        })
         .read(|table, ReadRevocations(team)| read::revocations(table, &team))
         .read(|table, list: ListTeams| read::teams(table, &list))
         .read(|table, ReadRebuild| hold::report(table).map(|report| (report, hold::hold(table))))

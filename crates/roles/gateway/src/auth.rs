@@ -20,7 +20,7 @@ use tidewell_core::Timestamp;
 use tidewell_hrana::code::AUTH_JWT_INVALID;
 use tidewell_node::{Node, TeamEpochs};
 use tidewell_wire::compute::Token;
-use tidewell_wire::keyring::{Keyring, ReadKeyring, ReadKeyringUnder};
+use tidewell_wire::keyring::{Keyring, Kind, ReadKeyring, ReadKeyringUnder};
 use tidewell_wire::signed::Signer;
 use tidewell_wire::team::Team;
 
@@ -54,7 +54,10 @@ pub async fn read_keyring(node: &Node, team: &str) -> Result<Option<(Team, Keyri
     let (team, accepted) = (team.into(), node.credentials.signing_fingerprints());
     Ok(match is_0_3(node).await? {
         true => node.catalog.call(&ReadKeyringUnder { team, accepted }).await?,
-        false => node.catalog.call(&ReadKeyring(team)).await?,
+        false => node.catalog.call(&ReadKeyring(team)).await?.map(|(team, mut ring)| {
+            ring.keys.retain(|key| key.kind() != Kind::Signer || !node.credentials.has_ended_tokens());
+            (team, ring)
+        }),
     })
 }
 

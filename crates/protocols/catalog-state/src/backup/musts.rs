@@ -107,6 +107,7 @@ fn weigh(op: &Op) -> Weight {
         | Op::Evicting(_)
         | Op::UsageMoved(_)
         | Op::ForgetUsage(_)
+        | Op::Archive(..)
         | Op::GiveUp { .. } => Weight::Dispensable,
     }
 }

@@ -3,9 +3,12 @@
 use std::cell::Cell;
 use std::ops::ControlFlow;
 
+use tidewell_catalog_state::archive::{Archiving, AuditPiece, Reading, end_of, kept_from, long_queues};
 use tidewell_catalog_state::{AUDIT_QUEUE_LENGTH, Table, TableMut};
+use tidewell_core::Format;
 use tidewell_wire::audit::{AuditEntry, CallId, CallKind, ReadAudit};
 use tidewell_wire::team::Quota;
+use tidewell_wire::version::{ClusterVersion, Version};
 
 use super::*;
 
@@ -165,11 +168,67 @@ fn a_queues_bytes_are_read() {
     assert_eq!(stored[1], (&b"G\0\x02\0\0\0\0\0\0\0\x03\0\0\0\x07"[..], &[][..]));
 }
 
-/// An open bug. Old entries would have to move to the store.
+type Store = std::collections::BTreeMap<String, Vec<u8>>;
+
+/// Gives how many pieces it has read too.
+fn read_whole(log: &Log, store: &Store, team: Option<&str>, limit: u32) -> (Vec<CallId>, usize) {
+    let (mut ids, mut reads) = (Vec::new(), 0);
+    loop {
+        let read =
+            ReadAudit { team: team.map(Into::into), after: ids.last().copied().unwrap_or_default(), limit };
+        let mut reading = Reading::new(&log.table, log.now, &read);
+        while let Some(wanted) = reading.next_wanted() {
+            reading.add(AuditPiece::decode(&store[&wanted.key]).unwrap());
+            reads += 1;
+        }
+        if reading.entries.is_empty() {
+            return (ids, reads);
+        }
+        ids.extend(reading.entries.iter().map(|entry| entry.id));
+    }
+}
+
 #[test]
-#[should_panic(expected = "the first erasure is forgotten")]
 fn no_number_of_erasures_pushes_out_an_earlier_one() {
-    let mut log = Log::new();
-    let calls = Vec::from_iter((0..FLOOD).map(|_| log.call(Some("red"), CallKind::Erasure, Some(204))));
-    assert_eq!(log.ids(Some("red"))[0], calls[0], "the first erasure is forgotten");
+    let (mut log, mut store, red) = (Log::new(), Store::new(), Some("red"));
+    for op in [Op::BackedUp(Default::default()), Op::RaiseVersion(ClusterVersion::at(Version::RELEASE_0_3))] {
+        apply(&mut log.table, log.now, op).applied.verdict.unwrap();
+    }
+    log.add_team("blue");
+    let (mut reds, mut blues) = (Vec::new(), Vec::new());
+    for number in 0..FLOOD + 2500 {
+        reds.push(log.call(red, CallKind::Erasure, Some(204)));
+        if number % 700 == 0 {
+            reds.push(log.call(red, CallKind::Routine, Some(200)));
+            blues.push(log.call(Some("blue"), CallKind::Erasure, Some(204)));
+        }
+    }
+    assert_eq!(log.ids(red)[0], reds[0], "the first erasure is forgotten");
+    let [queue] = &long_queues(&log.table)[..] else { panic!("one queue is long") };
+    while let Some((piece, stored)) = queue.next_piece(&log.table, store.len() as u64) {
+        store.insert(piece.key.clone(), piece.encode());
+        let op = Op::Archive(queue.clone(), stored);
+        let verdicts = [op.clone(), op].map(|op| apply(&mut log.table, log.now, op).applied.verdict);
+        assert_eq!(verdicts, [Ok(()), Err(Refusal::Superseded)]);
+    }
+    assert_eq!((store.len(), log.ids(red).len()), (3, reds.len() - 3000));
+    log.run(Command::RecordCall { entry: entry(reds[0], red, None), kind: CallKind::Erasure });
+    let mut all = [&reds[..], &blues].concat();
+    all.sort();
+    for limit in [333, 1001] {
+        let (ids, reads) = read_whole(&log, &store, red, limit);
+        assert!(ids == reds && reads < 15, "{} calls, from {reads} reads", ids.len());
+        assert!(read_whole(&log, &store, None, limit).0 == all);
+    }
+    assert_eq!(read_whole(&log, &store, Some("blue"), 100), (blues, 0));
+
+    log.now.0 += 91 * DAY_MS;
+    assert!(!queue.has_piece_before(&log.table, kept_from(log.now)));
+    log.now.0 += 2 * DAY_MS;
+    assert!(queue.has_piece_before(&log.table, kept_from(log.now)));
+    assert!(
+        store.keys().all(|key| key.starts_with(&queue.folder()) && end_of(key).unwrap() < kept_from(log.now))
+    );
+    apply(&mut log.table, log.now, Op::Archive(queue.clone(), Archiving::DeletedBefore(kept_from(log.now))));
+    assert!(!queue.has_piece_before(&log.table, log.now));
 }

@@ -49,10 +49,16 @@ impl Leader {
         if settled.in_use == present.in_use || crate::backup::catch_up(&self.member).await.is_ok() {
             self.raise_version(present, settled).await.ok();
         }
+        self.record_first_secrets().await.ok();
+    }
+
+    /// Keys from before version 8 can be judged only after this.
+    pub async fn record_first_secrets(&self) -> Answer<()> {
         if self.member.state.read(|table| read::is_0_3(table) && read::lacks_first_secrets(table)) {
-            let secrets = self.member.node.credentials.signing_fingerprints();
-            self.member.proposer.propose(Op::FirstSecrets(secrets)).await.ok();
+            let secrets = self.member.node.credentials.fingerprints_ever_used();
+            self.member.proposer.propose(Op::FirstSecrets(secrets)).await?;
         }
+        Ok(())
     }
 
     async fn raise_version(&self, from: ClusterVersion, to: ClusterVersion) -> Answer<()> {

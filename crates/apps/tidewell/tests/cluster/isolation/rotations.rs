@@ -96,3 +96,26 @@ async fn a_migration_stops_when_a_rotation_ends_its_token() {
         assert_eq!(admin.get("migrations/one?team=blue").await["state"] == "running", team == "red");
     }
 }
+
+#[tokio::test]
+async fn a_signing_key_ends_though_the_upgrade_is_not_final() {
+    let older = ["catalog", "log", "page", "compute", "gateway"]
+        .map(|role| format!("--node-option={role}=--newest-version=7"));
+    let mut cluster = start(&older.each_ref().map(String::as_str)).await;
+    team(&cluster, "red").await;
+    let add = async |admin: &Api| {
+        let key = json!({"name": "login", "public_key": PUBLIC_KEY});
+        admin.call("POST", "keys?team=red", key).await.map(drop).map_err(|failure| failure.code)
+    };
+    add(&cluster.api()).await.unwrap();
+    cluster.crash().await;
+    cluster.start_again_with(&[]).await;
+    let admin = rotate(&mut cluster, &["add", "use", "drop", "end-old-tokens"]).await;
+    assert_eq!(admin.get("upgrade").await["cluster_version"], 7);
+    assert_eq!(admin.get("keys?team=red").await["keys"], json!([]));
+    assert_eq!(add(&admin).await, Err("CONFLICT".into()));
+    let finalize = async || admin.call("POST", "upgrade/finalize", json!({})).await.unwrap_or_default();
+    eventually("the upgrade is final", async || finalize().await["cluster_version"] == 8).await;
+    assert_eq!(admin.get("keys?team=red").await["keys"], json!([]));
+    add(&admin).await.unwrap();
+}

@@ -103,6 +103,10 @@ impl Gateway {
         let (secret, accepted) = (secret.fingerprint, self.node.credentials.signing_fingerprints());
         let change = match is_0_3(&self.node).await? {
             true => KeyChange::AddUnder { key, secret, accepted },
+            false if key.kind() == Kind::Signer && self.node.credentials.has_ended_tokens() => {
+                let message = "old tokens have been ended, so a signing key can be added only once the cluster's upgrade is final";
+                return Err(Failure::conflict("CONFLICT", message));
+            }
             false => KeyChange::Add(key),
         };
         let addition = async {
