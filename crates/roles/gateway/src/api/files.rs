@@ -202,7 +202,7 @@ impl Gateway {
         self.authority.check(grant).await
     }
 
-    /// Breaks a transfer off once its token is revoked, or its reads are blocked.
+    /// Breaks a transfer off once its token is revoked, its reads are blocked, or its database leaves the token's reach.
     pub(super) fn while_granted<T, S: Stream<Item = io::Result<T>>>(
         self: &Arc<Self>,
         grant: Grant,
@@ -215,9 +215,13 @@ impl Gateway {
             async move {
                 let check = async {
                     gateway.check_still(&grant).await?;
-                    if grant.access() == Access::ReadOnly
+                    if (grant.access() == Access::ReadOnly || grant.scope().is_some())
                         && let Some(row) = gateway.node.catalog.row(id).await?
                     {
+                        // An import's row has no name yet.
+                        if !row.name.is_empty() {
+                            grant.check(&row.name, &(&row).into())?;
+                        }
                         return require_unblocked(&grant, &row);
                     }
                     Ok(())

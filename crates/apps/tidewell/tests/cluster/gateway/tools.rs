@@ -117,6 +117,21 @@ async fn a_read_only_token_exports_only_the_present_and_only_until_it_is_revoked
 }
 
 #[tokio::test]
+async fn an_export_ends_once_its_database_is_renamed_out_of_reach() {
+    let cluster = start(&[]).await;
+    let team = with_new_token(&cluster.api(), "teams", json!({"name": "red"})).await;
+    team.create("pr-1").await.run("CREATE TABLE t (x); INSERT INTO t VALUES (zeroblob(40000000))").await;
+    let ci =
+        with_new_token(&team, "tokens", json!({"name": "ci", "access": "manage", "prefix": "pr-"})).await;
+    let unread = Api::send(ci.request("GET", "/api/v1/databases/pr-1/file")).await.unwrap();
+    team.post("databases/pr-1/rename", json!({"name": "pr-2"})).await;
+    assert!(unread.bytes().await.is_ok());
+    let unread = Api::send(ci.request("GET", "/api/v1/databases/pr-2/file")).await.unwrap();
+    team.post("databases/pr-2/rename", json!({"name": "main"})).await;
+    assert!(unread.bytes().await.is_err(), "the export went on");
+}
+
+#[tokio::test]
 async fn a_large_dump_streams_until_block_reads_cuts_it() {
     let cluster = start(&[]).await;
     let api = cluster.api();
