@@ -11,7 +11,7 @@
 **Why it is safe.** Each new quorum is also an old one, so whatever relies on "any two of three" stays right. The anchor is in every quorum: its seal stops the writer's commits and reads, and with its handle it has every commit.
 A take-over reads the anchor from the row, where it is fixed for the segment's life. It counts a record as committed only if the anchor has synced it, and commits the rest again. The fence assumes that a take-over may hear the anchor alone.
 
-The first design allowed a single zone once the catalog had called the other two dead. But a compute's fleet also shows nodes that it is cut from as dead, and after a power cut one zone always starts first. So only draining or retiring nodes takes a zone away.
+The first design allowed a single zone once the catalog had called the other two dead. But a compute's fleet also shows nodes that it is cut from as dead, and after a power cut one zone always starts first. So only retiring nodes takes a zone away. Draining [did too at first](bug-stopped-zones-leave-commits-in-one.md).
 
 **Cost.** A wake waits for the quickest node of the slowest zone, and about 1.1 s as a zone dies. While a zone is out, commits go at the anchor's pace, and its death stops them until a roll-over, which needs the catalog. With two zones out, nothing commits.
 Before version 8 the anchor isn't recorded, so such a take-over still needs an operator, though it loses nothing.

@@ -174,7 +174,8 @@ impl Opening {
         let record_bytes_max = opened.iter().map(|opened| opened.record_bytes_max).min()?;
         Some(Replication::new(
             segment,
-            zones::anchor(opened.each_ref().map(|opened| &opened.zone)).filter(|_| self.zones_needed >= 2),
+            zones::anchors(opened.each_ref().map(|opened| &opened.zone))
+                .map(|is| is && self.zones_needed >= 2),
             opened.each_ref().map(|opened| opened.allowance_bytes),
             record_bytes_max,
         ))

@@ -66,7 +66,10 @@ pub fn could_span_more_zones(
     members: &[Member],
 ) -> bool {
     let zone = |member: &Member| fleet.nodes.get(&member.node)?.info.zone.as_ref();
-    let Some(zones) = members.iter().map(zone).collect::<Option<BTreeSet<_>>>() else { return false };
+    let zones = BTreeSet::from_iter(members.iter().filter_map(zone));
+    if members.iter().any(|member| zone(member).is_none()) && !zones::are_binding(fleet) {
+        return false;
+    }
     let best = || candidates(fleet, compute, database, &[]).into_iter().take(3).filter_map(|node| node.zone);
     zones.len() < 3 && zones.len() < best().collect::<BTreeSet<_>>().len()
 }
@@ -106,6 +109,15 @@ mod tests {
             let triple = &candidates(&fleet, &"compute-0".into(), database, &[])[..3];
             assert_eq!(triple.iter().flat_map(|node| &node.zone).collect::<BTreeSet<_>>().len(), 3);
         }
+    }
+
+    #[test]
+    fn a_segment_needs_two_zones_though_all_but_one_have_drained() {
+        let mut fleet = fleet(1, 9, usize::MAX);
+        for node in fleet.nodes.values_mut().filter(|node| node.info.zone.as_deref() != Some("zone-0")) {
+            (node.draining, node.alive) = (true, false);
+        }
+        assert_eq!(zones::needed(&fleet, |_| true), 2);
     }
 
     #[test]

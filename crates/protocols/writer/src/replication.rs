@@ -55,7 +55,7 @@ pub struct Replication {
     pub segment: Segment,
     pub record_bytes_max: u64,
     members: [Progress; 3],
-    anchor: Option<usize>,
+    anchors: [bool; 3],
     unannounced_since: Option<Duration>,
     /// The commit point of the last [`Output::Receipt`].
     receipted: Position,
@@ -100,7 +100,7 @@ struct Progress {
 }
 
 impl Replication {
-    pub fn new(segment: Segment, anchor: Option<usize>, allowances: [u64; 3], record_bytes_max: u64) -> Self {
+    pub fn new(segment: Segment, anchors: [bool; 3], allowances: [u64; 3], record_bytes_max: u64) -> Self {
         let start = segment.first.previous();
         let members = allowances.map(|allowance_bytes| Progress {
             sent: start,
@@ -114,15 +114,20 @@ impl Replication {
             segment,
             record_bytes_max,
             members,
-            anchor,
+            anchors,
             unannounced_since: None,
             receipted: start,
             next_hurry: Duration::ZERO,
         }
     }
 
+    fn anchors(&self) -> impl Iterator<Item = usize> {
+        (0..3).filter(|index| self.anchors[*index])
+    }
+
+    /// The one that the row records.
     pub fn anchor(&self) -> Option<&NodeName> {
-        Some(&self.segment.members[self.anchor?].node)
+        Some(&self.segment.members[self.anchors().next()?].node)
     }
 
     pub fn synced(&self) -> Position {
@@ -150,7 +155,7 @@ impl Replication {
         let [a, b, c] = &self.members;
         let (a, b, c) = (value(a), value(b), value(c));
         let on_two = a.min(b).max(a.max(b).min(c));
-        self.anchor.map_or(on_two, |anchor| on_two.min([a, b, c][anchor]))
+        self.anchors().map(|anchor| [a, b, c][anchor]).fold(on_two, Ord::min)
     }
 
     /// Records up to here need never be sent again.
@@ -342,8 +347,7 @@ impl Replication {
                 || member.quiet && dead()
                 || has_room && self.refuses(member, cx)
         };
-        let lacks_anchor =
-            self.anchor.is_some_and(|at| useless(&(&self.members[at], &self.segment.members[at])));
+        let lacks_anchor = self.anchors().any(|at| useless(&(&self.members[at], &self.segment.members[at])));
         if lacks_anchor || self.members.iter().zip(&self.segment.members).filter(useless).count() >= 2 {
             Some(Trouble::Stuck)
         } else if !self.is_fit(cx) {

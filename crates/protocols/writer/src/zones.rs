@@ -1,7 +1,7 @@
 //! What zones demand of a segment, where log nodes name three or more: every commit is in two.
 //!
 //! So a segment spans three zones if it can, and otherwise two. Then the member that has a zone to itself is its *anchor*,
-//! and is in every quorum. A node that names no zone may be in any, and counts for none.
+//! and is in every quorum. A node that names no zone may be in any, and counts for none, so both of the others are anchors.
 
 use std::collections::BTreeSet;
 
@@ -18,12 +18,13 @@ pub fn are_binding(fleet: &Fleet) -> bool {
 }
 
 /// How many a new segment must span. No silence brings that below two, since a writer can't tell it from a partition.
+/// Nor does a drain, which a supervisor's stop begins too.
 pub fn needed(fleet: &Fleet, is_excused: impl Fn(&String) -> bool) -> usize {
     if !are_binding(fleet) {
         return 0;
     }
     let working = zones(fleet, NodeState::takes_work).into_iter().filter(|zone| !is_excused(zone));
-    working.count().clamp(zones(fleet, |node| !node.draining).len().min(2), 3)
+    working.count().clamp(2, 3)
 }
 
 /// Whether three members, of which these are some, can span that many.
@@ -31,10 +32,10 @@ pub fn can_span<'a>(members: impl Iterator<Item = &'a Option<String>> + Clone, n
     members.clone().flatten().collect::<BTreeSet<_>>().len() + 3 >= needed + members.count()
 }
 
-/// The member that is alone outside the zone of the other two.
-pub fn anchor(members: [&Option<String>; 3]) -> Option<usize> {
-    (0..3).find(|index| {
-        let [own, one, other] = [0, 1, 2].map(|step| members[(index + step) % 3]);
-        own.is_some() && one.is_some() && own != one && (one == other || other.is_none())
+/// The members without which the other two aren't known to be in two zones.
+pub fn anchors(members: [&Option<String>; 3]) -> [bool; 3] {
+    [0, 1, 2].map(|index| {
+        let [one, other] = [1, 2].map(|step| members[(index + step) % 3]);
+        one.is_none() || other.is_none() || one == other
     })
 }

@@ -1,5 +1,6 @@
 //! Log nodes in three zones. Every commit is in two of them, so no zone's loss loses one or needs an operator.
 
+use serde_json::json;
 use tidewell_faults::lab::{Lab, NodeId};
 use tidewell_faults::sleep_ms;
 use tidewell_testkit::Database;
@@ -56,5 +57,38 @@ fn a_database_outlives_its_compute_and_the_zone_of_two_of_its_log_nodes() {
         lab.heal().await;
         assert_eq!(rows(&shop).await, 1);
         assert_eq!(reports(lab).await, 0.0);
+    });
+}
+
+#[test]
+fn a_spare_without_a_zone_counts_for_none_and_gives_its_seat_back() {
+    play_with(&[AWAKE, "log-1=--zone=a", "log-3=--zone=b", "log-4=--zone=c"], async |scene| {
+        let (lab, shop) = (&scene.lab, wake_without_zone_c(&scene.lab).await);
+        let [a, spare, b, c] = logs(lab);
+        for zoned in [a, b] {
+            assert!(members(lab, "shop").await.contains(&spare));
+            lab.pause(zoned);
+            assert!(
+                timeout(Duration::from_millis(500), shop.script(SMALL)).await.is_err(),
+                "it has committed"
+            );
+            lab.resume(zoned);
+            shop.run(SMALL).await;
+        }
+        lab.heal().await;
+        sleep_ms(20_000).await;
+        assert!(members(lab, "shop").await.contains(&c), "the spare has kept its seat");
+    });
+}
+
+#[test]
+fn no_log_node_is_in_every_quorum_once_a_zone_is_retired() {
+    play_with(OPTIONS, async |scene| {
+        let (lab, shop) = (&scene.lab, wake_without_zone_c(&scene.lab).await);
+        crate::api(lab, 0).post("nodes/log-4/retire", json!({})).await;
+        sleep_ms(20_000).await;
+        shop.run(SMALL).await;
+        lab.kill(logs(lab)[2]);
+        timeout(Duration::from_secs(10), shop.run(SMALL)).await.expect("it waits for its anchor");
     });
 }

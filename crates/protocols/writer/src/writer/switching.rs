@@ -86,6 +86,7 @@ impl Writer {
         let Some(current) = &self.current else { return };
         let crowded = self.zones_tried != Some(cx.fleet.version)
             && (matches!(self.phase, Phase::Due(_, Trouble::Crowded))
+                || current.anchor().is_some() && !crate::zones::are_binding(cx.fleet)
                 || could_span_more_zones(
                     cx.fleet,
                     &self.owner.process.node,
