@@ -2,8 +2,8 @@
 
 use regex_syntax::ast::parse::Parser;
 use regex_syntax::ast::{
-    AssertionKind, Ast, ClassSet, ClassSetItem, Flag, Flags, Literal, LiteralKind, RepetitionKind,
-    SpecialLiteralKind,
+    AssertionKind, Ast, ClassAsciiKind, ClassSet, ClassSetItem, ClassUnicode, ClassUnicodeKind, Flag, Flags,
+    Literal, LiteralKind, RepetitionKind, SpecialLiteralKind,
 };
 
 use crate::ffi::SqliteError;
@@ -13,12 +13,22 @@ use crate::vector::refusal;
 pub const MARK: &str = "tidewell_line_feed_";
 
 /// In PCRE, `$` also matches before a line feed that ends the text, and a multi-line `^` doesn't match after it.
+#[derive(Default)]
 pub enum LastLineFeed {
+    #[default]
     Harmless,
     /// The dialects differ if a match of this pattern has one of the added groups.
     Matters(String),
     /// More may follow a `$`, so no search can tell.
     MayMatter,
+}
+
+/// The texts on which the dialects may differ.
+#[derive(Default)]
+pub struct Differences {
+    pub last_line_feed: LastLineFeed,
+    /// A class such as `[:alpha:]` has only ASCII here.
+    pub beyond_ascii: bool,
 }
 
 pub fn two_meanings(what: &str, cure: &str) -> SqliteError {
@@ -28,9 +38,9 @@ pub fn two_meanings(what: &str, cure: &str) -> SqliteError {
 }
 
 /// Fails if the dialects differ on any text.
-pub fn compare(pattern: &str) -> Result<LastLineFeed, SqliteError> {
+pub fn compare(pattern: &str) -> Result<Differences, SqliteError> {
     let tree = Parser::new().parse(pattern).map_err(super::invalid)?;
-    let mut walk = Walk::default();
+    let mut walk = Walk { pattern, ..Walk::default() };
     walk.visit(&tree, true)?;
     let mut marked = pattern.to_owned();
     for &at in walk.anchors.iter().rev() {
@@ -40,29 +50,46 @@ pub fn compare(pattern: &str) -> Result<LastLineFeed, SqliteError> {
         };
         marked.replace_range(at..=at, &anchor);
     }
-    Ok(match () {
+    let last_line_feed = match () {
         () if walk.has_inner_end => LastLineFeed::MayMatter,
         () if !walk.anchors.is_empty() => LastLineFeed::Matters(marked),
         () => LastLineFeed::Harmless,
-    })
+    };
+    Ok(Differences { last_line_feed, beyond_ascii: walk.has_posix_class })
+}
+
+#[derive(Clone, Copy, Default)]
+struct Modes {
+    is_multi_line: bool,
+    ignores_case: bool,
+    ignores_spaces: bool,
 }
 
 #[derive(Default)]
-struct Walk {
-    is_multi_line: bool,
+struct Walk<'a> {
+    pattern: &'a str,
+    modes: Modes,
+    has_posix_class: bool,
     has_inner_end: bool,
     /// Where each other `$` is, outside multi-line mode, and each `^` inside it.
     anchors: Vec<usize>,
 }
 
-impl Walk {
+impl Walk<'_> {
     /// `is_last` says that a match ends with this part.
     fn visit(&mut self, part: &Ast, is_last: bool) -> Result<(), SqliteError> {
         match part {
             Ast::Flags(set) => self.set(&set.flags),
             Ast::Literal(literal) => check_literal(literal)?,
+            Ast::ClassBracketed(class)
+                if self.modes.ignores_spaces
+                    && self.pattern[class.span.start.offset..class.span.end.offset]
+                        .contains(|it: char| it.is_whitespace() || it == '#') =>
+            {
+                return Err(two_meanings("a space or # in a class under (?x)", r"\x20 or \x23"));
+            }
             Ast::ClassBracketed(class) => match &class.kind {
-                ClassSet::Item(item) => check_item(item)?,
+                ClassSet::Item(item) => self.check_item(item)?,
                 ClassSet::BinaryOp(_) => {
                     return Err(two_meanings("&&, -- or ~~ in a class", "each with a backslash"));
                 }
@@ -71,13 +98,19 @@ impl Walk {
                 AssertionKind::WordBoundaryStartAngle | AssertionKind::WordBoundaryEndAngle => {
                     return Err(two_meanings(r"\< or \>", r"< or >, or \b for the edge of a word"));
                 }
-                AssertionKind::StartLine if self.is_multi_line => {
+                AssertionKind::WordBoundaryStart
+                | AssertionKind::WordBoundaryEnd
+                | AssertionKind::WordBoundaryStartHalf
+                | AssertionKind::WordBoundaryEndHalf => {
+                    return Err(two_meanings(r"\b{...}", r"\b"));
+                }
+                AssertionKind::StartLine if self.modes.is_multi_line => {
                     self.anchors.push(assertion.span.start.offset)
                 }
-                AssertionKind::EndLine if !self.is_multi_line && is_last => {
+                AssertionKind::EndLine if !self.modes.is_multi_line && is_last => {
                     self.anchors.push(assertion.span.start.offset)
                 }
-                AssertionKind::EndLine => self.has_inner_end |= !self.is_multi_line,
+                AssertionKind::EndLine => self.has_inner_end |= !self.modes.is_multi_line,
                 _ => {}
             },
             Ast::Repetition(repetition) => {
@@ -89,10 +122,10 @@ impl Walk {
                 self.visit(&repetition.ast, false)?;
             }
             Ast::Group(group) => {
-                let was_multi_line = self.is_multi_line;
+                let outer = self.modes;
                 group.flags().into_iter().for_each(|flags| self.set(flags));
                 self.visit(&group.ast, is_last)?;
-                self.is_multi_line = was_multi_line;
+                self.modes = outer;
             }
             Ast::Alternation(all) => all.asts.iter().try_for_each(|part| self.visit(part, is_last))?,
             Ast::Concat(all) => {
@@ -100,13 +133,48 @@ impl Walk {
                     self.visit(part, is_last && number == all.asts.len())?;
                 }
             }
-            Ast::Empty(_) | Ast::Dot(_) | Ast::ClassUnicode(_) | Ast::ClassPerl(_) => {}
+            Ast::ClassUnicode(class) => self.check_property(class)?,
+            Ast::Empty(_) | Ast::Dot(_) | Ast::ClassPerl(_) => {}
         }
         Ok(())
     }
 
     fn set(&mut self, flags: &Flags) {
-        self.is_multi_line = flags.flag_state(Flag::MultiLine).unwrap_or(self.is_multi_line);
+        let Modes { is_multi_line, ignores_case, ignores_spaces } = &mut self.modes;
+        for (flag, mode) in [
+            (Flag::MultiLine, is_multi_line),
+            (Flag::CaseInsensitive, ignores_case),
+            (Flag::IgnoreWhitespace, ignores_spaces),
+        ] {
+            *mode = flags.flag_state(flag).unwrap_or(*mode);
+        }
+    }
+
+    fn check_item(&mut self, item: &ClassSetItem) -> Result<(), SqliteError> {
+        match item {
+            ClassSetItem::Literal(literal) => check_literal(literal),
+            ClassSetItem::Bracketed(_) => Err(two_meanings("[ in a class", r"\[, or one class")),
+            ClassSetItem::Union(all) => all.items.iter().try_for_each(|item| self.check_item(item)),
+            ClassSetItem::Unicode(class) => self.check_property(class),
+            ClassSetItem::Ascii(class) => {
+                self.has_posix_class |= !matches!(class.kind, ClassAsciiKind::Ascii | ClassAsciiKind::Xdigit);
+                self.check_case(matches!(class.kind, ClassAsciiKind::Lower | ClassAsciiKind::Upper))
+            }
+            ClassSetItem::Empty(_) | ClassSetItem::Range(_) | ClassSetItem::Perl(_) => Ok(()),
+        }
+    }
+
+    fn check_property(&self, class: &ClassUnicode) -> Result<(), SqliteError> {
+        self.check_case(
+            matches!(&class.kind, ClassUnicodeKind::Named(name) if ["Ll", "Lu", "Lt"].contains(&&**name)),
+        )
+    }
+
+    fn check_case(&self, is_of_one_case: bool) -> Result<(), SqliteError> {
+        if is_of_one_case && self.modes.ignores_case {
+            return Err(two_meanings("a class of one case under (?i)", "the class in (?-i:...)"));
+        }
+        Ok(())
     }
 }
 
@@ -115,15 +183,6 @@ fn check_literal(literal: &Literal) -> Result<(), SqliteError> {
         LiteralKind::Special(SpecialLiteralKind::VerticalTab) => {
             Err(two_meanings(r"\v", r"\x0B, or [\n-\r]"))
         }
-        _ => Ok(()),
-    }
-}
-
-fn check_item(item: &ClassSetItem) -> Result<(), SqliteError> {
-    match item {
-        ClassSetItem::Literal(literal) => check_literal(literal),
-        ClassSetItem::Bracketed(_) => Err(two_meanings("[ in a class", r"\[, or one class")),
-        ClassSetItem::Union(all) => all.items.iter().try_for_each(check_item),
         _ => Ok(()),
     }
 }

@@ -5,7 +5,7 @@ mod dialect;
 use std::ffi::{CStr, c_int};
 use std::fmt::Display;
 
-use dialect::{LastLineFeed, two_meanings};
+use dialect::{Differences, LastLineFeed, two_meanings};
 use regex_automata::meta::{Cache, Regex};
 use regex_automata::nfa::thompson::WhichCaptures;
 use regex_automata::util::captures::{Captures, GroupInfo};
@@ -41,7 +41,7 @@ struct Matcher {
     pattern: String,
     plain: Option<Program>,
     with_groups: Option<Program>,
-    last_line_feed: LastLineFeed,
+    differences: Differences,
     marked: Option<Program>,
 }
 
@@ -111,8 +111,8 @@ impl Matcher {
             return Err(refusal(format!("a REGEXP pattern may have {PATTERN_BYTES_MAX} bytes")));
         }
         let pattern = lossy(pattern);
-        let last_line_feed = if is_stored { LastLineFeed::Harmless } else { dialect::compare(&pattern)? };
-        Ok(Self { pattern, plain: None, with_groups: None, last_line_feed, marked: None })
+        let differences = if is_stored { Differences::default() } else { dialect::compare(&pattern)? };
+        Ok(Self { pattern, plain: None, with_groups: None, differences, marked: None })
     }
 
     fn program(
@@ -126,19 +126,20 @@ impl Matcher {
     }
 
     /// Fails unless the first `count` matches are those that sqlean finds.
-    fn check_last_line_feed(
-        &mut self,
-        call: &Call<'_>,
-        text: &[u8],
-        count: usize,
-    ) -> Result<(), SqliteError> {
+    fn check_dialect(&mut self, call: &Call<'_>, text: &[u8], count: usize) -> Result<(), SqliteError> {
+        if self.differences.beyond_ascii && !text.is_ascii() {
+            return Err(two_meanings(
+                "a class such as [:alpha:], on a text that isn't ASCII,",
+                r"\p{L}, or a-zA-Z",
+            ));
+        }
         let differs = || {
             two_meanings(
                 "$ or ^ beside a text's last line feed",
                 r"\z or \n?\z for $, or trim the text first",
             )
         };
-        let program = match &self.last_line_feed {
+        let program = match &self.differences.last_line_feed {
             _ if !text.ends_with(b"\n") => return Ok(()),
             LastLineFeed::Harmless => return Ok(()),
             LastLineFeed::MayMatter => return Err(differs()),
@@ -184,7 +185,7 @@ fn finds<'a>(call: &mut Call<'a>, text: usize, pattern: usize) -> Result<Answer<
     search(call, (text, pattern), |call, matcher| {
         let Program { regex, cache, .. } = matcher.program(call, WhichCaptures::Implicit, text)?;
         let is_found = regex.search_half_with(cache, &Input::new(text).earliest(true)).is_some();
-        matcher.check_last_line_feed(call, text, 1)?;
+        matcher.check_dialect(call, text, 1)?;
         Ok(Answer::Integer(is_found.into()))
     })
 }
@@ -194,7 +195,7 @@ fn first_match<'a>(call: &mut Call<'a>) -> Result<Answer<'a>, SqliteError> {
     search(call, (text, 1), |call, matcher| {
         let Program { regex, cache, .. } = matcher.program(call, WhichCaptures::Implicit, text)?;
         let found = regex.search_with(cache, &Input::new(text));
-        matcher.check_last_line_feed(call, text, 1)?;
+        matcher.check_dialect(call, text, 1)?;
         Ok(found.map_or(Answer::Null, |found| Answer::Text(text[found.range()].into())))
     })
 }
@@ -250,7 +251,7 @@ fn replace<'a>(call: &mut Call<'a>) -> Result<Answer<'a>, SqliteError> {
     }
     let groups = if replacement.contains(&b'$') { WhichCaptures::All } else { WhichCaptures::Implicit };
     search(call, (text, 1), |call, matcher| {
-        matcher.check_last_line_feed(call, text, usize::MAX)?;
+        matcher.check_dialect(call, text, usize::MAX)?;
         let program = matcher.program(call, groups, text)?;
         let (mut searcher, mut groups) = (Searcher::new(Input::new(text)), program.regex.create_captures());
         let parts = parts(replacement, program.regex.group_info(), call.is_stored())?;
