@@ -598,3 +598,28 @@ async fn random_damage_is_refused_whenever_sqlite_finds_it() {
     // Much of the damage falls in values, which no check can see. Both outcomes must be common.
     assert!((seeds / 4..seeds * 3 / 4).contains(&refused), "{refused} were refused");
 }
+
+/// An open bug. A row from before `ADD COLUMN` stores no value, and older SQLites read such a default otherwise.
+#[tokio::test]
+#[should_panic(expected = "an old row's value has changed")]
+async fn an_import_keeps_the_values_of_an_added_column() {
+    let mut file =
+        build("", "CREATE TABLE t (x); INSERT INTO t VALUES (1); ALTER TABLE t ADD c TEXT DEFAULT 0.00");
+    file[96..100].copy_from_slice(&3_045_001_u32.to_be_bytes());
+    if let Ok(exported) = round_trip(&file, u64::MAX).await {
+        let (_, rows) = contents(&exported).into_iter().find(|(name, _)| name == "t").unwrap();
+        assert_eq!(rows[0][1], Value::Text("0.00".into()), "an old row's value has changed");
+    }
+}
+
+/// An open bug. Such an index can't be opened, and so isn't merged.
+#[tokio::test]
+#[should_panic(expected = "the export has a deleted word")]
+async fn an_index_whose_tokenizer_is_absent_keeps_no_deleted_word() {
+    let script =
+        "CREATE VIRTUAL TABLE f USING fts4 (body, tokenize=porter); INSERT INTO f VALUES ('one'), ('secret');
+        DELETE FROM f WHERE rowid = 2;
+        PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = replace(sql, 'porter', 'icu')";
+    let exported = round_trip(&build("", script), u64::MAX).await.unwrap();
+    assert!(!exported.windows(6).any(|bytes| bytes == b"secret"), "the export has a deleted word");
+}
