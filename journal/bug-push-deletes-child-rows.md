@@ -4,7 +4,7 @@ An independent tester saved a parent with `INSERT OR REPLACE`, and the push remo
 
 **Cause.** It is sent as a deletion and an insert, and the server cascaded at once.
 
-**Fix.** Actions wait for the push's end. See [the design](pushes.md).
+**Fix.** Actions wait for the push's end, and a push is refused until it shows which children stay. See [the design](pushes.md).
 
 **Cost.** One more lookup for each parent that a push deletes.
 

@@ -4,8 +4,8 @@ Found by an independent tester of [the rules for pushes](pushes.md). A copy poin
 
 **Cause.** The freed key's action ran on whatever referred to it, including a child that was meant for its next holder.
 
-**Fix.** A push is refused if a parent moves onto a key that the push has freed, and that an earlier update has written into a reference to it. The statements don't say which holder was meant.
+**Fix.** A push is [refused](pushes.md#no-effects-until-the-end) if it points a child at a key that then passes to another row. The statements don't say which holder was meant.
 
-**Cost.** Such a copy must start afresh. A push holds about 16 bytes for each distinct value that it updates.
+**Cost.** Such a copy must set the reference again. A push holds about 150 bytes for each child that it points.
 
-**Test.** The first two cases of `a_child_that_may_be_meant_for_either_holder_of_a_key_is_refused`.
+**Test.** `a_child_that_may_be_meant_for_either_holder_of_a_key_is_refused`.

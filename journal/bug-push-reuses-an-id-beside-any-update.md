@@ -4,8 +4,8 @@ Found by an independent tester of [the rules for pushes](pushes.md). A new user 
 
 **Cause.** The refusal of a reused id was lifted by any update of the referring column.
 
-**Fix.** Only an update that writes that very id lifts it, which is the cure that the refusal names.
+**Fix.** Each child is judged by itself, and only a write of its own reference settles it.
 
-**Cost.** None beyond [the note of written values](bug-push-deletes-children-that-were-moved-first.md).
+**Cost.** None beyond [the note of pointed children](bug-push-deletes-children-that-were-moved-first.md).
 
 **Test.** The last case of `a_child_that_may_be_meant_for_either_holder_of_a_key_is_refused`.

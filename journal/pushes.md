@@ -6,25 +6,50 @@ Turso's sync sends a copy's changes as an ordinary batch, and Tidewell ran it as
 
 Triggers and the actions of foreign keys are off, and keys are deferred. SQLite has a flag for the actions, but a key keeps the trigger that it has once built, and returns it in spite of the flag. So a patch sets the flag and clears those.
 
-Programs rely on a cascade on the server, since a copy has keys off. Before each deletion or change of a key, the push reads the key that goes. Children follow a change at once. A deletion's action runs when another row moves onto the key, or at the end if the key is still gone.
+Programs rely on a cascade on the server, since a copy has keys off. So a push notes each *departure* of a row from a key, and each reference that it sets. All actions run at its end, children's tables first, and otherwise in order. Until then the server's rows are the copy's, so every change finds its row.
+
+If a key came back, each child must be shown to be the old holder's or the new one's:
+
+| the push last set the child's reference | the child |
+| --- | --- |
+| after the departure, to another value or while a row had the key | stays |
+| never, and either row changed its key | gets the action |
+| never, and the key was deleted and inserted, as by a `REPLACE` | is in doubt |
+| in any other way | is in doubt |
+
+One doubt refuses the push. Setting the reference again always settles it. The first design guessed instead. It took all but the next integer for a `REPLACE`, and moved children at once, and two testers broke that in five ways.
+A key with no action changes no row, so its children go to whichever row has the key at the commit, as they do in the copy.
+
 Acting on every orphan instead would delete an import's old ones, and silently drop a pushed child whose parent another client had deleted. SQL that an application's `transform` has put in a change's place gets no action, unless it has the client's own form. Its orphans fail the commit.
 
 ## Triggers
 
 The rule: a change is stored only with the effects that the server's triggers give it. Trusting the copy failed, and so did [counting](bug-push-lacks-effects-of-triggers.md).
 
-A push doesn't label its effects, so each change that a trigger could have made is a *candidate*. With no candidate, nothing can be doubled, and the server fires its triggers. Otherwise it tries each other change with triggers on, lists the changed rows by SQLite's update hook, and undoes the try. Each row must claim a candidate that leaves it the same, or the push is refused. Clients send some effects before their cause, so a cause is tried ahead of each candidate until one try fits. Unclaimed candidates are direct writes.
+A push doesn't label its effects. If it has no change that a trigger could have made, nothing can be doubled, and the server fires its triggers. Otherwise it relies on what both clients were seen to do: a cause and its effects are adjacent, in some order. The cause is rehearsed with triggers on, and changes *n* rows. The next changes are rehearsed with triggers off until they have changed *n* too. That *group* is stored only if it holds the cause and leaves the same rows. A change that begins no group is a direct write, or is refused if it has triggers.
 
-Comparing whole tables after two runs would scan them, and refuse every direct write. Always dropping the candidates and firing would lose direct writes.
+- **Volatile values** are found by experiment. If only values differ, the cause runs again with other random numbers and a later clock, up to 33 times, and the columns that change are left out. Looking for words in the schema took `current_balance` for a clock, and gave up whole rows.
+- **Unnamed rows.** SQLite's hook misses tables without rowids, and a `DELETE` with no `WHERE`. Its count of changes doesn't, and those rows are read by the group's keys.
+- **Order.** An update of the cause's own row runs after the cause, since clients [send it too early](bug-push-loses-a-triggers-update-of-its-own-row.md).
+- **Upserts** are sent as setting every column, so they are narrowed to the columns that differ.
+- **Pieces.** In a database with triggers, each piece of a large push waits for the next.
+- **Strays.** A trigger may have fired only in the copy, and its effect then looks like a direct write. So such a write is refused beside a cause that could have made it and didn't, if it overwrites a value, or if the cause found the server's row missing, changed already, or in the way of its insert. Refusing every such write would bar an application that logs into its triggers' log.
 
-Runs with both clients corrected the first version twice. An upsert is sent as setting every column, which fired `UPDATE OF` wrongly, so it is narrowed to the columns that differ. And a trigger may delete a key and insert it again.
+Comparing whole tables would scan them. Always dropping possible effects and firing would lose direct writes. The first design let each effect claim any later change, and never looked at what was stored.
 
-The gaps:
+What stays has the bytes of a correct program:
 
-- Values from a clock or a random number can't be compared. Words in the schema show where those may be, and then only a key that is the rowid counts.
-- A candidate's own triggers aren't tried, nor those of the causes at a piece's edges.
-- The hook misses tables without rowids, and a `DELETE` with no `WHERE`.
-- If a push updates a child's reference itself, a cascade to that column fires no triggers, since a copy with keys on has sent their effects.
+| a push that is wrong | its correct twin |
+| --- | --- |
+| a client has lost an effect with a random value, and a direct write stands in its place | the cause with its effect |
+| a trigger inserted or deleted a row only in the copy, by a value that another client has changed to a third one | a cause with no effect, and a direct write |
+| a client has lost the effects of a deletion, and inserts that key again | a `REPLACE` |
+| a pull has fired an unpushed write's trigger again | the cause, its effect, and a direct write |
+| a change names a child by a key that an earlier push's cascade has moved | a change of a row that another client has deleted |
+
+In a table without rowids, a new row under another key than the trigger's passes for one with a random key.
+
+`pushes::random` compares random programs with plain SQLite. It found that a group could take in a neighbour in place of an effect. Of 100 random programs with triggers, `pyturso` had one refused, for a stray. `@tursodatabase/sync` was refused where it had lost an effect. No stored row differed from the copy's.
 
 ## Tables without a key
 
@@ -68,4 +93,4 @@ A higher limit would only move the wall. The gateway spools the body, and sends 
 
 ## Cost
 
-A push prepares its statements afresh, and reads its mark. One that crosses a move fails once. A restore or a reset of a database with marks takes one more commit and up to two more catalog commands, and restores of one database run one at a time.
+A change with triggers runs at least three times, and one that sets a reference with an action takes three more lookups. A `REPLACE` of a parent is refused until its children are settled. A push prepares its statements afresh, and reads its mark. One that crosses a move fails once. A restore or a reset of a database with marks takes one more commit and up to two more catalog commands, and restores of one database run one at a time.

@@ -88,6 +88,8 @@ pub enum Time {
     Unread,
     /// In milliseconds of the Julian calendar.
     Fixed(i64),
+    /// Running, by so many milliseconds ahead of the real one.
+    Ahead(i64),
 }
 
 impl Time {
@@ -487,7 +489,10 @@ pub(super) fn read_time(now: i64) -> i64 {
         if let Time::Unread = turn.time.get() {
             turn.time.set(Time::Fixed(now));
         }
-        turn.time.get().reading()
+        match turn.time.get() {
+            Time::Ahead(ms) => Some(now + ms),
+            time => time.reading(),
+        }
     };
     with_turn(read).flatten().unwrap_or(now)
 }

@@ -46,6 +46,8 @@ pub(super) struct Request<'a> {
     pub held_up: Option<Duration>,
     /// It has given way, and its answer so far is of no use.
     pub must_run_again: bool,
+    /// The clock that its statements read.
+    pub time: fiber::Time,
     /// It arrived in a transaction, which none of its statements has succeeded in ending.
     pub continues_transaction: bool,
     /// The first failure in that transaction, unless it has committed nonetheless.
@@ -88,6 +90,7 @@ impl<'a> Request<'a> {
                 is_refusable,
                 held_up: held_up.take(),
                 must_run_again: false,
+                time: fiber::Time::Running,
                 continues_transaction: before.in_transaction,
                 setback: None,
                 opening: None,

@@ -1,321 +1,363 @@
 //! Runs the actions of foreign keys, which a copy has off by default.
 //!
-//! Children follow a changed key at once. A `REPLACE` is sent as a deletion and an insert, so a deletion's action waits
-//! until another row moves onto its key, or the push ends without that key. An orphan that no action reaches is left for
-//! the commit to refuse. A new row that is given a deleted one's id has a `REPLACE`'s form too, so that is refused if
-//! children depend on which it was.
+//! They wait for the push's end, so that each change finds the rows as the copy had them. Then each *departure* of a row
+//! from a key has its action in turn. If the key came back, its children may be meant for either holder: a `REPLACE` is sent
+//! as a deletion and an insert. So the push is refused unless it [shows](Actions::owner) whose each child is.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use tidewell_hrana::{Error, Stmt, Value, to_json};
 
-use super::{Change, refusal};
+use super::change::{Change, hash};
+use super::keys::{Key, Keys, list};
+use super::refusal;
 use crate::Database;
 use crate::budget::Reservation;
-use crate::connection::{Connection, Effects};
-use crate::ffi::SqliteError;
-use crate::session::references::{Action, Reference, referring_to};
+use crate::connection::Connection;
+use crate::ffi::sys::{SQLITE_DELETE, SQLITE_INSERT};
+use crate::ffi::{SqliteError, fiber};
+use crate::session::references::{Action, Reference};
 use crate::session::request::Request;
-use crate::session::schema::{inspect, primary_key, text};
+use crate::session::schema::{self, inspect, text};
 use crate::sql::quoted;
 
-type Columns = Vec<String>;
 type Values = Vec<Value>;
-/// A hash of a table, one of its columns, and a value.
-type Cell = u64;
-/// The references to one table that have actions, by the columns that they refer to.
-type Children = BTreeMap<Columns, Vec<Reference>>;
+/// The references that the push has set in one row, by their columns.
+type Pointers = Vec<(Vec<String>, Pointer)>;
 
 pub struct Actions {
-    children: BTreeMap<String, Children>,
-    gone: BTreeMap<String, BTreeMap<Columns, Vec<Values>>>,
-    /// The tables and columns that the push updates.
-    updated: BTreeSet<(String, String)>,
-    /// The values that its updates have written so far.
-    written: BTreeSet<Cell>,
-    /// The values of the keys that it has deleted or moved so far.
-    freed: BTreeSet<Cell>,
-    /// The keys, after their tables, that came back with children and may belong to new rows.
-    doubts: BTreeSet<(String, i64)>,
+    keys: BTreeMap<String, Arc<Keys>>,
+    departures: Vec<Departure>,
+    /// By table, and a hash of the row's identity.
+    pointers: BTreeMap<String, BTreeMap<u64, Pointers>>,
     bytes: usize,
     reservation: Reservation,
 }
 
-/// A change of a key that children may refer to.
-pub struct Move {
-    columns: Columns,
+struct Departure {
+    table: String,
+    columns: Vec<String>,
     old: Values,
-    new: Values,
+    /// `None` if the row was deleted.
+    new: Option<Values>,
+}
+
+/// How the next holder of a key came by it.
+#[derive(Clone, Copy, PartialEq)]
+enum Heir {
+    Inserted,
+    Moved,
+}
+
+/// The last write of a child's reference.
+#[derive(Clone, Copy)]
+struct Pointer {
+    departures_before: usize,
+    /// Otherwise it wrote the value that was there, while that had no parent, as saving a whole row does.
+    is_meant: bool,
+}
+
+#[derive(PartialEq)]
+enum Owner {
+    Departed,
+    Heir,
 }
 
 impl Actions {
     pub fn new(database: &Database) -> Self {
         let reservation = Reservation::new(database.budget().clone());
         Self {
-            children: BTreeMap::new(),
-            gone: BTreeMap::new(),
-            updated: BTreeSet::new(),
-            written: BTreeSet::new(),
-            freed: BTreeSet::new(),
-            doubts: BTreeSet::new(),
+            keys: BTreeMap::new(),
+            departures: Vec::new(),
+            pointers: BTreeMap::new(),
             bytes: 0,
             reservation,
         }
     }
 
-    pub fn expect(&mut self, change: &Change<'_>) {
-        self.updated.extend(change.set.iter().map(|(column, _)| (change.table.clone(), column.clone())));
+    fn keys(&mut self, connection: &Connection, table: &str) -> Result<Arc<Keys>, Error> {
+        if !self.keys.contains_key(table) {
+            self.keys.insert(table.to_owned(), Keys::of(connection, table)?.into());
+        }
+        Ok(self.keys[table].clone())
     }
 
-    /// Notes the keys that a change is about to delete, and gives those that it is about to move.
-    pub fn before(&mut self, connection: &Connection, change: &Change<'_>) -> Result<Vec<Move>, Error> {
-        let Change { table, row, set, key, filter } = change;
-        if !self.children.contains_key(table) {
-            self.children.insert(table.clone(), children_of(connection, table)?);
-        }
-        for (column, value) in set {
-            self.bytes += keep(&mut self.written, cell(table, column, value));
-        }
-        let mut moves = Vec::new();
-        let given = |column: &String| set.iter().chain(row).find(|it| it.0 == *column).map(|it| it.1);
-        let deletes = set.is_empty() && !key.is_empty();
-        let is_touched = |columns: &&Columns| deletes || columns.iter().any(|it| given(it).is_some());
-        for columns in self.children[table].keys().filter(is_touched) {
-            let (filter, args) = if key.is_empty() {
-                // An insert overwrites the row that has its primary key.
-                let key = primary_key(connection, "main", table)?;
-                let args: Option<Values> = key.iter().map(|it| given(it).cloned()).collect();
-                let Some(args) = args.filter(|it| !it.is_empty()) else { break };
-                if let [Value::Integer(id)] = args[..]
-                    && key == *columns
-                    && self
-                        .gone
-                        .get(table)
-                        .and_then(|it| it.get(columns))
-                        .is_some_and(|it| it.iter().rev().any(|it| *it == args))
-                    && is_next_id(connection, table, id)?
+    fn charge(&mut self, bytes: usize) -> Result<(), Error> {
+        self.bytes += bytes;
+        self.reservation.resize(self.bytes).then_some(()).ok_or_else(|| SqliteError::out_of_memory().into())
+    }
+
+    /// Notes the keys that a change is about to leave. Gives what [`after`](Self::after) needs of its row.
+    pub fn before(&mut self, connection: &Connection, change: &Change<'_>) -> Result<Option<Values>, Error> {
+        let (keys, deletes) = (self.keys(connection, &change.table)?, change.action() == SQLITE_DELETE);
+        for key in keys.referred_to.iter().filter(|key| deletes || change.gives_any(&key.columns)) {
+            for old in change.read_all(connection, &list(&key.columns, ", ", |name, _| name))? {
+                let new =
+                    key.columns.iter().zip(&old).map(|(name, old)| change.given(name).unwrap_or(old).clone());
+                let new = (!deletes).then(|| Values::from_iter(new));
+                if !old.contains(&Value::Null)
+                    && new.as_ref().is_none_or(|new| key.hash(new) != key.hash(&old))
                 {
-                    for reference in &self.children[table][columns] {
-                        if has_children(connection, reference, id)? {
-                            self.doubts.insert((table.clone(), id));
-                        }
-                    }
-                }
-                (list(&key, " AND ", |name, _| format!("{name} = ?")), args)
-            } else {
-                ((*filter).to_owned(), key.iter().map(|part| part.1.clone()).collect())
-            };
-            let names = list(columns, ", ", |name, _| name);
-            let find = format!("SELECT {names} FROM main.{} WHERE {filter}", quoted(table));
-            for old in connection.run_own(&find, &args)? {
-                let new = Values::from_iter(
-                    columns.iter().zip(&old).map(|(name, old)| given(name).unwrap_or(old).clone()),
-                );
-                if deletes || old != new {
-                    for (column, value) in columns.iter().zip(&old) {
-                        self.bytes += keep(&mut self.freed, cell(table, column, value));
-                    }
-                }
-                if deletes {
-                    self.bytes += to_json(&old).len() + size_of::<Values>();
-                    self.gone.entry(table.clone()).or_default().entry(columns.clone()).or_default().push(old);
-                } else if old != new {
-                    moves.push(Move { columns: columns.clone(), old, new });
+                    self.charge(
+                        2 * size_of::<Departure>()
+                            + to_json(&(&change.table, &key.columns, &old, &new)).len(),
+                    )?;
+                    self.departures.push(Departure {
+                        table: change.table.clone(),
+                        columns: key.columns.clone(),
+                        old,
+                        new,
+                    });
                 }
             }
         }
-        self.reservation
-            .resize(self.bytes)
-            .then_some(moves)
-            .ok_or_else(|| SqliteError::out_of_memory().into())
+        if keys.is_pointed_by(change) {
+            change.read_before(connection, &keys.identity_and_references())
+        } else {
+            Ok(None)
+        }
     }
 
-    /// Due once the row of `table` has moved.
-    pub fn follow(&self, request: &mut Request<'_>, table: &str, moved: &Move) -> Result<(), Error> {
-        let Move { columns, old, new } = moved;
-        let collations = collations(request, table, columns)?;
-        let was_deleted =
-            self.gone.get(table).and_then(|it| it.get(columns)).is_some_and(|it| it.contains(new));
-        if is_there(request, table, (columns, &collations), old)? {
+    /// Notes the references that a change has set. An insert has given its row this `rowid`.
+    pub fn after(
+        &mut self,
+        connection: &Connection,
+        change: &Change<'_>,
+        old: Option<Values>,
+        rowid: Option<i64>,
+    ) -> Result<(), Error> {
+        let (keys, departures_before) = (self.keys(connection, &change.table)?, self.departures.len());
+        if !keys.is_pointed_by(change) || old.is_none() && departures_before == 0 {
             return Ok(());
         }
-        for reference in &self.children[table][columns] {
-            // Such a child may be meant for either holder of the key.
-            if has_all(&self.freed, table, columns, new)
-                && has_all(&self.written, &reference.child, &reference.from, new)
-            {
-                return Err(refusal(format_args!(
-                    "a row of {} is pointed at a key that then passes from one row of {table} to another. Start the copy \
-                     afresh, and change the parents first",
-                    reference.child
-                )));
+        let (columns, inserts) = (keys.identity_and_references(), change.action() == SQLITE_INSERT);
+        let new = match rowid.filter(|_| inserts && old.is_none() && keys.has_rowids) {
+            Some(rowid) => {
+                let find =
+                    format!("SELECT {columns} FROM main.{} WHERE _rowid_ = {rowid}", quoted(&change.table));
+                connection.run_own(&find, &[])?.pop()
             }
-            // A copy with keys on sends the action's changes, and their triggers' effects.
-            let is_sent = is_updated(&self.updated, reference);
-            request.stream.held().allow(if is_sent { Effects::None } else { Effects::TriggersAndActions });
-            for keys in was_deleted.then_some((new, None)).into_iter().chain([(old, Some(new))]) {
-                let due = request.between_steps(|it| action(it, reference, &collations, keys))?;
-                due.map(|stmt| request.execute(&stmt, None)).transpose()?;
+            None => change.read_after(connection, &columns)?,
+        };
+        let Some(new) = new.filter(|_| inserts || old.is_some()) else { return Ok(()) };
+        let (width, rows) = (keys.identity.len(), self.pointers.entry(change.table.clone()).or_default());
+        let mut pointers = old.as_ref().and_then(|old| rows.remove(&hash(&old[..width]))).unwrap_or_default();
+        let mut start = width;
+        for (reference, key) in &keys.references {
+            let values = start..start + reference.from.len();
+            start = values.end;
+            if change.gives_any(&reference.from) {
+                let has_parent = key.is_there(connection, &reference.parent, &new[values.clone()])?;
+                let is_meant =
+                    has_parent || old.as_ref().is_none_or(|old| old[values.clone()] != new[values]);
+                pointers.retain(|it| it.0 != reference.from);
+                pointers.push((reference.from.clone(), Pointer { departures_before, is_meant }));
             }
         }
-        request.stream.held().allow(Effects::None);
-        Ok(())
+        let bytes = 2 * size_of::<Pointers>() + 2 * size_of_val(&pointers[..]) + columns.len();
+        let is_new = rows.insert(hash(&new[..width]), pointers).is_none();
+        self.charge(if is_new { bytes } else { 0 })
     }
 
     pub fn forget_schema(&mut self) {
-        self.children.clear();
+        self.keys.clear();
     }
 
     pub fn rename(&mut self, old: &str, new: &str) {
-        super::rename(&mut self.gone, old, new);
+        self.departures.iter_mut().filter(|it| it.table == old).for_each(|it| it.table = new.to_owned());
+        super::rename(&mut self.pointers, old, new);
     }
 
     /// The copy never made these changes, so they fire triggers, and actions of their own.
-    pub fn run(self, request: &mut Request<'_>) -> Result<(), Error> {
-        for (table, mut gone) in self.gone {
-            for (columns, references) in
-                request.between_steps(|connection| children_of(connection, &table))?
-            {
-                let collations = collations(request, &table, &columns)?;
-                for old in gone.remove(&columns).unwrap_or_default() {
-                    if is_there(request, &table, (&columns, &collations), &old)? {
-                        let id = old[0].as_integer().filter(|&id| self.doubts.contains(&(table.clone(), id)));
-                        for reference in
-                            references.iter().filter(|it| !has_all(&self.written, &it.child, &it.from, &old))
-                        {
-                            if let Some(id) = id
-                                && request.between_steps(|it| has_children(it, reference, id))?
-                            {
-                                return Err(doubt(&table, id, reference));
-                            }
-                        }
-                        continue;
-                    }
-                    for reference in &references {
-                        let due =
-                            request.between_steps(|it| action(it, reference, &collations, (&old, None)))?;
-                        due.map(|stmt| request.execute(&stmt, None)).transpose()?;
-                    }
-                }
+    pub fn run(mut self, request: &mut Request<'_>) -> Result<(), Error> {
+        let departures = std::mem::take(&mut self.departures);
+        let (mut due, mut holders, mut ranks) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
+        for (at, departure) in departures.iter().enumerate().rev() {
+            fiber::share_thread()?;
+            let Departure { table, columns, old, new } = departure;
+            let keys = request.between_steps(|connection| self.keys(connection, table))?;
+            let Some(key) = keys.referred_to.iter().find(|key| key.columns == *columns) else {
+                request.between_steps(|connection| departure.require_columns(connection, &keys))?;
+                continue;
+            };
+            let held = request.between_steps(|connection| departure.held(connection, key))?;
+            // A later departure from the key shows that it came back.
+            let heir = holders.insert((table, columns, key.hash(old)), Heir::Inserted);
+            holders.extend(new.iter().map(|new| ((table, columns, key.hash(new)), Heir::Moved)));
+            request.between_steps(|connection| self.rank(connection, table, &mut ranks))?;
+            due.push((at, key.clone(), heir.or(held[0].then_some(Heir::Inserted)), held));
+        }
+        // A row must have its own children back before an action reaches it.
+        due.sort_by_key(|&(at, ..)| (ranks[&departures[at].table], at));
+        for (at, key, heir, held) in due {
+            let departure = &departures[at];
+            let is_unsettled = heir.is_some() || departure.new.is_some();
+            if is_unsettled && request.between_steps(|connection| departure.held(connection, &key))? != held {
+                return Err(refusal(format_args!(
+                    "it changes or reuses a key in {}, in a row that an earlier change's cascade reaches. In the copy, do \
+                     what that cascade would, and push again",
+                    departure.table
+                )));
+            }
+            for reference in key.children.iter().filter(|it| departure.action(it) != Action::None) {
+                self.act(request, (at, departure, heir), &key, reference)?;
             }
         }
         Ok(())
     }
-}
 
-fn children_of(connection: &Connection, table: &str) -> Result<Children, Error> {
-    let mut children = Children::new();
-    for reference in referring_to(connection, "main", table)? {
-        if [reference.on_delete, reference.on_update] != [Action::None; 2]
-            && let Some(columns) = reference.key_in(connection, table)?
-        {
-            children.entry(columns).or_default().push(reference);
+    /// Gives `table` a higher rank than its children have, but for those that it descends from too.
+    fn rank(
+        &mut self,
+        connection: &Connection,
+        table: &str,
+        ranks: &mut BTreeMap<String, usize>,
+    ) -> Result<(), Error> {
+        let (mut path, mut next) = (vec![(table.to_owned(), false)], ranks.len());
+        while let Some((table, has_ranked_children)) = path.pop() {
+            if has_ranked_children {
+                next += 1;
+                ranks.insert(table, next);
+            } else if !ranks.contains_key(&table) {
+                let keys = self.keys(connection, &table)?;
+                ranks.insert(table.clone(), 0);
+                path.push((table, true));
+                path.extend(
+                    keys.referred_to.iter().flat_map(|key| &key.children).map(|it| (it.child.clone(), false)),
+                );
+            }
+        }
+        Ok(())
+    }
+
+    fn act(
+        &mut self,
+        request: &mut Request<'_>,
+        (at, departure, heir): (usize, &Departure, Option<Heir>),
+        key: &Key,
+        reference: &Reference,
+    ) -> Result<(), Error> {
+        fiber::share_thread()?;
+        let keys = request.between_steps(|connection| self.keys(connection, &reference.child))?;
+        let (identity, of_key) = (list(&keys.identity, ", ", |name, _| name), key.matches(&reference.from));
+        let find = format!("SELECT {identity} FROM main.{} WHERE {of_key}", quoted(&reference.child));
+        let rows = self.pointers.entry(reference.child.clone()).or_default();
+        // If the push has set no reference, one child stands for all.
+        let find = if rows.is_empty() { find + " LIMIT 1" } else { find };
+        let (mut reached, mut spares_any) = (Vec::new(), false);
+        for child in request.between_steps(|connection| connection.run_own(&find, &departure.old))? {
+            let pointer = rows.get(&hash(&child)).and_then(|it| it.iter().find(|it| it.0 == reference.from));
+            let owner = Self::owner((at, departure, heir), pointer.map(|it| it.1));
+            match owner.ok_or_else(|| departure.doubt(reference))? {
+                Owner::Departed => reached.push(child),
+                Owner::Heir => spares_any = true,
+            }
+        }
+        let mut run = |filter: &str, args: &[Value]| {
+            let stmt = request
+                .between_steps(|connection| departure.statement(connection, reference, filter, args))?;
+            request.execute(&stmt, None).map(drop)
+        };
+        if spares_any {
+            let of_child = list(&keys.identity, " AND ", |name, at| format!("{name} = ?{}", at + 1));
+            reached.iter().try_for_each(|child| run(&of_child, child))?;
+        } else if !reached.is_empty() {
+            run(&of_key, &departure.old)?;
+        }
+        for mut child in reached {
+            let Some(mut pointers) = rows.remove(&hash(&child)) else { continue };
+            pointers.retain(|it| it.0 != reference.from);
+            // Its identity may hold the reference.
+            for (column, new) in reference.from.iter().zip(departure.new.iter().flatten()) {
+                if let Some(at) = keys.identity.iter().position(|it| it == column) {
+                    child[at] = new.clone();
+                }
+            }
+            rows.insert(hash(&child), pointers);
+        }
+        Ok(())
+    }
+
+    /// Whose child a row is that has the key which the departure numbered `at` has left. `None` if that is in doubt.
+    fn owner(
+        (at, departure, heir): (usize, &Departure, Option<Heir>),
+        pointer: Option<Pointer>,
+    ) -> Option<Owner> {
+        match (heir, pointer) {
+            (None, _) => Some(Owner::Departed),
+            (_, Some(it)) => (it.is_meant && it.departures_before > at).then_some(Owner::Heir),
+            (Some(heir), None) => (departure.new.is_some() || heir == Heir::Moved).then_some(Owner::Departed),
         }
     }
-    Ok(children)
 }
 
-fn cell(table: &str, column: &str, value: &Value) -> Cell {
-    let parts = (table.to_ascii_lowercase(), column.to_ascii_lowercase(), to_json(value));
-    BuildHasherDefault::<DefaultHasher>::new().hash_one(parts)
-}
+impl Departure {
+    fn action(&self, reference: &Reference) -> Action {
+        if self.new.is_some() { reference.on_update } else { reference.on_delete }
+    }
 
-/// Gives the bytes that it takes.
-fn keep(cells: &mut BTreeSet<Cell>, cell: Cell) -> usize {
-    usize::from(cells.insert(cell)) * 2 * size_of::<Cell>()
-}
+    /// Whether some row has its old key, and its new one.
+    fn held(&self, connection: &Connection, key: &Key) -> Result<Vec<bool>, Error> {
+        [&self.old].into_iter().chain(&self.new).map(|it| key.is_there(connection, &self.table, it)).collect()
+    }
 
-fn has_all(cells: &BTreeSet<Cell>, table: &str, columns: &[String], values: &[Value]) -> bool {
-    columns.iter().zip(values).all(|(column, value)| cells.contains(&cell(table, column, value)))
-}
+    /// Its action, for the children that `filter` finds by the first parameters.
+    fn statement(
+        &self,
+        connection: &Connection,
+        reference: &Reference,
+        filter: &str,
+        args: &[Value],
+    ) -> Result<Stmt, Error> {
+        let (child, from, mut all) = (quoted(&reference.child), &reference.from, args.to_vec());
+        let update = |value: &dyn Fn(usize) -> String| {
+            format!(
+                "UPDATE main.{child} SET {}",
+                list(from, ", ", |name, at| format!("{name} = {}", value(at)))
+            )
+        };
+        let start = match (self.action(reference), &self.new) {
+            (Action::None, _) => unreachable!("nothing is due"),
+            (Action::SetNull, _) => update(&|_| "NULL".into()),
+            (Action::SetDefault, _) => {
+                let columns = inspect(connection, "main", "table_xinfo", &reference.child)?;
+                let find = |at: usize| columns.iter().find(|it| text(&it[1]).eq_ignore_ascii_case(&from[at]));
+                update(&|at| format!("({})", find(at).and_then(|it| it[4].as_text()).unwrap_or("NULL")))
+            }
+            (Action::Cascade, None) => format!("DELETE FROM main.{child}"),
+            (Action::Cascade, Some(new)) => {
+                all.extend_from_slice(new);
+                update(&|at| format!("?{}", args.len() + at + 1))
+            }
+        };
+        Ok(Stmt::new(format!("{start} WHERE {filter}")).with_args(all))
+    }
 
-fn is_updated(updated: &BTreeSet<(String, String)>, reference: &Reference) -> bool {
-    reference
-        .from
-        .iter()
-        .any(|it| updated.contains(&(reference.child.to_ascii_lowercase(), it.to_ascii_lowercase())))
-}
-
-/// Whether an insert that names no key would get this one, even if it was used before.
-fn is_next_id(connection: &Connection, table: &str, id: i64) -> Result<bool, Error> {
-    let find = format!(
-        "SELECT 1 FROM main.sqlite_schema WHERE type = 'table' AND lower(name) = ? AND NOT instr(lower(sql), 'autoincrement') \
-         AND ? = (SELECT coalesce(max(_rowid_), 0) + 1 FROM main.{})",
-        quoted(table)
-    );
-    // Any primary key but the rowid has an index.
-    let is_rowid = inspect(connection, "main", "index_list", table)?.iter().all(|it| text(&it[3]) != "pk");
-    Ok(is_rowid && !connection.run_own(&find, &[table.into(), id.into()])?.is_empty())
-}
-
-/// Only those count that a deletion would act on.
-fn has_children(connection: &Connection, reference: &Reference, id: i64) -> Result<bool, Error> {
-    let find = format!(
-        "SELECT 1 FROM main.{} WHERE {} = ? LIMIT 1",
-        quoted(&reference.child),
-        quoted(&reference.from[0])
-    );
-    Ok(reference.on_delete != Action::None && !connection.run_own(&find, &[id.into()])?.is_empty())
-}
-
-fn doubt(table: &str, id: i64, reference: &Reference) -> Error {
-    let (child, column) = (quoted(&reference.child), quoted(&reference.from[0]));
-    refusal(format_args!(
-        "row {id} of {table} may be a replaced row or a new one, and has children. In the copy, delete those that should \
-         go, run UPDATE {child} SET {column} = {id} WHERE {column} = {id}, and push again"
-    ))
-}
-
-fn collations(request: &mut Request<'_>, table: &str, columns: &[String]) -> Result<Vec<String>, Error> {
-    let handle = request.stream.held().handle();
-    Ok(columns.iter().map(|column| handle.collation(table, column)).collect::<Result<_, _>>()?)
-}
-
-fn is_there(
-    request: &mut Request<'_>,
-    table: &str,
-    (columns, collations): (&[String], &[String]),
-    key: &[Value],
-) -> Result<bool, Error> {
-    let find = format!("SELECT 1 FROM main.{} WHERE {}", quoted(table), has_key(columns, collations));
-    Ok(!request.between_steps(|connection| connection.run_own(&find, key))?.is_empty())
-}
-
-/// What is due to the children of the key `old`, whose row has been deleted unless it has a `new` one.
-fn action(
-    connection: &Connection,
-    reference: &Reference,
-    collations: &[String],
-    (old, new): (&Values, Option<&Values>),
-) -> Result<Option<Stmt>, Error> {
-    let (child, from, mut args) = (quoted(&reference.child), &reference.from, old.clone());
-    let update = |value: &dyn Fn(usize) -> String| {
-        format!("UPDATE main.{child} SET {}", list(from, ", ", |name, at| format!("{name} = {}", value(at))))
-    };
-    let start = match (if new.is_some() { reference.on_update } else { reference.on_delete }, new) {
-        (Action::None, _) => return Ok(None),
-        (Action::SetNull, _) => update(&|_| "NULL".into()),
-        (Action::SetDefault, _) => {
-            let columns = inspect(connection, "main", "table_xinfo", &reference.child)?;
-            let find = |at: usize| columns.iter().find(|it| text(&it[1]).eq_ignore_ascii_case(&from[at]));
-            update(&|at| format!("({})", find(at).and_then(|it| it[4].as_text()).unwrap_or("NULL")))
+    /// Nothing refers to its columns any more. That may be since they have other names.
+    fn require_columns(&self, connection: &Connection, keys: &Keys) -> Result<(), Error> {
+        let present = schema::columns(connection, "main", &self.table)?;
+        if keys.referred_to.is_empty() || self.columns.iter().all(|it| present.contains(it)) {
+            return Ok(());
         }
-        (Action::Cascade, None) => format!("DELETE FROM main.{child}"),
-        (Action::Cascade, Some(new)) => {
-            args.extend_from_slice(new);
-            update(&|at| format!("?{}", from.len() + at + 1))
-        }
-    };
-    Ok(Some(Stmt::new(format!("{start} WHERE {}", has_key(from, collations))).with_args(args)))
-}
+        Err(refusal(format_args!(
+            "it deletes or changes a key of {}, and then renames its column. Save what only this copy has, and delete its files",
+            self.table
+        )))
+    }
 
-/// Compares columns with the first parameters.
-fn has_key(columns: &[String], collations: &[String]) -> String {
-    list(columns, " AND ", |name, at| format!("{name} = ?{} COLLATE {}", at + 1, quoted(&collations[at])))
-}
-
-/// `item` takes each column's quoted name, and its place.
-fn list(columns: &[String], separator: &str, item: impl Fn(String, usize) -> String) -> String {
-    Vec::from_iter(columns.iter().enumerate().map(|(at, name)| item(quoted(name), at))).join(separator)
+    fn doubt(&self, reference: &Reference) -> Error {
+        let show = |value: &Value| {
+            value.as_integer().map_or_else(|| value.as_text().unwrap_or("...").into(), |it| it.to_string())
+        };
+        refusal(format_args!(
+            "the key ({}) of {} goes and comes back, as in a REPLACE, and has children that may be the old row's or the new \
+             one's. In the copy, delete those that should go, give each of the others its parent by UPDATE {} SET {}, even \
+             if that changes nothing, and push again. If the copy lacks some of them, pull first",
+            Vec::from_iter(self.old.iter().map(show)).join(", "),
+            self.table,
+            quoted(&reference.child),
+            list(&reference.from, ", ", |name, _| format!("{name} = ...")),
+        ))
+    }
 }

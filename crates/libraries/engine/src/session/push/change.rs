@@ -1,10 +1,19 @@
 //! Takes apart the statements in which a client sends its changes. Names come out in lower case.
 
-use tidewell_hrana::Value;
+use std::borrow::Cow;
+use std::collections::BTreeSet;
+use std::ffi::c_int;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
+use tidewell_hrana::{Error, Stmt, Value, to_json};
+
+use crate::connection::Connection;
 use crate::ffi::sys;
-use crate::sql::{TableName, Tokens, tokens};
+use crate::session::schema::primary_key;
+use crate::sql::{TableName, Tokens, quoted, tokens};
 
+/// Actions as the authorizer has them, each with its table, and its column if it is an update.
+pub type Writes = BTreeSet<(c_int, String, Option<String>)>;
 /// A column, and its value.
 type Part<'a> = (String, &'a Value);
 
@@ -19,6 +28,18 @@ pub struct Change<'a> {
     pub key: Vec<Part<'a>>,
     /// The key as it follows `WHERE`. That only compares columns with parameters, so it needs no authorizer.
     pub filter: &'a str,
+}
+
+/// What the server has under the key of a change.
+#[derive(PartialEq)]
+pub enum Found {
+    Nothing,
+    /// The row that it deletes.
+    Row,
+    /// A row with the values that it gives.
+    Same,
+    /// A row that differs in these of them.
+    Differs(Vec<usize>),
 }
 
 impl<'a> Change<'a> {
@@ -37,7 +58,7 @@ impl<'a> Change<'a> {
     }
 
     /// As the authorizer has it.
-    pub fn action(&self) -> std::ffi::c_int {
+    pub fn action(&self) -> c_int {
         match (&self.set[..], &self.key[..]) {
             ([], []) => sys::SQLITE_INSERT,
             ([], _) => sys::SQLITE_DELETE,
@@ -50,6 +71,131 @@ impl<'a> Change<'a> {
         let [(column, rowid)] = &self.key[..] else { return None };
         rowid.as_integer().filter(|_| ["rowid", "_rowid_", "oid"].contains(&&**column))
     }
+
+    pub fn writes(&self) -> Writes {
+        let columns = self.set.iter().map(|it| Some(it.0.clone())).chain(self.set.is_empty().then_some(None));
+        columns.map(|column| (self.action(), self.table.clone(), column)).collect()
+    }
+
+    fn values(&self) -> &[Part<'a>] {
+        if self.set.is_empty() { &self.row } else { &self.set }
+    }
+
+    pub fn given(&self, column: &str) -> Option<&'a Value> {
+        self.values().iter().find(|it| it.0 == column).map(|it| it.1)
+    }
+
+    pub fn gives_any(&self, columns: &[String]) -> bool {
+        columns.iter().any(|column| self.given(column).is_some())
+    }
+
+    /// Whether its key may be that of the row which `other` leaves.
+    pub fn may_name_row_of(&self, other: &Self) -> bool {
+        let left = |column| other.given(column).or(other.key.iter().find(|it| it.0 == column).map(|it| it.1));
+        self.table == other.table
+            && other.action() != sys::SQLITE_DELETE
+            && self.key.iter().all(|(column, value)| left(column).is_none_or(|it| it == *value))
+    }
+
+    /// The key of the row that it reaches. An insert overwrites the one that has its primary key.
+    fn target(&self, connection: &Connection) -> Result<Vec<Part<'a>>, Error> {
+        if !self.key.is_empty() {
+            return Ok(self.key.clone());
+        }
+        let part =
+            |name: String| self.given(&name).filter(|it| **it != Value::Null).map(|value| (name, value));
+        Ok(primary_key(connection, "main", &self.table)?
+            .into_iter()
+            .map(part)
+            .collect::<Option<_>>()
+            .unwrap_or_default())
+    }
+
+    /// Reads some columns of the row that it is about to reach.
+    pub fn read_before(&self, connection: &Connection, columns: &str) -> Result<Option<Vec<Value>>, Error> {
+        Ok(self.read_all(connection, columns)?.pop())
+    }
+
+    /// The same, once it has run.
+    pub fn read_after(&self, connection: &Connection, columns: &str) -> Result<Option<Vec<Value>>, Error> {
+        let mut key = self.target(connection)?;
+        key.iter_mut().for_each(|part| part.1 = self.given(&part.0).unwrap_or(part.1));
+        Ok(self.read(connection, columns, &key)?.pop())
+    }
+
+    /// The same as [`read_before`](Self::read_before), for an application's own SQL, which may reach several.
+    pub fn read_all(&self, connection: &Connection, columns: &str) -> Result<Vec<Vec<Value>>, Error> {
+        self.read(connection, columns, &self.target(connection)?)
+    }
+
+    fn read(
+        &self,
+        connection: &Connection,
+        columns: &str,
+        key: &[Part<'_>],
+    ) -> Result<Vec<Vec<Value>>, Error> {
+        if key.is_empty() {
+            return Ok(Vec::new());
+        }
+        let find = format!(
+            "SELECT {columns} FROM main.{} WHERE {}",
+            quoted(&self.table),
+            join(key, " IS ?", " AND ")
+        );
+        connection.run_own(&find, &args_of(key))
+    }
+
+    pub fn find(&self, connection: &Connection) -> Result<Found, Error> {
+        let values = self.values();
+        let columns = if values.is_empty() { "1".into() } else { join(values, "", ", ") };
+        let Some(old) = self.read_before(connection, &columns)? else { return Ok(Found::Nothing) };
+        let places = Vec::from_iter((0..values.len()).filter(|&at| *values[at].1 != old[at]));
+        Ok(match (values, &places[..]) {
+            ([], _) => Found::Row,
+            (_, []) => Found::Same,
+            _ => Found::Differs(places),
+        })
+    }
+
+    /// An upsert is sent as if it set every column, which would fire each `UPDATE OF`. This sets only those that differ.
+    pub fn narrowed(&self, connection: &Connection, stmt: &'a Stmt) -> Result<Cow<'a, Stmt>, Error> {
+        // An application's own upsert says what it means.
+        let sets_all = |it: &(&str, &str)| tokens(it.1).count() + 1 == 6 * self.row.len();
+        let Some((insert, _)) = sql_of(stmt).rsplit_once(" DO UPDATE SET ").filter(sets_all) else {
+            return Ok(Cow::Borrowed(stmt));
+        };
+        let columns = match self.find(connection)? {
+            Found::Nothing | Found::Row => return Ok(Cow::Borrowed(stmt)),
+            Found::Same => vec![quoted(&self.target(connection)?[0].0)],
+            Found::Differs(places) => places.into_iter().map(|at| quoted(&self.row[at].0)).collect(),
+        };
+        let set = Vec::from_iter(columns.iter().map(|name| format!("{name} = excluded.{name}"))).join(", ");
+        Ok(Cow::Owned(Stmt::new(format!("{insert} DO UPDATE SET {set}")).with_args(args_of(&self.row))))
+    }
+
+    /// An insert, as the `REPLACE` that it may have been.
+    pub fn replacing(&self) -> Option<Stmt> {
+        let (columns, marks) = (join(&self.row, "", ", "), vec!["?"; self.row.len()].join(", "));
+        let replace = format!("REPLACE INTO main.{}({columns}) VALUES ({marks})", quoted(&self.table));
+        (!self.row.is_empty()).then(|| Stmt::new(replace).with_args(args_of(&self.row)))
+    }
+}
+
+/// The parts' columns, each with a `suffix`.
+fn join(parts: &[Part<'_>], suffix: &str, separator: &str) -> String {
+    Vec::from_iter(parts.iter().map(|it| quoted(&it.0) + suffix)).join(separator)
+}
+
+fn args_of(parts: &[Part<'_>]) -> Vec<Value> {
+    parts.iter().map(|it| it.1.clone()).collect()
+}
+
+pub fn hash(values: &[Value]) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(to_json(&values))
+}
+
+pub fn sql_of(stmt: &Stmt) -> &str {
+    stmt.sql.as_deref().unwrap_or_default()
 }
 
 /// Takes `(column, ...)`.

@@ -1,134 +1,123 @@
 //! Stores a change only with the effects that the server's triggers give it.
 //!
-//! A push doesn't say which of its changes are effects. Those that a trigger could have made are *candidates*, and the
-//! others that have triggers are *causes*. If there is no candidate, nothing can be doubled, and the triggers fire here.
-//! Otherwise each cause is tried with triggers on, and undone. Each row that it changed must claim a candidate that does
-//! the same. Effects can precede their cause, so it is tried ahead of each candidate too, until one try fits.
+//! A push doesn't say which of its changes are effects. If no trigger could have made any, nothing can be doubled, and the
+//! triggers fire here. Otherwise each change that has triggers is a *cause*, and its client has sent its effects right
+//! beside it. That *group* is stored only if it leaves every row as the cause alone does with the server's triggers on.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewell_hrana::push::Push;
-use tidewell_hrana::{Error, Stmt, Value};
+use tidewell_hrana::{Error, Stmt};
 
-use super::{Change, refusal};
+use super::change::{Change, Found, Writes, sql_of};
+use super::refusal;
+use super::rehearsal::{Outcome, Rehearsal, Volatile};
+use super::strays::Strays;
 use crate::connection::{Connection, Effects};
-use crate::ffi::{RowChange, fiber, sys};
+use crate::ffi::fiber::{self, Time};
+use crate::ffi::sys::{SQLITE_DELETE, SQLITE_INSERT, SQLITE_UPDATE};
 use crate::session::request::Request;
-use crate::session::schema::{primary_key, text};
+use crate::session::schema::text;
 use crate::session::standing::is_hosts;
-use crate::sql::{Write, quoted, tokens};
 
-/// Parts of the words with which SQL reads a clock or draws a number.
-const VOLATILE: [&str; 11] = [
-    "random",
-    "uuid",
-    "'now'",
-    "\"now\"",
-    "current_",
-    "unixepoch",
-    "strftime",
-    "time()",
-    "date()",
-    "day()",
-    "'subsec",
-];
-/// How many candidates that don't fit an effect may come before the one that does.
-const MISFITS_MAX: usize = 64;
+/// How often a cause runs again, each time at a clock twice as far ahead, to show which of its values are volatile.
+const RERUNS_MAX: u32 = 32;
+/// How many changes ahead may be the cause of the next one, of those that may be effects too and of the others.
+const CAUSES_AHEAD: usize = 3;
 
-/// A piece's changes, by their steps.
-pub type Changes<'a> = BTreeMap<usize, Change<'a>>;
-
-/// What is still to be checked in one piece of a push.
-#[derive(Default)]
-pub struct Triggers {
-    causes: BTreeSet<usize>,
-    /// By table.
-    candidates: BTreeMap<String, BTreeSet<usize>>,
-    /// The actions and tables whose values may differ from run to run.
-    volatile: BTreeSet<(std::ffi::c_int, String)>,
-    fire_here: bool,
+/// What a statement's triggers may change.
+struct Reach {
+    alone: Writes,
+    /// In a copy that has foreign keys on.
+    with_actions: Writes,
 }
 
-impl Triggers {
-    /// The first changes of the piece are left out of `changes` if it `repeats` them.
-    pub fn plan(
-        connection: &mut Connection,
-        push: Push<'_>,
-        changes: &Changes<'_>,
-        repeats: bool,
-    ) -> Result<Self, Error> {
-        let (mut plan, mut triggered) = (Self::default(), BTreeSet::new());
-        let schema = "SELECT type, lower(tbl_name), lower(sql) FROM main.sqlite_schema \
-            WHERE type IN ('table', 'trigger') AND EXISTS (SELECT 1 FROM main.sqlite_schema WHERE type = 'trigger')";
-        for row in connection.run_own(schema, &[])? {
-            let (table, sql) = (text(&row[1]), text(&row[2]));
-            let is_volatile = VOLATILE.iter().any(|word| sql.contains(word));
-            if text(&row[0]) == "trigger" {
-                triggered.insert(table);
-                for name in tokens(&sql).filter(|_| is_volatile).map(|it| it.name().to_ascii_lowercase()) {
-                    plan.volatile.extend([(sys::SQLITE_INSERT, name.clone()), (sys::SQLITE_UPDATE, name)]);
+/// Changes among which the schema stays the same.
+pub struct Span<'a> {
+    stmts: &'a [&'a Stmt],
+    /// Empty if the schema has no trigger.
+    changes: BTreeMap<usize, Change<'a>>,
+    reaches: BTreeMap<&'a str, Reach>,
+    /// All that the causes may change.
+    effects: Writes,
+    causes: BTreeSet<usize>,
+    /// The causes that can't be effects.
+    sure_causes: BTreeSet<usize>,
+    has_effects: bool,
+}
+
+/// The changes to run next, with their places, in the order in which they are due.
+pub struct Group<'a> {
+    pub stmts: Vec<(usize, Cow<'a, Stmt>)>,
+    pub effects: Effects,
+}
+
+/// One way in which a copy may have run a cause.
+struct Reading<'a> {
+    cause: usize,
+    stmt: &'a Stmt,
+    effects: Effects,
+}
+
+pub fn triggered_tables(connection: &Connection) -> Result<BTreeSet<String>, Error> {
+    let find = "SELECT lower(tbl_name) FROM main.sqlite_schema WHERE type = 'trigger'";
+    Ok(connection.run_own(find, &[])?.iter().map(|row| text(&row[0])).collect())
+}
+
+impl<'a> Span<'a> {
+    pub fn plan(connection: &mut Connection, stmts: &'a [&'a Stmt]) -> Result<Self, Error> {
+        let triggered = triggered_tables(connection)?;
+        let (mut changes, mut reaches, mut causes) = (BTreeMap::new(), BTreeMap::new(), BTreeSet::new());
+        for (at, stmt) in stmts.iter().enumerate().filter(|_| !triggered.is_empty()) {
+            fiber::share_thread()?;
+            let sql = sql_of(stmt);
+            let Some(change) = Change::parse(sql, &stmt.args) else { continue };
+            if triggered.contains(&change.table) {
+                if !reaches.contains_key(sql) {
+                    reaches.insert(sql, Reach::of(connection, sql)?);
                 }
-            } else if is_volatile {
-                plan.volatile.insert((sys::SQLITE_INSERT, table));
+                causes.extend((!reaches[sql].alone.is_empty()).then_some(at));
             }
+            changes.insert(at, change);
         }
-        let sql_of = |step: usize| push.steps[step].stmt.sql.as_deref().unwrap_or_default();
-        let (mut has_effects, mut effects) = (BTreeMap::new(), BTreeSet::new());
-        for (&step, _) in changes.iter().filter(|it| triggered.contains(&it.1.table)) {
-            if !has_effects.contains_key(sql_of(step)) {
-                let found = effects_of(connection, sql_of(step))?;
-                has_effects.insert(sql_of(step), !found.is_empty());
-                effects.extend(
-                    found
-                        .into_iter()
-                        .map(|it| (it.action, it.table.1, it.column.map(|it| it.to_ascii_lowercase()))),
-                );
-            }
-        }
-        for (&step, change) in changes {
-            let is_effect = |column| effects.contains(&(change.action(), change.table.clone(), column));
-            if is_effect(None)
-                || !change.set.is_empty() && change.set.iter().all(|it| is_effect(Some(it.0.clone())))
-            {
-                plan.candidates.entry(change.table.clone()).or_default().insert(step);
-            } else if has_effects.get(sql_of(step)) == Some(&true) {
-                plan.causes.insert(step);
-            }
-        }
-        // The effects of a cause at the edge may lie beyond it.
-        let begins = push.begins && !repeats;
-        if !begins {
-            plan.causes.pop_first();
-        }
-        if !push.ends {
-            plan.causes.pop_last();
-        }
-        plan.fire_here = begins && push.ends && plan.candidates.is_empty();
-        Ok(plan)
+        let effects = Writes::from_iter(reaches.values().flat_map(|it| it.alone.iter().cloned()));
+        let is_effect = |change: &Change<'_>| change.writes().is_subset(&effects);
+        let sure_causes = causes.iter().copied().filter(|at| !is_effect(&changes[at])).collect();
+        let has_effects = changes.values().any(is_effect);
+        Ok(Self { stmts, changes, reaches, effects, causes, sure_causes, has_effects })
     }
 
-    /// Due before each step. Gives the statement to run in its place, if that is to fire triggers.
-    pub fn before(
-        &mut self,
+    /// The group that begins at `from`, once all before that has run.
+    pub fn group(
+        &self,
         request: &mut Request<'_>,
-        push: Push<'_>,
-        changes: &Changes<'_>,
-        step: usize,
-    ) -> Result<Option<Stmt>, Error> {
-        request.step = step as u32;
-        let (Some(&cause), Some(change)) = (self.causes.first(), changes.get(&step)) else { return Ok(None) };
-        if step != cause && !self.candidates.get(&change.table).is_some_and(|it| it.contains(&step)) {
-            return Ok(None);
+        strays: &mut Strays,
+        from: usize,
+    ) -> Result<Group<'a>, Error> {
+        let as_sent = |places: &[usize]| Group {
+            stmts: places.iter().map(|&at| (at, Cow::Borrowed(self.stmts[at]))).collect(),
+            effects: Effects::None,
+        };
+        let Some(change) = self.changes.get(&from) else { return Ok(as_sent(&[from])) };
+        let is_cause = self.causes.contains(&from);
+        if !self.has_effects {
+            if !is_cause || self.is_replaced(request, from)? {
+                return Ok(as_sent(&[from]));
+            }
+            let stmt = request.between_steps(|connection| change.narrowed(connection, self.stmts[from]))?;
+            return Ok(Group { stmts: vec![(from, stmt)], effects: Effects::Triggers });
         }
-        if step == cause && is_replaced(request, push, changes, step)? {
-            self.causes.pop_first();
-            return Ok(None);
+        let ahead = [&self.causes, &self.sure_causes].map(|it| it.range(from..).take(CAUSES_AHEAD).copied());
+        // An effect can have triggers too, and come before its own cause.
+        for cause in BTreeSet::from_iter(ahead.into_iter().flatten()).into_iter().rev() {
+            if let Some(places) = self.group_of(request, from, cause)? {
+                self.note(request, strays, cause, Some(&places))?;
+                return Ok(as_sent(&places));
+            }
         }
-        if self.fire_here || self.claim(request, push, changes, (cause, step))? {
-            self.causes.pop_first();
-        } else if step == cause {
+        if is_cause && !self.is_replaced(request, from)? {
             // The change's own failure says more.
-            request.run_step(push, step)?;
+            request.execute(self.stmts[from], None)?;
             return Err(refusal(format_args!(
                 "it lacks some effects that the triggers of {} have on the server. Another client has changed what they \
                  use, or this one has left effects out. Don't pull: save what only this copy has, delete its files, and \
@@ -136,166 +125,216 @@ impl Triggers {
                 change.table
             )));
         }
-        self.fire_here
-            .then(|| request.between_steps(|it| narrowed(it, change, &push.steps[step].stmt)))
-            .transpose()
+        self.note(request, strays, from, None)?;
+        Ok(as_sent(&[from]))
     }
 
-    /// Tries `cause` now, and takes a candidate at or after `from` for each effect, if all have one.
-    fn claim(
-        &mut self,
+    /// Tells `strays` of a change that is taken for no effect, and of the `group` whose cause it is.
+    fn note(
+        &self,
         request: &mut Request<'_>,
-        push: Push<'_>,
-        changes: &Changes<'_>,
-        (cause, from): (usize, usize),
-    ) -> Result<bool, Error> {
-        let stmt = request.between_steps(|it| narrowed(it, &changes[&cause], &push.steps[cause].stmt))?;
-        let mut claimed = Vec::new();
-        let fits = rehearse(request, push, &stmt, Effects::Triggers, |connection, mut rows| {
-            rows.iter().position(|row| is_like(row, &changes[&cause])).map(|own| rows.remove(own));
-            let is_volatile = rows.iter().any(|row| self.volatile.contains(&(row.action, row.table.clone())));
-            let last =
-                BTreeMap::from_iter(rows.iter().enumerate().map(|(at, row)| ((&row.table, row.rowid), at)));
-            let inserts = rows.iter().enumerate().filter(|it| it.1.action == sys::SQLITE_INSERT);
-            let last_inserts = BTreeMap::from_iter(inserts.map(|(at, row)| (&row.table, at)));
-            'rows: for (at, row) in rows.iter().enumerate() {
-                let Some(candidates) = self.candidates.get_mut(&row.table) else { return Ok(false) };
-                let is_overwritten = last[&(&row.table, row.rowid)] != at
-                    || row.action == sys::SQLITE_DELETE && last_inserts.get(&row.table) > Some(&at);
-                for &step in candidates.range(from..).take(rows.len() + MISFITS_MAX) {
-                    fiber::share_thread()?;
-                    let change = &changes[&step];
-                    if is_like(row, change)
-                        && (is_overwritten || has_made(connection, row, change, is_volatile)?)
-                    {
-                        candidates.remove(&step);
-                        claimed.push(step);
-                        continue 'rows;
-                    }
+        strays: &mut Strays,
+        at: usize,
+        group: Option<&[usize]>,
+    ) -> Result<(), Error> {
+        let (change, writes) = (&self.changes[&at], self.changes[&at].writes());
+        let mut unmade =
+            self.reaches.get(sql_of(self.stmts[at])).map(|it| it.alone.clone()).unwrap_or_default();
+        let is_sure = !writes.is_subset(&self.effects);
+        if is_sure && unmade.is_empty() {
+            return strays.note_cause(unmade, false, true);
+        }
+        let (found, inserts) =
+            (request.between_steps(|it| change.find(it))?, change.action() == SQLITE_INSERT);
+        let is_idle = found == Found::Same || found == Found::Nothing && !inserts;
+        // Two direct writes that could each have caused the other would refuse each other.
+        if !is_sure && !is_idle && !writes.is_subset(&unmade) {
+            strays.note_direct(&writes, &found)?;
+        }
+        for effect in group.into_iter().flatten().filter(|it| **it != at).map(|it| &self.changes[it]) {
+            let deletes = effect.action() == SQLITE_DELETE;
+            unmade
+                .retain(|(action, table, _)| *table != effect.table || (*action == SQLITE_DELETE) != deletes);
+        }
+        strays.note_cause(unmade, group.is_none() || is_idle || inserts && found != Found::Nothing, is_sure)
+    }
+
+    /// The places of a cause and all its effects, if they begin at `from`.
+    fn group_of(
+        &self,
+        request: &mut Request<'_>,
+        from: usize,
+        cause: usize,
+    ) -> Result<Option<Vec<usize>>, Error> {
+        if !self.may_belong(from, cause) || !self.may_belong(from.max(cause.saturating_sub(1)), cause) {
+            return Ok(None);
+        }
+        let (change, reach) = (&self.changes[&cause], &self.reaches[sql_of(self.stmts[cause])]);
+        let narrowed = request.between_steps(|connection| change.narrowed(connection, self.stmts[cause]))?;
+        let replacing = change.replacing().filter(|_| from < cause);
+        let actions = (reach.with_actions != reach.alone).then_some(Effects::TriggersAndActions);
+        for stmt in [&*narrowed].into_iter().chain(&replacing) {
+            for effects in [Effects::Triggers].into_iter().chain(actions) {
+                if let Some(places) = self.fit(request, from, &Reading { cause, stmt, effects })? {
+                    return Ok(Some(places));
                 }
-                return Ok(false);
             }
-            Ok(true)
-        })? == Some(true);
-        for step in claimed.into_iter().filter(|_| !fits) {
-            self.candidates.entry(changes[&step].table.clone()).or_default().insert(step);
         }
-        Ok(fits)
+        Ok(None)
     }
-}
 
-/// An upsert is sent as if it set every column, which would fire each `UPDATE OF`. This sets only those that differ.
-fn narrowed(connection: &Connection, change: &Change<'_>, stmt: &Stmt) -> Result<Stmt, Error> {
-    let names = primary_key(connection, "main", &change.table)?;
-    let key = Vec::from_iter(change.row.iter().filter(|it| names.contains(&it.0)));
-    let is_upsert = stmt.sql.as_deref().is_some_and(|sql| sql.contains("DO UPDATE"));
-    if !is_upsert || key.is_empty() || key.len() < names.len() {
-        return Ok(stmt.clone());
-    }
-    let equal = |parts: &[&(String, &Value)], separator| {
-        Vec::from_iter(parts.iter().map(|it| format!("{} = ?", quoted(&it.0)))).join(separator)
-    };
-    let (table, filter) = (quoted(&change.table), equal(&key, " AND "));
-    let columns = Vec::from_iter(change.row.iter().map(|it| quoted(&it.0))).join(", ");
-    let args = Vec::from_iter(key.iter().map(|it| it.1.clone()));
-    let Some(old) =
-        connection.run_own(&format!("SELECT {columns} FROM main.{table} WHERE {filter}"), &args)?.pop()
-    else {
-        return Ok(stmt.clone());
-    };
-    let mut set =
-        Vec::from_iter(change.row.iter().zip(&old).filter(|(new, old)| new.1 != *old).map(|it| it.0));
-    if set.is_empty() {
-        set.push(key[0]);
-    }
-    let args = Vec::from_iter(set.iter().map(|it| it.1.clone()).chain(args));
-    Ok(Stmt::new(format!("UPDATE main.{table} SET {} WHERE {filter}", equal(&set, ", "))).with_args(args))
-}
-
-/// Runs a step, shows `judge` the rows that it changed, and undoes it. `None` if the step failed.
-fn rehearse(
-    request: &mut Request<'_>,
-    push: Push<'_>,
-    stmt: &Stmt,
-    effects: Effects,
-    judge: impl FnOnce(&Connection, Vec<RowChange>) -> Result<bool, Error>,
-) -> Result<Option<bool>, Error> {
-    let connection = request.stream.held();
-    connection.command("SAVEPOINT try")?;
-    connection.allow(effects);
-    // One row more than the piece has steps is enough to show that they don't fit.
-    connection.handle().watch_rows(push.steps.len() + 1);
-    let ran = request.execute(stmt, None);
-    let rows = request.stream.connection.iter().flat_map(|it| it.handle().watched_rows()).collect();
-    let verdict = match ran {
-        Ok(_) => Some(request.between_steps(|connection| judge(connection, rows))?),
-        Err(error) if is_hosts(&error) || !request.stream.has_live_transaction() => return Err(error),
-        Err(_) => None,
-    };
-    let connection = request.stream.held();
-    connection.allow(Effects::None);
-    connection.command("ROLLBACK TO try")?;
-    connection.command("RELEASE try").map(|()| verdict)
-}
-
-/// Whether a step deletes a row that is in the way of its table's next change. A `REPLACE` does, and fires nothing by it.
-fn is_replaced(
-    request: &mut Request<'_>,
-    push: Push<'_>,
-    changes: &Changes<'_>,
-    step: usize,
-) -> Result<bool, Error> {
-    let change = &changes[&step];
-    if change.action() != sys::SQLITE_DELETE {
-        return Ok(false);
-    }
-    let next = changes.range(step + 1..).find(|it| it.1.table == change.table);
-    let Some((&next, insert)) = next.filter(|it| it.1.action() == sys::SQLITE_INSERT) else {
-        return Ok(false);
-    };
-    Ok(change.key.iter().all(|part| insert.row.contains(part))
-        || rehearse(request, push, &push.steps[next].stmt, Effects::None, |_, _| Ok(true))?.is_none())
-}
-
-/// An upsert is sent as an insert, whichever it did.
-fn is_like(row: &RowChange, change: &Change<'_>) -> bool {
-    row.table == change.table && (row.action == sys::SQLITE_DELETE) == (change.action() == sys::SQLITE_DELETE)
-}
-
-/// Whether the row is now as `change` would leave it. Of volatile values, only a key that is the rowid counts.
-fn has_made(
-    connection: &Connection,
-    row: &RowChange,
-    change: &Change<'_>,
-    is_volatile: bool,
-) -> Result<bool, Error> {
-    let deletes = row.action == sys::SQLITE_DELETE;
-    let mut find = format!("SELECT 1 FROM main.{} WHERE ", quoted(&row.table));
-    find += &if deletes { "1".into() } else { format!("_rowid_ = {}", row.rowid) };
-    let key = if is_volatile { primary_key(connection, "main", &row.table)? } else { Vec::new() };
-    let kept = change.key.iter().filter(|part| change.set.iter().all(|it| it.0 != part.0));
-    let written = change.row.iter().chain(&change.set);
-    let mut args = Vec::<Value>::new();
-    for ((column, value), is_sure) in kept.map(|it| (it, true)).chain(written.map(|it| (it, !is_volatile))) {
-        if is_sure || key.contains(column) {
-            let name = quoted(column);
-            find += &format!(" AND ({name} IS ? OR {} AND {name} IS NOT _rowid_)", u8::from(!is_sure));
-            args.push((*value).clone());
+    /// The same, for one reading of the cause.
+    fn fit(
+        &self,
+        request: &mut Request<'_>,
+        from: usize,
+        reading: &Reading<'_>,
+    ) -> Result<Option<Vec<usize>>, Error> {
+        let Some(mut due) = self.fire(request, reading, &[], Time::Running)? else { return Ok(None) };
+        // Each change may come with the deletion of a row that it replaces.
+        if reading.cause - from > 2 * due.count {
+            return Ok(None);
         }
+        let mut rehearsal = Rehearsal::begin(request, Effects::None, self.stmts.len())?;
+        let Some(places) = self.run_group(&mut rehearsal, from, reading.cause, due.count)? else {
+            return rehearsal.undo().map(|()| None);
+        };
+        let unnamed = places.iter().filter(|&&at| due.has_unnamed_rows || self.makes_way(at, reading.cause));
+        let probes = Vec::from_iter(unnamed.map(|at| &self.changes[at]));
+        let sent = rehearsal.outcome(&probes)?;
+        rehearsal.undo()?;
+        if !probes.is_empty() {
+            let Some(probed) = self.fire(request, reading, &probes, Time::Running)? else { return Ok(None) };
+            due = probed;
+        }
+        let mut volatile = Volatile::new();
+        for rerun in
+            (0..=RERUNS_MAX).take_while(|_| sent.has_rows_of(&due) && sent.keeps_within(&due, &probes))
+        {
+            if sent.has_values_of(&due, &volatile) {
+                return Ok(Some(places));
+            }
+            let again = self.fire(request, reading, &probes, Time::Ahead(1001 << rerun))?;
+            volatile.extend(again.iter().flat_map(|it| due.differences(it)));
+        }
+        Ok(None)
     }
-    Ok(connection.run_own(&find, &args)?.is_empty() == deletes)
+
+    /// What the server's triggers would do at `time`. `None` if no group could do the same.
+    fn fire(
+        &self,
+        request: &mut Request<'_>,
+        reading: &Reading<'_>,
+        probes: &[&Change<'_>],
+        time: Time,
+    ) -> Result<Option<Outcome>, Error> {
+        request.time = time;
+        let mut rehearsal = Rehearsal::begin(request, reading.effects, self.stmts.len())?;
+        let count = rehearsal.run(reading.stmt)?.filter(|&it| it <= self.stmts.len());
+        let outcome = count.map(|_| rehearsal.outcome(probes)).transpose()?;
+        rehearsal.undo().map(|()| outcome)
+    }
+
+    /// Runs the changes from `from` on, through the cause, until they have changed exactly `due` rows.
+    fn run_group(
+        &self,
+        rehearsal: &mut Rehearsal<'_, '_>,
+        from: usize,
+        cause: usize,
+        mut due: usize,
+    ) -> Result<Option<Vec<usize>>, Error> {
+        // Clients send what a trigger does to its own row ahead of the change that makes or overwrites that row.
+        let (late, early): (Vec<_>, Vec<_>) = (from..cause).partition(|at| {
+            self.changes
+                .get(at)
+                .is_some_and(|it| it.action() == SQLITE_UPDATE && it.may_name_row_of(&self.changes[&cause]))
+        });
+        let (mut places, mut count) = (Vec::new(), 0);
+        for at in early
+            .into_iter()
+            .chain([cause])
+            .chain(late)
+            .chain(cause + 1..)
+            .take_while(|&at| self.may_belong(at, cause))
+        {
+            let Some(now) = rehearsal.run(self.stmts[at])? else { break };
+            if self.makes_way(at, cause) {
+                due += now - count;
+            }
+            count = now;
+            places.push(at);
+            if count > due {
+                break;
+            } else if count == due && from + places.len() > cause {
+                return Ok(Some(places));
+            }
+        }
+        Ok(None)
+    }
+
+    fn may_belong(&self, at: usize, cause: usize) -> bool {
+        let reach = &self.reaches[sql_of(self.stmts[cause])].with_actions;
+        at == cause
+            || self
+                .changes
+                .get(&at)
+                .is_some_and(|it| it.writes().is_subset(reach) || self.makes_way(at, cause))
+    }
+
+    /// Whether this can only be the deletion in a `REPLACE`, by the cause or by its trigger. SQLite doesn't count that.
+    fn makes_way(&self, at: usize, cause: usize) -> bool {
+        let (change, reach) = (&self.changes[&at], &self.reaches[sql_of(self.stmts[cause])].with_actions);
+        let inserts = |it: &&Change<'_>| it.action() == SQLITE_INSERT && it.table == change.table;
+        let by_trigger =
+            || self.changes.get(&(at + 1)).filter(inserts).is_some_and(|it| it.writes().is_subset(reach));
+        change.action() == SQLITE_DELETE
+            && at != cause
+            && !change.writes().is_subset(reach)
+            && (at < cause && inserts(&&self.changes[&cause]) || by_trigger())
+    }
+
+    /// Whether a cause deletes a row that is in the way of the next insert. A `REPLACE` does, and fires nothing by it.
+    fn is_replaced(&self, request: &mut Request<'_>, at: usize) -> Result<bool, Error> {
+        let change = &self.changes[&at];
+        if change.action() != SQLITE_DELETE {
+            return Ok(false);
+        }
+        let next = self.changes.range(at + 1..).find(|&(&next, it)| {
+            it.table == change.table || !self.may_belong(next, at) && !it.writes().is_subset(&self.effects)
+        });
+        let next = next.filter(|it| it.1.table == change.table && it.1.action() == SQLITE_INSERT);
+        let Some((&next, insert)) = next else { return Ok(false) };
+        if change.key.iter().all(|part| insert.row.contains(part)) {
+            return Ok(true);
+        }
+        let mut rehearsal = Rehearsal::begin(request, Effects::None, 0)?;
+        let fails = rehearsal.run(self.stmts[next])?.is_none();
+        rehearsal.undo().map(|()| fails)
+    }
 }
 
-/// What a statement's triggers may change. Nothing, if it doesn't fit the schema yet.
-fn effects_of(connection: &mut Connection, sql: &str) -> Result<Vec<Write>, Error> {
-    let [all, own] = [Effects::Triggers, Effects::None].map(|effects| {
-        connection.allow(effects);
-        connection.writes_of(sql).or_else(|error| if is_hosts(&error) { Err(error) } else { Ok(Vec::new()) })
-    });
-    let mut all = all?;
-    for own in own? {
-        let is_own = |it: &Write| (it.action, &it.table, &it.column) == (own.action, &own.table, &own.column);
-        all.iter().position(is_own).map(|at| all.swap_remove(at));
+impl Reach {
+    /// Leaves the connection with no effects allowed.
+    fn of(connection: &mut Connection, sql: &str) -> Result<Self, Error> {
+        let [with_actions, alone, own] =
+            [Effects::TriggersAndActions, Effects::Triggers, Effects::None].map(|effects| {
+                connection.allow(effects);
+                // One that doesn't fit the schema fails when it runs.
+                let writes = connection
+                    .writes_of(sql)
+                    .or_else(|it| if is_hosts(&it) { Err(it) } else { Ok(Vec::new()) })?;
+                let writes = writes
+                    .into_iter()
+                    .map(|it| (it.action, it.table.1, it.column.map(|it| it.to_ascii_lowercase())));
+                Ok::<_, Error>(Vec::from_iter(writes))
+            });
+        let own = own?;
+        let others = |mut all: Vec<_>| {
+            for own in &own {
+                all.iter().position(|it| it == own).map(|at| all.swap_remove(at));
+            }
+            Writes::from_iter(all)
+        };
+        Ok(Self { alone: others(alone?), with_actions: others(with_actions?) })
     }
-    Ok(all)
 }

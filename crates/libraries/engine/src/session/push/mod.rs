@@ -11,22 +11,27 @@ mod actions;
 mod change;
 mod effects;
 mod garbled;
+mod keys;
+mod rehearsal;
 mod repeats;
 mod rowids;
+mod strays;
 
 use std::collections::BTreeMap;
 
 use actions::Actions;
-use change::Change;
-use effects::{Changes, Triggers};
+use change::{Change, sql_of};
+use effects::Span;
 use garbled::Garbled;
 pub(crate) use repeats::Pushers;
 use repeats::Run;
 use rowids::Rowids;
+use strays::Strays;
 use tidewell_hrana::push::{Mark, Push, READ_MARK, reader_of_mark};
-use tidewell_hrana::{BatchResult, Error, Stmt, StmtResult, StreamState, code};
+use tidewell_hrana::{BatchResult, Error, Stmt, StmtResult, StreamState, code, to_json};
 
 use super::request::Request;
+use crate::budget::Held;
 use crate::connection::{Connection, Effects};
 use crate::ffi::fiber;
 use crate::prefetch::Work;
@@ -38,6 +43,9 @@ pub(super) struct Pushing {
     actions: Actions,
     rowids: Rowids,
     garbled: Garbled,
+    strays: Strays,
+    /// Changes that wait for the next piece, which may have their causes or effects.
+    waiting: Option<(Vec<Stmt>, Held)>,
 }
 
 fn refusal(why: impl std::fmt::Display) -> Error {
@@ -101,35 +109,28 @@ impl<'a> Request<'a> {
             Some(pushing) => self.require_transaction().map(|()| (pushing, 0))?,
             None => return Err(ended()),
         };
-        let mut changes = Changes::new();
-        for (at, step) in push.steps.iter().enumerate().take(write).skip(2 + repeated) {
+        let steps = &push.steps[2..write];
+        for step in steps {
             fiber::share_thread()?;
-            if let Some(change) = Change::parse(step.stmt.sql.as_deref().unwrap_or_default(), &step.stmt.args)
-            {
-                pushing.actions.expect(&change);
-                changes.insert(at, change);
-            }
+            pushing.run.add(&step.stmt)?;
         }
-        let mut triggers = Triggers::plan(self.stream.held(), push, &changes, repeated > 0)?;
-        self.require_transaction()?;
-        self.stream.held().allow(Effects::None);
-        self.stream.held().handle().defer_keys();
-        for (step, result) in results.iter_mut().enumerate().take(write).skip(2) {
-            pushing.run.add(&push.steps[step].stmt)?;
-            if let Some(stmt) = triggers.before(self, push, &changes, step)? {
-                self.stream.held().allow(Effects::Triggers);
-                *result = Some(self.run_change(&mut pushing, &stmt, step)?);
-                self.stream.held().allow(Effects::None);
-            } else if step >= 2 + repeated {
-                *result = Some(self.run_change(&mut pushing, &push.steps[step].stmt, step)?);
-            }
-        }
+        let waiting = pushing.waiting.take();
+        let earlier = waiting.as_ref().map_or(&[][..], |it| &it.0);
+        let stmts = Vec::from_iter(earlier.iter().chain(steps.iter().skip(repeated).map(|step| &step.stmt)));
+        let must_wait = !push.ends && !self.between_steps(effects::triggered_tables)?.is_empty();
+        let due = if must_wait { earlier.len() } else { stmts.len() };
+        // What an earlier piece's changes read and write counts for this one's second step.
+        let step_of = |at: usize| at.checked_sub(earlier.len()).map_or(1, |at| 2 + repeated + at);
+        let done = self.run_changes(&mut pushing, (&stmts, due), step_of, results)?;
         if !push.ends {
+            let bytes = stmts[done..].iter().map(|stmt| size_of::<Stmt>() + to_json(stmt).len()).sum();
+            let memory = self.stream.held().hold(bytes)?;
+            pushing.waiting = Some((stmts[done..].iter().copied().cloned().collect(), memory));
             (self.stream.push, results[commit]) = (Some(pushing), None);
             return Ok(());
         }
         results[write] = Some(self.run_step(push, write)?);
-        let Pushing { run, actions, rowids, garbled } = *pushing;
+        let Pushing { run, actions, rowids, garbled, .. } = *pushing;
         self.stream.held().allow(Effects::TriggersAndActions);
         actions.run(self)?;
         self.between_steps(|connection| {
@@ -145,6 +146,48 @@ impl<'a> Request<'a> {
         Ok(())
     }
 
+    /// Runs the first `due` of `stmts`, and the effects of those. Gives how many that was.
+    fn run_changes(
+        &mut self,
+        pushing: &mut Pushing,
+        (stmts, due): (&[&Stmt], usize),
+        step_of: impl Fn(usize) -> usize,
+        results: &mut [Option<StmtResult>],
+    ) -> Result<usize, Error> {
+        let mut done = 0;
+        self.stream.held().allow(Effects::None);
+        self.stream.held().handle().defer_keys();
+        for stmts in stmts.split_inclusive(|stmt| Kind::of(sql_of(stmt)).may_change_schema()) {
+            if done >= due {
+                break;
+            }
+            let (start, span) = (done, Span::plan(self.stream.held(), stmts)?);
+            self.require_transaction()?;
+            while done < due.min(start + stmts.len()) {
+                self.step = step_of(done) as u32;
+                let group = span.group(self, &mut pushing.strays, done - start)?;
+                let fires = group.effects != Effects::None;
+                if fires {
+                    self.stream.held().allow(group.effects);
+                }
+                for (at, stmt) in &group.stmts {
+                    let step = step_of(start + at);
+                    let mut result = self.run_change(pushing, stmt, step)?;
+                    if let Some(earlier) = &results[step] {
+                        result.rows_read += earlier.rows_read;
+                        result.rows_written += earlier.rows_written;
+                    }
+                    results[step] = Some(result);
+                }
+                if fires {
+                    self.stream.held().allow(Effects::None);
+                }
+                done += group.stmts.len();
+            }
+        }
+        Ok(done)
+    }
+
     /// Also says how many of its first changes have run before. `None` if the push has been stored already.
     fn admit(&mut self, push: Push<'_>) -> Result<Option<(Box<Pushing>, usize)>, Error> {
         let (database, arrival) = (self.stream.database.clone(), self.stream.arrival);
@@ -157,22 +200,22 @@ impl<'a> Request<'a> {
             let Some((run, repeated)) = database.pushers().admit(push, stored, arrival)? else {
                 return Ok(None);
             };
-            let garbled = Garbled::default();
+            let (garbled, strays, waiting) = Default::default();
             let (rowids, actions) = (Rowids::load(connection, push, repeated > 0)?, Actions::new(&database));
-            Ok(Some((Pushing { run, actions, rowids, garbled }.into(), repeated)))
+            Ok(Some((Pushing { run, actions, rowids, garbled, strays, waiting }.into(), repeated)))
         })
     }
 
     fn run_change(&mut self, pushing: &mut Pushing, stmt: &Stmt, step: usize) -> Result<StmtResult, Error> {
         self.step = step as u32;
-        let sql = only_statement(stmt.sql.as_deref().unwrap_or_default())?;
+        let sql = only_statement(sql_of(stmt))?;
         let (kind, change) = (Kind::of(sql), Change::parse(sql, &stmt.args));
         if matches!(kind, Kind::Commit | Kind::Rollback | Kind::Savepoint) {
             return Err(refusal("one of its changes would end or undo a part of it"));
         }
-        let moves = self.between_steps(|connection| match &change {
+        let old_row = self.between_steps(|connection| match &change {
             Some(change) => pushing.actions.before(connection, change),
-            None => pushing.garbled.before(connection, sql).map(|()| Vec::new()),
+            None => pushing.garbled.before(connection, sql).map(|()| None),
         })?;
         let result = match self.execute(stmt, None) {
             // Another copy has pushed the same column.
@@ -185,8 +228,10 @@ impl<'a> Request<'a> {
         self.between_steps(|connection| pushing.garbled.note_values(connection, sql, &stmt.args))?;
         if let Some(change) = &change {
             pushing.garbled.after(change, &result)?;
-            self.between_steps(|connection| pushing.rowids.after(connection, change, &result))?;
-            moves.iter().try_for_each(|moved| pushing.actions.follow(self, &change.table, moved))?;
+            self.between_steps(|connection| {
+                pushing.rowids.after(connection, change, &result)?;
+                pushing.actions.after(connection, change, old_row, result.last_insert_rowid)
+            })?;
         } else if kind.may_change_schema() {
             pushing.follow_schema(sql);
         }

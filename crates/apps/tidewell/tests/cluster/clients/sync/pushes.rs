@@ -185,6 +185,29 @@ async fn a_push_stores_all_of_its_triggers_effects_or_nothing() {
     }
 }
 
+#[tokio::test]
+async fn a_replaced_parent_is_stored_once_the_copy_has_said_whose_its_children_are() {
+    let (_cluster, api, shop) = open_shop().await;
+    shop.run(&format!(
+        "{PRICES}; CREATE TABLE offers (id TEXT PRIMARY KEY, price REFERENCES prices ON DELETE CASCADE);
+        CREATE TABLE labels (price INTEGER PRIMARY KEY REFERENCES prices ON DELETE CASCADE, text);
+        INSERT INTO offers VALUES ('a', 1); INSERT INTO labels VALUES (1, 'b')"
+    ))
+    .await;
+    for (n, mut replica) in (1..).zip(Replica::of_kinds(&api, "shop", &["turso"]).await) {
+        replica.does(&[&format!("INSERT OR REPLACE INTO prices VALUES (1, {n})")]).await;
+        for child in ["offers", "labels"] {
+            replica.fails("push", child).await;
+            replica.does(&[&format!("UPDATE {child} SET price = 1")]).await;
+        }
+        replica.does(&["push"]).await;
+        assert_eq!(
+            shop.rows("SELECT n, offers.id, text FROM prices, offers, labels").await,
+            json!([[n, "a", "b"]])
+        );
+    }
+}
+
 /// A team's token opens the new database too, which has no mark to stop the copy.
 #[tokio::test]
 #[should_panic(expected = "the old database's write is back")]

@@ -1,5 +1,9 @@
 //! Pushes, in the form in which Turso's sync sends them.
 
+mod keys;
+mod random;
+mod triggers;
+
 use tidewell_core::Position;
 use tidewell_engine::Access;
 use tidewell_hrana::{Batch, BatchResult, Condition, Step, Stmt, StreamRequest, StreamResponse, Value};
@@ -93,55 +97,6 @@ async fn a_push_that_fails_stores_nothing_and_says_so_at_its_commit() {
     assert_eq!(db.position(), before);
     db.push((0, 9), &[add_column("name"), add("orders", [5, 5]), add("users", [5, 5])]).await.unwrap();
     assert_eq!(db.all("orders").await, "1|1;2|1;5|5");
-}
-
-#[tokio::test]
-async fn a_push_fires_no_trigger_and_the_next_statement_does() {
-    let db = TestDb::new(
-        "CREATE TABLE sales (id PRIMARY KEY, n); CREATE TABLE notes (n);
-        CREATE TRIGGER sold AFTER INSERT ON sales BEGIN INSERT INTO notes VALUES (new.n); END",
-    )
-    .await;
-    for sale in [1, 3] {
-        db.stream().run(add("sales", [sale, sale])).await.unwrap();
-        db.push((sale, 2), &[add("sales", [sale + 1, sale + 1]), note(sale + 1)]).await.unwrap();
-    }
-    db.push((9, 1), &[add("sales", [1, 1])]).await.unwrap_err();
-    db.stream().run(add("sales", [5, 5])).await.unwrap();
-    assert_eq!(db.all("notes").await, "1;2;3;4;5");
-}
-
-#[tokio::test]
-async fn a_keys_action_reaches_only_children_whose_parent_is_gone_at_the_end_of_a_push() {
-    let rekey = |old, new| change("UPDATE \"users\" SET \"id\" = ? WHERE \"id\" IS ?", &[new, old]);
-    let adopt = change("UPDATE \"orders\" SET \"user\" = ? WHERE \"id\" = ?", &[2, 2]);
-    for (changes, orders, lines) in [
-        (vec![delete_user(1), add("users", [1, 7])], "1|1;2|1", "1|1"),
-        (vec![delete_user(1), adopt], "2|2", "1|Null"),
-        (vec![rekey(1, 5), rekey(5, 6), add("users", [5, 5])], "1|6;2|6", "1|1"),
-        (vec![delete_user(1), add("users", [1, 7]), rekey(1, 5)], "1|5;2|5", "1|1"),
-        (vec![rekey(1, 5), delete_user(5)], "", "1|Null"),
-    ] {
-        let db = TestDb::new(FAMILY).await;
-        db.push((0, 9), &changes).await.unwrap();
-        assert_eq!([db.all("orders").await, db.all("lines").await], [orders, lines], "{changes:?}");
-        db.stream().ok("DELETE FROM users").await;
-        assert_eq!(db.all("orders").await, "");
-    }
-}
-
-#[tokio::test]
-async fn a_pushed_rebuild_keeps_the_children() {
-    let db = TestDb::new(FAMILY).await;
-    let rebuild = [
-        Stmt::new("CREATE TABLE IF NOT EXISTS new (id PRIMARY KEY, name)"),
-        add("new", [1, 1]),
-        add("new", [2, 2]),
-        Stmt::new("DROP table users"),
-        Stmt::new("ALTER TABLE new RENAME TO users"),
-    ];
-    db.push((0, 9), &rebuild).await.unwrap();
-    assert_eq!(db.all("orders").await, "1|1;2|1");
 }
 
 #[tokio::test]
@@ -275,169 +230,13 @@ async fn an_insert_that_took_the_next_id_spares_another_clients_row() {
     assert_eq!(db.all("t WHERE n = 7").await, "1|7", "the other client's row is gone");
 }
 
-/// These are also the bytes of a deletion with its effect.
-#[tokio::test]
-#[should_panic(expected = "the effect is lost")]
-async fn a_direct_write_hides_no_effect_that_a_client_has_lost() {
-    let trigger = "CREATE TRIGGER t AFTER DELETE ON users BEGIN INSERT INTO notes VALUES (random()); END";
-    let db = TestDb::new(&format!("{FAMILY}; {NOTES}; {trigger}")).await;
-    let deletion = || change("DELETE FROM users WHERE id = ?", &[2]);
-    if db.push((0, 3), &[deletion(), note(1)]).await.is_ok() {
-        assert_ne!(db.all("notes").await, "1", "the effect is lost");
-    }
-}
-
 fn upsert(table: &str, column: &str, row: [i64; 2]) -> Stmt {
     let update = format!("UPDATE SET id = excluded.id, {column} = excluded.{column}");
     change(&format!("INSERT INTO {table}(id, {column}) VALUES (?,?) ON CONFLICT(id) DO {update}"), &row)
 }
 
 #[tokio::test]
-async fn children_follow_their_own_parent_when_its_key_is_used_again() {
-    let rename = |id, name| change("UPDATE users SET name = ? WHERE id IS ?", &[name, id]);
-    for (changes, pets) in [
-        (vec![rename(1, 5), add("users", [7, 1])], "1|5;2|2"),
-        (vec![rename(2, 5), rename(1, 2)], "1|2;2|5"),
-        (vec![rename(1, 5), rename(2, 1), rename(1, 2)], "1|2;2|1"),
-        (vec![delete_user(2), rename(1, 2)], "1|2"),
-        (vec![upsert("users", "name", [1, 5])], "1|5;2|2"),
-    ] {
-        let db = TestDb::new(&format!(
-            "{FAMILY}; CREATE TABLE pets (id, of REFERENCES users (name) ON DELETE CASCADE ON UPDATE CASCADE);
-            INSERT INTO pets VALUES (1, 1), (2, 2)"
-        ))
-        .await;
-        db.push((0, 9), &changes).await.unwrap();
-        assert_eq!(db.all("pets").await, pets, "{changes:?}");
-    }
-}
-
-#[tokio::test]
-async fn a_child_that_may_be_meant_for_either_holder_of_a_key_is_refused() {
-    let rename = |id, name| change("UPDATE users SET name = ? WHERE id IS ?", &[name, id]);
-    let point = |id, of| change("UPDATE pets SET owner = ? WHERE id IS ?", &[of, id]);
-    for (key, changes) in [
-        ("name", vec![delete_user(2), point(1, 2), rename(1, 2)]),
-        ("name", vec![point(2, 5), point(1, 2), rename(2, 5), rename(1, 2)]),
-        ("id", vec![delete_user(2), upsert("users", "name", [2, 7]), point(1, 1)]),
-    ] {
-        let db = TestDb::new(&format!(
-            "CREATE TABLE users (id INTEGER PRIMARY KEY, name UNIQUE); INSERT INTO users VALUES (1, 1), (2, 2);
-            CREATE TABLE pets (id PRIMARY KEY, owner REFERENCES users ({key}) ON DELETE CASCADE ON UPDATE CASCADE);
-            INSERT INTO pets VALUES (1, 1), (2, 2)"
-        ))
-        .await;
-        assert!(db.push((0, 9), &changes).await.is_err(), "{changes:?}");
-        assert_eq!(db.all("pets").await, "1|1;2|2");
-    }
-}
-
-/// A `REPLACE` has this form too.
-#[tokio::test]
-#[should_panic(expected = "the new user has the old one's orders")]
-async fn a_row_that_takes_a_deleted_ones_key_gets_none_of_its_children() {
-    let db = TestDb::new(FAMILY).await;
-    db.push((0, 9), &[delete_user(1), upsert("users", "name", [1, 7])]).await.unwrap();
-    assert_eq!(db.all("orders").await, "", "the new user has the old one's orders");
-}
-
-#[tokio::test]
 async fn saving_a_row_that_another_client_has_deleted_holds_up_no_push() {
     let save = change("UPDATE users SET id = ?, name = ? WHERE id IS ?", &[3, 4, 3]);
     TestDb::new(FAMILY).await.push((0, 1), &[save]).await.unwrap();
-}
-
-async fn shop_with(event: &str, effect: &str) -> TestDb {
-    TestDb::new(&format!(
-        "CREATE TABLE sales (id PRIMARY KEY, n); CREATE TABLE log (id INTEGER PRIMARY KEY, n);
-        CREATE VIRTUAL TABLE words USING fts5(n); INSERT INTO log VALUES (1, 0);
-        CREATE TRIGGER t AFTER {event} ON sales BEGIN {effect}; END; INSERT INTO sales VALUES (1, 100)"
-    ))
-    .await
-}
-
-fn set_total(n: i64) -> Stmt {
-    change("UPDATE log SET n = ? WHERE id IS ?", &[n, 1])
-}
-
-#[tokio::test]
-async fn triggers_fire_on_the_server_if_a_push_has_none_of_their_effects() {
-    let db = shop_with("INSERT", "INSERT INTO words VALUES (new.n)").await;
-    db.push((0, 1), &[add("sales", [2, 7])]).await.unwrap();
-    assert_eq!(db.all("words('7')").await, "7");
-}
-
-#[tokio::test]
-async fn effects_that_a_copy_worked_out_from_stale_rows_are_refused() {
-    let log = |id| upsert("log", "n", [id, 1]);
-    for (effect, stale, fresh, rows) in [
-        ("UPDATE log SET n = n + new.n", set_total(1), set_total(101), "1|101"),
-        ("INSERT INTO log (n) VALUES (new.n)", log(2), log(3), "1|0;2|100;3|1"),
-        ("INSERT INTO log (n) VALUES (max(random(), 0) + 999.0)", log(2), log(3), "1|0;3|1"),
-    ] {
-        for turn in [0, 1] {
-            let db = shop_with("INSERT", effect).await;
-            let [stale, fresh] = [&stale, &fresh].map(|effect| {
-                let mut changes = [add("sales", [2, 1]), effect.clone()];
-                changes.rotate_left(turn);
-                changes
-            });
-            assert!(db.push((0, 9), &stale).await.unwrap_err().contains("lacks some effects"));
-            db.push((0, 9), &fresh).await.unwrap();
-            assert_eq!(db.all("log WHERE n < 999").await, rows);
-        }
-    }
-}
-
-#[tokio::test]
-async fn a_push_may_write_directly_to_what_its_triggers_write() {
-    let db = shop_with("INSERT", "UPDATE log SET n = n + new.n").await;
-    db.push((0, 9), &[set_total(5), set_total(6), add("sales", [2, 1]), set_total(9)]).await.unwrap();
-    assert_eq!(db.all("log").await, "1|9");
-}
-
-#[tokio::test]
-#[should_panic(expected = "the total is stale")]
-async fn a_stale_total_is_refused_if_its_trigger_reads_the_clock_too() {
-    let db = shop_with("INSERT", "UPDATE log SET n = n + new.n WHERE unixepoch() > 0").await;
-    db.push((0, 9), &[set_total(1), add("sales", [2, 1])]).await.expect_err("the total is stale");
-}
-
-#[tokio::test]
-async fn each_deletion_needs_its_effects_unless_it_is_part_of_a_replace() {
-    let db = shop_with("DELETE", "INSERT INTO log VALUES (old.n, 0)").await;
-    let (delete, sale) =
-        (|id| change("DELETE FROM sales WHERE id = ?", &[id]), |row| upsert("sales", "n", row));
-    let lossy = [sale([2, 7]), delete(2), upsert("log", "n", [7, 0]), delete(1), sale([3, 3])];
-    assert!(db.push((0, 9), &lossy).await.unwrap_err().contains("lacks some effects"));
-    db.push((0, 9), &[delete(1), sale([1, 3])]).await.unwrap();
-    assert_eq!(db.all("log").await, "1|0");
-}
-
-#[tokio::test]
-async fn an_upsert_fires_the_triggers_of_only_those_columns_that_it_changes() {
-    for (column, rows) in [("id", "1|0"), ("n", "1|1")] {
-        let db = shop_with(&format!("UPDATE OF {column}"), "UPDATE log SET n = n + 1").await;
-        db.push((0, 1), &[upsert("sales", "n", [1, 5])]).await.unwrap();
-        assert_eq!(db.all("log").await, rows);
-    }
-}
-
-#[tokio::test]
-async fn a_reused_id_is_refused_until_the_push_deals_with_its_children() {
-    for (cure, orders) in [
-        (change("DELETE FROM orders WHERE id IS ?", &[1]), ""),
-        (change("UPDATE orders SET user = ? WHERE id IS ?", &[2, 1]), "1|2"),
-    ] {
-        let db = TestDb::new(
-            "CREATE TABLE users (id INTEGER PRIMARY KEY, name); INSERT INTO users VALUES (1, 1), (2, 2);
-            CREATE TABLE orders (id PRIMARY KEY, user REFERENCES users ON DELETE CASCADE);
-            INSERT INTO orders VALUES (1, 2)",
-        )
-        .await;
-        let changes = [delete_user(2), upsert("users", "name", [2, 7]), cure];
-        assert!(db.push((0, 9), &changes[..2]).await.unwrap_err().contains("has children"));
-        db.push((0, 9), &changes).await.unwrap();
-        assert_eq!(db.all("orders").await, orders);
-    }
 }

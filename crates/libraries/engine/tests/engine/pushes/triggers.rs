@@ -1,0 +1,215 @@
+//! A push has the effects of the server's triggers, once.
+
+use super::*;
+
+#[tokio::test]
+async fn a_push_fires_no_trigger_and_the_next_statement_does() {
+    let db = TestDb::new(
+        "CREATE TABLE sales (id PRIMARY KEY, n); CREATE TABLE notes (n);
+        CREATE TRIGGER sold AFTER INSERT ON sales BEGIN INSERT INTO notes VALUES (new.n); END",
+    )
+    .await;
+    for sale in [1, 3] {
+        db.stream().run(add("sales", [sale, sale])).await.unwrap();
+        db.push((sale, 2), &[add("sales", [sale + 1, sale + 1]), note(sale + 1)]).await.unwrap();
+    }
+    db.push((9, 1), &[add("sales", [1, 1])]).await.unwrap_err();
+    db.stream().run(add("sales", [5, 5])).await.unwrap();
+    assert_eq!(db.all("notes").await, "1;2;3;4;5");
+}
+
+/// These are also the bytes of a deletion with its effect.
+#[tokio::test]
+#[should_panic(expected = "the effect is lost")]
+async fn a_direct_write_hides_no_effect_that_a_client_has_lost() {
+    let trigger = "CREATE TRIGGER t AFTER DELETE ON users BEGIN INSERT INTO notes VALUES (random()); END";
+    let db = TestDb::new(&format!("{FAMILY}; {NOTES}; {trigger}")).await;
+    let deletion = || change("DELETE FROM users WHERE id = ?", &[2]);
+    if db.push((0, 3), &[deletion(), note(1)]).await.is_ok() {
+        assert_ne!(db.all("notes").await, "1", "the effect is lost");
+    }
+}
+
+async fn shop_with(event: &str, effect: &str) -> TestDb {
+    TestDb::new(&format!(
+        "CREATE TABLE sales (id PRIMARY KEY, n); CREATE TABLE log (id INTEGER PRIMARY KEY, n);
+        CREATE VIRTUAL TABLE words USING fts5(n); INSERT INTO log VALUES (1, 0);
+        CREATE TRIGGER t AFTER {event} ON sales BEGIN {effect}; END; INSERT INTO sales VALUES (1, 100)"
+    ))
+    .await
+}
+
+fn set_total(n: i64) -> Stmt {
+    change("UPDATE log SET n = ? WHERE id IS ?", &[n, 1])
+}
+
+#[tokio::test]
+async fn triggers_fire_on_the_server_if_a_push_has_none_of_their_effects() {
+    let db = shop_with("INSERT", "INSERT INTO words VALUES (new.n)").await;
+    db.push((0, 1), &[add("sales", [2, 7])]).await.unwrap();
+    assert_eq!(db.all("words('7')").await, "7");
+}
+
+#[tokio::test]
+async fn effects_that_a_copy_worked_out_from_stale_rows_are_refused() {
+    let log = |id| upsert("log", "n", [id, 1]);
+    for (effect, stale, fresh, rows) in [
+        ("UPDATE log SET n = n + new.n", set_total(1), set_total(101), "1|101"),
+        ("INSERT INTO log (n) VALUES (new.n)", log(2), log(3), "1|0;2|100;3|1"),
+        ("INSERT INTO log (n) VALUES (max(random(), 0) + 999.0)", log(2), log(3), "1|0;3|1"),
+    ] {
+        for turn in [0, 1] {
+            let db = shop_with("INSERT", effect).await;
+            let [stale, fresh] = [&stale, &fresh].map(|effect| {
+                let mut changes = [add("sales", [2, 1]), effect.clone()];
+                changes.rotate_left(turn);
+                changes
+            });
+            assert!(db.push((0, 9), &stale).await.unwrap_err().contains("lacks some effects"));
+            db.push((0, 9), &fresh).await.unwrap();
+            assert_eq!(db.all("log WHERE n < 999").await, rows);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_push_may_write_directly_to_what_its_triggers_write() {
+    let db = shop_with("INSERT", "UPDATE log SET n = n + new.n").await;
+    db.push((0, 9), &[set_total(5), set_total(6), add("sales", [2, 1]), set_total(9)]).await.unwrap();
+    assert_eq!(db.all("log").await, "1|9");
+}
+
+#[tokio::test]
+async fn a_stale_total_is_refused_if_its_trigger_reads_the_clock_too() {
+    let db = shop_with("INSERT", "UPDATE log SET n = n + new.n WHERE unixepoch() > 0").await;
+    db.push((0, 9), &[set_total(1), add("sales", [2, 1])]).await.expect_err("the total is stale");
+}
+
+#[tokio::test]
+async fn each_deletion_needs_its_effects_unless_it_is_part_of_a_replace() {
+    let db = shop_with("DELETE", "INSERT INTO log VALUES (old.n, 0)").await;
+    let (delete, sale) =
+        (|id| change("DELETE FROM sales WHERE id = ?", &[id]), |row| upsert("sales", "n", row));
+    let lossy = [sale([2, 7]), delete(2), upsert("log", "n", [7, 0]), delete(1), sale([3, 3])];
+    assert!(db.push((0, 9), &lossy).await.unwrap_err().contains("lacks some effects"));
+    db.push((0, 9), &[delete(1), sale([1, 3])]).await.unwrap();
+    assert_eq!(db.all("log").await, "1|0");
+}
+
+#[tokio::test]
+async fn an_upsert_fires_the_triggers_of_only_those_columns_that_it_changes() {
+    for (column, rows) in [("id", "1|0"), ("n", "1|1")] {
+        let db = shop_with(&format!("UPDATE OF {column}"), "UPDATE log SET n = n + 1").await;
+        db.push((0, 1), &[upsert("sales", "n", [1, 5])]).await.unwrap();
+        assert_eq!(db.all("log").await, rows);
+    }
+}
+
+#[tokio::test]
+async fn a_total_is_compared_beside_a_column_that_holds_the_time() {
+    let db = shop_with("DELETE", "SELECT 1").await;
+    let mut stream = db.stream();
+    stream
+        .script(
+            "ALTER TABLE log ADD day; CREATE TRIGGER u AFTER INSERT ON sales BEGIN
+        UPDATE log SET n = n + new.n, day = date('now'); END",
+        )
+        .await;
+    let sale = |n| [change("UPDATE log SET n = ?, day = ? WHERE id IS ?", &[n, 0, 1]), add("sales", [2, 1])];
+    db.push((0, 9), &sale(7)).await.unwrap_err();
+    db.push((0, 9), &sale(1)).await.unwrap();
+    assert_eq!(db.all("log").await, "1|1|0");
+}
+
+#[tokio::test]
+async fn an_effect_that_a_trigger_had_only_in_the_copy_is_no_direct_write() {
+    let update = |id| change("UPDATE sales SET n = ? WHERE id IS ?", &[1, id]);
+    for (event, cause) in [
+        ("DELETE", change("DELETE FROM sales WHERE id IS ?", &[2])),
+        ("UPDATE", update(2)),
+        ("UPDATE", update(1)),
+    ] {
+        let db = shop_with(event, "UPDATE log SET n = n - old.n WHERE old.n < 100").await;
+        for changes in [[cause.clone(), set_total(-5)], [set_total(-5), cause]] {
+            assert!(db.push((0, 9), &changes).await.unwrap_err().contains("no such effect"));
+        }
+    }
+}
+
+#[tokio::test]
+async fn effects_are_checked_after_a_change_of_schema() {
+    let db = shop_with("INSERT", "UPDATE log SET n = n + new.n").await;
+    let sale = change("INSERT INTO sales(id, n, note) VALUES (?,?,?)", &[2, 1, 0]);
+    let changes = |n| [Stmt::new("ALTER TABLE sales ADD COLUMN note"), set_total(n), sale.clone()];
+    db.push((0, 9), &changes(1)).await.unwrap_err();
+    db.push((0, 9), &changes(101)).await.unwrap();
+}
+
+#[tokio::test]
+async fn what_a_trigger_does_to_a_new_row_is_kept_though_it_is_sent_first() {
+    let db = shop_with("INSERT", "UPDATE sales SET n = 2 * n WHERE id = new.id").await;
+    let changes = [change("UPDATE sales SET n = ? WHERE id IS ?", &[6, 2]), upsert("sales", "n", [2, 3])];
+    db.push((0, 9), &changes).await.unwrap();
+    assert_eq!(db.all("sales").await, "1|200;2|6");
+}
+
+#[tokio::test]
+async fn a_direct_write_to_what_a_trigger_writes_needs_its_own_effects() {
+    let db = shop_with("INSERT", "UPDATE log SET n = n + new.n").await;
+    db.stream()
+        .script(&format!(
+            "{NOTES}; CREATE TRIGGER u AFTER UPDATE ON log BEGIN INSERT INTO notes VALUES (new.n); END"
+        ))
+        .await;
+    let changes = [set_total(101), note(101), add("sales", [2, 1]), set_total(0), note(0)];
+    db.push((0, 9), &changes[..4]).await.unwrap_err();
+    db.push((0, 9), &changes).await.unwrap();
+    assert_eq!(db.all("notes").await, "101;0");
+}
+
+#[tokio::test]
+async fn effects_are_checked_in_a_table_without_rowids_and_in_one_that_is_cleared() {
+    let set = |n| vec![change("UPDATE sums SET n = ? WHERE id IS ?", &[n, 1])];
+    let delete = |id| change("DELETE FROM sums WHERE id IS ?", &[id]);
+    let replace = |n| vec![delete(1), upsert("sums", "n", [1, n])];
+    for kind in ["WITHOUT ROWID", ""] {
+        for (effect, stale, fresh) in [
+            ("UPDATE sums SET n = n + 1 WHERE id = 1", set(1), set(6)),
+            ("DELETE FROM sums", vec![delete(1)], vec![delete(1), delete(2)]),
+            ("REPLACE INTO sums SELECT 1, sum(n) FROM sums", replace(5), replace(10)),
+        ] {
+            let db = shop_with("DELETE", effect).await;
+            db.stream()
+                .script(&format!(
+                    "CREATE TABLE sums (id PRIMARY KEY, n) {kind}; INSERT INTO sums VALUES (1, 5), (2, 5)"
+                ))
+                .await;
+            let cause = vec![change("DELETE FROM sales WHERE id IS ?", &[1])];
+            db.push((0, 9), &[cause.clone(), stale].concat()).await.expect_err(effect);
+            db.push((0, 9), &[cause, fresh].concat()).await.expect(effect);
+        }
+    }
+}
+
+#[tokio::test]
+async fn effects_are_checked_across_the_pieces_of_a_large_push() {
+    for (total, turn, stored) in [(1, 0, "1|100"), (1, 1, "1|100"), (101, 0, "1|101"), (101, 1, "1|101")] {
+        let db = shop_with("INSERT", "UPDATE log SET n = n + new.n").await;
+        let (mut stream, mut changes) = (db.stream(), [add("sales", [2, 1]), set_total(total)]);
+        changes.rotate_left(turn);
+        for (change, joint) in changes.into_iter().zip([4, 0]) {
+            let StreamRequest::Batch { mut batch } = push_of((0, 9), &[change]) else { unreachable!() };
+            batch.steps[joint].stmt = Stmt::new(tidewell_hrana::push::JOINT);
+            stream.request(StreamRequest::Batch { batch }).await.unwrap();
+        }
+        assert_eq!(db.all("log").await, stored);
+    }
+}
+
+#[tokio::test]
+async fn an_upsert_that_updates_has_the_effects_that_come_before_an_insert() {
+    let db = shop_with("DELETE", "SELECT 1").await;
+    db.stream().ok("CREATE TRIGGER u BEFORE INSERT ON sales BEGIN UPDATE log SET n = n + 1; END").await;
+    db.push((0, 9), &[set_total(1), upsert("sales", "n", [1, 5])]).await.unwrap();
+    assert_eq!([db.all("sales").await, db.all("log").await], ["1|5", "1|1"]);
+}
