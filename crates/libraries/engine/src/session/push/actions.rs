@@ -249,9 +249,10 @@ impl Actions {
         for child in request.between_steps(|connection| connection.run_own(&find, &departure.old))? {
             let pointer = rows.get(&hash(&child)).and_then(|it| it.iter().find(|it| it.0 == reference.from));
             let owner = Self::owner((at, departure, heir), pointer.map(|it| it.1));
-            match owner.ok_or_else(|| departure.doubt(reference))? {
-                Owner::Departed => reached.push(child),
-                Owner::Heir => spares_any = true,
+            match owner {
+                None => return request.between_steps(|connection| departure.refuse(connection, reference)),
+                Some(Owner::Departed) => reached.push(child),
+                Some(Owner::Heir) => spares_any = true,
             }
         }
         let mut run = |filter: &str, args: &[Value]| {
@@ -346,18 +347,27 @@ impl Departure {
         )))
     }
 
-    fn doubt(&self, reference: &Reference) -> Error {
+    fn refuse(&self, connection: &Connection, reference: &Reference) -> Result<(), Error> {
         let show = |value: &Value| {
             value.as_integer().map_or_else(|| value.as_text().unwrap_or("...").into(), |it| it.to_string())
         };
-        refusal(format_args!(
+        let child = quoted(&reference.child);
+        // A client can't push after any update of an INTEGER PRIMARY KEY.
+        let cure = match reference.from.len() == 1
+            && reference.from == schema::primary_key(connection, "main", &reference.child)?
+        {
+            true => format!("REPLACE INTO {child}"),
+            false => format!(
+                "UPDATE {child} SET {}",
+                list(&reference.from, ", ", |name, _| format!("{name} = ..."))
+            ),
+        };
+        Err(refusal(format_args!(
             "the key ({}) of {} goes and comes back, as in a REPLACE, and has children that may be the old row's or the new \
-             one's. In the copy, delete those that should go, give each of the others its parent by UPDATE {} SET {}, even \
-             if that changes nothing, and push again. If the copy lacks some of them, pull first",
+             one's. In the copy, delete those that should go, give each of the others its parent by {cure}, even if that \
+             changes nothing, and push again. If the copy lacks some of them, pull first",
             Vec::from_iter(self.old.iter().map(show)).join(", "),
             self.table,
-            quoted(&reference.child),
-            list(&reference.from, ", ", |name, _| format!("{name} = ...")),
-        ))
+        )))
     }
 }

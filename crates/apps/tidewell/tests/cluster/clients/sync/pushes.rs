@@ -196,14 +196,20 @@ async fn a_replaced_parent_is_stored_once_the_copy_has_said_whose_its_children_a
     .await;
     for (n, mut replica) in (1..).zip(Replica::of_kinds(&api, "shop", &["turso"]).await) {
         replica.does(&[&format!("INSERT OR REPLACE INTO prices VALUES (1, {n})")]).await;
-        for child in ["offers", "labels"] {
-            replica.fails("push", child).await;
-            replica.does(&[&format!("UPDATE {child} SET price = 1")]).await;
+        // Another client's child is in doubt too.
+        shop.run(&format!("INSERT INTO offers VALUES ({n}, 1)")).await;
+        for (advice, cure) in [
+            ("UPDATE", &["UPDATE offers SET price = 1"][..]),
+            ("pull first", &["pull", "UPDATE offers SET price = 1"]),
+            ("REPLACE INTO", &["REPLACE INTO labels VALUES (1, 'b')"]),
+        ] {
+            replica.fails("push", advice).await;
+            replica.does(cure).await;
         }
         replica.does(&["push"]).await;
         assert_eq!(
-            shop.rows("SELECT n, offers.id, text FROM prices, offers, labels").await,
-            json!([[n, "a", "b"]])
+            shop.rows("SELECT n, count(*), text FROM prices, offers, labels").await,
+            json!([[n, n + 1, "b"]])
         );
     }
 }
