@@ -8,4 +8,4 @@ An independent tester pushed a sale from each of two copies. A trigger's total, 
 
 **Cost.** That copy must start afresh, since a pull replays its stale effects.
 
-**Test.** `effects_that_a_copy_worked_out_from_stale_rows_are_refused`. `a_stale_total_is_refused_if_its_trigger_reads_the_clock_too` is expected to fail.
+**Test.** `effects_that_a_copy_worked_out_from_stale_rows_are_refused` and `a_stale_total_is_refused_if_its_trigger_reads_the_clock_too`.

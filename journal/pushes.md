@@ -85,7 +85,21 @@ Marks are rows, so both took them back. They are now *owed* in the catalog's row
 The note holds the marks, and not a position to read them at, since that could expire while the database sleeps. It is bounded at 4,096. A damaged database's marks are given up, since a restore or a reset is the way out of damage.
 If a size limit keeps the marks out, pushes fail and pulls go on.
 
-A reset reads the old branch's marks before that branch stops. A copy whose very first push falls between the two isn't barred. Nor is a copy with a team's token whose database is deleted and made again.
+A reset reads the old branch's marks before that branch stops, and a new database of a deleted one's name gets none. So a gateway also [looks in the trash](bug-push-reaches-a-later-namesake.md) for a copy that has no mark.
+
+## What no server can tell
+
+Each of these sends the bytes of a correct program, so a refusal would stop that program too.
+
+| a push that does harm | its correct twin |
+| --- | --- |
+| an insert takes the next id, which another client has taken | an upsert of a row that the copy knows, or a first write of a shared key, where the last push must win |
+| a change by rowid reaches a row that has taken a deleted one's | the same change, from a copy that has pulled since. A pull doesn't name its client |
+| a slow pull has made the copy record its push again | a copy that has pulled, and written equal rows |
+| a temporary table has a real one's name, and gets rows | two copies each create that table while offline |
+| `CREATE TABLE ... AS SELECT` comes without its rows | the creation of an empty table |
+| a view or a trigger is left out | a push from a program that made none |
+| a pull has moved unpushed values into other columns | a write of those values to those columns |
 
 ## Large pushes
 

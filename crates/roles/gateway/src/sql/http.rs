@@ -22,7 +22,7 @@ use tokio::time::timeout;
 use super::address::{Address, Endpoint};
 use super::forward::{Answer, Query, Sender};
 use super::translate::Translator;
-use super::{caller, dump, first_api, mark, protobuf, socket, spare, stranded};
+use super::{caller, dump, first_api, first_push, mark, protobuf, socket, spare, stranded};
 use crate::auth::{Grant, bearer};
 use crate::body::{Allowance, Lingering, Payer, SMALL_BYTES, SQL_BYTES_MAX, Unread};
 use crate::failure::{Failure, Result};
@@ -137,7 +137,15 @@ async fn post(
         Err(Unread { failure, start, .. }) => (start, Err(failure)),
     };
     if let Some(endpoint) = address.endpoint.forwarded() {
-        return relay(gateway, (id, place), address, endpoint, grant, body, reading).await.map(pass_through);
+        let pusher = first_push::reader(&body).map(|client| (client, grant.clone()));
+        let mut answer = relay(gateway, (id, place), address, endpoint, grant, body, reading).await?;
+        let Some(((client, grant), whole)) = pusher.and_then(|it| Some((it, answer.take_whole()?))) else {
+            return Ok(pass_through(answer));
+        };
+        if first_push::finds_no_mark(&whole) {
+            Box::pin(gateway.refuse_former_copy(destination(address, &grant)?, &client)).await?;
+        }
+        return Ok(respond(answer.position, JSON, whole.into()));
     }
     let to = destination(address, &grant);
     let translated = async {

@@ -8,6 +8,7 @@ mod caller;
 mod dump;
 mod dump_text;
 mod first_api;
+mod first_push;
 mod forward;
 mod http;
 mod large_push;

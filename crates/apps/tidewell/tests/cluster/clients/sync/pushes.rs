@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use tidewell_hrana::push::{CREATE_MARKS, MARKS_TABLE};
+use tidewell_hrana::push::MARKS_TABLE;
 
 use super::*;
 
@@ -65,22 +65,21 @@ async fn a_push_undoes_no_reset() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a mark is lost")]
-async fn a_reset_carries_the_marks_of_any_number_of_copies() {
+async fn a_reset_bars_any_number_of_copies() {
     let cluster = start(&[]).await;
     let api = cluster.api();
     api.create("parent").await.run(PRICES).await;
     api.post("databases", json!({"name": "shop", "from": {"database": "parent"}})).await;
-    let shop = api.database("shop");
-    shop.run(CREATE_MARKS).await;
+    let (shop, mut replicas) = (api.database("shop"), pushers(&api).await);
     shop.run(&format!(
         "INSERT INTO {MARKS_TABLE} SELECT 'copy-' || value, 0, 1 FROM generate_series(1, 4097)"
     ))
     .await;
     api.post("databases/shop/reset", Value::Null).await;
-    eventually("the marks", async || shop.script(&format!("SELECT 1 FROM {MARKS_TABLE}")).await.is_ok())
-        .await;
-    assert_eq!(shop.value(&format!("SELECT count(*) FROM {MARKS_TABLE}")).await, 4097, "a mark is lost");
+    for replica in &mut replicas {
+        replica.fails("push", "START_AFRESH").await;
+    }
+    assert_eq!(shop.rows(ALL).await, json!([[1, 100]]));
 }
 
 #[tokio::test]
@@ -215,19 +214,31 @@ async fn a_replaced_parent_is_stored_once_the_copy_has_said_whose_its_children_a
 }
 
 /// A team's token opens the new database too, which has no mark to stop the copy.
-#[tokio::test]
-#[should_panic(expected = "the old database's write is back")]
-async fn a_push_reaches_no_later_database_of_the_name() {
+async fn push_after_deleting(path: &str) {
     let (_cluster, api, shop) = open_shop().await;
     let line = format!("env DATABASE_TOKEN={} {}", api.token, Replica::of_python(&api, "turso").await.line);
     let folder = TempDir::new().unwrap();
     let application = Application::on_existing(&api, "shop", "http", folder.path(), &line).await;
     let mut replica = Replica { line, application, folder };
     replica.does(&["INSERT INTO notes VALUES (1, 'mine')", "push"]).await;
-    api.erase("shop").await;
+    api.call("DELETE", path, Value::Null).await.unwrap();
     api.create("shop").await.run(SCHEMA).await;
     replica.ask("push").await;
     assert_eq!(shop.value(COUNT).await, 0, "the old database's write is back");
+    replica.fails("push", "START_AFRESH").await;
+    Replica::of_python(&api, "turso").await.does(&["INSERT INTO notes VALUES (2, 'new')", "push"]).await;
+}
+
+#[tokio::test]
+async fn a_push_reaches_no_later_database_of_the_name() {
+    push_after_deleting("databases/shop").await;
+}
+
+/// Nothing is left to tell it from a new copy's first push.
+#[tokio::test]
+#[should_panic(expected = "the old database's write is back")]
+async fn a_push_reaches_no_later_database_of_an_erased_ones_name() {
+    push_after_deleting("databases/shop?erase=true").await;
 }
 
 /// The client does that to its own file, and its push then holds both rows.

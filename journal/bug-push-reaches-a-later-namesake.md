@@ -1,0 +1,13 @@
+# A push reached a later database of the name
+
+A developer found it while carrying marks across a reset. A database was deleted and made again. A copy with a team's token then pushed all its old writes into the new one.
+
+**Cause.** A push names no database, and a copy that finds no mark sends everything.
+
+**Fix.** When a copy's read finds no mark, the gateway reads the marks of each trashed database of that name. If one has the copy's, it answers `START_AFRESH`. That needs no command or format. Copying the marks at creation would have put a read on every creation, and been bounded by the row.
+
+Once the old database is erased, nothing tells the copy from a new one: both have no mark, and may be at generation 0. A fix would keep part of an erased database for ever.
+
+**Cost.** A copy's first push lists the trash, and reads the schema and marks of each namesake in it.
+
+**Test.** `a_push_reaches_no_later_database_of_the_name`. `a_push_reaches_no_later_database_of_an_erased_ones_name` is expected to fail.
