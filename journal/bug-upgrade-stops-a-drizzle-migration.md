@@ -6,6 +6,8 @@ An independent tester found it. A file with one rebuild and one added column sto
 
 **Fix.** The transaction opens with the keys of the first statement that needs them one way. The script is refused only if another needs them the other way. The switches are still sent, so a new compute runs each statement as before.
 
-**Still open.** drizzle-kit's file for two rebuilds has keys on for the second, and waits for `finalize`. The last release ran it with keys off, by the rule that gave rows to other parents. Nor is it enough that every compute is upgraded, since any may go back.
+That still stopped drizzle-kit's file for two rebuilds, which has keys off only for the first. The last release ran it all with keys off, by the rule that gave rows to other parents. But a compute of either release keeps the children of a plain rebuild with keys on. So a script whose only changes of rows are such rebuilds opens with keys on, and needs no switch.
 
-**Tests.** `a_rebuild_waits_for_an_upgrade_only_beside_a_statement_that_needs_keys`, and the expected failure `drizzle_kits_file_of_two_rebuilds_runs_during_an_upgrade`.
+**Cost.** On an older compute the first rebuild has its keys checked, so an old orphan can fail it.
+
+**Tests.** `a_rebuild_waits_for_an_upgrade_only_beside_a_statement_that_needs_keys` and `drizzle_kits_file_of_two_rebuilds_runs_during_an_upgrade`.

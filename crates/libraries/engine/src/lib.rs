@@ -48,7 +48,9 @@ pub use session::{
 };
 pub use sql::allowed::has_module;
 pub use sql::pragmas::{Assignment, pragma_refusal};
-pub use sql::{Token, comment_refusal, inserted_table, quoted, statements, tokens};
+pub use sql::{
+    Copying, TableChange, Term, Token, comment_refusal, inserted_table, quoted, statements, tokens,
+};
 pub use state::SessionState;
 pub use storage::{Snapshot, Storage, WriteLock};
 use tidewell_core::TreeShape;

@@ -7,7 +7,7 @@ use sha2::{Digest, Sha256};
 use tidewell_engine::{KEYS_PRAGMA, MIGRATIONS_TABLE as TABLE, statements, tokens, verb};
 use tidewell_hrana::{Batch, BatchResult, Stmt, Value, Verb};
 
-use super::foreign_keys::{Statement, settle};
+use super::foreign_keys::{Statement, only_rebuilds, settle};
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
 use crate::gateway::is_0_3;
@@ -62,7 +62,10 @@ impl Script {
             )));
         }
         let mut has_keys = body.iter().find_map(Statement::needed_keys).unwrap_or(true);
-        let needs_switch = body.iter().any(|it| it.needed_keys() == Some(!has_keys));
+        let is_mixed = body.iter().any(|it| it.needed_keys() == Some(!has_keys));
+        let needs_switch = is_mixed && !only_rebuilds(body);
+        // An older compute, which ignores the switches, then has keys on for all the rebuilds.
+        has_keys |= is_mixed && !needs_switch;
         let opening = [
             Stmt::new(if has_keys { "PRAGMA foreign_keys" } else { "PRAGMA foreign_keys = OFF" }),
             // Any other kind may be taken for `BEGIN CONCURRENT`.
@@ -171,8 +174,14 @@ fn a_rebuild_waits_for_an_upgrade_only_beside_a_statement_that_needs_keys() {
 }
 
 #[test]
-#[should_panic(expected = "it waits for the upgrade")]
 fn drizzle_kits_file_of_two_rebuilds_runs_during_an_upgrade() {
-    let sql = format!("PRAGMA foreign_keys=OFF; {REBUILD}; PRAGMA foreign_keys=ON; {REBUILD}");
-    assert!(!Script::new("one", &sql).unwrap().needs_switch, "it waits for the upgrade");
+    let sql = format!("PRAGMA foreign_keys=OFF; {REBUILD}; PRAGMA foreign_keys=ON; DROP INDEX i; {REBUILD}");
+    let script = Script::new("one", &sql).unwrap();
+    assert!(!script.needs_switch, "it waits for the upgrade");
+    assert_eq!(script.batch.steps[0].stmt.sql.as_deref(), Some("PRAGMA foreign_keys"));
+    for (plain, other) in
+        [("SELECT x", "SELECT -x"), ("new SELECT", "new (y) SELECT"), ("DROP INDEX i", "DELETE FROM u")]
+    {
+        assert!(Script::new("one", &sql.replace(plain, other)).unwrap().needs_switch, "{other}");
+    }
 }
