@@ -1,7 +1,7 @@
 //! No `DROP TABLE` deletes, changes or orphans another table's rows: a rebuild keeps them, and anything else is refused.
 
 use tidewell_engine::Session;
-use tidewell_hrana::{Stmt, code};
+use tidewell_hrana::{Stmt, StreamRequest, code};
 
 use crate::host::{Client, TestDb};
 
@@ -9,6 +9,7 @@ const ACTIONS: [&str; 6] =
     ["CASCADE", "SET NULL", "SET DEFAULT", "RESTRICT", "NO ACTION", "CASCADE DEFERRABLE INITIALLY DEFERRED"];
 /// These change no row, so only the commit judges a drop.
 const PLAIN: [&str; 3] = ["RESTRICT", "NO ACTION", "NO ACTION DEFERRABLE INITIALLY DEFERRED"];
+const ACTING: [&str; 4] = ["CASCADE", "SET NULL", "SET DEFAULT", "CASCADE DEFERRABLE INITIALLY DEFERRED"];
 const DEFERRED: &str = "DEFERRABLE INITIALLY DEFERRED";
 const COPY: &str = "CREATE TABLE copy (id INTEGER PRIMARY KEY); INSERT INTO copy SELECT id FROM p";
 const SWAP: &str = "DROP TABLE p; ALTER TABLE copy RENAME TO p";
@@ -34,6 +35,16 @@ async fn assert_refused(stream: &mut Session, sql: &str) {
     let error = stream.run(Stmt::new(sql)).await.expect_err(sql);
     assert_eq!(error.extended_code.as_deref(), Some("SQLITE_CONSTRAINT_FOREIGNKEY"), "{sql}: {error}");
     assert!(error.message.contains("within one transaction"), "{error}");
+}
+
+/// The script must fail at a drop, and the stream's transaction is then committed.
+async fn assert_drop_refused(stream: &mut Session, script: &str) {
+    let error = stream
+        .request(StreamRequest::Sequence { sql: Some(script.into()), sql_id: None })
+        .await
+        .expect_err(script);
+    assert!(error.message.contains("follows no rebuild's copy"), "{script}: {error}");
+    stream.ok("COMMIT").await;
 }
 
 fn pairs<'a>(actions: &'a [&str], scripts: &'a [String]) -> impl Iterator<Item = (&'a str, &'a String)> {
@@ -73,7 +84,15 @@ async fn a_rebuild_in_a_transaction_keeps_the_rows_that_refer_to_it() {
             DROP TABLE child; ALTER TABLE c2 RENAME TO child; {SWAP}; COMMIT"
         ),
     ];
-    for (action, rebuild) in pairs(&ACTIONS, &rebuilds).chain(pairs(&PLAIN, &others)) {
+    // The last gives the child a key with no action before it drops the parent.
+    for (action, script) in pairs(&ACTING, &others[..2]) {
+        let db = family(action).await;
+        assert_drop_refused(&mut db.stream(), script).await;
+        assert_whole(&db, script).await;
+    }
+    for (action, rebuild) in
+        pairs(&ACTIONS, &rebuilds).chain(pairs(&PLAIN, &others)).chain(pairs(&ACTING, &others[2..]))
+    {
         let db = family(action).await;
         let mut stream = db.stream();
         stream.script(rebuild).await;
@@ -132,7 +151,13 @@ async fn a_transaction_that_leaves_orphans_does_not_commit() {
         DROP TABLE old"
             .to_owned(),
     ];
-    for (action, script) in pairs(&PLAIN, &scripts) {
+    for (action, script) in pairs(&ACTING, &scripts[..4]) {
+        let db = family(action).await;
+        assert_drop_refused(&mut db.stream(), &format!("BEGIN; {script}")).await;
+        assert_whole(&db, script).await;
+    }
+    // The last two begin as a whole rebuild does.
+    for (action, script) in pairs(&PLAIN, &scripts).chain(pairs(&ACTING, &scripts[4..])) {
         let db = family(action).await;
         let (mut stream, position) = (db.stream(), db.position());
         for (begin, commit) in [
@@ -215,21 +240,27 @@ async fn only_its_copy_takes_the_place_of_a_table_that_was_dropped_on_its_own() 
 
 #[tokio::test]
 async fn keys_match_as_in_sqlite() {
-    let mut stream = TestDb::new(
+    for action in ["CASCADE", "NO ACTION"] {
+        let mut stream = TestDb::new(&format!(
         "CREATE TABLE p (a TEXT COLLATE NOCASE, b TEXT, PRIMARY KEY (b, a)); INSERT INTO p VALUES ('x', '1');
-        CREATE TABLE c (m INTEGER, n, FOREIGN KEY (m, n) REFERENCES p); INSERT INTO c VALUES (1, 'X')",
-    )
+        CREATE TABLE c (m INTEGER, n, FOREIGN KEY (m, n) REFERENCES p ON DELETE {action}); INSERT INTO c VALUES (1, 'X')"))
     .await
     .stream();
-    assert_refused(&mut stream, "DROP TABLE p").await;
-    stream
+        assert_refused(&mut stream, "DROP TABLE p").await;
+        stream
         .script(
             "BEGIN; CREATE TABLE copy (a TEXT, b TEXT, PRIMARY KEY (b, a)); INSERT INTO copy SELECT * FROM p",
         )
         .await;
-    stream.script(SWAP).await;
-    assert_refused(&mut stream, "COMMIT").await;
-    stream.script("UPDATE c SET n = 'x'; COMMIT").await;
+        if action == "CASCADE" {
+            assert_drop_refused(&mut stream, SWAP).await;
+            assert_eq!(stream.ok("SELECT * FROM c").await, "1|X");
+            continue;
+        }
+        stream.script(SWAP).await;
+        assert_refused(&mut stream, "COMMIT").await;
+        stream.script("UPDATE c SET n = 'x'; COMMIT").await;
+    }
 }
 
 #[tokio::test]
@@ -368,8 +399,11 @@ async fn a_rebuild_cannot_trade_an_old_orphan_for_a_new_one() {
     }
     let db = family("CASCADE").await;
     db.stream().script("PRAGMA foreign_keys = OFF; INSERT INTO child VALUES (9, 9)").await;
-    one_by_one(&db, &format!("{COPY} WHERE id = 1; INSERT INTO copy VALUES (9)")).await;
+    let trade = format!("{COPY} WHERE id = 1; INSERT INTO copy VALUES (9)");
+    one_by_one(&db, &trade.replace("copy", "__new_p")).await;
     assert_refused(&mut db.stream(), "DROP TABLE p").await;
+    assert_drop_refused(&mut db.stream(), &format!("BEGIN; {trade}; {SWAP}")).await;
+    assert_eq!(db.stream().ok("SELECT group_concat(p) FROM child").await, "1,2,9");
 }
 
 #[tokio::test]
@@ -381,7 +415,7 @@ async fn only_a_new_table_is_taken_for_the_copy() {
         format!("PRAGMA foreign_keys = OFF; {posts}"),
     ] {
         let db = family("CASCADE").await;
-        one_by_one(&db, &script).await;
+        one_by_one(&db, &script.replace("copy", "__new_p").replace("posts", "__new_p")).await;
         assert_refused(&mut db.stream(), "DROP TABLE p").await;
     }
     // The copy of a table that refers to itself is one of its children.
@@ -463,6 +497,12 @@ async fn the_tables_behind_a_virtual_one_are_parents_like_any() {
         stream.script(&format!("BEGIN; DROP TABLE docs; {create}; ALTER TABLE docs RENAME TO other")).await;
         assert_refused(&mut stream, "COMMIT").await;
         stream.script(&format!("ALTER TABLE other RENAME TO docs; {fill}; COMMIT")).await;
+        assert_eq!(stream.ok("SELECT * FROM tags").await, "1");
+
+        let tags = tags.replace(key, &format!("{key} ON DELETE CASCADE"));
+        let mut stream = TestDb::new(&format!("{create}; {fill}; {tags}")).await.stream();
+        assert_refused(&mut stream, "DROP TABLE docs").await;
+        assert_drop_refused(&mut stream, "BEGIN; DROP TABLE docs").await;
         assert_eq!(stream.ok("SELECT * FROM tags").await, "1");
     }
 }
