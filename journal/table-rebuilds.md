@@ -111,10 +111,10 @@ The one exception is the sequence that the tools send, since refusing it would s
 | drizzle-kit's push, Payload | `__new_T` | a stream for each statement |
 | Django over HTTP | `new__T` | the same, with no PRAGMA |
 
-One plausible program makes the exception wrong: it saves the children, sends the sequence, and puts them back in a later transaction. So a table that the cascade would have emptied must have a key of its own.
+One plausible program makes the exception wrong: it saves the children, sends the sequence, and puts them back in a later transaction. So a table that the cascade would have emptied must have a key of its own, [but for Alembic and Knex](bug-alembic-is-refused-and-its-cure-fails.md).
 A plain `INSERT` then fails, and `OR IGNORE` and `REPLACE` give SQLite's rows. That key was to be demanded at the drop. It is demanded at the commit, since a migration may empty the child itself, and tools make indexes last.
 
-A program that puts the children back later and leaves out their own keys still doubles them. Its `INSERT` has the bytes of an application's next row, so only dropping the exception would stop it.
+A program that puts the children back later and leaves out their own keys still doubles them, unless it has [saved them so in a table](bug-saved-children-are-doubled.md). Its `INSERT` has the bytes of an application's next row, so only dropping the exception would stop it.
 
 Keys with no action need no exception, since no row changes. Simply deferring them [gave their children to a reseed](bug-reseed-takes-the-children-of-a-key-with-no-action.md), so there values are still compared, though only to refuse.
 

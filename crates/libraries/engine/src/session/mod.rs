@@ -19,6 +19,7 @@ mod replay;
 mod request;
 mod room;
 mod run;
+mod saved_children;
 mod savepoints;
 mod schema;
 mod standing;

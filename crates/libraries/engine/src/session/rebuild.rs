@@ -5,7 +5,8 @@
 //! and an archive would look the same. So the copy must then have a tool's name, and only it may take the table's place.
 //!
 //! A program that counts on the cascade may put the children back. So the transaction can't add to the *spared* rows,
-//! and a later one is stopped by their own key, which they must have. See journal/table-rebuilds.md.
+//! and a later one is stopped by their own key, which they must have unless the tool never counts on the cascade. Nor may a
+//! table hold them without that key. See journal/table-rebuilds.md.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -13,10 +14,10 @@ use std::sync::Arc;
 
 use tidewell_hrana::Error;
 
-use super::Access;
 use super::drops::{refusal, violation};
 use super::references::{Action, OldOrphans, Reference, involving, referring_to};
 use super::schema::{self, column_names, inspect};
+use super::{Access, saved_children};
 use crate::Database;
 use crate::connection::Connection;
 use crate::ffi::sys;
@@ -24,6 +25,8 @@ use crate::sql::{Copying, Table, TableChange, Term, quoted};
 
 /// drizzle-kit's and Payload's, and Django's.
 const PREFIXES: [&str; 2] = ["__new_", "new__"];
+/// Alembic's and Knex's. They expect the drop to run no action, and write no script that a person could add to.
+const GENERATED_PREFIXES: [&str; 2] = ["_alembic_tmp_", "_knex_temp_alter"];
 /// A longer statement isn't remembered.
 const COPY_BYTES_MAX: usize = 64 << 10;
 
@@ -52,6 +55,7 @@ enum Stage {
 struct Spared {
     rebuilt: String,
     would_be_deleted: bool,
+    needs_own_key: bool,
 }
 
 /// A bare `INSERT … SELECT`. Most lead to no drop, so nothing is looked up until one comes.
@@ -234,10 +238,11 @@ impl Rebuilds {
                 {
                     continue;
                 }
-                let spared = Spared { rebuilt: table.clone(), would_be_deleted: false };
+                let spared = Spared { rebuilt: table.clone(), would_be_deleted: false, needs_own_key: false };
                 let spared = self.spared.entry((schema, child.clone())).or_insert(spared);
                 if *on_delete == Action::Cascade && !emptied.contains(child) {
                     spared.would_be_deleted = true;
+                    spared.needs_own_key |= !GENERATED_PREFIXES.iter().any(|it| copy.starts_with(it));
                     emptied.push(child.clone());
                 }
             }
@@ -259,11 +264,17 @@ impl Rebuilds {
         if let Stage::Dropped(copy) = &self.last_write {
             return Err(copy.rename_is_due());
         }
-        for ((schema, child), Spared { rebuilt, would_be_deleted }) in &self.spared {
-            if *would_be_deleted
-                && schema::has_rows(connection, schema, child)?
-                && !schema::has_own_key(connection, schema, child)?
-            {
+        for ((schema, child), Spared { rebuilt, would_be_deleted, needs_own_key }) in &self.spared {
+            if !would_be_deleted || !schema::has_rows(connection, schema, child)? {
+                continue;
+            }
+            if let Some(saved) = saved_children::table_of(connection, schema, child)? {
+                let cause = format!(
+                    "SQLite's drop of {rebuilt} would delete rows of {child}. They can't be kept, since {saved} holds some \
+                     of them without a primary key, and putting those back would double them"
+                );
+                return Err(refusal(rebuilt, &cause));
+            } else if *needs_own_key && !schema::has_own_key(connection, schema, child)? {
                 let cause = format!(
                     "SQLite's drop of {rebuilt} would delete rows of {child}. They can't be kept, since {child} has \
                      no primary key to stop them from being put back twice. Give it one, or a unique index on NOT NULL \

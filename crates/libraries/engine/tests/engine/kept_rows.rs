@@ -53,7 +53,8 @@ async fn a_rebuild_keeps_its_children_whatever_it_does_to_its_other_columns() {
         ),
         format!(
             "{NEW}; {COPY}; {SWAP}; CREATE TABLE price (pence); INSERT INTO price SELECT DISTINCT pence FROM fee;
-            INSERT INTO price VALUES (0)"
+            INSERT INTO price VALUES (0); CREATE VIRTUAL TABLE search USING fts5 (pence);
+            INSERT INTO search (rowid, pence) SELECT id, pence FROM fee; INSERT INTO search (search) VALUES ('optimize')"
         ),
         format!("SAVEPOINT s; {NEW}; {COPY}; {SWAP}; ROLLBACK TO s; INSERT INTO fee VALUES (9, NULL, 0)"),
     ] {
@@ -207,6 +208,63 @@ async fn children_that_could_be_put_back_twice_stop_a_rebuild() {
         match migrate("CASCADE", &script).await {
             Ok(rows) => assert!(is_safe && rows == WHOLE, "{script}"),
             Err(refusal) => assert!(!is_safe && refusal.contains("tag has no primary key"), "{refusal}"),
+        }
+    }
+}
+
+#[tokio::test]
+async fn alembic_and_knex_rebuild_a_table_whose_children_have_no_key() {
+    let tags = "CREATE TABLE tag (member REFERENCES member ON DELETE CASCADE, word); INSERT INTO tag VALUES (2, 'x')";
+    for name in ["_alembic_tmp_member", "_knex_temp_alter123"] {
+        let rebuild = format!("{NEW} | {COPY}; {SWAP}").replace("new", name);
+        let script =
+            format!("{tags}; {rebuild}; UPDATE fee SET pence = 1 WHERE member IN (SELECT member FROM tag)");
+        assert_eq!(migrate("CASCADE", &script).await.as_deref(), Ok("al300,bo1 1"));
+        for script in [
+            format!("{tags}; {rebuild}; INSERT INTO tag VALUES (2, 'x')"),
+            format!("{tags}; CREATE TABLE saved AS SELECT * FROM tag; {rebuild}"),
+        ] {
+            migrate("CASCADE", &script).await.expect_err(&script);
+        }
+    }
+}
+
+#[tokio::test]
+async fn children_that_were_saved_without_their_keys_stop_a_rebuild() {
+    for (save, is_safe) in [
+        ("CREATE TABLE fees AS SELECT member, pence FROM fee", false),
+        ("CREATE TEMP TABLE fees AS SELECT member, pence FROM fee", false),
+        ("CREATE TABLE fees AS SELECT member, pence FROM fee WHERE pence > 300", false),
+        ("CREATE TABLE fees AS SELECT * FROM fee", true),
+        ("CREATE TABLE fees AS SELECT member FROM fee", true),
+        ("CREATE TABLE fees AS SELECT member, pence + 1 AS pence FROM fee", true),
+    ] {
+        match migrate("CASCADE", &format!("{save} | {NEW}; {COPY}; {SWAP}")).await {
+            Ok(rows) => assert!(is_safe && rows == WHOLE, "{save}"),
+            Err(refusal) => assert!(!is_safe && refusal.contains("fees holds"), "{refusal}"),
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_rebuild_in_another_order_is_refused_if_an_action_would_reach_a_row() {
+    for script in [
+        format!("{NEW}; {COPY}; UPDATE new SET role = id, name = upper(name) WHERE id > 0; {SWAP}"),
+        format!("{NEW}; {COPY} | {SWAP}; UPDATE member SET role = 'changed'"),
+        format!(
+            "CREATE TEMP TABLE saved AS SELECT * FROM member; {AFRESH}; INSERT INTO member SELECT id, upper(name), 0 FROM saved"
+        ),
+        format!(
+            "{NEW}; {COPY} | {AFRESH}; INSERT INTO member VALUES (0, 'nobody', 0); INSERT INTO member SELECT * FROM new;
+            {OTHERS}"
+        ),
+        format!("{NEW}; {COPY} WHERE id = 1; {SWAP}; INSERT INTO member VALUES (2, 'Bo', 'user')"),
+        format!("{NEW}; {COPY}; ALTER TABLE new RENAME role TO kind | {SWAP}"),
+        format!("SAVEPOINT s; {AFRESH}; {OTHERS}; ROLLBACK TO s; INSERT INTO fee VALUES (9, NULL, 0)"),
+    ] {
+        for action in ["CASCADE", "SET NULL"] {
+            let refusal = migrate(action, &script).await.expect_err(&script);
+            assert!(refusal.contains("follows no rebuild's copy"), "{action}: {script}: {refusal}");
         }
     }
 }
