@@ -372,6 +372,12 @@ pub enum Command {
         version: u64,
         marks: Vec<crate::sync::OwedMark>,
     },
+    /// Superseded if the row has another history.
+    ChangeStops {
+        database: DatabaseId,
+        history: crate::row::History,
+        change: crate::stops::StopChange,
+    },
 }
 
 /// What keeps a database stopped until its disks are back, or an operator accepts it.

@@ -30,6 +30,7 @@ pub mod roster;
 pub mod row;
 pub mod signed;
 pub mod standstill;
+pub mod stops;
 pub mod sync;
 pub mod team;
 pub mod trash;

@@ -70,6 +70,8 @@ stored::extras! {
     21 => replaces: Option<DatabaseId>,
     /// No embedded replica is given an earlier position of this history, which has deleted rows.
     36 => frames_from: Option<(History, Position)>,
+    /// Since then its embedded replicas go by [stops](crate::stops), and the formula numbers no more of its positions.
+    64 => stops_since: Option<Timestamp>,
     /// The number of the last change to its name, position or history, among those of all databases.
     37 => change: u64,
     /// The take-over of this open segment may do without this member, which is silent and has been given up.

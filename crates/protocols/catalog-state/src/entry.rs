@@ -197,6 +197,13 @@ pub(crate) fn store(table: &mut impl TableMut, before: Option<&Entry>, after: Op
     };
     reindex(Entry::index_keys, &[]);
     reindex(Entry::name_keys, &id.0.to_be_bytes());
+    match (before, after) {
+        (Some(before), Some(after)) if before.row.floor() < after.row.floor() => {
+            crate::stops::expire(table, &after.row)
+        }
+        (_, None) => crate::stops::erase(table, id),
+        _ => {}
+    }
     match after {
         Some(entry) => table.put(&keys::row(id), &entry.encode()),
         None => [keys::row, keys::crashes, keys::ends, keys::losses, keys::named]

@@ -7,6 +7,9 @@
 //! | `k` database | the computes that it has crashed |
 //! | `s` database | the transactions that were lost as it last left a compute |
 //! | `e` database | where blind take-overs have ended its segments |
+//! | `f` database | its list of [stops](crate::stops) |
+//! | `f` database, generation, frames | a stop |
+//! | `F` | the time of the latest fence |
 //! | `w` database | when an undelete last gave it a name |
 //! | `x` database | nothing: the id is [spent](crate::spent) |
 //! | `X` | the spans of time whose ids are spent without such a key |
@@ -77,6 +80,7 @@ pub const MIGRATING: &[u8] = b"j\xff";
 pub const NODES: &[u8] = b"N";
 pub const NODE_CHANGES: &[u8] = b"V";
 pub const BACKUP: &[u8] = b"B";
+pub const FENCE: &[u8] = b"F";
 pub const MUSTS: &[u8] = b"M";
 pub const REBUILD: &[u8] = b"R";
 pub const FIRST_EPOCH: &[u8] = b"Re";
@@ -121,6 +125,18 @@ pub fn losses(database: DatabaseId) -> Vec<u8> {
 
 pub fn ends(database: DatabaseId) -> Vec<u8> {
     with_id(b"e", database)
+}
+
+pub fn stops(database: DatabaseId) -> Vec<u8> {
+    with_id(b"f", database)
+}
+
+pub fn generation(database: DatabaseId, generation: u32) -> Vec<u8> {
+    [&stops(database)[..], &generation.to_be_bytes()].concat()
+}
+
+pub fn stop(database: DatabaseId, of_generation: u32, frames: u32) -> Vec<u8> {
+    [&generation(database, of_generation)[..], &frames.to_be_bytes()].concat()
 }
 
 pub fn named(database: DatabaseId) -> Vec<u8> {

@@ -35,6 +35,7 @@ mod secrets;
 mod siblings;
 mod spent;
 mod stamps;
+pub mod stops;
 mod table;
 mod trash;
 mod version;

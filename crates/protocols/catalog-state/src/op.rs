@@ -171,6 +171,9 @@ impl<'a, T: TableMut> Machine<'a, T> {
             }),
             Op::Fenced(databases) => {
                 self.publish_nodes_again();
+                if is_0_3(self.table) {
+                    crate::stops::note_fence(self.table, self.now);
+                }
                 for (database, next) in databases {
                     self.edit(database, |_, entry| entry.pass_the_forgotten(next)).ok();
                 }
@@ -374,6 +377,10 @@ impl<'a, T: TableMut> Machine<'a, T> {
                 let from = &mut entry.row.extras.frames_from;
                 *from = from.filter(|from| from.0 == history).max(Some((history, position)));
                 Ok(())
+            }),
+            Command::ChangeStops { database, history, change } => self.edit(database, |machine, entry| {
+                require(entry.row.history() == history)?;
+                crate::stops::change(machine.table, machine.now, &mut entry.row, change)
             }),
             Command::MoveHome { database, from, to } => {
                 self.edit(database, |_, entry| entry.move_home(from, to))

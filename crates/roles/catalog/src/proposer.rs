@@ -107,6 +107,7 @@ fn lane(op: &Op) -> Lane {
         | Command::Meter { .. }
         | Command::NoteKeysOff { .. }
         | Command::RaiseFramesFrom { .. }
+        | Command::ChangeStops { .. }
         | Command::OweMarks { .. }
         | Command::MoveHome { .. }
         | Command::NoteCopier { .. }

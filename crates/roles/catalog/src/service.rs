@@ -123,6 +123,8 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
             leader.member.barrier.pass().await?;
             Ok((leader.era, leader.member.state.read(tidewell_catalog_state::changes::last_change)))
         })
+        .read(tidewell_catalog_state::stops::ahead)
+        .call(|leader, tidewell_wire::stops::AwaitWitnesses| async move { backup::witness(&leader).await })
         .call(|leader, request| async move { leader.await_row(request).await })
         .call(|leader, ReadVersion| async move { leader.confirmed_version().await })
         .call(|leader, Finalize| async move { leader.finalize().await })

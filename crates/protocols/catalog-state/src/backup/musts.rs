@@ -150,7 +150,7 @@ fn weigh_command(command: &Command) -> Weight {
         | Command::Drain { .. }
         | Command::Retire { .. } => Weight::Dispensable,
         // A rebuild begins a new history, in which local copies start afresh.
-        Command::RaiseFramesFrom { .. } => Weight::Dispensable,
+        Command::RaiseFramesFrom { .. } | Command::ChangeStops { .. } => Weight::Dispensable,
         Command::Audit(_)
         | Command::RecordCall { .. }
         | Command::Intend { .. }

@@ -25,6 +25,7 @@ mod rows;
 mod settled;
 mod siblings;
 mod spent;
+mod stops;
 mod teams;
 mod versions;
 

@@ -8,10 +8,11 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewell_catalog_state::backup::Musts;
-use tidewell_catalog_state::read;
+use tidewell_catalog_state::{read, stops};
+use tidewell_core::Timestamp;
 use tidewell_wire::catalog::{Answer, CatalogError};
 use tidewell_wire::fleet::{Progress, Role};
-use tidewell_wire::notes::{Fact, Note};
+use tidewell_wire::notes::{Fact, Mark, Note};
 use tidewell_wire::rebuild::BackupReach;
 use tidewell_wire::version::Version;
 use tokio::sync::{Notify, watch};
@@ -58,6 +59,16 @@ pub async fn catch_up(member: &Member) -> Answer<()> {
         Err(_) if member.saved.stored.borrow().0 >= applied => Err(CatalogError::NotesStalled),
         Err(_) => Err(CatalogError::BackupStalled),
     }
+}
+
+/// Has the log nodes note every change so far, without waiting for the store. Gives the latest fence.
+pub async fn witness(leader: &Leader) -> Answer<Timestamp> {
+    let Member { barrier, state, node, .. } = &*leader.member;
+    barrier.pass().await?;
+    let fence = state.read(stops::fence);
+    let note = Mark::Heard.at(Progress { era: leader.era, index: state.applied_index() });
+    let is_noted = node.leave_notes(&leader.nodes(Role::Log), vec![note]).await;
+    is_noted.then_some(fence).ok_or(CatalogError::NotesStalled)
 }
 
 /// Has the log nodes note what the store takes.
