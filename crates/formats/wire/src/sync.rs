@@ -36,6 +36,17 @@ pub struct CopyPages {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AwaitCommit(pub DatabaseId, pub Position);
 
+/// Tells a primary of an answer to an embedded replica. It may then hold commits for a moment, so that the pull ends.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NotePull {
+    pub database: DatabaseId,
+    pub held: Position,
+    /// Absent if nothing was new.
+    pub reached: Option<Position>,
+    /// How many answers in a row on the client's connection have had frames.
+    pub streak: u32,
+}
+
 /// The catalog's leader answers once the row has another version than this.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AwaitRow {
@@ -74,5 +85,6 @@ crate::calls! {
     0x01a8: AwaitRow => Answer<()>;
     0x03a8: ChangedPages => Result<Option<Vec<PageNo>>, PageError>;
     0x03a9: CopyPages => Result<Vec<Bytes>, PageError>;
+    0x04a9: NotePull => Result<(), ComputeError>;
     0x04a8: AwaitCommit => Result<(), ComputeError>;
 }

@@ -48,6 +48,7 @@ pub fn routes(desk: &Arc<Desk>) -> Router {
         .call(on(host, |host, name| async move { host.find_awake(name).await }))
         .call(on(host, |host, Inspect(target)| inspection::inspect(host, target)))
         .call(on(host, news::await_commit))
+        .call(on(host, news::note_pull))
         .call(on(host, |host, ReadOldestSnapshot(database)| async move {
             host.awake(database).map(|it| it.pages.versions().oldest()).min()
         }))

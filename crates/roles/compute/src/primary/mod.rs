@@ -10,6 +10,7 @@ mod commit;
 mod keys_off;
 mod large;
 mod line;
+mod lull;
 mod quota;
 mod requester;
 mod restore;
@@ -49,6 +50,7 @@ const UNCOMMITTED_BYTES_MAX: usize = 64 << 20;
 pub struct Primary {
     pub pages: Arc<Pages>,
     pub writer: Writer,
+    pub lulls: lull::Lulls,
     term: Term,
     line: Line,
     quota: quota::Quota,
@@ -88,6 +90,7 @@ impl Primary {
             pages,
             term: writer.term(),
             writer,
+            lulls: Default::default(),
             line: Line::new(),
             quota: quota::Quota::default(),
             restores: Default::default(),
@@ -228,6 +231,7 @@ impl<R: Requester> Turn<R> {
     /// Waits until a record may be queued.
     async fn admit(&self, record: &UndatedRecord) -> Result<(), ComputeError> {
         self.primary.pages.claim.context.node.until_clock_is_set().await;
+        self.primary.lulls.pass().await;
         self.room_for(record.bytes_max()).await?;
         R::allow_commit(|| self.require_size_limit(record.page_count())).await
     }
