@@ -17,8 +17,14 @@ pub fn bind(statement: &mut Statement, Stmt { args, named_args, .. }: &Stmt) -> 
     }
     let count = statement.parameter_count();
     if args.len() > count || args.len() < count && named_args.is_empty() && !statement.is_explain() {
+        let is_named = |index| statement.parameter_name(index).is_some_and(|name| !name.starts_with('?'));
+        let cure = if args.is_empty() && (0..count).any(is_named) {
+            ". An embedded replica of @libsql/client leaves named arguments out, so give it positional ones"
+        } else {
+            ""
+        };
         return invalid(format!(
-            "the statement has {count} parameters, but {} arguments were given",
+            "the statement has {count} parameters, but {} arguments were given{cure}",
             args.len()
         ));
     }

@@ -65,6 +65,16 @@ async fn arguments_are_bound_by_position_or_name() {
 }
 
 #[tokio::test]
+async fn a_statement_whose_named_arguments_are_missing_is_told_the_cure() {
+    let db = TestDb::new("CREATE TABLE t (a)").await;
+    for (parameter, is_told) in [(":a", true), ("?", false), ("?1", false)] {
+        let error =
+            db.stream().run(Stmt::new(format!("INSERT INTO t VALUES ({parameter})"))).await.unwrap_err();
+        assert_eq!(error.message.contains("positional"), is_told, "{error:?}");
+    }
+}
+
+#[tokio::test]
 async fn results_count_only_their_own_statement() {
     let db = TestDb::new("CREATE TABLE t (id INTEGER PRIMARY KEY, v VARCHAR(9))").await;
     let mut stream = db.stream();
