@@ -1,5 +1,7 @@
 # Local copies: a position in two numbers
 
+[Stops](stops.md) have since replaced this numbering.
+
 `syncUrl` failed with "Invalid header bit 123". Two protocols had to be served, without waking databases, and without ever mixing two histories in a client's file.
 
 `/pull-updates` is easy, since its revision is any string: id, history and position. libSQL's frame protocol is the problem. Its client keeps only a 32-bit generation and a count of the frames that it has

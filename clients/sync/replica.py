@@ -1,6 +1,8 @@
 """Does what replica.js does, with Python's packages. The kind `offline` is libSQL's, with a timer.
+`autocommit` is libSQL's too, and begins no transaction by itself.
 
-A line may also be `script` and several statements, or `hold` and a query whose cursor stays open.
+A line may also be `script` and several statements, `hold` and a query whose cursor stays open
+until `release`, or `run` and a statement that no commit follows.
 """
 
 import json
@@ -18,9 +20,10 @@ def with_libsql():
     else:
         import libsql
 
-    options = (
-        {"offline": True, "sync_interval": 0.05} if sys.argv[1] == "offline" else {}
-    )
+    options = {
+        "offline": {"offline": True, "sync_interval": 0.05},
+        "autocommit": {"isolation_level": None},
+    }.get(sys.argv[1], {})
     db = libsql.connect("local.db", sync_url=URL, auth_token=TOKEN, **options)
     return db, {"sync": [db.sync], "pull": [db.sync]}
 
@@ -32,7 +35,7 @@ def with_turso():
     return db, {"sync": [db.push, db.pull], "pull": [db.pull], "push": [db.push]}
 
 
-db = None
+db = cursor = None
 for line in sys.stdin:
     try:
         if db is None:
@@ -44,6 +47,11 @@ for line in sys.stdin:
         elif line.startswith("script "):
             db.executescript(line.removeprefix("script "))
             answer = []
+        elif line.startswith("run "):
+            db.execute(line.removeprefix("run "))
+            answer = []
+        elif line.strip() == "release":
+            answer = cursor.fetchall()
         elif line.startswith("hold "):
             cursor = db.execute(line.removeprefix("hold "))
             answer = [cursor.fetchone()]

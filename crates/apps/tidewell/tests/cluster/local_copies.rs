@@ -2,6 +2,7 @@
 
 mod partial;
 mod rights;
+mod stops;
 
 use rusqlite::Connection;
 use serde_json::{Value, json};
@@ -92,6 +93,15 @@ impl Shop {
         }
         copies.iter().map(|copy| copy.pages_received).max().unwrap()
     }
+}
+
+/// Ends the generation at the tip, by asking for frames with a count that names no stop.
+pub async fn end_generation(api: &Api) {
+    let get = async |path: &str| Api::send(api.request("GET", &format!("/db/shop/{path}"))).await.unwrap();
+    let generation = async || get("info").await.json::<Value>().await.unwrap()["current_generation"].take();
+    let before = generation().await;
+    get(&format!("sync/{before}/4001/4129")).await;
+    assert_ne!(generation().await, before);
 }
 
 /// Leaves out the schema version, which tells when page 1 was last sent.
@@ -309,80 +319,12 @@ async fn imports_and_branches_are_copied_and_the_rest_is_refused_with_its_reason
 }
 
 #[tokio::test]
-#[should_panic(expected = "the pull goes on")]
-async fn a_pull_ends_although_commits_come_between_all_its_requests() {
-    let shop = Shop::open().await;
-    let [mut copy, _] = shop.copies().await;
-    for commits in [1, 3, 5, 30] {
-        let owed = shop.add(1, "'owed'").await;
-        for requests in 0.. {
-            assert!(requests < 40, "the pull goes on");
-            shop.commit(commits).await;
-            if !copy.ask_for_frames(&shop.client, "shop").await.unwrap() {
-                break;
-            }
-        }
-        assert!(copy.position >= owed);
-    }
-    shop.catch_up(&mut [copy]).await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "the pull goes on")]
-async fn a_pull_ends_although_a_whole_generation_comes_between_its_requests() {
-    let shop = Shop::open().await;
-    let [mut copy, _] = shop.copies().await;
-    let mut cut = vec![copy.clone()];
-    'pulls: for _ in 0..2 {
-        let owed = shop.database.run("UPDATE notes SET text = hex(randomblob(200))").await;
-        for _ in 0..10 {
-            shop.commit(64).await;
-            let before = copy.position;
-            let goes_on = copy.ask_for_frames(&shop.client, "shop").await.unwrap();
-            assert!(copy.position >= if goes_on { before } else { owed });
-            cut.push(copy.clone());
-            if !goes_on {
-                continue 'pulls;
-            }
-        }
-        panic!("the pull goes on");
-    }
-    let reached = copy.position;
-    while copy.ask_for_frames(&shop.client, "shop").await.unwrap() {
-        assert!(copy.position >= reached, "the copy went back in time");
-    }
-    shop.catch_up(&mut cut).await;
-    shop.commit(1).await;
-    assert!(shop.catch_up(&mut cut).await < 5);
-}
-
-#[tokio::test]
-#[should_panic(expected = "pulls go on")]
-async fn pulls_that_chase_a_writer_side_by_side_all_end() {
-    let shop = Shop::open().await;
-    let [copy, _] = shop.copies().await;
-    let (mut pulling, mut ended) = (vec![copy; 5], Vec::new());
-    let owed = shop.database.run("UPDATE notes SET text = hex(randomblob(200))").await;
-    for _ in 0..10 {
-        shop.commit(64).await;
-        for mut copy in std::mem::take(&mut pulling) {
-            let goes_on = copy.ask_for_frames(&shop.client, "shop").await.unwrap();
-            if goes_on { &mut pulling } else { &mut ended }.push(copy);
-        }
-    }
-    assert_eq!(pulling.len(), 0, "pulls go on");
-    assert!(ended.iter().all(|copy| copy.position >= owed));
-    shop.catch_up(&mut ended).await;
-}
-
-#[tokio::test]
 async fn only_a_copy_with_the_newest_commit_is_told_that_nothing_is_new() {
     let shop = Shop::open().await;
     let [mut copy, _] = shop.copies().await;
     for commits in [1; 20].into_iter().chain([64; 10]) {
         shop.commit(commits).await;
         assert!(copy.ask_for_frames(&shop.client, "shop").await.unwrap(), "a pull that began here is stale");
-        assert_eq!(copy.loose_frames, 0, "a frame follows the last commit");
     }
     shop.catch_up(&mut [copy]).await;
 }
@@ -407,6 +349,7 @@ async fn a_token_gets_no_rows_that_were_deleted_before_it_was_made() {
     let shop = Shop::open().await;
     let mut copies = shop.copies().await;
     let with_secret = shop.add(1, "'secret'").await;
+    end_generation(&shop.api).await;
     shop.commit(130).await;
     shop.database.run("DELETE FROM notes WHERE text = 'secret'").await;
     let reader = shop.reader().await;
@@ -424,9 +367,9 @@ async fn a_token_gets_no_rows_that_were_deleted_before_it_was_made() {
         shop.catch_up(&mut [behind.clone()]).await;
     }
     shop.add(1, "'secret'").await;
-    shop.commit(63).await;
+    end_generation(&shop.api).await;
     shop.database.run("DELETE FROM notes WHERE text = 'secret'").await;
-    let export = shop.reader().await.request("GET", &format!("/db/shop/export/{}", behind.generation + 1));
+    let export = shop.reader().await.request("GET", &format!("/db/shop/export/{}", behind.generation));
     behind.file = Api::send(export).await.unwrap().bytes().await.unwrap().into();
     assert!(!holds(&behind, "secret"));
     shop.catch_up(&mut copies).await;

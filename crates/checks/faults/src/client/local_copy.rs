@@ -1,5 +1,7 @@
 //! A local copy of a database, kept as the published clients keep theirs, but in memory.
 
+use std::collections::BTreeSet;
+
 use prost::Message;
 use reqwest::Response;
 
@@ -23,8 +25,6 @@ pub struct LocalCopy {
     pub position: u64,
     pub generation: u64,
     pub frames: usize,
-    /// Frames after the last commit, which a client forgets when its pull ends.
-    pub loose_frames: usize,
     pub request: PullRequest,
     /// How many it has been sent in all, without padding.
     pub pages_received: usize,
@@ -65,23 +65,13 @@ impl LocalCopy {
 
     pub fn new(protocol: Protocol) -> Self {
         let (file, request) = Default::default();
-        Self {
-            protocol,
-            file,
-            position: 0,
-            generation: 0,
-            frames: 0,
-            loose_frames: 0,
-            request,
-            pages_received: 0,
-        }
+        Self { protocol, file, position: 0, generation: 0, frames: 0, request, pages_received: 0 }
     }
 
     /// One that fails may have applied some commits.
     pub async fn pull(&mut self, client: &Client, name: &str) -> Result<(), Failure> {
         match self.protocol {
             Protocol::Frames => {
-                self.loose_frames = 0;
                 while self.ask_for_frames(client, name).await? {}
                 Ok(())
             }
@@ -100,13 +90,11 @@ impl LocalCopy {
             (self.generation, self.position) = (generation, position);
             self.pages_received += self.file.len() / PAGE_BYTES;
         }
-        let first = self.frames + std::mem::take(&mut self.loose_frames) + 1;
+        let first = self.frames + 1;
         let response = get(&format!("sync/{}/{first}/{}", self.generation, first + 128)).send().await?;
         if response.status() == 400 {
             let has_next = number(response, "generation").await? > self.generation;
-            if has_next && first > self.frames + 1 {
-                return Err(malformed("a generation ended without a commit"));
-            } else if has_next {
+            if has_next {
                 (self.generation, self.frames) = (self.generation + 1, 0);
             }
             return Ok(has_next);
@@ -117,13 +105,19 @@ impl LocalCopy {
         let (all, []) = body.as_chunks::<FRAME_BYTES>() else {
             return Err(malformed("an answer is not whole frames"));
         };
-        let commits = Vec::from_iter((0..all.len()).filter(|at| word(&all[*at], 1) != 0));
-        let [end] = commits[..] else { return Err(malformed("an answer is not one commit")) };
-        let (frames, last) = (&all[..=end], &all[end]);
-        self.loose_frames = all.len() - frames.len();
-        let pages = frames.iter().map(|frame| Page { index: word(frame, 0) - 1, bytes: frame[24..].into() });
-        self.apply(position, word(last, 1), pages);
-        self.frames = first - 1 + frames.len();
+        if all.last().is_none_or(|last| word(last, 1) == 0) {
+            return Err(malformed("an answer ends in no commit"));
+        }
+        for commit in all.split_inclusive(|frame| word(frame, 1) != 0) {
+            // SQLite would overwrite the earlier frame, and a client's count would be wrong.
+            if BTreeSet::from_iter(commit.iter().map(|frame| word(frame, 0))).len() < commit.len() {
+                return Err(malformed("a commit has a page twice"));
+            }
+            let pages =
+                commit.iter().map(|frame| Page { index: word(frame, 0) - 1, bytes: frame[24..].into() });
+            self.apply(position, word(&commit[commit.len() - 1], 1), pages);
+        }
+        self.frames += all.len();
         Ok(true)
     }
 
@@ -151,8 +145,30 @@ impl LocalCopy {
     }
 }
 
-/// The position that an embedded replica's two numbers stand for, as docs/formats.md defines them.
+/// The position that an embedded replica's two numbers stand for.
 pub async fn position_of_frames(
+    client: &Client,
+    name: &str,
+    generation: u64,
+    frames: u64,
+) -> Result<u64, Failure> {
+    let path = format!("/db/{name}/sync/{generation}/{}/{}", frames + 1, frames + 129);
+    let answer = client.request("GET", &path).send().await?;
+    if answer.status() == 410 {
+        return Err(Failure::local(Failure::TOO_OLD, "another history has begun since the pull"));
+    }
+    let answer = if answer.status() == 400 { answer } else { accept(answer).await? };
+    match answer.headers().get("tidewell-held-position") {
+        Some(held) if held.is_empty() => {
+            Err(Failure::local(Failure::TOO_OLD, "the stop has gone since the pull"))
+        }
+        Some(held) => held.to_str().map_err(malformed)?.parse().map_err(malformed),
+        None => position_by_formula(client, name, generation, frames).await,
+    }
+}
+
+/// For a run that upgrades from 0.2.0, whose gateways don't say.
+async fn position_by_formula(
     client: &Client,
     name: &str,
     generation: u64,

@@ -37,7 +37,7 @@ pub async fn blind_the_witnesses(lab: &Lab) -> NodeId {
 }
 
 /// Kills the members, and puts back the disks of the two that have gone on.
-fn forget(lab: &Lab, lagging: NodeId) {
+pub fn forget(lab: &Lab, lagging: NodeId) {
     for member in lab.role("catalog") {
         if member == lagging {
             lab.kill(member)

@@ -3,6 +3,7 @@
 mod balance;
 mod beginnings;
 mod busy_database;
+mod busy_pulls;
 mod cold_pages;
 mod copied_disks;
 mod cut_off;
@@ -51,6 +52,7 @@ mod snapshots;
 mod sound_restarts;
 mod space;
 mod stalled_storage;
+mod stops;
 mod storms;
 mod strangers;
 mod templates;

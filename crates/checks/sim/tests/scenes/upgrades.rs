@@ -12,7 +12,7 @@ use crate::old_buckets::{copy, recover};
 use crate::rebuilds::{backup, holds, rebuild, rebuild_from};
 
 /// On a cluster of version 6, whose nodes have all gone forward.
-fn play_before_finalizing(script: impl AsyncFnOnce(&Lab, Api) + Send + 'static) {
+pub fn play_before_finalizing(script: impl AsyncFnOnce(&Lab, Api) + Send + 'static) {
     tidewell_sim::scene(0..2, async move |dir| {
         let options = lab::Options { power_loss: true, episodes: vec![Episode::Upgrades], ..defaults() };
         let lab = start_lab(dir, &options, false).await.unwrap();
@@ -34,7 +34,7 @@ fn play_before_finalizing(script: impl AsyncFnOnce(&Lab, Api) + Send + 'static) 
     })
 }
 
-async fn is_in_use(api: &Api) -> bool {
+pub async fn is_in_use(api: &Api) -> bool {
     api.get("upgrade").await["cluster_version"] != 6
 }
 

@@ -42,9 +42,19 @@ pub enum Grant {
     },
 }
 
+const RANDOM_BITS: u32 = 22;
+
 /// A token's mark: the second by which it was issued, and then bits by which a compute tells it from others.
 pub(super) fn mark(issued: Timestamp, drawn: u32) -> u64 {
     issued.0.div_ceil(1000).min(u32::MAX.into()) << 32 | u64::from(drawn)
+}
+
+/// The mark of a token that is issued now. Its drawn bits begin with the milliseconds that are left of the second.
+fn new_mark() -> u64 {
+    // A commit of this same millisecond may have come first.
+    let by = Timestamp::now().0 + 1;
+    let ms_left = (by.next_multiple_of(1000) - by) as u32;
+    mark(Timestamp(by), ms_left << RANDOM_BITS | rand::random_range(0..1 << RANDOM_BITS))
 }
 
 /// What a team's [`Revocations`] know a token by.
@@ -116,7 +126,7 @@ impl From<&Row> for Tenancy {
 
 impl Grant {
     pub fn for_team(name: &str, id: u64, epoch: u32) -> Self {
-        Self::Team { name: name.into(), id, epoch, mark: mark(Timestamp::now(), rand::random()), scope: None }
+        Self::Team { name: name.into(), id, epoch, mark: new_mark(), scope: None }
     }
 
     pub fn within(team: &Team, scope: Scope) -> Self {
@@ -124,7 +134,7 @@ impl Grant {
             name: team.name.clone(),
             id: team.id,
             epoch: team.token_epoch,
-            mark: mark(Timestamp::now(), rand::random()),
+            mark: new_mark(),
             scope: Some(scope.into()),
         }
     }
@@ -137,7 +147,7 @@ impl Grant {
             read_only,
             expires,
             owner: row.team.clone(),
-            mark: mark(Timestamp::now(), rand::random()),
+            mark: new_mark(),
             maker: None,
         }
     }
@@ -200,6 +210,16 @@ impl Grant {
         // A token that a team has signed itself says only in which second that was.
         let seconds = (mark >> 32) + u64::from(matches!(self.reach(), Reach::Database(_)));
         (self.access() != Access::Manage).then_some(Timestamp(seconds * 1000))
+    }
+
+    /// The same to the millisecond, where that is known. Release 0.2.0 drew all of a mark's lower bits, and had stopped issuing
+    /// tokens by `upgraded`.
+    pub fn exact_history_from(&self, upgraded: Timestamp) -> Option<Timestamp> {
+        let (Self::Team { mark, .. } | Self::Database { mark, .. }) = self else { return None };
+        let ms_left =
+            if matches!(self.reach(), Reach::Database(_)) { 0 } else { *mark as u32 >> RANDOM_BITS };
+        let by = self.history_from()?;
+        Some(Timestamp(by.0.saturating_sub(ms_left.into())).max(by.min(upgraded)))
     }
 
     pub fn expires(&self) -> Option<Timestamp> {
@@ -311,6 +331,31 @@ mod tests {
             mark: 7,
             maker: None,
         }
+    }
+
+    #[test]
+    fn a_marks_milliseconds_count_only_after_the_upgrade() {
+        let grant = |mark| Grant::Team {
+            name: "red".into(),
+            id: 1,
+            epoch: 0,
+            mark,
+            scope: Some(
+                Scope {
+                    key: "login".into(),
+                    maker: None,
+                    serial: 1,
+                    terms: Terms { access: Access::ReadOnly, reach: Reach::All, expires: None },
+                }
+                .into(),
+            ),
+        };
+        let old = grant(mark(Timestamp(7000), 900 << RANDOM_BITS));
+        let from = [0, 6500, 9000].map(|upgraded| old.exact_history_from(Timestamp(upgraded)).unwrap().0);
+        assert_eq!(from, [6100, 6500, 7000]);
+        let before = Timestamp::now().0;
+        let issued = grant(new_mark()).exact_history_from(Timestamp(0)).unwrap().0;
+        assert!((before + 1..=Timestamp::now().0 + 1).contains(&issued));
     }
 
     #[test]

@@ -7,8 +7,8 @@
 //! A connection whose token is [found to have ended](super::review) is a stranger again.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::sync::{Arc, Weak};
 use std::task::Context;
 use std::time::{Duration, Instant};
@@ -61,6 +61,8 @@ pub struct Place {
     task: AtomicWaker,
     /// An answer has begun that only the connection's end delimits, so an early end must look like a failure.
     pub must_reset: AtomicBool,
+    /// How many answers in a row have brought an embedded replica news.
+    pub answers_with_frames: AtomicU32,
     at_end: Mutex<Option<Box<dyn FnOnce() + Send>>>,
     _held: (OwnedSemaphorePermit, Counted),
 }
@@ -89,6 +91,7 @@ impl Places {
             claim: Mutex::default(),
             is_cut_off: false.into(),
             task: AtomicWaker::new(),
+            answers_with_frames: AtomicU32::new(0),
             must_reset: false.into(),
             at_end: Mutex::default(),
             _held: (permit, Counted::by(&self.open)),

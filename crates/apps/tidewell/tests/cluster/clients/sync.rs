@@ -2,6 +2,7 @@
 
 mod defects;
 mod pushes;
+mod shared_files;
 
 use std::path::PathBuf;
 
@@ -13,6 +14,7 @@ use tidewell_testkit::{Api, Cluster, Database, eventually};
 use tokio::sync::OnceCell;
 
 use super::{Application, install};
+use crate::local_copies::end_generation;
 use crate::{plain_rows, start};
 
 const SCHEMA: &str =
@@ -191,6 +193,21 @@ async fn an_older_client_goes_on_following() {
     }
 }
 
+/// Its WAL holds only 16 MB.
+#[tokio::test]
+async fn an_older_client_starts_on_a_large_database_and_follows_more_than_its_wal_holds() {
+    let (_cluster, api, shop) = open_shop().await;
+    Replica::of_python(&api, "libsql").await.does(&["sync"]).await;
+    shop.run("CREATE TABLE large AS SELECT zeroblob(9000000) FROM (VALUES (1), (2))").await;
+    let mut replica = Replica::of_python(&api, "experimental").await;
+    for _ in 0..6 {
+        shop.run(&add_notes(40, 40_000)).await;
+        replica.does(&["sync"]).await;
+    }
+    shop.run(&add_notes(40, 40_000)).await;
+    replica.catches_up(NOTES, &shop.rows(NOTES).await).await;
+}
+
 #[tokio::test]
 #[should_panic(expected = "the pull isn't shown")]
 async fn python_shows_a_pull_beside_a_cursor_that_has_given_its_only_row() {
@@ -203,34 +220,47 @@ async fn python_shows_a_pull_beside_a_cursor_that_has_given_its_only_row() {
     assert_eq!(replica.ask("SELECT count(*) FROM notes").await, json!([[1]]), "the pull isn't shown");
 }
 
-#[tokio::test]
-#[should_panic(expected = "WAL frame insert conflict")]
-async fn a_replica_that_died_before_it_saved_its_count_pulls_again() {
+async fn die_before_saving_the_count(has_later_token: bool) {
     let (_cluster, api, shop) = open_shop().await;
-    let mut replica = Replica::of_python(&api, "libsql").await;
-    let folder = TempDir::new().unwrap();
+    let (mut replica, mut revived) =
+        tokio::join!(Replica::of_python(&api, "libsql"), Replica::of_python(&api, "libsql"));
     for names in [&["local.db-info"][..], &["local.db", "local.db-wal"]] {
         replica.answers("sync", &json!([])).await;
         for name in names {
-            std::fs::copy(replica.folder.path().join(name), folder.path().join(name)).unwrap();
+            std::fs::copy(replica.folder.path().join(name), revived.folder.path().join(name)).unwrap();
         }
         shop.run(&add_notes(1, 20)).await;
     }
-    let application = Application::on_existing(&api, "shop", "http", folder.path(), &replica.line).await;
-    Replica { line: replica.line, application, folder }.catches_up(NOTES, &shop.rows(NOTES).await).await;
+    if has_later_token {
+        revived.application =
+            Application::on_existing(&api, "shop", "http", revived.folder.path(), &revived.line).await;
+    }
+    revived.catches_up(NOTES, &shop.rows(NOTES).await).await;
+}
+
+#[tokio::test]
+async fn a_replica_that_died_before_it_saved_its_count_pulls_again() {
+    die_before_saving_the_count(false).await;
+}
+
+/// That token may not be sent the frames that the file has.
+#[tokio::test]
+#[should_panic(expected = "WAL frame insert conflict")]
+async fn a_replica_that_died_before_it_saved_its_count_pulls_with_a_later_token() {
+    die_before_saving_the_count(true).await;
 }
 
 #[tokio::test]
 async fn a_local_write_fails_the_next_sync_even_at_a_generations_end() {
     let (_cluster, api, shop) = open_shop().await;
-    for position in [62, 64] {
+    for ends_at in [None, Some("sync"), Some(LOCAL_SCRIPT)] {
         let mut replica = Replica::of_python(&api, "libsql").await;
-        while shop.run(COUNT).await < position - 1 {
-            shop.run(&add_notes(1, 20)).await;
+        for line in ["script INSERT INTO notes (text) VALUES ('mine')", "sync", LOCAL_SCRIPT] {
+            if ends_at == Some(line) {
+                end_generation(&api).await;
+            }
+            replica.does(&[line]).await;
         }
-        replica.does(&["script INSERT INTO notes (text) VALUES ('mine')", "sync"]).await;
-        assert_eq!(shop.run(COUNT).await, position);
-        replica.does(&[LOCAL_SCRIPT]).await;
         replica.answers("SELECT text FROM notes WHERE id < 0", &json!([["mine"]])).await;
         shop.run(&add_notes(1, 20)).await;
         replica.fails("sync", "WAL frame insert conflict").await;

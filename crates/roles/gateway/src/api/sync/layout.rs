@@ -1,11 +1,23 @@
 //! How pages lie in an answer.
 
+use std::ops::Range;
+
 use prost::encoding::{WireType, encode_key, encode_varint, encoded_len_varint};
 use tidewell_transfer::LocalCopy;
 
 use super::PAGE_BYTES;
 
 pub const FRAME_BYTES: usize = 24 + PAGE_BYTES;
+/// Padding is pages from this number on, which are far past any database's end. SQLite never reads or checkpoints them.
+/// A page that came twice in one commit would overwrite its earlier frame, and the client's count would be wrong.
+pub const FIRST_PADDING_PAGE: u32 = 1 << 30;
+
+/// Adds padding as these frames, counted from 0. `page_count` is 0 unless each is a commit.
+pub fn pad(bytes: &mut Vec<u8>, frames: Range<u32>, page_count: u32) {
+    for frame in frames {
+        Layout::Frames.append(bytes, FIRST_PADDING_PAGE + frame, page_count, &[0; PAGE_BYTES], |_| {});
+    }
+}
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Layout {

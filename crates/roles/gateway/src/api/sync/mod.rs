@@ -7,7 +7,6 @@
 mod frames;
 mod layout;
 mod marks;
-mod numbering;
 mod pull;
 mod revision;
 mod rights;
@@ -74,6 +73,7 @@ impl Endpoint {
 #[derive(Default)]
 pub struct Copies {
     updates: update::Updates,
+    appends: frames::Appends,
     stores: source::Stores,
     watches: waiting::Watches,
 }
@@ -99,7 +99,7 @@ pub async fn answer(
     let to = address.destination(grant)?;
     let body = gateway.bodies.read(gateway.bodies.payer(to), body, REQUEST_BYTES_MAX).await;
     let body = body.map_err(|unread| unread.failure)?;
-    let puller = Puller { gateway, grant, to, version: head.version };
+    let puller = Puller { gateway, place, grant, to, version: head.version };
     if endpoint == Endpoint::PullUpdates {
         return puller.pull_updates(body).await;
     }
@@ -172,6 +172,7 @@ impl Gateway {
 #[derive(Clone, Copy)]
 struct Puller<'a> {
     gateway: &'a Arc<Gateway>,
+    place: &'a Place,
     grant: &'a Grant,
     to: Destination<'a>,
     version: Version,

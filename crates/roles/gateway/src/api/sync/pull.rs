@@ -13,7 +13,7 @@ use tokio::time::sleep;
 
 use super::layout::Layout;
 use super::revision::{Base, Revision};
-use super::update::{BYTES, Wanted};
+use super::update::{BYTES, Opening, Wanted};
 use super::{Puller, may_pass, start_afresh};
 use crate::failure::{Failure, Result};
 use crate::sql::respond;
@@ -134,6 +134,6 @@ impl Puller<'_> {
         }
         let lacks_pages = update.pages().len() < update.page_count().into();
         let header = header(base.filter(|_| lacks_pages), update.page_count());
-        self.send(&tip.row, update, header).await
+        self.send(&tip.row, update, Opening::Header(header)).await
     }
 }

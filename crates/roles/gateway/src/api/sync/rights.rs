@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt};
-use tidewell_core::Position;
+use tidewell_core::{Position, Timestamp};
 use tidewell_hrana::code;
 use tidewell_wire::row::Row;
 
@@ -39,7 +39,8 @@ impl Gateway {
 impl Puller<'_> {
     /// The first position that the token may read, from `position` on.
     pub(super) async fn first_readable(self, tip: &Tip, position: Position) -> Result<Position> {
-        let Some(issued) = self.grant.history_from().filter(|_| position < tip.newest) else {
+        let upgraded = tip.row.extras.made_at.or(tip.row.extras.stops_since).unwrap_or(Timestamp(u64::MAX));
+        let Some(issued) = self.grant.exact_history_from(upgraded).filter(|_| position < tip.newest) else {
             return Ok(position);
         };
         let search = |row: Row| async move {

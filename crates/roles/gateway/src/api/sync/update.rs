@@ -3,12 +3,14 @@
 //! A small update is laid out once in memory, for all who want it. A large one goes through a spool, as an export does.
 //! Either is whole before its answer begins.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use axum::http::{Version, header};
 use axum::response::Response;
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use roaring::RoaringBitmap;
 use tidewell_core::{DatabaseId, PageNo, PageSize, Position, TeamId};
 use tidewell_layer_format::Error;
@@ -21,7 +23,7 @@ use tidewell_wire::row::{History, Row};
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
-use super::layout::Layout;
+use super::layout::{FRAME_BYTES, Layout, pad};
 use super::pull::selection;
 use super::sharing::{Shared, Sharing};
 use super::source::Source;
@@ -66,6 +68,13 @@ impl Wanted {
     }
 }
 
+/// What comes before an answer's pages.
+pub enum Opening {
+    Nothing,
+    Header(Vec<u8>),
+    Padding(Range<u32>),
+}
+
 /// With the first position from the wanted one on that the token may read.
 type Key = (DatabaseId, History, Wanted, Position);
 
@@ -74,13 +83,16 @@ pub struct Updates {
     reads: Shares,
     spools: Shares,
     held_pages: Shares,
+    /// Whoever takes both takes these first.
+    own_frames: Shares,
 }
 
 impl Default for Updates {
     fn default() -> Self {
-        let [reads, spools, held_pages] = [READS_AT_ONCE_MAX, SPOOLS_MAX, ALL_HELD_PAGES_MAX]
-            .map(|all| Shares::new(all, all / TEAMS_SERVED_MIN));
-        Self { shared: Sharing::default(), reads, spools, held_pages }
+        let [reads, spools, held_pages, own_frames] =
+            [READS_AT_ONCE_MAX, SPOOLS_MAX, ALL_HELD_PAGES_MAX, ALL_HELD_PAGES_MAX]
+                .map(|all| Shares::new(all, all / TEAMS_SERVED_MIN));
+        Self { shared: Sharing::default(), reads, spools, held_pages, own_frames }
     }
 }
 
@@ -164,7 +176,47 @@ impl AsRef<[u8]> for Lent {
     }
 }
 
+/// Frames that are laid out for one answer alone.
+pub struct OwnFrames {
+    pub bytes: Vec<u8>,
+    _room: Permit,
+}
+
+impl AsRef<[u8]> for OwnFrames {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl From<OwnFrames> for Bytes {
+    fn from(frames: OwnFrames) -> Self {
+        Self::from_owner(frames)
+    }
+}
+
 impl Gateway {
+    async fn room_among(&self, shares: &Shares, row: &Row, pages: usize) -> Result<Permit> {
+        let room = timeout(self.hold_time(), shares.of(TeamId::of(row.team.as_deref())).take(pages)).await;
+        room.map_err(|_| Failure::overloaded("too many pulls are being read slowly", 5000))
+    }
+
+    pub(super) async fn room_for_frames(&self, row: &Row, frames: usize) -> Result<OwnFrames> {
+        let _room = self.room_among(&self.copies.updates.own_frames, row, frames).await?;
+        Ok(OwnFrames { bytes: Vec::with_capacity(frames * FRAME_BYTES), _room })
+    }
+
+    /// How many pages an update has, and how many the copy has after it.
+    pub(super) async fn count_pages(&self, row: &Row, from: Position, to: Position) -> Result<(u32, u32)> {
+        let count = |row: Row| async move {
+            let _turn =
+                self.turn(self.copies.updates.reads.of(TeamId::of(row.team.as_deref())), "pulls").await?;
+            let from = Some(from).filter(|from| *from >= row.floor());
+            let found = differences(&self.source(&row).await?, from, to).await?;
+            Ok(found.map_or((1, 1), |(copy, pages)| (pages.len() as u32, copy.page_count)))
+        };
+        self.patiently(row, count).await
+    }
+
     /// Reads again through passing failures, with the newest row of the same history.
     pub(super) async fn patiently<T, F: Future<Output = Result<T>>>(
         &self,
@@ -190,8 +242,7 @@ impl Gateway {
         let (layout, position, selection) = (wanted.layout, wanted.to, selection(&wanted.only)?);
         let turn = self.turn(reads.of(team), "pulls").await?;
         let source = self.source(row).await?;
-        let (now, earlier) = tokio::try_join!(source.copy(position), changes(&source, wanted))?;
-        let Some(copy @ LocalCopy { page_count, .. }) = now else {
+        let Some((copy, mut pages)) = differences(&source, wanted.from, position).await? else {
             let images = Images::Held(wanted.layout.empty_copy().into());
             return Ok(Contents {
                 layout,
@@ -203,13 +254,7 @@ impl Gateway {
                 _room: None,
             });
         };
-        let mut pages = RoaringBitmap::new();
-        pages.insert_range(1..=page_count);
-        if let Some((earlier, written)) = earlier {
-            pages &= written | copy.repurposed_since(&earlier);
-            // A commit needs a frame to stand on.
-            pages.extend(pages.is_empty().then_some(1));
-        }
+        let page_count = copy.page_count;
         if let Some(selection) = selection {
             let selected = RoaringBitmap::from_iter(selection.range(..page_count).map(|page| page + 1));
             // A new partial copy loads the statistics before it can fetch anything.
@@ -241,8 +286,7 @@ impl Gateway {
                 _room: Some(room),
             });
         }
-        let room = timeout(self.hold_time(), held_pages.of(team).take(pages.len() as usize)).await;
-        let room = room.map_err(|_| Failure::overloaded("too many pulls are being read slowly", 5000))?;
+        let room = self.room_among(held_pages, row, pages.len() as usize).await?;
         let numbers = Vec::from_iter(pages.iter().map(PageNo));
         let stored = source.read(position, numbers.clone()).await?;
         let images = Images::Held(encoder.encode(&numbers, stored.into_iter().map(Ok))?);
@@ -275,7 +319,7 @@ impl Gateway {
     }
 }
 
-fn overtaken() -> Failure {
+pub fn overtaken() -> Failure {
     Failure::unavailable("the database's history changed during the pull")
 }
 
@@ -306,10 +350,33 @@ async fn require_unchanged(
     Ok(())
 }
 
+/// The copy at `to`, and the pages that lead there. Absent if it has none.
+async fn differences(
+    source: &Source<'_>,
+    from: Option<Position>,
+    to: Position,
+) -> Result<Option<(LocalCopy, RoaringBitmap)>> {
+    let (Some(copy), earlier) = tokio::try_join!(source.copy(to), changes(source, from, to))? else {
+        return Ok(None);
+    };
+    let mut pages = RoaringBitmap::new();
+    pages.insert_range(1..=copy.page_count);
+    if let Some((earlier, written)) = earlier {
+        pages &= written | copy.repurposed_since(&earlier);
+        // A commit needs a frame to stand on.
+        pages.extend(pages.is_empty().then_some(1));
+    }
+    Ok(Some((copy, pages)))
+}
+
 /// The copy that the client has, and the pages that were written since. Absent if it needs them all.
-async fn changes(source: &Source<'_>, wanted: &Wanted) -> Result<Option<(LocalCopy, RoaringBitmap)>> {
-    let Some(from) = wanted.from else { return Ok(None) };
-    match tokio::try_join!(source.copy(from), source.changed(from, wanted.to)) {
+async fn changes(
+    source: &Source<'_>,
+    from: Option<Position>,
+    to: Position,
+) -> Result<Option<(LocalCopy, RoaringBitmap)>> {
+    let Some(from) = from else { return Ok(None) };
+    match tokio::try_join!(source.copy(from), source.changed(from, to)) {
         Ok((Some(copy), Some(written))) => Ok(Some((copy, written.iter().map(|page| page.0).collect()))),
         Err(failure) if failure.code != OUTSIDE_HISTORY => Err(failure),
         _ => Ok(None),
@@ -318,30 +385,32 @@ async fn changes(source: &Source<'_>, wanted: &Wanted) -> Result<Option<(LocalCo
 
 impl Puller<'_> {
     pub(super) async fn update(self, tip: &Tip, wanted: Wanted) -> Result<Update> {
-        let (gateway, row, wanted) = (self.gateway, &tip.row, &wanted);
         let readable = self.first_readable(tip, wanted.to).await?;
+        self.update_as_of(tip, wanted, readable).await
+    }
+
+    /// The caller must see to it that only what the token may read is sent.
+    pub(super) async fn update_unchecked(self, tip: &Tip, wanted: Wanted) -> Result<Update> {
+        let position = wanted.to;
+        self.update_as_of(tip, wanted, position).await
+    }
+
+    async fn update_as_of(self, tip: &Tip, wanted: Wanted, readable: Position) -> Result<Update> {
+        let (gateway, row, wanted) = (self.gateway, &tip.row, &wanted);
         let (shared, _) = gateway
             .copies
             .updates
             .shared
             .join((row.id, row.history(), wanted.clone(), readable), OnceCell::new);
         let make = |row: Row| async move { gateway.make(&row, wanted, readable).await };
-        shared
-            .get_or_init(|| Box::pin(gateway.patiently(row, make)))
-            .await
-            .as_ref()
-            .map_err(Failure::clone)?;
+        shared.get_or_init(|| gateway.patiently(row, make).boxed()).await.as_ref().map_err(Failure::clone)?;
         Ok(Update(shared))
     }
 
-    /// Answers with `opening`, and then the pages.
-    pub(super) async fn send(self, row: &Row, update: Update, opening: Vec<u8>) -> Result<Response> {
-        let Contents { layout, position, pages, images, .. } = update.contents();
-        let chunks = match images {
+    pub(super) async fn chunks(self, row: &Row, update: Update) -> Result<BoxStream<'static, Result<Bytes>>> {
+        Ok(match &update.contents().images {
             Images::Held(bytes) => {
-                let all = Bytes::from_owner(Lent { bytes: bytes.clone(), _update: update.clone() });
-                let chunks = all.chunks(CHUNK_PAGES * PAGE_BYTES).map(|chunk| Ok(all.slice_ref(chunk)));
-                stream::iter(Vec::from_iter(chunks)).boxed()
+                in_chunks(Bytes::from_owner(Lent { bytes: bytes.clone(), _update: update.clone() }))
             }
             Images::Spooled(spool, encoder) => {
                 let bytes = (CHUNKS_AHEAD + 1) * CHUNK_PAGES * PAGE_BYTES;
@@ -355,9 +424,33 @@ impl Puller<'_> {
                 };
                 stream::iter(update.clone().into_chunks()).map(read).buffered(CHUNKS_AHEAD).err_into().boxed()
             }
+        })
+    }
+
+    pub(super) async fn send_frames(self, row: &Row, position: Position, frames: Bytes) -> Result<Response> {
+        let length = frames.len();
+        let mut response = respond(position, BYTES, streamed(self.guard(row, in_chunks(frames)).await?));
+        response.headers_mut().insert(header::CONTENT_LENGTH, length.into());
+        Ok(response)
+    }
+
+    /// Answers with `opening`, and then the pages.
+    pub(super) async fn send(self, row: &Row, update: Update, opening: Opening) -> Result<Response> {
+        let Contents { layout, position, pages, .. } = update.contents();
+        let chunks = self.chunks(row, update.clone()).await?;
+        let (opening_bytes, opening) = match opening {
+            Opening::Nothing => (0, stream::empty().boxed()),
+            Opening::Header(header) => (header.len(), in_chunks(header.into())),
+            Opening::Padding(frames) => {
+                let padded = |frame| {
+                    let mut bytes = Vec::new();
+                    pad(&mut bytes, frame..frame + 1, 0);
+                    Ok(bytes.into())
+                };
+                (frames.len() * FRAME_BYTES, stream::iter(frames.map(padded)).boxed())
+            }
         };
-        let length = opening.len() + pages.iter().map(|page| layout.bytes_of(page)).sum::<usize>();
-        let opening = stream::iter((!opening.is_empty()).then(|| Ok(opening.into())));
+        let length = opening_bytes + pages.iter().map(|page| layout.bytes_of(page)).sum::<usize>();
         let mut response = respond(*position, BYTES, streamed(opening.chain(self.guard(row, chunks).await?)));
         // Messages have no end mark, and Python notices a missing last chunk, but not a body short of its length.
         if *layout != Layout::Messages || self.version == Version::HTTP_10 {
@@ -365,4 +458,9 @@ impl Puller<'_> {
         }
         Ok(response)
     }
+}
+
+fn in_chunks(all: Bytes) -> BoxStream<'static, Result<Bytes>> {
+    let chunks = all.chunks(CHUNK_PAGES * PAGE_BYTES).map(|chunk| Ok(all.slice_ref(chunk)));
+    stream::iter(Vec::from_iter(chunks)).boxed()
 }

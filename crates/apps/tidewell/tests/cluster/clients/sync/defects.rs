@@ -75,7 +75,6 @@ async fn a_write_is_not_called_failed_because_the_pull_after_it_was() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the new replica is stale")]
 async fn a_new_replica_has_every_commit_before_its_first_sync() {
     let (_cluster, api, shop) = open_shop().await;
     Replica::of_python(&api, "libsql").await.does(&["sync"]).await;

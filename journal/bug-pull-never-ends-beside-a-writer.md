@@ -1,0 +1,13 @@
+# A pull never ended beside a busy writer
+
+[The first design](local-copies.md#a-pull-that-never-ends) recorded this, with three endings that each gave stale reads.
+
+**Cause.** A pull ends only when a request finds nothing new, and its last request is the same as the next pull's first.
+
+**Fix.** "Nothing new" stays true, and the primary makes it come true. Gateways report each answer. After four in a chain, commits wait just before they are queued, for three times as long as the last link took. That is not the write lock, which the puller's own transaction may hold. The lull ends when the pulls have, or by its timer. No answer depends on it.
+
+Positions alone can't tell a slow replica from a quick one that polls at the same positions. Connections alone fail behind a proxy. So the chain goes by positions, and by the connection where those are in doubt. After eight answers a lull lasts its full time.
+
+**Cost.** One more call to the primary for each request. Writers wait 3 s at most, and then run nine times as long. A replica that needs over a second for each answer may still not finish, since a longer lull would let any reader stall the writers.
+
+**Test.** The scenes `busy_pulls`. They replace three expected failures that awaited a commit between all requests, under which no fresh pull can end. The writers now run beside the pull, which gets ten requests.
