@@ -6,8 +6,10 @@
 
 **Fix.** "Nothing new" stays true, and the primary makes it come true. Gateways report each answer. After four in a chain, commits wait just before they are queued, for three times as long as the last link took. That is not the write lock, which the puller's own transaction may hold. The lull ends when the pulls have, or by its timer. No answer depends on it.
 
-Positions alone can't tell a slow replica from a quick one that polls at the same positions. Connections alone fail behind a proxy. So the chain goes by positions, and by the connection where those are in doubt. After eight answers a lull lasts its full time.
+Positions alone can't tell a slow replica from a quick one that polls at the same positions. Connections alone fail behind a proxy. So the chain goes by positions, and by the connection where those are in doubt. If a pull goes on after its lull, the next lasts its full time.
 
-**Cost.** One more call to the primary for each request. Writers wait 3 s at most, and then run nine times as long. A replica that needs over a second for each answer may still not finish, since a longer lull would let any reader stall the writers.
+At first no lull began until nine times the last one's length had passed. A real client's transaction, which pulls three times, then took 7 s. So there is now some credit.
+
+**Cost.** One more call to the primary for each request. Writers wait 3 s at most, and for a tenth of the time in the long run. A replica that needs over a second for each answer may still not finish, since a longer lull would let any reader stall the writers.
 
 **Test.** The scenes `busy_pulls`. They replace three expected failures that awaited a commit between all requests, under which no fresh pull can end. The writers now run beside the pull, which gets ten requests.

@@ -15,12 +15,12 @@ use tokio::time::{Instant, timeout_at};
 
 /// A pull with so many answers gets a lull, which ends once the pulls that have reached the tip have.
 const ANSWERS_FOR_A_LULL: u32 = 4;
-/// Quicker replicas must have ended its lulls, so the next lasts its full time.
-const ANSWERS_FOR_A_FIRM_LULL: u32 = 8;
 const LULL_MIN: Duration = Duration::from_millis(20);
 const LULL_MAX: Duration = Duration::from_secs(3);
-/// Any token that may read can cause lulls, so commits then run for this many times as long.
-const REST_FACTOR: u32 = 9;
+/// Any token that may read can cause lulls, so each is paid for by this many times its length.
+const PRICE: u32 = 10;
+/// No lull begins while more is owed. A transaction through a replica has several pulls in a row.
+const CREDIT: Duration = Duration::from_secs(10);
 const POSITIONS_KEPT: usize = 1024;
 
 #[derive(Default)]
@@ -65,12 +65,24 @@ struct Pulls {
     /// The latest lull.
     began: Instant,
     ends: Instant,
+    /// It lasts its full time.
     is_firm: bool,
+    /// Some pull that it was for has gone on, so a quicker replica may have ended it. The next is then firm.
+    has_failed: bool,
+    /// When the lulls before it are paid for.
+    paid: Instant,
 }
 
 impl Pulls {
     fn new(now: Instant) -> Self {
-        Self { arrivals: BTreeMap::new(), began: now, ends: now, is_firm: false }
+        Self {
+            arrivals: BTreeMap::new(),
+            began: now,
+            ends: now,
+            is_firm: false,
+            has_failed: false,
+            paid: now,
+        }
     }
 
     fn note(&mut self, &NotePull { held, reached, streak, .. }: &NotePull, now: Instant) {
@@ -98,14 +110,16 @@ impl Pulls {
         }
         if answers < ANSWERS_FOR_A_LULL {
             return;
-        } else if now >= self.ends + (self.ends - self.began) * REST_FACTOR {
-            (self.began, self.is_firm) = (now, false);
         } else if now >= self.ends {
-            return;
+            self.has_failed |= (self.began..self.ends).contains(&before.first);
+            let paid = self.paid.max(self.began) + (self.ends - self.began) * PRICE;
+            if paid > now + CREDIT {
+                return;
+            }
+            (self.began, self.paid, self.is_firm) = (now, paid, std::mem::take(&mut self.has_failed));
         }
         let link = if before.count == 0 { LULL_MAX } else { now - before.first };
         self.ends = self.ends.max(now + LULL_MIN + 3 * link).min(self.began + LULL_MAX);
-        self.is_firm |= answers >= ANSWERS_FOR_A_FIRM_LULL;
     }
 }
 
@@ -128,7 +142,23 @@ mod tests {
             pulls.note(&answer((*step).into(), Some(u64::from(*step) + 1), 1), now);
             pulls.ends > now
         };
-        assert_eq!((0..3000).filter(is_held).count(), 300);
+        let held = (0..3000).filter(is_held).count();
+        assert!((300..=340).contains(&held), "{held}");
+    }
+
+    #[test]
+    fn a_quick_replicas_polls_end_only_the_first_lull_of_a_slow_one() {
+        let start = Instant::now();
+        let mut pulls = Pulls::new(start);
+        let outlasts_the_poll = |step: u32| {
+            let (now, reached) = (start + step * Duration::from_millis(100), u64::from(step) + 1);
+            for streak in [1, step] {
+                pulls.note(&answer(step.into(), Some(reached), streak), now);
+            }
+            (0..2).for_each(|_| pulls.note(&answer(reached, None, 0), now + LULL_MIN));
+            pulls.ends > now + LULL_MIN
+        };
+        assert_eq!([1, 2, 3, 4, 5].map(outlasts_the_poll), [false, false, false, false, true]);
     }
 
     /// A proxy may send all the requests that find news over one connection.
