@@ -107,7 +107,7 @@ async fn ask_log_nodes(gate: &Gate, cluster: Option<ClusterId>) -> (Option<Progr
     let silent = nodes.iter().zip(&answers).filter(|(_, answer)| answer.is_none());
     let blank = nodes.iter().zip(&answers).filter(|(_, answer)| answer.flatten().is_none());
     let has_every_note = !answers.contains(&Some(None))
-        || BTreeSet::from_iter(blank.map(|((node, _), _)| &node.machine)).len() <= 1;
+        || BTreeSet::from_iter(blank.map(|((node, _), _)| &node.machine)).len() < 2;
     let heard = answers.iter().copied().flatten().flatten().max();
     (heard, are_enough(gate, silent.map(|((node, _), _)| node)), has_every_note)
 }
