@@ -89,9 +89,8 @@ fn a_restart_of_the_catalog_during_a_take_over_sets_off_no_rebuild() {
     });
 }
 
-/// An open bug. The log nodes have run on, so the take-over trusts all three.
+/// The log nodes have run on, so the take-over trusts all three.
 #[test]
-#[should_panic(expected = "sound disks have set off a rebuild")]
 fn nor_does_one_during_a_take_over_that_copies_a_record_of_one_trusted_member() {
     play_without_detours(OPTIONS, async |scene| {
         let (lab, computes) = (&scene.lab, scene.lab.role("compute"));

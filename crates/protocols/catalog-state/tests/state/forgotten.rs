@@ -99,6 +99,28 @@ fn a_roll_over_is_finished_only_if_that_keeps_every_commit() {
     assert_eq!([starting_at(6, 5), starting_at(6, 4), starting_at(7, 6)], [Some(2), None, None]);
 }
 
+fn take_over(new_copies: usize, made_in: u64, restarted: usize) -> Option<u128> {
+    let held =
+        [vec![(LISTED, 1, 6), (LISTED, 1, 5), (LISTED, 1, 5)], vec![(2, 2, 6); new_copies], vec![(2, 2, 5)]];
+    let mut copies = copies(&held.concat());
+    let (position, term) = (Position(6), Term(made_in));
+    copies[3].stamps = vec![Stamp { position, term, timestamp: Timestamp(0), page_count: 1, need: None }];
+    copies[..restarted].iter_mut().for_each(|copy| copy.handle = None);
+    roll(&taking_over(), copies)
+}
+
+#[test]
+fn a_take_over_is_finished_only_if_it_has_merely_copied_what_trusted_members_have() {
+    assert_eq!([take_over(2, 1, 0), take_over(2, 2, 0), take_over(2, 1, 3)], [Some(2), None, None]);
+}
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "a rebuild follows")]
+fn so_is_one_whose_copy_has_reached_one_node() {
+    assert_eq!(take_over(1, 1, 0), Some(2), "a rebuild follows");
+}
+
 #[test]
 fn a_database_that_was_only_announced_accounts_for_nothing() {
     let mut table = MemoryTable::default();

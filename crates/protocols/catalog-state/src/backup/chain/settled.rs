@@ -109,8 +109,7 @@ impl Canvass {
 
     fn awaited_by_open(&self, row: &Row, held: &Holdings) -> Option<Awaited> {
         let open = row.open_segment()?;
-        let copies = || held.0.get(&open.id).into_iter().flat_map(|logged| &logged.copies);
-        if row.meets_every_quorum(|member| copies().any(|(_, copy)| copy.handle == Some(member.handle))) {
+        if held.has_trusted_quorum(row) {
             return None;
         }
         let has = |nodes: &[NodeInfo], member: &Member| nodes.iter().any(|node| node.disk == member.disk);

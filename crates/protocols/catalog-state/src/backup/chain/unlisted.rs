@@ -63,12 +63,14 @@ impl Holdings {
         })
     }
 
-    /// The segment that the row's writer was rolling over to, if the row can go on to it and keep every commit. All the
+    /// The segment that the row's writer was rolling over or taking over to, if the row can go on to it and keep every commit. All the
     /// database's segments must be sealed. Members that aren't known are taken from `log_nodes`, in that order.
     pub fn unfinished_roll(&self, row: &Row, log_nodes: &[NodeInfo]) -> Option<Segment> {
-        // The segments of one term have the same record at each position.
-        let open = row.open_segment().filter(|open| open.term == row.term)?;
         let (&id, next) = self.unlisted(row).max_by_key(|(_, logged)| logged.sure_end(0))?;
+        // The segments of one term have the same record at each position. So has one with only a take-over's copies, and
+        // that take-over has no rewind to record while members that kept their handles meet every quorum.
+        let is_copied = next.has_only_copies() && self.has_trusted_quorum(row);
+        let open = row.open_segment().filter(|open| open.term == row.term || is_copied)?;
         let (first, last) = (next.held().map(|held| *held.start()).min()?, next.sure_end(0));
         let reach = self.reach(row, Logged::end);
         let mut others = self.0.iter().filter(|(other, logged)| **other != id && logged.term >= row.term);
@@ -82,6 +84,13 @@ impl Holdings {
             member.incarnation = Incarnation(0);
         }
         (keeps_all && segment.copies.is_empty()).then_some(segment)
+    }
+
+    /// Whether the open segment's members that still have their handles meet every quorum.
+    pub(super) fn has_trusted_quorum(&self, row: &Row) -> bool {
+        let open = row.open_segment().and_then(|open| self.0.get(&open.id));
+        let copies = || open.into_iter().flat_map(|logged| &logged.copies);
+        row.meets_every_quorum(|member| copies().any(|(_, copy)| copy.handle == Some(member.handle)))
     }
 
     /// Leaves to the open segment what two of its members have, if `next` has yet to catch up with that.
