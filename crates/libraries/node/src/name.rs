@@ -6,6 +6,7 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Acquire;
+use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
@@ -19,6 +20,7 @@ const FILE: &str = "name";
 const TAKEN: &str = "name-taken";
 /// Heartbeats over several seconds. A holder that has stopped is found dead long before.
 const REFUSALS_MAX: u32 = 24;
+const REFUSED_TIME_MIN: Duration = Duration::from_secs(5);
 
 #[derive(Serialize, Deserialize)]
 struct NameLabel(NodeName);
@@ -53,6 +55,7 @@ pub fn load(args: &NodeArgs) -> anyhow::Result<(NodeName, bool)> {
 pub struct Title {
     is_recorded: bool,
     refusals: u32,
+    refused_since: Option<Instant>,
     /// Decided by the first answer. A node that is retired while it runs stays so.
     began_retired: Option<bool>,
 }
@@ -107,9 +110,18 @@ impl Title {
         }
     }
 
-    async fn give_way(&mut self, node: &Node, NodeInfo { name, address, .. }: &NodeInfo) {
+    /// Counts a refusal. News of the fleet brings heartbeats forward, so their number alone says nothing of the time.
+    fn has_waited_in_vain(&mut self, now: Instant) -> bool {
+        if self.refusals == 0 {
+            self.refused_since = Some(now);
+        }
         self.refusals += 1;
-        if self.refusals.is_multiple_of(REFUSALS_MAX) {
+        self.refusals.is_multiple_of(REFUSALS_MAX)
+            && self.refused_since.is_none_or(|since| now - since >= REFUSED_TIME_MIN)
+    }
+
+    async fn give_way(&mut self, node: &Node, NodeInfo { name, address, .. }: &NodeInfo) {
+        if self.has_waited_in_vain(Instant::now()) {
             let clash =
                 format!("{name} is running at {address}, so this node at {} gets no work", node.info.address);
             if node.has_named_folder {
@@ -153,4 +165,13 @@ async fn may_be_needed(node: &Node) -> bool {
 fn or_refuse(outcome: anyhow::Result<Infallible>) -> ! {
     let Err(error) = outcome;
     refuse(format_args!("{error:#}"))
+}
+
+#[test]
+fn a_burst_of_heartbeats_gives_no_name_up() {
+    let gives_up = |gap: Duration| {
+        let (mut title, start) = (Title::default(), Instant::now());
+        (0..REFUSALS_MAX).any(|beat| title.has_waited_in_vain(start + gap * beat))
+    };
+    assert_eq!([HEARTBEAT_INTERVAL / 10, HEARTBEAT_INTERVAL].map(gives_up), [false, true]);
 }
