@@ -8,7 +8,7 @@ use futures::stream::FuturesUnordered;
 use rand::seq::IteratorRandom;
 use tidewell_net::CallError;
 use tidewell_wire::fleet::{NodeInfo, Role};
-use tidewell_wire::roster::ReadRoster;
+use tidewell_wire::roster::{ReadRoster, Roster};
 use tokio::time::timeout;
 
 use crate::Node;
@@ -17,9 +17,9 @@ const ASKED_MAX: usize = 8;
 const ANSWER_TIME: Duration = Duration::from_secs(1);
 
 impl Node {
-    /// Whether the rosters of two other log machines, or of all that run, say that this log node `is_awaited`, or isn't.
-    pub async fn do_rosters_show(&self, subject: &NodeInfo, is_awaited: bool) -> bool {
-        let fleet = self.fleet();
+    /// Whether the rosters of two other log machines, or of all that run, pass a test of what they say of this log node.
+    pub async fn do_rosters_show(&self, subject: &NodeInfo, test: impl Fn(&Roster) -> bool) -> bool {
+        let (fleet, test) = (self.fleet(), &test);
         let running = fleet.nodes.values().filter(|it| it.alive && !it.is_retired()).map(|it| &it.info);
         let others: Vec<_> =
             running.filter(|it| it.role == Role::Log && it.machine != subject.machine).cloned().collect();
@@ -27,7 +27,7 @@ impl Node {
         let ask = |other: NodeInfo| async move {
             let agrees =
                 match timeout(ANSWER_TIME, self.network.link_to(&other).call(&ReadRoster)).await.ok()? {
-                    Ok(roster) => roster.awaits(&subject.name) == is_awaited,
+                    Ok(roster) => test(&roster),
                     // The release before keeps none, and can't be waited for.
                     Err(error) => error == CallError::Unsupported,
                 };

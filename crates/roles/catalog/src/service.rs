@@ -241,7 +241,12 @@ async fn command(leader: Arc<Leader>, mut command: Command) -> Answer<Applied> {
     if let Some(retired) = retired_log {
         // Until the rosters have this, a rebuild from an older backup would wait for that node.
         let listed = async {
-            while !leader.member.node.do_rosters_show(&retired.info, false).await {
+            while !leader
+                .member
+                .node
+                .do_rosters_show(&retired.info, |it| !it.awaits(&retired.info.name))
+                .await
+            {
                 tokio::time::sleep(Duration::from_millis(25)).await;
             }
         };

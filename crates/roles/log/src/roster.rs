@@ -16,6 +16,8 @@ use tokio::time::{Instant, sleep};
 
 const FILE: &str = "roster";
 const ASK_EVERY: Duration = Duration::from_millis(25);
+/// A node that answers without the name for this long has a hung disk, and is no more waited for than a dead one.
+const WRITE_TIME_MAX: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
 
@@ -93,8 +95,10 @@ impl RosterFile {
     async fn enrol(self: Arc<Self>) {
         let mut fleets = self.node.watch_fleet();
         fleets.wait_for(|fleet| fleet.nodes.contains_key(&self.node.info.name)).await.ok();
-        let mut complained = Instant::now();
-        while !self.node.do_rosters_show(&self.node.info, true).await {
+        let (began, mut complained) = (Instant::now(), Instant::now());
+        let has_it_or_hangs =
+            |roster: &Roster| roster.awaits(&self.node.info.name) || began.elapsed() >= WRITE_TIME_MAX;
+        while !self.node.do_rosters_show(&self.node.info, has_it_or_hangs).await {
             if complained.elapsed() >= COMPLAIN_EVERY {
                 complained = Instant::now();
                 tracing::warn!("waiting for two other log machines to put this node on their rosters");

@@ -158,3 +158,17 @@ fn going_on_does_not_succeed_while_no_database_can_wake() {
         assert!(refusal.status == 409 && refusal.message.contains("three machines"), "{refusal:?}");
     });
 }
+
+#[test]
+fn hung_log_disks_keep_out_no_new_node() {
+    play_without_detours(&[], async |scene| {
+        let (lab, api, logs) = (&scene.lab, api(&scene.lab, 0), scene.lab.role("log"));
+        lab.wipe(logs[0]);
+        retire(lab, logs[0]).await;
+        logs[2..].iter().for_each(|node| lab.stall_disk(*node));
+        lab.nodes[logs[0]].rename();
+        lab.start_node(logs[0]).await;
+        let name = lab.nodes[logs[0]].present_name();
+        eventually("it takes work", async || api.healthy(Some(&name)).await).await;
+    });
+}
