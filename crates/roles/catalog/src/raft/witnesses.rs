@@ -84,7 +84,7 @@ pub(super) async fn ask(gate: &Gate, cluster: Option<ClusterId>, held: Progress)
             Verdict::Behind("the backup in the store has later changes than most members hold".into())
         }
         Some(None) if logs_vouch => Verdict::Sound,
-        None if logs_vouch && has_every_note && !is_slow && cluster.is_some() => Verdict::Sound,
+        None if logs_vouch && !is_slow && has_every_note && cluster.is_some() => Verdict::Sound,
         _ => {
             sleep(PAUSE).await;
             Verdict::Unknown
