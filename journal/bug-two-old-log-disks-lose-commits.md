@@ -36,7 +36,7 @@ But a commit then needs a third disk, where it is promised to need two. One inse
 | the same, with the compute's disk stalled | 1.0 ms | no answer in 10 s |
 
 So it was not kept: it stops commits, for a report that saves no row. A wait with a time limit would keep the other costs and narrow the gap, and was not built.
-`commits_that_two_old_disks_lose_in_a_power_cut_right_after_them_are_reported` is expected to fail, and `slow_logs::commits_go_on_with_two_log_nodes_while_their_computes_disk_is_stalled` guards the last row.
+[A third attempt](third-witness.md) closed the gap, and `slow_logs::commits_go_on_with_two_log_nodes_while_their_computes_disk_is_stalled` guards the last row.
 
 **Third fix: room for receipts.** A compute whose disk was full saved none. Each of the two files now keeps 256 KiB from the compute's start, which holds about 6,000, and is written in place. Its scene is `..._though_their_computes_disk_is_full`.
 

@@ -66,7 +66,7 @@ A commit is answered once two disks have it. Until some third disk records anyth
 No rule can then refuse the one history and serve the other. So the window closes only if the answer waits for a third disk, which [was tried](bug-two-old-log-disks-lose-commits.md), and stopped commits beside one dead log node and one stalled disk.
 The same holds for as long as the third disks are out of reach or lost: during a catalog outage, with the compute's disk lost too.
 
-`commits_that_two_old_disks_lose_in_a_power_cut_right_after_them_are_reported` shows the limit, and is expected to fail.
+Answers have since come to wait for [either of two witnesses](third-witness.md).
 
 ## Receipts stay
 

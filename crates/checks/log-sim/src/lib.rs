@@ -22,6 +22,7 @@ mod marks;
 mod message;
 mod oracle;
 mod weather;
+mod witnesses;
 mod world;
 
 use std::cell::Cell;

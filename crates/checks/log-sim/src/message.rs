@@ -1,7 +1,7 @@
 //! Everything that can happen to a node: a message from another, or a timer of its own.
 
 use tidewell_catalog_state::Op;
-use tidewell_core::{DatabaseId, Incarnation, NodeName, SegmentId, Timestamp};
+use tidewell_core::{DatabaseId, Incarnation, NodeName, Position, SegmentId, Timestamp};
 use tidewell_log_state::StampTask;
 use tidewell_wire::catalog::{Applied, Command};
 use tidewell_wire::fleet::{FleetUpdate, FleetVersion, NodeInfo};
@@ -47,6 +47,10 @@ pub enum Message {
     Client(u64),
     /// A writer may roll over as a precaution.
     Turn(u64),
+    /// A witness has synced a writer's receipt.
+    Witnessed(u64, SegmentId, Position),
+    /// The witnesses answer a take-over.
+    Attested(u64, Position),
     Synced,
     /// A log node has written its stamp or its label.
     StampSynced(StampTask),

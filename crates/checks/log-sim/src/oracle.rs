@@ -8,8 +8,10 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use tidewell_core::{DatabaseId, Generation, Position, Record, SegmentId, Term};
+use tidewell_log_state::frame::Frame;
 
 use crate::env::NodeId;
+use crate::witnesses::Witnesses;
 
 /// Names a record.
 pub type Serial = u32;
@@ -55,6 +57,7 @@ pub struct Oracle {
     pub histories: BTreeMap<DatabaseId, History>,
     /// The bits of each zone's nodes, if every commit must be in two zones.
     pub zones: Vec<u32>,
+    pub witnesses: Witnesses,
     /// From each segment's latest receipt to the lowest end that a take-over has told of.
     bounds: BTreeMap<SegmentId, RangeInclusive<Position>>,
 }
@@ -76,8 +79,9 @@ impl Oracle {
         *self.serials.get(record).expect("bytes that no writer made were stored or served")
     }
 
-    pub fn synced(&mut self, record: &Bytes, node: NodeId) {
-        let serial = self.identify(record);
+    pub fn synced(&mut self, frame: &Frame, node: NodeId) {
+        self.witnesses.synced(frame.segment, node, frame.position);
+        let serial = self.identify(&frame.record);
         self.made[serial as usize].synced_on |= 1 << node;
     }
 

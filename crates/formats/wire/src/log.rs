@@ -184,9 +184,18 @@ pub struct ReadFollowed {
     pub end: Position,
 }
 
-/// Has a page server keep a compute's receipts too. Each is a segment, with its database and its commit point.
+/// Has a page server keep a compute's receipts too. The answer says whether it has synced them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct KeepReceipts(pub Vec<(SegmentId, (DatabaseId, Position))>);
+pub struct KeepReceipts {
+    /// Each is a segment, with its database and its commit point.
+    pub receipts: Vec<(SegmentId, (DatabaseId, Position))>,
+    /// How far all three members have synced these segments.
+    pub caught_up: Vec<(SegmentId, Position)>,
+}
+
+/// Asks a compute or a page server for the receipts that it has of these segments.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadReceipts(pub Vec<SegmentId>);
 
 /// Asks the catalog how the segments that a node has receipts for have ended, linearizably.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -235,7 +244,8 @@ crate::calls! {
     0x012c: ReadEndings => Answer<Vec<Ending>>;
     0x012d: RecordEnds => Answer<()>;
     0x0203: ReadFollowed => Option<Position>;
-    0x0390: KeepReceipts => ();
+    0x0390: KeepReceipts => bool;
+    0x0391: ReadReceipts => Vec<(SegmentId, Position)>;
     0x0120: PollRows => Answer<Vec<Option<Row>>>;
     0x0202: CopySegment => Result<(), String>;
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::task::{Poll, Waker};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewell_core::DatabaseId;
@@ -32,6 +33,11 @@ pub trait Watched: Machine + Send + 'static {
     fn mark(&self) -> u64 {
         0
     }
+
+    /// A number that can be read without the lock, by [`Cell::gauge`].
+    fn gauge(&self) -> u64 {
+        0
+    }
 }
 
 /// A cell of either kind.
@@ -46,8 +52,9 @@ pub struct Cell<M> {
     state: Mutex<State<M>>,
     /// Taken under `state`, so that outputs leave in the order in which the machine made them.
     sending: Mutex<()>,
-    /// Follows the machine's, for those who needn't take the lock.
+    /// These follow the machine's, for those who needn't take the lock.
     mark: AtomicU64,
+    gauge: AtomicU64,
     progressed: Notify,
 }
 
@@ -67,6 +74,7 @@ impl<M: Watched> Cell<M> {
             tag: rand::random(),
             database,
             mark: machine.mark().into(),
+            gauge: machine.gauge().into(),
             state: Mutex::new(State {
                 machine,
                 alarms: Alarms::default(),
@@ -85,6 +93,10 @@ impl<M: Watched> Cell<M> {
         self.mark.load(SeqCst)
     }
 
+    pub fn gauge(&self) -> u64 {
+        self.gauge.load(SeqCst)
+    }
+
     pub fn read<T>(&self, read: impl FnOnce(&M) -> T) -> T {
         read(&self.state.lock().machine)
     }
@@ -99,6 +111,7 @@ impl<M: Watched> Cell<M> {
         let may_use = &|version| self.shared.node.versions().may_use(version);
         let result = act(machine, &mut Context { now, fleet: &view.fleet, machines, may_use, out: &mut out });
         // Before any message can tell others of it.
+        self.gauge.store(machine.gauge(), SeqCst);
         self.mark.store(machine.mark(), SeqCst);
         let sending = (!out.is_empty()).then(|| self.sending.lock());
         // Messages to log nodes are encoded once `state` is free, since a busy database's next commit needs it.
@@ -172,12 +185,13 @@ impl<M: Watched> Cell<M> {
             Output::Propose { ticket, command } => self.shared.propose(Proposal { tag, ticket, command }),
             Output::AskForTurn => self.shared.give_turn(tag),
             Output::Doubt { position, nodes } => self.shared.report_loss(database, position, None, &nodes),
-            Output::Receipt { segment, commit, page_server } => {
-                self.shared.receipts.keep(database, segment, commit);
-                if let Some(page_server) = page_server {
-                    self.shared.receipts.share(segment, page_server);
-                }
+            Output::Receipt { segment, commit, page_server } => self
+                .shared
+                .tell_witnesses(page_server, |it| _ = it.receipts.insert(segment, (tag, (database, commit)))),
+            Output::CaughtUp { segment, synced, page_server } => {
+                self.shared.tell_witnesses(page_server, |it| _ = it.caught_up.insert(segment, synced))
             }
+            Output::AskWitnesses(segment) => self.shared.canvassers.push((tag, segment), Duration::ZERO),
             Output::AskPageServer { ticket, to, question } => {
                 let (shared, reply) = (self.shared.clone(), self.shared.node.link(&to).call(&question));
                 tokio::spawn(async move {

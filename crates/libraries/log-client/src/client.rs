@@ -1,18 +1,18 @@
 //! A process's machines, and the delivery of their inputs.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
-use tidewell_core::{DatabaseId, NodeName, Position};
+use tidewell_core::{DatabaseId, NodeName, Position, SegmentId};
 use tidewell_net::{Link, Router};
 use tidewell_node::Node;
 use tidewell_node::metrics::Counter;
 use tidewell_wire::fleet::Role;
-use tidewell_wire::log::{FromLog, KeepReceipts};
+use tidewell_wire::log::{FromLog, KeepReceipts, ReadReceipts};
 use tidewell_wire::row::Row;
 use tidewell_writer::{Input, Start};
 use tokio::sync::{Notify, Semaphore};
@@ -21,6 +21,7 @@ use crate::cell::{Cell, Stepped};
 use crate::proposals::{COMMANDS_A_CALL_MAX, Proposal, TURNS};
 use crate::receipts::Receipts;
 use crate::timers::Timers;
+use crate::witnesses::{SEGMENTS_ASKED_MAX, Unsent};
 use crate::{Batcher, Follower, Writer};
 
 /// News of broken links and of the fleet goes to every machine, so it is gathered for this long in between.
@@ -47,6 +48,9 @@ pub struct Shared {
     /// A page server can find one loss both by what it has read and by a receipt.
     counted_losses: Mutex<BTreeSet<(DatabaseId, Position)>>,
     pub receipts: Receipts,
+    pub unsent: Mutex<BTreeMap<NodeName, Unsent>>,
+    /// The tags of take-overs that ask for a segment's receipts.
+    pub canvassers: Batcher<(u64, SegmentId)>,
     pub proposals: Batcher<Proposal>,
     pub turns: Arc<Semaphore>,
     down: Mutex<BTreeSet<NodeName>>,
@@ -73,6 +77,8 @@ impl LogClient {
             doubts,
             counted_losses: Mutex::default(),
             receipts,
+            unsent: Mutex::default(),
+            canvassers: Batcher::new(SEGMENTS_ASKED_MAX),
             proposals,
             turns: Semaphore::new(TURNS).into(),
             down,
@@ -83,21 +89,17 @@ impl LogClient {
         tokio::spawn(shared.clone().tick());
         tokio::spawn(shared.clone().sweep());
         tokio::spawn(shared.clone().save_receipts());
-        tokio::spawn(shared.clone().share_receipts());
+        tokio::spawn(shared.clone().canvass());
         tokio::spawn(shared.clone().check_receipts());
         tokio::spawn(crate::untold::migrate(shared.node.clone()));
         Self(shared)
     }
 
     pub fn routes(&self, router: Router) -> Router {
-        let (replies, closes, witness) = (self.0.clone(), self.0.clone(), self.0.clone());
+        let [replies, closes, witness, asked] = [(); 4].map(|()| self.0.clone());
         router
-            .call(move |KeepReceipts(receipts)| {
-                for (segment, (database, commit)) in receipts {
-                    witness.receipts.keep(database, segment, commit);
-                }
-                std::future::ready(())
-            })
+            .call(move |request: KeepReceipts| witness.witness(request))
+            .call(move |ReadReceipts(segments)| std::future::ready(asked.receipts.of(&segments)))
             .notice(move |FromLog { tag, segment, reply }, link| {
                 if let Some(peer) = link.peer() {
                     replies.step(tag, Input::Log { from: peer.node.clone(), segment, reply });

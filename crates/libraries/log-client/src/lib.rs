@@ -12,6 +12,7 @@ mod receipts;
 mod reserved;
 mod timers;
 mod untold;
+mod witnesses;
 mod writer;
 
 pub use batcher::Batcher;

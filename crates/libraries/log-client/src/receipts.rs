@@ -5,7 +5,7 @@
 //! records where a take-over that can't trust the log's disks has ended a segment, and a node with a later receipt
 //! reports the loss.
 //!
-//! No commit and no take-over waits for any of this.
+//! This is one node's list. [`crate::witnesses`] fills it, and holds answers until it is synced.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -14,17 +14,16 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidewell_core::{DatabaseId, Format, NodeName, Position, SegmentId};
+use tidewell_core::{DatabaseId, Format, Position, SegmentId};
 use tidewell_wire::fleet::{Fleet, Role};
-use tidewell_wire::log::{BlindEnd, Ending, KeepReceipts, ReadEndings};
-use tidewell_wire::version::Version;
-use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
+use tidewell_wire::log::{BlindEnd, Ending, KeepReceipts, PollRows, ReadEndings};
+use tidewell_wire::row::Row;
+use tokio::sync::{Notify, watch};
+use tokio::time::sleep;
 
 use crate::client::Shared;
 use crate::reserved::Reserved;
 
-const SAVE_PAUSE: Duration = Duration::from_millis(50);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const CHECK_EVERY: Duration = Duration::from_secs(2);
 /// Long enough for a compute that has just started to [hand on its ends](crate::untold).
@@ -53,44 +52,53 @@ impl Reserved for Stored {
 
 pub struct Receipts {
     stored: Mutex<Stored>,
-    changed: Notify,
+    /// Counts of the list's changes: all, and those that are synced.
+    changes: watch::Sender<u64>,
+    saved: watch::Sender<u64>,
     added: Notify,
-    /// The segments whose receipts each page server has yet to get.
-    unshared: Mutex<BTreeMap<NodeName, BTreeSet<SegmentId>>>,
-    to_share: Notify,
 }
 
 impl Receipts {
     pub fn load(folder: &Path) -> Self {
-        Self {
-            stored: Stored::load(folder).unwrap_or_default().into(),
-            changed: Notify::new(),
-            added: Notify::new(),
-            unshared: Mutex::default(),
-            to_share: Notify::new(),
+        let (changes, saved, added) = Default::default();
+        Self { stored: Stored::load(folder).unwrap_or_default().into(), changes, saved, added }
+    }
+
+    /// Changes the list at once. The future ends when the new receipts are synced.
+    pub fn keep(
+        &self,
+        KeepReceipts { receipts, caught_up }: KeepReceipts,
+    ) -> impl Future<Output = ()> + use<> {
+        let commits = &mut self.stored.lock().commits;
+        for &(segment, receipt) in &receipts {
+            commits.entry(segment).and_modify(|known| *known = receipt.max(*known)).or_insert(receipt);
         }
+        // These alone aren't worth a write.
+        for (segment, synced) in caught_up {
+            if commits.get(&segment).is_some_and(|(_, commit)| *commit <= synced) {
+                commits.remove(&segment);
+            }
+        }
+        let mut awaited = 0;
+        if !receipts.is_empty() {
+            self.changes.send_modify(|count| *count += 1);
+            self.added.notify_one();
+            awaited = *self.changes.borrow();
+        }
+        let mut saved = self.saved.subscribe();
+        async move { drop(saved.wait_for(|count| *count >= awaited).await) }
     }
 
-    pub fn keep(&self, database: DatabaseId, segment: SegmentId, commit: Position) {
-        self.stored
-            .lock()
-            .commits
-            .entry(segment)
-            .and_modify(|(_, known)| *known = commit.max(*known))
-            .or_insert((database, commit));
-        self.changed.notify_one();
-        self.added.notify_one();
+    pub fn of(&self, segments: &[SegmentId]) -> Vec<(SegmentId, Position)> {
+        let commits = &self.stored.lock().commits;
+        segments.iter().filter_map(|segment| Some((*segment, commits.get(segment)?.1))).collect()
     }
 
-    pub fn share(&self, segment: SegmentId, page_server: NodeName) {
-        self.unshared.lock().entry(page_server).or_default().insert(segment);
-        self.to_share.notify_one();
-    }
-
-    fn take(&self, segment: SegmentId) -> Option<Position> {
-        let (_, commit) = self.stored.lock().commits.remove(&segment)?;
-        self.changed.notify_one();
-        Some(commit)
+    fn take(&self, segment: SegmentId, up_to: Position) -> Option<Position> {
+        let commits = &mut self.stored.lock().commits;
+        commits.get(&segment).filter(|(_, commit)| *commit <= up_to)?;
+        self.changes.send_modify(|count| *count += 1);
+        commits.remove(&segment).map(|(_, commit)| commit)
     }
 }
 
@@ -104,49 +112,43 @@ impl Shared {
     pub async fn save_receipts(self: Arc<Self>) {
         let folder = self.node.args.data_dir.clone();
         tokio::task::spawn_blocking(move || Stored::reserve(&folder)).await.ok();
+        let (mut changes, saved) = (self.receipts.changes.subscribe(), &self.receipts.saved);
         loop {
-            self.receipts.changed.notified().await;
+            let count =
+                *changes.wait_for(|count| *count > *saved.borrow()).await.expect("it holds the sender");
             let (mut next, folder) = (self.receipts.stored.lock().clone(), self.node.args.data_dir.clone());
             next.serial += 1;
-            if let Ok(Err(error)) = tokio::task::spawn_blocking(move || next.save(&folder)).await {
+            let save = tokio::task::spawn_blocking(move || next.save(&folder));
+            if let Err(error) = save.await.map_err(std::io::Error::other).flatten() {
                 tracing::warn!(%error, "can't save the receipts of commits that have only two copies");
-                self.receipts.changed.notify_one();
                 sleep(RETRY_PAUSE).await;
             } else {
                 self.receipts.stored.lock().serial += 1;
-                sleep(SAVE_PAUSE).await;
+                saved.send_replace(count);
             }
         }
     }
 
-    /// Apart from their saving, which a stalled disk holds up.
-    pub async fn share_receipts(self: Arc<Self>) {
-        loop {
-            self.receipts.to_share.notified().await;
-            let unshared = std::mem::take(&mut *self.receipts.unshared.lock());
-            if self.node.versions().may_use(Version::RELEASE_0_3) {
-                for (page_server, segments) in unshared {
-                    tokio::spawn(self.clone().send_receipts(page_server, segments));
-                }
-            }
-            sleep(SAVE_PAUSE).await;
+    /// Those of the receipts that no `Switch` which is still on its way can need.
+    async fn spent(&self, unlisted: Vec<(DatabaseId, SegmentId)>) -> Vec<(SegmentId, Position)> {
+        let (databases, segments): (_, Vec<_>) = unlisted.into_iter().unzip();
+        let commits = BTreeMap::from_iter(self.receipts.of(&segments));
+        if commits.is_empty() {
+            return Vec::new();
         }
-    }
-
-    async fn send_receipts(self: Arc<Self>, page_server: NodeName, segments: BTreeSet<SegmentId>) {
-        let kept = |segment| Some((segment, *self.receipts.stored.lock().commits.get(&segment)?));
-        let request = KeepReceipts(segments.into_iter().filter_map(kept).collect());
-        if !matches!(timeout(CHECK_EVERY, self.node.link(&page_server).call(&request)).await, Ok(Ok(()))) {
-            sleep(RETRY_PAUSE).await;
-            request.0.into_iter().for_each(|(segment, _)| self.receipts.share(segment, page_server.clone()));
-        }
+        let rows = self.node.catalog.call(&PollRows(databases)).await.unwrap_or_default();
+        let if_spent = |(segment, row): (SegmentId, Option<Row>)| {
+            let commit = *commits.get(&segment)?;
+            row.is_none_or(|row| row.owner.is_none() || row.position >= commit).then_some((segment, commit))
+        };
+        segments.into_iter().zip(rows).filter_map(if_spent).collect()
     }
 
     /// Drops the receipts of segments that have ended, and reports those that a blind take-over has ended too early. An
     /// earlier process's stay until all computes have been up for a while, since one may have an end that the catalog lacks.
     pub async fn check_receipts(self: Arc<Self>) {
-        // A segment may have had its `Switch` on the way, so its receipt outlasts one such answer.
-        let mut unlisted = BTreeSet::new();
+        // Only an ending that is read after the row is the last word.
+        let mut spent = BTreeMap::new();
         let mut inherited: BTreeSet<_> = self.receipts.stored.lock().commits.keys().copied().collect();
         let mut checks_with_all_up = 0;
         loop {
@@ -159,7 +161,7 @@ impl Shared {
             } else if checks_with_all_up >= CHECKS_WITH_ALL_UP {
                 inherited.clear();
             }
-            let were_unlisted = std::mem::take(&mut unlisted);
+            let were_spent = std::mem::take(&mut spent);
             let kept: Vec<_> = self
                 .receipts
                 .stored
@@ -174,19 +176,25 @@ impl Shared {
                     checks_with_all_up = 0;
                     break;
                 };
+                let mut unlisted = Vec::new();
                 for (&(database, segment), ending) in chunk.iter().zip(endings) {
                     match ending {
                         Ending::Open => {}
                         Ending::Blind(BlindEnd { end, nodes }) => {
-                            if let Some(commit) = self.receipts.take(segment).filter(|commit| *commit > end) {
+                            if let Some(commit) =
+                                self.receipts.take(segment, Position(u64::MAX)).filter(|commit| *commit > end)
+                            {
                                 self.report_loss(database, end.next(), Some(commit), &nodes);
                             }
                         }
                         Ending::Other if inherited.contains(&segment) => {}
-                        Ending::Other if were_unlisted.contains(&segment) => _ = self.receipts.take(segment),
-                        Ending::Other => _ = unlisted.insert(segment),
+                        Ending::Other if let Some(commit) = were_spent.get(&segment) => {
+                            _ = self.receipts.take(segment, *commit)
+                        }
+                        Ending::Other => unlisted.push((database, segment)),
                     }
                 }
+                spent.extend(self.spent(unlisted).await);
             }
         }
     }

@@ -37,7 +37,11 @@ impl Watched for State {
     }
 
     fn mark(&self) -> u64 {
-        if matches!(self.status(), Status::Ended(_)) { u64::MAX } else { self.committed().0 }
+        if matches!(self.status(), Status::Ended(_)) { u64::MAX } else { self.witnessed().0 }
+    }
+
+    fn gauge(&self) -> u64 {
+        self.committed().0
     }
 }
 
@@ -87,15 +91,15 @@ impl Writer {
         self.0.with(|state, cx| if state.append(position, record, cx) { Ok(()) } else { Err(end_of(state)) })
     }
 
-    /// Waits until `position` is on two log nodes. After an error its outcome is unknown.
+    /// Waits until `position` is on two log nodes, and a third disk knows of it. After an error its outcome is unknown.
     pub async fn committed(&self, position: Position) -> Result<(), End> {
-        if self.commit_point() >= position {
+        if (position.0..u64::MAX).contains(&self.0.mark()) {
             return Ok(());
         }
         self.0
             .reach(
                 position.0,
-                |state| if state.committed() >= position { Ok(()) } else { Err(end_of(state)) },
+                |state| if state.witnessed() >= position { Ok(()) } else { Err(end_of(state)) },
             )
             .await
     }
@@ -169,11 +173,9 @@ impl Writer {
         self.0.with(|state, cx| state.replace_member(from, to, cx))
     }
 
+    /// Whatever has seen it must still wait in [`Writer::committed`] before it answers.
     pub fn commit_point(&self) -> Position {
-        match self.0.mark() {
-            u64::MAX => self.0.read(State::committed),
-            committed => Position(committed),
-        }
+        Position(self.0.gauge())
     }
 
     pub fn record_bytes_max(&self) -> u64 {

@@ -18,6 +18,7 @@ mod replication;
 mod search;
 mod survey;
 mod tail;
+mod witnessing;
 mod writer;
 mod zones;
 

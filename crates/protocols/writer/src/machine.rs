@@ -49,6 +49,13 @@ pub enum Input {
     },
     /// A copy of the row, which may be stale.
     Row(Box<Row>),
+    /// A witness has synced an [`Output::Receipt`], which may also go unanswered.
+    Witnessed {
+        segment: SegmentId,
+        commit: Position,
+    },
+    /// Answers [`Output::AskWitnesses`] with the highest receipt, or position 0. Every such request must get an answer.
+    Attested(Position),
     /// Answers [`Output::AskForTurn`]. Every such request must get an answer.
     Turn(Turn),
 }
@@ -74,16 +81,24 @@ pub enum Output {
         question: ReadFollowed,
     },
     AskForTurn,
+    /// Asks the computes and page servers that run for their receipts.
+    AskWitnesses(SegmentId),
     /// A take-over has ended the log before `position`, though these nodes may have acknowledged that and then lost it.
     Doubt {
         position: Position,
         nodes: Vec<NodeName>,
     },
     /// The segment has commits up to here that one of its members misses. Keep that on the writer's own disk, and
-    /// on its page server's.
+    /// on its page server's. The first to sync it answers.
     Receipt {
         segment: SegmentId,
         commit: Position,
+        page_server: Option<NodeName>,
+    },
+    /// All three members have synced the segment up to here, so receipts that go no further can be dropped.
+    CaughtUp {
+        segment: SegmentId,
+        synced: Position,
         page_server: Option<NodeName>,
     },
 }

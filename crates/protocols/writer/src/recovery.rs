@@ -7,6 +7,9 @@
 //! That makes the page server drop what it has, so it is asked first. If it has records
 //! that the log may lack, the take-over waits for its upload and decides again. Otherwise it goes on, and
 //! the catalog records its end for the computes that have receipts.
+//!
+//! Before it does without a member that is given up, it asks for those receipts. One past the log's end shows that the
+//! member is needed.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -44,6 +47,8 @@ pub struct Recovery {
     /// It has waited for the page server to upload what the log nodes may lack.
     has_awaited_upload: bool,
     has_reported_loss: bool,
+    /// The highest receipt for the open segment, once the witnesses have been asked.
+    attested: Option<Position>,
     stage: Stage,
 }
 
@@ -51,6 +56,7 @@ enum Stage {
     Raising(Box<Asking>),
     Sealing(Sealing),
     Rereading(Answers, Box<Asking>),
+    Canvassing(Answers),
     /// Each of these two lasts until that time.
     Consulting(Answers, Ends, Duration),
     AwaitingUpload(Duration),
@@ -74,6 +80,8 @@ struct Sealing {
     answers: Answers,
     /// Two answers showed a gap, which only a third can decide.
     needs_all: bool,
+    /// A commit that has a receipt, and that only a member which is given up can have.
+    lacks: Option<Position>,
     retry_at: Duration,
     retries: u32,
 }
@@ -108,7 +116,18 @@ impl Recovery {
         let stage = Stage::Raising(Asking::start(first_ticket, Some(command), cx).into());
         let (late_fetches, followed, has_awaited_upload, has_reported_loss) = Default::default();
         let (term, round) = (row.term.next(), first_ticket);
-        Self { term, row, owner, round, late_fetches, followed, has_awaited_upload, has_reported_loss, stage }
+        Self {
+            term,
+            row,
+            owner,
+            round,
+            late_fetches,
+            followed,
+            has_awaited_upload,
+            has_reported_loss,
+            attested: None,
+            stage,
+        }
     }
 
     pub fn step(&mut self, input: Input, cx: &mut Context<'_>) -> Outcome {
@@ -151,6 +170,11 @@ impl Recovery {
                     Err(_) => asking.retry_later(cx),
                 }
             }
+            (Stage::Canvassing(answers), Input::Attested(commit)) => {
+                let answers = std::mem::take(answers);
+                self.attested = Some(commit);
+                self.decide(answers, cx);
+            }
             (Stage::Consulting(.., until), Input::Followed { ticket, position }) if ticket == self.round => {
                 self.followed = position.map(|position| (self.row.generation, position)).or(self.followed);
                 *until = cx.now;
@@ -183,7 +207,7 @@ impl Recovery {
                 return self.advance(cx);
             }
             Stage::AwaitingUpload(until) if *until <= cx.now => self.seal(false, cx),
-            Stage::Consulting(..) | Stage::AwaitingUpload(_) => {}
+            Stage::Canvassing(_) | Stage::Consulting(..) | Stage::AwaitingUpload(_) => {}
             Stage::Fetching(fetching) if fetching.tail.end() == fetching.end => {
                 let tail = std::mem::replace(&mut fetching.tail, Tail::after(fetching.end));
                 let (committed, is_blind) = (fetching.committed, is_blind(&self.row, &fetching.answers));
@@ -221,8 +245,13 @@ impl Recovery {
 
     fn seal(&mut self, needs_all: bool, cx: &Context<'_>) {
         self.round += 1;
-        self.stage =
-            Stage::Sealing(Sealing { answers: Answers::default(), needs_all, retry_at: cx.now, retries: 0 });
+        self.stage = Stage::Sealing(Sealing {
+            answers: Answers::default(),
+            needs_all,
+            lacks: None,
+            retry_at: cx.now,
+            retries: 0,
+        });
     }
 
     /// Finds C, up to which everything is known to be committed, and E, up to which anything may be.
@@ -241,6 +270,23 @@ impl Recovery {
         let needs_all = gap || is_blind(&self.row, &answers);
         if needs_all && !awaited(&self.row, &answers, cx).is_empty() {
             return self.seal(gap, cx);
+        }
+        if needs_all && silent(&self.row, &answers, cx).next().is_some() {
+            let Some(attested) = self.attested else {
+                cx.out.push(Output::AskWitnesses(open(&self.row).id));
+                self.stage = Stage::Canvassing(answers);
+                return;
+            };
+            if attested > end {
+                self.stage = Stage::Sealing(Sealing {
+                    answers,
+                    needs_all: gap,
+                    lacks: Some(attested),
+                    retry_at: cx.now,
+                    retries: 0,
+                });
+                return;
+            }
         }
         let doubted = self.row.segments.iter().find(|it| it.end.is_some() && !is_vouched_for(it, cx));
         let held = doubted.map_or(held, |doubted| doubted.first.previous().max(self.row.uploaded()));
@@ -289,9 +335,15 @@ impl Recovery {
         match &self.stage {
             Stage::Raising(asking) | Stage::Rereading(_, asking) => asking.deadline(),
             Stage::Sealing(sealing) => Some(sealing.retry_at),
+            Stage::Canvassing(_) => None,
             Stage::Consulting(.., until) | Stage::AwaitingUpload(until) => Some(*until),
             Stage::Fetching(fetching) => Some(fetching.give_up_at),
         }
+    }
+
+    /// Whether it waits for a member although that is given up.
+    pub fn lacks_a_commit(&self) -> bool {
+        matches!(&self.stage, Stage::Sealing(sealing) if sealing.lacks.is_some())
     }
 
     /// What it waits for, in words for an operator.
@@ -310,6 +362,7 @@ impl Recovery {
             }
             Stage::Raising(_) | Stage::Rereading(..) => "the take-over waits for the catalog".to_owned(),
             Stage::Sealing(sealing) => sealing.obstacle(&self.row, cx).unwrap_or_default(),
+            Stage::Canvassing(_) => "the take-over asks other nodes for their receipts".to_owned(),
             Stage::Fetching(_) => "the take-over is fetching the log's last records".to_owned(),
         }
     }
@@ -378,6 +431,12 @@ fn can_spare_one(segment: &Segment, answers: &Answers, cx: &Context<'_>) -> bool
     segment.members.iter().zip(answers).filter(is_sound).count() >= 2
 }
 
+/// The members that have neither answered nor been retired.
+fn silent<'a>(row: &'a Row, answers: &Answers, cx: &Context<'_>) -> impl Iterator<Item = &'a Member> {
+    let members = open(row).members.iter().zip(answers);
+    members.filter(|(member, answer)| answer.is_none() && !is_retired(member, cx)).map(|(member, _)| member)
+}
+
 /// The silent members that are neither retired nor given up. Either kind can show no more than an empty disk would.
 fn awaited<'a>(row: &'a Row, answers: &Answers, cx: &Context<'_>) -> Vec<&'a str> {
     let segment = open(row);
@@ -386,9 +445,10 @@ fn awaited<'a>(row: &'a Row, answers: &Answers, cx: &Context<'_>) -> Vec<&'a str
             && !cx.fleet.nodes.get(&member.node).is_some_and(|node| node.alive)
             && can_spare_one(segment, answers, cx)
     };
-    let silent = segment.members.iter().zip(answers).filter(|(_, answer)| answer.is_none());
-    let awaited = silent.filter(|(member, _)| !is_retired(member, cx) && !is_given_up(member));
-    awaited.map(|(member, _)| member.node.as_str()).collect()
+    silent(row, answers, cx)
+        .filter(|member| !is_given_up(member))
+        .map(|member| member.node.as_str())
+        .collect()
 }
 
 /// The end of the unbroken run after `known` whose records a quorum has synced, each to its own disk. Those are
@@ -464,6 +524,12 @@ impl Sealing {
             return Some(format!(
                 "the disks of {gone} are changed or retired, so a commit may be missing: put one back or, to go on \
                  with what is left, run `tidewell db accept-loss {name}`"
+            ));
+        }
+        if self.lacks > Some(row.uploaded()) {
+            let whom = awaited_log_nodes(&[silent(row, &self.answers, cx).next()?.node.as_str()], false);
+            return Some(format!(
+                "a receipt shows a commit that the other log nodes lack, so the take-over waits for {whom}"
             ));
         }
         let missing = Some(awaited(row, &self.answers, cx)).filter(|missing| !missing.is_empty())?;

@@ -7,15 +7,19 @@ use std::time::Duration;
 use tidewell_core::{NodeName, Position};
 use tidewell_wire::log::{HURRY_LASTS, Reply, Request};
 use tidewell_wire::row::{Member, Segment};
+use tidewell_wire::version::Version;
 
-use crate::machine::{Context, Output, backoff, earliest};
+use crate::machine::{Context, backoff, earliest};
 use crate::patience::{Patience, SILENT_AFTER};
 use crate::tail::Tail;
+use crate::witnessing::Witnessing;
 
 /// A commit point that no append has carried is sent alone after this long, if a reader waits for it.
 const ANNOUNCE_AFTER: Duration = Duration::from_millis(4);
 /// And otherwise after this long, by when the next append has often spared three messages.
 const ANNOUNCE_UNAWAITED_AFTER: Duration = Duration::from_millis(200);
+/// Once a member has lacked a commit for this long, a witness may be quicker.
+const WITNESS_AFTER: Duration = Duration::from_millis(4);
 const RESEND_AFTER: Duration = Duration::from_millis(150);
 const RESEND_AFTER_MAX: Duration = Duration::from_secs(1);
 const PAUSE: Duration = Duration::from_millis(20);
@@ -32,6 +36,10 @@ const APPEND_BYTES_MAX: u64 = 64 << 10;
 pub struct Goal<'a> {
     pub tail: &'a Tail,
     pub commit: Position,
+    /// Readers are told of no later commit.
+    pub witnessed: Position,
+    /// What needs a witness, if a member misses it.
+    pub may_be_acknowledged: Position,
     /// The latest round of confirmation.
     pub nonce: u64,
     pub patience: Patience,
@@ -57,8 +65,9 @@ pub struct Replication {
     members: [Progress; 3],
     anchors: [bool; 3],
     unannounced_since: Option<Duration>,
-    /// The commit point of the last [`Output::Receipt`].
-    receipted: Position,
+    pub witnessing: Witnessing,
+    /// The last commit point that a member was found to miss.
+    missed: Position,
     next_hurry: Duration,
 }
 
@@ -111,12 +120,13 @@ impl Replication {
             ..Progress::default()
         });
         Self {
+            witnessing: Witnessing::new(segment.id),
             segment,
             record_bytes_max,
             members,
             anchors,
             unannounced_since: None,
-            receipted: start,
+            missed: start,
             next_hurry: Duration::ZERO,
         }
     }
@@ -132,6 +142,20 @@ impl Replication {
 
     pub fn synced(&self) -> Position {
         self.of_quorum(|member| member.synced)
+    }
+
+    /// How far three disks know the segment to reach. Until page servers keep receipts two must do, or a dead member
+    /// beside the compute's stalled disk would stop the answers.
+    pub fn witnessed(&self, cx: &Context<'_>) -> Position {
+        match (cx.may_use)(Version::RELEASE_0_3) {
+            true => self.on_all().max(self.witnessing.kept()),
+            false => self.synced(),
+        }
+    }
+
+    fn on_all(&self) -> Position {
+        let [a, b, c] = &self.members;
+        a.synced.min(b.synced).min(c.synced)
     }
 
     pub fn confirmed(&self) -> u64 {
@@ -248,6 +272,7 @@ impl Replication {
         let Goal { tail, nonce, .. } = *goal;
         // A segment that is still catching up vouches only for what it holds itself.
         let commit = goal.commit.min(self.synced());
+        let shown = commit.min(goal.witnessed);
         let announce = cx.is_due(self.announce_at());
         self.unannounced_since.take_if(|_| announce);
         for (member, address) in self.members.iter_mut().zip(&self.segment.members) {
@@ -270,8 +295,8 @@ impl Replication {
             while member.paused_until.is_none() && member.sent < tail.end() {
                 let position = member.sent.next();
                 let records = tail.run_from(position, APPEND_BYTES_MAX);
-                (member.sent, member.announced) = (Position(member.sent.0 + records.len() as u64), commit);
-                send(Request::Append { handle, position, commit, records });
+                (member.sent, member.announced) = (Position(member.sent.0 + records.len() as u64), shown);
+                send(Request::Append { handle, position, commit: shown, records });
             }
             // Acknowledgements keep putting `resend_at` off, so a lost confirmation has a time of its own.
             let overdue = member.nonce_confirmed < nonce && member.nonce_sent_at + RESEND_AFTER_MAX <= now;
@@ -279,21 +304,19 @@ impl Replication {
                 (member.nonce_sent, member.nonce_sent_at) = (nonce, now);
                 send(Request::Confirm { handle, nonce });
             }
-            if member.announced < commit && announce {
-                member.announced = commit;
-                send(Request::Commit { handle, commit });
-            } else if member.announced < commit {
+            if member.announced < shown && announce {
+                member.announced = shown;
+                send(Request::Commit { handle, commit: shown });
+            } else if member.announced < shown {
                 self.unannounced_since.get_or_insert(now);
             }
             member.note_debts(goal, now);
         }
-        if commit > self.receipted && self.members.iter().any(|member| member.misses(commit, cx)) {
-            self.receipted = commit;
-            cx.out.push(Output::Receipt {
-                segment: self.segment.id,
-                commit,
-                page_server: goal.page_server.cloned(),
-            });
+        let vouched = goal.may_be_acknowledged.min(self.synced());
+        let late_at = |grace| earliest(self.members.iter().map(|member| member.late_at(vouched, grace)));
+        self.witnessing.advance(vouched, self.on_all(), late_at(WITNESS_AFTER), goal.page_server, cx);
+        if commit > self.missed && cx.is_due(late_at(QUIET_AFTER)) {
+            self.missed = commit;
             if self.next_hurry <= cx.now {
                 self.next_hurry = cx.now + HURRY_LASTS / 2;
                 for (member, address) in self.members.iter().zip(&self.segment.members) {
@@ -383,7 +406,7 @@ impl Replication {
     pub fn deadline(&self) -> Option<Duration> {
         let members = self.members.iter().filter(|member| !member.lost);
         let of_members = earliest(members.map(|member| earliest([member.resend_at, member.paused_until])));
-        earliest([of_members, self.announce_at()])
+        earliest([of_members, self.announce_at(), self.witnessing.deadline()])
     }
 }
 
@@ -416,10 +439,10 @@ impl Progress {
         }
     }
 
-    /// Whether it lacks a commit, and is more than a moment behind the other two.
-    fn misses(&self, commit: Position, cx: &Context<'_>) -> bool {
-        let is_late = cx.is_due(self.behind.map(|(_, since)| since + QUIET_AFTER));
-        self.synced < commit && (self.lost || self.cut_off || is_late)
+    /// If it lacks a commit: when it will have been behind for longer than `grace`.
+    fn late_at(&self, commit: Position, grace: Duration) -> Option<Duration> {
+        let behind = self.behind.filter(|_| !self.lost && !self.cut_off);
+        (self.synced < commit).then(|| behind.map_or(Duration::ZERO, |(_, since)| since + grace))
     }
 
     fn is_silent(&self, cx: &Context<'_>) -> bool {

@@ -85,6 +85,7 @@ pub struct Writer {
     blind_end: Option<Position>,
     tail: Tail,
     commit: Position,
+    witnessed: Position,
     /// Rounds of confirmation: the latest asked for, sent and completed.
     nonce_wanted: u64,
     nonce_sent: u64,
@@ -143,6 +144,7 @@ impl Writer {
             blind_end: None,
             tail: Tail::after(row.position),
             commit: row.position,
+            witnessed: row.position,
             nonce_wanted: 0,
             nonce_sent: 0,
             nonce_confirmed: 0,
@@ -179,6 +181,16 @@ impl Writer {
     /// Every record up to here is on two disks, and every later term will have it.
     pub fn committed(&self) -> Position {
         self.commit
+    }
+
+    /// Every record up to here is committed, and a third disk knows of it. No answer may depend on a later one.
+    pub fn witnessed(&self) -> Position {
+        self.witnessed
+    }
+
+    /// A take-over can't tell which of its records were acknowledged.
+    fn may_be_acknowledged(&self) -> Position {
+        if self.current.is_some() { self.commit } else { self.tail.end() }
     }
 
     pub fn appended(&self) -> Position {
@@ -282,7 +294,9 @@ impl Writer {
             .survey
             .unseen(&self.row)
             .filter(|_| self.status == Status::Serving && self.is_searching() && self.survey.is_held_up());
-        audited.chain(unseen).flat_map(Segment::holders)
+        let attested = matches!(&self.phase, Phase::Recovering(recovery) if recovery.lacks_a_commit());
+        let taken_over = self.row.open_segment().filter(|_| attested);
+        audited.chain(unseen).chain(taken_over).flat_map(Segment::holders)
     }
 
     /// What it waits for, in words for an operator.
@@ -295,6 +309,10 @@ impl Writer {
              that is down or, if its disk is lost for good, run `tidewell nodes retire NAME`",
                 Vec::from_iter(holders).join(" and ")
             ),
+            _ if self.witnessed < self.commit => {
+                "a commit is on two log nodes, and waits for a third disk: a log node's, its compute's or its page server's"
+                    .to_owned()
+            }
             Phase::Due(..) | Phase::Opening(_) if zones::are_binding(cx.fleet) => {
                 "three log nodes on three machines are needed, in at least two zones".to_owned()
             }
@@ -326,7 +344,7 @@ impl Writer {
                     }
                 }
                 self.blind_end = is_blind.then_some(tail.end());
-                (self.row, self.commit, self.tail) = (row, committed, tail);
+                (self.row, self.commit, self.witnessed, self.tail) = (row, committed, committed, tail);
                 self.phase = Phase::Due(cx.now, Trouble::Stuck);
             }
             Some(Err(end)) => self.end(end),
@@ -399,6 +417,8 @@ impl Writer {
         let goal = Goal {
             tail: &self.tail,
             commit: self.commit,
+            witnessed: self.witnessed,
+            may_be_acknowledged: self.may_be_acknowledged(),
             nonce: self.nonce_sent,
             patience: self.patience,
             page_server: self.row.page_server.as_ref(),
@@ -429,6 +449,12 @@ impl Writer {
             self.commit = synced;
             let sync_time = self.segments().map(|replication| replication.sync_time()).max();
             self.patience.committed(sync_time.unwrap_or_default());
+            self.reannounce_at = Some(cx.now + REANNOUNCE_AFTER);
+        }
+        if self.witnessed < self.commit {
+            let commit = self.commit;
+            let witnessed = self.segments().map(|it| it.witnessed(cx)).fold(commit, Position::min);
+            self.witnessed = self.witnessed.max(witnessed);
             self.reannounce_at = Some(cx.now + REANNOUNCE_AFTER);
         }
         self.nonce_confirmed = self.nonce_confirmed.max(confirmed.min(self.nonce_sent));
@@ -479,6 +505,10 @@ impl Machine for Writer {
                     self.probe(cx);
                 }
             }
+            (_, Input::Witnessed { segment, commit }) => self
+                .segments()
+                .filter(|it| it.segment.id == segment)
+                .for_each(|it| it.witnessing.hear(commit)),
             (_, Input::Applied { ticket, answer }) => self.applied(ticket, answer, cx),
             (_, Input::Row(row)) => self.see(*row, cx),
             (_, Input::Read { ticket, answer: Ok(Some(row)) }) => {
@@ -490,7 +520,14 @@ impl Machine for Writer {
             (&Phase::Queued(trouble), Input::Turn(turn)) => {
                 (self.phase, self.turn) = (Phase::Due(cx.now, trouble), Some(turn))
             }
-            (_, Input::Tick | Input::Turn(_) | Input::Read { .. } | Input::Followed { .. }) => {}
+            (
+                _,
+                Input::Tick
+                | Input::Turn(_)
+                | Input::Read { .. }
+                | Input::Followed { .. }
+                | Input::Attested(_),
+            ) => {}
         }
         self.advance(cx);
     }

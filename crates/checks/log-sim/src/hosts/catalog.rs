@@ -85,6 +85,7 @@ impl CatalogHost {
 
     fn announce(&mut self, io: &mut Io<'_>, before: Option<&Row>, row: &Row) {
         io.env.oracle.history(row.id).deleted |= row.deleted;
+        io.env.oracle.witnesses.listed(row);
         io.env.mark(Mark::HoleFound, row.extras.lost.is_some());
         let heads = &io.env.oracle.history(row.id).heads;
         assert!(

@@ -47,6 +47,18 @@ impl<M: Machine> Cell<M> {
                 Output::Receipt { segment, commit, .. } => {
                     io.env.mark(Mark::Receipt, true);
                     io.env.oracle.bound(segment, commit..=Position(u64::MAX));
+                    if !io.env.mishap(io.env.weather.loss) {
+                        io.after(io.env.weather.sync_time, Message::Witnessed(tag, segment, commit));
+                    }
+                }
+                Output::CaughtUp { segment, synced, .. } => {
+                    io.env.oracle.witnesses.drop_receipt(segment, synced)
+                }
+                Output::AskWitnesses(segment) => {
+                    io.after(
+                        io.env.weather.latency,
+                        Message::Attested(tag, io.env.oracle.witnesses.receipt(segment)),
+                    );
                 }
                 Output::ReadRow { ticket } => {
                     io.ask(self.database, Asker::Reader { tag, ticket }, Question::ReadRow);
@@ -90,6 +102,11 @@ impl<M: Machine> Cell<M> {
                 Input::Tick
             }
             Message::Turn(tag) if *tag == self.tag => Input::Turn(Arc::new(())),
+            &Message::Witnessed(tag, segment, commit) if tag == self.tag => {
+                io.env.oracle.witnesses.keep_receipt(segment, commit);
+                Input::Witnessed { segment, commit }
+            }
+            &Message::Attested(tag, commit) if tag == self.tag => Input::Attested(commit),
             Message::Row(row) if row.id == self.database => Input::Row(row.clone()),
             Message::LinkDown(node) => Input::LinkDown(node.clone()),
             Message::Fleet(..) => Input::Tick,

@@ -94,7 +94,7 @@ impl LogHost {
 fn complete(disk: &mut Disk, env: &mut Env, id: NodeId, op: &DiskOp) {
     disk.apply(op, || true);
     match op {
-        DiskOp::Write { frames, .. } => frames.iter().for_each(|frame| env.oracle.synced(&frame.record, id)),
+        DiskOp::Write { frames, .. } => frames.iter().for_each(|frame| env.oracle.synced(frame, id)),
         DiskOp::Create { reuse, .. } => {
             assert!(disk.allocated_bytes() <= env.weather.log.files_bytes_max, "a log passed its limit");
             env.mark(Mark::FileRecycled, reuse.is_some());
@@ -115,7 +115,7 @@ impl Host for LogHost {
         for (file, bytes) in &self.disk.files {
             let scan = frame::scan(&Bytes::copy_from_slice(bytes), file.salt).expect("there is one version");
             io.env.mark(Mark::BadFrameAtRecovery, scan.skipped > 0);
-            scan.frames.iter().for_each(|(_, frame)| io.env.oracle.synced(&frame.record, io.id));
+            scan.frames.iter().for_each(|(_, frame)| io.env.oracle.synced(frame, io.id));
             state.recover(*file, bytes.len() as u64, &scan);
         }
         let (reading, copies) = Default::default();

@@ -170,9 +170,10 @@ impl Primary {
             io.env.mark(Mark::ReadConfirmedByStart, !self.reads.is_empty());
             io.env.mark(Mark::TakeOverWithTail, writer.committed() > writer.row().position);
         }
-        while let Some(commit) = self.commits.pop_front_if(|commit| commit.position <= writer.committed()) {
+        while let Some(commit) = self.commits.pop_front_if(|commit| commit.position <= writer.witnessed()) {
             assert!(!commit.by_zombie, "a zombie got an acknowledgement: {} of {database}", commit.position);
             io.env.oracle.seen(database, commit.position, commit.serial);
+            io.env.oracle.witnesses.answered(database, commit.position);
             self.committed_since_healing |= commit.after_healing;
             if io.env.mishap(io.env.weather.stranding)
                 && let Ok(holders) = io.env.oracle.holders(commit.serial).try_into()
@@ -181,13 +182,14 @@ impl Primary {
             }
         }
         let is_done = |read: &mut Read| {
-            self.serving && read.round <= writer.confirmed() && read.shows <= writer.committed()
+            self.serving && read.round <= writer.confirmed() && read.shows <= writer.witnessed()
         };
         while let Some(Read { shows, must_show, by_zombie, proves_recovery, .. }) =
             self.reads.pop_front_if(is_done)
         {
             assert!(shows >= must_show, "a stale read: {shows} of {database}, after {must_show} was seen");
             assert!(!by_zombie, "a zombie answered a read: term {} of {database}", writer.term());
+            io.env.oracle.witnesses.answered(database, shows);
             io.env.oracle.history(database).recovered |= proves_recovery;
         }
         !matches!(writer.status(), Status::Ended(_))

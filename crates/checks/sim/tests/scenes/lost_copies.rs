@@ -145,9 +145,7 @@ fn commits_that_two_old_disks_lose_beside_a_silent_third_are_reported() {
     });
 }
 
-/// A limit that only a wait for a third disk could lift. No answer waits for a stamp or a receipt.
 #[test]
-#[should_panic(expected = "commits are lost with no report")]
 fn commits_that_two_old_disks_lose_in_a_power_cut_right_after_them_are_reported() {
     play_with(&[AWAKE], async |scene| {
         let (rows, reports) = cut_power(&scene.lab, Cut { stop: Lab::pause, after_ms: 0, ..CUT }).await;

@@ -122,9 +122,8 @@ fn the_catalog_serves_unaided_after_a_power_cut_that_leaves_two_log_nodes_dead()
     });
 }
 
-/// An open bug. The nodes that answer hold just what they would if the commit had never been made.
+/// The log nodes that answer hold just what they would if the commit had never been made. Only a receipt shows it.
 #[test]
-#[should_panic(expected = "going on has lost a commit")]
 fn going_on_beside_an_old_disk_that_no_stamp_gives_away_loses_nothing() {
     play_with(OPTIONS, async |scene| {
         let lab = &scene.lab;
@@ -137,9 +136,12 @@ fn going_on_beside_an_old_disk_that_no_stamp_gives_away_loses_nothing() {
         let shop = come_back_without(lab, &holders[..1]).await;
         sleep_ms(20_000).await;
         go_on(lab).await.ok();
-        shop.script(READ).await.ok();
+        let (read, again) = (shop.script(READ).await, go_on(lab).await);
         scene.heal().await;
         assert_eq!(shop.value(COUNT).await, 2, "going on has lost a commit");
+        for said in [read.unwrap_err().message, again.unwrap_err()] {
+            assert!(said.contains(&lab.names(&holders[..1])) && !said.contains("go-on"), "{said}");
+        }
     });
 }
 

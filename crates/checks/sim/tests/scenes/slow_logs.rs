@@ -10,6 +10,7 @@ use tidewell_sim::{defaults, start_lab};
 use tidewell_testkit::{Database, eventually};
 use tokio::time::{Instant, timeout};
 
+use crate::lost_copies::commit_to_two;
 use crate::{api, play_with, play_without_detours};
 
 pub const AWAKE: &str = "compute=--idle-timeout-ms=600000";
@@ -190,7 +191,7 @@ fn one_stalled_disk_with_a_long_queue_holds_up_no_commit_and_is_not_healthy() {
     });
 }
 
-/// So no answer may wait for a receipt.
+/// Their page server is then the witness.
 #[test]
 fn commits_go_on_with_two_log_nodes_while_their_computes_disk_is_stalled() {
     play_with(&[AWAKE], async |scene| {
@@ -201,6 +202,36 @@ fn commits_go_on_with_two_log_nodes_while_their_computes_disk_is_stalled() {
         for _ in 0..10 {
             timeout(Duration::from_secs(1), shop.run(SMALL)).await.expect("it commits");
         }
+    });
+}
+
+#[test]
+fn commits_go_on_with_two_log_nodes_while_their_page_servers_disk_is_stalled() {
+    play_with(&[AWAKE], async |scene| {
+        let (lab, shop) = (&scene.lab, create(&scene.lab, "shop").await);
+        lab.role("page").into_iter().for_each(|node| lab.stall_disk(node));
+        timeout(Duration::from_secs(5), commit_to_two(lab, &shop, Lab::pause)).await.expect("it commits");
+    });
+}
+
+#[test]
+fn no_read_shows_a_commit_that_only_two_disks_know_of() {
+    play_with(&[AWAKE], async |scene| {
+        let (lab, shop) = (&scene.lab, create(&scene.lab, "shop").await);
+        commit_to_two(lab, &shop, Lab::kill).await;
+        [lab.role("page"), lab.role("compute")].concat().into_iter().for_each(|node| lab.stall_disk(node));
+        let reader = api(lab, 0).database("shop");
+        let read = async {
+            sleep_ms(500).await;
+            while reader.value("SELECT count(*) FROM t").await == 10 {}
+        };
+        tokio::select! {
+            _ = shop.run(SMALL) => panic!("the commit is answered"),
+            () = read => panic!("a read shows the commit"),
+            () = sleep_ms(3000) => {}
+        }
+        lab.heal().await;
+        assert_eq!(reader.value("SELECT count(*) FROM t").await, 11);
     });
 }
 

@@ -32,7 +32,7 @@ const FAILURES_PER_LOOK: u32 = 8;
 impl Writer {
     /// Moves the change of segments, or the suspend, one step on.
     pub(super) fn steer(&mut self, cx: &mut Context<'_>) {
-        let drained = self.commit == self.tail.end() && self.nonce_confirmed == self.nonce_wanted;
+        let drained = self.witnessed == self.tail.end() && self.nonce_confirmed == self.nonce_wanted;
         if drained
             && self.audit.is_none()
             && !matches!(self.phase, Phase::Joint(_, Some(_)))
@@ -61,11 +61,12 @@ impl Writer {
             Phase::Opening(opening) => opening.tick(cx),
             Phase::Joint(_, None) if self.audit.is_some() => self.switch_if_whole(cx),
             Phase::Joint(next, None) => {
-                // A take-over can't tell which of its records were acknowledged, so it needs them all.
-                let needed = if self.current.is_some() { self.commit } else { self.tail.end() };
-                if next.synced() >= needed {
+                // The `Switch` lets the old segment's members drop these, and its receipts then say nothing of them.
+                let needed = if self.current.is_some() { self.witnessed } else { self.tail.end() };
+                let has_caught_up = next.synced() >= needed.max(self.commit);
+                if has_caught_up && next.witnessed(cx) >= needed {
                     self.switch_if_whole(cx);
-                } else if next.is_overdue(cx) {
+                } else if next.is_overdue(cx) || has_caught_up && !next.is_fit(cx) {
                     self.avoid = next.laggards(cx);
                     self.patience.gave_up();
                     self.start_again(cx);
