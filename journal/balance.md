@@ -42,7 +42,7 @@ Three cases got past those checks.
 - **A backlog.** With the store refusing only writes, two databases each had 340 MB on the log nodes, which their page server had no room for. Both were served from the compute's cache. The one that was moved stalled for 25 s and then got `UNAVAILABLE`, since a wake needs the page server to reach the last commit.
   A limit on the page server's backlog would also stop the moves that relieve it. So each move first has the commits so far uploaded, which proves that the page server has applied them and leaves a new one little to read.
 - **A gateway that is cut from the catalog** keeps serving awake databases, and lost each one that moved. The leader can't tell it from a gateway that is gone for good, but a compute can, since it still gets its requests. So the compute declines.
-  Waking the database at once on its new compute wouldn't do: that gateway may not know the compute. A move in the seconds before the leader misses the gateway still strands its database, until another gateway wakes it.
+  Waking the database at once on its new compute wouldn't do: that gateway may not know the compute. A move in the seconds before the leader misses the gateway [stranded its database](bug-move-strands-a-database.md), until moves became one command.
 - **A team at its quota of 120 awake databases,** each written every 3.9 s, had six more that kept asking. A moved database keeps its place for 3 s, so five of the six got in, and as many that had been served were refused from then on.
   Keeping the place for longer wouldn't outlast a change of leader. So such a team's primaries stay.
 

@@ -30,7 +30,9 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 pub use marks::Mark;
-pub use weather::{HARSH_SEEDS_FROM, MOVES_SEEDS_FROM, OLD_DISKS_SEEDS_FROM, ZONES_SEEDS_FROM};
+pub use weather::{
+    HAND_OVER_SEEDS_FROM, HARSH_SEEDS_FROM, MOVES_SEEDS_FROM, OLD_DISKS_SEEDS_FROM, ZONES_SEEDS_FROM,
+};
 
 thread_local! {
     static SEED: Cell<Option<u64>> = const { Cell::new(None) };

@@ -61,4 +61,5 @@ marks! {
     ReplicaRead,
     DeleteWhileAwake,
     SoundMemberReplaced,
+    HandOver,
 }

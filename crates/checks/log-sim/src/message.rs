@@ -3,7 +3,7 @@
 use tidewell_catalog_state::Op;
 use tidewell_core::{DatabaseId, Incarnation, NodeName, Position, SegmentId, Timestamp};
 use tidewell_log_state::StampTask;
-use tidewell_wire::catalog::{Applied, Command};
+use tidewell_wire::catalog::{Applied, Command, Switch};
 use tidewell_wire::fleet::{FleetUpdate, FleetVersion, NodeInfo};
 use tidewell_wire::log::{CopySegment, FromLog, Reply, Request, ToLog};
 use tidewell_wire::rebuild::Uploaded;
@@ -27,6 +27,8 @@ pub enum Message {
     Row(Box<Row>),
     /// Wake the database or take it over, or else check on its log nodes. Names the page server to use.
     Recover(Box<Row>, NodeName),
+    /// A primary's row and its suspend, for its heir.
+    Inherit(Box<Row>, Box<Switch>),
     Abandoned(DatabaseId),
     /// A log node asks whether it is healthy. Only a yes is answered.
     AskHealth(Process),

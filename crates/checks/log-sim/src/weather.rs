@@ -22,6 +22,9 @@ pub const MOVES_SEEDS_FROM: u64 = 3_000_000_000;
 /// Seeds from here on have log nodes in three zones, none with three, and outages of whole zones.
 pub const ZONES_SEEDS_FROM: u64 = 4_000_000_000;
 
+/// Seeds from here on have primaries hand their databases to other computes.
+pub const HAND_OVER_SEEDS_FROM: u64 = 5_000_000_000;
+
 #[derive(Debug)]
 pub struct Weather {
     pub log_nodes: usize,
@@ -67,6 +70,7 @@ pub struct Weather {
     /// Chances, for each request.
     pub suspend: f64,
     pub replace_member: f64,
+    pub hand_over: f64,
     /// Chances, for each database at each of the leader's ticks.
     pub wake: f64,
     pub rival: f64,
@@ -84,7 +88,8 @@ impl Weather {
                 Self { stranding: 0.1, has_two_old_disks: true, ..usual }
             }
             MOVES_SEEDS_FROM..ZONES_SEEDS_FROM => Self { replace_member: 0.3, ..usual },
-            ZONES_SEEDS_FROM.. => {
+            HAND_OVER_SEEDS_FROM.. => Self { hand_over: 0.1, ..usual },
+            ZONES_SEEDS_FROM..HAND_OVER_SEEDS_FROM => {
                 let mut faults = [&usual.faults[..], &[Fault::CrashZone; 3], &[Fault::PauseZone; 3]].concat();
                 // By these an operator may take zones away.
                 faults.retain(|fault| ![Fault::Drain, Fault::Destroy].contains(fault));
@@ -149,6 +154,7 @@ impl Weather {
             noise_bytes_max: pick(&[10.0, 100.0, 500.0]) as usize,
             suspend: pick(&[0.0, 0.01, 0.1]),
             replace_member: 0.0,
+            hand_over: 0.0,
             wake: pick(&[0.2, 1.0]),
             rival: pick(&[0.0, 0.03, 0.15]),
             replica: pick(&[0.0, 0.1]),

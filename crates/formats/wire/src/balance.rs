@@ -9,7 +9,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidewell_core::{DatabaseId, NodeName};
 
+use crate::catalog::{Placement, Switch};
 use crate::compute::ComputeError;
+use crate::row::Row;
 
 /// A database this small fills a new cache in a moment.
 pub const SMALL_DATABASE_BYTES: u64 = 64 << 20;
@@ -83,6 +85,21 @@ impl Candidate {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MovePrimary(pub DatabaseId);
 
+/// As [`MovePrimary`], but the placement's compute becomes the owner in the same step. The placement is of the awake row.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Bequeath(pub Placement);
+
+/// Asks that compute whether it could take the database now. The owner can still call the move off.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AskHeir(pub Placement);
+
+/// Has that compute propose the owner's `suspend` with its own wake. The answer is the row that shows both.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Inherit {
+    pub placement: Placement,
+    pub suspend: Switch,
+}
+
 /// Has a primary roll over to a segment with one other member. The answer says whether it has begun to.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MoveLog {
@@ -95,4 +112,7 @@ crate::calls! {
     0x04d1: Weigh => Option<Burdens>;
     0x04d2: MovePrimary => Result<(), ComputeError>;
     0x04d3: MoveLog => bool;
+    0x04d4: Bequeath => Result<(), ComputeError>;
+    0x04d5: AskHeir => Result<(), ComputeError>;
+    0x04d6: Inherit => Result<Row, ComputeError>;
 }

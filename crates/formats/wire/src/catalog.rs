@@ -378,6 +378,12 @@ pub enum Command {
         history: crate::row::History,
         change: crate::stops::StopChange,
     },
+    /// A suspend, and another writer's wake in the same step. The wake applies even if the suspend already has.
+    HandOver {
+        suspend: Box<Switch>,
+        wake: Box<Switch>,
+        anchor: Option<NodeName>,
+    },
 }
 
 /// What keeps a database stopped until its disks are back, or an operator accepts it.

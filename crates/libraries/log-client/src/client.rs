@@ -11,6 +11,7 @@ use tidewell_core::{DatabaseId, NodeName, Position, SegmentId};
 use tidewell_net::{Link, Router};
 use tidewell_node::Node;
 use tidewell_node::metrics::Counter;
+use tidewell_wire::catalog::Switch;
 use tidewell_wire::fleet::Role;
 use tidewell_wire::log::{FromLog, KeepReceipts, ReadReceipts};
 use tidewell_wire::row::Row;
@@ -109,10 +110,15 @@ impl LogClient {
     }
 
     /// A writer that will wake the database, or take it over if its row has an open segment. See [`Writer::begin`].
-    pub fn writer(&self, row: Row, page_server: NodeName) -> Writer {
+    /// With its owner's [bequest](Writer::bequeath), that is a wake too.
+    pub fn writer(&self, row: Row, page_server: NodeName, bequest: Option<Switch>) -> Writer {
         let database = row.id;
         let start = Start { row, process: self.0.node.process().clone(), page_server, seed: rand::random() };
-        Writer::new(Cell::start(&self.0, database, tidewell_writer::Writer::new(start)))
+        let machine = match bequest {
+            Some(suspend) => tidewell_writer::Writer::inherit(start, suspend),
+            None => tidewell_writer::Writer::new(start),
+        };
+        Writer::new(Cell::start(&self.0, database, machine))
     }
 
     /// Follows the committed records after `after`, for a read replica.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewell_core::{NodeName, Position, Term};
+use tidewell_wire::catalog::Switch;
 use tidewell_wire::row::{Row, Usage};
 use tidewell_writer::{End, Input, Machine, Status, Writer as State};
 
@@ -24,7 +25,7 @@ impl PartialEq for Writer {
 }
 
 impl Watched for State {
-    type Progress = (std::mem::Discriminant<Status>, Position, u64, u64, bool);
+    type Progress = (std::mem::Discriminant<Status>, Position, u64, u64, bool, bool);
 
     fn progress(&self) -> Self::Progress {
         (
@@ -33,6 +34,7 @@ impl Watched for State {
             self.confirmed(),
             self.allowance_bytes(),
             self.is_searching(),
+            self.bequest().is_some(),
         )
     }
 
@@ -147,6 +149,13 @@ impl Writer {
         self.serving().await.ok();
         self.0.with(|state, cx| state.suspend(page_count, usage, cx));
         self.until(|state| *state.status() == Status::Ended(End::Suspended)).await
+    }
+
+    /// Stops serving at once, and gives its row and the suspend for an heir to propose. Call [`Writer::suspend`] afterwards.
+    pub async fn bequeath(&self, page_count: u32, usage: Usage) -> Option<(Row, Switch)> {
+        self.0.with(|state, cx| state.bequeath(page_count, usage, cx));
+        self.until(|state| state.bequest().is_some()).await.ok()?;
+        self.0.read(|state| Some((state.row().clone(), state.bequest()?.clone())))
     }
 
     /// Waits until the term is over.

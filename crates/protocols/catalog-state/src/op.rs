@@ -300,14 +300,9 @@ impl<'a, T: TableMut> Machine<'a, T> {
             Command::RaiseTerm { database, term, owner } => {
                 self.edit(database, |_, entry| entry.raise_term(term, owner))
             }
-            Command::Switch(switch) => {
-                self.edit(switch.database, |machine, entry| machine.switch(entry, switch.term, switch.change))
-            }
-            Command::AnchoredSwitch(switch, anchor) => self.edit(switch.database, |machine, entry| {
-                machine.switch(entry, switch.term, switch.change)?;
-                entry.row.extras.anchor = entry.row.open_segment().map(|open| (open.id, anchor));
-                Ok(())
-            }),
+            Command::Switch(switch) => self.switch_row(*switch, None),
+            Command::AnchoredSwitch(switch, anchor) => self.switch_row(*switch, Some(anchor)),
+            Command::HandOver { suspend, wake, anchor } => self.hand_over(*suspend, *wake, anchor),
             Command::SwapHead { database, generation, replaces, head, premises } => {
                 self.edit(database, |machine, entry| {
                     let head = machine.recheck(entry, head, &premises)?;

@@ -3,7 +3,7 @@
 use tidewell_core::{
     DatabaseId, Generation, HeadRef, NodeName, ObjectRef, Position, SegmentId, Term, Timestamp,
 };
-use tidewell_wire::catalog::{Change, Premises, Refusal};
+use tidewell_wire::catalog::{Change, Premises, Refusal, Switch};
 use tidewell_wire::keyring::DEFAULT_GROUP;
 use tidewell_wire::log::BlindEnd;
 use tidewell_wire::rebuild::{LEAP, lineage};
@@ -176,7 +176,29 @@ impl<T: TableMut> Machine<'_, T> {
         })
     }
 
-    pub fn switch(&mut self, entry: &mut Entry, term: Term, change: Change) -> Verdict {
+    pub fn switch_row(
+        &mut self,
+        Switch { database, term, change }: Switch,
+        anchor: Option<NodeName>,
+    ) -> Verdict {
+        self.edit(database, |machine, entry| {
+            machine.switch(entry, term, change)?;
+            if let Some(anchor) = anchor {
+                entry.row.extras.anchor = entry.row.open_segment().map(|open| (open.id, anchor));
+            }
+            Ok(())
+        })
+    }
+
+    /// Each half keeps its own checks, and the wake's fail unless the suspend has applied.
+    pub fn hand_over(&mut self, suspend: Switch, wake: Switch, anchor: Option<NodeName>) -> Verdict {
+        let is_stopped = read::entry(self.table, suspend.database).is_some_and(|entry| entry.is_stopped());
+        self.switch_row(suspend, None).ok();
+        require(!is_stopped)?;
+        self.switch_row(wake, anchor)
+    }
+
+    fn switch(&mut self, entry: &mut Entry, term: Term, change: Change) -> Verdict {
         entry.require_live()?;
         require(entry.row.term == term)?;
         match change {

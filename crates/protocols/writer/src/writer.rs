@@ -1,7 +1,8 @@
 //! One term of one database's log, from its wake or take-over to its suspend or fencing.
 //!
-//! Here are its records, commit point and confirmations. `switching` changes its segments.
+//! Here are its records, commit point and confirmations. `switching` changes its segments, and `hand_over` its compute.
 
+mod hand_over;
 mod switching;
 
 use std::collections::BTreeSet;
@@ -11,7 +12,7 @@ use bytes::Bytes;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use tidewell_core::{NodeName, Position, SegmentId, Term};
-use tidewell_wire::catalog::Refusal;
+use tidewell_wire::catalog::{Refusal, Switch};
 use tidewell_wire::fleet::FleetVersion;
 use tidewell_wire::log::Reply;
 use tidewell_wire::row::{Member, Owner, Process, Row, Segment, Usage};
@@ -92,6 +93,10 @@ pub struct Writer {
     nonce_confirmed: u64,
     /// The page count and usage for the `Switch` that suspends.
     suspend: Option<(u32, Usage)>,
+    /// Another writer is to propose that `Switch`.
+    has_heir: bool,
+    /// The last writer's suspend, which this one's wake carries.
+    inherited: Option<Box<Switch>>,
     /// The current segment had outlasted the writer's patience when its successor was opened.
     has_lost_patience: bool,
     /// Openings that have failed in a row, and the nodes that held up the last.
@@ -121,6 +126,8 @@ enum Phase {
     /// The new segment is open. Until it is dropped or the `Switch` is decided, both segments must agree to every
     /// commit and confirmation. It is proposed once it holds everything that may have been acknowledged.
     Joint(Box<Replication>, Option<Box<Asking>>),
+    /// It leaves this suspend for its heir to propose.
+    Bequeathed(Box<Switch>),
     Closing(Box<Asking>),
 }
 
@@ -149,6 +156,8 @@ impl Writer {
             nonce_sent: 0,
             nonce_confirmed: 0,
             suspend: None,
+            has_heir: false,
+            inherited: None,
             has_lost_patience: false,
             failures: 0,
             avoid: Vec::new(),
@@ -280,6 +289,8 @@ impl Writer {
             self.status = Status::Suspending;
             self.suspend = Some((page_count, usage));
             self.advance(cx);
+        } else if self.status == Status::Suspending && std::mem::take(&mut self.has_heir) {
+            self.advance(cx);
         }
     }
 
@@ -317,7 +328,7 @@ impl Writer {
                 "three log nodes on three machines are needed, in at least two zones".to_owned()
             }
             Phase::Due(..) | Phase::Opening(_) => "three log nodes on three machines are needed".to_owned(),
-            Phase::Joint(_, Some(_)) | Phase::Closing(_) => "the catalog isn't answering".to_owned(),
+            Phase::Joint(_, Some(_)) | Phase::Bequeathed(_) | Phase::Closing(_) => "the catalog isn't answering".to_owned(),
             Phase::New | Phase::Steady | Phase::Queued(_) | Phase::Joint(_, None) => {
                 "the log nodes are slow or full".to_owned()
             }
@@ -536,7 +547,7 @@ impl Machine for Writer {
         let phase = match &self.phase {
             Phase::New => Some(Duration::ZERO),
             Phase::Recovering(recovery) => recovery.deadline(),
-            Phase::Steady | Phase::Queued(_) => None,
+            Phase::Steady | Phase::Queued(_) | Phase::Bequeathed(_) => None,
             Phase::Due(at, _) => Some(*at),
             Phase::Opening(opening) => Some(opening.deadline()),
             Phase::Joint(next, asking) => {

@@ -66,6 +66,7 @@ fn lane(op: &Op) -> Lane {
             Change::Wake { .. } => Lane::Wakes,
         },
         Command::RaiseTerm { .. }
+        | Command::HandOver { .. }
         | Command::Lose { .. }
         | Command::NoteLostObject { .. }
         | Command::AcceptLoss { .. }

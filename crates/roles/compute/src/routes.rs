@@ -7,7 +7,7 @@ use tidewell_engine::crash::blamed;
 use tidewell_net::Router;
 use tidewell_wire::Call;
 use tidewell_wire::activity::{KeepSlowRequest, ReadRunning, ReadSlowRequests, ReadStatements};
-use tidewell_wire::balance::MovePrimary;
+use tidewell_wire::balance::{AskHeir, Bequeath, MovePrimary};
 use tidewell_wire::catalog::RowsChanged;
 use tidewell_wire::compute::{
     Abandon, Halt, Inspect, ListAwaited, PingWakes, ReadOldestSnapshot, Recover, Survey, Suspend, Target,
@@ -60,8 +60,13 @@ pub fn routes(desk: &Arc<Desk>) -> Router {
         .call(on(host, |host, Suspend(target)| async move { host.suspend(target).await }))
         .call(on(desk, |desk, HandOn(target)| departure::hand_on(desk, target, Cause::Drain)))
         .call(on(desk, |desk, MovePrimary(database)| {
-            departure::hand_on(desk, Target::awake(database, false), Cause::Balance)
+            departure::hand_on(desk, Target::awake(database, false), Cause::Balance(None))
         }))
+        .call(on(desk, |desk, Bequeath(heir)| {
+            departure::hand_on(desk, Target::awake(heir.row.id, false), Cause::Balance(Some(heir.into())))
+        }))
+        .call(on(host, |host, AskHeir(placement)| async move { host.could_inherit(&placement).await }))
+        .call(on(host, |host, call| host.inherit(call)))
         .call(on(host, |host, call| async move { departure::move_log(&host, call) }))
         .call(on(host, |host, call| async { tokio::spawn(weighing::weigh(host, call)).await.ok() }))
         .call(on(host, |host, Halt(target)| async move {

@@ -54,7 +54,9 @@ impl CatalogHost {
         } else {
             None
         };
+        let is_hand_over = matches!(op, Op::Command(Command::HandOver { .. }));
         let outcome = apply(&mut self.table, io.env.timestamp(), op);
+        io.env.mark(Mark::HandOver, is_hand_over && outcome.applied.verdict.is_ok());
         if let Some(
             Change::Wake { segment, .. } | Change::Roll { segment, .. } | Change::Rewind { segment, .. },
         ) = &switch

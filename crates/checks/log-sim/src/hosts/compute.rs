@@ -42,7 +42,7 @@ impl ComputeHost {
             primary.cell.offer(io, io.id, &Message::Row(row.into()));
             return primary.cell.with(io, Writer::probe);
         }
-        self.primaries.insert(row.id, Primary::start(io, row, page_server));
+        self.primaries.insert(row.id, Primary::start(io, row, page_server, None));
     }
 
     /// Acts on a row that names this process for something that it isn't doing.
@@ -102,6 +102,11 @@ impl Host for ComputeHost {
         }
         match message {
             Message::Recover(row, page_server) => self.recover(io, *row, page_server),
+            Message::Inherit(row, suspend) if let Some(page_server) = row.page_server.clone() => {
+                self.primaries
+                    .entry(row.id)
+                    .or_insert_with(|| Primary::start(io, *row, page_server, Some(*suspend)));
+            }
             Message::StartReplica(row, page_server) => self.start_replica(io, *row, page_server),
             Message::Row(row) => self.adopt(io, &row),
             Message::Answer(Call { asker: Asker::Host, .. }, answer) => {

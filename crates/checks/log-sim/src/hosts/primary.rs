@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 use tidewell_core::{Body, NodeName, PageChange, PageNo, Position, Record};
+use tidewell_wire::catalog::Switch;
 use tidewell_wire::fleet::Role;
 use tidewell_wire::row::{Row, Usage};
 use tidewell_writer::{Start, Status, Writer};
@@ -45,10 +46,13 @@ struct Read {
 }
 
 impl Primary {
-    pub fn start(io: &mut Io<'_>, row: Row, page_server: NodeName) -> Self {
+    pub fn start(io: &mut Io<'_>, row: Row, page_server: NodeName, bequest: Option<Switch>) -> Self {
         let database = row.id;
-        let writer =
-            Writer::new(Start { row, process: io.process(), page_server, seed: io.env.rng.random() });
+        let start = Start { row, process: io.process(), page_server, seed: io.env.rng.random() };
+        let writer = match bequest {
+            Some(suspend) => Writer::inherit(start, suspend),
+            None => Writer::new(start),
+        };
         let cell = Cell::start(io, database, writer);
         io.after(io.env.weather.request_gap, Message::Client(cell.tag));
         let (commits, reads) = Default::default();
@@ -74,6 +78,20 @@ impl Primary {
         }
     }
 
+    /// Tells any compute, so that there may be several heirs. In the end it proposes the suspend itself.
+    fn seek_heir(&mut self, io: &mut Io<'_>, suspend: Switch) {
+        let computes = io.node.fleet.nodes.values().filter(|node| node.info.role == Role::Compute);
+        if let Some(heir) = computes.choose(&mut io.env.rng) {
+            io.send_to(
+                &heir.info.name,
+                Message::Inherit(self.cell.machine.row().clone().into(), suspend.into()),
+            );
+        }
+        if io.env.rng.random_bool(0.3) {
+            self.cell.with(io, |writer, cx| writer.suspend(0, Usage::default(), cx));
+        }
+    }
+
     /// The client's next request.
     fn request(&mut self, io: &mut Io<'_>) {
         io.after(io.env.weather.request_gap, Message::Client(self.cell.tag));
@@ -83,7 +101,12 @@ impl Primary {
             }
             return;
         }
-        if io.env.oracle.history(self.cell.database).recovered || io.env.mishap(io.env.weather.suspend) {
+        if let Some(suspend) = self.cell.machine.bequest().cloned() {
+            self.seek_heir(io, suspend);
+        } else if io.env.mishap(io.env.weather.hand_over) {
+            self.cell.with(io, |writer, cx| writer.bequeath(0, Usage::default(), cx));
+        } else if io.env.oracle.history(self.cell.database).recovered || io.env.mishap(io.env.weather.suspend)
+        {
             self.cell.with(io, |writer, cx| writer.suspend(0, Usage::default(), cx));
         } else if io.env.mishap(io.env.weather.replace_member) {
             self.replace_member(io);

@@ -190,25 +190,39 @@ fn primaries_stay_while_a_gateway_that_serves_them_is_cut_from_the_catalog() {
     });
 }
 
-/// An open bug. A move is a suspend, and only the catalog can tell a gateway where to wake the database.
+/// Ends as soon as the catalog shows that a database has left its compute.
+async fn until_one_has_left(api: &Api, names: &[String]) {
+    set_drains(api, "DELETE").await;
+    while shares(api, names).await["compute-1"] == names.len() {
+        sleep_ms(2).await;
+    }
+}
+
+async fn each_commits(api: &Api, names: &[String]) {
+    for name in names {
+        api.database(name).script("UPDATE t SET n = n + 1").await.expect("a move has stranded a database");
+    }
+}
+
 #[test]
-#[should_panic(expected = "a move has stranded a database")]
 fn a_gateway_that_loses_the_catalog_during_a_move_still_reaches_the_database() {
     crate::play_without_detours(OPTIONS, async |scene| {
         let (lab, cut_off, api) = (&scene.lab, &api(&scene.lab, 0), &api(&scene.lab, 1));
         let names = &crowd(api, 8).await;
-        let until_one_is_between_computes = async {
-            set_drains(api, "DELETE").await;
-            let has_owner = |shown: &Value| shown["state"] == "active";
-            while api.get("databases").await["databases"].as_array().unwrap().iter().all(has_owner) {
-                sleep_ms(2).await;
-            }
-        };
-        beside_load(cut_off, names, false, until_one_is_between_computes).await;
+        beside_load(cut_off, names, false, until_one_has_left(api, names)).await;
         lab.network.cut(&[scene.near_gateway()], &lab.role("catalog"));
-        for name in names {
-            cut_off.database(name).script("SELECT n FROM t").await.expect("a move has stranded a database");
-        }
+        each_commits(cut_off, names).await;
+    });
+}
+
+#[test]
+fn a_database_that_has_just_moved_outlasts_an_outage_of_the_catalog() {
+    play(async |scene| {
+        let (lab, api) = (&scene.lab, &api(&scene.lab, 0));
+        let names = &crowd(api, 8).await;
+        beside_load(api, names, false, until_one_has_left(api, names)).await;
+        lab.role("catalog").into_iter().for_each(|member| lab.pause(member));
+        each_commits(api, names).await;
     });
 }
 

@@ -160,6 +160,7 @@ fn weigh_command(command: &Command) -> Weight {
         | Command::RaiseTerm { .. }
         | Command::Switch(_)
         | Command::AnchoredSwitch(..)
+        | Command::HandOver { .. }
         | Command::SwapHead { .. }
         | Command::SwapHeadUnchecked { .. }
         | Command::AddReplica { .. }

@@ -40,7 +40,10 @@ impl Writer {
         {
             self.drop_next(cx);
             let change = Change::Suspend { replaces: self.replaces(), end: self.commit, page_count, usage };
-            self.phase = Phase::Closing(self.propose(self.term, change, None, cx));
+            self.phase = Phase::Bequeathed(Switch { database: self.row.id, term: self.term, change }.into());
+        }
+        if let Some(Switch { term, change, .. }) = self.bequest().filter(|_| !self.has_heir).cloned() {
+            self.phase = Phase::Closing(self.propose(term, change, None, cx));
         }
         if self.zones_retry_at.take_if(|at| *at <= cx.now).is_some() {
             self.zones_tried = None;
@@ -73,7 +76,12 @@ impl Writer {
                 }
             }
             Phase::Joint(_, Some(asking)) | Phase::Closing(asking) => asking.tick(cx),
-            Phase::New | Phase::Recovering(_) | Phase::Steady | Phase::Due(..) | Phase::Queued(_) => {}
+            Phase::New
+            | Phase::Recovering(_)
+            | Phase::Steady
+            | Phase::Due(..)
+            | Phase::Queued(_)
+            | Phase::Bequeathed(_) => {}
         }
         if self.audit.as_ref().is_some_and(|audit| audit.is_held_up())
             || !matches!(self.phase, Phase::Opening(_) | Phase::Joint(..))
@@ -258,10 +266,12 @@ impl Writer {
         cx: &mut Context<'_>,
     ) -> Box<Asking> {
         let switch = Switch { database: self.row.id, term, change }.into();
-        let command = match anchor.filter(|_| (cx.may_use)(Version::RELEASE_0_3)) {
-            Some(anchor) => Command::AnchoredSwitch(switch, anchor.clone()),
-            None => Command::Switch(switch),
-        };
+        let command =
+            match (self.inherited.take(), anchor.filter(|_| (cx.may_use)(Version::RELEASE_0_3)).cloned()) {
+                (Some(suspend), anchor) => Command::HandOver { suspend, wake: switch, anchor },
+                (None, Some(anchor)) => Command::AnchoredSwitch(switch, anchor),
+                (None, None) => Command::Switch(switch),
+            };
         Asking::start(self.rng.random(), Some(command), cx).into()
     }
 
@@ -333,9 +343,10 @@ impl Writer {
             }
             // A head that is past a blind take-over's end refuses its `Switch` for good. The next one goes by that head.
             phase if mine && self.blind_end.is_none_or(|end| row.uploaded() <= end) => self.phase = phase,
-            Phase::Closing(_) => {
+            Phase::Bequeathed(_) | Phase::Closing(_) => {
                 // Under a later term a take-over may have come first, and it needs the nodes to remember.
-                if let Some(current) = self.current.as_ref().filter(|_| row.term == self.term) {
+                let is_closed = |id| row.segments.iter().all(|it| it.id != id || it.end == Some(self.commit));
+                if let Some(current) = self.current.as_ref().filter(|it| is_closed(it.segment.id)) {
                     current.close(Some(self.commit), cx);
                 }
                 self.end(End::Suspended);

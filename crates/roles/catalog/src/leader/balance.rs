@@ -1,4 +1,4 @@
-//! Gives the [`Balancer`] its measurements, and carries out its moves with the hand-overs that drains use.
+//! Gives the [`Balancer`] its measurements, and carries out its moves.
 //!
 //! No move is tried twice. One that fails leaves its database where it was, and a later round sees that.
 
@@ -9,21 +9,24 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use futures::future::join_all;
 use rand::seq::SliceRandom;
-use tidewell_catalog_state::leader::{Balancer, Move, Workers, chores};
+use tidewell_catalog_state::leader::{Balancer, Move, Want, Workers, chores};
 use tidewell_catalog_state::{Entry, read};
 use tidewell_core::{NodeName, Timestamp};
 use tidewell_node::probe_key;
 use tidewell_store_client::Error::Missing;
-use tidewell_wire::balance::{Burdens, MoveLog, MovePrimary, Weigh};
+use tidewell_wire::balance::{Bequeath, Burdens, MoveLog, MovePrimary, Weigh};
+use tidewell_wire::catalog::Placement;
 use tidewell_wire::compute::{Inspect, Target};
 use tidewell_wire::fleet::Role;
 use tidewell_wire::page::Flush;
 use tidewell_wire::row::Row;
+use tidewell_wire::version::Version;
 use tokio::time::{sleep, timeout};
 
 use super::Leader;
 
 const CALL_TIME: Duration = Duration::from_secs(2);
+const HAND_OVER_TIME: Duration = Duration::from_secs(10);
 const STORE_TIME: Duration = Duration::from_secs(1);
 const UPLOAD_TIME: Duration = Duration::from_secs(3);
 
@@ -92,6 +95,11 @@ impl Leader {
         match role {
             Role::Compute => {
                 ensure!(owner == from && self.could_wake_again(&entry), "it has moved, or couldn't wake");
+                if self.member.node.versions().may_use(Version::RELEASE_0_3) {
+                    let placement = self.place(&mut self.desk.lock(), entry, Want::Primary, None)?;
+                    let bequeath = Bequeath(Placement { compute: to.clone(), ..placement });
+                    return Ok(self.call(from, HAND_OVER_TIME, bequeath).await??);
+                }
                 self.desk.lock().placer.steer(database, Some(to.clone()));
                 let moved = self.move_off(&entry, from, MovePrimary(database)).await;
                 moved.inspect_err(|_| self.desk.lock().placer.steer(database, None))

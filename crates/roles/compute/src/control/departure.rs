@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewell_wire::balance::MoveLog;
-use tidewell_wire::catalog::Command;
+use tidewell_wire::balance::{AskHeir, MoveLog};
+use tidewell_wire::catalog::{Command, Placement};
 use tidewell_wire::compute::{ComputeError, Target};
 use tidewell_wire::fleet::{NodeState, Role, UNSETTLED_ROUTE_LASTS};
 use tokio::time::{Instant, sleep, timeout};
@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::database::Database;
 use crate::failure;
 use crate::host::Host;
-use crate::ownership::Event;
+use crate::ownership::{Event, Phase};
 use crate::requests::Desk;
 use crate::supervisor::TRANSACTION_GRACE;
 
@@ -32,20 +32,20 @@ fn is_idle(database: &Database) -> bool {
     database.activity.lock().idle_since().is_some()
 }
 
-#[derive(Clone, Copy, PartialEq)]
 pub enum Cause {
     /// The database must go, even if that ends its kept streams.
     Drain,
-    /// Another could go instead, so it stays unless it can go quickly and lose nothing.
-    Balance,
+    /// Another could go instead, so it stays unless it can go quickly and lose nothing. With a placement, it passes
+    /// straight to that compute.
+    Balance(Option<Box<Placement>>),
 }
 
 impl Cause {
     /// The longest that one try waits for what is under way, and then the longest that it holds new requests back.
-    fn patience(self) -> [Duration; 2] {
+    fn patience(&self) -> [Duration; 2] {
         match self {
             Self::Drain => [4000, 5000],
-            Self::Balance => [1000, 500],
+            Self::Balance(_) => [1000, 500],
         }
         .map(Duration::from_millis)
     }
@@ -56,13 +56,14 @@ impl Cause {
 pub async fn hand_on(desk: Arc<Desk>, target: Target, cause: Cause) -> Result<(), ComputeError> {
     let Desk { host, cut_gateways, .. } = &*desk;
     let (database, [wait_max, pause_max]) = (host.find(&target).await?, cause.patience());
-    if cause == Cause::Balance && cut_gateways.are_in_use() {
+    let is_optional = matches!(cause, Cause::Balance(_));
+    if is_optional && cut_gateways.are_in_use() {
         return Err(failure::unavailable("a gateway that is cut from the catalog couldn't follow it"));
     }
     let busy = |_| failure::unavailable("the database has a long request or a kept stream");
     // New requests aren't held back for as long as an old one runs, or a stream that must be spared lasts.
     let earlier = database.activity.lock().present_requests();
-    let mut spared = if cause == Cause::Balance { database.streams.held() } else { Vec::new() };
+    let mut spared = if is_optional { database.streams.held() } else { Vec::new() };
     let have_ended = || {
         spared.retain(|stream| database.streams.holds(*stream));
         earlier.strong_count() == 0 && spared.is_empty()
@@ -80,13 +81,27 @@ pub async fn hand_on(desk: Arc<Desk>, target: Target, cause: Cause) -> Result<()
             is_idle(&database)
         }
         // A request that came in between may have ended one transaction, and be about to begin the next.
-        Cause::Balance => idle_since()
+        Cause::Balance(_) => idle_since()
             .is_some_and(|since| database.streams.held().is_empty() && idle_since() == Some(since)),
     };
-    let paused = timeout(pause_max, until(is_quiet)).await;
+    let mut paused = timeout(pause_max, until(is_quiet)).await.map_err(busy);
+    if let (Ok(()), Cause::Balance(Some(heir))) = (&paused, cause) {
+        paused = appoint(&database, heir).await;
+    }
     database.ownership().note(if paused.is_ok() { Event::SuspendAsked } else { Event::Resumed });
-    paused.map_err(busy)?;
+    paused?;
     host.suspend(target).await
+}
+
+/// The last moment at which a move can be called off. So the heir shows here that it, and the catalog, still answer.
+async fn appoint(database: &Database, heir: Box<Placement>) -> Result<(), ComputeError> {
+    let answer = database.context().node.link(&heir.compute).call(&AskHeir(Placement::clone(&heir)));
+    timeout(STEP, answer).await.map_err(failure::unavailable)?.map_err(failure::unavailable)??;
+    if heir.row.term != database.claim().row().term || !database.ownership().is(|it| *it == Phase::Paused) {
+        return Err(ComputeError::NotHere);
+    }
+    *database.heir.lock() = Some(heir);
+    Ok(())
 }
 
 pub fn move_log(host: &Host, MoveLog { database, from, to }: MoveLog) -> bool {

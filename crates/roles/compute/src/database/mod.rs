@@ -52,6 +52,8 @@ pub struct Database {
     pub scales: Mutex<Scales>,
     named: Mutex<Named>,
     pub marks: Marks,
+    /// Where it goes as it leaves, if it is being moved.
+    pub heir: Mutex<Option<Box<Placement>>>,
 }
 
 /// Orders the carrying of local copies' marks across a restore or a reset.
@@ -89,6 +91,7 @@ impl Database {
             engine: tidewell_engine::Database::sharing(commons.spares.clone(), team, storage),
             streams: Streams::new(commons.streams.clone(), group, position),
             team: KnownTeam::default(),
+            heir: Mutex::default(),
             marks: Marks::default(),
             activity: Mutex::new(Activity::new()),
             scales: Mutex::new(Scales::new(tokio::time::Instant::now())),

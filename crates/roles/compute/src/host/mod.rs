@@ -2,6 +2,7 @@
 //!
 //! A database is absent, starting or awake. Whoever asks for one that is starting, or on its way out, waits.
 
+mod heir;
 mod memory;
 mod pulse;
 mod rows;
@@ -178,7 +179,7 @@ impl Host {
     ) -> Result<(Arc<Database>, bool), ComputeError> {
         if let Some(placement) = placement {
             assert_eq!(placement.row.id, key.database, "a placement is for its target");
-            self.start(key, placement)?;
+            self.start(key, placement, None)?;
         }
         let mut confirming = None;
         loop {

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tidewell_core::TeamId;
 use tidewell_engine::crash::blamed;
 use tidewell_shares::{Permit, Share};
-use tidewell_wire::catalog::Placement;
+use tidewell_wire::catalog::{Placement, Switch};
 use tidewell_wire::compute::ComputeError;
 use tidewell_wire::names::FindAwake;
 use tokio::time::Instant;
@@ -26,8 +26,13 @@ use crate::supervisor::supervise;
 const KEPT_PLACES_ONE_IN: usize = 16;
 
 impl Host {
-    /// Starts the database unless it is here already.
-    pub(super) fn start(self: &Arc<Self>, key: Key, placement: &Placement) -> Result<(), ComputeError> {
+    /// Starts the database unless it is here already. A `bequest` is its owner's suspend.
+    pub(super) fn start(
+        self: &Arc<Self>,
+        key: Key,
+        placement: &Placement,
+        bequest: Option<Switch>,
+    ) -> Result<(), ComputeError> {
         let mut slots = self.slots.write();
         let listed = slots.len();
         let vacant = match slots.entry(key) {
@@ -42,13 +47,16 @@ impl Host {
         }
         // A take-over is never refused: the database can't even go idle without one.
         let is_take_over = !key.replica && placement.row.open_segment().is_some();
-        let share = placement.row.team.as_deref().map(|team| self.places.of(TeamId::of(Some(team))));
+        let share = self.share_of(placement);
         if !is_take_over {
             self.check_room(listed, share.as_ref())?;
         }
         let counted = share.map(|share| share.count(1));
-        let writer =
-            (!key.replica).then(|| wake::begin(&self.context, &self.paging.cache, &self.batches, placement));
+        let mut placement = Box::new(placement.clone());
+        let writer = (!key.replica).then(|| match bequest {
+            Some(suspend) => self.begin_as_heir(&mut placement, suspend),
+            None => wake::begin(&self.context, &self.paging.cache, &self.batches, &placement),
+        });
         let start = Arc::new(Start {
             writer,
             news: Mutex::default(),
@@ -58,13 +66,17 @@ impl Host {
         vacant.insert(Slot::Starting(start.clone()));
         self.pulse.listed.fetch_add(1, Relaxed);
         self.pulse.waking.fetch_add(1, Relaxed);
-        let stay = self.clone().keep(key, start, Box::new(placement.clone()), counted);
+        let stay = self.clone().keep(key, start, placement, counted);
         self.context.node.network.executor().spawn(blamed(key.database, stay));
         Ok(())
     }
 
+    pub(super) fn share_of(&self, placement: &Placement) -> Option<Share> {
+        placement.row.team.as_deref().map(|team| self.places.of(TeamId::of(Some(team))))
+    }
+
     /// The last places are kept for teams that have few.
-    fn check_room(&self, listed: usize, share: Option<&Share>) -> Result<(), ComputeError> {
+    pub(super) fn check_room(&self, listed: usize, share: Option<&Share>) -> Result<(), ComputeError> {
         let max = self.context.options.databases_max;
         let few = max / KEPT_PLACES_ONE_IN;
         if listed >= max {

@@ -35,7 +35,7 @@ pub fn begin(context: &Context, cache: &Cache, batches: &Arc<Batches>, placement
         && row.open_segment().is_none()
         && !cache.holds(Key { database: row.id, replica: false });
     let mut prepared = prepare(context, placement, is_cold);
-    let writer = context.log.writer(row.clone(), placement.page_server.clone());
+    let writer = context.log.writer(row.clone(), placement.page_server.clone(), None);
     if is_cold {
         batches.begin_later(writer.clone());
         let (batches, writer) = (batches.clone(), writer.clone());
@@ -192,12 +192,17 @@ async fn replica(
     replica
 }
 
-/// Returns if this compute has too few log nodes for a segment. They may be cut only from this one.
-pub async fn hopeless(context: &Context) {
+/// Whether this compute has too few log nodes for a segment. They may be cut only from this one.
+pub fn lacks_log_nodes(context: &Context) -> bool {
     let is_usable = |node: &&NodeState| node.info.role == Role::Log && node.takes_work();
+    context.node.fleet().nodes.values().filter(is_usable).count() < 3
+}
+
+/// Returns if it does.
+pub async fn hopeless(context: &Context) {
     loop {
         sleep(HOPE_LASTS).await;
-        if context.node.fleet().nodes.values().filter(is_usable).count() < 3 {
+        if lacks_log_nodes(context) {
             return;
         }
     }

@@ -8,9 +8,10 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use tidewell_log_client::End;
-use tidewell_wire::catalog::Command;
+use tidewell_wire::balance::Inherit;
+use tidewell_wire::catalog::{Command, Placement};
 use tidewell_wire::row::{Row, Usage};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::batches::Batches;
 use crate::database::{Database, Side};
@@ -29,6 +30,8 @@ pub const TRANSACTION_GRACE: Duration = Duration::from_millis(500);
 const REQUEST_GRACE: Duration = Duration::from_secs(5);
 /// And then for those that it has stopped, so that their CPU time is counted.
 const STOP_GRACE: Duration = Duration::from_millis(500);
+/// After this long the database suspends without its heir, so that it can wake elsewhere.
+const HEIR_TIME_MAX: Duration = Duration::from_secs(2);
 const POLL_EVERY: Duration = Duration::from_millis(5);
 
 /// Serves until the database is suspended, which gives true, or taken away.
@@ -182,7 +185,19 @@ async fn give_up(database: &Database) -> bool {
         database.pages.end_trail().await;
     }
     primary.writer.row_changed(Row::clone(&claim.row()));
-    let suspend = primary.writer.suspend(page_count, primary.with_last_writes(database.usage()));
+    let (usage, heir) = (primary.with_last_writes(database.usage()), database.heir.lock().take());
+    let suspend = async {
+        if let Some(heir) = heir.filter(|_| is_leaving)
+            && let Some((row, suspend)) = primary.writer.bequeath(page_count, usage).await
+        {
+            let link = claim.context.node.link(&heir.compute);
+            let inherited = link.call(&Inherit { placement: Placement { row, ..*heir }, suspend });
+            if let Ok(Ok(Ok(row))) = timeout(HEIR_TIME_MAX, inherited).await {
+                primary.writer.row_changed(row);
+            }
+        }
+        primary.writer.suspend(page_count, usage).await
+    };
     // Even when the row has gone, this is what ends the writer and so releases the requests that wait for it.
     let end = tokio::select! {
         end = suspend => end,
