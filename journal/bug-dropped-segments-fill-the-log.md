@@ -15,4 +15,4 @@ Only an upload or a later term would have freed those, and both waited for the t
 
 **Test.** That seed. Afterwards 100,000 seeds passed: 20,000 plain ones, 70,000 harsh ones, and 10,000 with two old disks.
 
-**Left.** A node that has restarted ignores such a notice for a segment with records, since a restarted catalog may have listed it. So that copy still waits for an upload or a later term.
+A node that had restarted [ignored such a notice](bug-restarted-node-keeps-a-dropped-segment.md).

@@ -376,6 +376,7 @@ impl<P: Clone + PartialEq> LogNode<P> {
                 unreadable: Vec::new(),
                 due: None,
                 is_excused: false,
+                given_up: None,
                 heard_at: now,
                 waiters: Vec::new(),
             }

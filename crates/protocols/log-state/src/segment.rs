@@ -32,6 +32,8 @@ pub(crate) struct Segment<P> {
     pub due: Option<RangeInclusive<Position>>,
     /// Its row lists it no longer, or not yet, so nobody counts on what it lacks.
     pub is_excused: bool,
+    /// Its writer has given it up. This counts the reads of its row since then, and since a catalog last listed all segments.
+    pub given_up: Option<u8>,
     /// When it was made, or its writer last spoke.
     pub heard_at: Duration,
     /// Readers that wait for the commit point to rise.

@@ -33,6 +33,9 @@ const BUSY_POLL_FACTOR: u32 = 40;
 const UNWRITTEN_POLL_FACTOR: u32 = 15;
 /// A wake counts as dead once its segment has been stale this many times over. One that was only slow must start again.
 const DEAD_WAKE_FACTOR: u32 = 3;
+/// Polls never overlap, so the second read began after the first had ended. A restarted catalog that had seen the segment
+/// by then has listed it, or never will.
+const GIVEN_UP_READS: u8 = 2;
 /// Commits wait while a sweep runs, so it goes in steps.
 const SWEPT_AT_ONCE: usize = 512;
 const CACHED_LOOKED_AT_MAX: usize = 4096;
@@ -100,8 +103,12 @@ impl<P: Clone + PartialEq> LogNode<P> {
         let Some(end) = end else {
             // A restarted catalog may have sealed it, and listed it without its writer.
             let is_open = self.grant_mut(id).is_some_and(|grant| !grant.sealed);
-            if is_open || self.segments.get(&id).is_some_and(|segment| segment.records.is_empty()) {
+            let Some(segment) = self.segments.get_mut(&id) else { return };
+            if is_open || segment.records.is_empty() {
                 self.forget(id);
+            } else if segment.given_up.is_none() {
+                segment.given_up = Some(0);
+                self.databases.entry(segment.database).and_modify(|known| known.polls = 0);
             }
             return;
         };
@@ -161,6 +168,8 @@ impl<P: Clone + PartialEq> LogNode<P> {
             let silent = now >= segment.heard_at + self.config.stale_after;
             let listed = row.iter().flat_map(|row| &row.segments).find(|listed| listed.id == id);
             segment.is_excused = silent && listed.is_none();
+            let is_decisive = listed.is_none() && row.is_some_and(|row| row.term == segment.term);
+            segment.given_up = segment.given_up.map(|reads| if is_decisive { reads + 1 } else { 0 });
             self.review_shortage(id);
             let segment = &self.segments[&id];
             // A writer's silence proves nothing: its `Switch` may be on its way, even after its death.
@@ -199,6 +208,7 @@ impl<P: Clone + PartialEq> LogNode<P> {
                 Some(_) => {}
                 // In its own term it may yet be listed: a roll-over or a take-over fills it first.
                 None if row.is_some_and(is_superseded) => self.forget(id),
+                None if segment.given_up >= Some(GIVEN_UP_READS) => self.forget(id),
                 None if silent && segment.records.is_empty() && is_unwanted => self.forget(id),
                 // A restart brings back what lay past a closed segment's end, and only an upload passes that now.
                 None if silent => {

@@ -28,7 +28,6 @@ impl<P: Clone + PartialEq> LogNode<P> {
     /// Seals every segment, and lists them.
     pub fn seal_all(&mut self) -> Vec<HeldSegment> {
         let ids: Vec<_> = self.segments.keys().copied().collect();
-        ids.into_iter().for_each(|id| self.stop_appends(id));
         self.strays.clear();
         // The rebuild may lose those uploads, and then needs whatever the log still has of them.
         for database in self.databases.values_mut() {
@@ -36,12 +35,13 @@ impl<P: Clone + PartialEq> LogNode<P> {
             database.sealed_lineage =
                 database.segments.iter().map(|id| lineage(self.segments[id].term.0)).max();
         }
-        self.list_segments()
+        self.seal_some(&ids)
     }
 
     /// Seals those of the segments that it has, and lists all.
     pub fn seal_some(&mut self, ids: &[SegmentId]) -> Vec<HeldSegment> {
         ids.iter().for_each(|id| self.stop_appends(*id));
+        self.segments.values_mut().flat_map(|segment| &mut segment.given_up).for_each(|reads| *reads = 0);
         self.list_segments()
     }
 

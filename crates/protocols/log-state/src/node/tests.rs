@@ -391,9 +391,7 @@ fn a_bad_frame_stays_on_disk_until_its_record_is_uploaded() {
     assert_eq!(bench.node.stats().allocated_bytes, 0);
 }
 
-/// An open bug. A restarted catalog may have listed such a segment, and the node can't tell that it hasn't.
 #[test]
-#[should_panic(expected = "it keeps a segment that was given up")]
 fn a_restarted_node_drops_a_segment_that_its_take_over_has_given_up() {
     let (mut bench, record) = (Bench::new(8 * MIB), Bytes::from_static(b"tail"));
     let (position, commit) = (Position(1), Position(0));
@@ -404,6 +402,16 @@ fn a_restarted_node_drops_a_segment_that_its_take_over_has_given_up() {
         4096,
         &Scan { frames: vec![(0, frame)], ..Scan::default() },
     );
+    let row = Row { term: Term(2), ..Row::new(DatabaseId(1), "shop".into()) };
+    let keeps_after_a_read = |bench: &mut Bench| {
+        bench.node.row_read(bench.now, row.id, Some(&row));
+        bench.node.stats().live_bytes > 0
+    };
+    assert!((0..3).all(|_| keeps_after_a_read(&mut bench)), "its `Switch` may be on its way");
     bench.send(1, Request::Closed { end: None });
-    assert_eq!(bench.node.stats().live_bytes, 0, "it keeps a segment that was given up");
+    for _ in 0..3 {
+        bench.node.seal_some(&[]);
+        assert!(keeps_after_a_read(&mut bench), "a restarted catalog may be about to list it");
+    }
+    assert!(!keeps_after_a_read(&mut bench), "it keeps a segment that was given up");
 }
