@@ -221,7 +221,11 @@ impl Writer {
 
     /// Whether it can't find an earlier commit, and so takes no new one.
     pub fn is_searching(&self) -> bool {
-        !self.survey.has_passed(&self.row)
+        !self.survey.has_passed(&self.row) || self.is_audit_held_up()
+    }
+
+    fn is_audit_held_up(&self) -> bool {
+        self.audit.as_ref().is_some_and(|audit| audit.is_held_up())
     }
 
     /// Whether another `bytes` may be appended now.
@@ -296,11 +300,7 @@ impl Writer {
 
     /// The log nodes that were sent commits which it can't find.
     pub fn awaited(&self) -> impl Iterator<Item = &NodeName> {
-        let audited = self
-            .current
-            .iter()
-            .filter(|_| self.audit.as_ref().is_some_and(|audit| audit.is_held_up()))
-            .map(|current| &current.segment);
+        let audited = self.current.iter().filter(|_| self.is_audit_held_up()).map(|current| &current.segment);
         let unseen = self
             .survey
             .unseen(&self.row)

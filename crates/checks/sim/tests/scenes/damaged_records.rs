@@ -4,6 +4,7 @@ use std::os::unix::fs::FileExt;
 
 use tidewell_faults::lab::{Lab, NodeId};
 use tidewell_faults::sleep_ms;
+use tidewell_testkit::{Database, eventually};
 
 use crate::lost_copies::{commit_to_two, reports, rows, start};
 use crate::play_with;
@@ -64,22 +65,45 @@ fn a_damaged_last_commit_beside_a_lost_disk_is_reported_after_any_number_of_rest
     });
 }
 
+/// Gives the silent log node.
+async fn leave_the_only_good_copy_silent(lab: &Lab, shop: &Database) -> NodeId {
+    let two = commit_to_two(lab, shop, Lab::kill).await;
+    shop.run(&marked_insert()).await;
+    lab.cut_power(&[lab.role("log"), lab.role("page")].concat());
+    damage_marked_record(lab, two[1]);
+    start(lab, &lab.except(&two[..1])).await;
+    sleep_ms(10_000).await;
+    two[0]
+}
+
+#[test]
+fn a_writer_that_waits_for_the_only_good_copy_takes_no_commit_and_holds_up_no_drain() {
+    play_with(&[AWAKE], async |scene| {
+        let (lab, shop) = (&scene.lab, create(&scene.lab, "shop").await);
+        let compute = crate::api(lab, 0).compute_of("shop").await;
+        leave_the_only_good_copy_silent(lab, &shop).await;
+        let refusal = shop.script(&marked_insert()).await.unwrap_err();
+        let api = crate::api(lab, 0);
+        api.post(&format!("nodes/{compute}/drain"), serde_json::json!({})).await;
+        let held = || lab.metric(lab.named(&compute).unwrap(), "tidewell_compute_databases");
+        eventually("its compute is empty", async || held().await == Some(0.0)).await;
+        assert_eq!(refusal.code, "UNAVAILABLE");
+        lab.heal().await;
+        assert_eq!(rows(&shop).await, 11);
+    });
+}
+
 #[test]
 fn going_on_fails_while_a_writer_waits_for_the_only_good_copy() {
     play_with(&[AWAKE], async |scene| {
         let (lab, shop) = (&scene.lab, create(&scene.lab, "shop").await);
-        let two = commit_to_two(lab, &shop, Lab::kill).await;
-        shop.run(&marked_insert()).await;
-        lab.cut_power(&[lab.role("log"), lab.role("page")].concat());
-        damage_marked_record(lab, two[1]);
-        start(lab, &lab.except(&two[..1])).await;
-        sleep_ms(10_000).await;
+        let silent = leave_the_only_good_copy_silent(lab, &shop).await;
         let go_on = crate::api(lab, 0).call("POST", "nodes/go-on", serde_json::Value::Null).await;
         for said in [
             go_on.expect_err("it goes on").message,
             shop.script("SELECT x FROM t").await.unwrap_err().message,
         ] {
-            assert!(said.contains(&lab.nodes[two[0]].name), "{said}");
+            assert!(said.contains(&lab.nodes[silent].name), "{said}");
         }
         lab.heal().await;
         assert_eq!(rows(&shop).await, 11);

@@ -32,9 +32,10 @@ const FAILURES_PER_LOOK: u32 = 8;
 impl Writer {
     /// Moves the change of segments, or the suspend, one step on.
     pub(super) fn steer(&mut self, cx: &mut Context<'_>) {
-        let drained = self.witnessed == self.tail.end() && self.nonce_confirmed == self.nonce_wanted;
-        if drained
-            && self.audit.is_none()
+        // A suspend adds no commit, so it needn't wait for a silent holder. Nor for reads, which only that one could confirm.
+        let is_quiet = self.audit.is_none() && self.nonce_confirmed == self.nonce_wanted;
+        if self.witnessed == self.tail.end()
+            && (is_quiet || self.is_audit_held_up())
             && !matches!(self.phase, Phase::Joint(_, Some(_)))
             && let Some((page_count, usage)) = self.suspend.take()
         {
@@ -83,9 +84,7 @@ impl Writer {
             | Phase::Queued(_)
             | Phase::Bequeathed(_) => {}
         }
-        if self.audit.as_ref().is_some_and(|audit| audit.is_held_up())
-            || !matches!(self.phase, Phase::Opening(_) | Phase::Joint(..))
-        {
+        if self.is_audit_held_up() || !matches!(self.phase, Phase::Opening(_) | Phase::Joint(..)) {
             self.turn = None;
         }
     }
