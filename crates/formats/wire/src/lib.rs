@@ -8,6 +8,7 @@ use serde::de::DeserializeOwned;
 
 pub mod activity;
 pub mod audit;
+pub mod awaited;
 pub mod balance;
 pub mod baton;
 pub mod catalog;

@@ -16,10 +16,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewell_core::{Generation, NodeName, Position, Term};
+use tidewell_wire::awaited::{Awaited, Presence};
 use tidewell_wire::catalog::Command;
 use tidewell_wire::log::{ReadFollowed, Reply, Request, SealAnswer, Until};
 use tidewell_wire::row::{Member, Owner, Row, Segment};
-use tidewell_wire::standstill::awaited_log_nodes;
 
 use crate::machine::{Asking, Context, Input, Output, backoff};
 use crate::tail::Tail;
@@ -268,10 +268,10 @@ impl Recovery {
         let end = run_after(committed, ranges());
         let gap = ranges().any(|range| *range.start() > end);
         let needs_all = gap || is_blind(&self.row, &answers);
-        if needs_all && !awaited(&self.row, &answers, cx).is_empty() {
+        if needs_all && awaited(&self.row, &answers, true, cx).is_some() {
             return self.seal(gap, cx);
         }
-        if needs_all && silent(&self.row, &answers, cx).next().is_some() {
+        if needs_all && awaited(&self.row, &answers, false, cx).is_some() {
             let Some(attested) = self.attested else {
                 cx.out.push(Output::AskWitnesses(open(&self.row).id));
                 self.stage = Stage::Canvassing(answers);
@@ -423,32 +423,19 @@ fn is_gone(member: &Member, answer: Option<&SealAnswer>, cx: &Context<'_>) -> bo
     answer.map_or(is_retired(member, cx), |answer| answer.disk != member.disk)
 }
 
-/// Whether two members have answered from their own disks, so that a silent third can count as the one bad disk.
-fn can_spare_one(segment: &Segment, answers: &Answers, cx: &Context<'_>) -> bool {
-    let is_sound = |(member, answer): &(&Member, &Option<SealAnswer>)| {
-        answer.as_ref().is_some_and(|it| it.disk == member.disk) && !is_retired(member, cx)
-    };
-    segment.members.iter().zip(answers).filter(is_sound).count() >= 2
-}
-
-/// The members that have neither answered nor been retired.
-fn silent<'a>(row: &'a Row, answers: &Answers, cx: &Context<'_>) -> impl Iterator<Item = &'a Member> {
-    let members = open(row).members.iter().zip(answers);
-    members.filter(|(member, answer)| answer.is_none() && !is_retired(member, cx)).map(|(member, _)| member)
-}
-
-/// The silent members that are neither retired nor given up. Either kind can show no more than an empty disk would.
-fn awaited<'a>(row: &'a Row, answers: &Answers, cx: &Context<'_>) -> Vec<&'a str> {
+/// The silent members that must still answer. `may_give_up` is false where it is known that none can be spared.
+fn awaited(row: &Row, answers: &Answers, may_give_up: bool, cx: &Context<'_>) -> Option<Awaited> {
     let segment = open(row);
     let is_given_up = |member: &Member| {
         row.extras.given_up.as_ref().is_some_and(|(id, node)| *id == segment.id && *node == member.node)
             && !cx.fleet.nodes.get(&member.node).is_some_and(|node| node.alive)
-            && can_spare_one(segment, answers, cx)
     };
-    silent(row, answers, cx)
-        .filter(|member| !is_given_up(member))
-        .map(|member| member.node.as_str())
-        .collect()
+    Awaited::of_members(segment, |member| match answer_of(row, answers, member) {
+        answer if is_retired(member, cx) || is_gone(member, answer, cx) => Presence::Lost,
+        Some(_) => Presence::Sound,
+        None if may_give_up && is_given_up(member) => Presence::GivenUp,
+        None => Presence::Silent,
+    })
 }
 
 /// The end of the unbroken run after `known` whose records a quorum has synced, each to its own disk. Those are
@@ -527,14 +514,13 @@ impl Sealing {
             ));
         }
         if self.lacks > Some(row.uploaded()) {
-            let whom = awaited_log_nodes(&[silent(row, &self.answers, cx).next()?.node.as_str()], false);
+            let whom = Awaited { can_give_up: false, ..awaited(row, &self.answers, false, cx)? }.advice();
             return Some(format!(
                 "a receipt shows a commit that the other log nodes lack, so the take-over waits for {whom}"
             ));
         }
-        let missing = Some(awaited(row, &self.answers, cx)).filter(|missing| !missing.is_empty())?;
+        let whom = awaited(row, &self.answers, true, cx)?.advice();
         let why = if self.needs_all { "a record is torn or damaged, so " } else { "" };
-        let whom = awaited_log_nodes(&missing, can_spare_one(open(row), &self.answers, cx));
         Some(format!("{why}the take-over waits for {whom}"))
     }
 }

@@ -12,7 +12,7 @@ mod chores;
 mod liveness;
 mod placer;
 
-pub use awaited::{Awaited, awaited, giving_up};
+pub use awaited::{awaited, giving_up};
 pub use balancer::{Balancer, Move, Workers};
 pub use choice::Reason;
 pub use chores::{Chore, chores, copy_target, has_last_copy, lost_by, short_segment, still_commits};

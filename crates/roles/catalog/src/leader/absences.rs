@@ -1,11 +1,9 @@
 //! What the leader makes of the [roll call](crate::raft::roll).
 
-use tidewell_catalog_state::leader::{Awaited, Probe, awaited};
-use tidewell_core::NodeName;
+use tidewell_catalog_state::leader::{Probe, awaited};
 use tidewell_wire::catalog::{Answer, CatalogError};
 use tidewell_wire::fleet::Role;
 use tidewell_wire::row::Row;
-use tidewell_wire::standstill::awaited_log_nodes;
 
 use super::{Desk, Leader};
 
@@ -30,12 +28,11 @@ impl Leader {
 
     /// Refuses a request that would only be held in vain.
     pub(super) fn require_log_nodes(&self, desk: &Desk, row: &Row) -> Answer<()> {
-        let Some(Awaited { nodes, can_give_up }) = awaited(row, &desk.fleet) else { return Ok(()) };
-        let names: Vec<_> = nodes.iter().map(NodeName::as_str).collect();
-        if !names.iter().all(|name| self.member.gate.roll.is_lasting(name)) {
+        let Some(awaited) = awaited(row, &desk.fleet) else { return Ok(()) };
+        if !awaited.nodes.iter().all(|name| self.member.gate.roll.is_lasting(name.as_str())) {
             return Ok(());
         }
-        let whom = awaited_log_nodes(&names, can_give_up);
+        let whom = awaited.advice();
         Err(CatalogError::Awaits(format!("the database can't start yet: the take-over waits for {whom}")))
     }
 }

@@ -13,10 +13,10 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tidewell_catalog_state::backup::{Canvass, Holdings, Ruling};
-use tidewell_catalog_state::leader::Awaited;
 use tidewell_catalog_state::{Op, read};
 use tidewell_core::{DatabaseId, NodeName, SegmentId};
 use tidewell_wire::Call;
+use tidewell_wire::awaited::Awaited;
 use tidewell_wire::fleet::{NodeInfo, Role};
 use tidewell_wire::rebuild::{HeldSegment, ListVersions, ListWritten, ReadDiskStamp, Uploaded, Written};
 use tidewell_wire::row::Row;

@@ -10,12 +10,12 @@
 use std::collections::BTreeSet;
 
 use tidewell_core::{DiskId, Timestamp};
+use tidewell_wire::awaited::{Awaited, Presence};
 use tidewell_wire::fleet::{NodeInfo, Role};
 use tidewell_wire::row::{Member, Row, Segment};
 use tidewell_wire::version::Version;
 
 use super::{Holdings, Logged};
-use crate::leader::Awaited;
 use crate::{Table, read};
 
 /// How the log nodes have answered the catalog.
@@ -86,9 +86,8 @@ impl Canvass {
     }
 
     fn wait_for<'a>(&self, nodes: impl Iterator<Item = &'a NodeInfo>, can_give_up: bool) -> Option<Awaited> {
-        let awaited = nodes.filter(|node| !can_give_up || !self.given_up.contains(node));
-        let nodes: Vec<_> = awaited.map(|node| node.name.clone()).collect();
-        (!nodes.is_empty()).then_some(Awaited { nodes, can_give_up })
+        let presence = |node| if self.given_up.contains(node) { Presence::GivenUp } else { Presence::Silent };
+        Awaited::among(nodes.map(|node| (&node.name, presence(node))), can_give_up)
     }
 
     fn awaited_by_unlisted(&self, logged: &Logged) -> Option<Awaited> {
@@ -113,8 +112,12 @@ impl Canvass {
             return None;
         }
         let has = |nodes: &[NodeInfo], member: &Member| nodes.iter().any(|node| node.disk == member.disk);
-        let sound = open.members.iter().filter(|member| has(&self.read, member) && !has(&self.lost, member));
-        self.wait_for(self.silent_members(row), sound.count() >= 2)
+        Awaited::of_members(open, |member| match member {
+            _ if has(&self.given_up, member) => Presence::GivenUp,
+            _ if has(&self.silent, member) => Presence::Silent,
+            _ if has(&self.read, member) && !has(&self.lost, member) => Presence::Sound,
+            _ => Presence::Lost,
+        })
     }
 
     fn silent_members(&self, row: &Row) -> impl Iterator<Item = &NodeInfo> {
