@@ -21,8 +21,8 @@ Free seats go first to silent nodes, and then to lost disks under their old ids.
 - **A silent member may have that second copy.** The exhaustive test found this. So a record with one known copy in each segment waits for it, unless it is given up.
 - **Silent nodes can outnumber the free seats,** as the same test showed. The catalog then waits until the rest are given up.
 
-**Cost.** The whole catalog waits, and not only the rows concerned. That takes a roll-over or a wake that is under way as most members restart, a silent log node, and a restart or silence of another.
+**Cost.** A wait, which takes a roll-over or a wake that is under way as most members restart, a silent log node, and a restart or silence of another. At first [the whole catalog waited](bug-one-roll-over-stops-the-catalog.md) in every case.
 
-**Left.** Marking only the doubtful rows would narrow the wait. A forgotten segment can still hide on two machines that are both given up, or on an undetected old disk beside a silent node. Refusing `go-on` for every pair of silent machines would stop the catalog after each power cut that loses a zone.
+**Left.** A forgotten segment can still hide on two machines that are both given up, or on an undetected old disk beside a silent node. Refusing `go-on` for every pair of silent machines would stop the catalog after each power cut that loses a zone.
 
 **Tests.** `settled` in catalog-state tries 7,776 states of five nodes in eight phases of a roll-over. The scenes are `half_roll_overs`.

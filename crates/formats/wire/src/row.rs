@@ -2,6 +2,7 @@
 
 mod quorums;
 mod stored;
+mod unsettled;
 mod usage;
 
 use serde::{Deserialize, Serialize};
@@ -10,6 +11,7 @@ use tidewell_core::{
     SegmentId, Term, Timestamp,
 };
 
+pub use self::unsettled::Unsettled;
 pub use self::usage::Usage;
 use crate::rebuild::{LEAP, lineage};
 
@@ -92,6 +94,8 @@ stored::extras! {
     50 => anchor: Option<(SegmentId, NodeName)>,
     /// How far into its lineage the last rebuild began its terms.
     55 => salt: u32,
+    /// A restarted catalog has yet to hear enough of a segment that may follow the open one.
+    51 => unsettled: Option<Box<Unsettled>>,
     /// When the catalog added it. Rows from before the cluster's version 8 lack this.
     67 => made_at: Option<Timestamp>,
     /// The store has lost an object of its present state, so each commit needs its page server's leave.

@@ -11,6 +11,7 @@ pub mod changes;
 mod crashes;
 mod ends;
 mod entry;
+mod fences;
 mod guard;
 mod homes;
 mod hosts;

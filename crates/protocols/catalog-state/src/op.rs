@@ -7,7 +7,7 @@ use tidewell_core::{
 use tidewell_wire::catalog::{Applied, Command, Refusal};
 use tidewell_wire::fleet::NodeInfo;
 use tidewell_wire::log::BlindEnd;
-use tidewell_wire::row::{PinPurpose, Process, Row, Segment};
+use tidewell_wire::row::{PinPurpose, Process, Row, Segment, Unsettled};
 use tidewell_wire::version::ClusterVersion;
 
 use crate::archive::{Archiving, LongQueue};
@@ -97,6 +97,10 @@ pub enum Op {
     EndWake(DatabaseId, Term),
     /// The leader has stored or deleted pieces of the audit log.
     Archive(LongQueue, Archiving),
+    /// As `Fenced`, and marks the rows that must wait for silent log nodes.
+    FencedInPart(Vec<(DatabaseId, Option<Segment>)>, Vec<(DatabaseId, Unsettled)>),
+    /// Fences such a row at last, or else renews its mark.
+    Settle(DatabaseId, Box<Result<Option<Segment>, Unsettled>>),
 }
 
 impl From<Command> for Op {
@@ -169,16 +173,9 @@ impl<'a, T: TableMut> Machine<'a, T> {
                 machine.drop_spent_pins(entry);
                 Ok(())
             }),
-            Op::Fenced(databases) => {
-                self.publish_nodes_again();
-                if is_0_3(self.table) {
-                    crate::stops::note_fence(self.table, self.now);
-                }
-                for (database, next) in databases {
-                    self.edit(database, |_, entry| entry.pass_the_forgotten(next)).ok();
-                }
-                Ok(())
-            }
+            Op::Fenced(fenced) => self.fence(fenced, Vec::new()),
+            Op::FencedInPart(fenced, unsettled) => self.fence(fenced, unsettled),
+            Op::Settle(database, ruling) => self.settle_segments(database, *ruling),
             Op::GiveUp { database, segment, node } => self.edit(database, |_, entry| {
                 require(entry.row.open_segment().is_some_and(|open| open.id == segment))?;
                 entry.row.extras.given_up = Some((segment, node));
@@ -432,7 +429,7 @@ impl<'a, T: TableMut> Machine<'a, T> {
     pub fn edit(&mut self, id: DatabaseId, change: impl FnOnce(&mut Self, &mut Entry) -> Verdict) -> Verdict {
         let before = read::entry(self.table, id).ok_or(Refusal::NotFound)?;
         let mut entry = before.clone();
-        let verdict = change(self, &mut entry);
+        let verdict = change(self, &mut entry).and_then(|()| entry.require_settled_since(&before));
         if verdict.is_ok() {
             entry.tidy(self.now);
             if !entry.is_awake() {

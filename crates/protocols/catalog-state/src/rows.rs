@@ -16,8 +16,6 @@ use crate::{Entry, TableMut, keyring, ledger, names, read, spent};
 
 /// How soon a head falls due again when its page server's clock is behind the leader's.
 const REVISIT_MS: u64 = 2000;
-/// Far more changes than a row can have between two heartbeats, by which the log nodes hear of them.
-const FORGOTTEN_CHANGES_MAX: u64 = 1 << 10;
 
 impl<T: TableMut> Machine<'_, T> {
     pub fn create(&mut self, row: Row, branch_of: Option<(DatabaseId, Position)>) -> Verdict {
@@ -339,16 +337,6 @@ impl Entry {
             self.make_due();
         }
         self.row.settings = settings;
-        Ok(())
-    }
-
-    pub(crate) fn pass_the_forgotten(&mut self, next: Option<Segment>) -> Verdict {
-        self.require_live()?;
-        if let Some((open, next)) = self.row.open_segment().zip(next) {
-            self.roll(open.id, next)?;
-        }
-        self.row.version += FORGOTTEN_CHANGES_MAX;
-        self.row.generation.0 += FORGOTTEN_CHANGES_MAX;
         Ok(())
     }
 

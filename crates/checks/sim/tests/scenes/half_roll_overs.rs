@@ -5,6 +5,7 @@ use tidewell_faults::lab::{Lab, NodeId};
 use tidewell_faults::sleep_ms;
 use tidewell_testkit::Database;
 
+use crate::forgetful_catalog::{serves, start};
 use crate::lost_copies::rows;
 use crate::lost_uploads::back_up;
 use crate::power_cuts::come_back_without;
@@ -95,6 +96,42 @@ fn a_restarted_catalog_goes_on_without_one_member_of_a_roll_over_if_it_is_told_t
         sleep_ms(20_000).await;
         api(lab, 0).call("POST", "nodes/go-on", Value::Null).await.unwrap();
         assert_eq!(rows(&shop).await, ROWS);
+    });
+}
+
+#[test]
+fn only_the_database_that_was_rolling_over_waits_for_a_late_log_node() {
+    play_without_detours(OPTIONS, async |scene| {
+        let lab = &scene.lab;
+        let [late, emptied] = commit_in_half_a_roll_over(lab).await;
+        lab.wipe(emptied);
+        let shop = come_back_without(lab, &[late]).await;
+        sleep_ms(20_000).await;
+        assert!(serves(lab).await, "the whole catalog waits");
+        create(lab, "other").await;
+        // By now the table has the empty disk, so only the row's mark knows that one was lost.
+        start(lab, "catalog").await;
+        go_on_is_refused(lab, late).await;
+        for database in [&shop, &shop.replica(None)] {
+            database.script("SELECT x FROM t").await.expect_err("it serves");
+        }
+        has_every_row_once_all_are_back(lab, &shop).await;
+    });
+}
+
+#[test]
+fn a_roll_over_stays_in_doubt_when_the_only_node_that_showed_it_falls_silent() {
+    play_without_detours(OPTIONS, async |scene| {
+        let lab = &scene.lab;
+        let late = commit_in_half_a_roll_over(lab).await;
+        let shop = come_back_without(lab, &late).await;
+        go_on_is_refused(lab, late[0]).await;
+        assert!(serves(lab).await, "the whole catalog waits");
+        let old = members(lab, "shop").await;
+        let shower = lab.role("log").into_iter().find(|node| !old.contains(node)).unwrap();
+        lab.kill(shower);
+        go_on_is_refused(lab, shower).await;
+        has_every_row_once_all_are_back(lab, &shop).await;
     });
 }
 

@@ -102,6 +102,8 @@ fn weigh(op: &Op) -> Weight {
         | Op::Saved(..)
         | Op::Stamp { .. }
         | Op::Fenced(_)
+        | Op::FencedInPart(..)
+        | Op::Settle(..)
         | Op::EndWake(..)
         | Op::BlindEnds(_)
         | Op::Evicting(_)

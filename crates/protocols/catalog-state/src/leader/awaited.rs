@@ -18,6 +18,9 @@ fn presence(member: &Member, fleet: &Liveness) -> Presence {
 }
 
 pub fn awaited(row: &Row, fleet: &Liveness) -> Option<Awaited> {
+    if let Some(mark) = &row.extras.unsettled {
+        return Some(mark.awaited.clone());
+    }
     let is_gone = |node: &NodeName, process| fleet.standing(node, Some(process)) == Standing::Gone;
     row.owner.as_ref().filter(|it| it.taking_over || is_gone(&it.process.node, it.process.incarnation))?;
     let open = row.open_segment()?;

@@ -53,7 +53,8 @@ pub fn chores(entry: &Entry, fleet: &Liveness, now: Timestamp) -> Vec<Chore> {
     let row = &entry.row;
     let standing = |process: &Process| fleet.standing(&process.node, Some(process.incarnation));
     let has_workers = |role| fleet.workers(role).next().is_some();
-    let owner = row.owner.as_ref().filter(|_| !entry.deleting).map(|owner| standing(&owner.process));
+    let can_switch = !entry.deleting && row.extras.unsettled.is_none();
+    let owner = row.owner.as_ref().filter(|_| can_switch).map(|owner| standing(&owner.process));
     let any_replica = |wanted| row.replicas.iter().any(|replica| standing(&replica.process) == wanted);
     let needed = |chore: &Chore| match chore {
         Chore::Bury => entry.deleting,

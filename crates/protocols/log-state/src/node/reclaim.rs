@@ -168,7 +168,8 @@ impl<P: Clone + PartialEq> LogNode<P> {
             let silent = now >= segment.heard_at + self.config.stale_after;
             let listed = row.iter().flat_map(|row| &row.segments).find(|listed| listed.id == id);
             segment.is_excused = silent && listed.is_none();
-            let is_decisive = listed.is_none() && row.is_some_and(|row| row.term == segment.term);
+            let is_decisive = listed.is_none()
+                && row.is_some_and(|row| row.term == segment.term && row.extras.unsettled.is_none());
             segment.given_up = segment.given_up.map(|reads| if is_decisive { reads + 1 } else { 0 });
             self.review_shortage(id);
             let segment = &self.segments[&id];

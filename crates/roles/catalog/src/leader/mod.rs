@@ -20,6 +20,7 @@ mod news;
 mod notify;
 mod recent;
 mod set_aside;
+mod unsettled;
 mod upgrade;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
@@ -38,7 +39,7 @@ use tidewell_wire::catalog::{Answer, CatalogError, Change, Command, Placement};
 use tidewell_wire::fleet::Role;
 use tidewell_wire::names::{Naming, Unnamed};
 use tidewell_wire::row::Row;
-use tokio::sync::{Semaphore, oneshot, watch};
+use tokio::sync::{Notify, Semaphore, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -56,6 +57,7 @@ pub struct Leader {
     /// Marks each change of a node's standing.
     fleet_changed: watch::Sender<()>,
     scan_wanted: watch::Sender<()>,
+    found_unsettled: Notify,
     /// Bounds each kind of chore, so that waiting clients, whose wakes come another way, go first.
     turns: [Semaphore; Chore::ALL.len()],
     /// Seals that wait for their answers, by nonce.
@@ -75,6 +77,7 @@ struct Desk {
     short: HashMap<DatabaseId, Vec<NodeName>>,
     /// The rows whose take-overs wait, and the dead log nodes that they wait for.
     awaited: HashMap<DatabaseId, Vec<NodeName>>,
+    unsettled: BTreeSet<DatabaseId>,
     /// The nodes whose rows wait for a review, and the log node whose rows are having it.
     to_scan: BTreeSet<NodeName>,
     scanning: Option<NodeName>,
@@ -139,6 +142,7 @@ async fn lead(member: &Arc<Member>, term: u64) -> anyhow::Result<()> {
             running: HashSet::new(),
             short: HashMap::new(),
             awaited: HashMap::new(),
+            unsettled: BTreeSet::new(),
             to_scan: BTreeSet::new(),
             scanning: None,
             probing: HashSet::new(),
@@ -155,6 +159,7 @@ async fn lead(member: &Arc<Member>, term: u64) -> anyhow::Result<()> {
             has_quorum: AtomicBool::new(true),
             fleet_changed: watch::Sender::new(()),
             scan_wanted: watch::Sender::new(()),
+            found_unsettled: Notify::new(),
             turns: Chore::ALL.map(|chore| Semaphore::new(chores::at_once(chore))),
             seals: Mutex::default(),
             awaited: news::Awaited::default(),
@@ -170,6 +175,7 @@ async fn lead(member: &Arc<Member>, term: u64) -> anyhow::Result<()> {
     leader.spawn(leader.clone().tend_fleet());
     leader.spawn(leader.clone().balance());
     leader.spawn(crate::archive::keep(member.clone()));
+    leader.spawn(leader.clone().settle());
     leader.spawn(crate::hours::keep(member.clone()));
     leader.spawn(crate::hours::sweep(member.clone()));
     tokio::select! {
@@ -204,6 +210,11 @@ impl Leader {
             None => desk.awaited.remove(&id),
             Some(awaited) => desk.awaited.insert(id, awaited.nodes),
         };
+        if entry.row.extras.unsettled.is_none() {
+            desk.unsettled.remove(&id);
+        } else if desk.unsettled.insert(id) {
+            self.found_unsettled.notify_one();
+        }
         let chores = tidewell_catalog_state::leader::chores(entry, &desk.fleet, Timestamp::now());
         for &chore in &chores {
             if desk.running.insert((id, chore)) {
@@ -258,7 +269,7 @@ impl Leader {
         want: Want,
         gateway: Option<&NodeName>,
     ) -> Answer<Placement> {
-        if want == Want::Primary && gateway.is_some() {
+        if (want == Want::Primary || entry.row.extras.unsettled.is_some()) && gateway.is_some() {
             self.require_log_nodes(desk, &entry.row)?;
         }
         let (admitted, storage_room) = self.member.state.read(|table| {

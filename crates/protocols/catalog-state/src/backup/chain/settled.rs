@@ -7,19 +7,23 @@
 //! - it is unlisted, one machine is silent, and no other has restarted since the catalog last heard of it; or
 //! - one machine is silent and given up, and every other has the disk that it had.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 
 use tidewell_core::{DiskId, Timestamp};
 use tidewell_wire::awaited::{Awaited, Presence};
 use tidewell_wire::fleet::{NodeInfo, Role};
-use tidewell_wire::row::{Member, Row, Segment};
+use tidewell_wire::row::{Member, Row, Segment, Unsettled};
 use tidewell_wire::version::Version;
 
 use super::{Holdings, Logged};
 use crate::{Table, read};
 
 /// How the log nodes have answered the catalog.
+#[derive(Clone)]
 pub struct Canvass {
+    /// Every node of the table.
+    known: Vec<NodeInfo>,
     read: Vec<NodeInfo>,
     silent: Vec<NodeInfo>,
     given_up: Vec<NodeInfo>,
@@ -70,15 +74,31 @@ impl Canvass {
                 .any(|node| known.iter().all(|old| old.info.incarnation != node.incarnation)),
             may_start_later: read::version(table).is_some_and(|it| it.in_use >= Version::RELEASE_0_3),
             read,
+            known: known.into_iter().map(|node| node.info).collect(),
         }
+    }
+
+    /// For a row that an earlier fence has marked. Any node may have restarted since, and any of its disks have been replaced.
+    fn since_mark(&self, row: &Row) -> Cow<'_, Self> {
+        let Some(mark) = &row.extras.unsettled else { return Cow::Borrowed(self) };
+        let replaced = mark.disks.iter().filter(|(_, disk)| self.nodes().all(|node| node.disk != *disk));
+        let as_it_was = |(name, disk): &(_, DiskId)| {
+            let node = self.known.iter().chain(self.nodes()).find(|node| node.name == *name)?;
+            Some(NodeInfo { disk: *disk, ..node.clone() })
+        };
+        let lost = replaced.filter_map(as_it_was).chain(self.lost.iter().cloned()).collect();
+        Cow::Owned(Self { lost, has_restarts: true, ..self.clone() })
+    }
+
+    fn nodes(&self) -> impl Iterator<Item = &NodeInfo> {
+        self.silent.iter().chain(&self.lost).chain(&self.read)
     }
 
     /// Who takes the seats of a settled segment that no holder has, in order. Those that may have had its records come
     /// first, so that a take-over misses them.
     pub fn stand_ins(&self) -> Vec<NodeInfo> {
         let mut seated = BTreeSet::new();
-        let all = self.silent.iter().chain(&self.lost).chain(&self.read);
-        all.filter(|node| seated.insert(&node.name)).cloned().collect()
+        self.nodes().filter(|node| seated.insert(&node.name)).cloned().collect()
     }
 
     fn unsound_machines(&self) -> usize {
@@ -137,6 +157,7 @@ pub enum Ruling {
 impl Holdings {
     /// Unlisted segments must be sealed, and all of the database's if they [outrun](Self::outrun) the row.
     pub fn ruling(&self, row: &Row, canvass: &Canvass) -> Ruling {
+        let canvass = &*canvass.since_mark(row);
         let outrun = self.outrun(row, |name| canvass.read.iter().any(|node| node.name == *name));
         // Two machines may hold commits of which the rest show nothing.
         let is_wary = canvass.unsound_machines() >= 2;
@@ -156,10 +177,25 @@ impl Holdings {
         }
     }
 
+    /// The mark by which a row can wait alone. It can't if it may have a later term than it shows, since much else goes by
+    /// a row's owner, or by its having none.
+    pub fn mark(&self, row: &Row, canvass: &Canvass, awaited: Awaited) -> Option<Unsettled> {
+        if let Some(mark) = &row.extras.unsettled {
+            return Some(Unsettled { awaited, ..Unsettled::clone(mark) });
+        }
+        let is_listed = |id| row.segments.iter().any(|listed| listed.id == id);
+        let unlisted = self.0.iter().filter(|(id, logged)| logged.term == row.term && !is_listed(**id));
+        (row.owner.is_some() && self.highest_term() <= row.term).then(|| Unsettled {
+            segments: unlisted.map(|(id, _)| *id).collect(),
+            disks: canvass.nodes().map(|node| (node.name.clone(), node.disk)).collect(),
+            awaited,
+        })
+    }
+
     /// Whom a rebuild must hear, before it works out the [chain](Self::chain) from the backup's row.
     pub fn awaited_by_rebuild(&self, row: &Row, canvass: &Canvass) -> Option<Awaited> {
         let may_leave = self.successors(row).any(|logged| logged.members().next().is_some());
-        self.awaited(row, canvass, self.successors(row), may_leave)
+        self.awaited(row, &canvass.since_mark(row), self.successors(row), may_leave)
     }
 
     fn awaited<'a>(
@@ -170,7 +206,14 @@ impl Holdings {
         may_leave_open: bool,
     ) -> Option<Awaited> {
         let of_open = canvass.awaited_by_open(row, self).filter(|_| may_leave_open);
-        unlisted.filter_map(|logged| canvass.awaited_by_unlisted(logged)).chain(of_open).reduce(Awaited::and)
+        let mut marked = row.extras.unsettled.iter().flat_map(|mark| &mark.segments);
+        let is_hidden = marked.any(|id| !self.0.contains_key(id));
+        let of_hidden = is_hidden.then(|| canvass.awaited_by_unlisted(&Logged::default())).flatten();
+        unlisted
+            .filter_map(|logged| canvass.awaited_by_unlisted(logged))
+            .chain(of_hidden)
+            .chain(of_open)
+            .reduce(Awaited::and)
     }
 
     /// The segments, even empty ones, to which a `Switch` that the row lacks may have led.

@@ -1,0 +1,80 @@
+//! What a restarted catalog records of the rows whose last changes it may have forgotten.
+
+use tidewell_core::DatabaseId;
+use tidewell_wire::catalog::Refusal;
+use tidewell_wire::row::{Row, Segment, Unsettled, Usage};
+
+use crate::op::{Machine, Verdict, require};
+use crate::version::is_0_3;
+use crate::{Entry, TableMut};
+
+/// Far more changes than a row can have between two heartbeats, by which the log nodes hear of them.
+const FORGOTTEN_CHANGES_MAX: u64 = 1 << 10;
+
+impl<T: TableMut> Machine<'_, T> {
+    pub fn fence(
+        &mut self,
+        fenced: Vec<(DatabaseId, Option<Segment>)>,
+        unsettled: Vec<(DatabaseId, Unsettled)>,
+    ) -> Verdict {
+        self.publish_nodes_again();
+        if is_0_3(self.table) {
+            crate::stops::note_fence(self.table, self.now);
+        }
+        for (database, next) in fenced {
+            self.edit(database, |_, entry| entry.pass_the_forgotten(next)).ok();
+        }
+        for (database, mark) in unsettled {
+            self.edit(database, |_, entry| entry.leave_unsettled(mark)).ok();
+        }
+        Ok(())
+    }
+
+    pub fn settle_segments(
+        &mut self,
+        database: DatabaseId,
+        ruling: Result<Option<Segment>, Unsettled>,
+    ) -> Verdict {
+        self.edit(database, |_, entry| {
+            require(entry.row.extras.unsettled.is_some())?;
+            match ruling {
+                Ok(next) => entry.pass_the_forgotten(next),
+                Err(mark) => entry.leave_unsettled(mark),
+            }
+        })
+    }
+}
+
+impl Entry {
+    fn pass_the_forgotten(&mut self, next: Option<Segment>) -> Verdict {
+        self.require_live()?;
+        if let Some((open, next)) = self.row.open_segment().zip(next) {
+            self.roll(open.id, next)?;
+        }
+        self.row.version += FORGOTTEN_CHANGES_MAX;
+        self.row.generation.0 += FORGOTTEN_CHANGES_MAX;
+        self.row.extras.unsettled = None;
+        Ok(())
+    }
+
+    /// Its replicas go, since the open segment may not be where the commits are.
+    fn leave_unsettled(&mut self, mark: Unsettled) -> Verdict {
+        self.pass_the_forgotten(None)?;
+        while let Some(replica) = self.row.replicas.first() {
+            self.remove_replica(replica.claim, Usage::default());
+        }
+        self.row.extras.unsettled = Some(mark.into());
+        Ok(())
+    }
+
+    /// Refuses any change that takes the open segment of a marked row for its last, unless it lifts the mark.
+    pub(crate) fn require_settled_since(&self, before: &Self) -> Verdict {
+        let log = |row: &Row| (row.term, row.open_segment().map(|open| open.id));
+        match before.row.extras.unsettled.as_ref().and(self.row.extras.unsettled.as_ref()) {
+            Some(mark) if log(&self.row) != log(&before.row) || !self.row.replicas.is_empty() => {
+                Err(Refusal::Conflict(format!("the database waits for {}", mark.awaited.advice())))
+            }
+            _ => Ok(()),
+        }
+    }
+}
