@@ -121,9 +121,31 @@ pub fn still_commits(row: &Row, fleet: &Liveness) -> bool {
     row.owner.as_ref().is_some_and(|owner| !owner.taking_over) && row.is_quorum(works)
 }
 
-/// The oldest closed segment that is short of copies.
+/// The oldest closed segment that is short of copies, or has them all in one zone and needn't.
 pub fn short_segment<'a>(row: &'a Row, fleet: &Liveness) -> Option<&'a Segment> {
-    row.segments.iter().find(|segment| segment.end.is_some() && sound_holders(segment, fleet).len() < COPIES)
+    let is_short = |segment: &&Segment| {
+        let sound = sound_nodes(segment, fleet);
+        sound_holders(segment, fleet).len() < COPIES
+            || only_zone(&sound).is_some_and(|zone| {
+                targets(&sound, fleet).iter().flat_map(|it| &it.zone).any(|it| it != zone)
+            })
+    };
+    row.segments.iter().filter(|segment| segment.end.is_some()).find(is_short)
+}
+
+fn sound_nodes<'a>(segment: &Segment, fleet: &'a Liveness) -> Vec<&'a NodeInfo> {
+    sound_holders(segment, fleet).into_iter().filter_map(|node| Some(&fleet.peer(node)?.state.info)).collect()
+}
+
+fn only_zone<'a>(nodes: &[&'a NodeInfo]) -> Option<&'a String> {
+    let (first, rest) = nodes.split_first()?;
+    first.zone.as_ref().filter(|_| !rest.is_empty() && rest.iter().all(|node| node.zone == first.zone))
+}
+
+/// The working log nodes on other machines than these holders'.
+fn targets<'a>(holders: &[&NodeInfo], fleet: &'a Liveness) -> Vec<&'a NodeInfo> {
+    let apart = |info: &&NodeInfo| holders.iter().all(|holder| holder.machine != info.machine);
+    fleet.workers(Role::Log).map(|peer| &peer.state.info).filter(apart).collect()
 }
 
 /// Whether one more loss could leave a closed segment with no copy.
@@ -147,19 +169,16 @@ pub fn lost_by(entry: &Entry, fleet: &Liveness) -> Vec<NodeName> {
 /// The log node for a further copy, on a machine that has none, and if it can be, with room and in a zone that has none.
 /// `attempt` moves the choice on after a failure.
 pub fn copy_target(segment: &Segment, fleet: &Liveness, attempt: u32) -> Option<NodeInfo> {
-    let sound = sound_holders(segment, fleet).into_iter().filter_map(|node| fleet.peer(node));
-    let sound: Vec<_> = sound.map(|peer| &peer.state.info).collect();
-    let apart = |info: &&NodeInfo| sound.iter().all(|holder| holder.machine != info.machine);
-    let mut targets: Vec<_> = fleet.workers(Role::Log).map(|peer| &peer.state.info).filter(apart).collect();
+    let sound = sound_nodes(segment, fleet);
+    let mut targets = targets(&sound, fleet);
     let roomy =
         |info: &&NodeInfo| fleet.peer(&info.name).is_some_and(|peer| peer.vitals.pressure < PRESSURE_HIGH);
     if attempt == 0 && targets.iter().any(roomy) {
         targets.retain(roomy);
     }
     let new_zone = |info: &&NodeInfo| sound.iter().all(|holder| holder.zone != info.zone);
-    // A third copy in the zone of the other two would end the repair, and leave them all to one fault.
-    let is_in_one_zone = sound.len() >= 2 && sound.iter().all(|holder| holder.zone == sound[0].zone);
-    if (attempt == 0 || is_in_one_zone) && targets.iter().any(new_zone) {
+    // Another copy in the zone of all the rest would leave them to one fault.
+    if (attempt == 0 || only_zone(&sound).is_some()) && targets.iter().any(new_zone) {
         targets.retain(new_zone);
     }
     let turn = (segment.id.0 as u32 as usize + attempt as usize).checked_rem(targets.len())?;

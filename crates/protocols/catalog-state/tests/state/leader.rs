@@ -154,6 +154,24 @@ fn a_restarted_log_node_is_unhealthy_until_its_segments_are_copied() {
 }
 
 #[test]
+fn a_closed_segment_in_one_zone_is_copied_to_another() {
+    let (mut catalog, mut fleet) = (Catalog::at(0), Liveness::new(1, []));
+    for name in NODES {
+        let zone = Some(if name == "log-4" { "b" } else { "a" }.into());
+        fleet.heard(NodeInfo { zone, ..info(name, 1) }, Vitals { ready: true, ..Vitals::default() });
+    }
+    catalog.ok(catalog.wake(DB));
+    catalog.ok(catalog.suspend(DB, 4, commits(0)));
+    assert_eq!(catalog.chores(&fleet), [Chore::Repair]);
+    let crowded = catalog.row(DB).segments.remove(0);
+    assert_eq!(copy_target(&crowded, &fleet, 1).unwrap().name, "log-4".into());
+    catalog.ok(Op::Copied { database: DB, segment: crowded.id, holder: process("log-4") });
+    assert_eq!(catalog.chores(&fleet), []);
+    kill(&mut fleet, "log-4");
+    assert_eq!(catalog.chores(&fleet), [], "no other zone can take a copy");
+}
+
+#[test]
 fn routes_agree_return_to_their_cache_and_keep_replicas_apart() {
     let (mut catalog, mut fleet, mut placer) = (Catalog::at(0), fleet(), Placer::default());
     let first = placer.compute(&fleet, &catalog.entry(DB), Want::Primary, None);
