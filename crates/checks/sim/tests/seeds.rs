@@ -64,6 +64,12 @@ fn going_on_after_power_cuts_keeps_the_promises() {
 }
 
 #[test]
+fn lost_zones_keep_the_promises() {
+    let output = simulate(&["--seeds=8", "--jobs=4", "--episodes=zones"]);
+    assert!(output.starts_with("8 seeds kept every promise"));
+}
+
+#[test]
 fn a_forgetful_catalog_keeps_the_promises() {
     let output = simulate(&["--seeds=4", "--jobs=4", "--episodes=forgetful-catalog"]);
     assert!(output.starts_with("4 seeds kept every promise"));

@@ -39,7 +39,7 @@ use tokio::task::JoinHandle;
 
 use crate::check::Promise;
 use crate::client::Client;
-use crate::nemesis::Episode;
+use crate::nemesis::{Episode, zones};
 use crate::record::{Micros, Recorder};
 use crate::workload::Session;
 use crate::{PATIENCE, patiently, sleep_ms};
@@ -302,6 +302,11 @@ impl Lab {
         words.push(format!("--store-url=http://{}", machines.store_for(id)));
         words.push("--store-plain-http".into());
         words.extend(node.is_dialed().then(|| format!("--advertise={}", machines.advertised(id))));
+        if self.options.episodes.contains(&Episode::Zones) {
+            words.extend(
+                zones().iter().position(|zone| zone.contains(&id)).map(|zone| format!("--zone=zone-{zone}")),
+            );
+        }
         // Small caches and short timers, so that seconds of load reach what would otherwise take hours.
         let usual = [
             format!("{}=--threads=2", node.role),

@@ -48,6 +48,8 @@ pub enum Episode {
     PowerCuts,
     /// Nodes go forward and back between two releases. The upgrade is finalized after two thirds of the run
     Upgrades,
+    /// The nodes are in three zones. One stops for a while, and one loses all its disks
+    Zones,
 }
 
 /// The `kinds` take turns without end. The mixed episodes are those of `plan`, whatever comes between them.
@@ -70,6 +72,7 @@ pub fn schedule(kinds: &[Episode], mut plan: Plan, seed: u64) -> impl Iterator<I
         Episode::Moves => Some(moves(&mut rng)),
         Episode::PowerCuts => Some(super::power_cuts::plan(round, &mut rng)),
         Episode::Upgrades => Some(super::upgrades::plan(round, &mut rng)),
+        Episode::Zones => Some(super::zones::plan(&mut rng)),
         Episode::Gray => Some(gray(&mut rng)),
         Episode::Undeletions => Some(errand(Errand::Undelete, &mut rng)),
         Episode::Cancellations => Some(errand(Errand::Cancel, &mut rng)),

@@ -9,6 +9,7 @@ mod plan;
 mod power_cuts;
 mod upgrades;
 mod zombie;
+mod zones;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -17,6 +18,7 @@ pub use aimed::Episode;
 use fastrand::Rng;
 use plan::{Harm, Plan, Step, Victims};
 use serde_json::Value;
+pub use zones::zones;
 
 use crate::check::Promise;
 use crate::lab::{Lab, NodeId, nodes_of};
@@ -103,6 +105,14 @@ impl<'a> Nemesis<'a> {
             Step::LoseDisk { node, seed } => {
                 if !nodes_of(&["log", "catalog"]).contains(&node) || lab.require_health().await {
                     self.lose_disk(node, &mut Rng::with_seed(seed)).await;
+                }
+            }
+            Step::LoseZone(nodes) => {
+                lab.require_health().await.then_some(())?;
+                self.note(format!("give {} empty disks", lab.names(&nodes)));
+                for node in nodes {
+                    lab.wipe(node);
+                    lab.forget_saved_disk(node);
                 }
             }
             Step::SpoilTier { node, seed } => {

@@ -31,6 +31,8 @@ pub enum Step {
         node: NodeId,
         seed: u64,
     },
+    /// Once all nodes are healthy, these lose their disks at one instant.
+    LoseZone(Vec<NodeId>),
     SpoilTier {
         node: NodeId,
         seed: u64,

@@ -1,0 +1,33 @@
+//! The nodes are in three zones, and whole zones fail. No loss of one may need an operator.
+
+use fastrand::Rng;
+
+use super::aimed::wait;
+use super::plan::{HEALTH_LAG_MS, Harm, Step, Victims};
+use crate::lab::{NodeId, every_node, nodes_of};
+
+/// Each role's nodes take turns, so the first zone has two log nodes. The store is in none.
+pub fn zones() -> [Vec<NodeId>; 3] {
+    let of_zone = |zone| {
+        let roles = ["catalog", "log", "page", "compute", "gateway"].into_iter();
+        roles.flat_map(|role| nodes_of(&[role]).into_iter().skip(zone).step_by(3)).collect()
+    };
+    std::array::from_fn(of_zone)
+}
+
+pub(super) fn plan(rng: &mut Rng) -> Vec<Step> {
+    let zones = zones();
+    let harm = |zone: usize, harm| Step::Harm(Victims::Nodes(zones[zone].clone()), harm);
+    let cut = Harm::Cut { company: Vec::new(), others: every_node(), outward: true, both_ways: true };
+    let outage = rng.choice([Harm::Kill, Harm::Pause, cut]).unwrap();
+    // Without the first zone, too few log nodes are left for a wake.
+    let (away, other) = (rng.usize(1..3), rng.usize(..3));
+    let mut steps = vec![wait(500..2000, rng), harm(other, Harm::Pause), wait(20..300, rng), Step::Heal];
+    if rng.u8(..4) > 0 {
+        steps.extend([harm(away, outage), wait(0..3000, rng), Step::AwaitCommits, Step::Heal]);
+        steps.push(Step::Wait { ms: HEALTH_LAG_MS });
+    }
+    steps.extend([Step::LoseZone(zones[other].clone()), wait(0..3000, rng), Step::Heal]);
+    steps.push(Step::Wait { ms: HEALTH_LAG_MS });
+    steps
+}
