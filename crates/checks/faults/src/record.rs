@@ -130,7 +130,10 @@ pub enum What {
     /// Most of the catalog's disks were lost at the event's start, and it had been rebuilt by its end.
     LostCatalog,
     /// Two log disks went back at the event's start. One had returned by its end, and every database had committed.
-    OldLogDisks,
+    OldLogDisks {
+        /// When their copies were made.
+        saved: Micros,
+    },
     /// A fault, for whoever reads the record.
     Note(String),
     /// A breach that was plain at the time, such as a crash.

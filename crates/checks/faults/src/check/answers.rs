@@ -30,14 +30,16 @@ pub fn check(events: &[Event], report: &mut Report) {
         lives.entry(event.life).or_default().push(event);
     }
     let old_disks: Vec<&Event> =
-        events.iter().filter(|event| matches!(event.what, What::OldLogDisks)).collect();
+        events.iter().filter(|event| matches!(event.what, What::OldLogDisks { .. })).collect();
     // A request for a deleted database runs on whichever has its name now.
     let is_explained = |event: &Event, failure: &Failure| {
         let name = names.get(&event.life).filter(|_| absences.may_meet(event));
         let namesakes = names.iter().filter(|(_, other)| Some(*other) == name).map(|(life, _)| life);
-        let mut causes =
-            [&event.life].into_iter().chain(namesakes).flat_map(|life| &lives[life]).chain(&old_disks);
-        causes.any(|cause| explains(cause, event, failure))
+        [&event.life].into_iter().chain(namesakes).any(|life| {
+            let old_disks =
+                old_disks.iter().filter(|cause| lives[life].iter().any(|it| may_be_lacking(cause, it)));
+            lives[life].iter().chain(old_disks).any(|cause| explains(cause, event, failure))
+        })
     };
     let of_compute = |event: &&Event| matches!(&event.what, What::FullDisk { role } if role == "compute");
     let full_disks: Vec<&Event> = events.iter().filter(of_compute).collect();
@@ -113,7 +115,7 @@ pub fn check(events: &[Event], report: &mut Report) {
                 *report.counts.entry("damaged objects".into()).or_default() += 1;
                 continue;
             }
-            What::OldLogDisks => {
+            What::OldLogDisks { .. } => {
                 *report.counts.entry("pairs of old log disks".into()).or_default() += 1;
                 continue;
             }
@@ -183,18 +185,34 @@ fn explains(cause: &Event, event: &Event, failure: &Failure) -> bool {
                 || What::SUSPENDS.contains(&&**call) && event.end - event.start > INTERRUPTED_AFTER
         }
         // Only a hole, which is over once every database has committed.
-        (What::OldLogDisks, "DAMAGED", _)
+        (What::OldLogDisks { .. }, "DAMAGED", _)
             if !failure.message.contains("accept-loss") || !overlap(cause, event) =>
         {
             false
         }
-        (What::DamagedObject | What::OldLogDisks, "DAMAGED", status)
+        (What::DamagedObject | What::OldLogDisks { .. }, "DAMAGED", status)
             if status == 200 || status == 500 && !failure.in_transaction =>
         {
             cause.start < event.end && event.start < cause.end + DAMAGE_REMEMBERED
         }
         _ => false,
     }
+}
+
+/// Whether the event may have made a commit that the old disks lack. One that failed may still commit later.
+fn may_be_lacking(old_disks: &Event, event: &Event) -> bool {
+    let What::OldLogDisks { saved } = old_disks.what else { return false };
+    let has_failed = match &event.what {
+        What::Create { .. } => false,
+        What::Write { result, .. } => result.is_err(),
+        What::Restore { failure, .. }
+        | What::Vacuum { failure }
+        | What::Call { failure, .. }
+        | What::Grow { failure, .. } => failure.is_some(),
+        _ => return false,
+    };
+    event.start < old_disks.start && (has_failed || event.end >= saved)
+        || !has_failed && overlap(old_disks, event)
 }
 
 fn overlap(one: &Event, other: &Event) -> bool {

@@ -456,11 +456,13 @@ fn a_database_is_damaged_only_while_an_object_of_its_own_is() {
 }
 
 #[test]
-fn any_database_may_have_a_hole_while_two_log_disks_are_old() {
+fn only_a_database_that_was_written_since_their_copies_may_have_a_hole_while_two_log_disks_are_old() {
     let hole = || Err(Failure { message: "run `tidewell db accept-loss`".into(), ..error(500, "DAMAGED") });
-    History::new().add(0, What::OldLogDisks).write(12, true, hole()).concurrently().holds();
-    History::new().add(0, What::OldLogDisks).write(12, true, hole()).breaks(Promise::Errors);
-    History::new().add(0, What::OldLogDisks).fail(12, 500, "DAMAGED").concurrently().breaks(Promise::Errors);
+    let old = |saved| What::OldLogDisks { saved };
+    History::new().add(0, old(0)).write(12, true, hole()).concurrently().holds();
+    History::new().add(0, old(250_000)).write(12, true, hole()).concurrently().breaks(Promise::Errors);
+    History::new().add(0, old(0)).write(12, true, hole()).breaks(Promise::Errors);
+    History::new().add(0, old(0)).fail(12, 500, "DAMAGED").concurrently().breaks(Promise::Errors);
 }
 
 #[test]

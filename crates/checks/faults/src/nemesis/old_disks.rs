@@ -28,6 +28,7 @@ impl Nemesis<'_> {
         let commit = || patiently(|| async { session.touch(&database).await.ok() });
         commit().await?;
         lab.require_health().await.then_some(())?;
+        let saved = session.record.now();
         for node in lab.role("log") {
             lab.save_disk(node).await;
         }
@@ -67,7 +68,7 @@ impl Nemesis<'_> {
         lab.role("log").into_iter().for_each(|node| lab.forget_saved_disk(node));
         lab.heal().await;
         let has_recovered = lab.require_health().await && self.workload.require_progress().await;
-        session.record.add(went_back, 0, What::OldLogDisks);
+        session.record.add(went_back, 0, What::OldLogDisks { saved });
         has_recovered.then_some(())
     }
 }
