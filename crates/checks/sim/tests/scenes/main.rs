@@ -35,6 +35,7 @@ mod lost_leaders;
 mod lost_uploads;
 mod migrations;
 mod misled_rebuilds;
+mod needed_waits;
 mod node_names;
 mod old_buckets;
 mod old_disks;
