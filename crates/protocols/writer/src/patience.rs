@@ -2,7 +2,8 @@
 //!
 //! Where every disk or link is slow, leaving helps nothing, and a fixed time would keep the writer leaving for ever. So
 //! the time grows with the record, doubles with each segment that is given up, and shrinks once commits are quick again.
-//! It starts afresh when any member's slow spell ends, since the other two may then have stalled.
+//! It starts afresh when any member's slow spell ends, since the other two may then have stalled. A spell can also end
+//! unseen, so it starts afresh after a long rest too.
 
 use std::time::Duration;
 
@@ -13,6 +14,8 @@ const PATIENCE_MAX: Duration = Duration::from_secs(64);
 const SLOW_BYTES_PER_S: u64 = 4 << 20;
 /// A sync may wait for the one before it, and the next may be slower.
 const SYNC_MARGIN: u32 = 4;
+/// For this long after its last commit, a writer still goes by what that taught it.
+pub const PATIENCE_LASTS: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Patience(Duration);

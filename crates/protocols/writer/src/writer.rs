@@ -21,7 +21,7 @@ use crate::audit::Audit;
 use crate::dropped::Dropped;
 use crate::machine::{Asking, Context, Input, Machine, Turn, earliest};
 use crate::opening::Opening;
-use crate::patience::Patience;
+use crate::patience::{PATIENCE_LASTS, Patience};
 use crate::recovery::{Recovered, Recovery};
 use crate::replication::{Goal, Replication, Trouble};
 use crate::survey::Survey;
@@ -106,6 +106,8 @@ pub struct Writer {
     left_behind: (Vec<NodeName>, Duration),
     dropped: Dropped,
     patience: Patience,
+    /// Since when it has had nothing to commit.
+    resting_since: Option<Duration>,
     /// The view of the fleet in which more zones were last out of reach, or were tried for.
     zones_tried: Option<FleetVersion>,
     /// When to try again in the same view, since a node that is slow for a while never changes it.
@@ -164,6 +166,7 @@ impl Writer {
             left_behind: Default::default(),
             dropped: Dropped::default(),
             patience: Patience::default(),
+            resting_since: None,
             zones_tried: None,
             zones_retry_at: None,
             reannounce_at: None,
@@ -424,6 +427,11 @@ impl Writer {
     fn send(&mut self, cx: &mut Context<'_>) {
         if self.nonce_confirmed == self.nonce_sent {
             self.nonce_sent = self.nonce_wanted;
+        }
+        if self.commit == self.tail.end() {
+            self.resting_since.get_or_insert(cx.now);
+        } else if cx.is_due(self.resting_since.take().map(|since| since + PATIENCE_LASTS)) {
+            self.patience = Patience::default();
         }
         let goal = Goal {
             tail: &self.tail,

@@ -78,6 +78,28 @@ fn a_writer_soon_leaves_two_stalled_disks_after_a_slow_spell() {
     });
 }
 
+/// The third member was never slow, so its quick sync shows no recovery.
+#[test]
+fn a_writer_soon_leaves_two_stalled_disks_after_a_slow_spell_of_theirs_alone() {
+    play_with(&[AWAKE], async |scene| {
+        let lab = &scene.lab;
+        lab.kill(lab.role("log")[3]);
+        let shop = create(lab, "shop").await;
+        let two = &members(lab, "shop").await[..2];
+        two.iter().for_each(|node| lab.stall_disk(*node));
+        let spell = async {
+            sleep_ms(10_000).await;
+            lab.heal().await;
+        };
+        tokio::join!(shop.run(SMALL), spell);
+        sleep_ms(30_000).await;
+        members(lab, "shop").await[..2].iter().for_each(|node| lab.stall_disk(*node));
+        timeout(Duration::from_secs(2), shop.run(SMALL))
+            .await
+            .expect("its patience has outlasted the slow spell");
+    });
+}
+
 #[test]
 fn a_large_record_crosses_a_slow_link_once() {
     play_with(&[AWAKE], async |scene| {
