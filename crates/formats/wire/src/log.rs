@@ -193,6 +193,10 @@ pub struct KeepReceipts {
     pub caught_up: Vec<(SegmentId, Position)>,
 }
 
+/// Asks a compute which of these segments its writer of that term has left or given up.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListLeft(pub Vec<(DatabaseId, Term, SegmentId)>);
+
 /// Asks a compute or a page server for the receipts that it has of these segments.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadReceipts(pub Vec<SegmentId>);
@@ -245,6 +249,7 @@ crate::calls! {
     0x012d: RecordEnds => Answer<()>;
     0x0203: ReadFollowed => Option<Position>;
     0x0390: KeepReceipts => bool;
+    0x04d7: ListLeft => Vec<SegmentId>;
     0x0391: ReadReceipts => Vec<(SegmentId, Position)>;
     0x0120: PollRows => Answer<Vec<Option<Row>>>;
     0x0202: CopySegment => Result<(), String>;

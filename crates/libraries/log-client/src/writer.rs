@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewell_core::{NodeName, Position, Term};
+use tidewell_core::{NodeName, Position, SegmentId, Term};
 use tidewell_wire::catalog::Switch;
 use tidewell_wire::row::{Row, Usage};
 use tidewell_writer::{End, Input, Machine, Status, Writer as State};
@@ -202,6 +202,11 @@ impl Writer {
 
     pub fn claim(&self) -> u64 {
         self.0.read(State::claim)
+    }
+
+    /// See [`State::has_left`].
+    pub fn has_left(&self, term: Term, segment: SegmentId) -> bool {
+        self.0.read(|state| state.has_left(term, segment))
     }
 
     /// See [`State::awaited`].

@@ -301,6 +301,19 @@ impl Writer {
         }
     }
 
+    /// Whether a segment that a writer of `term` has opened will take no more commits, and will never be proposed.
+    pub fn has_left(&self, term: Term, id: SegmentId) -> bool {
+        let next = match &self.phase {
+            Phase::Opening(opening) => Some(opening.id),
+            Phase::Joint(next, _) => Some(next.segment.id),
+            _ => None,
+        };
+        // Until it has a segment in the row, a rival may win its term.
+        term == self.term
+            && next != Some(id)
+            && self.current.as_ref().is_some_and(|current| current.segment.id != id)
+    }
+
     /// The log nodes that were sent commits which it can't find.
     pub fn awaited(&self) -> impl Iterator<Item = &NodeName> {
         let audited = self.current.iter().filter(|_| self.is_audit_held_up()).map(|current| &current.segment);

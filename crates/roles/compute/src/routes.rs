@@ -49,6 +49,7 @@ pub fn routes(desk: &Arc<Desk>) -> Router {
         .call(on(host, |host, Inspect(target)| inspection::inspect(host, target)))
         .call(on(host, news::await_commit))
         .call(on(host, news::note_pull))
+        .call(on(host, |host, call| async move { host.left_segments(call) }))
         .call(on(host, |host, ReadOldestSnapshot(database)| async move {
             host.awake(database).map(|it| it.pages.versions().oldest()).min()
         }))

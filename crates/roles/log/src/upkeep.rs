@@ -12,7 +12,7 @@ use tidewell_log_state::FileId;
 use tidewell_log_state::frame::{self, Frame};
 use tidewell_wire::catalog::Route;
 use tidewell_wire::compute::Recover;
-use tidewell_wire::log::{EndWakes, PollRows};
+use tidewell_wire::log::{EndWakes, ListLeft, PollRows};
 use tidewell_wire::page::UploadSoon;
 use tidewell_wire::rebuild::{Uploaded, lineage};
 use tidewell_wire::row::Row;
@@ -43,6 +43,7 @@ pub fn poll(server: &Arc<Server>, databases: Vec<DatabaseId>) {
             );
             server.note_uploads(uploaded).await;
             let mut uploads = BTreeMap::<NodeName, Vec<DatabaseId>>::new();
+            let mut unlisted = BTreeMap::<NodeName, Vec<_>>::new();
             let mut dead_wakes = Vec::new();
             for (&database, row) in chunk.iter().zip(rows) {
                 let concern = server.update(|state, now| state.row_read(now, database, row.as_ref()));
@@ -51,6 +52,9 @@ pub fn poll(server: &Arc<Server>, databases: Vec<DatabaseId>) {
                     tracing::error!(%database, %position, %committed, "commits from here on are lost: a take-over went on without them");
                 }
                 dead_wakes.extend(concern.dead_wake.map(|term| (database, term)));
+                for (id, owner) in concern.unlisted.into_iter().zip(row.owner.iter().cycle()) {
+                    unlisted.entry(owner.process.node.clone()).or_default().push((database, row.term, id));
+                }
                 concern.copies.into_iter().for_each(|copy| drop(server.short.try_send(copy)));
                 if let Some(page_server) = row.page_server.clone().filter(|_| concern.upload) {
                     uploads.entry(page_server).or_default().push(database);
@@ -66,11 +70,21 @@ pub fn poll(server: &Arc<Server>, databases: Vec<DatabaseId>) {
             for (page_server, databases) in uploads {
                 server.node.link(&page_server).notify(&UploadSoon(databases));
             }
+            for (owner, segments) in unlisted {
+                let forget = forget_if_left(server.clone(), owner, ListLeft(segments));
+                tokio::spawn(tokio::time::timeout(RECOVERY_TIME_MAX, forget));
+            }
             if !dead_wakes.is_empty() && server.node.versions().may_use(Version::RELEASE_0_3) {
                 server.node.catalog.call(&EndWakes(dead_wakes)).await.ok();
             }
         }
     });
+}
+
+/// A writer's `Closed` can be lost, and a restarted catalog would take the segment for a roll-over that is under way.
+async fn forget_if_left(server: Arc<Server>, owner: NodeName, question: ListLeft) {
+    let left = server.node.link(&owner).call(&question).await.unwrap_or_default();
+    server.update(|state, _| left.into_iter().for_each(|id| state.left(id)));
 }
 
 /// The row's own, unless its head is known to be from before its last rebuild.

@@ -179,3 +179,21 @@ fn a_wake_that_died_long_ago_does_not_stop_a_restarted_catalog() {
         assert_eq!(said, "even so, no database can wake until log nodes take work on three machines");
     });
 }
+
+#[test]
+fn a_log_node_that_missed_the_end_of_a_segment_keeps_no_sign_of_a_roll_over() {
+    play_without_detours(&[AWAKE], async |scene| {
+        let (lab, shop) = (&scene.lab, create(&scene.lab, "shop").await);
+        let left = members(lab, "shop").await[0];
+        lab.network.cut(&[left], &lab.except(&[left]));
+        for _ in 0..15 {
+            shop.run(SMALL).await;
+            lab.network.reset(left);
+            sleep_ms(1000).await;
+        }
+        lab.network.heal();
+        sleep_ms(60_000).await;
+        assert!(!members(lab, "shop").await.contains(&left));
+        assert_eq!(lab.metric(left, "tidewell_log_segments").await, Some(0.0));
+    });
+}

@@ -62,6 +62,8 @@ pub struct Concern {
     pub abandoned: bool,
     /// A wake of this term has long had a segment here, and was never recorded: have the catalog end it.
     pub dead_wake: Option<Term>,
+    /// Empty segments of the owner's term that the row doesn't list: ask the owner whether it has left them.
+    pub unlisted: Vec<SegmentId>,
     /// Closed segments that lack records here. Copy each from its other holders.
     pub copies: Vec<CopySegment>,
     /// Positions that it knows to have been committed, and that a rewind has given out again.
@@ -126,6 +128,13 @@ impl<P: Clone + PartialEq> LogNode<P> {
         );
         self.release(database, beyond);
         self.forget_if_spent(id);
+    }
+
+    /// Its writer has left the segment, which may have been written and closed since it was found empty.
+    pub fn left(&mut self, id: SegmentId) {
+        if self.segments.get(&id).is_some_and(|segment| segment.records.is_empty() && !segment.closed) {
+            self.forget(id);
+        }
     }
 
     /// Forgets an empty segment that no take-over needs a trusted answer about, or can get one.
@@ -215,6 +224,7 @@ impl<P: Clone + PartialEq> LogNode<P> {
                 None if silent => {
                     let is_current = row.is_some_and(|row| row.term == segment.term);
                     concern.upload |= is_current && !segment.records.is_empty();
+                    concern.unlisted.extend((is_current && segment.records.is_empty()).then_some(id));
                     if is_unwanted {
                         self.excuse(id);
                     }

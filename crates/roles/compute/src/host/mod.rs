@@ -19,12 +19,13 @@ use std::time::Duration;
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use tidewell_core::DatabaseId;
-use tidewell_core::{NodeName, TeamId};
+use tidewell_core::{NodeName, SegmentId, TeamId};
 use tidewell_log_client::Writer;
 use tidewell_shares::Shares;
 use tidewell_wire::catalog::Placement;
 use tidewell_wire::compute::{ComputeError, Target};
 use tidewell_wire::fleet::Vitals;
+use tidewell_wire::log::ListLeft;
 use tidewell_wire::names::{FindAwake, Naming};
 use tidewell_wire::row::Row;
 use tokio::time::{sleep, timeout};
@@ -147,6 +148,14 @@ impl Host {
     pub fn awaited_log_nodes(&self) -> Vec<NodeName> {
         let writers: Vec<_> = self.slots.read().values().filter_map(Slot::writer).cloned().collect();
         Vec::from_iter(writers.iter().flat_map(Writer::awaited).collect::<BTreeSet<_>>())
+    }
+
+    pub fn left_segments(&self, ListLeft(segments): ListLeft) -> Vec<SegmentId> {
+        let if_left = |(database, term, segment)| {
+            let writer = self.slots.read().get(&Key { database, replica: false })?.writer()?.clone();
+            writer.has_left(term, segment).then_some(segment)
+        };
+        segments.into_iter().filter_map(if_left).collect()
     }
 
     pub fn all_awake(&self) -> Vec<Arc<Database>> {
