@@ -612,14 +612,30 @@ async fn an_import_keeps_the_values_of_an_added_column() {
     }
 }
 
-/// An open bug. Such an index can't be opened, and so isn't merged.
 #[tokio::test]
-#[should_panic(expected = "the export has a deleted word")]
 async fn an_index_whose_tokenizer_is_absent_keeps_no_deleted_word() {
-    let script =
-        "CREATE VIRTUAL TABLE f USING fts4 (body, tokenize=porter); INSERT INTO f VALUES ('one'), ('secret');
-        DELETE FROM f WHERE rowid = 2;
-        PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = replace(sql, 'porter', 'icu')";
-    let exported = round_trip(&build("", script), u64::MAX).await.unwrap();
-    assert!(!exported.windows(6).any(|bytes| bytes == b"secret"), "the export has a deleted word");
+    let rename = |from, to| {
+        format!(
+            "PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = replace(sql, '{from}', '{to}'); PRAGMA writable_schema = RESET"
+        )
+    };
+    for module in [
+        "fts4 (body, tokenize=porter)",
+        "fts3 (tokenize porter, body)",
+        "fts5 (body, tokenize = 'porter', prefix = 2)",
+    ] {
+        let script = format!(
+            "CREATE VIRTUAL TABLE f USING {module}; INSERT INTO f VALUES ('one'), ('secret');
+            DELETE FROM f WHERE rowid = 2; {}",
+            rename("porter", "icu")
+        );
+        let exported = round_trip(&build("", &script), u64::MAX).await.unwrap();
+        assert!(!exported.windows(6).any(|bytes| bytes == b"secret" || bytes == b"_twin_"), "{module}");
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, exported).unwrap();
+        let source = Connection::open(&file).unwrap();
+        source.execute_batch(&rename("icu", "porter")).unwrap();
+        source.execute_batch("INSERT INTO f (f) VALUES ('integrity-check')").unwrap();
+        assert_eq!(source.query_row("SELECT rowid FROM f WHERE f MATCH 'one'", [], |row| row.get(0)), Ok(1));
+    }
 }

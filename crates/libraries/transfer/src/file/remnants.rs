@@ -9,6 +9,8 @@
 //!
 //! FTS3 and FTS4 merge no lone segment either, and may be unable to delete a row. So such a segment is listed twice, and
 //! merged with itself.
+//!
+//! An index whose tokenizer is absent can't be opened. A merge splits no text, so a twin with the usual one stands in.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::path::Path;
@@ -21,6 +23,7 @@ use tidewell_layer_writer::Spool;
 use super::{SchemaRow, spooled, take_varint};
 use crate::Error;
 
+const TWIN: &str = "tidewell_twin_of_an_index";
 const SAMPLES: &str = "sqlite_stat4";
 /// Any other failure is of a table that can't be used here, and so has had nothing deleted here.
 pub const SHORTAGES: [&str; 5] =
@@ -66,8 +69,7 @@ pub async fn remove_remnants(spool: Arc<Spool>, schema: &[SchemaRow], temp_dir: 
                     let empty = format!("DELETE FROM {SAMPLES} WHERE 1");
                     spooled::run(&database, &[&empty], Access::ReadWrite, drop).await
                 }
-                _ if has_module(row, &["fts5"]) => merge_fts5(&database, row).await,
-                _ if is_text_index(row) => merge_fts4(&database, row).await,
+                _ if is_text_index(row) => merge_somehow(&database, row).await,
                 _ if is_r_tree(row) => erase_cells(&database, row).await,
                 _ => continue,
             };
@@ -108,6 +110,60 @@ async fn erase_cells(database: &Database, tree: &SchemaRow) -> Result<(), hrana:
         spooled::run(database, &[&update], Access::ReadWrite, drop).await?;
     }
     Ok(())
+}
+
+async fn merge(database: &Database, index: &SchemaRow) -> Result<(), hrana::Error> {
+    if has_module(index, &["fts5"]) {
+        merge_fts5(database, index).await
+    } else {
+        merge_fts4(database, index).await
+    }
+}
+
+async fn merge_somehow(database: &Database, index: &SchemaRow) -> Result<(), hrana::Error> {
+    match merge(database, index).await {
+        Err(error)
+            if error.message.contains("tokenizer")
+                && let Some(twin) = twin_of(index) =>
+        {
+            let parts: &[&str] = if has_module(index, &["fts5"]) {
+                &["data", "idx", "config"]
+            } else {
+                &["segdir", "segments"]
+            };
+            let write = async |sql: &str| spooled::run(database, &[sql], Access::ReadWrite, drop).await;
+            let copy = async |from: &SchemaRow, to: &SchemaRow| {
+                for part in parts {
+                    let [from, to] = [from, to].map(|it| quoted(&format!("{}_{part}", it.name)));
+                    write(&format!("DELETE FROM {to}")).await?;
+                    write(&format!("INSERT INTO {to} SELECT * FROM {from}")).await?;
+                }
+                Ok(())
+            };
+            write(&twin.sql).await?;
+            let merged = async {
+                copy(index, &twin).await?;
+                merge(database, &twin).await?;
+                copy(&twin, index).await
+            };
+            merged.await.and(write(&format!("DROP TABLE {TWIN}")).await)
+        }
+        outcome => outcome,
+    }
+}
+
+/// The same index with another name, and without its argument `tokenize`.
+fn twin_of(index: &SchemaRow) -> Option<SchemaRow> {
+    let all = Vec::from_iter(tokens(&index.sql).skip_while(|token| !token.is("USING")));
+    let at = all
+        .windows(3)
+        .position(|it| it[0].is_any(&["(", ","]) && it[1].is("tokenize") && !it[2].is_any(&[",", ")"]))?
+        + 1;
+    let end = all[at..].iter().find(|token| token.is_any(&[",", ")"]))?;
+    let (before, after) = (&index.sql[all[0].start..all[at].start], &index.sql[end.start..]);
+    let mut twin = index.clone();
+    (twin.name, twin.sql) = (TWIN.into(), format!("CREATE VIRTUAL TABLE {TWIN} {before}{after}"));
+    Some(twin)
 }
 
 fn optimize(index: &SchemaRow) -> String {

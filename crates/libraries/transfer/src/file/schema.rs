@@ -22,6 +22,7 @@ static LARGE_TURN: Mutex<()> = Mutex::new(());
 /// How SQLite says that the schema's rows don't fit together.
 const CONTRADICTIONS: [&str; 4] = ["invalid rootpage", "orphan index", "already", "no such table"];
 
+#[derive(Clone)]
 pub struct SchemaRow {
     pub kind: String,
     pub name: String,
