@@ -37,7 +37,7 @@ const ACK_EVERY_BYTES: u64 = 64 << 10;
 /// Bytes that come within this time are likely to be one message, whose answer will acknowledge them.
 const BURST_TIME: Duration = Duration::from_millis(2);
 /// A longer burst is acknowledged anyway, which bounds what the peer keeps.
-const BURST_BYTES_MAX: u64 = 512 << 10;
+const BURST_BYTES_MAX: u64 = 120 << 10;
 /// In one system call.
 const SLICES_MAX: usize = 32;
 
@@ -416,15 +416,13 @@ mod tests {
             connection(4096).map(Option::unwrap).map(|(reader, writer)| Stream::open(reader, writer));
         let mut hears = Receiver(near.clone());
         // A slow link, and then a burst.
-        for (pause_ms, kept_max) in
-            [(1, ACK_EVERY_BYTES), (0, BURST_BYTES_MAX)].map(|pace| [pace; 2000]).concat()
-        {
+        for pause_ms in [[1; 2000], [0; 2000]].concat() {
             tokio::time::advance(Duration::from_millis(pause_ms)).await;
             writer.send(&[7; 1000]).await;
             reader.read_exact(&mut [0; 1000]).await.unwrap();
             acks.send(&[]).await;
             assert!(hears.read_u8().now_or_never().is_none());
-            assert!(near.output.lock().kept.len() < (kept_max + ACK_EVERY_BYTES) as usize);
+            assert!(near.output.lock().kept.len() < 2 * ACK_EVERY_BYTES as usize);
         }
     }
 
