@@ -19,7 +19,7 @@ pub use format::{Format, FormatError, checksum, checksum_of_parts, fingerprint, 
 pub use hot_set::{Habit, HotObject, HotSet, PLAYBOOK_BYTES_MAX, Reads, Stretch};
 pub use ids::*;
 pub use loans::{Lent, Loans};
-pub use object::{Clue, HeadRef, ObjectRef, Signposts};
+pub use object::{Clue, HeadRef, ObjectRef, Signposts, Suspect};
 pub use read_class::ReadClass;
 pub use record::{Body, Content, PageChange, Record, UndatedRecord};
 pub use shape::{CellShape, Chain, OverflowShape, PageShare, TreeShape};

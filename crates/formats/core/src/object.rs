@@ -117,3 +117,17 @@ impl Clue {
         1 << (self.0 & 7)
     }
 }
+
+/// A head or a pack that a read has found missing or damaged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Suspect {
+    pub generation: crate::Generation,
+    pub nonce: u64,
+    /// The offset and the length of the piece that failed its seal, if one did.
+    pub piece: Option<(u32, u32)>,
+}
+
+impl Suspect {
+    /// The most that are kept of one database.
+    pub const KEPT_MAX: usize = 16;
+}

@@ -86,6 +86,11 @@ impl Block {
         Self { slots: body.split_to(entries.len() * SLOT_BYTES), body }
     }
 
+    /// What it was decoded from, but always with today's magic.
+    pub fn encoded(&self) -> Vec<u8> {
+        [&MAGIC[..], &(self.slots().len() as u32).to_le_bytes(), &self.slots, &self.body].concat()
+    }
+
     pub fn decode(bytes: Bytes) -> Result<Self, FormatError> {
         Self::decode_start(bytes.len(), bytes)
     }

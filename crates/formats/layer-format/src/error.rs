@@ -3,7 +3,7 @@
 use std::fmt::{self, Display};
 use std::sync::Arc;
 
-use tidewell_core::{FormatError, PageNo, Position, Timestamp};
+use tidewell_core::{FormatError, PageNo, Position, Suspect, Timestamp};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -19,7 +19,7 @@ pub enum Error {
     #[error("{0} is missing")]
     Missing(ObjectName),
     #[error("{what} is damaged: {cause}")]
-    Damaged { what: String, cause: String },
+    Damaged { what: String, cause: String, suspect: Option<Suspect> },
     #[error("position {position} is outside the history, which runs from position {floor} to {newest}")]
     OutsideHistory { position: Position, floor: Position, newest: Position },
     #[error("that time is before the history, which starts at position {floor}")]
@@ -40,8 +40,8 @@ impl ObjectName {
     }
 
     /// If it is a head or a pack.
-    pub fn id(&self) -> Option<crate::ObjectId> {
-        crate::ObjectId::named(&self.0)
+    fn suspect(&self, piece: Option<(u32, u32)>) -> Option<Suspect> {
+        crate::ObjectId::named(&self.0).map(|id| id.suspected(piece))
     }
 }
 
@@ -68,7 +68,25 @@ impl Error {
     }
 
     pub fn damaged(what: impl Display, cause: impl Display) -> Self {
-        Self::Damaged { what: what.to_string(), cause: cause.to_string() }
+        Self::Damaged { what: what.to_string(), cause: cause.to_string(), suspect: None }
+    }
+
+    pub fn cut_short(key: &str) -> Self {
+        Self::in_store(key, None, "it is cut short")
+    }
+
+    pub(crate) fn in_store(key: &str, piece: Option<(u32, u32)>, cause: impl Display) -> Self {
+        let name = ObjectName::of(key);
+        Self::Damaged { what: name.to_string(), cause: cause.to_string(), suspect: name.suspect(piece) }
+    }
+
+    /// What to ask the store for, to learn whether this is lasting damage.
+    pub fn suspect(&self) -> Option<Suspect> {
+        match self {
+            Self::Missing(name) => name.suspect(None),
+            Self::Damaged { suspect, .. } => *suspect,
+            _ => None,
+        }
     }
 
     pub fn never_written(page: PageNo) -> Self {

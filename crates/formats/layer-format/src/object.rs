@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewell_core::{DatabaseId, FormatError, Generation, PinId, checksum};
+use tidewell_core::{DatabaseId, FormatError, Generation, PinId, Suspect, checksum};
 
 use crate::{Error, ObjectName, Result};
 
@@ -31,6 +31,10 @@ impl ObjectId {
         format!("{}{self}", prefix(database))
     }
 
+    pub fn suspected(self, piece: Option<(u32, u32)>) -> Suspect {
+        Suspect { generation: self.generation, nonce: self.nonce, piece }
+    }
+
     /// The inverse of [`Self::key`].
     pub fn parse(database: DatabaseId, key: &str) -> Option<Self> {
         Self::named(key.strip_prefix(&prefix(database))?)
@@ -43,6 +47,12 @@ impl ObjectId {
             generation: Generation(generation.parse().ok()?),
             nonce: u64::from_str_radix(nonce, 16).ok()?,
         })
+    }
+}
+
+impl From<Suspect> for ObjectId {
+    fn from(Suspect { generation, nonce, .. }: Suspect) -> Self {
+        Self { generation, nonce }
     }
 }
 
@@ -106,6 +116,17 @@ impl Extent {
             return Err(FormatError::Magic("piece of this object"));
         }
         Ok(Self::inside(&sealed))
+    }
+
+    /// Unseals what was read from the object at `key`, and decodes it.
+    pub fn open<T>(
+        &self,
+        key: &str,
+        sealed: Bytes,
+        decode: impl Fn(Bytes) -> Result<T, FormatError>,
+    ) -> Result<T> {
+        let broken = |cause| Error::in_store(key, Some((self.offset, self.length)), cause);
+        decode(self.unseal(sealed).map_err(broken)?).map_err(in_object(key))
     }
 
     pub fn range(&self) -> Range<u64> {

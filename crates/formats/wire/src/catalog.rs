@@ -384,6 +384,12 @@ pub enum Command {
         wake: Box<Switch>,
         anchor: Option<NodeName>,
     },
+    /// Adds one of the row's `suspects`, or takes it out.
+    NoteSuspect {
+        database: DatabaseId,
+        suspect: tidewell_core::Suspect,
+        is_cleared: bool,
+    },
 }
 
 /// What keeps a database stopped until its disks are back, or an operator accepts it.

@@ -144,6 +144,10 @@ impl Vouch {
     pub const WORD_TIME: Duration = Duration::from_secs(15 * 60);
 }
 
+/// The same for a commit that has every page, and so needs only the heads and the records through which it is found.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VouchForHeads(pub DatabaseId);
+
 /// The page count at a position, which a take-over and a replica start from.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Describe {
@@ -247,6 +251,7 @@ pub struct WakeRoom {
 crate::calls! {
     0x0330: RoomForWakes => WakeRoom;
     0x032c: Vouch => Result<(), PageError>;
+    0x0375: VouchForHeads => Result<(), PageError>;
     0x0322: EndWake => ();
     0x032a: ReadPlaybook => Bytes;
     0x0300: Prepare => ();

@@ -100,6 +100,8 @@ stored::extras! {
     67 => made_at: Option<Timestamp>,
     /// The store has lost an object of its present state, so each commit needs its page server's leave.
     73 => lost_object: bool,
+    /// What reads have found missing or damaged. Each stays until its page server finds it sound, or no longer in use.
+    75 => suspects: Vec<tidewell_core::Suspect>,
     /// The marks of local copies that a restore or a reset has taken from it, until they are written again.
     63 => owed_marks: Vec<crate::sync::OwedMark>,
 }
@@ -130,6 +132,11 @@ impl Rewind {
 }
 
 impl Row {
+    /// Whether each commit needs its page server's leave.
+    pub fn may_lack_an_object(&self) -> bool {
+        self.extras.lost_object || !self.extras.suspects.is_empty()
+    }
+
     /// The row of a new, empty database.
     pub fn new(id: DatabaseId, name: String) -> Self {
         Self {

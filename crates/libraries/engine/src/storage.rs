@@ -97,6 +97,11 @@ pub trait WriteLock: Send {
         false
     }
 
+    /// Whether a transaction that has written every page should [build on none](Commit::is_whole).
+    fn prefers_whole_commit(&self) -> bool {
+        false
+    }
+
     /// Publishes a transaction at the next position, releases the lock and gives the snapshot at that position.
     /// It need not wait for durability: the host holds back the answer until [`crate::Report::seen`] is durable.
     fn commit(self: Box<Self>, commit: Commit) -> BoxFuture<'static, Result<Arc<dyn Snapshot>, Error>>;

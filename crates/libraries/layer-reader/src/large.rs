@@ -1,7 +1,7 @@
 //! Reads a large transaction in place, until a checkpoint has been made of it.
 
 use tidewell_core::{DatabaseId, Format, FormatError, ObjectRef, PageNo};
-use tidewell_layer_format::{Block, Entry, LargeManifest, Result, upload_pin};
+use tidewell_layer_format::{Block, Entry, LargeManifest, Result, in_object, upload_pin};
 
 use crate::pieces::transfer_piece;
 use crate::{CacheKey, Store};
@@ -14,7 +14,11 @@ pub async fn load(store: &Store, database: DatabaseId, reference: &ObjectRef) ->
     let other = FormatError::Magic("manifest of this transaction");
     let decode = |bytes: bytes::Bytes| Some(LargeManifest::decode(&bytes)?).filter(ours).ok_or(other.clone());
     let (key, range) = (&reference.key, 0..reference.length);
-    store.kept_or((key, range.clone()), store.fetch_range(key, range), decode).await
+    store
+        .kept_or((key, range.clone()), store.fetch_range(key, range), |bytes| {
+            decode(bytes).map_err(in_object(key))
+        })
+        .await
 }
 
 /// The page's new image, if the transaction changed it.

@@ -38,7 +38,7 @@ pub async fn fetch_piece<T>(
 ) -> Result<T> {
     let key = extent.key(database);
     let fetch = store.fetch_range(&key, extent.range());
-    store.kept_or((&key, extent.range()), fetch, |sealed| decode(extent.unseal(sealed)?)).await
+    store.kept_or((&key, extent.range()), fetch, |sealed| extent.open(&key, sealed, &decode)).await
 }
 
 /// Reads it through the caches.
@@ -72,7 +72,7 @@ pub async fn transfer_piece<T>(
         return decode(piece).map_err(in_object(&key));
     }
     let fetch = transfer.fetch_range(&key, extent.range());
-    transfer.store.kept_or((&key, extent.range()), fetch, |sealed| decode(extent.unseal(sealed)?)).await
+    transfer.store.kept_or((&key, extent.range()), fetch, |sealed| extent.open(&key, sealed, &decode)).await
 }
 
 /// Gathers pieces into ranges that are each worth one request.
@@ -108,7 +108,7 @@ pub async fn fetch_many<T>(
         let key = key(&members[0]);
         let piece = |bytes: &Bytes, extent: Extent| {
             let start = (u64::from(extent.offset) - run.start) as usize;
-            Ok((extent, decode(extent.unseal(bytes.slice(start..start + extent.length as usize))?)?))
+            Ok((extent, extent.open(&key, bytes.slice(start..start + extent.length as usize), decode)?))
         };
         let pieces =
             |bytes| members.iter().map(|&extent| piece(&bytes, extent)).collect::<Result<Vec<_>, _>>();

@@ -5,6 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -12,6 +14,7 @@ use quick_cache::sync::Cache;
 use tidewell_core::DatabaseId;
 use tidewell_layer_format::{Error, Extent, ObjectId, Result, database_of};
 
+use crate::pieces::fetch_piece;
 use crate::{Reader, Store};
 
 const WORDS_KEPT: usize = 1 << 16;
@@ -42,9 +45,18 @@ pub(crate) struct Words(Cache<Object, Arc<Word>>);
 
 #[derive(Default)]
 struct Word {
-    /// When the request was sent.
-    at: Mutex<Option<Instant>>,
+    /// When the request was sent, and the object's length if the answer gave that.
+    said: Mutex<Option<(Instant, Option<u64>)>>,
+    /// A word that gives less than this doesn't count.
+    length_min: AtomicU64,
     asking: tokio::sync::Mutex<()>,
+}
+
+impl Word {
+    fn at(&self) -> Option<Instant> {
+        let (at, length) = (*self.said.lock())?;
+        length.is_none_or(|length| length >= self.length_min.load(Relaxed)).then_some(at)
+    }
 }
 
 impl Words {
@@ -65,37 +77,52 @@ impl Words {
 
 impl Store {
     /// The store has answered, to a request that was sent then, that it has the object.
-    pub fn hear_of(&self, object: Object, asked: Instant) {
+    pub fn hear_of(&self, object: Object, asked: Instant, length: Option<u64>) {
         let word = self.words().on(object);
-        let mut at = word.at.lock();
-        *at = Some(asked).max(*at);
+        let mut said = word.said.lock();
+        *said = Some((asked, length)).max(*said);
+    }
+
+    /// No word that shows the object to be shorter than this counts.
+    pub fn expect_length(&self, object: Object, length_min: u64) {
+        self.words().on(object).length_min.fetch_max(length_min, Relaxed);
     }
 
     /// Transfers past the tier serve no wake, so they spare none its question.
-    pub(crate) fn hear_of_transfer(&self, key: &str, asked: Instant) {
+    pub(crate) fn hear_of_transfer(&self, key: &str, asked: Instant, length: Option<u64>) {
         if let Some(object) = self.tier().and_then(|_| Object::at(key)) {
-            self.hear_of(object, asked);
+            self.hear_of(object, asked, length);
         }
     }
 
     pub fn has_word_on(&self, object: Object, age_max: Duration) -> bool {
-        self.words().0.get(&object).and_then(|word| *word.at.lock()).is_some_and(|at| at.elapsed() < age_max)
+        self.words().0.get(&object).and_then(|word| word.at()).is_some_and(|at| at.elapsed() < age_max)
     }
 
     /// Asks for the object, unless the store's word on it is younger than that. Callers share a request that succeeds.
-    pub async fn confirm(&self, object: Object, age_max: Duration) -> Result<()> {
+    pub async fn confirm(&self, object: Object, length_min: u64, age_max: Duration) -> Result<()> {
         let (word, called) = (self.words().on(object), Instant::now());
+        self.expect_length(object, length_min);
         let _turn = word.asking.lock().await;
         if !self.has_word_on(object, age_max + called.elapsed()) {
             let asked = Instant::now();
             let answer = self.length(&object.key()).await;
             if let Err(Error::Missing(_)) = answer {
-                *word.at.lock() = None;
+                *word.said.lock() = None;
             }
-            answer?;
-            self.hear_of(object, asked);
+            let length = answer?;
+            self.hear_of(object, asked, Some(length));
+            if length < length_min {
+                return Err(Error::cut_short(&object.key()));
+            }
         }
         Ok(())
+    }
+
+    /// Reads a piece from the store itself, and checks its seal.
+    pub async fn confirm_piece(&self, object: Object, (offset, length): (u32, u32)) -> Result<()> {
+        let extent = Extent { owner: None, object: object.id, offset, length };
+        fetch_piece(extent, &self.past_tier(), object.owner, |_| Ok(())).await
     }
 }
 

@@ -1,16 +1,17 @@
-//! What a tier had of an object that the store has lost, saved in the store as *remnants*.
+//! What a tier or memory had of an object that the store has lost or damaged, saved in the store as *remnants*.
 //!
 //! A remnant is a range of the object's bytes, at `KEY.saved/START_END`. It never changes, so any number of servers may save
-//! theirs. The object's own key stays empty, so checks still show the loss, and the object can be put back.
+//! theirs. The object's own key is left alone, so checks still show the loss, and the object can be put back.
 
 use std::ops::Range;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
-use tidewell_layer_format::{Error, Result};
+use tidewell_core::DatabaseId;
+use tidewell_layer_format::{Block, Error, Extent, Result, Sheet};
 
-use crate::Store;
+use crate::{CacheKey, Head, Object, Shelf, Store, StoredChunk};
 
 const FOLDER: &str = ".saved/";
 const REMNANT_BYTES_MAX: u64 = 4 << 20;
@@ -51,6 +52,16 @@ impl Store {
         stream::iter(kept).map(Ok).try_for_each_concurrent(UPLOADS_AT_ONCE, save).await
     }
 
+    /// Memory holds pieces decoded. Any encoding that fills a piece's place stands for it.
+    fn sealed_from_memory(&self, database: DatabaseId, extent: Extent) -> Option<Bytes> {
+        let (cache, key) = (self.cache(), extent.cache_key(database));
+        let piece = (cache.get::<Block>(key).map(|block| block.encoded()))
+            .or_else(|| cache.get::<Sheet>(key).map(|sheet| sheet.encode()))
+            .or_else(|| cache.get::<StoredChunk>(key).map(|chunk| chunk.0.to_vec()))?;
+        let (place, sealed) = Extent::seal(piece, extent.object, extent.offset);
+        (place.length == extent.length).then_some(sealed)
+    }
+
     /// Bytes that only the tier has.
     pub async fn last_copy(&self, key: &str, range: Range<u64>) -> Result<Bytes> {
         let failed = || Error::Unavailable("the page server's disk has failed a read".into());
@@ -65,7 +76,7 @@ impl Store {
         failure: Error,
     ) -> BoxFuture<'a, Result<Bytes>> {
         Box::pin(async move {
-            if matches!(failure, Error::Missing(_)) && self.tier().is_some() && remnant_of(key) == key {
+            if failure.is_damage() && self.tier().is_some() && remnant_of(key) == key {
                 return self.read_remnants(key, range).await?.ok_or(failure);
             }
             Err(failure)
@@ -84,6 +95,29 @@ impl Store {
             range.start = end;
         }
         Ok(Some(bytes.into()))
+    }
+}
+
+impl Head {
+    /// Uploads the blocks, sheets and records of an object that only memory still has.
+    pub async fn save_remnants_in_memory(&self, object: Object) -> Result<()> {
+        let (Shelf { store, database, .. }, key) = (&self.shelf, &object.key());
+        let snapshot = self.shelf.reader(self.root.epoch.snapshot).await?.snapshot;
+        let saved = store.remnants(key).await?;
+        let is_unsaved = |extent: &Extent| {
+            let Range { start, end } = extent.range();
+            extent.object == object.id && !saved.iter().any(|it| it.start <= start && end <= it.end)
+        };
+        let blocks = snapshot.table.rows().map(|row| snapshot.layer(row).extent);
+        let pieces = blocks.chain(snapshot.sheet_extents().into_values()).chain(self.root.epoch.extents());
+        let pieces: Vec<_> = pieces.filter(is_unsaved).collect();
+        let save = |extent: Extent| async move {
+            match store.sealed_from_memory(*database, extent) {
+                Some(sealed) => store.put(&name(key, &extent.range()), sealed).await,
+                None => Ok(()),
+            }
+        };
+        stream::iter(pieces).map(Ok).try_for_each_concurrent(UPLOADS_AT_ONCE, save).await
     }
 }
 

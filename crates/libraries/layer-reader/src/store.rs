@@ -414,7 +414,7 @@ impl Store {
         };
         *succeeded = true;
         ticket.finish(answer.body_time, client.lateness());
-        self.hear_of_transfer(key, sent);
+        self.hear_of_transfer(key, sent, answer.object_length);
         self.keep_fetched(key, range.start, &answer.bytes, joined, class);
         Ok(answer.bytes)
     }
@@ -460,7 +460,7 @@ impl Store {
 fn about(key: &str) -> impl Fn(client::Error) -> Error {
     move |error| match error {
         client::Error::Missing => Error::Missing(ObjectName::of(key)),
-        client::Error::CutShort => Error::damaged(ObjectName::of(key), "it is cut short"),
+        client::Error::CutShort => Error::cut_short(key),
         // Not damage, which a rebuild or a checkpoint would go round.
         client::Error::Archived => Error::Unavailable(format!(
             "{} is archived, and an operator must restore it",

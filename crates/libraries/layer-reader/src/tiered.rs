@@ -7,8 +7,8 @@ use std::ops::Range;
 use std::time::Instant;
 
 use bytes::Bytes;
-use tidewell_core::{FormatError, ReadClass};
-use tidewell_layer_format::{Error, Result, in_object};
+use tidewell_core::ReadClass;
+use tidewell_layer_format::{Error, Result};
 use tidewell_tier::{Passing, Purpose};
 
 use crate::Store;
@@ -29,15 +29,19 @@ impl Store {
         &self,
         (key, range): (&str, Range<u64>),
         fetch: impl Future<Output = Result<Bytes>>,
-        decode: impl Fn(Bytes) -> Result<T, FormatError>,
+        decode: impl Fn(Bytes) -> Result<T>,
     ) -> Result<T> {
-        let forget = |_: &FormatError| _ = self.tier().map(|tier| tier.forget_range(key, range.clone()));
+        let forget = |_: &Error| _ = self.tier().map(|tier| tier.forget_range(key, range.clone()));
         if let Some(bytes) = self.kept(key, range.clone()).await
             && let Ok(decoded) = decode(bytes).inspect_err(forget)
         {
             return Ok(decoded);
         }
-        decode(fetch.await?).inspect_err(forget).map_err(in_object(key))
+        let damage = match decode(fetch.await?).inspect_err(forget) {
+            Ok(decoded) => return Ok(decoded),
+            Err(damage) => damage,
+        };
+        decode(self.remnants_or(key, range.clone(), damage).await?)
     }
 
     pub(crate) fn forget(&self, key: &str) {
@@ -66,7 +70,7 @@ impl Store {
     ) -> Result<T> {
         let asked = Instant::now();
         let answer = self.call(key, send(pieces.clone())).await?;
-        self.hear_of_transfer(key, asked);
+        self.hear_of_transfer(key, asked, None);
         let passing = Passing { key, offset, pieces: &pieces, asked, purpose: Purpose::Upkeep };
         self.tier().map(|tier| tier.keep(&passing));
         Ok(answer)

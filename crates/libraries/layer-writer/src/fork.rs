@@ -170,8 +170,9 @@ pub async fn branch(head: &Head, position: Position, child: DatabaseId) -> Resul
     let snapshot = head.shelf.lazy_reader(epoch.snapshot).await?.snapshot;
     let aids = aids_at(head, position, &snapshot.outline);
     let packs = snapshot.outline.packs.iter();
-    let packs: Vec<_> = packs.map(|it| Object { owner: it.owner.unwrap_or(*parent), id: it.id }).collect();
-    let questions = stream::iter(packs).map(|pack| store.confirm(pack, WORD_LASTS));
+    let packs: Vec<_> =
+        packs.map(|it| (Object { owner: it.owner.unwrap_or(*parent), id: it.id }, it.length)).collect();
+    let questions = stream::iter(packs).map(|(pack, length)| store.confirm(pack, length, WORD_LASTS));
     let (made, confirmed) = tokio::join!(
         fork(head, epoch, position, child, aids, |owner| owner.or(Some(*parent))),
         questions.buffer_unordered(QUESTIONS_AT_ONCE).try_collect::<()>()

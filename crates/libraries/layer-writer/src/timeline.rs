@@ -10,6 +10,7 @@
 //! A checkpoint may be made beside uploads of records, which then run past it. It waits until an upload takes it in.
 
 mod checkpoints;
+mod fresh_starts;
 mod garbage;
 mod restores;
 mod strays;
@@ -92,6 +93,8 @@ struct State {
     terms: BTreeMap<Position, Term>,
     /// How many checkpoints in a row have met damage.
     thwarted: u32,
+    /// Damage has been found in one of its snapshots.
+    is_distrusted: bool,
 }
 
 struct Unuploaded {

@@ -97,7 +97,8 @@ pub(crate) enum Cursor {
 }
 
 pub(crate) struct Page {
-    pub keys: Vec<String>,
+    /// Each with its length, if the store gave that.
+    pub keys: Vec<(String, Option<u64>)>,
     pub next: Option<Cursor>,
 }
 
@@ -161,6 +162,11 @@ pub(crate) trait Backend: Send + Sync {
 /// An object's bytes, still to be received. Dropping it costs its connection.
 #[async_trait]
 pub(crate) trait Body: Send {
+    /// That of the whole object, if the answer says.
+    fn object_length(&self) -> Option<u64> {
+        None
+    }
+
     /// What arrived before a failure stays in `bytes`.
     async fn append_to(self: Box<Self>, bytes: &mut Vec<u8>) -> Attempt<()>;
     /// Throws the bytes away, and keeps the connection if that is worth receiving them.

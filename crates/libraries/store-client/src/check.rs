@@ -87,7 +87,7 @@ impl Check<'_> {
         while let Some(cursor) = next {
             let list = |patience| self.client.backend.list(&self.folder, &cursor, patience);
             let page = self.call("ListObjectsV2", list).await?;
-            keys.extend(page.keys);
+            keys.extend(page.keys.into_iter().map(|(key, _)| key));
             next = page.next;
         }
         Ok(keys)

@@ -39,6 +39,8 @@ pub struct Fetched {
     pub bytes: Bytes,
     /// From the answer's first byte to its last.
     pub body_time: Duration,
+    /// That of the whole object, if the store gave it.
+    pub object_length: Option<u64>,
 }
 
 /// Clones share connections, counters and what has been seen of the store.
@@ -138,7 +140,7 @@ impl Client {
     /// Reads exactly this range, of an object that is never written again with other bytes.
     pub async fn get_range(&self, key: &str, range: Range<u64>, urgency: Urgency) -> Result<Fetched> {
         if range.is_empty() {
-            return Ok(Fetched { bytes: Bytes::new(), body_time: Duration::ZERO });
+            return Ok(Fetched { bytes: Bytes::new(), body_time: Duration::ZERO, object_length: None });
         }
         match self.read(key, Some(range.clone()), urgency).await {
             Ok(answer) if answer.bytes.len() as u64 == range.end - range.start => Ok(answer),
@@ -255,6 +257,15 @@ impl Client {
         prefix: &str,
         after: Option<String>,
     ) -> impl Stream<Item = Result<String>> + Send + Unpin + use<> {
+        self.listing_with_lengths(prefix, after).map_ok(|(key, _)| key)
+    }
+
+    /// The same, with each object's length if the store gives that.
+    pub fn listing_with_lengths(
+        &self,
+        prefix: &str,
+        after: Option<String>,
+    ) -> impl Stream<Item = Result<(String, Option<u64>)>> + Send + Unpin + use<> {
         let (client, prefix) = (self.clone(), prefix.to_owned());
         let pages = stream::try_unfold(Some(after.map_or(Cursor::Start, Cursor::After)), move |cursor| {
             let (client, prefix) = (client.clone(), prefix.clone());

@@ -29,6 +29,10 @@ fn bytes(payload: &Payload) -> PutPayload {
 
 #[async_trait]
 impl Body for GetResult {
+    fn object_length(&self) -> Option<u64> {
+        Some(self.meta.size)
+    }
+
     async fn append_to(self: Box<Self>, bytes: &mut Vec<u8>) -> Attempt<()> {
         bytes.extend_from_slice(&self.bytes().await?);
         Ok(())
@@ -92,8 +96,9 @@ impl<S: ObjectStore + MultipartStore> Backend for Memory<S> {
             Cursor::After(key) => self.0.list_with_offset(Some(&folder), &key.as_str().into()),
             _ => self.0.list(Some(&folder)),
         };
-        let mut keys: Vec<String> = objects.map_ok(|object| object.location.into()).try_collect().await?;
-        keys.retain(|key| key.starts_with(prefix));
+        let mut keys: Vec<(String, _)> =
+            objects.map_ok(|object| (object.location.into(), Some(object.size))).try_collect().await?;
+        keys.retain(|(key, _)| key.starts_with(prefix));
         Ok(Page { keys, next: None })
     }
 

@@ -380,6 +380,9 @@ impl<'a, T: TableMut> Machine<'a, T> {
             Command::NoteLostObject { database, generation, is_lost } => {
                 self.edit(database, |_, entry| entry.note_lost_object(generation, is_lost))
             }
+            Command::NoteSuspect { database, suspect, is_cleared } => {
+                self.edit(database, |_, entry| entry.note_suspect(suspect, is_cleared))
+            }
             Command::NoteCopier { database, node } => self.edit(database, |_, entry| entry.note_copier(node)),
             Command::Pin(pin) => self.edit(pin.database, |machine, entry| machine.pin(entry, pin)),
             Command::Unpin { database, pin } => self.edit(database, |machine, entry| {

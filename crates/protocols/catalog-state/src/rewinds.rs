@@ -4,7 +4,7 @@
 //! replicas. A take-over that can't trust its disks makes one unasked, since it can't tell whether it has lost anything.
 //! Where a loss is certain or likely, the database waits for its disks, or for an operator.
 
-use tidewell_core::{Generation, Position, SegmentId};
+use tidewell_core::{Generation, Position, SegmentId, Suspect};
 use tidewell_wire::catalog::{Loss, Refusal};
 use tidewell_wire::row::{Rewind, Segment, Usage};
 
@@ -41,6 +41,18 @@ impl Entry {
     pub(crate) fn note_lost_object(&mut self, generation: Generation, is_lost: bool) -> Verdict {
         require(self.row.generation == generation)?;
         self.row.extras.lost_object = is_lost;
+        Ok(())
+    }
+
+    /// One that is still at the front has been confirmed, or its database sleeps. So the newest makes way.
+    pub(crate) fn note_suspect(&mut self, suspect: Suspect, is_cleared: bool) -> Verdict {
+        let suspects = &mut self.row.extras.suspects;
+        if is_cleared {
+            suspects.retain(|other| *other != suspect);
+        } else if !suspects.contains(&suspect) {
+            suspects.truncate(Suspect::KEPT_MAX - 1);
+            suspects.push(suspect);
+        }
         Ok(())
     }
 

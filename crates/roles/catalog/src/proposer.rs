@@ -69,6 +69,7 @@ fn lane(op: &Op) -> Lane {
         | Command::HandOver { .. }
         | Command::Lose { .. }
         | Command::NoteLostObject { .. }
+        | Command::NoteSuspect { .. }
         | Command::AcceptLoss { .. }
         | Command::Crashed { .. }
         | Command::Drain { .. }

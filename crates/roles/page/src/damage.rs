@@ -20,8 +20,19 @@ pub fn object_of(head: Option<Head>) -> Option<ObjectRef> {
     head.map(|head| head.reference().object.clone())
 }
 
-/// What to answer after work that began under `head` has failed.
+/// What to answer after work that began under `head` has failed. An object that it blames is looked into.
 pub async fn judge(
+    server: &Arc<Server>,
+    database: &Database,
+    head: Option<ObjectRef>,
+    error: Error,
+) -> PageError {
+    database.verdict.hear_of(&error);
+    weigh(server, database, head, error).await
+}
+
+/// The same answer, for those who are looking into it.
+pub async fn weigh(
     server: &Arc<Server>,
     database: &Database,
     head: Option<ObjectRef>,

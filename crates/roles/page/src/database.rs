@@ -151,6 +151,9 @@ impl Database {
                     tracing::warn!(database = %self.id, %error, "can't load the head");
                     self.share.set(&Default::default());
                     let failure = damage::judge(&server, &self, head, error).await;
+                    if let PageError::Damaged(_) = failure {
+                        vouching::note_unloadable(&server, &self).await;
+                    }
                     // The head may be put back before anyone asks, and a client that hears of damage doesn't try again.
                     let is_told = is_awaited || !matches!(failure, PageError::Damaged(_));
                     self.progress.send_modify(|progress| progress.failure = is_told.then_some(failure));

@@ -103,10 +103,10 @@ impl<'a> Keeper<'a> {
                     continue;
                 }
             };
-            if let Err(error) = &outcome
-                && let Some(Error::Scratch(_)) = error.downcast_ref()
-            {
-                Box::pin(station.server.give_away(&row)).await;
+            match outcome.as_ref().err().and_then(|error| error.downcast_ref()) {
+                Some(Error::Scratch(_)) => Box::pin(station.server.give_away(&row)).await,
+                Some(error) => station.database.verdict.hear_of(error),
+                None => {}
             }
             let failure = outcome.err().map(chore_error);
             if matches!(chore, Chore::Checkpoint | Chore::Upload(Depth::Checkpoint | Depth::Settle)) {

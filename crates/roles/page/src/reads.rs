@@ -57,14 +57,7 @@ pub async fn with_view<T, F: Future<Output = Result<T, Error>>>(
     let head = timeline.head();
     match async { read(timeline.view(positions).await?).await }.await {
         Ok(answer) => Ok(answer),
-        Err(error) => {
-            if let Error::Missing(name) = &error
-                && let Some(id) = name.id()
-            {
-                database.verdict.suspect(id);
-            }
-            Err(damage::judge(server, database, damage::object_of(head), error).await)
-        }
+        Err(error) => Err(damage::judge(server, database, damage::object_of(head), error).await),
     }
 }
 

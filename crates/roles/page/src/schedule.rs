@@ -47,6 +47,8 @@ pub struct Demands {
     pub learn_at: Option<Timestamp>,
     /// A checkpoint has met damage, and the next waits until then. Records still go up.
     pub checkpoint_after: Option<Timestamp>,
+    /// Commits are refused until this position has its checkpoint, which leaves a lost object behind.
+    pub fresh_start: Position,
     /// The most memory that a large transaction may take as a record meanwhile.
     pub room_bytes: usize,
 }
@@ -99,6 +101,7 @@ pub fn checkpoint_is_due(backlog: &Backlog, demands: &Demands, now: Timestamp) -
     let pressed = now < demands.pressed_until;
     let worthwhile = backlog.amended_bytes.clamp(CHECKPOINT_BYTES, CHECKPOINT_BYTES_MAX);
     backlog.checkpoint_waiting.is_some()
+        || backlog.checkpointed < demands.fresh_start
         || backlog.has_shrunk
         || demands.memory_pressure && backlog.memory_bytes > 0
         || backlog.chunks >= if pressed { PRESSED_CHUNKS_MAX } else { CHUNKS_MAX }
@@ -146,7 +149,8 @@ pub fn next_chore(row: &Row, backlog: &Backlog, demands: &Demands, now: Timestam
     } else if checkpoint_is_due(backlog, demands, now) {
         let beside = backlog.memory_bytes >= BESIDE_FROM_BYTES || now < demands.pressed_until && unuploaded;
         // The records just before a restore need no checkpoint, and so none that meets the damage again.
-        let is_barred = demands.checkpoint_after.is_some() && backlog.uploadable < backlog.applied;
+        let is_barred = demands.checkpoint_after.is_some() && backlog.uploadable < backlog.applied
+            || backlog.checkpointed < demands.fresh_start;
         if beside && !is_barred { Chore::Checkpoint } else { Chore::Upload(Depth::Checkpoint) }
     } else if log_is_due(backlog, demands, now) {
         Chore::Upload(Depth::Log)

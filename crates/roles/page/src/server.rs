@@ -130,6 +130,7 @@ impl Server {
             .call(self.handler(lessons::end_wake))
             .call(self.handler(crate::purges::evict))
             .call(self.handler(crate::vouching::vouch))
+            .call(self.handler(crate::vouching::vouch_for_heads))
             .call(self.handler(crate::playbooks::read))
             .notice({
                 let server = self.clone();

@@ -1,6 +1,7 @@
 //! Residents and their homes, through restarts, drains and deaths.
 
 mod erased_rows;
+mod known_damage;
 mod lost_objects;
 
 use object_store::ObjectStoreExt;

@@ -19,6 +19,9 @@ use crate::budget::{Budget, Reservation};
 /// differences.
 const FILES_WORTH_IN_MEMORY: usize = 8;
 
+/// SQLite never uses the page that holds this offset.
+const LOCK_BYTE: usize = 1 << 30;
+
 pub(super) struct WriteBuffer {
     page_bytes: usize,
     /// The database's size as the transaction sees it.
@@ -117,6 +120,16 @@ impl WriteBuffer {
         self.kept_count = self.kept_count.min(page_count);
     }
 
+    /// Keeps none of the snapshot's pages, if it has written all that SQLite uses.
+    pub fn stand_alone_if_whole(&mut self) {
+        let unused = (LOCK_BYTE / self.page_bytes + 1) as u32;
+        let is_written =
+            |page| self.memory.contains_key(&page) || self.disk.as_ref().is_some_and(|it| it.has(page));
+        if (1..=self.kept_count).all(|page| page == unused || is_written(page)) {
+            self.kept_count = 0;
+        }
+    }
+
     /// `None` if the cached pages show that the transaction changed nothing.
     pub fn into_commit(mut self, base: &dyn Snapshot) -> Option<Commit> {
         let mut olds = VecDeque::new();
@@ -181,6 +194,11 @@ impl Commit {
         let with_image = |page| Ok((page, self.buffer.get(page)?.expect("the page was written or added")));
         (self.olds.is_empty() && self.page_count == base_count)
             .then(|| pages.skip(1).take(self.pages as usize).map(with_image))
+    }
+
+    /// Whether it has an image of every page, and so needs nothing of its base.
+    pub fn is_whole(&self) -> bool {
+        self.buffer.kept_count == 0
     }
 
     /// The size of the pages that are left.

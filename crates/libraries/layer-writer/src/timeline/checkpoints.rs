@@ -6,6 +6,7 @@ use tidewell_core::TreeShape;
 use tidewell_layer_format::{Records, Result};
 use tidewell_layer_reader::{Reader, Snapshot, Span, Store, blocking};
 
+use super::fresh_starts::blank_after;
 use super::strays::Strays;
 use super::uploads::CHUNK_BYTES_MAX;
 use super::{Depth, Timeline, Upload};
@@ -80,6 +81,9 @@ impl Timeline {
     ) -> Result<Arc<Snapshot>> {
         let size = self.shelf.page_size;
         let shape = own_shape(&base).or(upload.shape);
+        if self.escapes_damage(span).await? {
+            base.snapshot = blank_after(&base.snapshot);
+        }
         let changes = match span {
             Span::Records(records) => {
                 Changes::of_records(records.clone(), records.end(), size, shape).await?

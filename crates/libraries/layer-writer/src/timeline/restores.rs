@@ -1,7 +1,7 @@
 //! Uploads a run of restores in one head, so that a test suite that restores after each test can't outrun the store.
 //!
 //! The records just before a restore get no checkpoint, even if one of them was tried and has failed, since nothing will be
-//! built on them. Restores to one
+//! built on them. Nor do those before [a whole span](super::fresh_starts) that gets past damage. Restores to one
 //! position share a snapshot.
 
 use std::sync::Arc;
@@ -18,29 +18,32 @@ use crate::draft::Draft;
 const RECORD_BYTES_MAX: usize = 1 << 20;
 const SNAPSHOTS_MAX: usize = 4;
 
-/// The first of `closed` that can go up together, of which the last is a restore.
-pub(super) fn run<'a>(closed: impl Iterator<Item = &'a Span>, uploaded: Position) -> Vec<Span> {
-    let (mut run, mut length, mut bytes, mut targets) = (Vec::new(), 0, 0, Vec::new());
-    for span in closed {
-        match span {
-            Span::Records(records) => bytes += records.memory_bytes(),
-            Span::Restore(_, target) if target.point.position <= uploaded => {
-                targets.push(target.point.position);
-                targets.dedup();
-                if targets.len() > SNAPSHOTS_MAX || bytes > RECORD_BYTES_MAX && length > 0 {
-                    break;
-                }
-                length = run.len() + 1;
-            }
-            _ => break,
-        }
-        run.push(span.clone());
-    }
-    run.truncate(length);
-    run
-}
-
 impl Timeline {
+    /// The first of `closed` that can go up together. The last is a restore, or else whole.
+    pub(super) async fn run(&self, closed: Vec<Span>, uploaded: Position) -> Result<Vec<Span>> {
+        let (mut run, mut length, mut bytes, mut targets) = (Vec::new(), 0, 0, Vec::new());
+        for span in closed {
+            if length == 0 && !run.is_empty() && self.escapes_damage(&span).await? {
+                return Ok([run, vec![span]].concat());
+            }
+            match &span {
+                Span::Records(records) => bytes += records.memory_bytes(),
+                Span::Restore(_, target) if target.point.position <= uploaded => {
+                    targets.push(target.point.position);
+                    targets.dedup();
+                    if targets.len() > SNAPSHOTS_MAX || bytes > RECORD_BYTES_MAX && length > 0 {
+                        break;
+                    }
+                    length = run.len() + 1;
+                }
+                _ => break,
+            }
+            run.push(span);
+        }
+        run.truncate(length);
+        Ok(run)
+    }
+
     /// Reads all that the upload of a restore to this uploaded position will need, and stores nothing. Once a restore has
     /// committed, nothing after it can be uploaded until it has been. `reads` shows how it is getting on.
     pub async fn rehearse_restore(
@@ -64,7 +67,7 @@ impl Timeline {
         run: &[Span],
         upload: &Upload<'_>,
     ) -> Result<()> {
-        let last = run.last().expect("a run ends with a restore").end().position;
+        let last = run.last().expect("a run has spans").end().position;
         let mut chunks =
             self.state.lock().chunks(self.shelf.database, last, usize::MAX).into_iter().peekable();
         let mut made: Option<(Position, Arc<Snapshot>)> = None;
@@ -80,6 +83,8 @@ impl Timeline {
                 };
                 draft.begin_epoch(*point, snapshot.clone());
                 made = Some((target.point.position, snapshot));
+            } else if span.end().position == last {
+                draft.begin_epoch(span.end(), Box::pin(self.fold(base.clone(), span, upload)).await?);
             }
         }
         Ok(())

@@ -9,7 +9,7 @@ use tidewell_layer_format::{Chunk, Error, GroupKey, Point, Records, Result, Rete
 use tidewell_layer_reader::{Head, Reader, Shelf, Span, Store};
 
 use super::strays::Strays;
-use super::{State, Timeline, Unuploaded, restores};
+use super::{State, Timeline, Unuploaded};
 use crate::draft::{Draft, INLINE_LOG_BYTES};
 use crate::lesson::Lesson;
 use crate::merge::{self, BLOCKS_AT_REST};
@@ -94,11 +94,12 @@ impl Timeline {
         };
         *key = Some(draft.key());
         let base = self.base(&store).await?;
-        let run = {
+        let closed = {
             let state = self.state.lock();
             let may_fold = upload.depth != Depth::Log && state.ready.is_none();
-            restores::run(state.closed.iter().filter(|_| may_fold), epoch.end().position)
+            state.closed.iter().filter(|_| may_fold).cloned().collect()
         };
+        let run = self.run(closed, epoch.end().position).await?;
         if !run.is_empty() {
             self.add_restores(&mut draft, base, &run, &upload).await?;
             return self.finish(draft, upload).await;

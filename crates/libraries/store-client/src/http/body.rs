@@ -93,6 +93,10 @@ impl Answer {
 
 #[async_trait]
 impl Body for Answer {
+    fn object_length(&self) -> Option<u64> {
+        self.range_of
+    }
+
     async fn append_to(self: Box<Self>, bytes: &mut Vec<u8>) -> Attempt<()> {
         bytes.reserve(self.content_length.filter(|&length| length <= BODY_BYTES_MAX).unwrap_or(0));
         self.receive(Sink { bytes: Some(bytes), room: BODY_BYTES_MAX }).await

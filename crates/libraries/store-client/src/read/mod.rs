@@ -43,9 +43,11 @@ pub(crate) async fn read(
 ) -> Attempt<Fetched> {
     let mut read = Read { pace, source, range, urgency, tries: Tries::new(pace, Access::Read) };
     let (mut bytes, mut body_time) = (Vec::new(), Duration::ZERO);
+    let mut object_length;
     loop {
         read.tries.take_turn().await?;
         let Some(body) = pace.congestion.watch(read.race()).await? else { continue };
+        object_length = body.object_length();
         let (began, before) = (Instant::now(), bytes.len());
         let outcome = body.append_to(&mut bytes).await;
         body_time += began.elapsed();
@@ -72,7 +74,7 @@ pub(crate) async fn read(
     }
     pace.counters.bytes_read.fetch_add(bytes.len() as u64, Relaxed);
     bytes.shrink_to_fit();
-    Ok(Fetched { bytes: bytes.into(), body_time })
+    Ok(Fetched { bytes: bytes.into(), body_time, object_length })
 }
 
 impl<S: Source> Read<'_, S> {

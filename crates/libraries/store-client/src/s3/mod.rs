@@ -373,8 +373,11 @@ impl Backend for S3 {
         let has_more = token.is_some() || (is_spread && shard + 1 < self.endpoints.len());
         let next = has_more.then(|| Cursor::Next { shard: shard + usize::from(token.is_none()), token });
         // In a versioned bucket, SeaweedFS also lists the key that it should start after.
-        let is_due = |key: &String| !matches!(cursor, Cursor::After(after) if key <= after);
-        Ok(Page { keys: contents.into_iter().map(|object| object.key).filter(is_due).collect(), next })
+        let is_due = |(key, _): &(String, _)| !matches!(cursor, Cursor::After(after) if key <= after);
+        Ok(Page {
+            keys: contents.into_iter().map(|object| (object.key, object.size)).filter(is_due).collect(),
+            next,
+        })
     }
 
     async fn delete(&self, keys: &[String], patience: Duration) -> Attempt<()> {

@@ -68,6 +68,7 @@ pub(super) struct Version {
 #[serde(rename_all = "PascalCase")]
 pub(super) struct Object {
     pub key: String,
+    pub size: Option<u64>,
 }
 
 #[derive(Default, Deserialize)]

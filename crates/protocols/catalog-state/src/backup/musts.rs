@@ -149,6 +149,7 @@ fn weigh_command(command: &Command) -> Weight {
         | Command::Reinstate { .. }
         | Command::Lose { .. }
         | Command::NoteLostObject { .. }
+        | Command::NoteSuspect { .. }
         | Command::Drain { .. }
         | Command::Retire { .. } => Weight::Dispensable,
         // A rebuild begins a new history, in which local copies start afresh.

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tidewell_wire::compute::ComputeError;
-use tidewell_wire::page::{Doubt, PageError, Vouch};
+use tidewell_wire::page::{Doubt, Newest, PageError, Vouch, VouchForHeads};
 use tokio::time::timeout;
 
 use super::trust::Need;
@@ -16,18 +16,37 @@ const QUESTION_TIME: Duration = Duration::from_secs(3);
 
 impl Pages {
     /// Waits until the pages that a commit builds on are known to be in the store.
-    pub async fn require_stored(self: &Arc<Self>) -> Result<(), ComputeError> {
+    pub async fn require_stored(self: &Arc<Self>, is_whole: bool) -> Result<(), ComputeError> {
+        let (paging, claim, database) = (&self.paging, &self.claim, self.claim.database());
+        if is_whole && claim.row().may_lack_an_object() {
+            return Box::pin(server::ask(paging, claim, &VouchForHeads(database))).await;
+        }
         let mut need = self.versions().trust.before_commit();
         if need == Need::Question {
             Box::pin(self.ask_once()).await;
             need = self.versions().trust.before_commit();
         }
-        if need == Need::Answer || self.claim.row().extras.lost_object {
+        if need == Need::Answer || claim.row().may_lack_an_object() {
             let asked = self.versions().trust.ask();
-            Box::pin(server::ask(&self.paging, &self.claim, &Vouch(self.claim.database()))).await?;
+            Box::pin(self.require_leave()).await?;
             self.versions().trust.answered(asked);
         }
         Ok(())
+    }
+
+    async fn require_leave(&self) -> Result<(), ComputeError> {
+        let (paging, claim, database) = (&self.paging, &self.claim, self.claim.database());
+        let answer = server::ask(paging, claim, &Vouch(database)).await;
+        let Err(ComputeError::Damaged(_)) = answer else { return answer };
+        // The server may not have heard yet of a restore or a `VACUUM` that gets past the damage.
+        let at_least = self.versions().committed();
+        server::ask(paging, claim, &Newest { database, history: claim.history, at_least }).await?;
+        server::ask(paging, claim, &Vouch(database)).await.map_err(|refusal| match refusal {
+            ComputeError::Damaged(loss) => ComputeError::Damaged(format!(
+                "{loss}. Commits go on once it is back, after a restore that doesn't need it, or after a VACUUM if no row does"
+            )),
+            refusal => refusal,
+        })
     }
 
     /// By the time of a commit, the server that read the pages may be gone, and the store too.

@@ -10,9 +10,10 @@ use tidewell_engine::crash::carry_blame;
 use tidewell_engine::{ChangedPage, Commit, Snapshot, WriteLock};
 use tidewell_hrana::Error;
 use tidewell_wire::compute::ComputeError;
+use tokio::time::timeout;
 
 use super::requester::Requester;
-use super::{Effect, Turn};
+use super::{DURABLE_WAIT_MAX, Effect, Turn};
 use crate::failure;
 
 /// A larger transaction is encoded on another thread, so that this one can serve other databases. This much takes about a
@@ -34,6 +35,10 @@ impl<R: Requester> WriteLock for Turn<R> {
         self.primary.writer_waits()
     }
 
+    fn prefers_whole_commit(&self) -> bool {
+        self.primary.pages.claim.row().may_lack_an_object()
+    }
+
     fn commit(self: Box<Self>, commit: Commit) -> BoxFuture<'static, Result<Arc<dyn Snapshot>, Error>> {
         Box::pin(async move { self.publish(commit).await.map_err(failure::for_statement) })
     }
@@ -45,7 +50,11 @@ impl<R: Requester> Turn<R> {
         let pages = &self.primary.pages;
         let base = pages.versions().tip();
         assert_eq!(commit.base, base.position, "a transaction commits on the tip");
-        pages.require_stored().await?;
+        if self.prefers_whole_commit() {
+            // The last commit may be the one that gets past the damage, and a page server hears only of committed ones.
+            Box::pin(timeout(DURABLE_WAIT_MAX, self.primary.durable(base.position))).await.ok();
+        }
+        pages.require_stored(commit.is_whole()).await?;
         self.resize(base.page_count, commit.page_count).await?;
         let blank = self.blank_record(commit.page_count);
         let encoded = match commit.bytes() {

@@ -19,6 +19,7 @@ use tidewell_wire::compute::{Abandon, OUTSIDE_HISTORY, Restore, Target, Token};
 use tidewell_wire::guard::Guard;
 use tidewell_wire::page::{FindTime, Flush, PageError};
 use tidewell_wire::row::{Pin, PinPurpose, Row};
+use tidewell_wire::version::Version;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use utoipa::{IntoParams, ToSchema};
 
@@ -204,7 +205,16 @@ impl Gateway {
         work: impl Future<Output = Result<T, E>>,
     ) -> Result<T> {
         let object = |row: &Row| row.head.as_ref().map(|head| head.object.clone());
-        match work.await.map_err(Into::into) {
+        let outcome = work.await.map_err(Into::into);
+        if let Err(transfer::Error::Layers(error)) = &outcome
+            && let Some(suspect) = error.suspect()
+            && self.node.versions().may_use(Version::RELEASE_0_3)
+        {
+            // Caches may be hiding it from the database's own nodes, which would go on taking commits.
+            let note = Command::NoteSuspect { database: row.id, suspect, is_cleared: false };
+            self.node.catalog.call(&note).await.ok();
+        }
+        match outcome {
             Err(transfer::Error::Layers(error @ tidewell_layer_format::Error::Missing(_)))
                 if object(&self.reread(row).await?) == object(row) =>
             {

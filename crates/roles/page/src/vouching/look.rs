@@ -2,10 +2,11 @@
 //!
 //! A listing grows with the history, so nothing waits for one but a database that is already stopped.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::TryStreamExt;
 use futures::future::join_all;
 use quick_cache::sync::Cache;
 use tidewell_core::DatabaseId;
@@ -25,8 +26,8 @@ use crate::server::Server;
 const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(30);
 const LISTINGS_KEPT: usize = 256;
 
-/// With the time at which it was asked for.
-type Listing = (Instant, Arc<BTreeSet<Object>>);
+/// Objects and their lengths, with the time at which it was asked for.
+type Listing = (Instant, Arc<BTreeMap<Object, Option<u64>>>);
 
 /// The latest listings, by the database that owns the keys. A template's branches share its one.
 pub struct Listings(Cache<DatabaseId, Arc<Mutex<Option<Listing>>>>);
@@ -40,7 +41,7 @@ impl Listings {
 pub async fn keep_looking(server: &Arc<Server>, database: &Database, timeline: &Timeline) -> ! {
     let (verdict, mut pause) = (&database.verdict, WORD_TIME);
     if let Some(head) = timeline.head()
-        && (database.row().extras.lost_object || Box::pin(is_kept_from_earlier(server, head)).await)
+        && (database.row().extras.lost_object || Box::pin(is_kept_from_earlier(server, timeline, head)).await)
     {
         verdict.want_first_look();
     }
@@ -57,26 +58,30 @@ pub async fn keep_looking(server: &Arc<Server>, database: &Database, timeline: &
 }
 
 /// Whether a cache gave the head, or the tier has any of its objects, that the store hasn't just sent.
-async fn is_kept_from_earlier(server: &Server, head: Head) -> bool {
+async fn is_kept_from_earlier(server: &Server, timeline: &Timeline, head: Head) -> bool {
     let is_kept = |object: Object| object.id == head.root.id || server.tier.has_any(&object.key());
     let is_old = |&object: &Object| !server.store.has_word_on(object, FRESH_TIME) && is_kept(object);
-    present_objects(&head).await.map_or(true, |present| present.keys().any(is_old))
+    present_objects(timeline, &head).await.map_or(true, |present| present.keys().any(is_old))
 }
 
 async fn look(server: &Arc<Server>, database: &Database, timeline: &Timeline) -> Result<(), PageError> {
     let Some(head) = timeline.head() else { return Ok(()) };
     // Whatever keeps the head from being read, that is no word on its objects.
-    let present =
-        present_objects(&head).await.map_err(|error| page_error(Error::Unavailable(error.to_string())))?;
+    let present = present_objects(timeline, &head)
+        .await
+        .map_err(|error| page_error(Error::Unavailable(error.to_string())))?;
+    present.iter().for_each(|(&object, &length)| server.store.expect_length(object, length));
     let mut unlisted: BTreeSet<_> =
-        present.into_keys().filter(|&object| !server.store.has_word_on(object, FRESH_TIME)).collect();
+        present.keys().copied().filter(|&object| !server.store.has_word_on(object, FRESH_TIME)).collect();
     let owners: BTreeSet<_> = unlisted.iter().map(|object| object.owner).collect();
-    // A listing may be short, or fail. Each object that it lacks is asked for by itself.
+    // A listing may be short, or fail. Each object that it lacks, or shows cut short, is asked for by itself.
     for (asked, listed) in
         join_all(owners.into_iter().map(|owner| list(server, owner))).await.into_iter().flatten()
     {
-        for object in unlisted.extract_if(.., |object| listed.contains(object)) {
-            server.store.hear_of(object, asked);
+        let is_whole =
+            |object: &Object| listed.get(object).is_some_and(|it| it.is_none_or(|it| it >= present[object]));
+        for object in unlisted.extract_if(.., is_whole) {
+            server.store.hear_of(object, asked, listed[&object]);
         }
     }
     check(server, database, timeline, unlisted, FRESH_TIME).await
@@ -89,6 +94,9 @@ async fn list(server: &Server, owner: DatabaseId) -> Result<Listing> {
     if let Some(fresh) = latest.clone().filter(|(asked, _)| *asked + FRESH_TIME > called) {
         return Ok(fresh);
     }
-    let (asked, keys) = (Instant::now(), server.store.list(&prefix(owner)).await?);
-    Ok(latest.insert((asked, Arc::new(keys.iter().filter_map(|key| Object::at(key)).collect()))).clone())
+    let (asked, prefix, store) = (Instant::now(), prefix(owner), &server.store);
+    let keys: Vec<_> =
+        store.call(&prefix, store.client().listing_with_lengths(&prefix, None).try_collect()).await?;
+    let objects = keys.iter().filter_map(|(key, length)| Some((Object::at(key)?, *length)));
+    Ok(latest.insert((asked, Arc::new(objects.collect()))).clone())
 }

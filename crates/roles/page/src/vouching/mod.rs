@@ -5,11 +5,12 @@
 //!
 //! A [`look`] at all of the present state's objects runs in the background, since a compute may have pages that this server
 //! never read. A commit can still come between a loss and its discovery, so a wake's objects are asked for again before
-//! it ends, and [`rescue`] saves what the tier has of them.
+//! it ends, and [`rescue`] saves what the tier and memory have of them.
 //!
 //! A known loss is marked in the database's row, which stops its commits on any compute, and outlasts this process.
 
 mod look;
+mod questions;
 mod rescue;
 mod suspects;
 
@@ -17,20 +18,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::{StreamExt, stream};
 use quick_cache::sync::Cache;
-use tidewell_core::{DatabaseId, Timestamp};
-use tidewell_layer_format::{Error, ObjectId};
+use tidewell_core::{DatabaseId, Position, Suspect, Timestamp};
 use tidewell_layer_reader::{Head, Object, Reliance};
 use tidewell_layer_writer::Timeline;
 use tidewell_wire::catalog::Command;
-use tidewell_wire::page::{Doubt, PageError, Vouch};
+use tidewell_wire::page::{Doubt, PageError, Vouch, VouchForHeads};
 use tidewell_wire::version::Version;
 use tokio::sync::{Notify, watch};
 use tokio::time::sleep;
 
 use self::look::Listings;
-use crate::damage;
+use self::questions::{Questions, check, heads_of, present_objects};
 use crate::database::Database;
 use crate::keeper::RETRY_PAUSE;
 use crate::reads::within;
@@ -43,7 +42,6 @@ const WORD_TIME: Duration = Vouch::WORD_TIME;
 /// Short, so that a compute soon looks into whether the store is down.
 const PATIENCE: Duration = Duration::from_millis(2500);
 const STAYS_KEPT: usize = 16_384;
-const QUESTIONS_AT_ONCE: usize = 256;
 
 /// What a server's databases share.
 pub struct Vouching {
@@ -65,7 +63,7 @@ pub struct Verdict {
     stay: Stay,
     /// With the refusal that names each.
     lost: watch::Sender<BTreeMap<Object, PageError>>,
-    suspects: watch::Sender<BTreeSet<ObjectId>>,
+    suspects: watch::Sender<BTreeSet<Suspect>>,
     /// Whether a look has had the store's word on every object.
     has_looked: watch::Sender<bool>,
     look_is_wanted: Notify,
@@ -145,13 +143,40 @@ pub async fn vouch(server: Arc<Server>, Vouch(id): Vouch) -> Result<(), PageErro
         if is_marked && verdict.loss().is_none() {
             verdict.has_looked.subscribe().wait_for(|has_looked| *has_looked).await.ok();
         }
+        let checkpointed = timeline.backlog().checkpointed;
         // It outlasts this call, so the next one profits from a store that is slower than the caller's patience.
         let (server, detached) = (server.clone(), database.detached.clone());
-        let check = async move { check(&server, &database, &timeline, unconfirmed, WORD_TIME).await };
+        let check = async move {
+            match check(&server, &database, &timeline, unconfirmed, WORD_TIME).await {
+                Err(PageError::Damaged(_)) if is_getting_past(&database, checkpointed) => {
+                    Err(PageError::Unavailable(
+                        "the commit that gets past a lost object is still being stored".into(),
+                    ))
+                }
+                answer => answer,
+            }
+        };
         let checked = tokio::spawn(detached.run_until_cancelled_owned(Box::pin(check))).await;
         checked.ok().flatten().unwrap_or(Err(PageError::NotHere))
     };
     within(PATIENCE, &server, work).await
+}
+
+/// Whether a restore or a `VACUUM` after that snapshot is on its way into a head.
+fn is_getting_past(database: &Database, snapshot: Position) -> bool {
+    snapshot < database.demands().fresh_start
+        && !matches!(database.upload_failure(), Some(PageError::Damaged(_)))
+}
+
+pub async fn vouch_for_heads(server: Arc<Server>, VouchForHeads(id): VouchForHeads) -> Result<(), PageError> {
+    let work = async {
+        let database = server.find(id).await?;
+        let timeline = database.applied(Default::default()).await?;
+        let Some(head) = timeline.head() else { return Ok(()) };
+        let heads = heads_of(&head).collect();
+        Questions::about(&server, &database, &timeline, head).await?.ask_all(heads, FRESH_TIME).await
+    };
+    within(crate::reads::PATIENCE, &server, Box::pin(work)).await
 }
 
 /// Asks again for the objects that the commits up to this time may rest on, unless the store's word came about then or later.
@@ -187,79 +212,27 @@ async fn keep_mark(server: &Arc<Server>, database: &Database) -> ! {
             }
             continue;
         }
-        let note = Command::NoteLostObject { database: row.id, generation: row.generation, is_lost };
-        if marks_rows(server)
-            && let Ok(Some(row)) = Box::pin(server.node.catalog.call(&note)).await.map(|applied| applied.row)
-        {
-            server.learn(row);
-        }
+        note(server, Command::NoteLostObject { database: row.id, generation: row.generation, is_lost }).await;
         if database.row().extras.lost_object != is_lost {
             sleep(RETRY_PAUSE).await;
         }
     }
 }
 
-/// Asks for those of these objects on which the store's word is older than that, and for all that were lost. Fails unless the
-/// store has each one that the present state uses.
-async fn check(
-    server: &Arc<Server>,
-    database: &Database,
-    timeline: &Timeline,
-    mut objects: BTreeSet<Object>,
-    age_max: Duration,
-) -> Result<(), PageError> {
-    let verdict = &database.verdict;
-    objects.retain(|&object| !server.store.has_word_on(object, age_max));
-    objects.extend(verdict.lost.borrow().keys());
-    let Some(head) = timeline.head().filter(|_| !objects.is_empty()) else { return Ok(()) };
-    let judge = |error| damage::judge(server, database, Some(head.reference.object.clone()), error);
-    let present = match present_objects(&head).await {
-        Ok(present) => present,
-        Err(error) => return Err(judge(error).await),
-    };
-    let ask = async |object: Object| {
-        if let Some(&length) = present.get(&object) {
-            let was_lost = verdict.lost.borrow().contains_key(&object);
-            match server.store.confirm(object, if was_lost { Duration::ZERO } else { age_max }).await {
-                Ok(()) => {}
-                Err(error @ Error::Missing(_)) => {
-                    let length = match length {
-                        None => head.earlier_bytes(object.id).await.unwrap_or_default(),
-                        known => known,
-                    };
-                    rescue::rescue(server, database, object, length, judge(error).await).await?;
-                }
-                Err(error) => return Err(judge(error).await),
-            }
-        } else {
-            verdict.reliance().remove(object);
-        }
-        if verdict.lost.send_if_modified(|lost| lost.remove(&object).is_some())
-            && present.contains_key(&object)
-        {
-            server.tier.set_last_copy(&object.key(), false);
-        }
-        Ok(())
-    };
-    let questions: Vec<_> = objects.into_iter().map(ask).collect();
-    let answers: Vec<_> = stream::iter(questions).buffer_unordered(QUESTIONS_AT_ONCE).collect().await;
-    answers.into_iter().collect()
+/// For a database whose head or records are damaged. Its compute may have all the pages that it needs.
+pub async fn note_unloadable(server: &Arc<Server>, database: &Database) {
+    let row = database.row();
+    database.verdict.has_looked.send_replace(false);
+    if !row.extras.lost_object && row.owner.is_some() {
+        note(server, Command::NoteLostObject { database: row.id, generation: row.generation, is_lost: true })
+            .await;
+    }
 }
 
-/// The head, and the earlier ones that hold its snapshot and its records.
-fn heads_of(head: &Head) -> impl Iterator<Item = Object> {
-    let owner = head.shelf.database;
-    let earlier = head.root.epoch.extents().map(move |extent| Object::holding(extent, owner));
-    earlier.chain([Object { owner, id: head.root.id }])
-}
-
-/// The objects that hold a head's present pages, with their lengths. An earlier head's isn't known.
-async fn present_objects(head: &Head) -> Result<BTreeMap<Object, Option<u64>>, Error> {
-    let (own, reader) = (head.shelf.database, head.shelf.lazy_reader(head.root.epoch.snapshot).await?);
-    let heads =
-        heads_of(head).map(|object| (object, (object.id == head.root.id).then(|| head.object_bytes())));
-    let packs = reader.snapshot.outline.packs.iter();
-    let packs =
-        packs.map(|pack| (Object { owner: pack.owner.unwrap_or(own), id: pack.id }, Some(pack.length)));
-    Ok(heads.chain(packs).collect())
+async fn note(server: &Arc<Server>, note: Command) {
+    if marks_rows(server)
+        && let Ok(Some(row)) = Box::pin(server.node.catalog.call(&note)).await.map(|applied| applied.row)
+    {
+        server.learn(row);
+    }
 }

@@ -1,4 +1,4 @@
-//! Puts what the tier has of a lost object back into the store, so that the commits which rest on it outlive the tier.
+//! Puts what the caches have of a lost object back into the store, so that the commits which rest on it outlive them.
 
 use std::time::Duration;
 
@@ -7,41 +7,53 @@ use tidewell_layer_reader::Object;
 use tidewell_layer_writer::put_back;
 use tidewell_wire::page::PageError;
 
-use crate::database::Database;
+use super::{Questions, heads_of};
 use crate::reads::page_error;
-use crate::server::Server;
 
-/// For an object that the store has just denied, which was judged to be `loss`. Succeeds if it is whole again.
-pub async fn rescue(
-    server: &Server,
-    database: &Database,
-    object: Object,
-    length: Option<u64>,
-    loss: PageError,
-) -> Result<(), PageError> {
-    let PageError::Damaged(_) = loss else { return Err(loss) };
-    let is_news = database.verdict.lost.send_if_modified(|lost| lost.insert(object, loss.clone()).is_none());
-    database.verdict.want_first_look();
-    if is_news {
-        super::suspects::tell_all_who_rely_on(server, object);
+impl Questions<'_> {
+    /// For an object that the store has just failed to confirm. Succeeds if it is whole again.
+    pub(super) async fn rescue(&self, object: Object, error: Error) -> Result<(), PageError> {
+        let (Self { server, database, .. }, loss) = (self, self.weigh(error).await);
+        let PageError::Damaged(_) = loss else { return Err(loss) };
+        let is_news =
+            database.verdict.lost.send_if_modified(|lost| lost.insert(object, loss.clone()).is_none());
+        database.verdict.want_first_look();
+        if is_news {
+            super::suspects::tell_all_who_rely_on(server, database, object);
+        }
+        let key = object.key();
+        server.tier.set_last_copy(&key, true);
+        let _turn = server.vouching.rescue_turn.lock().await;
+        let is_garbled = match self.confirm(object, Duration::ZERO).await {
+            Err(error) if let Some(suspect) = error.suspect() => suspect.piece.is_some(),
+            answer => return answer.map_err(page_error),
+        };
+        // The tier keeps bytes unchecked, so it may have the same garbled ones.
+        if !is_garbled
+            && let Some(length) = self.length_of(object).await
+            && put_back(&server.store, &key, length).await.map_err(page_error)?
+        {
+            tracing::error!(database = %database.id, key, "the store lost an object, which is back from the disk tier");
+            server.metrics.objects_put_back.inc();
+            return Ok(());
+        }
+        if is_news {
+            tracing::error!(database = %database.id, key, %loss, "the store has lost an object, so commits are refused");
+        }
+        server.store.save_remnants(&key).await.map_err(page_error)?;
+        match self.head.save_remnants_in_memory(object).await {
+            Err(error) if !error.is_damage() => Err(page_error(error)),
+            _ => Err(loss),
+        }
     }
-    let key = object.key();
-    server.tier.set_last_copy(&key, true);
-    let _turn = server.vouching.rescue_turn.lock().await;
-    match server.store.confirm(object, Duration::ZERO).await {
-        Err(Error::Missing(_)) => {}
-        answer => return answer.map_err(page_error),
+
+    async fn length_of(&self, object: Object) -> Option<u64> {
+        if object.id == self.head.root.id {
+            Some(self.head.object_bytes())
+        } else if heads_of(&self.head).any(|head| head == object) {
+            self.head.earlier_bytes(object.id).await.unwrap_or_default()
+        } else {
+            Some(self.present[&object])
+        }
     }
-    if let Some(length) = length
-        && put_back(&server.store, &key, length).await.map_err(page_error)?
-    {
-        tracing::error!(database = %database.id, key, "the store lost an object, which is back from the disk tier");
-        server.metrics.objects_put_back.inc();
-        return Ok(());
-    }
-    if is_news {
-        tracing::error!(database = %database.id, key, "the store has lost an object, so commits are refused");
-    }
-    server.store.save_remnants(&key).await.map_err(page_error)?;
-    Err(loss)
 }

@@ -67,7 +67,7 @@ async fn a_second_restore_to_one_position_is_refused_if_its_history_was_damaged_
     assert_eq!(shop.value("SELECT x FROM u").await, 1);
 }
 
-/// Has a checkpoint fail on a damaged block, commits `later`, and restores to a position that needs none of that block.
+/// Commits `later` before a checkpoint finds a damaged block, and restores to a position that needs none of that block.
 /// Gives the restore's position.
 async fn restore_after_damage(later: &str, ingest_mb: u32) -> (Cluster, Value) {
     let memory = ["--node-option", &format!("page=--ingest-mb={ingest_mb}")];
@@ -87,13 +87,14 @@ async fn restore_after_damage(later: &str, ingest_mb: u32) -> (Cluster, Value) {
             flip_a_bit(&cluster, &object.location, |length| length / 2).await;
         }
     }
+    cluster.kill(&server).await;
+    shop.run("UPDATE t SET x = randomblob(500)").await;
+    shop.run(later).await;
     cluster.restart(&server).await;
     api.wait_until_healthy().await;
-    shop.run("UPDATE t SET x = randomblob(500)").await;
     let failures = async || cluster.metric(&server, "tidewell_page_upload_failures").await.unwrap_or(0.0);
     eventually("a checkpoint has met the damage", async || failures().await >= 1.0).await;
 
-    shop.run(later).await;
     let position = api.post("databases/shop/restore", json!({"position": sound})).await["position"].take();
     (cluster, position)
 }

@@ -12,7 +12,7 @@ use super::{NAME, PATIENT, Shop, play};
 use crate::keys;
 
 impl Shop<'_> {
-    async fn write(&self, id: u64) {
+    pub(super) async fn write(&self, id: u64) {
         self.api.database(NAME).run(&format!("UPDATE a SET pad = random() WHERE id = {id}")).await;
     }
 
@@ -24,7 +24,7 @@ impl Shop<'_> {
     }
 
     /// Leaves the database awake and found whole, with a part of a pack in a tier. The store then loses that pack.
-    async fn lose_a_partly_kept_pack(&self) {
+    pub(super) async fn lose_a_partly_kept_pack(&self) {
         let (pack, _) = self.largest_pack().await;
         let read = async || self.api.database(NAME).run("SELECT twice FROM c WHERE id = 200").await;
         read().await;
@@ -35,12 +35,12 @@ impl Shop<'_> {
         self.lab.bucket().delete(&pack).await.unwrap();
     }
 
-    async fn refuses_a_commit_to_that_part(&self) {
+    pub(super) async fn refuses_a_commit_to_that_part(&self) {
         let answer = self.api.database(NAME).script("UPDATE c SET twice = 401 WHERE id = 200").await;
         assert_eq!(answer.expect_err("it rests on a lost pack").code, "DAMAGED");
     }
 
-    async fn largest_pack(&self) -> (Key, Vec<u8>) {
+    pub(super) async fn largest_pack(&self) -> (Key, Vec<u8>) {
         self.objects().await.into_iter().max_by_key(|(_, bytes)| bytes.len()).unwrap()
     }
 
@@ -48,14 +48,14 @@ impl Shop<'_> {
         self.node(&self.api.show(NAME).await["page_server"])
     }
 
-    async fn restart_page_servers(&self) {
+    pub(super) async fn restart_page_servers(&self) {
         for server in self.lab.role("page") {
             self.lab.restart(server).await;
         }
         assert!(self.lab.require_health().await);
     }
 
-    async fn head(&self) -> Key {
+    pub(super) async fn head(&self) -> Key {
         self.api.show(NAME).await["head"]["object"]["key"].as_str().unwrap().into()
     }
 
@@ -74,11 +74,11 @@ impl Shop<'_> {
         sleep_ms(5000).await;
     }
 
-    async fn commit_to_that_part(&self) {
+    pub(super) async fn commit_to_that_part(&self) {
         self.api.database(NAME).run("UPDATE c SET twice = 401 WHERE id = 200").await;
     }
 
-    async fn lose_every_cache(&self) {
+    pub(super) async fn lose_every_cache(&self) {
         let nodes = [self.lab.role("page"), self.lab.role("compute")].concat();
         nodes.iter().for_each(|node| self.lab.kill(*node));
         for node in nodes {
@@ -88,7 +88,7 @@ impl Shop<'_> {
         assert!(self.lab.require_health().await);
     }
 
-    async fn require_that_commit(&self) {
+    pub(super) async fn require_that_commit(&self) {
         let (database, sql) = (self.api.database(NAME), "SELECT twice FROM c WHERE id = 200");
         let read = || async {
             Some(database.script(sql).await)
@@ -266,9 +266,7 @@ fn a_loss_that_only_memory_hides_is_found_at_the_next_wake() {
     });
 }
 
-/// An open bug.
 #[test]
-#[should_panic(expected = "it rests on a lost pack")]
 fn so_is_an_object_that_is_cut_short() {
     play(&["page=--warm-mb=0", "page=--disk-cache-mb=0"], async |shop| {
         let (pack, bytes) = shop.largest_pack().await;

@@ -1,0 +1,149 @@
+//! Damage stops commits whoever finds it, and what gets a stopped database going again.
+
+use object_store::ObjectStoreExt;
+use object_store::path::Path as Key;
+use serde_json::json;
+use tidewell_faults::sleep_ms;
+
+use super::{NAME, PATIENT, Shop, play};
+
+const NO_TIER: &[&str] = &["page=--warm-mb=0", "page=--disk-cache-mb=0"];
+
+impl Shop<'_> {
+    async fn keep_that_part(&self) {
+        self.api.database(NAME).run("SELECT twice FROM c WHERE id = 200").await;
+        sleep_ms(7000).await;
+    }
+
+    /// Spoils every block of the largest pack, and gives that as it was.
+    async fn garble_a_pack(&self) -> (Key, Vec<u8>) {
+        let (pack, sound) = self.largest_pack().await;
+        let mut garbled = sound.clone();
+        garbled.iter_mut().step_by(100).for_each(|byte| *byte ^= 1);
+        self.lab.bucket().put(&pack, garbled.into()).await.unwrap();
+        (pack, sound)
+    }
+
+    async fn fail_an_export(&self) {
+        let export = self.api.call("GET", &format!("databases/{NAME}/file"), json!(null)).await;
+        assert_eq!(export.unwrap_err().code, "DAMAGED");
+        sleep_ms(500).await;
+    }
+
+    /// Fills a new table, and gives the packs that hold nothing else.
+    async fn add_a_table(&self) -> Vec<Key> {
+        let before: Vec<_> = self.objects().await.into_iter().map(|(key, _)| key).collect();
+        self.api.database(NAME).run("CREATE TABLE late AS SELECT randomblob(3000000)").await;
+        self.api.evict(NAME).await;
+        let is_pack = |bytes: &[u8]| bytes.len() > 2_000_000 && bytes.starts_with(b"TWb2");
+        let packs = self.objects().await.into_iter().filter(|(_, bytes)| is_pack(bytes));
+        packs.map(|(key, _)| key).filter(|key| !before.contains(key)).collect()
+    }
+
+    async fn lose(&self, packs: Vec<Key>) {
+        self.session(200).await;
+        sleep_ms(7000).await;
+        for pack in packs {
+            self.lab.bucket().delete(&pack).await.unwrap();
+        }
+        self.keep_that_part().await;
+        self.refuses_a_commit_to_that_part().await;
+    }
+}
+
+#[test]
+fn a_vacuum_gets_past_a_lost_pack_of_free_pages() {
+    // The first is a large transaction, and the second a record.
+    for dropped in ["", "DROP TABLE unused; UPDATE a SET pad = 0; UPDATE b SET pad = 0; UPDATE d SET pad = 0"]
+    {
+        play(PATIENT, async move |shop| {
+            let (packs, database) = (shop.add_a_table().await, shop.api.database(NAME));
+            // The new table has the directory written again, in a pack that stays.
+            database.run("CREATE TABLE kept AS SELECT randomblob(300000)").await;
+            database.run(&format!("DROP TABLE late; {dropped}")).await;
+            shop.api.evict(NAME).await;
+            shop.lose(packs).await;
+            database.run("VACUUM").await;
+            shop.commit_to_that_part().await;
+            shop.api.evict(NAME).await;
+            shop.lose_every_cache().await;
+            shop.require_that_commit().await;
+            assert_eq!(database.value("PRAGMA integrity_check").await, "ok");
+        });
+    }
+}
+
+#[test]
+fn the_first_write_after_a_restore_past_a_lost_pack_commits() {
+    play(PATIENT, async |shop| {
+        let sound = shop.api.database(NAME).run("UPDATE a SET pad = 0 WHERE id = 1").await;
+        shop.api.evict(NAME).await;
+        let packs = shop.add_a_table().await;
+        shop.lose(packs).await;
+        shop.lab.store_faults(json!({"latency_ms": [300, 300], "error_rate": 0.0})).await;
+        shop.api.post(&format!("databases/{NAME}/restore"), json!({"position": sound})).await;
+        shop.api.database(NAME).run("PRAGMA user_version = 7").await;
+        shop.lab.store_faults(json!({"latency_ms": [1, 1]})).await;
+    });
+}
+
+#[test]
+fn a_loss_that_only_an_export_finds_stops_commits() {
+    play(NO_TIER, async |shop| {
+        shop.lose_a_partly_kept_pack().await;
+        shop.fail_an_export().await;
+        shop.refuses_a_commit_to_that_part().await;
+    });
+}
+
+#[test]
+fn a_bad_checksum_that_a_read_finds_stops_commits_through_restarts_until_it_is_mended() {
+    play(NO_TIER, async |shop| {
+        shop.keep_that_part().await;
+        let (pack, sound) = shop.garble_a_pack().await;
+        let read = shop.api.database(NAME).script("SELECT sum(twice) FROM d").await;
+        assert_eq!(read.unwrap_err().code, "DAMAGED");
+        sleep_ms(2000).await;
+        shop.refuses_a_commit_to_that_part().await;
+        shop.restart_page_servers().await;
+        sleep_ms(2000).await;
+        shop.refuses_a_commit_to_that_part().await;
+        shop.lab.bucket().put(&pack, sound.into()).await.unwrap();
+        shop.commit_to_that_part().await;
+    });
+}
+
+#[test]
+fn so_does_one_that_an_export_finds_while_its_database_sleeps() {
+    play(NO_TIER, async |shop| {
+        shop.keep_that_part().await;
+        shop.api.suspend(NAME).await;
+        shop.garble_a_pack().await;
+        shop.fail_an_export().await;
+        shop.refuses_a_commit_to_that_part().await;
+    });
+}
+
+#[test]
+fn a_head_that_its_page_server_cannot_load_stops_commits_and_even_a_vacuum() {
+    play(NO_TIER, async |shop| {
+        shop.api.database(NAME).run("PRAGMA integrity_check").await;
+        shop.keep_that_part().await;
+        shop.lab.bucket().delete(&shop.head().await).await.unwrap();
+        shop.restart_page_servers().await;
+        sleep_ms(5000).await;
+        shop.refuses_a_commit_to_that_part().await;
+        assert_eq!(shop.api.database(NAME).script("VACUUM").await.unwrap_err().code, "DAMAGED");
+    });
+}
+
+#[test]
+fn a_commit_between_a_loss_and_its_discovery_outlives_the_memory_that_hid_it() {
+    play(NO_TIER, async |shop| {
+        shop.lose_a_partly_kept_pack().await;
+        shop.commit_to_that_part().await;
+        shop.api.evict(NAME).await;
+        shop.lose_every_cache().await;
+        shop.require_that_commit().await;
+    });
+}

@@ -1,0 +1,80 @@
+//! Commits after which a database needs nothing of its last snapshot, and so gets past any damage in that.
+//!
+//! A restore is one. So is a span that is *whole*: it has an image of every page, as a `VACUUM` can give it.
+
+use std::sync::Arc;
+
+use tidewell_core::{PageNo, Position};
+use tidewell_layer_format::{Kind, LargeManifest, Manifest, Outline, Result, Table, WakeSet};
+use tidewell_layer_reader::{Snapshot, Span, large};
+
+use super::Timeline;
+use crate::large::BLOCK_BYTES;
+
+/// What the checkpoint of a whole span can build on instead of this.
+pub(super) fn blank_after(snapshot: &Snapshot) -> Arc<Snapshot> {
+    let Outline { page_size, images, .. } = snapshot.outline;
+    let outline = Outline { images, ..Manifest::empty(page_size).outline };
+    Arc::new(Manifest::assemble(&outline, &Table::default(), WakeSet::default(), usize::MAX).into())
+}
+
+impl Timeline {
+    /// The position whose checkpoint will leave the recorded snapshot behind, if there is one.
+    pub async fn fresh_start(&self) -> Result<Option<Position>> {
+        let spans: Vec<_> = {
+            let state = self.state.lock();
+            state.closed.iter().cloned().chain([Span::Records(state.open.clone())]).collect()
+        };
+        for span in spans.iter().rev() {
+            if matches!(span, Span::Restore(..)) || self.is_whole(span).await? {
+                return Ok(Some(span.end().position));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Has the checkpoints do without the recorded snapshot, as soon as a span lets them.
+    pub fn distrust_snapshot(&self) {
+        self.state.lock().is_distrusted = true;
+    }
+
+    /// The snapshot that the last restore has brought back, until a head has taken that up.
+    pub fn restored_snapshot(&self) -> Option<Arc<Snapshot>> {
+        self.state.lock().closed.iter().rev().find_map(|span| match span {
+            Span::Restore(_, target) => Some(target.reader.snapshot.clone()),
+            _ => None,
+        })
+    }
+
+    /// Whether this span's checkpoint is to build on nothing.
+    pub(super) async fn escapes_damage(&self, span: &Span) -> Result<bool> {
+        let is_distrusted = self.state.lock().is_distrusted;
+        Ok(is_distrusted && self.is_whole(span).await?)
+    }
+
+    async fn is_whole(&self, span: &Span) -> Result<bool> {
+        match span {
+            Span::Restore(..) => Ok(false),
+            Span::Large(end, manifest) => self.has_every_page(manifest, end.page_count).await,
+            Span::Records(records) => {
+                let (end, size) = (records.end(), self.shelf.page_size);
+                let is_image = |page| matches!(records.entry(PageNo(page), end.position, size), Ok(Some(it)) if it.kind == Kind::Image);
+                Ok(end != records.after && (1..=end.page_count).all(is_image))
+            }
+        }
+    }
+
+    /// Every block but the last has the same number of pages, so only that one need be read.
+    async fn has_every_page(&self, manifest: &LargeManifest, page_count: u32) -> Result<bool> {
+        let Some(((first, ..), others)) = manifest.blocks.split_last() else { return Ok(false) };
+        if first.0 as usize != 1 + others.len() * (BLOCK_BYTES / self.shelf.page_size.bytes()) {
+            return Ok(false);
+        }
+        for page in first.0..=page_count {
+            if large::image(manifest, &self.shelf.store, PageNo(page)).await?.is_none() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}
