@@ -390,6 +390,14 @@ pub enum Command {
         suspect: tidewell_core::Suspect,
         is_cleared: bool,
     },
+    /// As `Reserve`, for a commit that stores no value and grows a database of `from` pages. Whatever the quota, such commits
+    /// may double a database between two that the quota has room for.
+    Overdraw {
+        database: DatabaseId,
+        term: Term,
+        from: u32,
+        page_count: u32,
+    },
 }
 
 /// What keeps a database stopped until its disks are back, or an operator accepts it.

@@ -100,6 +100,8 @@ stored::extras! {
     67 => made_at: Option<Timestamp>,
     /// The store has lost an object of its present state, so each commit needs its page server's leave.
     73 => lost_object: bool,
+    /// Its least page count since deletions have been taking it past its team's quota.
+    76 => overdrawn_from: Option<u32>,
     /// What reads have found missing or damaged. Each stays until its page server finds it sound, or no longer in use.
     75 => suspects: Vec<tidewell_core::Suspect>,
     /// The marks of local copies that a restore or a reset has taken from it, until they are written again.

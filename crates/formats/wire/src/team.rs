@@ -19,6 +19,10 @@ pub struct Team {
     pub totals: Totals,
 }
 
+/// Commits that store no value may take a full database to this many times its size, since a full-text index adds pages to
+/// note a deletion.
+pub const REMOVAL_TIMES: u64 = 2;
+
 /// Each limit is absent for none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Quota {

@@ -321,8 +321,12 @@ impl<'a, T: TableMut> Machine<'a, T> {
                 let granted = entry.reserved_page_count;
                 quota::reserve(machine.table, entry, term, page_count)?;
                 entry.reserved_page_count = page_count.max(granted);
+                entry.row.extras.overdrawn_from = None;
                 Ok(())
             }),
+            Command::Overdraw { database, term, from, page_count } => {
+                self.edit(database, |_, entry| quota::overdraw(entry, term, from, page_count))
+            }
             Command::ReserveExactly { database, term, page_count } => {
                 self.edit(database, |machine, entry| quota::reserve(machine.table, entry, term, page_count))
             }

@@ -8,8 +8,9 @@
 //! commands in its log have the same verdicts when they are applied again.
 
 use tidewell_core::{DatabaseId, Lent, Term};
+use tidewell_wire::catalog::Refusal;
 use tidewell_wire::row::{Pin, PinPurpose, Row};
-use tidewell_wire::team::Team;
+use tidewell_wire::team::{REMOVAL_TIMES, Team};
 
 use crate::ledger::{self, stored_bytes, within};
 use crate::loans::loan;
@@ -77,6 +78,17 @@ pub(crate) fn reserve(table: &impl Table, entry: &mut Entry, term: Term, page_co
         }
         None => Ok(()),
     }
+}
+
+pub(crate) fn overdraw(entry: &mut Entry, term: Term, from: u32, page_count: u32) -> Verdict {
+    require(entry.row.term == term && entry.row.owner.is_some())?;
+    let least = entry.row.extras.overdrawn_from.map_or(from, |earlier| earlier.min(from));
+    if u64::from(page_count) > REMOVAL_TIMES * u64::from(least) {
+        return Err(Refusal::Quota("deletions have used up their room".into()));
+    }
+    entry.row.extras.overdrawn_from = Some(least);
+    entry.reserved_page_count = entry.reserved_page_count.max(page_count);
+    Ok(())
 }
 
 pub(crate) fn give_back(entry: &mut Entry, term: Term, version: u64, page_count: u32) -> Verdict {

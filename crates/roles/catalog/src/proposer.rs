@@ -78,6 +78,7 @@ fn lane(op: &Op) -> Lane {
         | Command::SwapHeadUnchecked { .. }
         | Command::Reserve { .. }
         | Command::ReserveExactly { .. }
+        | Command::Overdraw { .. }
         | Command::GiveBack { .. }
         | Command::Settle { .. }
         | Command::Pin(_)

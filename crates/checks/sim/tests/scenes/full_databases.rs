@@ -2,55 +2,105 @@
 
 use serde_json::json;
 use tidewell_faults::sleep_ms;
+use tidewell_testkit::{Api, Database};
 
 use crate::{api, play_without_detours};
 
-const ROOM: u64 = 1_000_000;
-const SCHEMA: &str =
-    "CREATE TABLE t (id INTEGER PRIMARY KEY); INSERT INTO t VALUES (1), (2), (3), (4), (5), (6);
-    CREATE TABLE notes AS SELECT zeroblob(900000) AS note;
-    CREATE TRIGGER noted AFTER DELETE ON t BEGIN INSERT INTO notes VALUES (zeroblob(300000)); END";
+const SCHEMA: &str = "CREATE TABLE notes (id INTEGER PRIMARY KEY, body);
+    CREATE VIRTUAL TABLE search USING fts5 (body, content=notes, content_rowid=id, tokenize=trigram);
+    CREATE TRIGGER added AFTER INSERT ON notes BEGIN INSERT INTO search (rowid, body) VALUES (new.id, new.body); END;
+    CREATE TRIGGER removed AFTER DELETE ON notes BEGIN
+        INSERT INTO search (search, rowid, body) VALUES ('delete', old.id, old.body); END;
+    WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 600)
+    INSERT INTO notes SELECT i, hex(randomblob(100)) FROM n;
+    CREATE TABLE plain (plain, pad DEFAULT (zeroblob(50000))); INSERT INTO plain (plain) VALUES (1);
+    CREATE TABLE audited AS SELECT 1 AS id; CREATE TABLE archived AS SELECT 1 AS id;
+    CREATE TRIGGER audit AFTER DELETE ON audited BEGIN INSERT INTO plain (plain) VALUES ('delete'); END;
+    CREATE TRIGGER archive AFTER DELETE ON archived BEGIN
+        INSERT INTO search (rowid, body) VALUES (9999, hex(randomblob(20000))); END;
+    VACUUM";
+
+/// Leaves no room for a page, by the team's quota or else by the size limit.
+async fn fill(admin: &Api, name: &str, by_quota: bool) -> (Database, u64) {
+    admin.post("teams", json!({"name": name})).await;
+    admin.post("databases", json!({"name": name, "team": name})).await;
+    let database = admin.database(name);
+    database.run(SCHEMA).await;
+    let bytes = size_of(&database).await;
+    let (method, path, body) = match by_quota {
+        true => ("PUT", format!("teams/{name}/quota"), json!({"stored_bytes": bytes})),
+        false => ("PATCH", format!("databases/{name}"), json!({"size_limit_bytes": bytes})),
+    };
+    admin.call(method, &path, body).await.unwrap();
+    (database, bytes)
+}
+
+async fn size_of(database: &Database) -> u64 {
+    database
+        .value("SELECT page_count * page_size FROM pragma_page_count, pragma_page_size")
+        .await
+        .as_u64()
+        .unwrap()
+}
 
 #[test]
-fn only_deletions_may_pass_a_limit_and_none_may_pass_twice_that() {
+fn nothing_that_stores_a_value_passes_a_limit_and_deletions_do() {
     play_without_detours(&[], async |scene| {
-        let admin = api(&scene.lab, 0);
-        for (name, quota, limit) in [("red", Some(ROOM), None), ("blue", None, Some(ROOM))] {
-            let team = admin.post("teams", json!({"name": name, "quota": {"stored_bytes": quota}})).await;
-            let team = admin.with_token(team["token"].as_str().unwrap());
-            team.post("databases", json!({"name": name, "size_limit_bytes": limit})).await;
-            let database = team.database(name);
-            let is_refused =
-                async |sql| assert_eq!(database.script(sql).await.expect_err(sql).code, "SQLITE_FULL");
-            database.run(SCHEMA).await;
-            is_refused("BEGIN; INSERT INTO t VALUES (7); DELETE FROM t WHERE id = 1; COMMIT").await;
-            is_refused("BEGIN; DELETE FROM t WHERE id = 1; UPDATE t SET id = 7 WHERE id = 6; COMMIT").await;
-            database.run("DELETE FROM t WHERE id = 1").await;
-            database.run("BEGIN; SELECT * FROM t; DELETE FROM t WHERE id = 2; COMMIT").await;
-            is_refused("INSERT INTO notes VALUES (zeroblob(10000))").await;
-            database.run("WITH old AS (SELECT 3) DELETE FROM t WHERE id IN old").await;
-            is_refused("DELETE FROM t WHERE id = 4").await;
-            database.run("DELETE FROM notes; VACUUM").await;
+        for (name, by_quota) in [("red", true), ("blue", false)] {
+            let (database, full) = fill(&api(&scene.lab, 0), name, by_quota).await;
+            for sql in [
+                "DELETE FROM audited",
+                "DELETE FROM archived",
+                "INSERT INTO plain (plain) VALUES ('optimize')",
+                "INSERT INTO search (search, body) VALUES ('optimize', ''), (NULL, hex(randomblob(20000)))",
+                "BEGIN; INSERT INTO audited VALUES (7); DELETE FROM notes WHERE id % 2; COMMIT",
+                "BEGIN; DELETE FROM notes WHERE id % 2; UPDATE audited SET id = 7; COMMIT",
+            ] {
+                assert_eq!(database.script(sql).await.expect_err(sql).code, "SQLITE_FULL");
+            }
+            database.run("DELETE FROM notes WHERE id % 4 = 0").await;
+            assert!(size_of(&database).await > full);
+            database.run("BEGIN; SELECT * FROM audited; DELETE FROM notes WHERE id % 4 = 1; COMMIT").await;
+            database.run("WITH old AS (SELECT 2) DELETE FROM notes WHERE id % 4 IN old").await;
+            database.run("INSERT INTO main.search (search) VALUES ('optimize'); VACUUM").await;
+            assert!(size_of(&database).await < full);
         }
     });
 }
 
-/// An open bug.
 #[test]
-#[should_panic(expected = "the deletion is refused: SQLITE_FULL")]
+fn false_deletions_no_more_than_double_a_database_through_any_number_of_wakes() {
+    play_without_detours(&[], async |scene| {
+        let admin = api(&scene.lab, 0);
+        for (name, by_quota) in [("red", true), ("blue", false)] {
+            let (database, full) = fill(&admin, name, by_quota).await;
+            let words = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 6000)
+                SELECT group_concat(char(19968 + abs(random() % 20000)), '') FROM n";
+            let sql = format!("INSERT INTO search (search, rowid, body) VALUES ('delete', 1, ({words}))");
+            let refusal = loop {
+                match database.script(&sql).await {
+                    Ok(_) => assert!(size_of(&database).await <= 2 * full),
+                    Err(refusal) => break refusal,
+                }
+                admin.suspend(name).await;
+            };
+            assert_eq!(refusal.code, "SQLITE_FULL");
+            assert!(size_of(&database).await > full);
+        }
+    });
+}
+
+#[test]
 fn a_deletion_passes_a_quota_that_history_has_filled_twice() {
     play_without_detours(&[], async |scene| {
         let api = api(&scene.lab, 0);
-        api.post("teams", json!({"name": "red", "quota": {"stored_bytes": ROOM}})).await;
-        api.post("databases", json!({"name": "shop", "team": "red"})).await;
-        let shop = api.database("shop");
-        shop.run(SCHEMA).await;
-        for _ in 0..3 {
-            shop.run("UPDATE notes SET note = randomblob(900000)").await;
+        let (shop, full) = fill(&api, "shop", true).await;
+        while api.show("shop").await["head"]["stored_bytes"].as_u64() < Some(3 * full) {
+            shop.run(&["UPDATE plain SET pad = randomblob(50000)"; 5].join(";")).await;
             api.suspend("shop").await;
         }
         sleep_ms(5000).await;
-        let deleted = shop.script("DELETE FROM t WHERE id = 1").await;
-        deleted.unwrap_or_else(|it| panic!("the deletion is refused: {}", it.code));
+        shop.run("DELETE FROM notes WHERE id % 2").await;
+        assert!(size_of(&shop).await > full);
     });
 }

@@ -45,6 +45,7 @@ pub(crate) struct Prepared {
     pub kind: Kind,
     pub checks_integrity: bool,
     pub matches_patterns: bool,
+    pub stores: bool,
     /// Absent until it has been run on a cold database.
     lookups: Option<Box<Lookups>>,
     /// The text as the client sent it, if the statement is worth keeping.
@@ -211,6 +212,7 @@ impl Connection {
         policy.echo.set(None);
         policy.matches_patterns.set(false);
         policy.checks_integrity.set(false);
+        policy.stores.set(false);
         let is_own_begin = matches!(kind, Kind::BeginReadOnly | Kind::BeginConcurrent);
         let prepare = || Statement::prepare(self.handle(), if is_own_begin { "BEGIN" } else { sql });
         // A virtual table runs statements of its own when a connection first uses it.
@@ -232,6 +234,7 @@ impl Connection {
             kind,
             checks_integrity: policy.checks_integrity.get(),
             matches_patterns: policy.matches_patterns.get(),
+            stores: policy.stores.get(),
             lookups: None,
             key,
         })

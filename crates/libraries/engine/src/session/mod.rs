@@ -15,6 +15,7 @@ mod migrations;
 mod push;
 mod rebuild;
 mod references;
+mod removals;
 mod replay;
 mod request;
 mod room;

@@ -97,7 +97,7 @@ impl Run<'_, '_> {
     fn execute(&mut self, text: &str, kind: Kind, stmt: &Stmt) -> Result<StmtResult, Error> {
         let (connection, database) = (&mut *self.connection, self.database);
         let had_added = !connection.file().adds_nothing && connection.handle().is_writing();
-        connection.file().adds_nothing = !had_added && kind.adds_nothing(text);
+        connection.file().adds_nothing = false;
         let was_autocommit = connection.handle().is_autocommit();
         if kind == Kind::AlterColumn {
             return self
@@ -117,6 +117,8 @@ impl Run<'_, '_> {
         {
             prepared = connection.prepared(&sql, kind)?;
         }
+        let adds_nothing = !had_added && super::removals::adds_nothing(connection, &prepared, text, stmt)?;
+        connection.file().adds_nothing = adds_nothing;
         let has_keys = matches!(kind, Kind::Query | Kind::Insert | Kind::UpdateOrDelete);
         if has_keys && connection.file().expects_misses() {
             let routes = connection.aside(|| Ok(prepared.routes(connection, text, stmt)));

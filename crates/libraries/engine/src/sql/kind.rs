@@ -115,14 +115,8 @@ fn verb<'a>(tokens: &mut Tokens<'a>) -> Option<Token<'a>> {
     Some(verb)
 }
 
-/// Whether it is `INSERT INTO x (x) VALUES ('optimize')`, which clears a full-text index of deleted rows.
-fn optimizes(statement: &str) -> bool {
-    let mut tokens = tokens(statement);
-    let mut name_after =
-        |words: &[&str]| words.iter().all(|word| tokens.accept(word)).then(|| tokens.next())?;
-    let names = name_after(&["INSERT", "INTO"]).zip(name_after(&["("]));
-    name_after(&[")", "VALUES", "("]).is_some_and(|command| command.is("'optimize'"))
-        && names.is_some_and(|(table, column)| table.name().eq_ignore_ascii_case(&column.name()))
+pub fn deletes_or_drops(statement: &str) -> bool {
+    verb(&mut tokens(statement)).is_some_and(|verb| verb.is_any(&["DELETE", "DROP"]))
 }
 
 impl Kind {
@@ -174,18 +168,6 @@ impl Kind {
     /// Whether a statement of this kind is sure to need the write lock, temporary tables aside.
     pub fn needs_lock(self) -> bool {
         matches!(self, Self::Insert | Self::UpdateOrDelete | Self::BeginWrite)
-    }
-
-    /// Whether a statement of this kind adds nothing to a database, except through triggers and indexes.
-    pub fn adds_nothing(self, statement: &str) -> bool {
-        match self {
-            Self::UpdateOrDelete | Self::Other => {
-                verb(&mut tokens(statement)).is_some_and(|verb| verb.is_any(&["DELETE", "DROP"]))
-            }
-            Self::Insert => optimizes(statement),
-            Self::AlterColumn | Self::Pragma { may_write: true } => false,
-            _ => true,
-        }
     }
 
     /// Whether it may open a transaction.

@@ -43,6 +43,18 @@ pub struct Write {
     _memory: Charge,
 }
 
+impl Write {
+    pub fn stores(&self) -> bool {
+        stores(self.action, self.table.1.as_bytes())
+    }
+}
+
+/// Whether an action puts values into a table other than the schema's.
+fn stores(action: c_int, table: &[u8]) -> bool {
+    let is_schema = [&b"sqlite_master"[..], b"sqlite_temp_master"].contains(&table);
+    matches!(action, sys::SQLITE_INSERT | sys::SQLITE_UPDATE) && !is_schema
+}
+
 #[derive(Default)]
 pub struct Policy {
     pub mode: Cell<Mode>,
@@ -56,6 +68,8 @@ pub struct Policy {
     pub checks_integrity: Cell<bool>,
     /// Whether it may use one of the [`optimizers`], in the same ways.
     pub optimizes: Cell<bool>,
+    /// Whether it may insert or update a row, through a trigger or an action too.
+    pub stores: Cell<bool>,
     /// The settings that may have changed.
     pub touched_settings: RefCell<BTreeSet<&'static str>>,
     /// One of them may have changed since the connection last looked.
@@ -106,6 +120,9 @@ impl Policy {
                 column,
                 _memory,
             });
+        }
+        if first.is_some_and(|table| stores(action, table)) {
+            self.stores.set(true);
         }
         if let (sys::SQLITE_PRAGMA | sys::SQLITE_READ, Some(name)) = (action, first)
             && INTEGRITY_CHECKS.iter().any(|check| name.eq_ignore_ascii_case(check))

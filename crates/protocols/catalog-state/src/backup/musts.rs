@@ -171,6 +171,7 @@ fn weigh_command(command: &Command) -> Weight {
         | Command::Meter { .. }
         | Command::Reserve { .. }
         | Command::ReserveExactly { .. }
+        | Command::Overdraw { .. }
         | Command::GiveBack { .. }
         | Command::Settle { .. }
         | Command::Discount { .. }

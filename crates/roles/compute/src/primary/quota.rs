@@ -12,7 +12,8 @@ use std::time::Duration;
 use tidewell_hrana::code;
 use tidewell_wire::catalog::{Command, Placement, Refusal};
 use tidewell_wire::compute::ComputeError;
-use tidewell_wire::team::ReadTeam;
+use tidewell_wire::team::{REMOVAL_TIMES, ReadTeam};
+use tidewell_wire::version::Version;
 use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 
@@ -28,8 +29,6 @@ const CATALOG_WAIT_MAX: Duration = Duration::from_secs(8);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// A team that had no quota a moment ago must not need the catalog to grow.
 const SECOND_LOOK_WAIT: Duration = Duration::from_millis(200);
-/// A commit that only removes may go up to this many times a limit, since a deletion from a full-text index adds to it.
-const REMOVAL_TIMES: u64 = 2;
 
 fn unknown() -> ComputeError {
     failure::unavailable("the catalog can't say whether the team's quota has room")
@@ -177,18 +176,17 @@ impl Primary {
     /// Whether a commit that only removes may pass the quota. If so, its team is charged for it first.
     async fn overdraw(self: &Arc<Self>, from: u32, page_count: u32) -> Result<bool, ComputeError> {
         let claim = &self.pages.claim;
-        let read = ReadTeam(claim.row().team.clone().ok_or_else(unknown)?);
-        let team = claim.context.node.catalog.call_within(CATALOG_WAIT_MAX, &read).await;
-        let team = team.ok().flatten().ok_or_else(unknown)?;
-        let wanted =
-            team.totals.charged_bytes() + u64::from(page_count - from) * self.pages.page_size.bytes() as u64;
-        // Several databases may be told of the same room, so each is also bound by its own size.
-        let fits = u64::from(page_count) <= REMOVAL_TIMES * u64::from(from)
-            && team.quota.stored_bytes.is_none_or(|quota| wanted <= quota.saturating_mul(REMOVAL_TIMES));
-        if fits {
-            timeout(CATALOG_WAIT_MAX, self.count_for(page_count)).await.map_err(|_| unknown())??;
+        let overdraw = Command::Overdraw { database: claim.database(), term: self.term, from, page_count };
+        Ok(claim.context.node.versions().may_use(Version::RELEASE_0_3) && self.is_granted(&overdraw).await?)
+    }
+
+    async fn is_granted(&self, room: &Command) -> Result<bool, ComputeError> {
+        let answer = self.pages.claim.context.node.catalog.call_within(CATALOG_WAIT_MAX, room).await;
+        match answer.map_err(|_| unknown())?.verdict {
+            Ok(()) => Ok(true),
+            Err(Refusal::Quota(_)) => Ok(false),
+            Err(_) => Err(ComputeError::NotHere),
         }
-        Ok(fits)
     }
 
     /// Gives whether the quota has the room.
@@ -199,16 +197,11 @@ impl Primary {
         for wanted in [page_count.saturating_add((spare_bytes / page_bytes) as u32), page_count] {
             let reserve =
                 Command::Reserve { database: claim.database(), term: self.term, page_count: wanted };
-            let answer = claim.context.node.catalog.call_within(CATALOG_WAIT_MAX, &reserve).await;
-            match answer.map(|applied| applied.verdict) {
-                Ok(Ok(())) => {
-                    self.quota.page_count_max.store(wanted, Relaxed);
-                    return Ok(true);
-                }
-                Ok(Err(Refusal::Quota(_))) => self.quota.room_bytes.store(0, Relaxed),
-                Ok(Err(_)) => return Err(ComputeError::NotHere),
-                Err(_) => return Err(unknown()),
+            if self.is_granted(&reserve).await? {
+                self.quota.page_count_max.store(wanted, Relaxed);
+                return Ok(true);
             }
+            self.quota.room_bytes.store(0, Relaxed);
         }
         Ok(false)
     }
