@@ -20,7 +20,19 @@ impl Format for LargeManifest {
 }
 
 impl LargeManifest {
+    /// No upload has this pin.
+    const IN_LOG: PinId = PinId(u128::MAX);
+
+    /// For blocks that are in [an epoch's log](crate::Pointer).
+    pub fn in_log(database: DatabaseId, ranges: &[(PageNo, PageNo)], pieces: &[Extent]) -> Self {
+        let blocks = ranges.iter().zip(pieces).map(|(&(first, last), &piece)| (first, last, piece)).collect();
+        Self { database, pin: Self::IN_LOG, blocks }
+    }
+
     pub fn key(&self, extent: &Extent) -> String {
+        if self.pin == Self::IN_LOG {
+            return extent.key(self.database);
+        }
         format!("{}{}", upload_prefix(self.database, self.pin), extent.object)
     }
 }

@@ -28,6 +28,7 @@ mod manifest;
 mod manifest_v3;
 mod object;
 mod parts;
+mod pointer;
 mod records;
 pub mod signposts;
 mod table;
@@ -47,5 +48,6 @@ pub use object::{
     Extent, ObjectId, ROOT, database_of, in_object, prefix, upload_pin, upload_prefix, uploaded_under,
     written_by,
 };
+pub use pointer::{LogPart, Pointer};
 pub use records::{Chunk, Records};
 pub use table::{GroupKey, Layer, Row, Table};

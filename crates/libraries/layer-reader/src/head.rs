@@ -9,8 +9,8 @@ use tidewell_core::{
     DatabaseId, Format, FormatError, HeadRef, ObjectRef, PageSize, Position, Record, Timestamp, checksum,
 };
 use tidewell_layer_format::{
-    Chunk, Epoch, Error, Extent, Ledger, Manifest, ObjectId, Point, Records, Result, Root, Volume, in_object,
-    word,
+    Chunk, Epoch, Error, Extent, Ledger, LogPart, Manifest, ObjectId, Point, Records, Result, Root, Volume,
+    in_object, word,
 };
 
 use crate::head_bytes::HeadBytes;
@@ -147,6 +147,22 @@ impl Shelf {
         load_piece(extent, &self.store, self.database, |bytes| Ledger::decode(&bytes)).await
     }
 
+    /// An epoch's spans, up to its last point that passes a test which its start and all earlier points pass.
+    async fn spans(&self, epoch: &Epoch, test: impl Fn(&Point) -> bool) -> Result<(Vec<Span>, Point)> {
+        let mut spans = Vec::new();
+        for part in epoch.parts() {
+            spans.push(match part {
+                LogPart::Records(part) => Span::Records(self.shared_records(&part).await?),
+                LogPart::Pointer(point, pieces) if test(&point) => {
+                    Box::pin(self.pointer(point, &pieces)).await?
+                }
+                LogPart::Pointer(..) => break,
+            });
+        }
+        let point = spans.last().expect("records come first").last_point(test);
+        Ok((spans, point))
+    }
+
     /// The records of an epoch that will get no more.
     async fn shared_records(&self, epoch: &Epoch) -> Result<Arc<Records>> {
         match epoch.log.last() {
@@ -209,7 +225,9 @@ impl Head {
     }
 
     pub fn is_settled(&self) -> bool {
-        !self.is_deep && self.root.epoch.extents().all(|extent| extent.object == self.root.id)
+        !self.is_deep
+            && !self.root.epoch.has_pointers()
+            && self.root.epoch.extents().all(|extent| extent.object == self.root.id)
     }
 
     pub fn object_bytes(&self) -> u64 {
@@ -306,10 +324,14 @@ impl Head {
     /// The database at a position, which must be pinned or held for as long as the view is in use.
     pub async fn view(&self, position: Position) -> Result<View> {
         let epoch = self.epoch_at(position).await?;
-        let (reader, records) =
-            tokio::try_join!(self.shelf.lazy_reader(epoch.snapshot), self.shelf.shared_records(&epoch))?;
-        let point = records.last_point(|point| point.position <= position);
-        Ok(View { reader, spans: vec![Span::Records(records)], point })
+        let (reader, (mut spans, point)) = tokio::try_join!(
+            self.shelf.lazy_reader(epoch.snapshot),
+            self.shelf.spans(&epoch, |point| point.position <= position)
+        )?;
+        if let Some(load) = self.load_target(&mut spans) {
+            load.await?;
+        }
+        Ok(View { reader, spans, point })
     }
 
     /// The position to start from for a time, if the history reaches back that far.
@@ -333,7 +355,7 @@ impl Head {
             return Ok(self.reference.position);
         }
         if let Some(epoch) = self.last_epoch(by_then).await? {
-            let position = self.shelf.shared_records(&epoch).await?.last_point(by_then).position;
+            let position = self.shelf.spans(&epoch, by_then).await?.1.position;
             if position >= floor {
                 return Ok(position);
             }

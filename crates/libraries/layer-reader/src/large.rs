@@ -1,7 +1,9 @@
 //! Reads a large transaction in place, until a checkpoint has been made of it.
 
+use std::sync::Arc;
+
 use tidewell_core::{DatabaseId, Format, FormatError, ObjectRef, PageNo};
-use tidewell_layer_format::{Block, Entry, LargeManifest, Result, in_object, upload_pin};
+use tidewell_layer_format::{Block, Entry, Extent, LargeManifest, Result, in_object, upload_pin};
 
 use crate::pieces::transfer_piece;
 use crate::{CacheKey, Store};
@@ -24,12 +26,13 @@ pub async fn load(store: &Store, database: DatabaseId, reference: &ObjectRef) ->
 /// The page's new image, if the transaction changed it.
 pub async fn image(manifest: &LargeManifest, store: &Store, page: PageNo) -> Result<Option<Entry>> {
     match manifest.blocks.get(manifest.blocks.partition_point(|&(_, last, _)| last < page)) {
-        Some(&(first, _, extent)) if first <= page => {
-            let begin = |transfer| {
-                transfer_piece(extent, transfer, manifest.database, manifest.key(&extent), Block::decode)
-            };
-            Ok(store.load(extent.cache_key(manifest.database), begin).await?.get(page))
-        }
+        Some(&(first, _, extent)) if first <= page => Ok(block(manifest, store, extent).await?.get(page)),
         _ => Ok(None),
     }
+}
+
+pub(crate) async fn block(manifest: &LargeManifest, store: &Store, extent: Extent) -> Result<Arc<Block>> {
+    let begin =
+        |transfer| transfer_piece(extent, transfer, manifest.database, manifest.key(&extent), Block::decode);
+    store.load(extent.cache_key(manifest.database), begin).await
 }

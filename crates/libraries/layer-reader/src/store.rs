@@ -209,6 +209,10 @@ impl Store {
         Self { writes: Writes::Dropped(reads), ..self.past_tier() }
     }
 
+    pub fn is_rehearsing(&self) -> bool {
+        matches!(self.writes, Writes::Dropped(_))
+    }
+
     /// The same store, which notes the objects that hold the pages read through it.
     #[must_use]
     pub fn relying(&self, reliance: &Arc<Reliance>) -> Self {
@@ -433,7 +437,7 @@ impl Store {
     }
 
     pub async fn put_pieces(&self, key: &str, pieces: Vec<Bytes>) -> Result<()> {
-        if matches!(self.writes, Writes::Dropped(_)) {
+        if self.is_rehearsing() {
             return Ok(());
         }
         self.note_write(key);

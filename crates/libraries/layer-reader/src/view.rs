@@ -14,7 +14,14 @@ use crate::{Reader, large};
 pub enum Span {
     Records(Arc<Records>),
     Large(Point, Arc<LargeManifest>),
-    Restore(Point, Arc<View>),
+    Restore(Point, Arc<Target>),
+}
+
+/// What a restore has brought back.
+pub struct Target {
+    pub position: Position,
+    /// Damage there fails only the reads that get so far, so that a later restore can get past it.
+    pub view: Result<View>,
 }
 
 impl Span {
@@ -22,6 +29,14 @@ impl Span {
         match self {
             Self::Records(records) => records.end(),
             Self::Large(point, _) | Self::Restore(point, _) => *point,
+        }
+    }
+
+    /// Its last point that passes a test which earlier points all pass, or that from which its records start.
+    pub fn last_point(&self, test: impl Fn(&Point) -> bool) -> Point {
+        match self {
+            Self::Records(records) => records.last_point(test),
+            pointer => pointer.end(),
         }
     }
 
@@ -36,7 +51,7 @@ impl Span {
 #[derive(Clone)]
 pub struct View {
     pub reader: Reader,
-    /// Oldest first. A head's view has just one, of records.
+    /// Oldest first. A head's view has just one, of records, unless its log has pointers.
     pub spans: Vec<Span>,
     pub point: Point,
 }
@@ -90,7 +105,7 @@ impl View {
                         Box::pin(large::image(manifest, &self.reader.store, page)).await?
                     }
                     Span::Restore(_, target) => {
-                        let target = Box::new(Self::clone(target).in_class(self.reader.store.class()));
+                        let target = Box::new(target.view.clone()?.in_class(self.reader.store.class()));
                         Some(target.image_in(&target.spans, page).await?)
                     }
                 };
@@ -104,10 +119,11 @@ impl View {
         })
     }
 
-    pub fn records(&self) -> Arc<Records> {
+    /// Its records, if they are all that it lays over its snapshot.
+    pub fn records(&self) -> Option<Arc<Records>> {
         match &self.spans[..] {
-            [Span::Records(records)] => records.clone(),
-            _ => panic!("only a head's view is read whole"),
+            [Span::Records(records)] => Some(records.clone()),
+            _ => None,
         }
     }
 }

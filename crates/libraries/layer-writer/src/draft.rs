@@ -80,6 +80,10 @@ impl Draft {
         Ok(Self { epoch, snapshot, ledger, signposts, images_surveyed, hot_set, term, ..blank })
     }
 
+    pub fn start(&self) -> Position {
+        self.epoch.start.position
+    }
+
     pub fn end(&self) -> Position {
         self.epoch.end().position
     }

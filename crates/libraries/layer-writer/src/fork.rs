@@ -12,7 +12,8 @@ use tidewell_core::{
     Timestamp,
 };
 use tidewell_layer_format::{
-    Chunk, Epoch, Error, Extent, Ledger, ObjectId, Outline, Point, Result, Retention, in_object, signposts,
+    Chunk, Epoch, Error, Extent, Ledger, ObjectId, Outline, Point, Pointer, Result, Retention, in_object,
+    signposts,
 };
 use tidewell_layer_reader::{Head, Object, Reader, Shelf, Store};
 
@@ -55,7 +56,6 @@ impl Import {
             generation: GENERATION,
             blocks_max: BLOCKS_AT_REST,
             roots: Some(roots),
-            is_makeshift: false,
             interiors: Arc::default(),
         };
         let reader = Reader { snapshot: Arc::new(checkpoint.run().await?), ..base };
@@ -99,6 +99,7 @@ pub async fn copy_to(head: &Head, position: Position, target: DatabaseId) -> Res
     // Where it can, the store copies the head too.
     let new_head = position != head.reference.position
         || signposts != head.root.signposts
+        || epoch.has_pointers()
         || snapshot.outline.packs.iter().any(|pack| pack.owner.is_some());
     // No pin holds a superseded head, so those go first, well within their grace time.
     let heads: BTreeSet<_> = epoch.extents().map(|extent| extent.object).chain([head.root.id]).collect();
@@ -219,6 +220,11 @@ async fn fork(
             continue;
         }
         let chunk = chunks.next().expect("it was read");
+        if let Ok(Pointer::Restore(_)) = Pointer::decode(&chunk) {
+            let why =
+                "damage kept it from getting a snapshot, so only a restore or an export can start from it";
+            return Err(Error::damaged(format_args!("the restore at position {}", end.position), why));
+        }
         if end.position <= position {
             draft.push_chunk(end, chunk.into());
             continue;

@@ -18,7 +18,7 @@ const OBJECT_COST_BYTES: u64 = 64 << 10;
 /// Dead bytes up to this much, plus a quarter of the live ones, are left alone.
 const SLACK_BYTES: u64 = 1 << 20;
 /// A snapshot numbers its packs with 16 bits. The rest of those are for the packs that one checkpoint adds.
-pub(crate) const PACKS_MAX: usize = 60_000;
+const PACKS_MAX: usize = 60_000;
 /// A database at rest has few packs with less than this in them. Each takes a warm-up a request, and room in the row.
 const SCRAP_BYTES: u64 = 1 << 20;
 const SCRAPS_MAX: usize = 5;

@@ -1,6 +1,6 @@
 //! Copies a whole database to a spool.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -29,9 +29,38 @@ pub(crate) async fn scan(
     folder: impl AsRef<Path>,
     directory: Option<Arc<Directory>>,
 ) -> Result<Arc<Spool>> {
+    if let Some(records) = view.records() {
+        return scan_with(view, records, folder, directory).await;
+    }
+    let (reader, pages) = view.differences().await?;
+    let directory = directory.filter(|_| Arc::ptr_eq(&reader.snapshot, &view.reader.snapshot));
+    let point = Point { page_count: reader.snapshot.outline.page_count.min(view.page_count()), ..view.point };
+    let base = View { reader, spans: Vec::new(), point };
+    let spool = scan_with(&base, Records::new(point).into(), folder, directory).await?;
+    copy_pages(view, pages, &spool).await.map(|()| spool)
+}
+
+pub(crate) async fn copy_pages(view: &View, pages: BTreeSet<PageNo>, spool: &Arc<Spool>) -> Result<()> {
+    let read = |page| async move { Ok::<_, Error>((page, view.image(page).await?.detached())) };
+    for batch in Vec::from_iter(pages).chunks(SCAN_BATCH_BYTES / view.page_size().bytes()) {
+        let images: Vec<_> =
+            stream::iter(batch.to_vec()).map(read).buffered(READS_IN_FLIGHT).try_collect().await?;
+        let spool = spool.clone();
+        blocking(move || spool.write_entries(images.into_iter())).await?;
+    }
+    Ok(())
+}
+
+/// For a view that lays only these records over its snapshot.
+async fn scan_with(
+    view: &View,
+    records: Arc<Records>,
+    folder: impl AsRef<Path>,
+    directory: Option<Arc<Directory>>,
+) -> Result<Arc<Spool>> {
     view.reader.load_parts().await?;
     let spool = Arc::new(Spool::new(folder, view.page_size(), None));
-    let (size, point, records) = (view.page_size(), view.point, view.records());
+    let (size, point) = (view.page_size(), view.point);
     let stored_pages = view.reader.snapshot.outline.page_count;
     let mut batches = vec![Batch::default()];
     let mut bytes = 0;
@@ -69,10 +98,7 @@ pub(crate) async fn scan(
                 let (images, borrowers) = images()?;
                 target.write_entries(images.into_iter()).map(|()| borrowers)
             };
-            let read = |page| async move { Ok::<_, Error>((page, view.image(page).await?.detached())) };
-            let reads = stream::iter(blocking(write).await?).map(read).buffered(READS_IN_FLIGHT);
-            let images: Vec<_> = reads.try_collect().await?;
-            blocking(move || spool.write_entries(images.into_iter())).await
+            copy_pages(view, BTreeSet::from_iter(blocking(write).await?), &spool).await
         }
     };
     stream::iter(batches).map(copy).buffer_unordered(SCAN_BATCHES_IN_FLIGHT).try_collect::<()>().await?;

@@ -4,17 +4,17 @@
 //! see until the catalog has recorded its head.
 //!
 //! The commits after the snapshot are a list of spans. The last is always of records, and takes new ones. Any other
-//! is closed, and the next checkpoint is of the first. So a stored log never has a restore or a large transaction's
-//! pointer in it: each of those starts an epoch.
+//! is closed, and the next checkpoint is of the first. So a restore or a large transaction starts an epoch, and is in
+//! a stored log only after damage.
 //!
 //! A checkpoint may be made beside uploads of records, which then run past it. It waits until an upload takes it in.
 
 mod checkpoints;
 mod fresh_starts;
 mod garbage;
+mod pointers;
 mod restores;
 mod strays;
-mod unpack;
 mod uploads;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -26,8 +26,8 @@ use parking_lot::Mutex;
 use tidewell_core::{
     Body, DatabaseId, HeadRef, PageSize, PinId, Position, ReadClass, Record, Term, Timestamp,
 };
-use tidewell_layer_format::{Block, Error, Point, Records, Result};
-use tidewell_layer_reader::{CacheKey, Head, Shelf, Snapshot, Span, Store, View, large};
+use tidewell_layer_format::{Block, Error, Extent, LogPart, Point, Records, Result};
+use tidewell_layer_reader::{CacheKey, Head, Shelf, Snapshot, Span, Store, Target, View, large};
 
 use self::strays::Strays;
 pub use self::uploads::{CHUNKS_MAX, Depth, Upload};
@@ -64,8 +64,6 @@ pub struct Backlog {
     pub settled: bool,
     /// The snapshot stores many pages that the database no longer has.
     pub has_shrunk: bool,
-    /// What the record would take that [`Timeline::unpack`] can make, if there is one.
-    pub unpacked_bytes: Option<usize>,
 }
 
 pub struct Timeline {
@@ -91,8 +89,10 @@ struct State {
     strays: Vec<Strays>,
     /// The first position that was applied here in each term.
     terms: BTreeMap<Position, Term>,
-    /// How many checkpoints in a row have met damage.
-    thwarted: u32,
+    /// Large transactions and restores up to here are in the head's log, or go up with the records.
+    logged_pointer: Position,
+    /// The last checkpoint has met damage.
+    is_thwarted: bool,
     /// Damage has been found in one of its snapshots.
     is_distrusted: bool,
 }
@@ -102,6 +102,8 @@ struct Unuploaded {
     encoded: Bytes,
     /// Little, if its pages are slices of it.
     memory_bytes: u32,
+    /// Only a pointer has any. They are in the store already.
+    pieces: Box<[Extent]>,
 }
 
 impl State {
@@ -114,12 +116,12 @@ impl State {
     }
 
     /// `is_shared` says that the record's pages in memory are slices of it.
-    fn await_upload(&mut self, point: Point, encoded: Bytes, is_shared: bool) {
+    fn await_upload(&mut self, point: Point, encoded: Bytes, is_shared: bool, pieces: Box<[Extent]>) {
         let memory_bytes = RECORD_OVERHEAD_BYTES + if is_shared { 0 } else { encoded.len() };
         self.unuploaded_bytes += encoded.len();
         self.unuploaded_memory_bytes += memory_bytes;
         let at = self.unuploaded.partition_point(|it| it.point.position < point.position);
-        self.unuploaded.insert(at, Unuploaded { point, encoded, memory_bytes: memory_bytes as u32 });
+        self.unuploaded.insert(at, Unuploaded { point, encoded, memory_bytes: memory_bytes as u32, pieces });
     }
 
     /// The term of a commit that was applied here.
@@ -133,9 +135,15 @@ impl State {
         }
     }
 
+    /// The large transaction or the restore at which uploads of records stop.
+    fn barrier(&self) -> Option<&Span> {
+        self.closed
+            .iter()
+            .find(|span| !matches!(span, Span::Records(_)) && span.first() > self.logged_pointer)
+    }
+
     fn uploadable(&self) -> Position {
-        let barrier = self.closed.iter().find(|span| !matches!(span, Span::Records(_)));
-        barrier.map_or(self.open.end().position, |span| span.first().previous())
+        self.barrier().map_or(self.open.end().position, |span| span.first().previous())
     }
 
     fn has_shrunk(&self, size: PageSize) -> bool {
@@ -170,18 +178,28 @@ impl Timeline {
     ) -> Result<Self> {
         let shelf = Shelf { store: store.clone(), database, page_size: size };
         let usual = Shelf { store: store.in_class(ReadClass::Demand), ..shelf };
-        let (head, records) = match head {
-            None => (None, Records::new(Point::default())),
-            Some(reference) => {
-                let mut head = Head::open(store, database, reference).await?;
-                let epoch = &head.root.epoch;
-                let (_, records) =
-                    tokio::try_join!(shelf.lazy_reader(epoch.snapshot), shelf.records_in_turn(epoch, room))?;
-                head.shelf = usual.clone();
-                (Some(head), records)
-            }
-        };
-        let state = State { head, open: Arc::new(records), ..State::default() };
+        let mut state = State::default();
+        if let Some(reference) = head {
+            let head = Head::open(store, database, reference).await?;
+            let load_log = async {
+                for part in head.root.epoch.parts() {
+                    match part {
+                        LogPart::Records(part) => {
+                            state.open = shelf.records_in_turn(&part, &room).await?.into()
+                        }
+                        LogPart::Pointer(point, pieces) => {
+                            let span = Box::pin(shelf.pointer(point, &pieces)).await?;
+                            state.close_records();
+                            state.closed.push_back(span);
+                        }
+                    }
+                }
+                Ok(())
+            };
+            tokio::try_join!(shelf.lazy_reader(head.root.epoch.snapshot), load_log)?;
+            state.logged_pointer = reference.position;
+            state.head = Some(Head { shelf: usual.clone(), ..head });
+        }
         Ok(Self { shelf: usual, state: Mutex::new(state) })
     }
 
@@ -215,7 +233,6 @@ impl Timeline {
             checkpoint_ready: state.ready.is_some(),
             settled: state.head.as_ref().is_none_or(Head::is_settled),
             has_shrunk: state.has_shrunk(self.shelf.page_size),
-            unpacked_bytes: state.next_to_unpack().map(|large| large.bytes_max()),
         }
     }
 
@@ -233,7 +250,7 @@ impl Timeline {
                 let mut state = self.state.lock();
                 state.note_term(position, record.term);
                 state.open.push(point, changes, !shared);
-                state.await_upload(point, encoded, shared);
+                state.await_upload(point, encoded, shared, Box::default());
                 if state.open.memory_bytes() + state.open.saved_bytes() >= SPAN_BYTES_MAX {
                     state.close_records();
                 }
@@ -244,11 +261,10 @@ impl Timeline {
                 Span::Large(point, Arc::new(manifest))
             }
             Body::Restore { target, pin } => {
-                let target = Box::pin(self.view(target..=target)).await?;
-                // The view may outlast the head that has its manifest.
-                Box::pin(target.reader.load_parts()).await?;
+                let view = Box::pin(self.view(target..=target)).await;
+                let target = Box::pin(Target::new(target, view)).await?;
                 self.state.lock().restores.push((position, pin));
-                Span::Restore(point, Arc::new(target))
+                Span::Restore(point, target)
             }
         };
         let mut state = self.state.lock();
@@ -261,7 +277,7 @@ impl Timeline {
 
     /// The database at the newest of these positions that has been applied. The first must have been.
     pub async fn view(&self, positions: RangeInclusive<Position>) -> Result<View> {
-        let (head, start, spans, at) = {
+        let (head, start, mut spans, at) = {
             let state = self.state.lock();
             let at = state.open.end().position.min(*positions.end());
             assert!(at >= *positions.start(), "a read waits until its position is applied");
@@ -272,11 +288,13 @@ impl Timeline {
         if let Some(head) = head.as_ref().filter(|_| at < start.position) {
             return Box::pin(head.view(at)).await;
         }
-        let point = match spans.last() {
-            None => start,
-            Some(Span::Records(records)) => records.last_point(|point| point.position <= at),
-            Some(span) => span.end(),
-        };
+        if let Some(load) = head.as_ref().and_then(|head| head.load_target(&mut spans)) {
+            let (loaded, closed) = (load.await?, &mut self.state.lock().closed);
+            if let Some(span) = closed.iter_mut().find(|span| span.first() == loaded.first()) {
+                *span = loaded;
+            }
+        }
+        let point = spans.last().map_or(start, |span| span.last_point(|point| point.position <= at));
         Ok(View {
             reader: self.shelf.lazy_reader(head.and_then(|head| head.root.epoch.snapshot)).await?,
             spans,
@@ -287,8 +305,12 @@ impl Timeline {
     /// The pins of the restores that the recorded head now holds. Each is given once.
     pub fn spent_pins(&self) -> Vec<PinId> {
         let mut state = self.state.lock();
-        let start = state.start().position;
-        state.restores.extract_if(.., |(position, _)| *position <= start).map(|(_, pin)| pin).collect()
+        let uploaded = state.head.as_ref().map(|head| head.reference.position);
+        state
+            .restores
+            .extract_if(.., |(position, _)| Some(*position) <= uploaded)
+            .map(|(_, pin)| pin)
+            .collect()
     }
 
     /// Adopts the head from the last upload, or from [`Self::retimed`], once the catalog has recorded it. Gives
@@ -320,7 +342,7 @@ impl Timeline {
         let start = head.root.epoch.start.position;
         state.closed.retain(|span| span.end().position > start);
         if start > state.start().position {
-            state.ready = None;
+            (state.ready, state.is_thwarted) = (None, false);
         }
         while let Some(record) =
             state.unuploaded.pop_front_if(|record| record.point.position <= head.reference.position)

@@ -28,8 +28,8 @@ struct Gatherer<'a, F> {
     bytes: usize,
 }
 
-/// `image` reads a page at the snapshot's position, or gives `None` for one to do without.
-pub(crate) async fn gather<F: Future<Output = Result<Option<Entry>>>>(
+/// `image` reads a page at the snapshot's position.
+pub(crate) async fn gather<F: Future<Output = Result<Entry>>>(
     outline: &Outline,
     image: impl Fn(PageNo) -> F,
 ) -> Result<WakeSet> {
@@ -83,7 +83,7 @@ pub(crate) async fn gather<F: Future<Output = Result<Option<Entry>>>>(
     Ok(WakeSet { first, broad })
 }
 
-impl<F: Fn(PageNo) -> R, R: Future<Output = Result<Option<Entry>>>> Gatherer<'_, F> {
+impl<F: Fn(PageNo) -> R, R: Future<Output = Result<Entry>>> Gatherer<'_, F> {
     async fn add(&mut self, mut pages: Vec<PageNo>) -> Result<()> {
         pages.retain(|page| {
             (1..=self.outline.page_count).contains(&page.0) && !self.entries.contains_key(page)

@@ -164,7 +164,7 @@ async fn an_old_position_is_loaded_once_though_its_records_outweigh_the_cache() 
 }
 
 #[tokio::test]
-async fn a_large_transaction_becomes_a_record_despite_one_bad_read() {
+async fn a_large_transaction_joins_the_log_despite_one_bad_read() {
     let story = Story::begin(128).await;
     let (store, pin) = (&story.store, PinId(1));
     let mut writer = LargeWriter::new(store, DATABASE, pin, PageSize::DEFAULT);
@@ -177,10 +177,10 @@ async fn a_large_transaction_becomes_a_record_despite_one_bad_read() {
     let position = story.commit(Body::Stored { manifest, pin }).await;
     let sound = store.get(pack).await.unwrap();
     store.put(pack, vec![0; sound.len()].into()).await.unwrap();
-    assert!(story.timeline.unpack().await.unwrap_err().is_damage());
+    assert!(story.timeline.log_pointer(Generation(1)).await.unwrap_err().is_damage());
 
     store.put(pack, sound).await.unwrap();
-    story.timeline.unpack().await.unwrap();
+    story.timeline.log_pointer(Generation(1)).await.unwrap();
     story.upload(Depth::Log).await;
     story.assert_stored(DATABASE, story.timeline.head().unwrap().reference(), position, 7).await;
 }

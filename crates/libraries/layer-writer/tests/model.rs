@@ -60,6 +60,12 @@ struct Database {
 }
 
 impl Database {
+    async fn log_pointers(&self) {
+        while self.timeline.backlog().uploadable < self.timeline.applied().position {
+            self.timeline.log_pointer(self.generation).await.unwrap();
+        }
+    }
+
     fn newest(&self) -> (Position, Arc<Vec<Bytes>>) {
         self.states.last_key_value().map(|(&position, (_, pages))| (position, pages.clone())).unwrap()
     }
@@ -327,6 +333,11 @@ impl World {
 
     async fn fork(&mut self, at: usize, position: Position) {
         let (id, head) = (DatabaseId(self.rng.random()), self.head(at).await);
+        if head.view(position).await.unwrap().spans.iter().any(|span| matches!(span, Span::Restore(..))) {
+            return assert!(
+                branch(&head, position, id).await.is_err() && copy_to(&head, position, id).await.is_err()
+            );
+        }
         let child = if self.rng.random() {
             self.databases[at].pins.push((position, None));
             branch(&head, position, id).await.map(|(head, _)| head)
@@ -427,7 +438,9 @@ impl World {
             }
             for _ in 0..10 {
                 let depth = *[Depth::Log, Depth::Checkpoint, Depth::Settle].choose(&mut self.rng).unwrap();
-                self.try_upload(at, depth, true).await.inspect_err(only_damage).ok();
+                if self.try_upload(at, depth, true).await.inspect_err(only_damage).is_err() {
+                    self.databases[at].log_pointers().await;
+                }
             }
             let (position, pages) = self.databases[at].newest();
             let view = self.databases[at].timeline.view(position..=position).await.unwrap();
@@ -478,7 +491,7 @@ impl World {
             (62..70, Some(_)) if self.damage == Damage::ToAnything => self.do_without_an_object(at).await,
             (66..70, _) if self.damage == Damage::ToLedgers => {
                 self.commit(at, true).await;
-                self.databases[at].timeline.unpack().await.unwrap();
+                self.databases[at].log_pointers().await;
             }
             _ => self.commit(at, false).await,
         }
@@ -532,7 +545,7 @@ fn every_kept_position_reads_right_and_nothing_leaks() {
 }
 
 #[test]
-fn nothing_is_lost_while_a_ledger_is_damaged_or_when_a_large_transaction_becomes_a_record() {
+fn nothing_is_lost_while_a_ledger_is_damaged_or_when_large_transactions_and_restores_join_the_log() {
     run_worlds(8, Damage::ToLedgers);
 }
 

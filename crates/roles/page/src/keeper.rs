@@ -51,8 +51,6 @@ pub enum Event {
     ChoreEnded { failure: Option<PageError>, failures: u32 },
     /// The catalog has recorded an upload that began at this time.
     Uploaded { began: Timestamp, backlog: Backlog },
-    /// A large transaction has become a record.
-    Unpacked(Backlog),
     /// A lesson that was due has been recorded, or given up.
     Learned,
     /// So many objects.
@@ -95,7 +93,9 @@ impl<'a> Keeper<'a> {
                     Box::pin(self.upload(&row, depth, lesson)).await
                 }
                 Chore::Checkpoint => Box::pin(self.checkpoint()).await,
-                Chore::Unpack => Box::pin(self.unpack()).await,
+                Chore::LogPointer => {
+                    Box::pin(timeline.log_pointer(self.generation)).await.map_err(Into::into)
+                }
                 Chore::Tidy => Box::pin(self.tidy(&row)).await,
                 Chore::Learn => Box::pin(self.learn(&row)).await,
                 Chore::Wait(until) => {
@@ -210,12 +210,6 @@ impl<'a> Keeper<'a> {
             }
         };
         uploaded.and(made.map_err(Into::into))
-    }
-
-    async fn unpack(&self) -> anyhow::Result<()> {
-        self.timeline.unpack().await?;
-        self.station.report(Event::Unpacked(self.timeline.backlog()));
-        Ok(())
     }
 
     async fn upload(&self, row: &Row, depth: Depth, lesson: Option<Lesson>) -> anyhow::Result<()> {

@@ -90,12 +90,6 @@ impl Memory {
         }
     }
 
-    /// The most that a stuck database may take in at once. Making a record takes a few times its size.
-    pub fn room_to_unpack(&self) -> usize {
-        let (total, stuck, budget) = (self.held_bytes(), self.0.stuck.load(Relaxed), self.0.budget);
-        (budget * 3 / 4).saturating_sub(total).min((budget / 2).saturating_sub(stuck)).min(budget / 4)
-    }
-
     /// Waits for room for the records of a head that is being loaded, and counts them.
     pub async fn reserve(&self, share: &Share, bytes: usize) {
         let is_taken = || {

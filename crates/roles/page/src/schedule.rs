@@ -49,8 +49,8 @@ pub struct Demands {
     pub checkpoint_after: Option<Timestamp>,
     /// Commits are refused until this position has its checkpoint, which leaves a lost object behind.
     pub fresh_start: Position,
-    /// The most memory that a large transaction may take as a record meanwhile.
-    pub room_bytes: usize,
+    /// Every node can read a log that has large transactions and restores.
+    pub may_log_pointers: bool,
 }
 
 impl Demands {
@@ -65,8 +65,8 @@ pub enum Chore {
     Upload(Depth),
     /// Make a checkpoint, and meanwhile upload records when [`log_is_due`].
     Checkpoint,
-    /// Make a record of a large transaction, which damage keeps from getting its checkpoint.
-    Unpack,
+    /// Have a large transaction or a restore go up with the records, since damage keeps it from its checkpoint.
+    LogPointer,
     /// Delete garbage and strays, expire history, and record when that is next due.
     Tidy,
     /// Upload a head whose hot set has what this wake read, unless it has that already.
@@ -139,7 +139,7 @@ pub fn next_chore(row: &Row, backlog: &Backlog, demands: &Demands, now: Timestam
     if let Some(time) = demands.checkpoint_after.filter(|&time| now < time) {
         match log_is_due(backlog, demands, now) || at_rest && backlog.uploadable > backlog.uploaded {
             true => Chore::Upload(Depth::Log),
-            false if backlog.unpacked_bytes.is_some_and(|bytes| bytes <= demands.room_bytes) => Chore::Unpack,
+            false if demands.may_log_pointers && backlog.uploadable < backlog.applied => Chore::LogPointer,
             false => Chore::Wait(demands.upload_by.filter(|_| !aged).into_iter().chain([time]).min()),
         }
     } else if at_rest && (unuploaded || !backlog.settled) && !demands.memory_pressure {

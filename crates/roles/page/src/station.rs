@@ -94,7 +94,10 @@ impl Station {
     }
 
     pub fn demands(&self) -> Demands {
-        Demands { room_bytes: self.server.memory.room_to_unpack(), ..self.database.demands() }
+        Demands {
+            may_log_pointers: self.server.node.versions().may_use(Version::RELEASE_0_3),
+            ..self.database.demands()
+        }
     }
 
     pub fn amend(&self, change: impl FnOnce(&mut Demands)) {
@@ -147,7 +150,6 @@ impl Station {
                 database.hurry_ingest();
                 metrics.upload_seconds.observe(Timestamp::now().0.saturating_sub(began.0) as f64 / 1e3);
             }
-            Event::Unpacked(backlog) => database.share.set(&backlog),
             Event::Learned => database.pupil.taught.send_replace(()),
             Event::Expired => self.give_back(),
             Event::Deleted(count) => drop(metrics.objects_deleted.inc_by(count as u64)),

@@ -25,7 +25,6 @@ fn a_large_transaction_that_is_abandoned_before_the_first_head_leaves_nothing() 
 }
 
 #[test]
-#[should_panic(expected = "the restore holds up every upload")]
 fn a_restore_whose_target_is_lost_after_its_rehearsal_holds_up_no_upload() {
     play_without_detours(&["page=--disk-cache-mb=0"], async |scene| {
         let (lab, api) = (&scene.lab, api(&scene.lab, 0));
@@ -33,7 +32,7 @@ fn a_restore_whose_target_is_lost_after_its_rehearsal_holds_up_no_upload() {
         let target = database.run("CREATE TABLE t AS SELECT randomblob(2000000) AS x").await;
         api.evict("db").await;
         let its_objects = keys(lab, "db").await;
-        database.run("UPDATE t SET x = 1; VACUUM").await;
+        let sound = database.run("UPDATE t SET x = 1; VACUUM").await;
         api.evict("db").await;
         lab.store_faults(json!({"put_error_rate": 1.0, "put_error_keys": "db/"})).await;
         api.post("databases/db/restore", json!({"position": target})).await;
@@ -47,5 +46,10 @@ fn a_restore_whose_target_is_lost_after_its_rehearsal_holds_up_no_upload() {
         sleep_ms(30_000).await;
         let suspended = api.call("POST", "databases/db/suspend", json!({})).await;
         suspended.expect("the restore holds up every upload");
+        assert_eq!(database.script("UPDATE t SET x = 2").await.unwrap_err().code, "DAMAGED");
+        api.post("databases/db/restore", json!({"position": sound})).await;
+        database.run("UPDATE t SET x = x + 2").await;
+        api.evict("db").await;
+        assert_eq!(database.value("SELECT x FROM t").await, 3);
     });
 }

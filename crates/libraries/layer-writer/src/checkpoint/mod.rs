@@ -3,9 +3,6 @@
 //! 1. Find the changed interior pages and chains, and let [`crate::layout`] place pages in groups.
 //! 2. Give each group with traffic a new block, merged with as much of its stack as [`crate::merge`] says.
 //! 3. Store the directory sheets that changed, and gather the wake set.
-//!
-//! A *makeshift* checkpoint gets past a damaged block by reading as little as it can. It leaves pages where they are, and
-//! merges and empties nothing. The block stays in its stack, so putting it back still mends the database.
 
 mod changes;
 mod interiors;
@@ -40,7 +37,6 @@ pub(crate) struct Checkpoint {
     pub blocks_max: usize,
     /// Every root, if the changes are a whole database and the caller knows them.
     pub roots: Option<Vec<PageNo>>,
-    pub is_makeshift: bool,
     pub interiors: Arc<Interiors>,
 }
 
@@ -57,8 +53,7 @@ impl Checkpoint {
     pub async fn run(self) -> Result<Snapshot> {
         self.base.load_parts().await?;
         let this = Arc::new(self);
-        let layout =
-            if this.is_makeshift { this.leave_in_place().await? } else { this.clone().place().await? };
+        let layout = this.clone().place().await?;
         let planner = this.clone();
         let (heirs, traffic, layout) = blocking(move || {
             let Self { base, changes, .. } = &*planner;
@@ -108,7 +103,7 @@ impl Checkpoint {
             crown,
             images: this.base.snapshot.outline.images + images as u64,
         };
-        let wake_set = wake_set::gather(&outline, |page| this.image_to_carry(page)).await?;
+        let wake_set = wake_set::gather(&outline, |page| this.image(page)).await?;
         Ok(Snapshot::from(Manifest::assemble(
             &outline,
             &table,
@@ -129,13 +124,6 @@ impl Checkpoint {
         match self.interiors.before.get(&page) {
             Some(image) => Ok(image.clone()),
             None => self.base.image(page).await,
-        }
-    }
-
-    async fn image_to_carry(&self, page: PageNo) -> Result<Option<Entry>> {
-        match self.image(page).await {
-            Err(error) if self.is_makeshift && error.is_damage() => Ok(None),
-            image => image.map(Some),
         }
     }
 

@@ -44,11 +44,6 @@ impl Checkpoint {
         .await
     }
 
-    pub(super) async fn leave_in_place(&self) -> Result<Layout> {
-        let (pages, directory) = self.changed_pages().await?;
-        Ok(Layout::unmoved(&self.base.snapshot, directory, self.page_count, &pages, self.changes.borrowers()))
-    }
-
     /// With their sheets, and those of their sources and of the pages cut off.
     async fn changed_pages(&self) -> Result<(Vec<PageNo>, Directory)> {
         let old_count = self.base.snapshot.outline.page_count;

@@ -62,12 +62,8 @@ impl Job {
             laid_over.replaced_pages += pages;
             laid_over.replacing_bytes += bytes as u64;
         }
-        let kept = match checkpoint.is_makeshift {
-            true => stack.len(),
-            false => {
-                merge::blocks_kept(group, &stack, (laid_over, rand::random()), members, checkpoint.blocks_max)
-            }
-        };
+        let kept =
+            merge::blocks_kept(group, &stack, (laid_over, rand::random()), members, checkpoint.blocks_max);
         let merged = stack.split_off(kept);
         Self { group, traffic, members, kept: stack, merged, incoming_bytes }
     }
@@ -165,8 +161,7 @@ fn plan(
     mut traffic: BTreeMap<GroupKey, Traffic>,
     contents: &mut Contents,
 ) -> (BTreeMap<GroupKey, Job>, BTreeSet<u32>) {
-    let is_overgrown =
-        |stack: &[Layer]| merge::is_overgrown(stack, checkpoint.blocks_max) && !checkpoint.is_makeshift;
+    let is_overgrown = |stack: &[Layer]| merge::is_overgrown(stack, checkpoint.blocks_max);
     for (&group, _) in contents.groups.iter().filter(|(_, stack)| is_overgrown(stack)) {
         traffic.entry(group).or_default();
     }
@@ -178,10 +173,6 @@ fn plan(
         }
     }
     let packs = &checkpoint.base.snapshot.outline.packs;
-    if checkpoint.is_makeshift && packs.len() <= merge::PACKS_MAX {
-        return (jobs, BTreeSet::new());
-    }
-
     let layers = contents.groups.values().chain(jobs.values().map(|job| &job.kept)).flatten();
     let live = layers.map(|layer| layer.extent).chain(contents.sheets.values().copied());
     let incoming = jobs.values().map(Job::bytes).sum();
@@ -227,11 +218,11 @@ pub(super) async fn rewrite(
         if small { None } else { Some(store.reserve_work((total_bytes * 2).min(MEMORY_BYTES_MAX)).await) };
     let bulk = matches!(checkpoint.changes, Changes::Spool(_));
     let packer = |large_objects| Packer::new(store, prefix(database), checkpoint.generation, large_objects);
-    let (mut images, mut deltas) = (packer(bulk), packer(false));
+    let (mut images, mut deltas) = (packer(bulk && !store.is_rehearsing()), packer(false));
 
     let (mut batches, mut room) = (Vec::<Vec<Job>>::new(), 0);
     let mut jobs: Vec<_> = jobs.into_values().collect();
-    if !small && !checkpoint.is_makeshift {
+    if !small {
         let order = checkpoint.tree_order(crown).await?;
         jobs.sort_by_key(|job| order.get(&job.group).copied().unwrap_or(usize::MAX));
     }

@@ -7,7 +7,6 @@ pub mod chains;
 mod links;
 mod traffic;
 pub mod trees;
-mod unmoved;
 
 use std::collections::BTreeSet;
 

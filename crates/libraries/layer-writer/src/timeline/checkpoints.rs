@@ -3,15 +3,17 @@
 use std::sync::Arc;
 
 use tidewell_core::TreeShape;
-use tidewell_layer_format::{Records, Result};
+use tidewell_layer_format::{Error, Records, Result};
 use tidewell_layer_reader::{Reader, Snapshot, Span, Store, blocking};
 
 use super::fresh_starts::blank_after;
 use super::strays::Strays;
 use super::uploads::CHUNK_BYTES_MAX;
 use super::{Depth, Timeline, Upload};
+use crate::Spool;
 use crate::checkpoint::{Changes, Checkpoint, Interiors, pack};
 use crate::merge::{BLOCKS_ACTIVE, BLOCKS_AT_REST};
+use crate::scan::copy_pages;
 
 /// A checkpoint leaves the next one interior pages of up to this part of its records' size.
 const RECORD_BYTES_AN_INTERIOR_BYTE: usize = 4;
@@ -67,6 +69,7 @@ impl Timeline {
         }
         let snapshot = self.fold(base, &span, &upload).await;
         let mut state = self.state.lock();
+        state.is_thwarted = snapshot.as_ref().is_err_and(Error::is_damage);
         let snapshot = snapshot.inspect_err(|_| state.strays.extend(Strays::of(&written, None)))?;
         assert!(state.start().position < span.end().position, "one checkpoint is made at a time");
         state.ready = Some(snapshot);
@@ -92,16 +95,21 @@ impl Timeline {
                 crate::large::to_spool(manifest, &base.store, upload.scratch, size, shape).await?,
             ),
             Span::Restore(_, target) => {
-                // Everything before the restore is recorded by now, so the target is one snapshot and its records.
-                let records = match self.head() {
-                    Some(head) => {
-                        let stored = head.view(target.point.position).await?;
-                        base.snapshot = stored.reader.snapshot.clone();
-                        stored.records()
-                    }
-                    None => Arc::new(Records::new(target.point)),
+                // Everything up to the target is recorded by now.
+                let stored = match self.head() {
+                    Some(head) => head.view(target.position).await?,
+                    None => target.view.clone()?,
                 };
-                Changes::of_records(records, target.point, size, shape).await?
+                if let Some(records) = stored.records() {
+                    base.snapshot = stored.reader.snapshot;
+                    Changes::of_records(records, stored.point, size, shape).await?
+                } else {
+                    let (reader, pages) = stored.differences().await?;
+                    let spool = Arc::new(Spool::new(upload.scratch, size, shape));
+                    base.snapshot = reader.snapshot;
+                    Box::pin(copy_pages(&stored, pages, &spool)).await?;
+                    Changes::Spool(spool)
+                }
             }
         };
         let blocks_max = if upload.depth == Depth::Settle { BLOCKS_AT_REST } else { BLOCKS_ACTIVE };
@@ -115,13 +123,9 @@ impl Timeline {
             generation,
             blocks_max,
             roots: None,
-            is_makeshift: false,
             interiors: interiors.clone(),
         };
-        let snapshot = match span {
-            Span::Restore(..) => checkpoint.run().await?,
-            _ => self.run_despite_damage(checkpoint).await?,
-        };
+        let snapshot = checkpoint.run().await?;
         let kept = interiors.take_kept();
         let memory = self.shelf.store.reserve_kept(kept.values().map(|image| image.bytes.len()).sum());
         self.state.lock().interiors = memory.map(|memory| (span.end().position, kept, memory));

@@ -39,11 +39,26 @@ impl Timeline {
     }
 
     /// The snapshot that the last restore has brought back, until a head has taken that up.
-    pub fn restored_snapshot(&self) -> Option<Arc<Snapshot>> {
+    pub fn restored_snapshot(&self) -> Option<Result<Arc<Snapshot>>> {
         self.state.lock().closed.iter().rev().find_map(|span| match span {
-            Span::Restore(_, target) => Some(target.reader.snapshot.clone()),
+            Span::Restore(_, target) => Some(target.view.clone().map(|view| view.reader.snapshot)),
             _ => None,
         })
+    }
+
+    /// The last span that needs none of those before it, if those meet damage and can go up without checkpoints.
+    pub(super) async fn way_past_damage(&self, closed: &[Span], uploaded: Position) -> Result<Option<Span>> {
+        let (is_thwarted, reach) = {
+            let state = self.state.lock();
+            (state.is_thwarted, state.uploadable().next())
+        };
+        for span in closed.iter().skip(1).rev() {
+            let is_restore = matches!(span, Span::Restore(_, target) if target.position <= uploaded);
+            if span.first() <= reach && (is_thwarted && is_restore || self.escapes_damage(span).await?) {
+                return Ok(Some(span.clone()));
+            }
+        }
+        Ok(None)
     }
 
     /// Whether this span's checkpoint is to build on nothing.

@@ -9,7 +9,7 @@ use std::sync::atomic::AtomicU64;
 
 use tidewell_core::Position;
 use tidewell_layer_format::{Ledger, Point, Result};
-use tidewell_layer_reader::{Reader, Snapshot, Span};
+use tidewell_layer_reader::{Reader, Snapshot, Span, Target};
 
 use super::{Timeline, Upload};
 use crate::draft::Draft;
@@ -19,28 +19,26 @@ const RECORD_BYTES_MAX: usize = 1 << 20;
 const SNAPSHOTS_MAX: usize = 4;
 
 impl Timeline {
-    /// The first of `closed` that can go up together. The last is a restore, or else whole.
+    /// The spans of `closed` that are to get their checkpoints in one head. Those before and between them get none.
     pub(super) async fn run(&self, closed: Vec<Span>, uploaded: Position) -> Result<Vec<Span>> {
-        let (mut run, mut length, mut bytes, mut targets) = (Vec::new(), 0, 0, Vec::new());
+        if let Some(span) = self.way_past_damage(&closed, uploaded).await? {
+            return Ok(vec![span]);
+        }
+        let (mut run, mut bytes, mut targets) = (Vec::new(), 0, Vec::new());
         for span in closed {
-            if length == 0 && !run.is_empty() && self.escapes_damage(&span).await? {
-                return Ok([run, vec![span]].concat());
-            }
             match &span {
                 Span::Records(records) => bytes += records.memory_bytes(),
-                Span::Restore(_, target) if target.point.position <= uploaded => {
-                    targets.push(target.point.position);
+                Span::Restore(_, target) if target.position <= uploaded => {
+                    targets.push(target.position);
                     targets.dedup();
-                    if targets.len() > SNAPSHOTS_MAX || bytes > RECORD_BYTES_MAX && length > 0 {
+                    if targets.len() > SNAPSHOTS_MAX || bytes > RECORD_BYTES_MAX && !run.is_empty() {
                         break;
                     }
-                    length = run.len() + 1;
+                    run.push(span);
                 }
                 _ => break,
             }
-            run.push(span);
         }
-        run.truncate(length);
         Ok(run)
     }
 
@@ -56,8 +54,9 @@ impl Timeline {
         head.shelf.store = self.shelf.store.rehearsing(reads);
         let ledger = async { head.shelf.unbind_own(&mut Ledger::clone(&*head.ledger().await?)).await };
         let (view, ()) = tokio::try_join!(head.view(target), ledger)?;
-        let point = view.point;
-        self.fold(view.reader.clone(), &Span::Restore(point, Arc::new(view)), &upload).await.map(|_| point)
+        let (point, base) = (view.point, view.reader.clone());
+        let restore = Span::Restore(point, Arc::new(Target { position: target, view: Ok(view) }));
+        self.fold(base, &restore, &upload).await.map(|_| point)
     }
 
     pub(super) async fn add_restores(
@@ -74,16 +73,16 @@ impl Timeline {
         draft.unbind_all().await?;
         for span in run {
             while let Some((end, chunk)) = chunks.next_if(|(end, _)| end.position <= span.end().position) {
-                draft.push_chunk(end, chunk.encode_with_room());
+                chunk.push_to(draft, end, Draft::push_chunk);
             }
             if let Span::Restore(point, target) = span {
-                let snapshot = match made.filter(|(position, _)| *position == target.point.position) {
+                let snapshot = match made.filter(|(position, _)| *position == target.position) {
                     Some((_, snapshot)) => snapshot,
                     None => Box::pin(self.fold(base.clone(), span, upload)).await?,
                 };
                 draft.begin_epoch(*point, snapshot.clone());
-                made = Some((target.point.position, snapshot));
-            } else if span.end().position == last {
+                made = Some((target.position, snapshot));
+            } else {
                 draft.begin_epoch(span.end(), Box::pin(self.fold(base.clone(), span, upload)).await?);
             }
         }

@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use tidewell_core::{DatabaseId, Generation, Position, TreeShape};
-use tidewell_layer_format::{Chunk, Error, GroupKey, Point, Records, Result, Retention, Sheet};
+use tidewell_layer_format::{Chunk, Error, Extent, GroupKey, Point, Records, Result, Retention, Sheet};
 use tidewell_layer_reader::{Head, Reader, Shelf, Span, Store};
 
 use super::strays::Strays;
@@ -44,24 +45,56 @@ pub struct Upload<'a> {
     pub scratch: &'a Path,
 }
 
+/// What one point of a log is to hold.
+pub(super) enum Logged {
+    Records(Chunk),
+    Pointer(Box<[Extent]>, Bytes),
+}
+
+impl Logged {
+    pub fn push_to(self, draft: &mut Draft, end: Point, push: fn(&mut Draft, Point, Vec<u8>)) {
+        match self {
+            Self::Records(chunk) => push(draft, end, chunk.encode_with_room()),
+            Self::Pointer(pieces, pointer) => {
+                pieces.iter().for_each(|&piece| draft.push_stored(end, piece));
+                push(draft, end, pointer.into());
+            }
+        }
+    }
+}
+
 impl State {
     /// The next records to upload, up to `last` and to about `bytes_max`. No chunk crosses the end of a span, so
     /// that a checkpoint falls between two.
-    pub(super) fn chunks(&self, author: DatabaseId, last: Position, bytes_max: usize) -> Vec<(Point, Chunk)> {
-        let (mut chunks, mut total, mut room) = (Vec::<(Point, Chunk)>::new(), 0, 0);
+    pub(super) fn chunks(
+        &self,
+        author: DatabaseId,
+        last: Position,
+        bytes_max: usize,
+    ) -> Vec<(Point, Logged)> {
+        let (mut chunks, mut total, mut room) = (Vec::new(), 0, 0);
         let mut ends = self.closed.iter().map(|span| span.end().position).peekable();
-        for Unuploaded { point, encoded, .. } in &self.unuploaded {
+        for Unuploaded { point, encoded, pieces, .. } in &self.unuploaded {
             if point.position > last || total >= bytes_max {
                 break;
             }
             while ends.next_if(|&end| end < point.position).is_some() {
                 room = 0;
             }
+            if !pieces.is_empty() {
+                chunks.push((*point, Logged::Pointer(pieces.clone(), encoded.clone())));
+                continue;
+            }
             if room == 0 {
-                chunks.push((*point, Chunk { author, first: point.position, records: Vec::new() }));
+                chunks.push((
+                    *point,
+                    Logged::Records(Chunk { author, first: point.position, records: Vec::new() }),
+                ));
                 room = CHUNK_BYTES_MAX;
             }
-            let (end, chunk) = chunks.last_mut().expect("there is a chunk");
+            let Some((end, Logged::Records(chunk))) = chunks.last_mut() else {
+                unreachable!("a pointer ends a span")
+            };
             chunk.records.push(encoded.clone());
             (*end, total, room) = (*point, total + encoded.len(), room.saturating_sub(encoded.len()));
         }
@@ -75,8 +108,10 @@ impl Timeline {
         let (store, written) = self.attempt();
         let mut key = None;
         let head = self.upload_to(store, upload, &mut key).await;
-        if head.is_err() {
-            self.state.lock().strays.extend(Strays::of(&written, key));
+        if let Err(error) = &head {
+            let mut state = self.state.lock();
+            state.is_thwarted |= error.is_damage();
+            state.strays.extend(Strays::of(&written, key));
         }
         head.map(|head| Head { shelf: self.shelf.clone(), ..head })
     }
@@ -149,10 +184,10 @@ impl Timeline {
         // A restore or a large transaction needs no records of its own.
         let covered = |span: &Span| !matches!(span, Span::Records(_)) || span.end().position <= reached;
         let span = span.filter(|span| upload.depth != Depth::Log || ready.is_some() && covered(span));
-        let mut chunks = chunks.into_iter().map(|(end, chunk)| (end, chunk.encode_with_room())).peekable();
+        let mut chunks = chunks.into_iter().peekable();
         if let Some(span) = span {
             while let Some((end, chunk)) = chunks.next_if(|(end, _)| end.position <= span.end().position) {
-                draft.push_chunk(end, chunk);
+                chunk.push_to(&mut draft, end, Draft::push_chunk);
             }
             let snapshot = match ready {
                 Some(snapshot) => snapshot,
@@ -165,9 +200,11 @@ impl Timeline {
         } else if upload.depth == Depth::Settle {
             draft.restate(base.snapshot);
             draft.gather_log().await?;
-            chunks.by_ref().for_each(|(end, chunk)| draft.push_inline(end, chunk.into()));
+            chunks.by_ref().for_each(|(end, chunk)| {
+                chunk.push_to(&mut draft, end, |draft, end, it| draft.push_inline(end, it.into()))
+            });
         }
-        chunks.for_each(|(end, chunk)| draft.push_chunk(end, chunk));
+        chunks.for_each(|(end, chunk)| chunk.push_to(&mut draft, end, Draft::push_chunk));
         self.finish(draft, upload).await
     }
 
@@ -176,7 +213,16 @@ impl Timeline {
         if upload.lesson.is_some() || upload.depth == Depth::Settle && draft.hot_set.is_some() {
             draft.learn(upload.lesson).await?;
         }
-        draft.finish(upload.retention).await
+        // A restore in the log outlasts its pin in the catalog.
+        let mut retention = upload.retention.clone();
+        for span in &self.state.lock().closed {
+            if let (Span::Restore(point, target), Some(pins)) = (span, &mut retention.pins)
+                && point.position > draft.start()
+            {
+                pins.push(target.position);
+            }
+        }
+        draft.finish(&retention).await
     }
 }
 

@@ -1,4 +1,4 @@
-//! A large transaction that can't become a record is stored in spite of a damaged block, which can still be put back.
+//! A large transaction is stored in spite of a damaged block, which can still be put back.
 
 use std::sync::Arc;
 
@@ -56,10 +56,15 @@ impl Story {
 
     /// Gives whether it got past the damage.
     async fn checkpoint(&self) -> bool {
+        self.upload(Depth::Checkpoint).await
+    }
+
+    async fn upload(&self, depth: Depth) -> bool {
         let retention = &Retention { now: Timestamp(1), history_ms: 0, grace_ms: 0, hold: None, pins: None };
-        let (depth, generation, scratch) = (Depth::Checkpoint, Generation(1), &std::env::temp_dir());
+        let (generation, scratch) = (Generation(1), &std::env::temp_dir());
         let shape = self.shape;
-        let upload = Upload { depth, log_bytes_max: 0, generation, retention, shape, lesson: None, scratch };
+        let upload =
+            Upload { depth, log_bytes_max: usize::MAX, generation, retention, shape, lesson: None, scratch };
         match self.timeline.upload(upload).await {
             Ok(head) => _ = self.timeline.recorded(head),
             Err(error) if error.is_damage() => return false,
@@ -102,7 +107,7 @@ async fn get_past_damage(
     let change = split(&mut story);
     story.write(change).await;
     for _ in 0..4 {
-        assert!(!story.checkpoint().await, "records go up without a checkpoint, and so get no makeshift one");
+        assert!(!story.checkpoint().await, "it needs the damaged piece");
     }
     let mut writer = LargeWriter::new(&store, DATABASE, PinId(1), SIZE);
     for page in HURT + 1..=300 {
@@ -111,22 +116,28 @@ async fn get_past_damage(
     }
     story.commit(Body::Stored { manifest: writer.finish().await.unwrap(), pin: PinId(1) }).await;
     let end = story.timeline.applied().position;
-    for _ in 0..6 {
-        if story.timeline.backlog().uploaded < end {
-            story.checkpoint().await;
-        }
-    }
+    story.timeline.log_pointer(Generation(1)).await.unwrap();
+    assert!(story.upload(Depth::Log).await);
+    store.delete(store.list(&format!("db/{DATABASE}/large/")).await.unwrap()).await.unwrap();
     assert_eq!(story.timeline.backlog().uploaded, end, "the large transaction is stuck");
 
-    let view = async || {
+    let view = async |story: &Story| {
         let head = story.timeline.head().unwrap();
         let head = Head::open(&story.store.with_own_cache(), DATABASE, head.reference()).await.unwrap();
         head.view(end).await.unwrap()
     };
-    assert!(view().await.read(PageNo(HURT)).await.unwrap_err().is_damage());
+    assert!(view(&story).await.read(PageNo(HURT)).await.unwrap_err().is_damage());
+    story.timeline = Timeline::open(&store, DATABASE, SIZE, Some(&story.timeline.head().unwrap().reference))
+        .await
+        .unwrap();
+    let pages = std::mem::take(&mut story.pages);
+    story.commit(Body::Restore { target: Position(0), pin: PinId(2) }).await;
+    assert!(story.checkpoint().await || story.checkpoint().await, "a restore gets past the damage");
+    assert_eq!(story.timeline.backlog().checkpointed, end.next());
+
     store.put(&key, sound).await.unwrap();
-    let view = view().await;
-    for (number, page) in (1..).zip(&story.pages) {
+    let view = view(&story).await;
+    for (number, page) in (1..).zip(&pages) {
         assert_eq!(view.read(PageNo(number)).await.unwrap(), page, "page {number}");
     }
 }
@@ -141,9 +152,8 @@ async fn a_large_transaction_is_stored_though_a_damaged_page_has_been_split() {
     .await;
 }
 
-/// An open bug. A difference copies only from its own group, and this page's image can't be made.
+/// A difference copies only from its own group, and this page's image can't be made.
 #[tokio::test]
-#[should_panic(expected = "the large transaction is stuck")]
 async fn a_large_transaction_is_stored_though_a_page_is_made_from_a_damaged_group_and_another() {
     get_past_damage(None, block, |story| {
         vec![(HURT, vec![0; SIZE.bytes()]), (PAGES, [story.half(HURT), story.half(PAGES)].concat())]
@@ -151,9 +161,8 @@ async fn a_large_transaction_is_stored_though_a_page_is_made_from_a_damaged_grou
     .await;
 }
 
-/// An open bug. Without the sheet, nothing says which group a page's new image must go to.
+/// Without the sheet, nothing says which group a page's new image must go to.
 #[tokio::test]
-#[should_panic(expected = "the large transaction is stuck")]
 async fn a_large_transaction_is_stored_though_a_sheet_is_damaged() {
     let sheet = |reader: &Reader| reader.snapshot.sheet_extent(0).unwrap();
     get_past_damage(Some(TreeShape::SQLITE), sheet, |story| vec![(PAGES, story.noise(SIZE.bytes()))]).await;

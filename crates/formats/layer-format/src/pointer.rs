@@ -1,0 +1,52 @@
+//! A large transaction or a restore in an epoch's log. It is stored so only while damage keeps it from its checkpoint.
+//!
+//! It is two or more entries at one point: its blocks, or one empty piece for a restore, and then a [`Pointer`]. So ledgers,
+//! copies and checks treat its objects like any other records.
+
+use serde::{Deserialize, Serialize};
+use tidewell_core::{Format, PageNo, Position};
+
+use crate::{Epoch, Extent, Point};
+
+#[derive(Serialize, Deserialize)]
+pub enum Pointer {
+    /// Each block's first and last page.
+    Blocks(Vec<(PageNo, PageNo)>),
+    Restore(Position),
+}
+
+impl Format for Pointer {
+    const NAME: &'static str = "pointer in a log";
+    const MAGIC: [u8; 4] = *b"TWpt";
+    const VERSION: u16 = 1;
+}
+
+/// A part of an epoch's log.
+pub enum LogPart {
+    Records(Epoch),
+    /// The last piece is the [`Pointer`].
+    Pointer(Point, Vec<Extent>),
+}
+
+impl Epoch {
+    pub fn has_pointers(&self) -> bool {
+        self.log.windows(2).any(|pair| pair[0].0 == pair[1].0)
+    }
+
+    /// Records come first, last, and between any two pointers, even where there are none.
+    pub fn parts(&self) -> Vec<LogPart> {
+        let after = |start| Self { start, ..Self::default() };
+        let (mut parts, mut records) = (Vec::new(), after(self.start));
+        for entries in self.log.chunk_by(|one, other| one.0 == other.0) {
+            if let [chunk] = entries {
+                records.log.push(*chunk);
+            } else {
+                let point = entries[0].0;
+                parts.push(LogPart::Records(std::mem::replace(&mut records, after(point))));
+                parts.push(LogPart::Pointer(point, entries.iter().map(|&(_, piece)| piece).collect()));
+            }
+        }
+        parts.push(LogPart::Records(records));
+        parts
+    }
+}
