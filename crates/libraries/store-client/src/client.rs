@@ -50,6 +50,7 @@ pub struct Client {
     pub(crate) pace: Arc<Pace>,
     logged_at: Arc<Mutex<Option<Instant>>>,
     guard: Guard,
+    uploads_in_turn: bool,
 }
 
 /// For tests.
@@ -78,7 +79,14 @@ impl Client {
             pace: Arc::default(),
             logged_at: Arc::default(),
             guard: Guard::lifted(),
+            uploads_in_turn: false,
         }
+    }
+
+    /// The same client, with no more bytes of uploads under way than let [a hang](Self::until_uploads_stall) be told within a minute.
+    #[must_use]
+    pub fn with_uploads_in_turn(self) -> Self {
+        Self { uploads_in_turn: true, ..self }
     }
 
     pub fn counters(&self) -> &Counters {
@@ -176,9 +184,13 @@ impl Client {
         attempt: impl Fn(Arc<Payload>, Duration) -> F,
     ) -> Result<T> {
         let payload = Arc::new(Payload { sent: self.counters().bytes_sent.clone(), ..Payload::new(pieces) });
-        let _under_way = self.pace.uploads.begin(key, &payload);
+        let under_way = match self.uploads_in_turn {
+            true => self.pace.uploads.begin_in_turn(key, &payload).await,
+            false => self.pace.uploads.begin(key, &payload),
+        };
         let answer =
             self.call(Access::Write, name, key, |patience| attempt(payload.clone(), patience)).await?;
+        under_way.succeed();
         self.counters().bytes_written.fetch_add(payload.length(), Relaxed);
         Ok(answer)
     }

@@ -33,7 +33,7 @@ impl Context {
         node.watch_network(wakes.clone());
         Ok(Arc::new(Self {
             log: LogClient::new(node.clone()),
-            store: Store::new(node.store()?, StoreOptions::default()),
+            store: Store::new(node.store()?.with_uploads_in_turn(), StoreOptions::default()),
             wakes,
             bulk: Bulk::new(options.buffer_mb << 20),
             metrics: Metrics::new(&node.metrics),

@@ -2,13 +2,16 @@
 //!
 //! Megabytes of each lie unseen in buffers, so a slow store and a hung one look alike for a while. Still uploads are
 //! therefore given the time that a store of the least speed would need for all that are under way.
+//!
+//! Uploads that hold a write lock go *in turn*, which bounds those bytes, and so that time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use crate::backend::Payload;
@@ -17,11 +20,49 @@ use crate::backend::Payload;
 const LEAST_BYTES_PER_S: f64 = (512 << 10) as f64;
 /// How many looks make up the least time after which uploads count as stalled.
 const LOOKS: u32 = 20;
+/// Uploads that go in turn wait while this much is under way, or as much as the store took in the last `RECENT_TIME`.
+const ROOM_BYTES: u64 = 28 << 20;
+const RECENT_TIME: Duration = Duration::from_secs(4);
+/// A store that finishes only smaller uploads may still hang on every pack.
+const TELLING_BYTES: u64 = 1 << 20;
 
 #[derive(Default)]
 pub(crate) struct Uploads {
-    under_way: Mutex<BTreeMap<u64, (String, Arc<Payload>)>>,
-    begun: AtomicU64,
+    state: Mutex<State>,
+    line: tokio::sync::Mutex<()>,
+    has_room: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    /// One that waits for its turn has no payload yet.
+    uploads: BTreeMap<u64, (String, Option<Arc<Payload>>)>,
+    begun: u64,
+    /// The uploads of `TELLING_BYTES` or more that have succeeded: how many in all, and the last ones' times and sizes.
+    successes: u64,
+    recent: VecDeque<(Instant, u64)>,
+    /// How often uploads have stalled with no such success meanwhile.
+    hangs: u64,
+}
+
+impl State {
+    fn bytes(&self) -> u64 {
+        self.uploads.values().flat_map(|(_, payload)| payload).map(|payload| payload.length()).sum()
+    }
+
+    fn room_bytes(&self) -> u64 {
+        let recent = self.recent.iter().filter(|(at, _)| at.elapsed() < RECENT_TIME);
+        ROOM_BYTES.max(recent.map(|(_, bytes)| bytes).sum())
+    }
+
+    /// How far each upload under a prefix has come, and whether it waits for its turn. It then moves as the line does.
+    fn look(&self, prefix: &str) -> Vec<(u64, u64, bool)> {
+        let own = self.uploads.iter().filter(|(_, (key, _))| key.starts_with(prefix));
+        let progress = |payload: &Option<Arc<Payload>>| {
+            payload.as_ref().map_or(self.successes, |it| it.furthest.load(Relaxed))
+        };
+        own.map(|(&number, (_, payload))| (number, progress(payload), payload.is_none())).collect()
+    }
 }
 
 /// An upload is under way until this is dropped.
@@ -30,39 +71,85 @@ pub(crate) struct UnderWay<'a> {
     number: u64,
 }
 
+impl UnderWay<'_> {
+    pub fn succeed(self) {
+        let mut state = self.uploads.state.lock();
+        let bytes = state.uploads[&self.number].1.as_ref().map_or(0, |payload| payload.length());
+        if bytes >= TELLING_BYTES {
+            state.successes += 1;
+            state.recent.retain(|(at, _)| at.elapsed() < RECENT_TIME);
+            state.recent.push_back((Instant::now(), bytes));
+        }
+    }
+}
+
 impl Drop for UnderWay<'_> {
     fn drop(&mut self) {
-        self.uploads.under_way.lock().remove(&self.number);
+        self.uploads.state.lock().uploads.remove(&self.number);
+        self.uploads.has_room.notify_one();
     }
 }
 
 impl Uploads {
     pub fn begin(&self, key: &str, payload: &Arc<Payload>) -> UnderWay<'_> {
-        let number = self.begun.fetch_add(1, Relaxed);
-        self.under_way.lock().insert(number, (key.into(), payload.clone()));
-        UnderWay { uploads: self, number }
+        self.add(key, Some(payload.clone()))
+    }
+
+    pub async fn begin_in_turn(&self, key: &str, payload: &Arc<Payload>) -> UnderWay<'_> {
+        if payload.length() < TELLING_BYTES {
+            return self.begin(key, payload);
+        }
+        let upload = self.add(key, None);
+        let _front = self.line.lock().await;
+        let is_admitted = || {
+            let mut state = self.state.lock();
+            let fits = state.bytes() + payload.length().min(ROOM_BYTES / 2) <= state.room_bytes();
+            state.uploads.insert(upload.number, (key.into(), fits.then(|| payload.clone())));
+            fits
+        };
+        while !is_admitted() {
+            self.has_room.notified().await;
+        }
+        upload
+    }
+
+    fn add(&self, key: &str, payload: Option<Arc<Payload>>) -> UnderWay<'_> {
+        let state = &mut *self.state.lock();
+        state.begun += 1;
+        state.uploads.insert(state.begun, (key.into(), payload));
+        UnderWay { uploads: self, number: state.begun }
     }
 
     pub fn bytes(&self) -> u64 {
-        self.under_way.lock().values().map(|(_, payload)| payload.length()).sum()
-    }
-
-    /// How far each upload under a prefix has come.
-    fn look(&self, prefix: &str) -> Vec<(u64, u64)> {
-        let all = self.under_way.lock();
-        let own = all.iter().filter(|(_, (key, _))| key.starts_with(prefix));
-        own.map(|(&number, (_, payload))| (number, payload.furthest.load(Relaxed))).collect()
+        self.state.lock().bytes()
     }
 
     pub async fn until_stalled(&self, prefix: &str, least: Duration) {
-        let (mut seen, mut moved_at, mut time) = (self.look(prefix), Instant::now(), least);
-        while moved_at.elapsed() < time {
-            sleep(least / LOOKS).await;
-            let own = self.look(prefix);
-            if own != seen {
-                (seen, moved_at, time) = (own, Instant::now(), least);
+        let time_for = |bytes: u64| least.max(Duration::from_secs_f64(bytes as f64 / LEAST_BYTES_PER_S));
+        loop {
+            let (seen, successes, hangs) = {
+                let state = self.state.lock();
+                (state.look(prefix), state.successes, state.hangs)
+            };
+            let (moved_at, mut bytes) = (Instant::now(), 0);
+            loop {
+                sleep(least / LOOKS).await;
+                let mut state = self.state.lock();
+                // Its turn would only begin another wait as long.
+                if state.hangs > hangs && moved_at.elapsed() >= least && seen.iter().any(|&(.., waits)| waits)
+                {
+                    return;
+                }
+                if state.look(prefix) != seen {
+                    break;
+                }
+                bytes = state.bytes().max(bytes);
+                let is_hang = state.successes == successes;
+                if moved_at.elapsed() >= time_for(if is_hang { bytes.min(ROOM_BYTES) } else { bytes }) {
+                    state.hangs += u64::from(is_hang);
+                    return;
+                }
             }
-            time = time.max(Duration::from_secs_f64(self.bytes() as f64 / LEAST_BYTES_PER_S));
         }
     }
 }
@@ -100,7 +187,7 @@ mod tests {
             loop {
                 let upload = uploads.begin("other/pack", &other);
                 sleep(Duration::from_millis(take_ms)).await;
-                drop(upload);
+                upload.succeed();
                 if pause_ms > 0 {
                     sleep(Duration::from_millis(pause_ms)).await;
                 }
@@ -129,7 +216,6 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "it keeps its write lock for over a minute")]
     async fn a_hung_upload_is_found_within_a_minute_beside_three_that_have_hung() {
         let (uploads, pack) = (Uploads::default(), Arc::new(Payload::new(vec![vec![0; PACK_BYTES].into()])));
         let _hung = ["a/pack", "b/pack", "c/pack"].map(|key| uploads.begin(key, &pack));
@@ -160,13 +246,43 @@ mod tests {
         let store = async {
             for upload in buffered {
                 sleep(Duration::from_millis(9100)).await;
-                drop(upload);
+                upload.succeed();
             }
         };
         tokio::select! {
             () = store => {}
             () = uploads.until_stalled("own/", TIME) => panic!("it counts as stalled"),
         }
+    }
+
+    /// How many of twenty transactions are refused, and when the last has ended. The store takes each pack in so many seconds,
+    /// one at a time, and its buffers hide that.
+    async fn crowd(seconds_a_pack: u64) -> (usize, Duration) {
+        let (uploads, store, began) = (Uploads::default(), tokio::sync::Mutex::new(()), Instant::now());
+        let is_refused = async |number| {
+            let (key, pack) =
+                (format!("{number}/pack"), Arc::new(Payload::new(vec![vec![0; PACK_BYTES].into()])));
+            let send = async {
+                let upload = uploads.begin_in_turn(&key, &pack).await;
+                assert!(uploads.bytes() <= ROOM_BYTES);
+                let _store = store.lock().await;
+                sleep(Duration::from_secs(seconds_a_pack)).await;
+                upload.succeed();
+            };
+            tokio::select! {
+                biased;
+                () = send => false,
+                () = uploads.until_stalled(&key, TIME) => true,
+            }
+        };
+        (join_all((0..20).map(is_refused)).await.into_iter().filter(|it| *it).count(), began.elapsed())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_crowd_waits_for_a_slow_store_and_is_refused_within_a_minute_by_a_hung_one() {
+        assert_eq!(crowd(18).await.0, 0);
+        let (refused, time) = crowd(NEVER.as_secs()).await;
+        assert!(refused == 20 && time < Duration::from_secs(60), "{refused} in {time:?}");
     }
 
     /// Whether six packs that share a sound store of 1 MiB/s are waited for, if so much of each fits in buffers.
@@ -182,7 +298,7 @@ mod tests {
                 pack.furthest.store(sent, Relaxed);
                 sleep(Duration::from_millis(1000 * LANES * PIECE_BYTES / (1 << 20))).await;
             }
-            drop(upload);
+            upload.succeed();
         };
         tokio::select! {
             _ = join_all((0..LANES).map(lane)) => true,
