@@ -398,7 +398,21 @@ pub enum Command {
         from: u32,
         page_count: u32,
     },
+    /// These nodes were silent while an erased database was listed, and may have been frozen with an upload to it.
+    NoteAbsentees {
+        database: DatabaseId,
+        nodes: Vec<NodeName>,
+    },
+    /// Has some of the databases that were noted under this node listed again, after so long.
+    RecallAbsentee {
+        node: NodeName,
+        again_ms: u64,
+    },
 }
+
+/// Asks for the nodes under which databases are [noted](Command::NoteAbsentees).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListAbsentees;
 
 /// What keeps a database stopped until its disks are back, or an operator accepts it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -612,6 +626,7 @@ crate::calls! {
     0x0128: LeavePageServer => Answer<Option<Row>>;
     0x0160: PlaceBranch => Answer<Option<NodeName>>;
     0x010e: ReadBorrowed => Answer<Borrowed>;
+    0x0175: ListAbsentees => Answer<Vec<NodeName>>;
     0x010f: ReadRemains => Answer<Option<Remains>>;
     0x0100: Command => Answer<Applied>;
     0x0107: Commands => Answer<Vec<Applied>>;

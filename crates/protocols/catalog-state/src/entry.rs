@@ -29,7 +29,7 @@ pub struct Entry {
     pub(crate) pinned: bool,
     /// The earliest expiry among its pins.
     pub(crate) pins_expire: Option<Timestamp>,
-    /// A head was recorded under a pin, which may have kept garbage alive.
+    /// A head was recorded under a pin, which may have kept garbage alive. With no head: an upload was abandoned.
     pub(crate) held_back: bool,
     /// The size that its team's quota has room set aside for.
     pub(crate) reserved_page_count: u32,
@@ -126,6 +126,10 @@ impl Entry {
         matches!(self.grave, Some(Grave::Intended(_))) && self.row.generation.0 == 0
     }
 
+    pub(crate) fn awaits_sweep(&self) -> bool {
+        self.held_back && self.row.head.is_none() && !self.row.deleted
+    }
+
     pub fn needs_page_server(&self, now: Timestamp) -> bool {
         self.needs_page_server_from().is_some_and(|from| from <= now)
     }
@@ -137,7 +141,7 @@ impl Entry {
                 Some(Grave::Intended(time) | Grave::Swept(time)) => (!self.pinned).then_some(time),
                 None | Some(Grave::Trashed { .. }) => (!self.pinned).then_some(Timestamp(0)),
             }
-        } else if self.is_awake() || !self.row.segments.is_empty() {
+        } else if self.is_awake() || !self.row.segments.is_empty() || self.awaits_sweep() {
             Some(Timestamp(0))
         } else {
             self.row.head.as_ref()?.due

@@ -13,6 +13,7 @@
 //! | `w` database | when an undelete last gave it a name |
 //! | `x` database | nothing: the id is [spent](crate::spent) |
 //! | `X` | the spans of time whose ids are spent without such a key |
+//! | `z` node, database | nothing: the node was [silent](crate::absentees) while that erased database was listed |
 //! | `n` the row's name, which [may end in its team's](crate::names) | database |
 //! | `t` team, name | database |
 //! | `o` node, database, duty | nothing: the row names that node |
@@ -71,6 +72,7 @@ pub const DUE: &[u8] = b"d";
 pub const SPENT: &[u8] = b"x";
 pub const SPENT_SPANS: &[u8] = b"X";
 pub const LONG_AUDIT_QUEUES: &[u8] = b"G\xff";
+pub const ABSENTEES: &[u8] = b"z";
 pub const TEAMS: &[u8] = b"T";
 pub const KEYRINGS: &[u8] = b"J";
 pub const FIRST_SECRETS: &[u8] = b"J\xff";
@@ -160,6 +162,10 @@ pub fn name(team: Option<&str>, name: &str) -> Vec<u8> {
         None => [b"n", name.as_bytes()].concat(),
         Some(team) => [b"t", team.as_bytes(), b"\0", name.as_bytes()].concat(),
     }
+}
+
+pub fn missed_by(node: &NodeName) -> Vec<u8> {
+    [ABSENTEES, node.as_str().as_bytes(), b"\0"].concat()
 }
 
 pub fn duties_of(node: &NodeName) -> Vec<u8> {

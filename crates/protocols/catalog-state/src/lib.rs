@@ -4,6 +4,7 @@
 //! runs one [`Op`] on it, [`read`] answers questions about it, and [`leader`] decides who is dead, where work goes
 //! and what each row needs. An op names what it replaces, so a repeated or late copy of it changes nothing.
 
+pub mod absentees;
 mod ahead;
 mod audit;
 pub mod backup;

@@ -286,6 +286,8 @@ impl<'a, T: TableMut> Machine<'a, T> {
                 self.intend(database, lasts_ms, None)?;
                 self.pin_ancestors(database, parent, position)
             }
+            Command::NoteAbsentees { database, nodes } => self.note_absentees(database, &nodes),
+            Command::RecallAbsentee { node, again_ms } => self.recall_absentee(&node, again_ms),
             Command::Purge { database, generation, again_ms } => self.purge(database, generation, again_ms),
             Command::Configure { database, version, settings } => {
                 self.edit(database, |_, entry| entry.configure(version, settings))

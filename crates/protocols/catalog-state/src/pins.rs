@@ -91,10 +91,23 @@ impl<T: TableMut> Machine<'_, T> {
         if (entry.held_back || abandoned) && !entry.row.deleted {
             entry.make_due();
         }
+        if entry.awaits_sweep() {
+            entry.held_back = false;
+        }
         if !entry.pinned {
             entry.held_back = false;
             entry.pins_expire = None;
+        } else if entry.row.head.is_none() {
+            entry.held_back |=
+                read::pins(self.table, entry.row.id).iter().any(|pin| self.awaits_sweep(&entry.row, pin));
         }
+    }
+
+    /// A database with no head has no due time. So an abandoned upload's pin stays, until a page server has swept it.
+    fn awaits_sweep(&self, row: &Row, pin: &Pin) -> bool {
+        let is_bare = row.head.is_none() && row.open_segment().is_none() && !row.deleted;
+        let is_upload = matches!(pin.purpose, PinPurpose::Upload { .. }) && pin.id.position().is_some();
+        is_bare && is_upload && crate::version::is_0_3(self.table)
     }
 
     pub fn drop_spent_pins(&mut self, entry: &mut Entry) {
@@ -115,7 +128,9 @@ impl<T: TableMut> Machine<'_, T> {
                     deleted || uploaded >= at || (closed && position < at)
                 }
             };
-            if spent {
+            if spent && self.awaits_sweep(&entry.row, &pin) {
+                entry.held_back = true;
+            } else if spent {
                 self.unpin(entry, pin.id);
             } else if let PinPurpose::Read { expires, .. } = pin.purpose {
                 entry.pins_expire = Some(entry.pins_expire.map_or(expires, |first| first.min(expires)));

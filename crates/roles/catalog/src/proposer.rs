@@ -87,6 +87,8 @@ fn lane(op: &Op) -> Lane {
         | Command::IntendBranch { .. }
         | Command::BorrowOnly { .. }
         | Command::Trimmed { .. }
+        | Command::NoteAbsentees { .. }
+        | Command::RecallAbsentee { .. }
         | Command::Purge { .. } => Lane::Heads,
         Command::RemoveReplica { .. }
         | Command::Delete { .. }

@@ -160,6 +160,7 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
         .read(|table, ReadCrashes(database)| read::crashes(table, database))
         .read(|table, ReadPins(database)| read::pins(table, database))
         .read(|table, ReadBorrowed(branch)| read::borrowed(table, branch))
+        .read(|table, tidewell_wire::catalog::ListAbsentees| tidewell_catalog_state::absentees::all(table))
         .read(|table, ReadRemains(database)| read::remains(table, database))
         .read(|table, list: ListTrash| read::list_trash(table, &list))
         .read(|table, ReadTrashed(database)| read::trashed(table, database))

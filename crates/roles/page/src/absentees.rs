@@ -1,25 +1,28 @@
 //! Has erased databases listed once more, when a node that was silent during their listing comes back or is removed.
 //!
 //! Such a node may have been frozen with an upload in hand. If it lives on after sending that, it asks for a listing
-//! itself. If it is killed first, only this server knows which databases it may concern.
+//! itself. If it is killed first, only the catalog knows which databases it may concern.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
 
-use futures::{StreamExt, stream};
-use parking_lot::Mutex;
 use tidewell_core::{DatabaseId, NodeName};
 use tidewell_node::Node;
+use tidewell_wire::catalog::{Command, ListAbsentees};
 use tidewell_wire::fleet::{Fleet, NodeState, Role};
+use tidewell_wire::version::Version;
 use tokio::sync::Notify;
+use tokio::time::sleep;
 
-/// A dead machine that nobody retires stays silent for ever.
-const DATABASES_MAX: usize = 100_000;
-const CALLS_AT_ONCE: usize = 8;
+use crate::keeper::RETRY_PAUSE;
+use crate::server::Server;
+
+/// In case a server dies just after it has noted a node that is back.
+const LOOK_EVERY: Duration = Duration::from_secs(3600);
 
 #[derive(Default)]
 pub struct Absentees {
-    /// By the nodes that were silent while they were listed.
-    databases: Mutex<BTreeMap<BTreeSet<NodeName>, BTreeSet<DatabaseId>>>,
     has_more: Notify,
 }
 
@@ -30,30 +33,55 @@ fn silent(fleet: &Fleet) -> BTreeSet<NodeName> {
     nodes.map(|node| node.info.name.clone()).collect()
 }
 
-impl Absentees {
-    /// An erased database is about to be listed, perhaps for the last time.
-    pub fn note(&self, database: DatabaseId, fleet: &Fleet) {
-        let (silent, mut databases) = (silent(fleet), self.databases.lock());
-        if !silent.is_empty() && databases.values().map(BTreeSet::len).sum::<usize>() < DATABASES_MAX {
-            databases.entry(silent).or_default().insert(database);
-            self.has_more.notify_one();
-        }
-    }
+fn are_noted(node: &Node) -> bool {
+    node.versions().may_use(Version::RELEASE_0_3)
+}
 
-    /// Runs for as long as the process does. The next listing is `after_ms` away, and notes whoever is silent then.
-    pub async fn watch(&self, node: &Node, after_ms: u64) -> ! {
+/// An erased database is about to be listed, perhaps for the last time.
+pub async fn note(server: &Arc<Server>, database: DatabaseId) {
+    let (nodes, own) = (Vec::from_iter(silent(&server.node.fleet())), server.clone());
+    if nodes.is_empty() {
+        return;
+    }
+    let noted = tokio::spawn(async move {
+        let note = Command::NoteAbsentees { database, nodes };
+        while !are_noted(&own.node) || own.node.catalog.call(&note).await.is_err() {
+            sleep(RETRY_PAUSE).await;
+        }
+        own.absentees.has_more.notify_one();
+    });
+    // No erasure waits for an upgrade to be final.
+    if are_noted(&server.node) {
+        noted.await.ok();
+    }
+}
+
+impl Absentees {
+    /// Runs for as long as the process does. The next listing is `again_ms` away, and notes whoever is silent then.
+    pub async fn watch(&self, node: &Node, again_ms: u64) -> ! {
         let mut fleet = node.watch_fleet();
         loop {
             let still = silent(&fleet.borrow_and_update());
-            let due: Vec<_> =
-                self.databases.lock().extract_if(.., |were, _| !were.is_subset(&still)).collect();
-            stream::iter(due.into_iter().flat_map(|(_, databases)| databases))
-                .for_each_concurrent(CALLS_AT_ONCE, |database| node.catalog.list_again(database, after_ms))
-                .await;
+            if !are_noted(node) || !recall(node, &still, again_ms).await {
+                sleep(RETRY_PAUSE).await;
+                continue;
+            }
             tokio::select! {
-                Ok(()) = fleet.changed() => {}
+                biased;
+                true = async { fleet.wait_for(|fleet| silent(fleet) != still).await.is_ok() } => {}
                 () = self.has_more.notified() => {}
+                () = sleep(LOOK_EVERY) => {}
             }
         }
     }
+}
+
+/// Gives whether nothing was left to do.
+async fn recall(node: &Node, silent: &BTreeSet<NodeName>, again_ms: u64) -> bool {
+    let Ok(mut back) = node.catalog.call(&ListAbsentees).await else { return false };
+    back.retain(|absentee| !silent.contains(absentee));
+    for absentee in &back {
+        node.catalog.call(&Command::RecallAbsentee { node: absentee.clone(), again_ms }).await.ok();
+    }
+    back.is_empty()
 }

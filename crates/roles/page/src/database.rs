@@ -122,7 +122,7 @@ impl Database {
         };
         if self.row().deleted {
             Box::pin(crate::loans::trim(&station)).await;
-            server.absentees.note(self.id, &server.node.fleet());
+            crate::absentees::note(&server, self.id).await;
             return Box::pin(keeper::purge(&station)).await;
         }
         loop {

@@ -360,7 +360,12 @@ impl<'a> Keeper<'a> {
             self.delete_garbage(&self.pins_to_delete_by().await?).await
         });
         let (listing, (), pins) = (listing?, deleted?, self.pins_to_delete_by().await?);
-        let mut pin_ids = [schedule::pin_ids(&pins), station.live_uploads(listing.uploads()).await?].concat();
+        // With no head, the catalog leaves it to this to drop the pins of abandoned uploads.
+        let (uploads, lasting): (Vec<_>, _) = schedule::pin_ids(&pins)
+            .into_iter()
+            .partition(|pin| row.head.is_none() && row.owner.is_none() && pin.position().is_some());
+        let mut pin_ids =
+            [lasting, station.live_uploads(listing.uploads().chain(uploads.clone())).await?].concat();
         if pin_ids.contains(&Pin::HOLD) {
             pin_ids.extend(listing.uploads());
         }
@@ -371,6 +376,13 @@ impl<'a> Keeper<'a> {
         station.amend(|demands| demands.sweep_at = None);
         drop(turn);
         self.delete_strays().await?;
+        for pin in uploads {
+            if pin_ids.contains(&pin) {
+                station.news(Some(Timestamp(Timestamp::now().0 + station.terms().grace_ms))).await;
+            } else {
+                station.learn(station.apply(&Command::Unpin { database: row.id, pin }).await?.row);
+            }
+        }
         if !timeline.backlog().settled || row.head.is_none() {
             return Ok(());
         }

@@ -132,7 +132,8 @@ pub fn next_chore(row: &Row, backlog: &Backlog, demands: &Demands, now: Timestam
     let due = row.head.as_ref().and_then(|head| head.due).filter(|_| backlog.settled && !unuploaded);
     // Only a due head keeps an idle row assigned. The catalog's clock decides that, and it may be ahead.
     let idle = row.owner.is_none() && row.replicas.is_empty() && row.segments.is_empty();
-    let due = due.map(|due| if idle { now } else { due });
+    // With no head, only an abandoned upload does.
+    let due = if idle && (due.is_some() || row.head.is_none()) { Some(now) } else { due };
     let learn_at = demands.learn_at;
     let tidy_at = due.into_iter().chain(demands.sweep_at).min();
 

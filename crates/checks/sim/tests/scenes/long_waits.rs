@@ -97,9 +97,8 @@ fn a_compute_that_dies_for_good_just_after_such_an_upload_leaks_nothing_once_it_
     play_with(SHORT_GRACE, |scene| upload_after_the_last_listing(scene, "compute", Fate::IsRetired));
 }
 
-/// An open bug. No living process knows of the object, and an idle cluster lists nothing.
+/// No living process knows of the object.
 #[test]
-#[should_panic(expected = "gave up waiting until the late upload is deleted")]
 fn such_an_upload_leaks_nothing_though_every_page_server_restarts() {
     play_with(SHORT_GRACE, |scene| upload_after_the_last_listing(scene, "page_server", Fate::AllRestart));
 }

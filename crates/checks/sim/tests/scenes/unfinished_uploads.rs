@@ -7,7 +7,6 @@ use tidewell_faults::sleep_ms;
 use crate::{api, keys, play_without_detours};
 
 #[test]
-#[should_panic(expected = "the abandoned objects stay")]
 fn a_large_transaction_that_is_abandoned_before_the_first_head_leaves_nothing() {
     play_without_detours(&[], async |scene| {
         let (lab, api) = (&scene.lab, api(&scene.lab, 0));

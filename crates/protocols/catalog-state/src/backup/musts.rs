@@ -150,6 +150,8 @@ fn weigh_command(command: &Command) -> Weight {
         | Command::Lose { .. }
         | Command::NoteLostObject { .. }
         | Command::NoteSuspect { .. }
+        | Command::NoteAbsentees { .. }
+        | Command::RecallAbsentee { .. }
         | Command::Drain { .. }
         | Command::Retire { .. } => Weight::Dispensable,
         // A rebuild begins a new history, in which local copies start afresh.
