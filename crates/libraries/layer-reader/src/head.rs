@@ -148,19 +148,25 @@ impl Shelf {
     }
 
     /// An epoch's spans, up to its last point that passes a test which its start and all earlier points pass.
-    async fn spans(&self, epoch: &Epoch, test: impl Fn(&Point) -> bool) -> Result<(Vec<Span>, Point)> {
-        let mut spans = Vec::new();
-        for part in epoch.parts() {
-            spans.push(match part {
-                LogPart::Records(part) => Span::Records(self.shared_records(&part).await?),
-                LogPart::Pointer(point, pieces) if test(&point) => {
-                    Box::pin(self.pointer(point, &pieces)).await?
-                }
-                LogPart::Pointer(..) => break,
-            });
-        }
-        let point = spans.last().expect("records come first").last_point(test);
-        Ok((spans, point))
+    fn spans<'a>(
+        &'a self,
+        epoch: &'a Epoch,
+        test: impl Fn(&Point) -> bool + Send + 'a,
+    ) -> BoxFuture<'a, Result<(Vec<Span>, Point)>> {
+        Box::pin(async move {
+            let mut spans = Vec::new();
+            for part in epoch.parts() {
+                spans.push(match part {
+                    LogPart::Records(part) => Span::Records(self.shared_records(&part).await?),
+                    LogPart::Pointer(point, pieces) if test(&point) => {
+                        Box::pin(self.pointer(point, &pieces)).await?
+                    }
+                    LogPart::Pointer(..) => break,
+                });
+            }
+            let point = spans.last().expect("records come first").last_point(test);
+            Ok((spans, point))
+        })
     }
 
     /// The records of an epoch that will get no more.

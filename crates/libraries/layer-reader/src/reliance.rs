@@ -45,8 +45,10 @@ pub(crate) struct Words(Cache<Object, Arc<Word>>);
 
 #[derive(Default)]
 struct Word {
-    /// When the request was sent, and the object's length if the answer gave that.
-    said: Mutex<Option<(Instant, Option<u64>)>>,
+    /// When the request was sent.
+    at: Mutex<Option<Instant>>,
+    /// The object's length, if the last answer gave that.
+    length: Mutex<Option<u64>>,
     /// A word that gives less than this doesn't count.
     length_min: AtomicU64,
     asking: tokio::sync::Mutex<()>,
@@ -54,7 +56,7 @@ struct Word {
 
 impl Word {
     fn at(&self) -> Option<Instant> {
-        let (at, length) = (*self.said.lock())?;
+        let (at, length) = ((*self.at.lock())?, *self.length.lock());
         length.is_none_or(|length| length >= self.length_min.load(Relaxed)).then_some(at)
     }
 }
@@ -77,10 +79,14 @@ impl Words {
 
 impl Store {
     /// The store has answered, to a request that was sent then, that it has the object.
-    pub fn hear_of(&self, object: Object, asked: Instant, length: Option<u64>) {
+    pub fn hear_of(&self, object: Object, asked: Instant) {
         let word = self.words().on(object);
-        let mut said = word.said.lock();
-        *said = Some((asked, length)).max(*said);
+        let mut at = word.at.lock();
+        *at = Some(asked).max(*at);
+    }
+
+    pub fn hear_length(&self, object: Object, length: Option<u64>) {
+        *self.words().on(object).length.lock() = length;
     }
 
     /// No word that shows the object to be shorter than this counts.
@@ -89,9 +95,9 @@ impl Store {
     }
 
     /// Transfers past the tier serve no wake, so they spare none its question.
-    pub(crate) fn hear_of_transfer(&self, key: &str, asked: Instant, length: Option<u64>) {
+    pub(crate) fn hear_of_transfer(&self, key: &str, asked: Instant) {
         if let Some(object) = self.tier().and_then(|_| Object::at(key)) {
-            self.hear_of(object, asked, length);
+            self.hear_of(object, asked);
         }
     }
 
@@ -108,10 +114,11 @@ impl Store {
             let asked = Instant::now();
             let answer = self.length(&object.key()).await;
             if let Err(Error::Missing(_)) = answer {
-                *word.said.lock() = None;
+                *word.at.lock() = None;
             }
             let length = answer?;
-            self.hear_of(object, asked, Some(length));
+            self.hear_length(object, Some(length));
+            self.hear_of(object, asked);
             if length < length_min {
                 return Err(Error::cut_short(&object.key()));
             }

@@ -23,7 +23,7 @@ use crate::scheduler::{Request, Scheduler, Ticket};
 use crate::transfers::Transfers;
 use crate::usage::Totals;
 use crate::warm::WarmUps;
-use crate::{Cache, Load, Share, Tier};
+use crate::{Cache, Load, Object, Share, Tier};
 
 /// Uploads, listings and deletions that nobody waits for.
 const BACKGROUND_CALLS: usize = 256;
@@ -418,7 +418,8 @@ impl Store {
         };
         *succeeded = true;
         ticket.finish(answer.body_time, client.lateness());
-        self.hear_of_transfer(key, sent, answer.object_length);
+        Object::at(key).inspect(|&object| self.hear_length(object, answer.object_length));
+        self.hear_of_transfer(key, sent);
         self.keep_fetched(key, range.start, &answer.bytes, joined, class);
         Ok(answer.bytes)
     }

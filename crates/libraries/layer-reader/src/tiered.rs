@@ -11,9 +11,9 @@ use tidewell_core::ReadClass;
 use tidewell_layer_format::{Error, Result};
 use tidewell_tier::{Passing, Purpose};
 
-use crate::Store;
 #[cfg(doc)]
 use crate::Tier;
+use crate::{Object, Store};
 
 impl Store {
     pub(crate) async fn kept(&self, key: &str, range: Range<u64>) -> Option<Bytes> {
@@ -70,7 +70,8 @@ impl Store {
     ) -> Result<T> {
         let asked = Instant::now();
         let answer = self.call(key, send(pieces.clone())).await?;
-        self.hear_of_transfer(key, asked, None);
+        Object::at(key).inspect(|&object| self.hear_length(object, None));
+        self.hear_of_transfer(key, asked);
         let passing = Passing { key, offset, pieces: &pieces, asked, purpose: Purpose::Upkeep };
         self.tier().map(|tier| tier.keep(&passing));
         Ok(answer)

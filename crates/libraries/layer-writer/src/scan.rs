@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tidewell_core::{PageNo, PageSize, ReadClass};
 use tidewell_layer_format::{
     Block, Directory, Entry, Error, Extent, GroupKey, Point, Records, Result, flatten,
@@ -20,13 +20,13 @@ const READS_IN_FLIGHT: usize = 16;
 
 /// Copies every page to a spool, from which they can be read in order. It goes past the cache.
 pub async fn to_spool(view: &View, folder: impl AsRef<Path>) -> Result<Arc<Spool>> {
-    scan(view, folder, None).await
+    scan(view, folder.as_ref(), None).boxed().await
 }
 
 /// With a directory, it also checks that each page is in the group that this names.
 pub(crate) async fn scan(
     view: &View,
-    folder: impl AsRef<Path>,
+    folder: &Path,
     directory: Option<Arc<Directory>>,
 ) -> Result<Arc<Spool>> {
     if let Some(records) = view.records() {
@@ -55,7 +55,7 @@ pub(crate) async fn copy_pages(view: &View, pages: BTreeSet<PageNo>, spool: &Arc
 async fn scan_with(
     view: &View,
     records: Arc<Records>,
-    folder: impl AsRef<Path>,
+    folder: &Path,
     directory: Option<Arc<Directory>>,
 ) -> Result<Arc<Spool>> {
     view.reader.load_parts().await?;

@@ -94,7 +94,7 @@ impl<F: Fn(PageNo) -> R, R: Future<Output = Result<Entry>>> Gatherer<'_, F> {
             }
             let reads: Vec<_> = batch.iter().map(|&page| (self.image)(page)).collect();
             for (&page, entry) in batch.iter().zip(try_join_all(reads).await?) {
-                let Some(entry) = entry.map(|entry| entry.pack().detached()) else { continue };
+                let entry = entry.pack().detached();
                 self.bytes += entry.bytes.len();
                 self.entries.insert(page, entry);
             }

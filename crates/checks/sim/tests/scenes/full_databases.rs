@@ -74,7 +74,7 @@ fn false_deletions_no_more_than_double_a_database_through_any_number_of_wakes() 
         let admin = api(&scene.lab, 0);
         for (name, by_quota) in [("red", true), ("blue", false)] {
             let (database, full) = fill(&admin, name, by_quota).await;
-            let words = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 6000)
+            let words = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 1000)
                 SELECT group_concat(char(19968 + abs(random() % 20000)), '') FROM n";
             let sql = format!("INSERT INTO search (search, rowid, body) VALUES ('delete', 1, ({words}))");
             let refusal = loop {

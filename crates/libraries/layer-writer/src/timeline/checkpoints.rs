@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewell_core::TreeShape;
-use tidewell_layer_format::{Error, Records, Result};
+use tidewell_layer_format::{Error, Result};
 use tidewell_layer_reader::{Reader, Snapshot, Span, Store, blocking};
 
 use super::fresh_starts::blank_after;

@@ -81,7 +81,8 @@ async fn look(server: &Arc<Server>, database: &Database, timeline: &Timeline) ->
         let is_whole =
             |object: &Object| listed.get(object).is_some_and(|it| it.is_none_or(|it| it >= present[object]));
         for object in unlisted.extract_if(.., is_whole) {
-            server.store.hear_of(object, asked, listed[&object]);
+            server.store.hear_length(object, listed[&object]);
+            server.store.hear_of(object, asked);
         }
     }
     check(server, database, timeline, unlisted, FRESH_TIME).await

@@ -147,7 +147,15 @@ fn used_of_heads(head: &Head) -> BTreeMap<Object, u64> {
 pub async fn present_objects(timeline: &Timeline, head: &Head) -> Result<BTreeMap<Object, u64>, Error> {
     let (own, reader) = (head.shelf.database, head.shelf.lazy_reader(head.root.epoch.snapshot).await?);
     let restored = timeline.restored_snapshot();
-    let packs = restored.iter().chain([&reader.snapshot]).flat_map(|snapshot| &snapshot.outline.packs);
+    let unread = restored.iter().filter_map(|it| it.as_ref().err()?.suspect());
+    let unread = unread.map(|it| {
+        (
+            Object { owner: own, id: it.into() },
+            it.piece.map_or(0, |(offset, length)| u64::from(offset) + u64::from(length)),
+        )
+    });
+    let packs =
+        restored.iter().flatten().chain([&reader.snapshot]).flat_map(|snapshot| &snapshot.outline.packs);
     let packs = packs.map(|pack| (Object { owner: pack.owner.unwrap_or(own), id: pack.id }, pack.length));
-    Ok(used_of_heads(head).into_iter().chain(packs).collect())
+    Ok(unread.chain(used_of_heads(head)).chain(packs).collect())
 }
