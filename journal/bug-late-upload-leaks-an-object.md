@@ -11,7 +11,7 @@ This can't delete a live object: the catalog makes the new tombstone only for an
 
 **Cost.** One more listing for each database that was erased while a node was away, and 16 bytes of memory until then, for at most 100,000 of them.
 
-**Still open** if that page server also restarts before the node is back, since it keeps nothing durable. The scene below shows the fix failing there. What leaks is the requests that were in flight.
+That failed if the page server restarted before the node was back. [The catalog now remembers](bug-restart-forgets-a-silent-uploader.md).
 
 **An attempt that was undone** had the page server ask for a new tombstone after each last listing, for as long as any node was silent. The catalog then remembers, and that scene passed. But one dead compute that nobody retired
 kept every erased database in the catalog, to be listed again for ever. With `--grace-ms` 100, ten of them cost an idle cluster about 145 listings in each of five minutes. That grows with every erasure, after a single ordinary fault, and so is worse than the leak.
@@ -23,4 +23,3 @@ These other ways were weighed, and not built:
 - A node could sign no upload after a long freeze until it has read its rows again. But it must tell a freeze from a step of its clock, and a mistake would stop large commits while the catalog is away.
 
 **Tests.** The scenes `a_page_server_that_is_killed_just_after_such_an_upload_leaks_nothing`, which failed before, and `a_compute_that_dies_for_good_just_after_such_an_upload_leaks_nothing_once_it_is_retired`.
-`such_an_upload_leaks_nothing_though_every_page_server_restarts` is expected to fail.

@@ -6,7 +6,7 @@ An independent test of storage found it, as a case that [the rehearsal](bug-rest
 
 **Cause.** The page server remembered the last target as rehearsed, but the real checkpoint reads the store again.
 
-**Fix.** That shortcut is gone. A rehearsal belongs to one restore, by its pin. Damage in the moments between a rehearsal and its checkpoint can still stop uploads.
+**Fix.** That shortcut is gone. A rehearsal belongs to one restore, by its pin. Damage in the moments between a rehearsal and its checkpoint [was fixed later](bug-damage-stops-the-upload-of-a-pointer.md).
 
 **Cost.** A test suite that restores after each test waits for a rehearsal each time.
 

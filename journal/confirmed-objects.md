@@ -35,6 +35,6 @@ A compute drops kept pages at most once in 15 minutes. A database with a lost ob
 ## Left
 
 - To a commit that doesn't ask the store, a loss just before it looks like one just after it, and asking only moves that moment. `a_commit_between_a_loss_and_its_discovery_outlives_a_tier_that_goes_before_that` stays an expected failure.
-- Remnants come only from the tier, since memory holds decoded blocks.
-- A page that the head carries counts as the head's, though its pack holds it too. An object that is cut short passes for present.
-- An independent tester found that a lost pack of free pages now stops a database whose rows are all there, and that `VACUUM`, which used to cure that, is refused too. Letting a `VACUUM` pass the mark would mend it, if its commit is stored with no base in a lost object. That wasn't tried.
+- A page that the head carries counts as the head's, though its pack holds it too.
+
+Later fixes cover [other kinds of damage](bug-known-damage-stops-no-commit.md), [remnants from memory](bug-remnants-in-memory-are-not-saved.md), and [a lost pack of free pages](bug-lost-pack-of-free-pages-stops-a-database.md).

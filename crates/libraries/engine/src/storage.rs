@@ -97,7 +97,7 @@ pub trait WriteLock: Send {
         false
     }
 
-    /// Whether a transaction that has written every page should [build on none](Commit::is_whole).
+    /// Whether a `VACUUM` should [build on no stored page](Commit::is_whole).
     fn prefers_whole_commit(&self) -> bool {
         false
     }

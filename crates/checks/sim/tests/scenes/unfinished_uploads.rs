@@ -34,7 +34,7 @@ fn a_restore_whose_target_is_lost_after_its_rehearsal_holds_up_no_upload() {
         let sound = database.run("UPDATE t SET x = 1; VACUUM").await;
         api.evict("db").await;
         lab.store_faults(json!({"put_error_rate": 1.0, "put_error_keys": "db/"})).await;
-        api.post("databases/db/restore", json!({"position": target})).await;
+        let restored = api.post("databases/db/restore", json!({"position": target})).await;
         for key in its_objects {
             lab.bucket().delete(&key).await.unwrap();
         }
@@ -43,8 +43,10 @@ fn a_restore_whose_target_is_lost_after_its_rehearsal_holds_up_no_upload() {
         }
         lab.store_faults(json!({"put_error_rate": 0.0})).await;
         sleep_ms(30_000).await;
-        let suspended = api.call("POST", "databases/db/suspend", json!({})).await;
-        suspended.expect("the restore holds up every upload");
+        assert_eq!(api.show("db").await["uploaded_position"], restored["position"]);
+        // It sleeps, but no database with such damage becomes idle.
+        api.call("POST", "databases/db/suspend", json!({})).await.ok();
+        assert!(api.show("db").await["compute"].is_null());
         assert_eq!(database.script("UPDATE t SET x = 2").await.unwrap_err().code, "DAMAGED");
         api.post("databases/db/restore", json!({"position": sound})).await;
         database.run("UPDATE t SET x = x + 2").await;

@@ -246,6 +246,8 @@ unsafe extern "C" fn control(file: *mut sys::sqlite3_file, operation: c_int, _: 
     match operation {
         // SAFETY: see the module's promise.
         sys::SQLITE_FCNTL_COMMIT_PHASETWO => unsafe { with(file, |file| file.commit()) },
+        // SAFETY: see the module's promise.
+        sys::SQLITE_FCNTL_OVERWRITE => unsafe { with(file, |file| file.expect_overwrite()) },
         _ => sys::SQLITE_NOTFOUND,
     }
 }

@@ -42,4 +42,9 @@ pub(crate) trait File {
     fn commit(&mut self) -> Outcome {
         Ok(())
     }
+
+    /// A `VACUUM` is about to write every page.
+    fn expect_overwrite(&mut self) -> Outcome {
+        Ok(())
+    }
 }

@@ -19,9 +19,6 @@ use crate::budget::{Budget, Reservation};
 /// differences.
 const FILES_WORTH_IN_MEMORY: usize = 8;
 
-/// SQLite never uses the page that holds this offset.
-const LOCK_BYTE: usize = 1 << 30;
-
 pub(super) struct WriteBuffer {
     page_bytes: usize,
     /// The database's size as the transaction sees it.
@@ -118,16 +115,6 @@ impl WriteBuffer {
         (page_count + 1..=self.page_count).for_each(|page| self.remove(page));
         self.page_count = page_count;
         self.kept_count = self.kept_count.min(page_count);
-    }
-
-    /// Keeps none of the snapshot's pages, if it has written all that SQLite uses.
-    pub fn stand_alone_if_whole(&mut self) {
-        let unused = (LOCK_BYTE / self.page_bytes + 1) as u32;
-        let is_written =
-            |page| self.memory.contains_key(&page) || self.disk.as_ref().is_some_and(|it| it.has(page));
-        if (1..=self.kept_count).all(|page| page == unused || is_written(page)) {
-            self.kept_count = 0;
-        }
     }
 
     /// `None` if the cached pages show that the transaction changed nothing.

@@ -120,6 +120,17 @@ impl File for DatabaseFile {
         Ok(())
     }
 
+    fn expect_overwrite(&mut self) -> Outcome {
+        if let Some(writes) = &mut self.writes
+            && self.write_lock.as_ref().is_some_and(|lock| lock.prefers_whole_commit())
+        {
+            // SQLite reads each page before it overwrites that, even a free one. It now gets zeros, which a rollback would
+            // leave in its cache.
+            (writes.kept_count, self.cached_at) = (0, None);
+        }
+        Ok(())
+    }
+
     fn commit(&mut self) -> Outcome {
         let Some(writes) = self.writes.take() else { return Ok(()) };
         let published = self.publish(writes);

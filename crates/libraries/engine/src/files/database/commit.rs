@@ -54,9 +54,6 @@ impl DatabaseFile {
         self.cached_at = None;
         // Nor may it go on believing that an empty file has a first page.
         self.schema.take_if(|_| base.page_count() == 0);
-        if self.write_lock.as_ref().is_some_and(|lock| lock.prefers_whole_commit()) {
-            writes.stand_alone_if_whole();
-        }
         let first_page = writes.get(1).map_err(spill_error)?;
         if let Some(new) = &first_page {
             if new[header::LAYOUT] != header::layout(self.page_size) {
