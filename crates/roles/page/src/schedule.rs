@@ -25,6 +25,10 @@ const UPLOAD_BYTES_MIN: usize = 256 << 10;
 const UPLOAD_BYTES_MAX: usize = 128 << 20;
 /// How long a log node's plea counts. It repeats it several times a second.
 const PRESSED_MS: u64 = 3000;
+/// No lesson and no pause after damage is put off for longer.
+const DELAY_MS_MAX: u64 = 120_000;
+/// The clock may go back so far in its ordinary corrections.
+const SLEW_MS: u64 = 1000;
 
 /// What others have asked of a database's uploads.
 #[derive(Clone, Copy, Debug, Default)]
@@ -57,6 +61,22 @@ impl Demands {
     /// A log node asks for an upload.
     pub fn press(&mut self, now: Timestamp) {
         (self.log_pressure, self.pressed_until) = (true, Timestamp(now.0 + PRESSED_MS));
+    }
+
+    /// A deadline that is further off than any is set shows that the clock has gone back. It then falls due.
+    pub fn follow_clock(&mut self, now: Timestamp, upload_age_ms: u64, grace_ms: u64) {
+        let others_ms = grace_ms.max(DELAY_MS_MAX);
+        for (deadline, delay_ms) in [
+            (self.upload_by.as_mut(), upload_age_ms.saturating_mul(2)),
+            (Some(&mut self.pressed_until), PRESSED_MS),
+            (self.sweep_at.as_mut(), others_ms),
+            (self.learn_at.as_mut(), others_ms),
+            (self.checkpoint_after.as_mut(), others_ms),
+        ] {
+            if let Some(deadline) = deadline.filter(|it| it.0.saturating_sub(now.0 + SLEW_MS) > delay_ms) {
+                *deadline = now;
+            }
+        }
     }
 }
 
@@ -243,6 +263,16 @@ mod tests {
             uploadable: Position(applied),
             settled: true,
             ..Backlog::default()
+        }
+    }
+
+    #[test]
+    fn an_upload_falls_due_when_the_clock_goes_back() {
+        let backlog = Backlog { uploadable: Position(1), applied: Position(1), ..Backlog::default() };
+        let mut demands = Demands { upload_by: Some(Timestamp(3_600_000)), ..Demands::default() };
+        for (now, is_due) in [(Timestamp(3_590_000), false), (Timestamp(0), true)] {
+            demands.follow_clock(now, 10_000, 30_000);
+            assert_eq!(log_is_due(&backlog, &demands, now), is_due);
         }
     }
 

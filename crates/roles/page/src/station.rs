@@ -185,8 +185,22 @@ impl Station {
         outcome.ok()?.inspect_err(warn).ok()
     }
 
+    /// Rows name a server only by its name. So one that has been replaced under that would share its successor's generations.
+    async fn until_the_name_is_its_own(&self) {
+        let node = &self.server.node;
+        while node
+            .fleet()
+            .nodes
+            .get(&node.info.name)
+            .is_some_and(|it| it.info.disk != node.present_info().disk)
+        {
+            sleep(crate::keeper::RETRY_PAUSE).await;
+        }
+    }
+
     /// Waits for a turn at the store, which lasts until the result is dropped.
     pub async fn turn(&self) -> impl Sized {
+        self.until_the_name_is_its_own().await;
         let mut turn = self.server.turns.join(self.database.weight());
         loop {
             // The keeper looks at everything again after its chore, so it doesn't miss the news taken here.
@@ -219,6 +233,7 @@ impl Station {
     }
 
     pub async fn apply(&self, command: &Command) -> Answer<Applied> {
+        self.until_the_name_is_its_own().await;
         self.server.node.catalog.call(command).await
     }
 
