@@ -120,7 +120,7 @@ The catalog compares them with what holds at the swap. It is a new command, and 
 A hot writer's bytes go to the store twice, as records and as pages. Chunks are stored as the records came, with only their own LZ4.
 
 An abandoned large transaction marks the head as due, and a later upload of records replaces that mark. Its objects then wait for the next visit, which every head but a database's first brings about.
-So those from before the first head stay until the database is written again or deleted. A visit after every first head would cost each new database a listing.
+Those from before the first head [keep their pin instead](bug-upload-abandoned-before-the-first-head.md).
 
 **A branch whose pin had lapsed.** A gateway's pin lapses if it is frozen, or its clock is far behind. `Create` then checked only that the position was still in the history, which it can be under
 a newer checkpoint, after the packs that the branch names have become garbage. Pinning again would only have narrowed the gap. Now the command that announces a branch makes its pins and answers with

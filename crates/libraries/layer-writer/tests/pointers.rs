@@ -126,7 +126,14 @@ async fn get_past_damage(
         let head = Head::open(&story.store.with_own_cache(), DATABASE, head.reference()).await.unwrap();
         head.view(end).await.unwrap()
     };
-    assert!(view(&story).await.read(PageNo(HURT)).await.unwrap_err().is_damage());
+    let mut failures = Vec::new();
+    for (number, page) in (1..).zip(&story.pages) {
+        match view(&story).await.read(PageNo(number)).await {
+            Ok(read) => assert!(read == page, "page {number}"),
+            Err(error) => failures.push(error),
+        }
+    }
+    assert!(!failures.is_empty() && failures.iter().all(|error| error.is_damage()));
     story.timeline = Timeline::open(&store, DATABASE, SIZE, Some(&story.timeline.head().unwrap().reference))
         .await
         .unwrap();

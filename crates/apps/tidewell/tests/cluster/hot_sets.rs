@@ -110,6 +110,7 @@ async fn a_returning_user_needs_no_group_whatever_has_happened_to_the_database()
     assert_eq!(first_page(&api.database("past"), 100).await, vec![json!("new"); TABLES]);
     // At first it then has copies of pages that aren't its own.
     api.post("databases/app/restore", json!({"position": before})).await;
+    assert_eq!(first_page(&database, 100).await, vec![json!("new"); TABLES]);
     // The branch has left those packs on disk, and only a cold session is sure to teach.
     api.evict("app").await;
     assert_eq!(first_page(&database, 100).await, vec![json!("new"); TABLES]);

@@ -53,7 +53,11 @@ fn branches_share_one_read_of_their_template_until_it_is_evicted() {
         template(&api).await;
         let reads = async || lab.store_total("get").await.unwrap();
         let before = reads().await;
+        let sent = async || lab.store_total("bytes_out").await.unwrap();
+        let (sent_before, head) =
+            (sent().await, api.show("template").await["head"]["object"]["length"].as_u64().unwrap());
         branch(&api, 0..40).await;
+        assert!((1..=lab.role("page").len() as u64).contains(&((sent().await - sent_before) / head)));
         // One request reads the head, and two see that the store still has it and its pack.
         assert!((3..=3 * lab.role("page").len() as u64).contains(&(reads().await - before)));
 

@@ -2,6 +2,8 @@
 //!
 //! The real stores' tests need `minio` and `weed` on the PATH, so they run only with `--ignored`, as in `.ci/run`.
 
+mod small_pages;
+
 use std::net::SocketAddr;
 use std::process::Stdio;
 use std::sync::Arc;
@@ -37,12 +39,16 @@ fn free_ports<const N: usize>() -> [u16; N] {
 }
 
 async fn call(method: reqwest::Method, url: &str, body: String) -> reqwest::Result<reqwest::Response> {
+    signed(method, url, body)?.send().await
+}
+
+fn signed(method: reqwest::Method, url: &str, body: String) -> reqwest::Result<reqwest::RequestBuilder> {
     let credential = AwsCredential { key_id: ACCESS_KEY.into(), secret_key: SECRET_KEY.into(), token: None };
     let mut request = HttpRequest::new(HttpRequestBody::from(body.clone()));
     (*request.method_mut(), *request.uri_mut()) = (method.clone(), url.parse().unwrap());
     AwsAuthorizer::new(&credential, "s3", "us-east-1").try_authorize(&mut request, None).unwrap();
     let http = reqwest::Client::builder().no_proxy().build()?;
-    http.request(method, url).headers(request.headers().clone()).body(body).send().await
+    Ok(http.request(method, url).headers(request.headers().clone()).body(body))
 }
 
 impl Server {
@@ -166,6 +172,7 @@ async fn start_minio() -> Server {
 #[tokio::test]
 #[ignore = "needs minio"]
 async fn minio() {
+    small_pages::leave_nothing_out(&start_minio().await).await;
     let store = start_minio().await;
     every_use_works(&store, &store.url, &[]).await;
 }
@@ -223,9 +230,7 @@ async fn minio_keeps_no_version_of_an_erased_database() {
     assert_eq!(summary(&api, "kept").await, kept);
 }
 
-#[tokio::test]
-#[ignore = "needs weed"]
-async fn seaweedfs() {
+async fn start_seaweedfs() -> Server {
     let ports: [_; 8] = free_ports();
     let names = ["s3", "master", "volume", "filer"]
         .into_iter()
@@ -237,7 +242,14 @@ async fn seaweedfs() {
     weed.args(["-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock"]);
     weed.args(["-master.volumeSizeLimitMB=256", "-volume.max=32"]);
     weed.envs([("AWS_ACCESS_KEY_ID", ACCESS_KEY), ("AWS_SECRET_ACCESS_KEY", SECRET_KEY)]);
-    let store = Server::start(&mut weed, ports[0]).await;
+    Server::start(&mut weed, ports[0]).await
+}
+
+#[tokio::test]
+#[ignore = "needs weed"]
+async fn seaweedfs() {
+    small_pages::leave_nothing_out(&start_seaweedfs().await).await;
+    let store = start_seaweedfs().await;
     every_use_works(&store, &store.url, &[]).await;
 }
 
