@@ -153,7 +153,8 @@ pub fn next_chore(row: &Row, backlog: &Backlog, demands: &Demands, now: Timestam
     // Only a due head keeps an idle row assigned. The catalog's clock decides that, and it may be ahead.
     let idle = row.owner.is_none() && row.replicas.is_empty() && row.segments.is_empty();
     // With no head, only an abandoned upload does.
-    let due = if idle && (due.is_some() || row.head.is_none()) { Some(now) } else { due };
+    let awaits_sweep = row.head.is_none() && row.page_server.is_some();
+    let due = if idle && (due.is_some() || awaits_sweep) { Some(now) } else { due };
     let learn_at = demands.learn_at;
     let tidy_at = due.into_iter().chain(demands.sweep_at).min();
 

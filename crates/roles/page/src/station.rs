@@ -94,6 +94,8 @@ impl Station {
     }
 
     pub fn demands(&self) -> Demands {
+        let Terms { upload_age_ms, grace_ms, .. } = self.terms();
+        self.amend(|demands| demands.follow_clock(Timestamp::now(), upload_age_ms, grace_ms));
         Demands {
             may_log_pointers: self.server.node.versions().may_use(Version::RELEASE_0_3),
             ..self.database.demands()
