@@ -170,15 +170,27 @@ pub async fn branch(head: &Head, position: Position, child: DatabaseId) -> Resul
     let (Shelf { store, database: parent, .. }, epoch) = (&head.shelf, &head.epoch_at(position).await?);
     let snapshot = head.shelf.lazy_reader(epoch.snapshot).await?.snapshot;
     let aids = aids_at(head, position, &snapshot.outline);
-    let packs = snapshot.outline.packs.iter();
-    let packs: Vec<_> =
-        packs.map(|it| (Object { owner: it.owner.unwrap_or(*parent), id: it.id }, it.length)).collect();
-    let questions = stream::iter(packs).map(|(pack, length)| store.confirm(pack, length, WORD_LASTS));
     let (made, confirmed) = tokio::join!(
         fork(head, epoch, position, child, aids, |owner| owner.or(Some(*parent))),
-        questions.buffer_unordered(QUESTIONS_AT_ONCE).try_collect::<()>()
+        confirm_packs(store, *parent, &snapshot.outline, WORD_LASTS)
     );
     confirmed.and(made)
+}
+
+/// Fails unless the store has each pack of a snapshot of this database.
+pub(crate) async fn confirm_packs(
+    store: &Store,
+    database: DatabaseId,
+    outline: &Outline,
+    age_max: Duration,
+) -> Result<()> {
+    let packs: Vec<_> = outline
+        .packs
+        .iter()
+        .map(|it| (Object { owner: it.owner.unwrap_or(database), id: it.id }, it.length))
+        .collect();
+    let questions = stream::iter(packs).map(|(pack, length)| store.confirm(pack, length, age_max));
+    questions.buffer_unordered(QUESTIONS_AT_ONCE).try_collect().await
 }
 
 async fn fork(

@@ -215,3 +215,16 @@ async fn a_head_that_only_a_cache_has_condemns_no_stray() {
         store.delete(vec![head.reference.object.key.clone()]).await.unwrap();
     }
 }
+
+/// An open bug.
+#[tokio::test]
+#[should_panic(expected = "uploads stop at it")]
+async fn uploads_get_past_a_large_transaction_whose_own_pack_is_lost() {
+    let (story, pin) = (Story::begin(128).await, PinId(1));
+    let mut writer = LargeWriter::new(&story.store, DATABASE, pin, PageSize::DEFAULT);
+    story.fill(1).await;
+    writer.push(PageNo(1), image(7)).await.unwrap();
+    story.commit(Body::Stored { manifest: writer.finish().await.unwrap(), pin }).await;
+    story.store.delete(story.store.list(&format!("db/{DATABASE}/")).await.unwrap()).await.unwrap();
+    story.timeline.log_pointer(Generation(1)).await.expect("uploads stop at it");
+}

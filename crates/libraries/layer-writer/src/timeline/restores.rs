@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::time::Duration;
 
 use tidewell_core::Position;
 use tidewell_layer_format::{Ledger, Point, Result};
@@ -13,6 +14,7 @@ use tidewell_layer_reader::{Reader, Snapshot, Span, Target};
 
 use super::{Timeline, Upload};
 use crate::draft::Draft;
+use crate::fork::confirm_packs;
 
 /// These bound what the head holds for history alone, which the next wake reads too.
 const RECORD_BYTES_MAX: usize = 1 << 20;
@@ -42,8 +44,8 @@ impl Timeline {
         Ok(run)
     }
 
-    /// Reads all that the upload of a restore to this uploaded position will need, and stores nothing. Once a restore has
-    /// committed, nothing after it can be uploaded until it has been. `reads` shows how it is getting on.
+    /// Reads all that the upload of a restore to this uploaded position will need, and asks for each pack that
+    /// it brings back. It stores nothing. `reads` shows how it is getting on.
     pub async fn rehearse_restore(
         &self,
         target: Position,
@@ -56,7 +58,9 @@ impl Timeline {
         let (view, ()) = tokio::try_join!(head.view(target), ledger)?;
         let (point, base) = (view.point, view.reader.clone());
         let restore = Span::Restore(point, Arc::new(Target { position: target, view: Ok(view) }));
-        self.fold(base, &restore, &upload).await.map(|_| point)
+        let confirmed =
+            confirm_packs(&self.shelf.store, base.database, &base.snapshot.outline, Duration::ZERO);
+        tokio::try_join!(self.fold(base.clone(), &restore, &upload), confirmed).map(|_| point)
     }
 
     pub(super) async fn add_restores(

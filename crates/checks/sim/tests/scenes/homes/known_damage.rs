@@ -147,3 +147,16 @@ fn a_commit_between_a_loss_and_its_discovery_outlives_the_memory_that_hid_it() {
         shop.require_that_commit().await;
     });
 }
+
+#[test]
+fn a_restore_that_needs_a_lost_pack_is_refused() {
+    play(NO_TIER, async |shop| {
+        let (packs, database) = (shop.add_a_table().await, shop.api.database(NAME));
+        let target = json!({"position": shop.api.show(NAME).await["uploaded_position"]});
+        database.run("DROP TABLE late; VACUUM").await;
+        shop.api.evict(NAME).await;
+        shop.lab.bucket().delete(&packs[0]).await.unwrap();
+        let restored = shop.api.call("POST", &format!("databases/{NAME}/restore"), target).await;
+        assert_eq!(restored.unwrap_err().code, "DAMAGED");
+    });
+}
