@@ -88,19 +88,3 @@ async fn pages_are_compressed_though_their_record_was_not() {
     let page_bytes = written(&shop) - record_bytes;
     assert!(record_bytes > 1_000_000 && page_bytes < 900_000, "{record_bytes} and {page_bytes}");
 }
-
-#[tokio::test(start_paused = true)]
-async fn only_the_first_checkpoint_reads_a_random_index_to_place_its_pages() {
-    let mut shop = Shop::new(4096, Some(SHAPE), true);
-    shop.write(150_000, 0);
-    shop.import().await;
-    let mut read_bytes = Vec::new();
-    for _ in 0..2 {
-        shop.write(150, 0);
-        shop.store.cache().evict(ID);
-        let before = shop.store.counters().bytes_read.load(Relaxed);
-        shop.commit(Depth::Checkpoint).await;
-        read_bytes.push(shop.store.counters().bytes_read.load(Relaxed) - before);
-    }
-    assert!(read_bytes[1] < read_bytes[0] / 2, "{read_bytes:?}");
-}

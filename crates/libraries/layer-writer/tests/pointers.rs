@@ -78,12 +78,13 @@ fn block(reader: &Reader) -> Extent {
     reader.extents(GroupKey::bucket_of(PageNo(HURT), SIZE)).next().unwrap()
 }
 
-/// `split` gives a change that is committed after the damage, and before the large transaction.
+/// `split` gives a change that is committed after the damage, and before the large transaction. Gives the pages that
+/// could not be read meanwhile.
 async fn get_past_damage(
     shape: Option<TreeShape>,
     victim: fn(&Reader) -> Extent,
     split: fn(&mut Story) -> Images,
-) {
+) -> Vec<u32> {
     let store = Store::new(Arc::new(InMemory::new()), StoreOptions::default());
     let timeline = Timeline::open(&store, DATABASE, SIZE, None).await.unwrap();
     let mut story =
@@ -130,10 +131,10 @@ async fn get_past_damage(
     for (number, page) in (1..).zip(&story.pages) {
         match view(&story).await.read(PageNo(number)).await {
             Ok(read) => assert!(read == page, "page {number}"),
-            Err(error) => failures.push(error),
+            Err(error) if error.is_damage() => failures.push(number),
+            Err(error) => panic!("{error}"),
         }
     }
-    assert!(!failures.is_empty() && failures.iter().all(|error| error.is_damage()));
     story.timeline = Timeline::open(&store, DATABASE, SIZE, Some(&story.timeline.head().unwrap().reference))
         .await
         .unwrap();
@@ -147,16 +148,18 @@ async fn get_past_damage(
     for (number, page) in (1..).zip(&pages) {
         assert_eq!(view.read(PageNo(number)).await.unwrap(), page, "page {number}");
     }
+    failures
 }
 
 #[tokio::test]
 async fn a_large_transaction_is_stored_though_a_damaged_page_has_been_split() {
-    get_past_damage(None, block, |story| {
+    let unread = get_past_damage(None, block, |story| {
         let [kept, moved] = [story.pages[HURT as usize - 1][..SIZE.bytes() / 2].to_vec(), story.half(HURT)];
         let empty = vec![0; SIZE.bytes() / 2];
         vec![(HURT, [kept, empty.clone()].concat()), (PAGES + 1, [moved, empty].concat())]
     })
     .await;
+    assert!(unread.contains(&HURT));
 }
 
 /// A difference copies only from its own group, and this page's image can't be made.

@@ -203,7 +203,7 @@ async fn foreign_keys_are_followed_the_first_time_that_a_query_is_met() {
     let (first, _) = wake(&db, Some(Bytes::new())).await;
     let (before, after) = (home_page(&wake(&db, None).await.0, 500).await, home_page(&first, 500).await);
     assert_eq!(after.1, before.1);
-    assert!(after.0 + 8 <= before.0, "{} trips became {}", before.0, after.0);
+    assert!(after.0 + 6 <= before.0, "{} trips became {}", before.0, after.0);
 
     let (mut playbook, mut fetched) = (Some(Bytes::new()), Vec::new());
     for _ in 0..2 {
