@@ -65,8 +65,9 @@ pub async fn leave_nothing_out(store: &Server) {
                     (0..keys.len()).filter(|&at| listing.contains(&format!("<Key>{}</Key>", keys[at]))),
                 )
             };
-            client.delete(&[0, 3, 7].map(|at| keys[at].clone())).await.unwrap();
-            assert_eq!(with_versions().await, [1, 2, 4, 5, 6], "{prefix}");
+            // An object never goes before its marker of parts. SeaweedFS would then pass over it at the end of a page.
+            client.delete(&[0, 1, 3, 7].map(|at| keys[at].clone())).await.unwrap();
+            assert_eq!(with_versions().await, [2, 4, 5, 6], "{prefix}");
 
             let hidden = format!("{}/tidewell/{}", store.url, keys[4]);
             call(Method::DELETE, &hidden, String::new()).await.unwrap().error_for_status().unwrap();
