@@ -8,7 +8,7 @@ use super::{NAME, play};
 
 #[test]
 fn a_warming_gets_its_share_beside_cold_reads() {
-    play(&["page=--disk-cache-mb=64", "page=--cache-mb=8", "compute=--cache-mb=16"], async |shop| {
+    play(&["page=--disk-cache-mb=64", "page=--cache-mb=16", "compute=--cache-mb=16"], async |shop| {
         let (lab, api) = (shop.lab, &shop.api);
         lab.role("page").into_iter().skip(1).for_each(|other| lab.kill(other));
         sleep_ms(5000).await;
