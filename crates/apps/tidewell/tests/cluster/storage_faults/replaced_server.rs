@@ -14,6 +14,10 @@ async fn a_page_server_that_was_replaced_under_its_name_uploads_nothing() {
         eventually("it is uploaded", async || api.show("shop").await["uploaded_position"] == position).await;
     };
     upload("CREATE TABLE t (x)").await;
+    // A node that has never started under a recorded name would end.
+    eventually("its name is recorded", async || cluster.node("page-1").data_dir.join("name").exists()).await;
+    cluster.restart("page-1").await;
+    upload("INSERT INTO t VALUES (0)").await;
     cluster.pause("page-1");
     let is_dead = async || {
         let nodes = api.get("nodes").await;
