@@ -36,8 +36,8 @@ impl Store {
         Ok(self.list(&format!("{key}{FOLDER}")).await?.iter().filter_map(|name| range_of(name)).collect())
     }
 
-    /// Uploads all that the tier has of an object, unless that has been done.
-    pub async fn save_remnants(&self, key: &str) -> Result<()> {
+    /// Uploads all that the tier has of this part of an object, unless that has been done.
+    pub async fn save_remnants(&self, key: &str, part: &Range<u64>) -> Result<()> {
         let Some(tier) = self.tier() else { return Ok(()) };
         let (saved, mut kept, mut reached) = (self.remnants(key).await?, Vec::new(), 0);
         for gap in tier.missing(key, 0..u32::MAX.into()) {
@@ -45,7 +45,8 @@ impl Store {
             kept.extend(starts.map(|start| start..gap.start.min(start + REMNANT_BYTES_MAX)));
             reached = gap.end;
         }
-        kept.retain(|range| !saved.contains(range));
+        kept.iter_mut().for_each(|range| *range = range.start.max(part.start)..range.end.min(part.end));
+        kept.retain(|range| !range.is_empty() && !saved.contains(range));
         let save = |range: Range<u64>| async move {
             self.put(&name(key, &range), self.last_copy(key, range).await?).await
         };
@@ -99,14 +100,16 @@ impl Store {
 }
 
 impl Head {
-    /// Uploads the blocks, sheets and records of an object that only memory still has.
-    pub async fn save_remnants_in_memory(&self, object: Object) -> Result<()> {
+    /// Uploads the blocks, sheets and records in this part of an object that only memory still has.
+    pub async fn save_remnants_in_memory(&self, object: Object, part: &Range<u64>) -> Result<()> {
         let (Shelf { store, database, .. }, key) = (&self.shelf, &object.key());
         let snapshot = self.shelf.reader(self.root.epoch.snapshot).await?.snapshot;
         let saved = store.remnants(key).await?;
         let is_unsaved = |extent: &Extent| {
             let Range { start, end } = extent.range();
-            extent.object == object.id && !saved.iter().any(|it| it.start <= start && end <= it.end)
+            extent.object == object.id
+                && part.contains(&start)
+                && !saved.iter().any(|it| it.start <= start && end <= it.end)
         };
         let blocks = snapshot.table.rows().map(|row| snapshot.layer(row).extent);
         let pieces = blocks.chain(snapshot.sheet_extents().into_values()).chain(self.root.epoch.extents());

@@ -24,12 +24,12 @@ impl Questions<'_> {
         let key = object.key();
         server.tier.set_last_copy(&key, true);
         let _turn = server.vouching.rescue_turn.lock().await;
-        let is_garbled = match self.confirm(object, Duration::ZERO).await {
-            Err(error) if let Some(suspect) = error.suspect() => suspect.piece.is_some(),
+        let garbled = match self.confirm(object, Duration::ZERO).await {
+            Err(error) if let Some(suspect) = error.suspect() => suspect.piece,
             answer => return answer.map_err(page_error),
         };
         // The tier keeps bytes unchecked, so it may have the same garbled ones.
-        if !is_garbled
+        if garbled.is_none()
             && let Some(length) = self.length_of(object).await
             && put_back(&server.store, &key, length).await.map_err(page_error)?
         {
@@ -40,8 +40,10 @@ impl Questions<'_> {
         if is_news {
             tracing::error!(database = %database.id, key, %loss, "the store has lost an object, so commits are refused");
         }
-        server.store.save_remnants(&key).await.map_err(page_error)?;
-        match self.head.save_remnants_in_memory(object).await {
+        let (offset, length) = garbled.unwrap_or((0, u32::MAX));
+        let part = u64::from(offset)..u64::from(offset) + u64::from(length);
+        server.store.save_remnants(&key, &part).await.map_err(page_error)?;
+        match self.head.save_remnants_in_memory(object, &part).await {
             Err(error) if !error.is_damage() => Err(page_error(error)),
             _ => Err(loss),
         }
