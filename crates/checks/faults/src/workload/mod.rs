@@ -14,6 +14,7 @@ mod namesakes;
 mod operator;
 mod overlaps;
 mod probes;
+mod pushes;
 mod quotas;
 mod session;
 mod surges;

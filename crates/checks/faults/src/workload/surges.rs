@@ -70,7 +70,10 @@ impl Workload {
                 Surge::ColdJoins => self.add_libraries(options, rng),
                 Surge::Stampedes => self.add_herd(options, rng),
                 Surge::Broods => self.add_broods(options, rng),
-                Surge::Copies => self.add_copies(rng),
+                Surge::Copies => {
+                    self.add_pushes(rng.clone().fork());
+                    self.add_copies(rng)
+                }
             }
         }
         self
