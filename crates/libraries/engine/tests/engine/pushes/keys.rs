@@ -138,3 +138,15 @@ async fn a_reused_id_is_refused_until_the_push_deals_with_its_children() {
         assert_eq!(db.all("orders").await, orders);
     }
 }
+
+/// A change of a row that another client has deleted has these bytes too.
+#[tokio::test]
+#[should_panic(expected = "the write is lost")]
+async fn a_later_push_reaches_a_child_that_a_cascade_has_moved() {
+    let roles = "CREATE TABLE roles (user PRIMARY KEY REFERENCES users ON UPDATE CASCADE, role)";
+    let db = TestDb::new(&format!("{FAMILY}; {roles}; INSERT INTO roles VALUES (1, 1)")).await;
+    db.push((0, 1), &[change("UPDATE users SET id = ? WHERE id IS ?", &[5, 1])]).await.unwrap();
+    if db.push((0, 3), &[change("UPDATE roles SET role = ? WHERE user IS ?", &[0, 1])]).await.is_ok() {
+        assert_eq!(db.all("roles").await, "5|0", "the write is lost");
+    }
+}

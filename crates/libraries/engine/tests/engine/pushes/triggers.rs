@@ -213,3 +213,12 @@ async fn an_upsert_that_updates_has_the_effects_that_come_before_an_insert() {
     db.push((0, 9), &[set_total(1), upsert("sales", "n", [1, 5])]).await.unwrap();
     assert_eq!([db.all("sales").await, db.all("log").await], ["1|5", "1|1"]);
 }
+
+/// An update that fired nothing, and a direct insert, have these bytes too.
+#[tokio::test]
+#[should_panic(expected = "the stale effect is stored")]
+async fn a_row_that_a_trigger_inserted_only_in_the_copy_is_not_stored() {
+    let db = shop_with("UPDATE", "INSERT INTO log (n) SELECT new.n WHERE old.n < 100").await;
+    let changes = [change("UPDATE sales SET n = ? WHERE id IS ?", &[7, 1]), upsert("log", "n", [2, 7])];
+    db.push((0, 9), &changes).await.expect_err("the stale effect is stored");
+}

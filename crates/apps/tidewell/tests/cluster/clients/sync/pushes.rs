@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use tidewell_hrana::push::MARKS_TABLE;
+use tidewell_hrana::push::{CREATE_MARKS, MARKS_TABLE};
 
 use super::*;
 
@@ -43,6 +43,25 @@ async fn a_push_undoes_no_restore_even_if_the_primary_goes_before_it_has_written
             replica.catches_up(ALL, &json!([[1, 100]])).await;
         }
     }
+}
+
+#[tokio::test]
+#[should_panic(expected = "a mark is lost")]
+async fn a_restore_that_is_cut_short_carries_any_number_of_marks() {
+    let (_cluster, api, shop) = open_shop().await;
+    let before = shop.run(PRICES).await;
+    let size_bytes = api.show("shop").await["size_bytes"].clone();
+    shop.run(CREATE_MARKS).await;
+    shop.run(&format!(
+        "INSERT INTO {MARKS_TABLE} SELECT 'copy-' || value, 0, 1 FROM generate_series(1, 4097)"
+    ))
+    .await;
+    // That keeps the restore itself from writing them.
+    api.call("PATCH", "databases/shop", json!({"size_limit_bytes": size_bytes})).await.unwrap();
+    api.post("databases/shop/restore", json!({"position": before})).await;
+    api.call("PATCH", "databases/shop", json!({"size_limit_bytes": null})).await.unwrap();
+    Replica::of_python(&api, "turso").await.does(&["pull"]).await;
+    assert_eq!(shop.value(&format!("SELECT count(*) FROM {MARKS_TABLE}")).await, 4097, "a mark is lost");
 }
 
 #[tokio::test]
