@@ -15,6 +15,8 @@ use crate::client::{Statement, Stream, Transport};
 use crate::record::Source;
 use crate::sleep_ms;
 
+/// Before it, a compute may be of a release that runs a push as any batch.
+const VERSION_MIN: u64 = 8;
 const COPIES: u64 = 2;
 /// A database is then replaced, so that its audits stay short.
 const PUSHES_MAX: usize = 100;
@@ -50,6 +52,8 @@ impl Workload {
 
 impl Session {
     async fn push_to_a_new_database(&self, rng: &mut Rng) -> Option<()> {
+        let upgrade = self.client.call("GET", "upgrade", Value::Null).await.ok()?;
+        upgrade["cluster_version"].as_u64().filter(|&it| it >= VERSION_MIN)?;
         let database = &format!("p{:x}", fastrand::u64(..));
         self.client.call("POST", "databases", json!({"name": database})).await.ok()?;
         let mut stream = Stream::new(&self.client, database, Source::Primary, Transport::Pipeline);

@@ -39,8 +39,9 @@ pub enum Surge {
 }
 
 impl Workload {
-    /// Adds every surge to the steady traffic.
+    /// Adds every surge, and pushes, to the steady traffic.
     pub fn with_surges(self, options: &Options) -> Self {
+        self.add_pushes(Rng::with_seed(options.seed.rotate_left(16)));
         self.with_some_surges(options, clap::ValueEnum::value_variants(), 1)
     }
 
@@ -70,10 +71,7 @@ impl Workload {
                 Surge::ColdJoins => self.add_libraries(options, rng),
                 Surge::Stampedes => self.add_herd(options, rng),
                 Surge::Broods => self.add_broods(options, rng),
-                Surge::Copies => {
-                    self.add_pushes(rng.clone().fork());
-                    self.add_copies(rng)
-                }
+                Surge::Copies => self.add_copies(rng),
             }
         }
         self
