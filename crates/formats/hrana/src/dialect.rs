@@ -76,13 +76,19 @@ impl Form<'_> {
         }
     }
 
-    /// Whether it starts with a `BEGIN` just as `transaction()` and `batch()` of `@libsql/client` write it.
+    /// Whether it starts with a `BEGIN` just as `transaction()`, `batch()` and `migrate()` of `@libsql/client` write it.
     fn begins_transaction_object(self) -> bool {
         const BEGINS: [&str; 3] = ["BEGIN IMMEDIATE", "BEGIN DEFERRED", "BEGIN TRANSACTION READONLY"];
         let Self::Pipeline(requests) = self else { return false };
         let first = match requests.iter().find(|it| !matches!(it, StreamRequest::StoreSql { .. })) {
             Some(StreamRequest::Execute { stmt }) => stmt,
-            Some(StreamRequest::Batch { batch }) if let Some(step) = batch.steps.first() => &step.stmt,
+            Some(StreamRequest::Batch { batch }) => match &batch.steps[..] {
+                [first, step, ..] if first.stmt.sql.as_deref() == Some("PRAGMA foreign_keys=off") => {
+                    &step.stmt
+                }
+                [step, ..] => &step.stmt,
+                [] => return false,
+            },
             _ => return false,
         };
         first.want_rows == Some(false) && first.sql.as_deref().is_some_and(|sql| BEGINS.contains(&sql))

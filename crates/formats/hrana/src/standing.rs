@@ -230,6 +230,8 @@ impl StreamState {
             (_, true) => Self { standing: Standing::Open, is_for_one_transaction: lasts },
             (Standing::Open, false) if verb == Verb::Rollback => self.rolled_back(),
             (Standing::Open, false) if lasts => self.at(Standing::Unsettled),
+            // `migrate()` sends a setting before its `BEGIN`.
+            (Standing::Autocommit, false) if lasts => self,
             (Standing::Autocommit | Standing::Open, false) => Self::default(),
             (_, false) => self,
         }

@@ -22,8 +22,18 @@ use crate::prefetch::Work;
 use crate::sql::pragmas::{self, Assignment};
 use crate::sql::{self, Kind, TableChange, tokens};
 
-/// All are off by default.
-const REFUSED: [&str; 4] = ["case_sensitive_like", "legacy_alter_table", "query_only", "recursive_triggers"];
+/// The settings that change what statements store or answer, and that outlast a transaction in SQLite.
+const REFUSED: [&str; 9] = [
+    "case_sensitive_like",
+    "count_changes",
+    "full_column_names",
+    "ignore_check_constraints",
+    "legacy_alter_table",
+    "query_only",
+    "recursive_triggers",
+    "reverse_unordered_selects",
+    "short_column_names",
+];
 
 /// The PRAGMA that ends its token's note, or with the value `everyone` those of all tokens.
 const CURE: &str = "tidewell_allow_cascades";
@@ -147,7 +157,7 @@ pub fn ends_in_forgettable(script: &str) -> bool {
 fn is_forgettable(text: &str) -> bool {
     Assignment::parse(text).is_some_and(|it| match &*it.name {
         "foreign_keys" => !it.is_on(),
-        name => REFUSED.contains(&name) && it.is_on(),
+        name => REFUSED.contains(&name) && pragmas::default(name) != Some(it.is_on().into()),
     })
 }
 

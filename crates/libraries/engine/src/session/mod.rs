@@ -44,7 +44,7 @@ pub(crate) use push::Pushers;
 pub(crate) use rebuild::LoneCopy;
 pub(crate) use replay::stale;
 use request::Request;
-pub use standing::{may_begin, may_commit, script_verb, verb};
+pub use standing::{begins_with_lock, may_begin, may_commit, script_verb, verb};
 use tidewell_allocator::{prefetch, prefetch_to_write};
 use tidewell_core::Position;
 use tidewell_core::activity::{RequestId, Spent};

@@ -55,6 +55,8 @@ pub(super) struct Request<'a> {
     pub opening: Option<Opening>,
     /// Its text begins a transaction that it doesn't end.
     pub leaves_open: OnceCell<bool>,
+    /// The index and the step of each of its `BEGIN`s, once that has been asked.
+    pub begins: Option<BTreeSet<(usize, usize)>>,
     /// Present once a transaction has looked ahead in it.
     pub foresight: Option<Foresight<'a>>,
     /// The settings that would be [forgotten](super::forgotten) at its end, once that has been asked.
@@ -95,6 +97,7 @@ impl<'a> Request<'a> {
                 setback: None,
                 opening: None,
                 leaves_open: OnceCell::new(),
+                begins: None,
                 foresight: None,
                 unused_settings: None,
             };

@@ -1,6 +1,6 @@
 //! Holds a stream to the rules of [`StreamState`]: which statements may run, and what their failures leave.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_hrana::{Batch, Condition, Event, Form, StreamRequest, StreamState};
 use tidewell_hrana::{Error, Remains, Ruling, Standing, Stmt, StmtResult, Verb, code};
@@ -53,6 +53,11 @@ pub fn script_verb(script: &str) -> Verb {
 /// Whether any statement of a script could begin a transaction.
 pub fn may_begin(script: &str) -> bool {
     statements(script).any(|sql| Kind::of(sql).may_begin())
+}
+
+/// Whether a text is `BEGIN IMMEDIATE` or `BEGIN EXCLUSIVE`, and nothing else.
+pub fn begins_with_lock(text: &str) -> bool {
+    only_statement(text).is_ok_and(|sql| Kind::of(sql) == Kind::BeginWrite)
 }
 
 /// Whether any statement of a script could commit the transaction that it is sent in.
@@ -148,6 +153,7 @@ impl Request<'_> {
     /// The statement's answer, if it isn't to run.
     pub(super) fn rule_on(&mut self, text: &str, stmt: &Stmt) -> Option<Result<StmtResult, Error>> {
         self.note_drivers_end(text, stmt);
+        let stands_alone = self.is_meant_to_stand_alone(text);
         let stream = &mut *self.stream;
         if stream.machine.standing == Standing::Autocommit {
             return None;
@@ -160,6 +166,7 @@ impl Request<'_> {
             Verb::Begin if stmt.want_rows == Some(false) && stream.manner.dialect.adds_begin_to(form) => {
                 Verb::Savepoint
             }
+            Verb::Write if stands_alone => Verb::Read,
             verb => verb,
         };
         let (next, ruling) = stream.step(Event::Meets(verb));
@@ -168,6 +175,28 @@ impl Request<'_> {
             stream.stand(next, &stream.reason.clone());
         }
         (ruling != Ruling::Run).then(|| objection.map_or(Ok(StmtResult::default()), Err))
+    }
+
+    /// Whether a statement that follows the end of a transaction of `@libsql/client` is surely not the rest of it. No
+    /// transaction can hold a `VACUUM`, and a batch that commits and begins again knows that it has none in between.
+    fn is_meant_to_stand_alone(&mut self, text: &str) -> bool {
+        let machine = self.stream.machine;
+        machine.lasts_until_driver_ends(self.stream.manner.dialect)
+            && machine.awaits_begin()
+            && (only_statement(text).is_ok_and(|sql| Kind::of(sql) == Kind::Vacuum)
+                || machine.standing == Standing::Unsettled && self.batch_begins_again())
+    }
+
+    fn batch_begins_again(&mut self) -> bool {
+        let (index, step) = (self.index as usize, self.step as usize);
+        let begins = self.begins.get_or_insert_with(|| {
+            let texts = self.work.texts(&self.stream.state.stored_sql);
+            let mut verbs = BTreeMap::new();
+            let mut is_begin =
+                |sql: &str| *verbs.entry(sql.as_ptr()).or_insert_with(|| verb(sql)) == Verb::Begin;
+            texts.iter().filter(|text| is_begin(text.sql())).map(|text| text.place).collect()
+        });
+        begins.range((index, step)..(index + 1, 0)).next().is_some()
     }
 
     fn note_drivers_end(&mut self, text: &str, stmt: &Stmt) {

@@ -149,3 +149,70 @@ async fn a_release_that_fails_to_commit_aborts_its_transaction() {
     stream.script(&format!("{DEBIT}; RELEASE s")).await;
     assert_eq!(db.stream().ok("SELECT v FROM child").await, "debit");
 }
+
+/// Sends statements as `batch` of `@libsql/client` does, or as `migrate` does. Gives the number of errors, and what is stored.
+async fn as_a_batch(is_migration: bool, statements: &[&str]) -> (usize, String) {
+    let opening = ["PRAGMA foreign_keys=off", "BEGIN DEFERRED"].into_iter().skip((!is_migration).into());
+    let mut steps: Vec<_> = opening.map(|sql| Step { condition: None, stmt: drivers(sql) }).collect();
+    let last_is_ok = |steps: &[Step]| Condition::Ok { step: steps.len() as u32 - 1 };
+    for stmt in statements.iter().copied().map(Stmt::new).chain([drivers("COMMIT")]) {
+        steps.push(Step { condition: Some(last_is_ok(&steps)), stmt });
+    }
+    let condition = Some(Condition::Not { cond: last_is_ok(&steps).into() });
+    steps.push(Step { condition, stmt: drivers("ROLLBACK") });
+
+    let requests = [StreamRequest::Batch { batch: Batch { steps } }, StreamRequest::Close];
+    let (db, manner) = (shop().await, Manner::of_version(true));
+    let mut stream = db.stream();
+    stream.inherit(StreamState::new(manner, Form::Pipeline(&requests)));
+    stream.expect(manner);
+    let failures = errors(&mut stream, &requests).await.len();
+    (failures, db.stream().ok("SELECT coalesce(group_concat(v ORDER BY rowid), '') FROM t").await)
+}
+
+#[tokio::test]
+async fn a_batch_or_a_migration_writes_nothing_once_a_statement_has_ended_it() {
+    for is_migration in [false, true] {
+        assert_eq!(as_a_batch(is_migration, &[DEBIT, CREDIT]).await, (0, "debit,credit".into()));
+        assert_eq!(as_a_batch(is_migration, &[DEBIT, "ROLLBACK", CREDIT]).await.1, "");
+        assert_eq!(as_a_batch(is_migration, &[DEBIT, "ROLLBACK", CREDIT, "BEGIN"]).await.1, "");
+        assert_eq!(as_a_batch(is_migration, &[DEBIT, "COMMIT", CREDIT]).await.1, "debit");
+    }
+}
+
+#[tokio::test]
+async fn a_batch_or_a_migration_may_commit_and_work_outside_until_it_begins_again() {
+    for is_migration in [false, true] {
+        for outside in ["VACUUM", "PRAGMA optimize", "CREATE TABLE other (v)"] {
+            let outcome = as_a_batch(is_migration, &[DEBIT, "COMMIT", outside, "BEGIN", CREDIT]).await;
+            assert_eq!(outcome, (0, "debit,credit".into()), "{outside}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_transaction_object_that_has_ended_may_vacuum_and_still_not_write() {
+    for end in ["COMMIT", "ROLLBACK"] {
+        let mut stream = in_a_transaction_object(&shop().await).await;
+        stream.script(&format!("{end}; VACUUM")).await;
+        stream.fails(CREDIT).await;
+    }
+}
+
+#[tokio::test]
+async fn a_setting_that_changes_answers_is_refused_if_its_stream_closes_behind_it() {
+    let db = shop().await;
+    for (name, value, default) in [
+        ("count_changes", "ON", "OFF"),
+        ("full_column_names", "1", "0"),
+        ("ignore_check_constraints", "true", "false"),
+        ("reverse_unordered_selects", "yes", "no"),
+        ("short_column_names", "OFF", "ON"),
+    ] {
+        let (set, unset) = (format!("PRAGMA {name} = {value}"), format!("PRAGMA {name} = {default}"));
+        for (sql, failures) in [(format!("{set}; {STORED}"), 0), (set, 1), (unset, 0)] {
+            let errors = errors(&mut db.stream(), &[script(&sql), StreamRequest::Close]).await;
+            assert_eq!(errors.len(), failures, "{sql}");
+        }
+    }
+}
