@@ -49,7 +49,7 @@ impl Endpoint {
     }
 }
 
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Address {
     /// The name in the path.
     pub name: Option<String>,

@@ -27,7 +27,7 @@ const PROXY_HEADERS: [&str; 6] =
 const ORDERED_HEADERS: [&str; 6] =
     ["host", "content-length", "content-type", "connection", "accept-encoding", "user-agent"];
 
-#[derive(Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Caller {
     /// The host that the client asked for, as far as the request tells.
     host: Option<Authority>,
@@ -36,7 +36,7 @@ pub struct Caller {
     /// The headers are as a client writes them, so at most a TCP proxy lies between.
     pub is_direct: bool,
     /// So is `Connection`, which an HTTP proxy drops or replaces. Deno and Go send none.
-    is_surely_direct: bool,
+    pub is_surely_direct: bool,
     /// The `fetch` of Node, Bun, Deno, a Cloudflare Worker or a browser sent it.
     pub is_fetch: bool,
 }

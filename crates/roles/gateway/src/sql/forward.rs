@@ -4,7 +4,9 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures::Stream;
+use futures::stream::BoxStream;
+use futures::{Stream, TryStreamExt};
+use parking_lot::Mutex;
 use scopeguard::ScopeGuard;
 use tidewell_core::activity::RequestId;
 use tidewell_core::{NodeName, Position};
@@ -59,6 +61,8 @@ pub struct Answer {
     pub position: Position,
     first: Option<Bytes>,
     rest: Option<Rest>,
+    /// All the parts of one that starts before its compute has answered.
+    early: Option<Mutex<BoxStream<'static, Result<Bytes>>>>,
 }
 
 struct Rest {
@@ -85,7 +89,7 @@ impl Gateway {
         match outcome {
             Ok((SqlAnswer { position, body, more, .. }, compute)) => {
                 let rest = more.map(|token| Rest { gateway: self.clone(), compute, token });
-                Ok(Answer { position, first: Some(body), rest })
+                Ok(Answer { position, first: Some(body), rest, early: None })
             }
             Err(failure) => Box::pin(stranded::answer_or_renew(self, &query, failure)).await,
         }
@@ -189,7 +193,7 @@ impl Errand for Forwarding<'_> {
         tokio::spawn(timeout(ABANDONED_WAIT_MAX, async move {
             let SqlAnswer { position, body, more, .. } = reply.await.ok()?.ok()?;
             let rest = more.map(|token| Rest { gateway: gateway.clone(), compute: compute.clone(), token });
-            drop(Answer { position, first: None, rest });
+            drop(Answer { position, first: None, rest, early: None });
             let baton = stranded::leading_baton(&gateway, &body).filter(|baton| baton.held_by.is_some())?;
             gateway.peers.call(&compute, &Sql { body: gateway.closing(&baton), ..like }).await.ok()
         }));
@@ -223,7 +227,16 @@ pub fn trivial_query(target: Target) -> Sql {
 
 impl Answer {
     pub fn whole(position: Position, body: Bytes) -> Self {
-        Self { position, first: Some(body), rest: None }
+        Self { position, first: Some(body), rest: None, early: None }
+    }
+
+    pub fn early(parts: BoxStream<'static, Result<Bytes>>) -> Self {
+        Self { position: Position::default(), first: None, rest: None, early: Some(Mutex::new(parts)) }
+    }
+
+    /// Whether it starts before its position is known.
+    pub fn is_early(&self) -> bool {
+        self.early.is_some()
     }
 
     /// The first part, if it hasn't been taken.
@@ -236,7 +249,7 @@ impl Answer {
     }
 
     pub fn is_done(&self) -> bool {
-        self.first.is_none() && self.rest.is_none()
+        self.first.is_none() && self.rest.is_none() && self.early.is_none()
     }
 
     /// The body, if it came in one part.
@@ -248,6 +261,9 @@ impl Answer {
     pub async fn next_part(&mut self) -> Result<Option<Bytes>> {
         if let Some(first) = self.first.take() {
             return Ok(Some(first));
+        }
+        if let Some(parts) = &mut self.early {
+            return parts.get_mut().try_next().await;
         }
         let Some(rest) = &mut self.rest else { return Ok(None) };
         let more = SqlMore { token: rest.token, cancel: false };

@@ -22,7 +22,7 @@ use tokio::time::timeout;
 use super::address::{Address, Endpoint};
 use super::forward::{Answer, Query, Sender};
 use super::translate::Translator;
-use super::{caller, dump, first_api, first_push, mark, protobuf, socket, spare, stranded};
+use super::{caller, dump, first_api, first_push, hang_ups, mark, protobuf, socket, spare, stranded};
 use crate::auth::{Grant, bearer};
 use crate::body::{Allowance, Lingering, Payer, SMALL_BYTES, SQL_BYTES_MAX, Unread};
 use crate::failure::{Failure, Result};
@@ -220,6 +220,21 @@ pub async fn relay(
         place.at_end(None);
     }
     let mut answer = match reading {
+        Ok(min_position)
+            if let Ok(Some(root)) = &root
+                && hang_ups::may_go_unseen(address, &body) =>
+        {
+            let (owner, address, grant, root) =
+                (gateway.clone(), address.clone(), to.grant.clone(), root.clone());
+            let begun = async move {
+                let to = address.destination(&grant)?;
+                let query = Query { id, to, endpoint, manner, body, min_position, sender: Sender::Http };
+                let mut answer = owner.forward(query).await?;
+                mark::direct(&owner, &address, (&root, to.name), &mut answer);
+                Ok(answer)
+            };
+            return Box::pin(hang_ups::probe_until(gateway.clone(), Box::pin(begun))).await;
+        }
         Ok(min_position) => {
             gateway
                 .forward(Query { id, to, endpoint, manner, body, min_position, sender: Sender::Http })
@@ -247,8 +262,13 @@ pub fn min_position(headers: &HeaderMap) -> Result<Option<Position>> {
 }
 
 pub fn pass_through(mut answer: Answer) -> Response {
-    let position = answer.position;
-    respond(position, JSON, answer.take_whole().map_or_else(|| streamed(answer.into_parts()), Body::from))
+    let (position, is_early) = (answer.position, answer.is_early());
+    let body = answer.take_whole().map_or_else(|| streamed(answer.into_parts()), Body::from);
+    let mut response = respond(position, JSON, body);
+    if is_early {
+        response.headers_mut().remove(POSITION);
+    }
+    response
 }
 
 /// A failure breaks the connection before the final chunk, since clients take a clean end for success. A proxy that

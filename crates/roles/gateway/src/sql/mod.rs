@@ -10,6 +10,7 @@ mod dump_text;
 mod first_api;
 mod first_push;
 mod forward;
+mod hang_ups;
 mod http;
 mod large_push;
 mod mark;

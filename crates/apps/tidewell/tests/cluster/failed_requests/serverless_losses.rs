@@ -52,7 +52,39 @@ async fn a_lost_transactions_writes_fail_after_a_drain_a_take_over_and_a_restart
     assert_eq!(stored(&shop).await, "");
 }
 
-/// An open bug. If a proxy hides its hang-up, a client whose `BEGIN` has timed out looks like one that pauses.
+/// HAProxy passes on a client's hang-up only when it has something to send it.
+#[tokio::test]
+async fn a_waiting_begin_sends_spaces_so_that_a_proxy_finds_out_if_its_client_has_gone() {
+    let (cluster, _) = shop(&["--node-option", "gateway=--public-url=https://db.example.com"]).await;
+    let api = cluster.api();
+    let begin = async || {
+        let requests = json!([{"type": "sequence", "sql": "BEGIN IMMEDIATE"}, {"type": "get_autocommit"}]);
+        let request = api.request("POST", "/db/shop/v3/pipeline").json(&json!({"requests": requests}));
+        Api::send(request.header("sec-fetch-mode", "cors").header("x-forwarded-host", "db.example.com")).await
+    };
+    let mut holder = Driver::after(&api, &[]).await;
+    let holder = tokio::spawn(async move { holder.exec(&format!("BEGIN IMMEDIATE; {ENDLESS}")).await });
+    eventually("it has the lock", async || running(&api).await.iter().any(|it| it["holds_lock"] == true))
+        .await;
+
+    let (mut gone, patient) = (begin().await.unwrap(), begin().await.unwrap());
+    for _ in 0..2 {
+        assert_eq!(
+            gone.chunk().await.unwrap().unwrap().trim_ascii(),
+            b"",
+            "nothing was sent while it waited"
+        );
+    }
+    drop(gone);
+    eventually("it has left the line", async || running(&api).await.len() <= 2).await;
+    holder.abort();
+    let answer: Value = patient.json().await.unwrap();
+    assert_eq!(codes(&answer["results"]), [OK; 2]);
+    assert!(answer["base_url"].as_str().unwrap().contains("in-transaction-"), "{answer}");
+    assert_eq!(running(&api).await.len(), 1);
+}
+
+/// An open bug. A client whose answer was lost beyond a proxy looks like one that pauses.
 #[tokio::test]
 #[should_panic(expected = "the first try has kept the lock")]
 async fn a_begin_whose_answer_was_lost_frees_its_lock_when_its_client_comes_back() {
