@@ -79,12 +79,33 @@ impl World {
         Self { has_object: false, ..self.after(dialect, Event::DriverEnds).0 }
     }
 
+    /// The database has a new id. The gateway fails the request, and gives a baton that leads to no connection.
+    fn renewed(self, dialect: Dialect, verb: Verb) -> Self {
+        self.statement(dialect, verb, Some(Remains::Unknown)).0.cut_short(dialect)
+    }
+
+    /// The driver closes the stream behind a statement, unknown to its program. That is refused if the statement has
+    /// left the client in the transaction that it was sent in, and a `BEGIN` is reported as failed.
+    fn closed_behind(self, dialect: Dialect, verb: Verb) -> Self {
+        let next = self.statement(dialect, verb, None).0;
+        match [self, next].map(|it| it.stream.standing.in_transaction()) {
+            [true, true] => next.cut_short(dialect),
+            [false, true] => Self::default().after(dialect, Event::SavepointLost).0,
+            [_, false] => Self::default(),
+        }
+    }
+
+    fn cut_short(self, dialect: Dialect) -> Self {
+        if self.is_live { self.after(dialect, Event::Aborted).0 } else { self }
+    }
+
     fn successors(self, dialect: Dialect) -> Vec<Self> {
         let mut all = vec![self.request(dialect), self.after(dialect, Event::ToldOfDoubt).0];
         // A program that is about to hear of SQLite's rollback sends no BEGIN until it has.
         for verb in VERBS.into_iter().filter(|verb| !self.will_hear || *verb != Verb::Begin) {
             let failures = REMAINS.map(Some).into_iter().chain([None]);
             all.extend(failures.clone().map(|failure| self.statement(dialect, verb, failure).0));
+            all.extend([self.renewed(dialect, verb), self.closed_behind(dialect, verb)]);
             if matches!(verb, Verb::Commit | Verb::Rollback) {
                 all.extend(failures.map(|failure| self.let_go(dialect).statement(dialect, verb, failure).0));
             }
@@ -112,7 +133,8 @@ fn reachable(dialect: Dialect) -> HashSet<World> {
     if dialect == Dialect::Blind {
         // If its `BEGIN` fails, the driver closes the stream.
         let opened = World { stream, has_object: true, ..World::default() };
-        pending.push(opened.statement(dialect, Verb::Begin, None).0);
+        let migration = opened.statement(dialect, Verb::Read, None).0;
+        pending.extend([opened, migration].map(|it| it.statement(dialect, Verb::Begin, None).0));
     }
     if dialect.forgets_its_baton() {
         let opened = World { stream, has_tasks: true, ..World::default() };
@@ -157,6 +179,16 @@ fn a_rollback_and_a_new_transaction_cure_every_state() {
             (world, has_run) = world.request(dialect).statement(dialect, verb, None);
             has_run
         }) && world == World::default()
+    });
+}
+
+#[test]
+fn nothing_more_of_a_transaction_runs_after_a_close_or_a_new_id_in_its_middle() {
+    everywhere(|dialect, world| {
+        let cuts = |verb| [world.renewed(dialect, verb), world.closed_behind(dialect, verb)];
+        let runs_any =
+            |cut: World| VERBS.iter().any(|verb| cut.request(dialect).statement(dialect, *verb, None).1);
+        !world.is_live || ![Verb::Read, Verb::Write, Verb::Savepoint].into_iter().flat_map(cuts).any(runs_any)
     });
 }
 

@@ -40,6 +40,8 @@ enum Fault {
     /// Another writer changes an answer of a concurrent transaction.
     Conflict,
     Suspend,
+    /// The database gets a new id, with the rows that had committed.
+    Reset,
     /// The compute is down for longer than the gateway holds a request.
     Outage,
     /// The compute dies with the request in its hands.
@@ -82,17 +84,37 @@ struct Tenant {
 }
 
 impl Tenant {
+    async fn start(admin: Api, way: (Arc<Network>, Api), client: Client<'_>) -> Self {
+        admin.import(client.0, sqlite_file(SCHEMA)).await.unwrap();
+        Self::on_existing(admin, way, client).await
+    }
+
+    async fn start_on_a_branch(admin: Api, way: (Arc<Network>, Api), client: Client<'_>) -> Self {
+        let parent = format!("{}-parent", client.0);
+        admin.import(&parent, sqlite_file(SCHEMA)).await.unwrap();
+        admin.post("databases", json!({"name": client.0, "from": {"database": parent}})).await;
+        Self::on_existing(admin, way, client).await
+    }
+
     /// `near` is the gateway as the application reaches it.
-    async fn start(
+    async fn on_existing(
         admin: Api,
         (network, near): (Arc<Network>, Api),
         (name, scheme, dir, line): Client<'_>,
     ) -> Self {
-        admin.import(name, sqlite_file(SCHEMA)).await.unwrap();
         let application = Application::on_existing(&near, name, scheme, dir, line).await;
         let mut tenant = Self { application, network, admin, notes: 0 };
         tenant.goes_on("its start", false).await;
         tenant
+    }
+
+    async fn reset(&self) {
+        let (name, moved) = (self.application.name, 10 * self.transfers("its last row").await);
+        let parent = self.admin.database(&format!("{name}-parent"));
+        parent.run(&format!("UPDATE accounts SET n = iif(id = 1, -{moved}, {moved})")).await;
+        let notes: Vec<_> = (1..=self.notes).map(|id| format!("({id})")).collect();
+        parent.run(&format!("INSERT OR IGNORE INTO notes VALUES {}", notes.join(", "))).await;
+        self.admin.post(&format!("databases/{name}/reset"), Value::Null).await;
     }
 
     /// Waits, for a while, until it has no transaction open.
@@ -197,13 +219,21 @@ struct Matrix {
 
 impl Matrix {
     async fn start(has_client: impl Fn(&str) -> bool) -> Self {
+        Self::start_for(Fault::None, has_client).await
+    }
+
+    async fn start_for(fault: Fault, has_client: impl Fn(&str) -> bool) -> Self {
         let clients = clients().await;
         let flags =
             ["--computes", "1", "--idle-timeout-ms", "600000", "--node-option", "gateway=--hold-ms=1000"];
         let cluster = start(&flags).await;
         let tenants = clients.into_iter().filter(|(name, ..)| has_client(name)).zip(2..).map(
             async |(client, number)| {
-                Tenant::start(cluster.api(), Network::before(&cluster.api(), number).await, client).await
+                let way = Network::before(&cluster.api(), number).await;
+                match fault {
+                    Fault::Reset => Tenant::start_on_a_branch(cluster.api(), way, client).await,
+                    _ => Tenant::start(cluster.api(), way, client).await,
+                }
             },
         );
         Self { tenants: join_all(tenants).await, cluster }
@@ -242,6 +272,7 @@ impl Matrix {
         join_all(tenants.iter().map(async |tenant| match fault {
             Fault::Conflict => _ = tenant.own("INSERT INTO hits VALUES (1)").await,
             Fault::Suspend => tenant.admin.suspend(tenant.application.name).await,
+            Fault::Reset => tenant.reset().await,
             Fault::LostRequest => tenant.network.loses_one.store(true, Relaxed),
             Fault::LostNetwork => tenant.network.loses_all.store(true, Relaxed),
             _ => {}
@@ -297,7 +328,7 @@ async fn every_client_survives_statements_and_commits_that_sql_refuses() {
 }
 
 async fn at_every_point(fault: Fault, has_client: impl Fn(&str) -> bool) {
-    let mut matrix = Matrix::start(has_client).await;
+    let mut matrix = Matrix::start_for(fault, has_client).await;
     for point in POINTS {
         matrix.check(point, fault, HARMLESS).await;
     }
@@ -316,6 +347,43 @@ async fn every_client_survives_an_outage_at_every_point() {
 #[tokio::test]
 async fn every_client_survives_a_crash_at_every_point() {
     at_every_point(Fault::Crash, |_| true).await;
+}
+
+#[tokio::test]
+async fn every_client_survives_a_new_id_of_its_database_at_every_point() {
+    at_every_point(Fault::Reset, |_| true).await;
+}
+
+/// Many clients close their stream behind each statement. Python's applications commit each one themselves.
+#[tokio::test]
+async fn every_client_keeps_a_transaction_of_lone_statements_whole_or_is_told_of_its_close() {
+    let mut matrix = Matrix::start(|name| !name.contains("python")).await;
+    let rows = matrix.tenants.iter_mut().map(async |tenant| {
+        for (begin, end, commits) in [
+            ("BEGIN", "ROLLBACK", false),
+            ("/* now */ begin immediate", "END", true),
+            ("SAVEPOINT s", "ROLLBACK", false),
+            ("SAVEPOINT s", "RELEASE s", true),
+        ] {
+            let (name, cell) = (tenant.application.name, &format!("{begin} and {end}"));
+            let before = tenant.transfers(cell).await;
+            let said = tenant.order(&format!("write {begin}")).await;
+            if said == "ok" {
+                for (change, id) in [(-10, 1), (10, 2)] {
+                    let order = format!("write UPDATE accounts SET n = n + {change} WHERE id = {id}");
+                    assert_eq!(tenant.order(&order).await, "ok", "{name}, {cell}");
+                    assert_eq!(tenant.transfers(cell).await, before, "{name}, {cell}");
+                }
+                assert_eq!(tenant.order(&format!("write {end}")).await, "ok", "{name}, {cell}");
+            } else {
+                assert!(said.contains("closes the stream"), "{name}, {cell}: {said}");
+            }
+            let made = tenant.transfers(cell).await - before;
+            assert_eq!(made, i64::from(commits && said == "ok"), "{name}, {cell}");
+            tenant.goes_on(cell, false).await;
+        }
+    });
+    join_all(rows).await;
 }
 
 /// Knex's driver never reconnects.
