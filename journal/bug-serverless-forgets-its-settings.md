@@ -9,6 +9,6 @@ An older gateway can't read such a URL, so this begins with the cluster's versio
 
 **Cost.** The URL is about 100 bytes longer. A connection that has lost temporary objects fails until it is replaced, as after a suspend.
 
-**Open.** A gateway that knows no URL of its own can't do this, and neither can one for version 1.1 of the JavaScript driver.
+**Open.** A gateway that knows no URL of its own can't do this, and neither can one for version 1.1 of the JavaScript driver. Its next request is then [that of a new connection](twin-programs.md#shorter-pairs).
 
 **Tests.** `failed_requests::serverless_losses::settings_outlive_a_lost_baton_and_temporary_tables_are_missed`, and `clients::failures::habits::the_serverless_drivers_keep_their_settings_through_a_network_error`.

@@ -17,7 +17,7 @@ The third breaks the protocol, and helps only a client that waits for each answe
 safely. It moves to a new socket every minute, but serving the old ones for that long would keep a lone gateway's restart waiting as long, and an idle one never moves.
 The manual says to take a gateway out of the balancer a minute before.
 
-An idle client and one whose request is on its way have sent the same bytes so far, and the client reads nothing after a close. So no moment for closing is safe.
+An idle client and one whose request is on its way have [sent the same bytes so far](twin-programs.md#shorter-pairs), and the client reads nothing after a close. So no moment for closing is safe.
 
 **Left untried.** Never closing: handing the open sockets to the next process on the same machine. That would cover a restart, but not a machine that leaves.
 

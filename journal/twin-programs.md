@@ -116,3 +116,42 @@ Both send `BEGIN`\*, `debit` and the query, then `BEGIN`\* and `debit` on anothe
 transactions must commit, so an early error fails a correct program. So does an early success: with `concurrent_transactions`, its first transaction conflicted.
 
 That shows only that the stall can't be avoided. The abort after it [might be](bug-sqlalchemy-threads-abort-each-other.md), for some programs.
+
+## Serverless, after its first rollback
+
+```js
+// The close is lost. The debit belongs to the transaction, and must not commit.
+db.transactionAsync(async (tx) => { tx.get("SELECT 2").then(() => tx.run(debit)); throw error; })();
+// It is the handler's own write, and must commit.
+db.transaction(async () => { await db.get("SELECT 2"); throw error; })().catch(() => db.run(debit));
+```
+
+Both send `BEGIN `\*, `SELECT 2`, `ROLLBACK` and `debit`. Refusing the debit gives the second program an error. Running it would commit half of the first.
+
+## Shorter pairs
+
+These were recorded in the same way. On a WebSocket, the frames were compared without their masks, and the handshakes without their random keys.
+
+| client | the program that goes wrong | its correct twin | both send |
+| --- | --- | --- | --- |
+| Python and Rust `libsql` | a script, or Rust's `execute`, with `LIMIT 1, 5` | has `LIMIT 1 OFFSET 5` | `LIMIT 1 OFFSET 5`, with no `describe` |
+| Python `libsql` | a script of `debit`, a syntax error and a `DELETE` | leaves out the faulty statement | `debit` and the `DELETE` |
+| Python `libsql` | a script with `IS NOT DISTINCT FROM NOT 1` | has `IS NOT 1` | `IS NOT 1` |
+| Rust `libsql` | `execute` of `debit` and a `DELETE` | `execute` of `debit` alone | `debit` |
+| Python `libsql` | a connection's script that fails, whose error is hidden | a cursor's, whose error is raised | the statement, `get_autocommit` and `close` |
+| Python `libsql` | binds `2**53 + 1` | binds `2.0**53` | that float |
+| Python `libsql` | reads `rowcount` or `fetchmany` of a reused cursor | uses a new cursor each time | the same two statements |
+| `turso-serverless` | `debit`, a *lost* query, `commit()` | ends with `rollback()` | `BEGIN DEFERRED`\* and `debit`, and nothing after |
+| Django, over HTTP | a block of `debit`, a query and an exception | a block of `debit`, and then the query | a batch that commits `debit`, and then the query |
+| serverless | reads 9007199254740993, and rounds it | turns on safe integers | the query |
+| serverless `compat` | binds `{ id: 2, n: 1 }` to `:n` and `:id` | binds `[2, 1]` | 2 and 1, with no names |
+| serverless | takes `batch([debit, "bad"])` for a transaction | reads from its error that the debit stands | the two steps, with no `BEGIN` |
+| serverless, behind a proxy, with no URL | `query_only = ON`, a *lost* query, `debit` | sends `debit` on another connection | the PRAGMA\* and `debit`\* |
+| serverless 1.1.3 on `node-fetch`, likewise | `BEGIN`, a *lost* query, `debit` | sends `debit` on another connection | `BEGIN`\* and `debit`\* |
+| serverless | the answer to `BEGIN IMMEDIATE` is lost, and it then reads | gets the answer, pauses, and reads on another connection | `BEGIN IMMEDIATE`\* and the query\* |
+| serverless, through nginx with its default headers | connects to an address that isn't the public URL | connects to another address of that nginx, which is | `BEGIN `\*, with nginx's own `Host` |
+| `@libsql/client`, on a WebSocket | has `remoteEncryptionKey` | has none | no key |
+| `@libsql/client`, on a WebSocket | means `query_only = ON` in a transaction to bind its later `debit` | guards a report that turns out to have no queries, and then writes | `BEGIN DEFERRED`, the PRAGMA, `COMMIT`, and `debit` on a new stream |
+| `@libsql/client`, on a WebSocket | its second query is still on its way when the gateway must close | is idle | the first query, and nothing after |
+| Knex's `fetch` | hangs on an answer of 1 MB | reads it with `node-fetch` | the query |
+| Knex | writes after a *lost* query | does nothing after it | nothing of that write |

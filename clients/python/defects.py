@@ -26,19 +26,40 @@ def reprinted():
         )
     with TestCase().assertRaisesRegex(ValueError, "one statement"), db:
         db.execute(f"DELETE FROM accounts; {HIT}")
+    with TestCase().assertRaisesRegex(ValueError, "OFFSET"):
+        db.cursor().executescript(
+            "DELETE FROM accounts WHERE id IN (SELECT id FROM accounts LIMIT 1, -1)"
+        )
+    with TestCase().assertRaisesRegex(ValueError, "brackets"):
+        db.execute("SELECT 2 IS NOT DISTINCT FROM NOT 1")
+    assert db.execute("SELECT 2 IS NOT DISTINCT FROM (NOT 1)").fetchall() == [(0,)]
     return "ok"
 
 
 def script_limit():
     with suppress(ValueError):
         db.cursor().executescript(
-            "DELETE FROM accounts WHERE id IN (SELECT id FROM accounts LIMIT 1, -1)"
+            "DELETE FROM accounts WHERE id IN (SELECT id FROM accounts LIMIT 1, 5)"
         )
 
 
 def script_error():
     try:
         db.executescript("UPDATE accounts SET n = 1")
+    except ValueError:
+        return "failed"
+
+
+def script_comparison():
+    with suppress(ValueError):
+        db.cursor().executescript(
+            "INSERT INTO hits SELECT 1 WHERE 2 IS NOT DISTINCT FROM NOT 1"
+        )
+
+
+def script_typo():
+    try:
+        db.cursor().executescript(f"{HIT}; DELETE FROM notes WHERE; {HIT}")
     except ValueError:
         return "failed"
 

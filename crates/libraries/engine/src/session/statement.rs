@@ -107,6 +107,10 @@ impl Request<'_> {
     ) -> Result<StmtResult, Failed> {
         self.check_mark(text)?;
         self.check_setting(text)?;
+        // The driver asks for the rows of just those statements that it has had described.
+        if self.stream.manner.dialect == Dialect::Libsql && stmt.want_rows == Some(false) {
+            sql::check_reprinted(text)?;
+        }
         let access = if self.stream.is_readonly_transaction { Access::ReadOnly } else { self.access };
         let is_concurrent = access != Access::ReadOnly && self.stream.takes_for_concurrent(text, self.work);
         let text = if is_concurrent { "BEGIN CONCURRENT" } else { text };

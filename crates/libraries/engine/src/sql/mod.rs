@@ -23,5 +23,5 @@ pub use ddl::{SavepointStep, TableChange, TableName};
 pub use insert::{Columns, Insert, ROWID_FUNCTION};
 pub use kind::{Kind, deletes_or_drops, is_plain_begin, no_statement, only_statement, statements};
 pub use policy::{Mode, Policy, Table, Write};
-pub use reprinted::check_reprinting;
+pub use reprinted::{check_reprinted, check_reprinting};
 pub use tokens::{Token, Tokens, comment_refusal, tokens};

@@ -1,6 +1,6 @@
 //! Statements that libSQL's driver would change between describing them and sending them.
 
-use tidewell_hrana::{Dialect, Manner, StreamRequest};
+use tidewell_hrana::{Dialect, Manner, Stmt, StreamRequest};
 
 use crate::host::{Client, TestDb};
 
@@ -40,4 +40,24 @@ async fn several_statements_are_refused_to_the_driver_that_would_drop_all_but_on
     let sql = "DELETE FROM t; INSERT INTO t VALUES (1, 2)";
     assert!(refusal(Dialect::Libsql, sql).await.is_some_and(|it| it.contains("one statement")));
     assert_eq!(refusal(Dialect::Plain, sql).await, None);
+}
+
+#[tokio::test]
+async fn a_negative_offset_is_refused_where_the_driver_has_not_shown_the_original() {
+    let db = TestDb::new("CREATE TABLE t (a, offset)").await;
+    for (dialect, want_rows, query, is_refused) in [
+        (Dialect::Libsql, false, "SELECT a FROM t LIMIT 3 OFFSET - 1", true),
+        (Dialect::Libsql, false, "SELECT a FROM t LIMIT (SELECT 3 LIMIT 1) OFFSET - 1", true),
+        (Dialect::Libsql, false, "SELECT a FROM t LIMIT - 1 OFFSET 3", false),
+        (Dialect::Libsql, false, "SELECT a FROM t LIMIT 3 OFFSET - 1 + 2", false),
+        (Dialect::Libsql, false, "SELECT (offset - 1) FROM t LIMIT 3", false),
+        (Dialect::Libsql, true, "SELECT a FROM t LIMIT 3 OFFSET - 1", false),
+        (Dialect::Plain, false, "SELECT a FROM t LIMIT 3 OFFSET - 1", false),
+    ] {
+        let mut stream = db.stream();
+        stream.expect(Manner { dialect, ..Manner::default() });
+        let sql = format!("DELETE FROM t WHERE a IN ({query});");
+        let outcome = stream.run(Stmt { want_rows: Some(want_rows), ..Stmt::new(sql.as_str()) }).await;
+        assert_eq!(outcome.err().map(|it| it.message.contains("swap")), is_refused.then_some(true), "{sql}");
+    }
 }

@@ -60,12 +60,12 @@ async fn serverless_reads_a_large_integer_whole() {
 
 /// A script is printed again like any statement, but never described.
 #[tokio::test]
-#[should_panic(expected = "the wrong row was deleted")]
+#[should_panic(expected = "the wrong rows were deleted")]
 async fn pythons_script_keeps_the_order_of_a_limit() {
     assert_eq!(
-        in_python("script_limit", "SELECT min(id) FROM accounts").await.1,
+        in_python("script_limit", "SELECT sum(id) FROM accounts").await.1,
         1,
-        "the wrong row was deleted"
+        "the wrong rows were deleted"
     );
 }
 
@@ -74,6 +74,20 @@ async fn pythons_script_keeps_the_order_of_a_limit() {
 #[should_panic(expected = "the error was hidden")]
 async fn pythons_script_reports_its_error() {
     assert_eq!(in_python("script_error", HITS).await.0, "failed", "the error was hidden");
+}
+
+/// The driver prints `IS NOT DISTINCT FROM NOT` as `IS NOT`.
+#[tokio::test]
+#[should_panic(expected = "a false condition held")]
+async fn pythons_script_keeps_the_meaning_of_a_comparison() {
+    assert_eq!(in_python("script_comparison", HITS).await.1, 0, "a false condition held");
+}
+
+/// The driver loses the error as it looks ahead, and sends the other statements.
+#[tokio::test]
+#[should_panic(expected = "it was skipped in silence")]
+async fn pythons_script_reports_a_later_statement_that_its_driver_cannot_parse() {
+    assert_eq!(in_python("script_typo", HITS).await.0, "failed", "it was skipped in silence");
 }
 
 /// The driver adds up the counts that it is given.
