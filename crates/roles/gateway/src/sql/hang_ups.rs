@@ -36,7 +36,7 @@ pub fn may_go_unseen(address: &Address, body: &[u8]) -> bool {
         })
 }
 
-/// Dropping the answer drops `begun`, and so takes it out of the line.
+/// Dropping the answer drops `begun`, whose transaction is then closed as soon as it has begun.
 pub async fn probe_until(
     gateway: Arc<Gateway>,
     mut begun: BoxFuture<'static, Result<Answer>>,

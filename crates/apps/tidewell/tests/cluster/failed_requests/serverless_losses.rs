@@ -67,7 +67,7 @@ async fn a_waiting_begin_sends_spaces_so_that_a_proxy_finds_out_if_its_client_ha
     eventually("it has the lock", async || running(&api).await.iter().any(|it| it["holds_lock"] == true))
         .await;
 
-    let (mut gone, patient) = (begin().await.unwrap(), begin().await.unwrap());
+    let (patient, mut gone) = (begin().await.unwrap(), begin().await.unwrap());
     for _ in 0..2 {
         assert_eq!(
             gone.chunk().await.unwrap().unwrap().trim_ascii(),
@@ -76,12 +76,19 @@ async fn a_waiting_begin_sends_spaces_so_that_a_proxy_finds_out_if_its_client_ha
         );
     }
     drop(gone);
-    eventually("it has left the line", async || running(&api).await.len() <= 2).await;
-    holder.abort();
+    let cancel_the_holder = async || {
+        let holder = running(&api).await.into_iter().find(|it| it["holds_lock"] == true).unwrap();
+        let path = format!("databases/shop/running/{}", holder["id"].as_str().unwrap());
+        api.call("DELETE", &path, Value::Null).await.unwrap();
+    };
+    cancel_the_holder().await;
+    assert_ne!(holder.await.unwrap(), OK);
     let answer: Value = patient.json().await.unwrap();
     assert_eq!(codes(&answer["results"]), [OK; 2]);
     assert!(answer["base_url"].as_str().unwrap().contains("in-transaction-"), "{answer}");
-    assert_eq!(running(&api).await.len(), 1);
+    cancel_the_holder().await;
+    eventually("none waits", async || running(&api).await.iter().all(|it| it["holds_lock"] == true)).await;
+    until_the_lock_is_free(&api).await;
 }
 
 /// An open bug. A client whose answer was lost beyond a proxy looks like one that pauses.
