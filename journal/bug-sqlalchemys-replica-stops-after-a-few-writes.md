@@ -8,4 +8,4 @@ An independent tester's replica of `libsql-experimental` failed for good after a
 
 **Test.** `an_older_client_starts_on_a_large_database_and_follows_more_than_its_wal_holds`.
 
-**Still open.** Over 16 MB of changes between two stops are one commit, which that client can't take. Split across generations, one transaction would show in halves.
+**Still open.** Over 16 MB of changes between two stops are one commit, which that client can't take. Split across generations, one transaction would show in halves. `an_older_client_takes_a_commit_that_is_larger_than_its_wal` is an expected failure.

@@ -20,6 +20,7 @@ use crate::{plain_rows, start};
 const SCHEMA: &str =
     "CREATE TABLE notes (id INTEGER PRIMARY KEY, text TEXT); CREATE INDEX by_text ON notes (text)";
 const NOTES: &str = "SELECT id, length(text), substr(text, -20) FROM notes ORDER BY id";
+const LARGER_THAN_THE_OLD_WAL: &str = "CREATE TABLE large AS SELECT zeroblob(9000000) FROM (VALUES (1), (2))";
 const COUNT: &str = "SELECT count(*) FROM notes";
 /// The client runs a script locally if it has such a PRAGMA, and a connection's `executescript` would hide a refusal.
 const LOCAL_SCRIPT: &str = "script PRAGMA journal_mode = WAL; INSERT INTO notes VALUES (-1, 'mine')";
@@ -198,7 +199,7 @@ async fn an_older_client_goes_on_following() {
 async fn an_older_client_starts_on_a_large_database_and_follows_more_than_its_wal_holds() {
     let (_cluster, api, shop) = open_shop().await;
     Replica::of_python(&api, "libsql").await.does(&["sync"]).await;
-    shop.run("CREATE TABLE large AS SELECT zeroblob(9000000) FROM (VALUES (1), (2))").await;
+    shop.run(LARGER_THAN_THE_OLD_WAL).await;
     let mut replica = Replica::of_python(&api, "experimental").await;
     for _ in 0..6 {
         shop.run(&add_notes(40, 40_000)).await;

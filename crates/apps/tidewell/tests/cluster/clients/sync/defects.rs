@@ -42,6 +42,16 @@ async fn javascripts_offline_copy_pulls_on_its_timer() {
     assert_ne!(replicas[0].ask(COUNT).await, json!([[0]]), "the timer never pulled");
 }
 
+#[tokio::test]
+#[should_panic(expected = "wal_insert_frame failed")]
+async fn an_older_client_takes_a_commit_that_is_larger_than_its_wal() {
+    let (_cluster, api, shop) = open_shop().await;
+    let mut replica = Replica::of_python(&api, "experimental").await;
+    replica.does(&["sync"]).await;
+    shop.run(LARGER_THAN_THE_OLD_WAL).await;
+    replica.does(&["sync"]).await;
+}
+
 async fn pull_without_a_gateway(kind: &str) {
     let (cluster, api, _) = open_shop().await;
     let mut replica = Replica::of_python(&api, kind).await;
