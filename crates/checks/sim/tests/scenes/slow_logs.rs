@@ -86,14 +86,14 @@ fn a_writer_soon_leaves_two_stalled_disks_after_a_slow_spell_of_theirs_alone() {
         lab.kill(lab.role("log")[3]);
         let shop = create(lab, "shop").await;
         let two = &members(lab, "shop").await[..2];
-        two.iter().for_each(|node| lab.stall_disk(*node));
-        let spell = async {
-            sleep_ms(10_000).await;
-            lab.heal().await;
-        };
-        tokio::join!(shop.run(SMALL), spell);
+        two.iter().for_each(|node| lab.slow_disk(*node, Duration::from_secs(4)));
+        for _ in 0..5 {
+            shop.run(SMALL).await;
+        }
+        sleep_ms(15_000).await;
+        lab.heal().await;
         sleep_ms(30_000).await;
-        members(lab, "shop").await[..2].iter().for_each(|node| lab.stall_disk(*node));
+        two.iter().for_each(|node| lab.stall_disk(*node));
         timeout(Duration::from_secs(2), shop.run(SMALL))
             .await
             .expect("its patience has outlasted the slow spell");
