@@ -35,8 +35,8 @@ pub enum CatalogError {
     #[error("{0}")]
     Quota(String),
     #[error(
-        "the database has been set aside, since it kept crashing the computes that ran it. Its data is safe, and \
-         can be exported. An operator can bring it back with `tidewell db reinstate`"
+        "the database has been set aside, since it or several others of its team kept crashing the computes that ran \
+         them. Its data is safe, and can be exported. An operator can bring it back with `tidewell db reinstate`"
     )]
     SetAside,
     /// The leader still has every change, and has waited some seconds for the store.

@@ -5,6 +5,7 @@
 //! | `r` database | [`crate::Entry`] |
 //! | `r` database `u` hour | its usage, beside the row so that one page on disk takes both changes |
 //! | `k` database | the computes that it has crashed |
+//! | `c` team | its databases that have crashed computes, or its last [pause](crate::pauses) |
 //! | `s` database | the transactions that were lost as it last left a compute |
 //! | `e` database | where blind take-overs have ended its segments |
 //! | `f` database | its list of [stops](crate::stops) |
@@ -118,6 +119,10 @@ pub fn row(database: DatabaseId) -> Vec<u8> {
 
 pub fn crashes(database: DatabaseId) -> Vec<u8> {
     with_id(b"k", database)
+}
+
+pub fn teams_crashes(team: &str) -> Vec<u8> {
+    of_team(b'c', team)
 }
 
 /// Release 0.2.0 wrote these records. Nothing reads them, and they are erased with their databases.

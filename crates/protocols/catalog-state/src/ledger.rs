@@ -79,6 +79,7 @@ pub(crate) fn delete_team(table: &mut impl TableMut, name: &str) -> Verdict {
         }
     }
     crate::migrations::forget_team(table, name);
+    crate::pauses::forgive(table, name);
     save_team(table, Team { token_epoch: DELETED, ..team });
     Ok(())
 }

@@ -27,6 +27,7 @@ mod migrations;
 mod names;
 mod nodes;
 mod op;
+mod pauses;
 mod pins;
 mod previews;
 mod quota;

@@ -342,12 +342,12 @@ impl<'a, T: TableMut> Machine<'a, T> {
             }),
             Command::AcceptRebuild(acceptance) => self.accept_rebuild(acceptance),
             Command::Discount { database } => self.discount(database),
-            Command::Crashed { database, crash } => {
-                self.edit(database, |machine, _| crashes::note(machine.table, machine.now, database, crash))
-            }
-            Command::Reinstate { database, since } => {
-                self.edit(database, |machine, _| crashes::reinstate(machine.table, database, since))
-            }
+            Command::Crashed { database, crash } => self.edit(database, |machine, entry| {
+                crashes::note(machine.table, machine.now, &entry.row, crash)
+            }),
+            Command::Reinstate { database, since } => self.edit(database, |machine, entry| {
+                crashes::reinstate(machine.table, machine.now, &entry.row, since)
+            }),
             Command::HandOnLosses { database, .. } => self.edit(database, |_, _| Ok(())),
             Command::Lose { database, version, position } => {
                 self.edit(database, |_, entry| entry.lose(version, position))

@@ -157,7 +157,11 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
         })
         .read(|table, ReadRows(ids)| ids.into_iter().map(|id| read::row(table, id)).collect())
         .read(|table, IsLogNeeded(node)| read::is_log_needed(table, &node))
-        .read(|table, ReadCrashes(database)| read::crashes(table, database))
+        .read(|table, ReadCrashes(database)| {
+            read::row_or_tombstone(table, database)
+                .map(|row| read::crashes(table, Timestamp::now(), &row))
+                .unwrap_or_default()
+        })
         .read(|table, ReadPins(database)| read::pins(table, database))
         .read(|table, ReadBorrowed(branch)| read::borrowed(table, branch))
         .read(|table, tidewell_wire::catalog::ListAbsentees| tidewell_catalog_state::absentees::all(table))

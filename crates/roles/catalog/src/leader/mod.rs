@@ -247,7 +247,12 @@ impl Leader {
             None => Ok(Ok(None)),
             Some(entry) if entry.deleting => Ok(Err(entry.row.id)),
             Some(entry)
-                if self.member.state.read(|table| read::crashes(table, entry.row.id)).set_aside.is_some() =>
+                if self
+                    .member
+                    .state
+                    .read(|table| read::crashes(table, Timestamp::now(), &entry.row))
+                    .set_aside
+                    .is_some() =>
             {
                 Err(CatalogError::SetAside)
             }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_catalog_state::read;
+use tidewell_core::Timestamp;
 use tidewell_wire::compute::{Suspend, Target};
 use tidewell_wire::row::Row;
 
@@ -14,7 +15,8 @@ const CALL_TIME: Duration = Duration::from_secs(10);
 impl Leader {
     /// A compute that this misses keeps the database until it is idle, or until the next crash brings another try.
     pub fn crashed(self: &Arc<Self>, row: &Row) {
-        let is_set_aside = self.member.state.read(|table| read::crashes(table, row.id)).set_aside.is_some();
+        let is_set_aside =
+            self.member.state.read(|table| read::crashes(table, Timestamp::now(), row)).set_aside.is_some();
         tracing::warn!(database = %row.id, name = row.name, is_set_aside, "a database has crashed a compute");
         let primary = row.owner.iter().map(|owner| (&owner.process, false));
         let replicas = row.replicas.iter().map(|replica| (&replica.process, true));
