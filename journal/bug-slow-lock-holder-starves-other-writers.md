@@ -10,17 +10,24 @@ Fixed for work of which the client has been told nothing, and open for the rest.
 and runs again. Its client sees only the second run. At first only a lone `INSERT`, `UPDATE` or `DELETE` did so. Now a whole request does too, so batches, scripts and DDL are covered, if it arrived
 with no transaction or temporary object, and has neither committed nor sent rows. A lone write does so in any case, since a failed commit undoes its changes to temporary tables too.
 
-**Cost.** It runs twice, counts twice in the statistics of statements, and can get `SQLITE_BUSY` in the line.
+**A request that has committed, or has temporary objects,** can't be undone as a whole. Running it again all the same was tried: the first `INSERT` was committed twice, and the stream with a temporary table got `STREAM_EXPIRED`.
+Such a request now notes its place and its stream's state at the start of each transaction. To run again it rolls back on the same connection, drops its results from that place on, and carries on from there, even in the middle of an earlier batch or script.
+
+**A write of more than the cache holds** met the same misses in its second run. Giving way every time was tried: with a cache that keeps nothing, the write had not ended after seven minutes.
+A run that has given way now copies each page that it reads to a temporary file, and the next run looks there on a miss. It may give way twice, since the first run keeps nothing from before it gave way.
+
+A kept page must never stand for a newer one. A keeper registers under the write lock, so every later commit of the engine's finds it, and reports its pages, base and position.
+A page is used only if those reports form an unbroken chain up to the reader's snapshot, and none names the page. A restore, or a commit whose outcome wasn't heard, breaks the chain, and the page is then fetched.
+
+**Cost.** It runs up to three times, counts as often in the statistics of statements, and can get `SQLITE_BUSY` in the line. Its pages take up to 4 GiB of its database's temporary space until it ends. Each commit takes one more uncontended lock.
 
 **Still open.**
 
 - A transaction that an earlier request began. No fix can keep the promises: its client may have acted on what it was told, and `BEGIN IMMEDIATE` never conflicts. Another writer that commits meanwhile can change
   one of those answers, and the transaction must then fail. So either the others wait or it may be aborted. `BEGIN CONCURRENT` is the way to choose the second.
-- A request that has committed, or has temporary objects, can't be undone as a whole. Only its lone writes give way. Letting it run again all the same was tried: the other writer got by, but the first
-  `INSERT` was committed twice, and the stream with a temporary table got `STREAM_EXPIRED`. Going back only to the start of the transaction, in each form of request, was not built.
-- The second run keeps the lock, even if the cache has lost its pages. Giving way every time was tried: with a cache that keeps nothing, the write had not ended after seven minutes.
-  Aborting the holder would likewise keep a large write from ever committing beside a busy writer.
+- The last run keeps the lock while it fetches pages that no earlier run read: those chosen by `random()` or by rows that others keep changing, and those past 4 GiB. If each commit of another's changes which pages it needs,
+  then some run must exclude the others while it fetches, or it never commits.
+- A local copy's push on a stream that has temporary objects keeps its lock. No client sends one.
 
 **Tests.** The engine's `giving_way::*`, and the scenes `long_waits::a_write_that_waits_for_many_cold_pages_lets_other_writers_commit` and `a_transaction_that_waits_for_many_cold_pages_lets_other_writers_commit`.
-The scene `a_transaction_of_several_requests_that_waits_for_many_cold_pages_lets_other_writers_commit` is expected to fail. So are the engine's `a_cold_transaction_lets_others_commit_though_its_request_has_committed`,
-`…_though_its_stream_has_temporary_objects` and `a_write_of_more_than_the_cache_holds_lets_others_commit`.
+The scene `a_transaction_of_several_requests_that_waits_for_many_cold_pages_lets_other_writers_commit` is expected to fail.

@@ -20,6 +20,7 @@ pub use self::team::process_memory_bytes;
 pub(crate) use self::team::{Team, Teams};
 use crate::Config;
 use crate::ffi::fiber;
+use crate::files::Keepers;
 use crate::follow::Allowance;
 
 /// A database that holds less than this gets memory even when the process or its team is at its limit.
@@ -48,6 +49,7 @@ pub(crate) struct Budget {
     pub writer_is_stuck: Notify,
     pub scouts_in_line: Semaphore,
     pub guesses: Allowance,
+    pub keepers: Keepers,
     /// What the turns that have ended took.
     pub cpu_ns: AtomicU64,
     memory_bytes: AtomicI64,
@@ -78,6 +80,7 @@ impl Budget {
             writer_is_stuck: Notify::new(),
             scouts_in_line: Semaphore::new(SCOUTS_IN_LINE_MAX),
             guesses: Allowance::default(),
+            keepers: Keepers::default(),
             cpu_ns: 0.into(),
             memory_bytes: 0.into(),
             spill_bytes: 0.into(),

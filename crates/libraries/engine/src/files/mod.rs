@@ -3,6 +3,7 @@
 mod database;
 mod digits;
 pub mod header;
+mod kept;
 mod scratch;
 mod spare_pages;
 mod spill;
@@ -14,6 +15,7 @@ use tokio::io::ReadBuf;
 
 pub(crate) use database::{DatabaseFile, SchemaVersion};
 pub use digits::Digits;
+pub(crate) use kept::{Keepers, KeptPages};
 pub(crate) use scratch::ScratchFile;
 pub use spare_pages::recycle_page;
 pub use write_buffer::{ChangedPage, Commit};

@@ -30,18 +30,27 @@ pub(super) struct WriteBuffer {
     disk: Option<Spilled>,
 }
 
-struct Spilled {
+/// Pages on disk, each at its own offset.
+pub(super) struct Spilled {
     file: SpillFile,
     present: Vec<u64>,
-    count: u64,
+    pub count: u64,
 }
 
 impl Spilled {
-    fn has(&self, page: u32) -> bool {
+    pub fn new(budget: &Arc<Budget>) -> io::Result<Self> {
+        Ok(Self { file: SpillFile::new(budget)?, present: Vec::new(), count: 0 })
+    }
+
+    pub fn read(&self, page: u32, image: &mut [u8]) -> io::Result<()> {
+        self.file.read(u64::from(page) * image.len() as u64, image)
+    }
+
+    pub fn has(&self, page: u32) -> bool {
         self.present.get(page as usize / 64).is_some_and(|word| word >> (page % 64) & 1 == 1)
     }
 
-    fn insert(&mut self, page: u32, image: &[u8]) -> io::Result<()> {
+    pub fn insert(&mut self, page: u32, image: &[u8]) -> io::Result<()> {
         let count = self.count + u64::from(!self.has(page));
         self.file.write(u64::from(page) * image.len() as u64, image, count * image.len() as u64)?;
         self.present.resize(self.present.len().max(page as usize / 64 + 1), 0);
@@ -81,7 +90,7 @@ impl WriteBuffer {
         }
         let mut image = vec![0; self.page_bytes];
         if let Some(disk) = spilled {
-            disk.file.read(u64::from(page) * self.page_bytes as u64, &mut image)?;
+            disk.read(page, &mut image)?;
         }
         Ok(Some(image.into()))
     }
@@ -91,8 +100,7 @@ impl WriteBuffer {
         if held_bytes > self.reservation.budget.config.spill_from_bytes * FILES_WORTH_IN_MEMORY
             || !self.reservation.resize(held_bytes)
         {
-            let mut disk =
-                Spilled { file: SpillFile::new(&self.reservation.budget)?, present: Vec::new(), count: 0 };
+            let mut disk = Spilled::new(&self.reservation.budget)?;
             self.memory.iter().try_for_each(|(page, image)| disk.insert(*page, image))?;
             (self.disk, self.memory) = (Some(disk), BTreeMap::new());
         }
@@ -177,10 +185,15 @@ pub struct ChangedPage {
 impl Commit {
     /// The pages to compare with their old images, in order, unless the commit is known to change something.
     pub(super) fn unproven(&self, base_count: u32) -> Option<impl Iterator<Item = io::Result<(u32, Bytes)>>> {
-        let pages = iter::successors(Some(0), |&page| Some(self.buffer.next_changed(page)));
         let with_image = |page| Ok((page, self.buffer.get(page)?.expect("the page was written or added")));
-        (self.olds.is_empty() && self.page_count == base_count)
-            .then(|| pages.skip(1).take(self.pages as usize).map(with_image))
+        (self.olds.is_empty() && self.page_count == base_count).then(|| self.numbers().map(with_image))
+    }
+
+    /// The pages that it changes or adds, in order.
+    pub(super) fn numbers(&self) -> impl Iterator<Item = u32> {
+        iter::successors(Some(0), |&page| Some(self.buffer.next_changed(page)))
+            .skip(1)
+            .take(self.pages as usize)
     }
 
     /// Whether it has an image of every page, and so needs nothing of its base.

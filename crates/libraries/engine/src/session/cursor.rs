@@ -89,6 +89,12 @@ impl<'a> Cursor<'a> {
         if self.bytes >= CHUNK_BYTES { self.send(room, seen) } else { Ok(()) }
     }
 
+    /// Drops the entries from this step on, before any has left.
+    pub fn truncate(&mut self, steps: usize) {
+        let begins_later = |entry: &CursorEntry| matches!(entry, CursorEntry::StepBegin { step, .. } | CursorEntry::StepError { step, .. } if *step as usize >= steps);
+        self.entries.truncate(self.entries.iter().take_while(|entry| !begins_later(entry)).count());
+    }
+
     pub fn is_abandoned(&self) -> bool {
         self.has_sent && self.chunks.is_closed()
     }

@@ -56,6 +56,7 @@ use transcript::Transcript;
 
 use crate::connection::Connection;
 use crate::ffi::fiber::{self, Rank};
+use crate::files::KeptPages;
 use crate::monitor::Tracker;
 use crate::prefetch::{Lookout, Work, scout, scout_in_line};
 use crate::rowids::Lease;
@@ -120,6 +121,8 @@ struct Stream {
     /// Present while the open transaction could still be replayed, and may need to be.
     transcript: Option<Transcript>,
     lease: Option<Lease>,
+    /// For the next connection of a request that runs again.
+    kept: Option<Box<KeptPages>>,
     /// Present between the pieces of a push.
     push: Option<Box<push::Pushing>>,
     /// When the running request came, by the clock of [`Pushers`].
@@ -154,6 +157,7 @@ impl Session {
             is_readonly_transaction: false,
             transcript: None,
             lease: None,
+            kept: None,
             push: None,
             arrival: 0,
             is_closed: false,

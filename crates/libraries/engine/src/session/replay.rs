@@ -326,7 +326,7 @@ pub(super) fn names_no_table(sql: &str) -> bool {
 }
 
 /// Takes a connection back to just before its transaction.
-fn rewind(connection: &mut Connection, start: &SessionState) -> Result<(), Error> {
+pub(super) fn rewind(connection: &mut Connection, start: &SessionState) -> Result<(), Error> {
     connection.file().may_write_tentatively = false;
     if !connection.handle().is_autocommit() {
         connection.command("ROLLBACK")?;

@@ -2,6 +2,7 @@
 
 use std::cell::OnceCell;
 use std::collections::BTreeSet;
+use std::mem;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -16,6 +17,7 @@ use tidewell_hrana::{
 use super::closing::Opening;
 use super::cursor::{Cursor, Outcome};
 use super::foresight::Foresight;
+use super::give_way::{Start, held_up_after};
 use super::room::Room;
 use super::standing::is_hosts;
 use super::{Access, CommitMark, Stream, maybe_committed, stale};
@@ -48,6 +50,8 @@ pub(super) struct Request<'a> {
     pub must_run_again: bool,
     /// The clock that its statements read.
     pub time: fiber::Time,
+    /// Present if the running transaction can run again, though the whole request can't.
+    pub start: Option<Start>,
     /// It arrived in a transaction, which none of its statements has succeeded in ending.
     pub continues_transaction: bool,
     /// The first failure in that transaction, unless it has committed nonetheless.
@@ -76,7 +80,7 @@ impl<'a> Request<'a> {
         }
         let (before, machine) = (stream.state.clone(), stream.machine);
         let is_refusable = !before.in_transaction && !before.has_temp_objects;
-        let mut held_up = Some(Duration::ZERO);
+        let mut runs = 0;
         let (answer, room) = loop {
             stream.uncounted = Counts { requests: 1, ..Counts::default() };
             let room = Room::new(stream.database.budget().clone());
@@ -90,7 +94,8 @@ impl<'a> Request<'a> {
                 index: 0,
                 step: 0,
                 is_refusable,
-                held_up: held_up.take(),
+                held_up: held_up_after(runs),
+                start: None,
                 must_run_again: false,
                 time: fiber::Time::Running,
                 continues_transaction: before.in_transaction,
@@ -102,14 +107,17 @@ impl<'a> Request<'a> {
                 unused_settings: None,
             };
             let answer = respond(&mut request);
+            let kept =
+                request.stream.connection.as_ref().and_then(|connection| connection.file().kept.take());
             if !request.must_run_again && !request.stream.has_given_way() {
                 break (answer, request.room);
             }
             assert!(is_refusable && stream.report().commits == 0, "a request that has left a trace gave way");
             stream.go_back_to(&before, machine);
             stream.lookout.begin_request();
+            (stream.kept, runs) = (kept, runs + 1);
         };
-        stream.answer = Some(room);
+        (stream.answer, stream.kept) = (Some(room), None);
         if answer.is_err() && is_refusable {
             stream.go_back_to(&before, machine);
         } else {
@@ -127,9 +135,15 @@ impl<'a> Request<'a> {
             return Err(maybe_committed());
         }
         let mut results = Vec::with_capacity(requests.len());
-        for request in requests {
+        let (mut steps, mut earlier) = (0, None);
+        while let Some(request) = requests.get(results.len()) {
             (self.index, self.step) = (results.len() as u32, 0);
-            let response = self.respond(request);
+            let response = self.respond(request, mem::take(&mut steps), earlier.take());
+            if let Some((index, step)) = self.go_back(results.len() + 1 == requests.len()) {
+                results.push(StreamResult::from(response));
+                (steps, earlier) = (step, results.drain(index..).next());
+                continue;
+            }
             self.check_refusal(&response)?;
             results.push(response.map_err(|error| self.room.fit(error)).into());
         }
@@ -137,13 +151,28 @@ impl<'a> Request<'a> {
         Ok(results)
     }
 
-    fn respond(&mut self, request: &StreamRequest) -> Result<StreamResponse, Error> {
+    /// The first `steps` of a batch or a script have run already, with the `earlier` result.
+    fn respond(
+        &mut self,
+        request: &StreamRequest,
+        steps: usize,
+        earlier: Option<StreamResult>,
+    ) -> Result<StreamResponse, Error> {
         Ok(match request {
             StreamRequest::Execute { stmt } => StreamResponse::Execute { result: self.execute(stmt, None)? },
-            StreamRequest::Batch { batch } => StreamResponse::Batch { result: self.batch(batch)? },
+            StreamRequest::Batch { batch } => {
+                let mut results = match earlier {
+                    Some(StreamResult::Ok { response: StreamResponse::Batch { result } }) => result,
+                    _ => BatchResult::default(),
+                };
+                results.step_results.truncate(steps);
+                results.step_errors.truncate(steps);
+                assert_eq!(results.step_results.len(), steps, "steps that have run would run again");
+                StreamResponse::Batch { result: self.batch(batch, results)? }
+            }
             StreamRequest::Sequence { sql, sql_id } => {
                 let stored = self.stored_text(sql, *sql_id)?;
-                self.script(text(sql, &stored))?;
+                self.script(text(sql, &stored), steps)?;
                 StreamResponse::Sequence
             }
             StreamRequest::Describe { sql, sql_id } => {
@@ -172,7 +201,7 @@ impl<'a> Request<'a> {
     }
 
     /// A script has one result, which must speak for all that it has committed and seen.
-    fn script(&mut self, script: &str) -> Result<(), Error> {
+    fn script(&mut self, script: &str, skipped: usize) -> Result<(), Error> {
         if self.stream.database.budget().is_stopped.load(Relaxed) && fiber::cpu_time_now() > STOPPED_TIME_MAX
         {
             // One with no statement would never be stopped otherwise.
@@ -181,13 +210,13 @@ impl<'a> Request<'a> {
                 return Err(refusal);
             }
         }
-        let (discard, marks) =
-            (Stmt { want_rows: Some(false), ..Stmt::default() }, self.stream.commit_marks.len());
-        let result = (0..).zip(sql::statements(script)).try_for_each(|(place, sql)| {
+        let discard = Stmt { want_rows: Some(false), ..Stmt::default() };
+        let result = (0..).zip(sql::statements(script)).skip(skipped).try_for_each(|(place, sql)| {
             self.stream.lookout.reach(self.index, place);
             self.run(sql, &discard, None).map(drop).map_err(|error| (place, error))
         });
-        let Some(last) = self.stream.commit_marks[marks..].last().copied() else {
+        let Some(last) = self.stream.commit_marks.last().copied().filter(|mark| mark.request == self.index)
+        else {
             return result.map_err(|(_, error)| error);
         };
         let seen = self.stream.report().seen;
@@ -202,19 +231,23 @@ impl<'a> Request<'a> {
         self.stream.commit_marks.push(CommitMark { request: self.index, step: self.step, position });
     }
 
-    fn batch(&mut self, batch: &Batch) -> Result<BatchResult, Error> {
+    fn batch(&mut self, batch: &Batch, mut results: BatchResult) -> Result<BatchResult, Error> {
         if let Some(push) = self.as_push() {
             return self.push(push);
         }
-        let mut results = BatchResult::default();
         let mut succeeded = Vec::with_capacity(batch.steps.len());
-        for step in &batch.steps {
+        let earlier = results.step_results.iter().zip(&results.step_errors);
+        succeeded.extend(
+            earlier.map(|(result, error)| result.as_ref().map(|_| true).or(error.as_ref().map(|_| false))),
+        );
+        for step in &batch.steps[succeeded.len()..] {
             self.step = succeeded.len() as u32;
             prefetch_steps(&batch.steps[succeeded.len() + 1..]);
             let runs =
                 step.condition.as_ref().is_none_or(|it| it.holds(&succeeded, self.stream.shows_autocommit()));
             let (result, error) = match runs.then(|| self.execute(&step.stmt, None)) {
                 Some(Ok(result)) => (Some(result), None),
+                Some(Err(_)) if self.must_go_back() => break,
                 Some(Err(error)) if self.refuses(&error) => return Err(error),
                 Some(Err(error)) if self.is_script_that_has_committed() => {
                     (None, Some(self.room.fit(error.after_a_commit(self.step + 1))))
@@ -242,7 +275,13 @@ impl<'a> Request<'a> {
         }
         let queries_from = self.last_queries(batch)?;
         let mut succeeded = Vec::with_capacity(batch.steps.len());
-        for (index, step) in batch.steps.iter().enumerate() {
+        loop {
+            if let Some((_, steps)) = self.go_back(succeeded.len() == queries_from) {
+                succeeded.truncate(steps);
+                cursor.truncate(steps);
+            }
+            let index = succeeded.len();
+            let Some(step) = batch.steps.get(index) else { break };
             if index == queries_from {
                 // What leaves from here on can't be taken back.
                 self.held_up = None;
@@ -262,6 +301,9 @@ impl<'a> Request<'a> {
             (self.step, cursor.step) = (index as u32, index as u32);
 
             let result = self.execute(&step.stmt, Some(&mut cursor).filter(|it| it.streams));
+            if self.must_go_back() {
+                continue;
+            }
             self.is_refusable &= !cursor.has_sent;
             self.check_refusal(&result)?;
             succeeded.push(Some(result.is_ok()));
@@ -320,9 +362,12 @@ impl<'a> Request<'a> {
     /// Whether the stream could still be left as if the request had never come.
     pub fn has_left_no_trace(&self) -> bool {
         let touched_temp = |connection: &Connection| connection.hooks().policy.touched_temp.get();
-        self.is_refusable
-            && self.stream.report().commits == 0
-            && !self.stream.connection.as_ref().is_some_and(touched_temp)
+        self.can_run_again() && !self.stream.connection.as_ref().is_some_and(touched_temp)
+    }
+
+    /// Whether closing its connection would undo all of it.
+    pub fn can_run_again(&self) -> bool {
+        self.is_refusable && self.stream.report().commits == 0
     }
 
     fn check_refusal<T>(&self, result: &Result<T, Error>) -> Result<(), Error> {
@@ -351,6 +396,7 @@ impl Stream {
         if self.connection.is_none() {
             let mut connection = self.database.pool().take(holds_lock)?;
             connection.file().report = self.report;
+            connection.file().kept = self.kept.take();
             connection.file().lookout = Some(self.lookout.clone());
             connection.hooks().random.replace(self.lookout.random.clone());
             connection.adopt(&self.state)?;

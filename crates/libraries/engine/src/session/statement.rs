@@ -84,11 +84,13 @@ impl Request<'_> {
         self.check_temp_objects()?;
         // This also stops the rest of a cancelled request, which must not end the transaction that was aborted.
         fiber::share_thread_at(began)?;
+        let machine = self.stream.machine;
         if let Some(answer) = self.rule_on(text, stmt) {
             return answer;
         }
         let before = self.stream.stream_state();
-        match self.run_admitted(text, stmt, cursor, early_lock) {
+        let noted = self.note_start(text, machine).map_err(Failed::from);
+        match noted.and_then(|()| self.run_admitted(text, stmt, cursor, early_lock)) {
             Err(failed) if self.must_run_again => Err(failed.error),
             Err(failed) => self.fail(text, before, failed),
             Ok(result) => {

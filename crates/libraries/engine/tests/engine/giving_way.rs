@@ -1,10 +1,11 @@
 //! A lock holder that waits for many cold pages, with other writers behind it.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::FutureExt;
 use tidewell_engine::{Access, Session};
-use tidewell_hrana::{CursorEntry, StmtResult, StreamRequest, StreamResponse};
+use tidewell_hrana::{Condition, CursorEntry, StmtResult, StreamRequest, StreamResponse};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
@@ -59,6 +60,10 @@ async fn send(stream: &mut Session, form: Form, statements: &[&str]) -> String {
             return format!("{entries:?}");
         }
     };
+    send_all(stream, &requests).await
+}
+
+async fn send_all(stream: &mut Session, requests: &[StreamRequest]) -> String {
     let told = |it: StmtResult| (it.rows, it.affected_row_count, it.last_insert_rowid);
     let show = |response| match response {
         Ok(StreamResponse::Execute { result }) => format!("{:?}", told(result)),
@@ -68,7 +73,7 @@ async fn send(stream: &mut Session, form: Form, statements: &[&str]) -> String {
         }
         other => format!("{other:?}"),
     };
-    let results = stream.pipeline(&requests, Access::ReadWrite).await.unwrap();
+    let results = stream.pipeline(requests, Access::ReadWrite).await.unwrap();
     results.into_iter().map(|result| show(result.into_result())).collect()
 }
 
@@ -160,10 +165,78 @@ async fn a_cold_transaction_that_has_told_nothing_lets_others_commit_and_then_ta
     }
 }
 
+/// Sends a request whose first statement leaves a trace, with a writer that comes during its cold transaction. All must
+/// be as if that writer had come just before the transaction.
+async fn assert_resumes(earlier: &str, request: impl AsyncFn(&mut Session) -> String) {
+    let mut found = Vec::new();
+    for is_cold in [false, true] {
+        let db = cold().await;
+        db.conditions.lock().latency = None;
+        let mut stream = db.stream();
+        stream.script(earlier).await;
+        let answer = if is_cold {
+            db.conditions.lock().latency = Some(TRIP);
+            let behind = async {
+                sleep(20 * TRIP).await;
+                write_soon(&db).await
+            };
+            side_by_side([request(&mut stream).boxed_local(), behind.boxed_local()]).await.concat()
+        } else {
+            db.stream().ok(OTHER).await;
+            request(&mut stream).await
+        };
+        let marks = BTreeSet::from_iter(stream.commit_marks().iter().map(|it| (it.request, it.step)));
+        found.push((answer, marks, outcome(&mut stream).await, stream.ok("SELECT max(id) FROM t").await));
+    }
+    assert_eq!(found[0], found[1]);
+}
+
+/// It commutes with [`OTHER`].
+const TRACE: &str = "INSERT INTO t (next) VALUES (0) RETURNING id";
+
 #[tokio::test(start_paused = true)]
-async fn a_request_that_has_committed_is_not_run_again() {
-    let write = format!("INSERT INTO seen (x) {CHASE}");
-    assert_serial(Form::Batch, &["INSERT INTO seen (x) VALUES (7)", "BEGIN", &write, "COMMIT"], false).await;
+async fn a_cold_transaction_lets_others_commit_though_its_request_has_committed() {
+    let (write, read) = (&*format!("INSERT INTO seen (x) {CHASE}"), "SELECT count(*), changes() FROM seen");
+    let (ask, set) = ("PRAGMA recursive_triggers", "PRAGMA recursive_triggers = 1");
+    for form in [Form::Pipeline, Form::Batch, Form::Script, Form::Cursor] {
+        for statements in [
+            &[TRACE, "BEGIN", read, ask, set, write, "COMMIT", TRACE, read][..],
+            &[TRACE, set, "SAVEPOINT s", write, read, "RELEASE s"],
+            &[TRACE, "BEGIN IMMEDIATE", write, read],
+            &[TRACE, &format!("CREATE TABLE copy AS {CHASE}"), read],
+        ] {
+            assert_resumes("SELECT 1", async |stream| send(stream, form, statements).await).await;
+        }
+        let statements = ["COMMIT", "BEGIN", write, read, "COMMIT"];
+        assert_resumes("BEGIN", async |stream| send(stream, form, &statements).await).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cold_transaction_starts_again_from_the_middle_of_an_earlier_batch() {
+    let mut first = batch(&[TRACE, "SELECT nothing", TRACE, "BEGIN", "SELECT count(*) FROM seen", TRACE]);
+    first.steps[2].condition = Some(Condition::Ok { step: 1 });
+    first.steps[4].condition = Some(Condition::Error { step: 1 });
+    first.steps[5].condition = Some(Condition::Error { step: 2 });
+    let requests = [
+        StreamRequest::Batch { batch: first },
+        StreamRequest::StoreSql { sql_id: 1, sql: format!("INSERT INTO seen (x) {CHASE}") },
+        StreamRequest::Sequence { sql: None, sql_id: Some(1) },
+        StreamRequest::Batch { batch: batch(&[TRACE, "COMMIT", TRACE]) },
+    ];
+    assert_resumes("SELECT 1", async |stream| send_all(stream, &requests).await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cold_transaction_lets_others_commit_though_its_stream_has_temporary_objects() {
+    let (write, own) =
+        (&*format!("INSERT INTO seen (x) {CHASE}"), "INSERT INTO mine VALUES (1) RETURNING rowid");
+    let statements = [own, "BEGIN", own, "CREATE TEMP TABLE more (x)", write, "COMMIT", "SELECT * FROM mine"];
+    for form in [Form::Pipeline, Form::Batch, Form::Script, Form::Cursor] {
+        assert_resumes("CREATE TEMP TABLE mine (x)", async |stream| send(stream, form, &statements).await)
+            .await;
+        assert_serial(form, &["CREATE TEMP TABLE mine (x)", "BEGIN", own, write, "COMMIT", own], true).await;
+    }
 }
 
 /// Sends two requests on one stream of a cold database, with a writer behind the second.
@@ -183,9 +256,15 @@ async fn write_soon(db: &TestDb) -> String {
     answer
 }
 
-/// An open bug. Its second run keeps the lock, or it might never commit.
+/// Keeps the cache empty, for ever.
+async fn evict(db: &TestDb) {
+    loop {
+        sleep(TRIP / 2).await;
+        db.conditions.lock().arrivals.clear();
+    }
+}
+
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "another writer is locked out")]
 async fn a_write_of_more_than_the_cache_holds_lets_others_commit() {
     let (db, write) = (cold().await, format!("INSERT INTO seen (x) {CHASE}"));
     let mut stream = db.stream();
@@ -194,16 +273,10 @@ async fn a_write_of_more_than_the_cache_holds_lets_others_commit() {
             write_soon(&db).await;
         }
     };
-    let evict = async {
-        loop {
-            sleep(TRIP / 2).await;
-            db.conditions.lock().arrivals.clear();
-        }
-    };
     tokio::select! {
         _ = stream.ok(&write) => {}
         () = others => panic!("it never commits"),
-        () = evict => unreachable!(),
+        () = evict(&db) => unreachable!(),
     }
 }
 
@@ -212,22 +285,31 @@ async fn a_lone_write_lets_others_commit_though_its_request_has_committed() {
     assert_lets_by("SELECT 1", &[OTHER, &format!("INSERT INTO seen (x) {CHASE}")]).await;
 }
 
-/// An open bug. Only a whole request can be run again, and that would repeat its commit.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "another writer is locked out")]
-async fn a_cold_transaction_lets_others_commit_though_its_request_has_committed() {
-    assert_lets_by("SELECT 1", &[OTHER, "BEGIN", &format!("INSERT INTO seen (x) {CHASE}"), "COMMIT"]).await;
-}
-
-/// An open bug. A request is undone by closing its connection, which would lose them.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "another writer is locked out")]
-async fn a_cold_transaction_lets_others_commit_though_its_stream_has_temporary_objects() {
-    assert_lets_by(
-        "CREATE TEMP TABLE mine (x)",
-        &["BEGIN", &format!("INSERT INTO seen (x) {CHASE}"), "COMMIT"],
-    )
-    .await;
+async fn a_second_run_reads_no_page_of_the_first_that_has_changed_since() {
+    for is_restored in [false, true] {
+        let (db, changed) = (cold().await, filled().await);
+        // The first run has read the first of these rows by then, and reads the second afterwards.
+        let change = "UPDATE t SET pad = 7 WHERE id IN (1, 4000)";
+        changed.stream().ok(change).await;
+        let write =
+            format!("INSERT INTO seen (x) {CHASE} UNION ALL SELECT length(pad) FROM t WHERE id IN (1, 4000)");
+        let meddle = async {
+            sleep(20 * TRIP).await;
+            match is_restored {
+                true => db.storage.load(&changed.storage.file()),
+                false => _ = db.stream().ok(change).await,
+            }
+            evict(&db).await;
+        };
+        let mut stream = db.stream();
+        tokio::select! {
+            _ = stream.ok(&write) => {}
+            () = meddle => unreachable!(),
+        }
+        assert_eq!(stream.ok("SELECT x FROM seen").await, "100;1;1");
+        assert_eq!(stream.ok("PRAGMA integrity_check").await, "ok");
+    }
 }
 
 #[tokio::test(start_paused = true)]

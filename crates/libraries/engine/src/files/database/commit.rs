@@ -85,11 +85,14 @@ impl DatabaseFile {
             let lock = self.write_lock.take().ok_or_else(crate::session::stale)?;
             commit.only_removes = self.adds_nothing;
             self.made_large_commit = commit.bytes() >= LARGE_COMMIT_BYTES;
+            // A scout only pretends to commit.
+            let report = self.lookout.as_ref().map(|_| self.budget.keepers.announce(&commit));
             let published = fiber::block_on(lock.commit(commit))??;
             let (position, epoch) = (published.position(), published.epoch());
+            report.into_iter().for_each(|report| report(position));
             self.schema = Some((SchemaVersion { epoch, cookie: Some(cookie) }, position));
             // A statement can commit more than once, and can't be run again from here on.
-            self.held_up = None;
+            (self.held_up, self.kept) = (None, None);
             self.report.commits += 1;
             self.own_commits += 1;
             self.report.position = Some(position);

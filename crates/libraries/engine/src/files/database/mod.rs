@@ -22,7 +22,7 @@ use tidewell_core::{PageNo, PageSize, Position};
 use tidewell_hrana::{Error, code};
 
 use super::write_buffer::WriteBuffer;
-use super::{Digits, File, header};
+use super::{Digits, File, KeptPages, header};
 use crate::budget::Budget;
 use crate::ffi::fiber::{self, Cancelled};
 use crate::ffi::sys;
@@ -69,6 +69,8 @@ pub(crate) struct DatabaseFile {
     /// The transaction has given up the lock, and runs on only to fetch its pages: its commit fails as
     /// [stale](crate::session::stale).
     pub has_given_way: bool,
+    /// Present from then until it commits, or its request ends.
+    pub kept: Option<Box<KeptPages>>,
     /// To be taken in place of the newest.
     pub next_snapshot: Option<Arc<dyn Snapshot>>,
     /// The pages that the running statement has read or written, and whether it has written any.
@@ -127,6 +129,7 @@ impl DatabaseFile {
             keeps_write_lock: false,
             held_up: None,
             has_given_way: false,
+            kept: None,
             next_snapshot: None,
             trail: Default::default(),
             snapshot: None,

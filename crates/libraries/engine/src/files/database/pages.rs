@@ -11,6 +11,7 @@ use tokio::time::Instant;
 
 use super::{DatabaseFile, SCAN_PAGES};
 use crate::ffi::fiber;
+use crate::files::KeptPages;
 use crate::prefetch::{Lookout, Predictor, Prefetcher, Routes};
 
 /// A connection counts as cold for this many statements after a miss.
@@ -43,6 +44,7 @@ impl DatabaseFile {
         self.leave_trail(page);
         let snapshot = &**self.snapshot.as_ref().expect("a running statement has a snapshot");
         let cached = snapshot.cached(PageNo(page));
+        let cached = cached.or_else(|| self.kept.as_ref()?.get(snapshot, page, self.page_size.bytes()));
         let was_missed = cached.is_none();
         let image = match cached {
             Some(image) => image,
@@ -56,6 +58,7 @@ impl DatabaseFile {
                 }
                 self.check_not_cancelled()?;
                 if self.held_up >= Some(HOLD_UP_MAX) && self.keeps_writers_waiting() {
+                    self.kept = self.kept.take().or_else(|| KeptPages::new(snapshot, &self.budget));
                     (self.write_lock, self.has_given_way) = (None, true);
                 }
                 let class = if self.holds_write_lock() { ReadClass::LockHolder } else { ReadClass::Demand };
@@ -104,6 +107,11 @@ impl DatabaseFile {
             }
         };
         assert_eq!(image.len(), self.page_size.bytes(), "the host gave a page of the wrong size");
+        if let Some(kept) = &mut self.kept
+            && (self.has_given_way || self.write_lock.is_some() && self.held_up.is_some())
+        {
+            kept.keep(snapshot, page, &image);
+        }
         self.source = self.source.take().and_then(|source| source.with(page, &image));
         if let Some(Lookout { usage, .. }) = self.lookout.as_deref() {
             if was_missed {
