@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use axum::http::{HeaderMap, header};
 use tidewell_core::Timestamp;
-use tidewell_hrana::code::AUTH_JWT_INVALID;
+use tidewell_hrana::code::{AUTH_JWT_INVALID, AUTH_JWT_MISSING};
 use tidewell_node::{Node, TeamEpochs};
 use tidewell_wire::compute::Token;
 use tidewell_wire::keyring::{Keyring, Kind, ReadKeyring, ReadKeyringUnder};
@@ -31,6 +31,7 @@ pub use self::public_keys::KINDS_OF_KEY;
 pub use self::secrets::{Secret, Secrets};
 use crate::failure::{Failure, Result};
 use crate::gateway::is_0_3;
+use crate::server::Place;
 
 /// How far a compute's reading of the cluster's clock may be behind this gateway's.
 const CLOCK_MARGIN: Duration = Duration::from_millis(500);
@@ -86,8 +87,12 @@ impl Authority {
 
     /// The same for SQL, whose compute checks the token again. So a team's may pass unchecked if the catalog is silent, and
     /// one with a scope waits for the catalog only before it is refused.
-    pub async fn authenticate_sql(&self, token: &str) -> Result<Grant> {
-        let grant = self.verify(token).await?;
+    pub async fn authenticate_sql(&self, from: &Place, token: &str) -> Result<Grant> {
+        let grant = self.verify(token).await;
+        if grant.as_ref().is_err_and(|it| [AUTH_JWT_INVALID, AUTH_JWT_MISSING].contains(&&*it.code)) {
+            Box::pin(from.count_stranger()).await?;
+        }
+        let grant = grant?;
         grant.require_unexpired()?;
         for (team, standing @ Standing { team_id, epoch, serial }) in grant.standings() {
             let seems_revoked =

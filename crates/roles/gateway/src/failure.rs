@@ -24,6 +24,8 @@ pub struct Failure {
     retry_after_ms: Option<u32>,
     /// It lasts until a silent node is back or given up, so holding the request is of no use.
     pub awaits_node: bool,
+    /// It stands for a 401.
+    pub is_strangers: bool,
 }
 
 /// The body of every failed request.
@@ -44,6 +46,7 @@ impl Failure {
             message: Error::shortened(message),
             retry_after_ms: None,
             awaits_node: false,
+            is_strangers: false,
         }
     }
 
@@ -55,7 +58,14 @@ impl Failure {
             code::OUTCOME_UNKNOWN | code::DAMAGED => (StatusCode::INTERNAL_SERVER_ERROR, None),
             _ => (StatusCode::BAD_REQUEST, None),
         };
-        Self { status, code: error.code.into(), message: error.message, retry_after_ms, awaits_node: false }
+        Self {
+            status,
+            code: error.code.into(),
+            message: error.message,
+            retry_after_ms,
+            awaits_node: false,
+            is_strangers: false,
+        }
     }
 
     pub fn bad_request(message: impl Display) -> Self {
@@ -103,6 +113,11 @@ impl Failure {
         Self::refusal(StatusCode::TOO_MANY_REQUESTS, code::OVERLOADED, reason, retry_after_ms)
     }
 
+    pub fn too_many_strangers() -> Self {
+        let why = "this address sends too many requests that have no valid token, as this one hasn't";
+        Self { is_strangers: true, ..Self::overloaded(why, RETRY_AFTER_MS) }
+    }
+
     /// Nothing committed, and nothing will.
     pub fn unavailable(reason: impl Display) -> Self {
         Self::refusal(StatusCode::SERVICE_UNAVAILABLE, code::UNAVAILABLE, reason, RETRY_AFTER_MS)
@@ -132,7 +147,14 @@ impl Failure {
 
     fn refusal_for(status: StatusCode, code: &'static str, reason: impl Display, ms: u32) -> Self {
         let message = Error::refusal(code, Error::shortened(reason), ms).text().into_owned();
-        Self { status, code: code.into(), message, retry_after_ms: Some(ms), awaits_node: false }
+        Self {
+            status,
+            code: code.into(),
+            message,
+            retry_after_ms: Some(ms),
+            awaits_node: false,
+            is_strangers: false,
+        }
     }
 
     /// Whether the same request may succeed if it is held for a while.
@@ -211,7 +233,14 @@ impl From<ComputeError> for Failure {
             ComputeError::Damaged(cause) => Self::damaged(cause),
             ComputeError::Invalid { status, code, message } => {
                 let status = StatusCode::from_u16(status).unwrap_or(StatusCode::BAD_REQUEST);
-                Self { status, code: code.into(), message, retry_after_ms: None, awaits_node: false }
+                Self {
+                    status,
+                    code: code.into(),
+                    message,
+                    retry_after_ms: None,
+                    awaits_node: false,
+                    is_strangers: false,
+                }
             }
         }
     }

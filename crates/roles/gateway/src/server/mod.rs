@@ -1,6 +1,7 @@
 //! Accepts connections, sorts their requests, and lets them finish when the process is told to stop.
 
 mod direct;
+mod origins;
 mod places;
 mod plain;
 mod review;
@@ -31,6 +32,7 @@ use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
 use self::direct::Direct;
+use self::origins::Origins;
 pub use self::places::Place;
 use self::places::Places;
 pub use self::review::Reviews;
@@ -92,11 +94,12 @@ impl Server {
 
     async fn accept(self) {
         let gateway = &self.site.gateway;
-        let executor = gateway.node.network.executor();
+        let (executor, origins) = (gateway.node.network.executor(), Origins::default());
         loop {
-            match self.listener.accept().await.and_then(|(socket, _)| executor.adopt(socket)) {
-                Ok(socket) => {
-                    let place = self.places.admit().await;
+            match self.listener.accept().await.and_then(|(socket, from)| Ok((executor.adopt(socket)?, from)))
+            {
+                Ok((socket, from)) => {
+                    let place = self.places.admit(origins.of(from.ip())).await;
                     executor.spawn(gateway.tasks.track_future(self.site.clone().open(socket, place)));
                 }
                 Err(error) => {
@@ -188,12 +191,24 @@ impl Site {
 
     async fn manage(&self, request: Request<Body>, place: &Place) -> Result<Response, Infallible> {
         // Each call says for itself what is wrong with a token, and some need none.
-        if let Ok(Err(failure)) = sql::admit(&self.gateway, place, bearer(request.headers())).await {
-            self.gateway.metrics.failed(&failure);
+        let token = bearer(request.headers());
+        let has_token = !token.is_empty();
+        let refusal = if has_token
+            && let Ok(Err(failure)) | Err(failure @ Failure { is_strangers: true, .. }) =
+                sql::admit(&self.gateway, place, token).await
+        {
             drop(Lingering::new(request.into_body()));
-            return Ok(failure.into_response());
-        }
-        self.management.call(request).await
+            failure
+        } else {
+            let response = self.management.call(request).await?;
+            if has_token || response.status() != StatusCode::UNAUTHORIZED {
+                return Ok(response);
+            }
+            let Err(failure) = place.count_stranger().await else { return Ok(response) };
+            failure
+        };
+        self.gateway.metrics.failed(&refusal);
+        Ok(refusal.into_response())
     }
 }
 

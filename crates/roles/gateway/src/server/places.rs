@@ -21,6 +21,7 @@ use tidewell_shares::{Permit, Shares};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
+use super::origins::Origin;
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
 use crate::metrics::Counted;
@@ -56,6 +57,7 @@ impl Register {
 pub struct Place {
     places: Arc<Places>,
     number: u64,
+    origin: Arc<Origin>,
     claim: Mutex<Option<(Permit, Grant)>>,
     is_cut_off: AtomicBool,
     task: AtomicWaker,
@@ -74,7 +76,7 @@ impl Places {
     }
 
     /// Waits for a place, and makes one if it can.
-    pub async fn admit(self: &Arc<Self>) -> Arc<Place> {
+    pub async fn admit(self: &Arc<Self>, origin: Arc<Origin>) -> Arc<Place> {
         let permit = loop {
             if self.free.available_permits() == 0 {
                 self.cut_off_a_stranger();
@@ -88,6 +90,7 @@ impl Places {
         let place = Arc::new(Place {
             places: self.clone(),
             number: register.last_number,
+            origin,
             claim: Mutex::default(),
             is_cut_off: false.into(),
             task: AtomicWaker::new(),
@@ -138,7 +141,16 @@ impl Place {
         let place = register.remove(self.number).ok_or_else(refusal)?;
         register.holders.insert(self.number, (tenant, place));
         *claim = Some((share.count(1), grant.clone()));
+        self.origin.note_tenant();
         Ok(())
+    }
+
+    /// Counts a request that showed no real token, and fails if its address sends too many.
+    pub async fn count_stranger(&self) -> Result<()> {
+        if self.claim.lock().is_some() {
+            self.origin.note_tenant();
+        }
+        self.origin.count_stranger().await
     }
 
     pub(super) fn is_held_by(&self, grant: &Grant) -> bool {
@@ -196,7 +208,7 @@ mod tests {
     async fn take_all(places: &Arc<Places>, grant: &Grant) -> Vec<Arc<Place>> {
         let mut taken = Vec::new();
         loop {
-            let place = places.admit().await;
+            let place = places.admit(Arc::default()).await;
             if place.claim(grant).is_err() {
                 return taken;
             }

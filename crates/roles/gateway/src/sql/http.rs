@@ -185,7 +185,7 @@ fn destination<'a>(address: &'a Address, grant: &'a Result<Grant>) -> Result<Des
 
 /// Fails for a bad token. The inner failure is one that may pass: the team has too many connections.
 pub async fn admit(gateway: &Arc<Gateway>, place: &Place, token: &str) -> Result<Result<Grant>> {
-    let grant = gateway.authority.authenticate_sql(token).await?;
+    let grant = gateway.authority.authenticate_sql(place, token).await?;
     Ok(gateway.claim(place, &grant).await.map(|()| grant))
 }
 

@@ -104,7 +104,8 @@ fn answer_under(
 
 /// False if the request had no right to its stream.
 pub fn has_say(failure: &Failure) -> bool {
-    ![StatusCode::UNAUTHORIZED, StatusCode::FORBIDDEN, StatusCode::NOT_FOUND].contains(&failure.status)
+    !failure.is_strangers
+        && ![StatusCode::UNAUTHORIZED, StatusCode::FORBIDDEN, StatusCode::NOT_FOUND].contains(&failure.status)
 }
 
 /// Inside a transaction, it is of no use to send the one statement again. And only a compute can tell a first `COMMIT`
@@ -162,4 +163,9 @@ fn cursor(baton: String, outcomes: Vec<(u32, Result<StmtResult, Error>)>) -> Vec
         write_json_line(&end, &mut body);
     }
     body
+}
+
+#[test]
+fn a_stranger_gains_no_say_over_a_stream_by_flooding() {
+    assert!(!has_say(&Failure::too_many_strangers()) && has_say(&Failure::overloaded("busy", 1)));
 }

@@ -271,7 +271,7 @@ impl Stream {
     }
 
     async fn authorize(&mut self, token: &str) -> Result<Translator<'_>> {
-        let grant = self.socket.gateway.authority.authenticate_sql(token).await?;
+        let grant = self.socket.gateway.authority.authenticate_sql(&self.socket.place, token).await?;
         translator(&self.socket, self.grant.insert(grant), self.meant, self.manner)
     }
 
