@@ -5,9 +5,13 @@
 #![cfg(any(test, feature = "sanitizer"))]
 
 pub mod functions;
+#[path = "../../../libraries/engine/tests/engine/heap.rs"]
+mod heap;
 #[allow(dead_code)]
 #[path = "../../../libraries/engine/tests/engine/host.rs"]
 mod host;
+#[cfg(test)]
+mod inflated;
 pub mod pages;
 mod sample;
 pub mod sql;
@@ -18,6 +22,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use host::TestDb;
 use tidewell_engine::MemoryStorage;
+
+const MEMORY_BYTES_MAX: usize = 16 << 20;
 
 /// Runs on a simulated clock, so that waiting for a cold page takes no time.
 fn block_on<T>(work: impl Future<Output = T>) -> T {
@@ -33,7 +39,7 @@ fn open(file: &Bytes) -> TestDb {
         (config.statement_time_max, config.statement_time_per_gib) =
             (Duration::from_millis(200), Duration::ZERO);
         (config.spill_from_bytes, config.spill_bytes_max) = (4 << 10, 16 << 20);
-        (config.database_memory_bytes_max, config.database_bytes_max) = (16 << 20, 16 << 20);
+        (config.database_memory_bytes_max, config.database_bytes_max) = (MEMORY_BYTES_MAX as u64, 16 << 20);
         (config.value_bytes_max, config.response_bytes_max) = (2 << 20, 4 << 20);
     })
 }

@@ -1,14 +1,19 @@
 //! Any SQL, on a sound database that may be cold: the rewriters, the scout, the VFS, the limits and cancelling.
 //!
 //! The first byte picks the conditions, and the rest is statements, one to a line. Whatever they are, a read-only or
-//! resent request must commit nothing, and no request may leave a tree damaged.
+//! resent request must commit nothing, and no request may leave a tree damaged, take much memory that nobody has charged,
+//! or keep a thread for long with no seat.
 
 use std::time::Duration;
 
 use tidewell_engine::{Access, clues};
 use tidewell_hrana::{Stmt, StreamRequest, Value};
 
-use crate::{block_on, cool, open, sample};
+use crate::heap::{allowed_bytes, peak_bytes};
+use crate::{MEMORY_BYTES_MAX, block_on, cool, open, sample};
+
+/// Of CPU time, which a busy machine hardly changes.
+const UNSEATED_MAX: Duration = Duration::from_millis(300);
 
 pub fn check(input: &[u8]) {
     let [flags, text @ ..] = input else { return };
@@ -41,7 +46,17 @@ pub fn check(input: &[u8]) {
     db.conditions.lock().fails_commits = fails_commits;
     // Dropping a request while it waits for a page makes its fiber run to its end, with every wait failing.
     let patience = Duration::from_secs(if is_cancelled { text.len() as u64 % 16 } else { u32::MAX.into() });
-    _ = block_on(async { tokio::time::timeout(patience, db.stream().pipeline(&requests, access)).await });
+    let peak = block_on(peak_bytes(async {
+        tokio::time::timeout(patience, db.stream().pipeline(&requests, access)).await
+    }));
+    // This host keeps its pages on the same heap.
+    assert!(
+        peak <= allowed_bytes(MEMORY_BYTES_MAX, &text) + db.storage.file().len(),
+        "it took {} MiB",
+        peak >> 20
+    );
+    let unseated = db.database.longest_unseated_turn();
+    assert!(unseated <= UNSEATED_MAX, "it kept its thread for {unseated:?} with no seat");
     if db.position() != before {
         assert_eq!(access, Access::ReadWrite, "it committed");
         assert_sound_trees(&db.storage.file());

@@ -107,6 +107,11 @@ impl Database {
         Duration::from_nanos(self.budget().cpu_ns.load(Relaxed))
     }
 
+    /// The CPU time of the longest turn whose length nothing foresaw, so that it held no seat of its team's.
+    pub fn longest_unseated_turn(&self) -> Duration {
+        Duration::from_nanos(self.budget().unseated_ns_max.load(Relaxed))
+    }
+
     pub fn counts(&self) -> Counts {
         *self.0.counts.lock()
     }

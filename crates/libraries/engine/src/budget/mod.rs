@@ -52,6 +52,8 @@ pub(crate) struct Budget {
     pub keepers: Keepers,
     /// What the turns that have ended took.
     pub cpu_ns: AtomicU64,
+    /// What the longest took that far outran its slice with no seat of the team's.
+    pub unseated_ns_max: AtomicU64,
     memory_bytes: AtomicI64,
     spill_bytes: AtomicU64,
     /// How often a temporary file has been refused room.
@@ -82,6 +84,7 @@ impl Budget {
             guesses: Allowance::default(),
             keepers: Keepers::default(),
             cpu_ns: 0.into(),
+            unseated_ns_max: 0.into(),
             memory_bytes: 0.into(),
             spill_bytes: 0.into(),
             scratch_refusals: 0.into(),

@@ -246,7 +246,8 @@ impl<'a> Fiber<'a> {
         };
         let stopwatch = Stopwatch::start(turn.started);
         let mut take_turn = || turn.take(|| coroutine.resume(()));
-        if self.weight == Weight::Heavy {
+        let is_seated = self.weight == Weight::Heavy;
+        if is_seated {
             tidewell_executor::block_in_place(take_turn)
         } else {
             take_turn()
@@ -258,7 +259,8 @@ impl<'a> Fiber<'a> {
         (self.yielder, self.weight, self.time, self.is_urgent) =
             (turn.yielder.get(), turn.weight.get(), turn.time.get(), turn.is_urgent.get());
         self.is_writer |= turn.is_writer.get();
-        if used > 2 * HEAVY_SLICE {
+        if used > 2 * HEAVY_SLICE && !is_seated {
+            self.budget.unseated_ns_max.fetch_max(used.as_nanos() as u64, Relaxed);
             self.weight = Weight::Heavy;
         }
         let Some(done) = self.coroutine.take_if(|coroutine| coroutine.done()) else {

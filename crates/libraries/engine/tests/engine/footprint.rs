@@ -1,54 +1,12 @@
 //! Whatever a request makes the engine allocate stays near its database's limit. The whole heap is counted, so a
 //! structure that nobody has charged shows here.
 
-#![allow(unsafe_code)]
-
-use std::alloc::{GlobalAlloc, Layout, System};
-use std::cell::Cell;
-
 use tidewell_hrana::StreamRequest;
 
+use crate::heap::{allowed_bytes, peak_bytes};
 use crate::host::{Client, TestDb};
 
 const LIMIT_BYTES: usize = 8 << 20;
-/// So many copies of a request's own text may exist at once.
-const COPIES_MAX: usize = 6;
-
-thread_local! {
-    /// What this thread holds, and the most that it has.
-    static HEAP: Cell<(isize, isize)> = const { Cell::new((0, 0)) };
-}
-
-struct Counting;
-
-#[global_allocator]
-static ALLOCATOR: Counting = Counting;
-
-#[inline(never)]
-fn count(bytes: isize) {
-    HEAP.with(|heap| heap.update(|(held, peak)| (held + bytes, peak.max(held + bytes))));
-}
-
-// SAFETY: every call is passed on unchanged.
-unsafe impl GlobalAlloc for Counting {
-    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        count(layout.size() as isize);
-        // SAFETY: the caller's promise.
-        unsafe { System.alloc(layout) }
-    }
-
-    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        count(-(layout.size() as isize));
-        // SAFETY: the caller's promise.
-        unsafe { System.dealloc(block, layout) }
-    }
-
-    unsafe fn realloc(&self, block: *mut u8, layout: Layout, bytes: usize) -> *mut u8 {
-        count(bytes as isize - layout.size() as isize);
-        // SAFETY: the caller's promise.
-        unsafe { System.realloc(block, layout, bytes) }
-    }
-}
 
 /// Each script runs on a database of its own, and may fail.
 async fn assert_modest(scripts: impl IntoIterator<Item = (String, String)>) {
@@ -57,10 +15,11 @@ async fn assert_modest(scripts: impl IntoIterator<Item = (String, String)>) {
         let tables = "CREATE TABLE t (a); CREATE TABLE u (a PRIMARY KEY); INSERT INTO t VALUES (1)";
         let db = TestDb::with(tables, |config| config.database_memory_bytes_max = LIMIT_BYTES as u64).await;
         db.conditions.lock().has_concurrent_transactions = true;
-        let bytes_max = LIMIT_BYTES * 5 / 4 + COPIES_MAX * script.len();
-        HEAP.set((0, 0));
-        drop(db.stream().request(StreamRequest::Sequence { sql: Some(script), sql_id: None }).await);
-        let peak = HEAP.get().1 as usize;
+        let (bytes_max, script) = (
+            allowed_bytes(LIMIT_BYTES, &script),
+            StreamRequest::Sequence { sql: Some(script), sql_id: None },
+        );
+        let peak = peak_bytes(db.stream().request(script)).await;
         greedy.extend((peak > bytes_max).then(|| format!("{name}: {} MiB", peak >> 20)));
     }
     assert!(greedy.is_empty(), "{greedy:#?}");

@@ -14,6 +14,7 @@ mod extras;
 mod following;
 mod footprint;
 mod giving_way;
+mod heap;
 mod host;
 mod kept_rows;
 mod limits;
