@@ -181,11 +181,15 @@ pub async fn diff(
         None => gateway.require_parent(&grant, &row).await?,
     };
     let against = grant.name_of(&other);
-    let (before, after) =
-        tokio::try_join!(gateway.read(&grant, other, SCHEMA), gateway.read(&grant, row, SCHEMA))?;
+    let read = async |row| {
+        let (_, schema, mut charge) = gateway.read(&grant, row, SCHEMA).await?;
+        charge.end_parsing();
+        Ok::<_, Failure>((schema, charge))
+    };
+    let (before, after) = tokio::try_join!(read(other), read(row))?;
     let mut objects = BTreeMap::<_, [Option<String>; 2]>::new();
     let mut source = Charge::default();
-    for (side, (_, schema, charge)) in [before, after].into_iter().enumerate() {
+    for (side, (schema, charge)) in [before, after].into_iter().enumerate() {
         source.merge(charge);
         for mut object in schema.rows {
             let [table, kind, name, sql] = [0, 1, 2, 3].map(|at| match std::mem::take(&mut object[at]) {

@@ -10,7 +10,7 @@ use tidewell_core::TeamId;
 use tidewell_shares::{Full, Permit, Shares};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use super::{Bodies, SMALL_BYTES};
+use super::{Bodies, SMALL_BYTES, chew};
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
 use crate::routing::Destination;
@@ -23,7 +23,13 @@ const ALLOWANCE_BYTES: usize = 2 << 20;
 /// A part up to this size is covered by its request's charge, so a write's answer is never lost for want of room.
 pub const SLIGHT_BYTES: usize = 4 << 10;
 
+/// For one team's answers in their parsed form. All teams have twice as much.
+const PARSED_BYTES: usize = 128 << 20;
+/// A parsed row of one value takes twice this.
+const PARSED_BYTES_A_BRACKET: usize = 80;
+
 pub(super) struct Budgets {
+    parsed: Shares,
     large: Budget,
     small: Budget,
 }
@@ -51,6 +57,7 @@ pub struct Allowance {
 pub struct Charge {
     drawn: Vec<Permit>,
     own: Vec<OwnedSemaphorePermit>,
+    parsed: Option<Permit>,
 }
 
 struct Charged(Bytes, #[expect(dead_code, reason = "held for its drop")] Charge);
@@ -59,6 +66,7 @@ impl Default for Budgets {
     fn default() -> Self {
         let budget = |excess| Budget { excess, shares: Shares::new(BUDGET_BYTES, SHARE_BYTES) };
         Self {
+            parsed: Shares::new(2 * PARSED_BYTES, PARSED_BYTES),
             large: budget("too many large requests"),
             small: budget("too much stored SQL, or too many streams and requests, on its sockets"),
         }
@@ -73,7 +81,7 @@ impl Budget {
         }
         let Payer(Some(payer)) = payer else { return refuse("gateway") };
         match self.shares.of(payer).try_take(bytes) {
-            Ok(permit) => Ok(Charge { drawn: vec![permit], own: Vec::new() }),
+            Ok(permit) => Ok(Charge { drawn: vec![permit], ..Charge::default() }),
             Err(Full::Team) => refuse("team"),
             Err(Full::All) => refuse("gateway"),
         }
@@ -96,7 +104,7 @@ impl Default for Allowance {
 impl Charge {
     fn from_own(room: &Arc<Semaphore>, bytes: usize) -> Option<Self> {
         let permit = room.clone().try_acquire_many_owned(bytes.try_into().ok()?).ok()?;
-        Some(Self { drawn: Vec::new(), own: vec![permit] })
+        Some(Self { own: vec![permit], ..Self::default() })
     }
 
     pub fn merge(&mut self, more: Self) {
@@ -115,8 +123,14 @@ impl Charge {
         }
     }
 
+    /// Due before its holder waits for anything, since others wait for [this room](Bodies::await_room_to_parse).
+    pub fn end_parsing(&mut self) {
+        self.parsed = None;
+    }
+
     /// Lasts until the last reference to the bytes has gone.
-    pub fn attach(self, bytes: impl Into<Bytes>) -> Bytes {
+    pub fn attach(mut self, bytes: impl Into<Bytes>) -> Bytes {
+        self.end_parsing();
         let is_nothing = self.drawn.is_empty() && self.own.is_empty();
         if is_nothing { bytes.into() } else { Bytes::from_owner(Charged(bytes.into(), self)) }
     }
@@ -147,6 +161,17 @@ impl Bodies {
     /// Pays for a copy of a request, unless that is small enough for its connection or its own charge to cover.
     pub fn charge_if_large(&self, payer: Payer, bytes: usize) -> Result<Charge> {
         self.charge(payer, if bytes > SMALL_BYTES { bytes } else { 0 })
+    }
+
+    /// Pays for parsing an answer and writing it out again, which can take ten times its size. Its request may have
+    /// committed, and the others need only CPU to finish, so it waits for them and is never refused.
+    pub async fn await_room_to_parse(&self, payer: Payer, json: &[u8], charge: &mut Charge) {
+        charge.end_parsing();
+        if let Some(team) = payer.0.filter(|_| json.len() > SMALL_BYTES) {
+            let brackets = chew(json.len(), || memchr::memchr2_iter(b'[', b'{', json).count());
+            let bytes = PARSED_BYTES.min(2 * json.len() + brackets * PARSED_BYTES_A_BRACKET);
+            charge.parsed = Some(Box::pin(self.budgets.parsed.of(team).take(bytes)).await);
+        }
     }
 
     /// Pays for one of the many things that a connection may keep.
@@ -180,4 +205,19 @@ fn a_teams_databases_draw_on_one_share() {
     assert!((0..50_000).all(|team| bodies.charge(payer(&team.to_string(), "a"), 1).is_ok()));
     drop(all);
     assert_eq!(bodies.budgets.large.shares.held(), 0);
+}
+
+#[tokio::test]
+async fn a_teams_answers_of_many_rows_are_parsed_in_turn_but_not_sent_in_turn() {
+    use futures::FutureExt;
+
+    let (bodies, rows) = (Bodies::new(std::time::Duration::ZERO), br#"[{"type":"null"}],"#.repeat(400_000));
+    let parse = |team| {
+        let (payer, mut charge) = (Payer::of(&Grant::for_team(team, 1, 0)), Charge::default());
+        bodies.await_room_to_parse(payer, &rows, &mut charge).now_or_never().map(|()| charge)
+    };
+    let first = parse("red").unwrap();
+    assert!(parse("red").is_none() && parse("blue").is_some());
+    let _unread = first.attach("rows");
+    assert!(parse("red").is_some());
 }

@@ -217,6 +217,7 @@ pub async fn dump(translator: Translator<'_>) -> Result<Response> {
     let (_, read) = translator
         .whole_batch(Batch::transaction("BEGIN", [VERSION, SCHEMA].map(Stmt::new)), &mut charge)
         .await?;
+    charge.end_parsing();
     let bodies = &translator.gateway.bodies;
     let schema_bytes: usize = read[2].rows.iter().flatten().filter_map(Value::as_text).map(str::len).sum();
     let planned = bodies.charge_if_large(bodies.payer(translator.to), PLAN_COPIES * schema_bytes)?;

@@ -28,3 +28,4 @@ pub use first_api::PlainTable;
 pub use forward::trivial_query;
 pub use http::{MIN_POSITION, POSITION, admit, answer, identified, pass_through, relay, respond, streamed};
 pub use slow::TRACES_AT_ONCE;
+pub use translate::no_room_for_answer;

@@ -60,6 +60,11 @@ pub struct Cursor {
 /// Counts a request's parts.
 pub type Counter = fn(&[u8]) -> Result<usize, String>;
 
+/// Its request has run, so this is no refusal.
+pub fn no_room_for_answer() -> Failure {
+    Failure::outcome_unknown("the answer is too large to hold just now: read it with a cursor")
+}
+
 pub fn parse_answer<T: Compact>(json: &[u8]) -> Result<T> {
     chew(json.len(), || T::parse(json))
         .map_err(|error| Failure::outcome_unknown(format_args!("the answer is malformed: {error}")))
@@ -107,13 +112,15 @@ impl Translator<'_> {
         gateway.forward(Query { id, to, endpoint, manner, body, min_position, sender }).await
     }
 
-    /// `charge` is the request's, and then the answer's.
+    /// `charge` is the request's, and then the answer's. The caller must [end its parsing](Charge::end_parsing).
     pub async fn pipeline(
         self,
         request: PipelineRequest,
         charge: &mut Charge,
     ) -> Result<(Position, PipelineResponse)> {
         let (position, json) = self.unparsed_pipeline(request, charge).await?;
+        let bodies = &self.gateway.bodies;
+        bodies.await_room_to_parse(bodies.payer(self.to), &json, charge).await;
         Ok((position, parse_answer(&json)?))
     }
 
@@ -143,9 +150,12 @@ impl Translator<'_> {
         let mut pay = |part: &[u8]| {
             bytes += part.len();
             let more = bodies.charge_answer(self.allowance, bodies.payer(self.to), part.len());
-            let too_large =
-                || Failure::outcome_unknown("the answer is too large to hold: read it with a cursor");
-            more.ok().filter(|_| bytes <= JSON_BYTES_MAX).map(|more| charge.merge(more)).ok_or_else(too_large)
+            if bytes > JSON_BYTES_MAX {
+                return Err(Failure::outcome_unknown(
+                    "the answer is too large to hold: read it with a cursor",
+                ));
+            }
+            more.map(|more| charge.merge(more)).map_err(|_| no_room_for_answer())
         };
         if let Some(whole) = answer.take_whole() {
             pay(&whole)?;

@@ -37,6 +37,7 @@ async fn unread_management_answers_draw_on_their_teams_share() {
         assert!(unread.len() <= 8, "the gateway holds more than the team's share");
     }
     assert!(!unread.is_empty());
+    assert_eq!(diff().await.unwrap_err().status, 429);
     drop(unread);
     eventually("the share is free again", async || diff().await.is_ok()).await;
 }

@@ -1,6 +1,8 @@
 //! One query on each database, answered as a line of JSON for each.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use axum::body::Body;
 use axum::extract::State;
@@ -17,6 +19,7 @@ use tidewell_hrana::{Batch, Stmt, StmtResult, Verb};
 use tidewell_shares::Permit;
 use tidewell_wire::migrations::Selection;
 use tidewell_wire::row::Row;
+use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 use utoipa::ToSchema;
 
@@ -27,7 +30,7 @@ use crate::auth::Grant;
 use crate::body::Charge;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
-use crate::sql::PlainTable;
+use crate::sql::{PlainTable, no_room_for_answer};
 
 /// About how much the answers under way may add up to, which leaves most of the team's share to its applications.
 const HELD_BYTES: usize = 16 << 20;
@@ -58,6 +61,19 @@ fn line(value: &impl Serialize) -> Vec<u8> {
     line
 }
 
+fn no_room() -> Failure {
+    Failure::overloaded("the team or the gateway has too many large answers under way", 1000)
+}
+
+/// What all of one query's visits share.
+struct Asked {
+    grant: Grant,
+    selection: Selection,
+    sql: String,
+    /// Answers that have crowded each other out are fetched again one at a time.
+    crowded: Mutex<()>,
+}
+
 impl Gateway {
     pub(in crate::api) async fn read(
         self: &Arc<Self>,
@@ -66,15 +82,26 @@ impl Gateway {
         sql: &str,
     ) -> Result<(Position, StmtResult, Charge)> {
         let (batch, mut charge) = (Batch::transaction("BEGIN READONLY", [Stmt::new(sql)]), Charge::default());
-        let (position, result) = self.run_batch(grant, &row, batch, &mut charge).await?;
+        let (position, result) = match self.run_batch(grant, &row, batch, &mut charge).await {
+            Err(failure) if failure == no_room_for_answer() => return Err(no_room()),
+            outcome => outcome?,
+        };
         let results = result.whole().map_err(Failure::of_statement)?;
         Ok((position, results.into_iter().nth(1).unwrap_or_default(), charge))
     }
 
     /// Fails only if the token has ended.
-    async fn line_of(self: Arc<Self>, asked: Arc<(Grant, Selection, String)>, mut row: Row) -> Result<Bytes> {
-        let (grant, selection, sql) = &*asked;
-        let outcome = self.visit(selection, &mut row, |row, _| self.read(grant, row, sql)).await;
+    async fn line_of(self: Arc<Self>, asked: Arc<Asked>, mut row: Row) -> Result<Bytes> {
+        let (Asked { grant, selection, sql, crowded }, lacked_room) = (&*asked, &AtomicBool::new(false));
+        let gateway = &self;
+        let read = |row, _| async move {
+            let _turn = if lacked_room.load(Relaxed) { Some(crowded.lock().await) } else { None };
+            gateway
+                .read(grant, row, sql)
+                .await
+                .inspect_err(|it| _ = lacked_room.fetch_or(*it == no_room(), Relaxed))
+        };
+        let outcome = self.visit(selection, &mut row, read).await;
         let database = row.own_name();
         match outcome {
             Ok(None) => Ok(Bytes::new()),
@@ -94,7 +121,7 @@ impl Gateway {
 /// Each has a task, so that a slow reader holds no turn for a wake.
 struct Visits {
     gateway: Arc<Gateway>,
-    asked: Arc<(Grant, Selection, String)>,
+    asked: Arc<Asked>,
     rows: BoxStream<'static, Result<Row>>,
     running: JoinSet<Result<Bytes>>,
     answers: usize,
@@ -140,7 +167,7 @@ pub async fn query_each(
     let selection = gateway.select(&grant, [team, group, prefix]).await?;
     let share = gateway.queries_on_each.of(tidewell_core::TeamId::of(grant.team()));
     let turn = gateway.turn(share, "queries on each database").await?;
-    let asked = Arc::new((grant, selection.clone(), sql));
+    let asked = Arc::new(Asked { grant, selection: selection.clone(), sql, crowded: Mutex::new(()) });
     let rows = gateway.clone().selected(selection, None, UNTIL_SERVED).fuse().boxed();
     let visits = Visits { gateway, asked, rows, running: JoinSet::new(), answers: 0, bytes: 0, _turn: turn };
     let visits = stream::try_unfold(visits, async |mut visits| {

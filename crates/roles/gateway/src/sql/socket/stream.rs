@@ -151,15 +151,16 @@ impl Stream {
             self.manner = Manner { expects_transaction, ..Manner::of_version(self.socket.is_blind) };
             self.state = self.state.step(self.manner.dialect, Event::Request { expects_transaction }).0;
             let result = self.work((request_id, &token), work, is_last, &mut share.1).await;
-            if self.state.standing.is_forfeited() {
-                self.forfeited_at = self.socket.ping().await;
-            }
             let encode = |result| self.socket.encode(ServerMessage::response(request_id, result));
             let message = match result {
                 Ok(Done::Text(text)) => text.into(),
                 Ok(Done::Response(response)) => encode(Ok(response)),
                 Err(error) => encode(Err(error)),
             };
+            share.1.end_parsing();
+            if self.state.standing.is_forfeited() {
+                self.forfeited_at = self.socket.ping().await;
+            }
             self.socket.outbox.send((message, share)).await.ok();
             if next.is_none() {
                 next = jobs.recv().await;
@@ -202,13 +203,21 @@ impl Stream {
                 // Clients send a close right behind a lone statement, and this saves it a round trip.
                 let requests = [request].into_iter().chain(is_last.then_some(StreamRequest::Close)).collect();
                 let request = PipelineRequest { baton: self.baton.clone(), requests };
-                let sent =
-                    async { self.authorize(token).await?.unparsed_pipeline(request, charge).await }.await;
+                let mut payer = Default::default();
+                let sent = async {
+                    let translator = self.authorize(token).await?;
+                    payer = translator.gateway.bodies.payer(translator.to);
+                    translator.unparsed_pipeline(request, charge).await
+                };
+                let sent = sent.await;
                 let relay = |json: &[u8]| chew(json.len(), || as_socket_message(json, is_last, request_id));
                 let json = sent.as_ref().ok().filter(|_| !self.socket.protobuf);
                 if let Some((baton, text)) = json.and_then(|(_, json)| relay(json)) {
                     self.take_baton(baton);
                     return Ok(Done::Text(text));
+                }
+                if let Ok((_, json)) = &sent {
+                    self.socket.gateway.bodies.await_room_to_parse(payer, json, charge).await;
                 }
                 let response: PipelineResponse = match sent.and_then(|(_, json)| parse_answer(&json)) {
                     Ok(response) => response,
