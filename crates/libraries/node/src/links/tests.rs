@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 use tidewell_core::{DiskId, Incarnation};
 use tidewell_wire::fleet::{Fleet, NodeInfo, NodeState, Role};
 use tidewell_wire::links::Condition::{self, Cut, Recovering, Silent, Slow};
@@ -174,18 +176,18 @@ fn a_steady_delay_is_slow_but_stray_ones_and_a_node_s_own_backlog_are_not() {
     assert_eq!(world.until("log", Some(Slow)), None);
 }
 
+fn time(world: &mut World, stall_ms: u64, round_trip: Duration) {
+    world.watch.stalled(Duration::from_millis(stall_ms));
+    world.watch.saw(&far("log"), world.load[&far("log")]);
+    world.watch.pinged(&far("log"), Way::Aside, Pong::Answered(Some(round_trip)));
+    world.watch.tick(Duration::from_millis(TICK_MS));
+}
+
 /// Times a link whose pings take from 0 to 100 ms, while this node waits `stall_ms` for a core.
 fn an_often_late_link_stays_slow(stall_ms: u64) {
     let mut world = World::using("log");
     for (ping, round_trip_ms) in [55, 25, 95, 5, 65, 35, 45, 85, 15, 75].repeat(10).into_iter().enumerate() {
-        world.watch.stalled(Duration::from_millis(stall_ms));
-        world.watch.saw(&far("log"), world.load[&far("log")]);
-        world.watch.pinged(
-            &far("log"),
-            Way::Aside,
-            Pong::Answered(Some(Duration::from_millis(round_trip_ms))),
-        );
-        world.watch.tick(Duration::from_millis(TICK_MS));
+        time(&mut world, stall_ms, Duration::from_millis(round_trip_ms));
         assert!(ping < 20 || world.condition("log") == Some(Slow), "the link passes for a sound one");
     }
 }
@@ -195,11 +197,19 @@ fn a_link_that_is_only_often_late_is_slow() {
     an_often_late_link_stays_slow(0);
 }
 
-/// An open bug: a node that is short of CPU can't tell such a link from its own delays.
 #[test]
-#[should_panic(expected = "the link passes for a sound one")]
 fn a_link_that_is_only_often_late_is_slow_on_a_busy_machine_too() {
     an_often_late_link_stays_slow(20);
+}
+
+#[test]
+fn a_sound_link_is_not_slow_though_each_ping_waits_four_times_for_a_core() {
+    let (mut world, mut rng) = (World::using("log"), StdRng::seed_from_u64(0));
+    for _ in 0..2000 {
+        let round_trip = Duration::from_millis((0..4).map(|_| rng.random_range(0..20u64)).sum());
+        time(&mut world, 20, round_trip);
+        assert_eq!(world.condition("log"), None);
+    }
 }
 
 #[test]

@@ -41,6 +41,8 @@ const SLOWNESS_MARGIN: f64 = 2.0;
 const NOISE_MAX: Noise = Noise { wait_s: 0.8, slowness: 8.0, stall_s: 0.1 };
 /// Where this thread has waited for a core, others may well wait this many times as long.
 const STALL_MARGIN: f64 = 4.0;
+/// A round trip seldom meets more waits of that length, and only several late ones make a link slow.
+const STALLS_A_ROUND_TRIP: f64 = 3.0;
 const NOISE_HALF_LIFE: Duration = Duration::from_secs(5);
 /// And how much longer, if the witness only knows that the other end runs. It may then just be busy.
 const BUSY_TIME_MAX: Duration = Duration::from_secs(3);
@@ -170,7 +172,7 @@ impl Noise {
     }
 
     fn slow_round_trip(self) -> Duration {
-        SLOW_ROUND_TRIP.max(Duration::from_secs_f64(STALL_MARGIN * self.stall_s))
+        SLOW_ROUND_TRIP.max(Duration::from_secs_f64(STALLS_A_ROUND_TRIP * self.stall_s))
     }
 
     fn prompt_round_trip(self) -> Duration {
@@ -318,10 +320,15 @@ impl Path {
         let is_excused =
             std::mem::take(&mut self.is_backed_up) || !self.is_timed || round_trip < noise.slow_round_trip();
         let is_late = round_trip >= SLOW_ROUND_TRIP && (self.is_slow || !is_excused);
+        // A ping that only a stall excuses hardly clears a suspect. But a mended link may bring no quicker ones.
+        let unclear = match self.is_slow {
+            true => noise.prompt_round_trip()..SLOW_ROUND_TRIP,
+            false => PROMPT_ROUND_TRIP..noise.slow_round_trip(),
+        };
         let weight = match is_late {
             true if round_trip >= 2 * noise.slow_round_trip() => 2.0,
             true => 1.0,
-            false if (noise.prompt_round_trip()..SLOW_ROUND_TRIP).contains(&round_trip) => -0.25,
+            false if unclear.contains(&round_trip) => -0.25,
             false => -2.0,
         };
         self.slowness = (self.slowness + weight).max(0.0);
