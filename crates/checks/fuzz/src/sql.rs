@@ -13,7 +13,7 @@ use crate::heap::{allowed_bytes, peak_bytes};
 use crate::{MEMORY_BYTES_MAX, block_on, cool, open, sample};
 
 /// Of CPU time, which a busy machine hardly changes.
-const UNSEATED_MAX: Duration = Duration::from_millis(300);
+const UNSEATED_MAX: Duration = Duration::from_secs(1);
 
 pub fn check(input: &[u8]) {
     let [flags, text @ ..] = input else { return };

@@ -163,7 +163,7 @@ async fn post(
             Endpoint::ProtobufPipeline => protobuf::pipeline(translator, &body).await,
             Endpoint::ProtobufCursor => protobuf::cursor(translator, &body).await,
             Endpoint::Base => Box::pin(first_api::run(translator, &body)).await,
-            Endpoint::Dump => Box::pin(dump::dump(translator)).await,
+            Endpoint::Dump => Box::pin(dump::dump(translator)).await.map_err(super::failure_of_read),
             Endpoint::V1Execute => translator.v1_execute(&body).await,
             _ => translator.v1_batch(&body).await,
         }

@@ -28,4 +28,4 @@ pub use first_api::PlainTable;
 pub use forward::trivial_query;
 pub use http::{MIN_POSITION, POSITION, admit, answer, identified, pass_through, relay, respond, streamed};
 pub use slow::TRACES_AT_ONCE;
-pub use translate::no_room_for_answer;
+pub use translate::{failure_of_read, no_room_for_read};

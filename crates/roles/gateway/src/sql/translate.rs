@@ -61,8 +61,21 @@ pub struct Cursor {
 pub type Counter = fn(&[u8]) -> Result<usize, String>;
 
 /// Its request has run, so this is no refusal.
-pub fn no_room_for_answer() -> Failure {
+fn no_room_for_answer() -> Failure {
     Failure::outcome_unknown("the answer is too large to hold just now: read it with a cursor")
+}
+
+fn no_room_for_rows() -> Failure {
+    Failure::outcome_unknown("the rows are too large to hold just now")
+}
+
+pub fn no_room_for_read() -> Failure {
+    Failure::overloaded("the team or the gateway has too many large answers under way", 1000)
+}
+
+/// The failure of SQL that is known to write nothing.
+pub fn failure_of_read(failure: Failure) -> Failure {
+    if [no_room_for_answer(), no_room_for_rows()].contains(&failure) { no_room_for_read() } else { failure }
 }
 
 pub fn parse_answer<T: Compact>(json: &[u8]) -> Result<T> {
@@ -282,7 +295,7 @@ impl Cursor {
     /// Pays for a part of its answer, or of what that is turned into.
     pub fn charge_part(&self, bytes: usize) -> Result<Charge> {
         let charge = self.gateway.bodies.charge_answer(&self.allowance, self.payer, bytes);
-        charge.map_err(|_| Failure::outcome_unknown("the rows are too large to hold just now"))
+        charge.map_err(|_| no_room_for_rows())
     }
 
     pub fn is_done(&self) -> bool {

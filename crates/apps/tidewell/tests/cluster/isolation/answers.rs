@@ -38,6 +38,7 @@ async fn unread_management_answers_draw_on_their_teams_share() {
     }
     assert!(!unread.is_empty());
     assert_eq!(diff().await.unwrap_err().status, 429);
+    assert_eq!(Api::send(red.request("GET", "/db/long/dump")).await.unwrap_err().status, 429);
     drop(unread);
     eventually("the share is free again", async || diff().await.is_ok()).await;
 }

@@ -30,7 +30,7 @@ use crate::auth::Grant;
 use crate::body::Charge;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
-use crate::sql::{PlainTable, no_room_for_answer};
+use crate::sql::{PlainTable, failure_of_read, no_room_for_read};
 
 /// About how much the answers under way may add up to, which leaves most of the team's share to its applications.
 const HELD_BYTES: usize = 16 << 20;
@@ -61,10 +61,6 @@ fn line(value: &impl Serialize) -> Vec<u8> {
     line
 }
 
-fn no_room() -> Failure {
-    Failure::overloaded("the team or the gateway has too many large answers under way", 1000)
-}
-
 /// What all of one query's visits share.
 struct Asked {
     grant: Grant,
@@ -82,10 +78,8 @@ impl Gateway {
         sql: &str,
     ) -> Result<(Position, StmtResult, Charge)> {
         let (batch, mut charge) = (Batch::transaction("BEGIN READONLY", [Stmt::new(sql)]), Charge::default());
-        let (position, result) = match self.run_batch(grant, &row, batch, &mut charge).await {
-            Err(failure) if failure == no_room_for_answer() => return Err(no_room()),
-            outcome => outcome?,
-        };
+        let (position, result) =
+            self.run_batch(grant, &row, batch, &mut charge).await.map_err(failure_of_read)?;
         let results = result.whole().map_err(Failure::of_statement)?;
         Ok((position, results.into_iter().nth(1).unwrap_or_default(), charge))
     }
@@ -99,7 +93,7 @@ impl Gateway {
             gateway
                 .read(grant, row, sql)
                 .await
-                .inspect_err(|it| _ = lacked_room.fetch_or(*it == no_room(), Relaxed))
+                .inspect_err(|it| _ = lacked_room.fetch_or(*it == no_room_for_read(), Relaxed))
         };
         let outcome = self.visit(selection, &mut row, read).await;
         let database = row.own_name();
