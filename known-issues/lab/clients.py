@@ -10,20 +10,11 @@ import threading
 
 from lab.outcome import broken, short
 
-ACCOUNTS = [
-    "CREATE TABLE accounts (id INTEGER PRIMARY KEY, n INTEGER)",
-    "INSERT INTO accounts VALUES (1, 1000), (2, 1000)",
-]
-
 
 def database(C, name, *sql, **settings):
     """Makes a database, and gives its token."""
     C.create(name, *sql, **settings)
     return C.do("POST", f"databases/{name}/tokens", {"access": "read_write"})["token"]
-
-
-def balances(C, name):
-    return [n for (n,) in C.must(name, "SELECT n FROM accounts ORDER BY id")]
 
 
 def need_python(*modules, install):

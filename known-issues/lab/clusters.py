@@ -8,8 +8,8 @@ import select
 import shutil
 import signal
 import socket
-import sqlite3
 import subprocess
+import sys
 import tempfile
 import threading
 import time
@@ -186,6 +186,31 @@ class Cluster:
             self.down.discard(n)
         self.cut([])
 
+    def through_relay(self):
+        """Restarts every node so that its peers reach it through relay.py."""
+        inner = {n: int(v["address"].split(":")[1]) for n, v in self.nodes.items() if v["role"] != "gateway"}
+        self.relay = subprocess.Popen(
+            [sys.executable, os.path.dirname(os.path.abspath(__file__)) + "/relay.py"],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            text=True,
+            bufsize=1,
+        )
+        print(json.dumps(inner), file=self.relay.stdin)
+        at = {n: f"127.0.0.1:{p}" for n, p in json.loads(self.relay.stdout.readline()).items()}
+        self.kill(*self.nodes)
+        self.wipe(*self.nodes)  # afresh, so that the catalog knows no direct address
+        for n, v in self.nodes.items():
+            c = v["command"]
+            if v["role"] == "store":
+                continue
+            c[c.index("--catalog") + 1] = ",".join(at[m] for m in self.role("catalog"))
+            c[c.index("--store-url") + 1] = "http://" + at["store-1"]
+            if n in at:
+                c += ["--advertise", at[n]]
+        self.start(*self.nodes)
+        assert not self.wait_healthy(60)
+
     def cut(self, pairs):
         self.cuts += pairs
         if self.relay:
@@ -194,24 +219,18 @@ class Cluster:
                 file=self.relay.stdin,
             )
 
-    def pause(self, *names):
-        for n in names:
-            self.send(n, signal.SIGSTOP)
-            self.paused.add(n)
-            self.signals += 1
-
-    def resume(self, *names):
-        for n in names:
-            self.send(n, signal.SIGCONT)
-            self.paused.discard(n)
-
     def wipe(self, *names):
         for n in names:
             shutil.rmtree(self.nodes[n]["data_dir"], ignore_errors=True)
 
-    def put_back(self, n):
-        self.wipe(n)
-        os.rename(f"{self.root}/old-{n}", self.nodes[n]["data_dir"])
+    def faults(self, **f):
+        try:
+            _open(
+                urllib.request.Request(self.store + "/_faults", json.dumps(f).encode(), method="PUT"),
+                timeout=5,
+            ).read()
+        except OSError as e:
+            print("store faults not set:", e)
 
     def api(self, method, path, body=None, timeout=70, token=None):
         for g, n in zip(self.gateways, self.role("gateway")):
@@ -266,31 +285,6 @@ class Cluster:
         self.do("POST", "databases", {"name": db, **settings})
         if sql:
             self.must(db, *sql)
-
-    def evict(self, db, **k):
-        return self.api("POST", f"databases/{db}/suspend", {"evict": True}, **k)[0]
-
-    def file(self, script):
-        """The bytes of a SQLite file that the script makes."""
-        db = sqlite3.connect(":memory:")
-        db.executescript(script)
-        return db.serialize()
-
-    def metric(self, n, name):
-        try:
-            for entry in _open(self.nodes[n]["metrics_url"], timeout=1).read().decode().splitlines():
-                if entry.startswith(name + " "):
-                    return float(entry.split()[1])
-        except (OSError, http.client.HTTPException):
-            pass
-
-    def leader(self):
-        for _ in range(50):
-            for n in self.role("catalog"):
-                if n not in self.down | self.paused and self.metric(n, "tidewell_catalog_leader") == 1:
-                    return n
-            time.sleep(0.1)
-        return self.role("catalog")[0]
 
     def unhealthy(self):
         st, _, b = self.api("GET", "nodes", timeout=25)

@@ -1,13 +1,8 @@
 """What the checks of the log and the catalog share: slow disks, a private network, and clients that keep count."""
 
-import glob
-import re
 import time
 
 from lab.clusters import now
-
-# Nodes that poll for their next message would only take CPU from each other here.
-CALM = [f"--node-option={role}=--spin-us=0" for role in ("gateway", "compute", "log")]
 
 
 def until(test, limit, step=0.1):
@@ -20,19 +15,3 @@ def until(test, limit, step=0.1):
 
 def row(C, db):
     return C.do("GET", f"databases/{db}")
-
-
-def values(C, db, **k):
-    """The set of x in table t, or the error as text."""
-    rows = C.read(db, "SELECT x FROM t", **k)
-    return rows if isinstance(rows, str) else {r[0] for r in rows}
-
-
-def reported(C, db):
-    """Whether a rebuild's report or a node's log names the database as having lost something."""
-    files = glob.glob(C.dir + "/catalog-*/*.txt") + glob.glob(C.dir + "/logs/*")
-    lines = (line for f in files for line in open(f, errors="replace"))
-    return any(re.search(rf"\b{db}\b", line) and re.search("los[st]|lack|missing", line) for line in lines)
-
-
-TABLE = "CREATE TABLE t (x, pad)"
