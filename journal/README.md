@@ -174,6 +174,12 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 
 ## Rules that replaced special cases
 
+- [Every route and function, on large inputs](large-inputs.md)
+- [Three waits after a power cut that stay](needed-waits.md)
+- [Promises that changed, and pages that disagreed](promises-that-changed.md)
+- [Stops: a frame never changes](stops.md)
+- [A third witness for every answer](third-witness.md)
+- [Failures that nobody had explained](unexplained-failures.md)
 - [Every commit in two zones](commits-in-two-zones.md)
 - [A commit builds only on confirmed objects](confirmed-objects.md)
 - [A push is a list of changes, and a mark never goes back](pushes.md)
@@ -857,3 +863,87 @@ Each file says what is left of its bug, if anything.
 - [A push loses a write to a child that followed its parent (open)](bug-push-loses-a-write-to-a-child-that-followed.md)
 - [Any update of a reference lets a push reuse an id](bug-push-reuses-an-id-beside-any-update.md)
 - [A push stores a stale total past the check of triggers (open)](bug-push-stores-a-stale-total.md)
+- [An anchor outlived the zones that called for it](bug-anchor-outlives-its-zones.md)
+- [An audit waits without limit, and holds up the suspend](bug-audit-holds-up-a-suspend.md)
+- [A batch couldn't vacuum between two transactions](bug-batch-cannot-vacuum-between-transactions.md)
+- [Changes got `OUTCOME_UNKNOWN` while log nodes had no room for their notes](bug-changes-need-room-for-the-notes.md)
+- [Defects that no answer of the server's can cure](bug-clients-that-no-answer-can-help.md)
+- [Copies of a live cluster's disks passed for it](bug-copied-disks-pass-for-the-cluster.md)
+- [A copy gets the deleted words of a full-text index](bug-copy-gets-deleted-words.md)
+- [A cut-off replica answers a new commit's position with lost rows (open)](bug-cut-off-replica-shows-a-lost-history.md)
+- [Damage stopped the upload of a large transaction or a restore](bug-damage-stops-the-upload-of-a-pointer.md)
+- [A diff or a dump that finds no room gets `OUTCOME_UNKNOWN`](bug-diff-without-room-has-an-unknown-outcome.md)
+- [A disk went back to its retired name, after going back a release](bug-disk-returns-to-a-retired-name-after-going-back.md)
+- [After a doubtful rebuild, another committed an aborted transaction](bug-doubtful-rebuild-lets-an-aborted-transaction-back.md)
+- [A query on each database fills a gateway's memory](bug-each-query-fills-a-gateways-memory.md)
+- [An encryption key is ignored on a WebSocket (open)](bug-encryption-key-is-ignored-on-a-socket.md)
+- [A team's later erasures pushed an earlier one out of the audit log](bug-erasures-push-out-an-erasure.md)
+- [An export kept the deleted words of an index whose tokenizer is absent](bug-export-keeps-words-of-an-absent-tokenizer.md)
+- [An export went on after its database had left the token's reach](bug-export-outlasts-a-rename.md)
+- [The first write after a restore past a lost pack got DAMAGED](bug-first-write-after-a-restore-is-refused.md)
+- [A flood of management calls through ten gateways slowed other teams](bug-flood-through-many-gateways.md)
+- [A full or failing disk ended a log node or a catalog member](bug-full-disk-ends-a-node.md)
+- [Going on beside an old log disk loses a commit](bug-going-on-loses-a-commit.md)
+- [Hot writers take a page server past a small budget](bug-hot-writers-pass-a-small-memory-budget.md)
+- [Hung log disks kept out the nodes that would replace them](bug-hung-log-disks-keep-new-nodes-out.md)
+- [Hung uploads lengthened each other's deadline](bug-hung-uploads-lengthen-each-others-deadline.md)
+- [An import changes old rows' values in an added column (open)](bug-import-changes-an-added-column.md)
+- [A replica that was killed as it saved a pull failed every later one](bug-killed-replica-fails-every-pull.md)
+- [Some known damage stopped no commit](bug-known-damage-stops-no-commit.md)
+- [A branch with a large first commit was rebuilt as if it began empty](bug-large-first-commit-hides-a-branch.md)
+- [A link kept more than its test had allowed](bug-links-keep-more-than-their-bound.md)
+- [Lone settings ended with their stream (open in part)](bug-lone-settings-end-with-their-stream.md)
+- [A lost pack of free pages stopped a database for good](bug-lost-pack-of-free-pages-stops-a-database.md)
+- [`migrate()` committed the rest after a `ROLLBACK`](bug-migrate-commits-the-rest-after-a-rollback.md)
+- [A move for balance strands a database](bug-move-strands-a-database.md)
+- [A new node gave its name up too early](bug-new-node-gives-its-name-up-early.md)
+- [A new replica was stale until its first pull](bug-new-replica-is-stale.md)
+- [Nothing limits one address's rate of requests](bug-nothing-limits-one-address.md)
+- [A log node's old hiccup stops a restarted catalog](bug-old-hiccup-stops-a-restarted-catalog.md)
+- [Log disks that went back with the bucket proved its backup whole](bug-old-log-disks-prove-an-old-backup.md)
+- [A backup passed for whole with one note unread and the other gone back](bug-one-old-and-one-unread-note-prove-a-backup.md)
+- [One doubtful roll-over stops the whole catalog](bug-one-roll-over-stops-the-catalog.md)
+- [The JavaScript package committed half after a wrapped error](bug-package-commits-half-after-a-wrapped-error.md)
+- [A statement could split a transaction of the packages](bug-packages-commit-half-by-a-statement.md)
+- [A writer's patience outlasts a slow spell that ends unseen](bug-patience-outlasts-an-unseen-recovery.md)
+- [A POSIX class stored other text than in sqlean](bug-posix-class-differs-from-sqlean.md)
+- [A pull never ended beside a busy writer](bug-pull-never-ends-beside-a-writer.md)
+- [A push lost a trigger's update of a new row](bug-push-loses-a-triggers-update-of-its-own-row.md)
+- [A push reached a later database of the name](bug-push-reaches-a-later-namesake.md)
+- [Python changed a comparison with `NOT` (open in part)](bug-python-changes-a-comparison-with-not.md)
+- [The Python package refused `None` for its parameters](bug-python-package-refuses-none-for-its-parameters.md)
+- [Python's script skips a syntax error in silence (open)](bug-python-script-skips-a-syntax-error.md)
+- [A rebuild couldn't name the deletions, renames and branches that it undid](bug-rebuild-cannot-name-what-it-undoes.md)
+- [A rebuild read a retired disk in place of its replacement](bug-rebuild-reads-a-retired-disk-for-its-replacement.md)
+- [A rebuild waited for a log node that had just been retired](bug-rebuild-waits-for-a-log-node-just-retired.md)
+- [Two recoveries in the same second shared a history](bug-recoveries-in-one-second-share-a-history.md)
+- [A refused call took effect in a rebuild](bug-refused-call-takes-effect-beyond-a-gap.md)
+- [What only memory had of a lost object wasn't saved](bug-remnants-in-memory-are-not-saved.md)
+- [A page server that was replaced under its name went on publishing](bug-replaced-page-server-goes-on-publishing.md)
+- [JavaScript's replica couldn't write with named arguments](bug-replica-cannot-write-with-named-arguments.md)
+- [A replica lost writes beside a reader](bug-replica-loses-writes-beside-a-reader.md)
+- [A replica can pass for another database's](bug-replica-passes-for-another-databases.md)
+- [A reset barred only some copies](bug-reset-bars-only-some-copies.md)
+- [A restart of the catalog during a take-over set off a rebuild](bug-restart-during-a-take-over-sets-off-a-rebuild.md)
+- [A restart forgot that an erasure had passed a silent node](bug-restart-forgets-a-silent-uploader.md)
+- [A restarted log node keeps a segment that was given up](bug-restarted-node-keeps-a-dropped-segment.md)
+- [A restore brought back a lost pack](bug-restore-brings-back-a-lost-pack.md)
+- [A deletion that was being retried hit a restored bucket](bug-retried-deletion-hits-a-restored-bucket.md)
+- [A revoked token held its team's share of connections](bug-revoked-token-holds-its-teams-connections.md)
+- [Children that were put back after a rebuild were doubled](bug-saved-children-are-doubled.md)
+- [A second connection to a replica failed for ever](bug-second-connection-to-a-replica-fails-for-ever.md)
+- [A closed segment in one zone gets no repair](bug-segment-in-one-zone-gets-no-repair.md)
+- [A serverless connection can't write after its first rollback (open)](bug-serverless-cannot-write-after-its-first-rollback.md)
+- [A recovery whose clock is behind keeps a forgotten one's tokens (open)](bug-slow-clock-keeps-a-forgotten-recoverys-tokens.md)
+- [A spare with no zone counted as a second zone, and kept its seat](bug-spare-counts-as-a-zone.md)
+- [SQLAlchemy's replica stopped after a few writes](bug-sqlalchemys-replica-stops-after-a-few-writes.md)
+- [Two zones that were stopped in order left commits in the third alone](bug-stopped-zones-leave-commits-in-one.md)
+- [Stored rows could pass a quota, and deletions could not](bug-stored-rows-pass-a-quota.md)
+- [A team crashes computes with one database after another](bug-team-crashes-one-compute-after-another.md)
+- [Two old log disks hide a commit from just before a power cut](bug-two-old-disks-in-a-power-cut.md)
+- [Two workers corrupted their replica](bug-two-workers-corrupt-their-replica.md)
+- [The systemd unit named machines by their short host names](bug-unit-names-machines-by-short-host-names.md)
+- [An upload that was abandoned before the first head stayed](bug-upload-abandoned-before-the-first-head.md)
+- [Uploads by age stopped after the clock was set back](bug-uploads-stop-after-the-clock-is-set-back.md)
+- [A busy database's writers starve when the cluster has far too little CPU](bug-writers-starve-with-too-little-cpu.md)
+- [Writes vanished after a replica's failed BEGIN](bug-writes-vanish-after-a-replicas-failed-begin.md)

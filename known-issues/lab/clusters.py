@@ -14,6 +14,7 @@ import tempfile
 import threading
 import time
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 
 now = time.monotonic
 _local = threading.local()
@@ -74,6 +75,11 @@ def statement(s):
         return {"type": "integer" if isinstance(v, int) else "text", "value": str(v)}
 
     return {"sql": s} if isinstance(s, str) else {"sql": s[0], "args": [value(v) for v in s[1:]]}
+
+
+def pmap(f, xs):
+    with ThreadPoolExecutor(32) as p:
+        return list(p.map(f, xs))
 
 
 def series(n):
