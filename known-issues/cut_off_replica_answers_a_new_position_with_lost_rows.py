@@ -5,15 +5,12 @@ but the second gateway, and that from the catalog. The three log disks are lost,
 again at position 2, and reads the replica with that minimum position through the second gateway.
 Right: it sees 'new', or is refused (R1, R2, D15). In `control` the replica isn't cut off."""
 
-import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 from lab.clusters import QUICK_STORE, Cluster, call, now, plain
 from lab.core import row, until
 from lab.outcome import arguments, verdict
-
-sys.path.insert(0, "/work/shared/reproductions")
 
 A = arguments(["trigger", "control"], ["trigger"])
 options = [
