@@ -94,9 +94,12 @@ fn is_command(words: Tokens<'_>, stmt: &Stmt) -> bool {
         depth += word.nesting();
         has_ended || depth == 0 && word.is("UNION")
     });
+    let may_be_column = source.is("SELECT") && first.iter().any(|word| word.text.starts_with('"'));
+    let is_listed = |text: String| COMMANDS.contains(&&*text) || text.starts_with("merge=");
     has_row
         && !has_more_rows
-        && text_of(&first, stmt).is_some_and(|it| COMMANDS.contains(&&*it.to_ascii_lowercase()))
+        && !may_be_column
+        && text_of(&first, stmt).is_some_and(|it| is_listed(it.to_ascii_lowercase()))
 }
 
 /// The value of a literal, or of a statement's first parameter.
@@ -148,6 +151,8 @@ mod tests {
             ("x (x, a) VALUES ('delete', 1), (NULL, 2)", false),
             ("x (x, a) VALUES ('delete' || NULL, 1)", false),
             ("x (a) VALUES ('delete')", false),
+            ("x (x, a) SELECT \"delete\", a FROM t", false),
+            ("x (x) VALUES ('merge=100,2')", true),
         ] {
             assert_eq!(is_command(tokens(rest), &Stmt::default()), is_one, "{rest}");
         }
