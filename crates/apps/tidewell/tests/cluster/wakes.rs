@@ -115,6 +115,8 @@ async fn the_hot_set_learns_from_wakes_that_only_read_one_row() {
     assert_eq!(database.value("SELECT length(pad) FROM people WHERE rowid IN (3000)").await, 400);
     // The store counts a `HEAD` in two steps. The true count never falls.
     eventually("it has fetched just those two", async || fetches().await == before + 2).await;
+    tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+    eventually("it fetches no more", async || fetches().await == before + 2).await;
 }
 
 #[tokio::test]

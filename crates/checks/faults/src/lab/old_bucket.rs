@@ -107,7 +107,11 @@ impl Lab {
         // Before an upgrade is final, no note names the deletion.
         let is_named =
             self.call("GET", "rebuild", Value::Null).await?.to_string().contains("database old-deleted");
-        require(read.is_err() || !is_named, Promise::Access, "a deleted database's token is kept")?;
+        require(
+            read.is_err() || !is_named && tokens == "keep",
+            Promise::Access,
+            "a deleted database's token is kept",
+        )?;
         let read = sql(&keeper, "old-kept", "SELECT 1").await?;
         require(
             read.is_ok() == (tokens == "keep"),
