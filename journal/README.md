@@ -947,3 +947,11 @@ Each file says what is left of its bug, if anything.
 - [Uploads by age stopped after the clock was set back](bug-uploads-stop-after-the-clock-is-set-back.md)
 - [A busy database's writers starve when the cluster has far too little CPU](bug-writers-starve-with-too-little-cpu.md)
 - [Writes vanished after a replica's failed BEGIN](bug-writes-vanish-after-a-replicas-failed-begin.md)
+- [Departed `BEGIN`s pass the lock from one to the next behind HAProxy (open)](bug-departed-begins-pass-the-lock-on.md)
+- [A copy's first push needs the catalog and the store (open)](bug-first-push-needs-the-catalog.md)
+- [A hung store keeps four large transactions for 100 s (open)](bug-hung-store-keeps-large-transactions-for-two-turns.md)
+- [A `libsql-experimental` replica that falls behind the window fails for good (open)](bug-older-replica-behind-the-window.md)
+- [A push reaches a namesake after an import or a rename (open)](bug-push-reaches-a-renamed-namesake.md)
+- [A refused undelete hides a deletion from a rebuild (open)](bug-refused-undelete-hides-a-deletion.md)
+- [Rows passed a quota behind a quoted name](bug-rows-pass-a-quota-behind-a-quoted-name.md)
+- [`\w` stores other text than in sqlean (open)](bug-word-class-differs-from-sqlean.md)

@@ -229,6 +229,21 @@ class Cluster:
         for n in names:
             shutil.rmtree(self.nodes[n]["data_dir"], ignore_errors=True)
 
+    def snapshot(self, n):
+        """A crash-consistent copy of the node's folder."""
+        to = f"{self.root}/old-{n}"
+        shutil.rmtree(to, ignore_errors=True)
+        was = n in self.paused
+        self.send(n, signal.SIGSTOP)
+        time.sleep(0.05)
+        subprocess.run(["cp", "-a", self.nodes[n]["data_dir"], to], check=True)
+        if not was:
+            self.send(n, signal.SIGCONT)
+
+    def put_back(self, n):
+        self.wipe(n)
+        os.rename(f"{self.root}/old-{n}", self.nodes[n]["data_dir"])
+
     def faults(self, **f):
         try:
             _open(
@@ -291,6 +306,9 @@ class Cluster:
         self.do("POST", "databases", {"name": db, **settings})
         if sql:
             self.must(db, *sql)
+
+    def evict(self, db, **k):
+        return self.api("POST", f"databases/{db}/suspend", {"evict": True}, **k)[0]
 
     def unhealthy(self):
         st, _, b = self.api("GET", "nodes", timeout=25)

@@ -219,3 +219,13 @@ async fn their_memory_is_charged() {
         assert!(db.database.memory_bytes() < 1 << 20);
     }
 }
+
+/// An open bug. The dialects have different word characters beyond ASCII.
+#[tokio::test]
+#[should_panic(expected = "sqlean stores other text")]
+async fn a_word_class_gives_sqleans_result_or_an_error() {
+    let call = Stmt::new(r"SELECT regexp_replace('50 m² ½ cup', '\W+', '-')");
+    if let Ok(result) = TestDb::new("").await.stream().run(call).await {
+        assert_eq!(result.rows[0][0].as_text(), Some("50-m²-½-cup"), "sqlean stores other text");
+    }
+}
