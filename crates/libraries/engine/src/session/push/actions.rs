@@ -5,11 +5,12 @@
 //! as a deletion and an insert. So the push is refused unless it [shows](Actions::owner) whose each child is.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use tidewell_hrana::{Error, Stmt, Value, to_json};
 
-use super::change::{Change, hash};
+use super::change::{Change, Found, hash};
 use super::keys::{Key, Keys, list};
 use super::refusal;
 use crate::Database;
@@ -29,6 +30,8 @@ type Pointers = Vec<(Vec<String>, Pointer)>;
 pub struct Actions {
     keys: BTreeMap<String, Arc<Keys>>,
     departures: Vec<Departure>,
+    /// The latest in each table.
+    deletions: BTreeMap<String, Deletion>,
     /// By table, and a hash of the row's identity.
     pointers: BTreeMap<String, BTreeMap<u64, Pointers>>,
     bytes: usize,
@@ -41,6 +44,13 @@ struct Departure {
     old: Values,
     /// `None` if the row was deleted.
     new: Option<Values>,
+    /// The deleted row's primary key was inserted again. A pull turns an upsert into that, so the row may only have changed.
+    may_be_saved: bool,
+}
+
+struct Deletion {
+    key: Vec<(String, Value)>,
+    departures: Range<usize>,
 }
 
 /// How the next holder of a key came by it.
@@ -70,6 +80,7 @@ impl Actions {
         Self {
             keys: BTreeMap::new(),
             departures: Vec::new(),
+            deletions: BTreeMap::new(),
             pointers: BTreeMap::new(),
             bytes: 0,
             reservation,
@@ -91,6 +102,7 @@ impl Actions {
     /// Notes the keys that a change is about to leave. Gives what [`after`](Self::after) needs of its row.
     pub fn before(&mut self, connection: &Connection, change: &Change<'_>) -> Result<Option<Values>, Error> {
         let (keys, deletes) = (self.keys(connection, &change.table)?, change.action() == SQLITE_DELETE);
+        let first = self.departures.len();
         for key in keys.referred_to.iter().filter(|key| deletes || change.gives_any(&key.columns)) {
             for old in change.read_all(connection, &list(&key.columns, ", ", |name, _| name))? {
                 let new =
@@ -108,15 +120,37 @@ impl Actions {
                         columns: key.columns.clone(),
                         old,
                         new,
+                        may_be_saved: false,
                     });
                 }
             }
         }
+        self.pair(connection, change, first..self.departures.len())?;
         if keys.is_pointed_by(change) {
             change.read_before(connection, &keys.identity_and_references())
         } else {
             Ok(None)
         }
+    }
+
+    /// Notes a deletion with its `departures`, or the insert that brings its row back.
+    fn pair(
+        &mut self,
+        connection: &Connection,
+        change: &Change<'_>,
+        departures: Range<usize>,
+    ) -> Result<(), Error> {
+        if change.action() == SQLITE_DELETE && !departures.is_empty() {
+            let key = change.key.iter().map(|it| (it.0.clone(), it.1.clone())).collect();
+            self.deletions.insert(change.table.clone(), Deletion { key, departures });
+        } else if change.action() == SQLITE_INSERT
+            && let Some(Deletion { key, departures }) = self.deletions.get(&change.table)
+            && key.iter().all(|(column, value)| change.given(column) == Some(value))
+            && change.find(connection)? == Found::Nothing
+        {
+            self.departures[departures.clone()].iter_mut().for_each(|it| it.may_be_saved = true);
+        }
+        Ok(())
     }
 
     /// Notes the references that a change has set. An insert has given its row this `rowid`.
@@ -175,7 +209,7 @@ impl Actions {
         let (mut due, mut holders, mut ranks) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
         for (at, departure) in departures.iter().enumerate().rev() {
             fiber::share_thread()?;
-            let Departure { table, columns, old, new } = departure;
+            let Departure { table, columns, old, new, .. } = departure;
             let keys = request.between_steps(|connection| self.keys(connection, table))?;
             let Some(key) = keys.referred_to.iter().find(|key| key.columns == *columns) else {
                 request.between_steps(|connection| departure.require_columns(connection, &keys))?;
@@ -286,6 +320,7 @@ impl Actions {
         pointer: Option<Pointer>,
     ) -> Option<Owner> {
         match (heir, pointer) {
+            (None, _) | (_, None) if departure.may_be_saved => None,
             (None, _) => Some(Owner::Departed),
             (_, Some(it)) => (it.is_meant && it.departures_before > at).then_some(Owner::Heir),
             (Some(heir), None) => (departure.new.is_some() || heir == Heir::Moved).then_some(Owner::Departed),
@@ -363,7 +398,7 @@ impl Departure {
             ),
         };
         Err(refusal(format_args!(
-            "the key ({}) of {} goes and comes back, as in a REPLACE, and has children that may be the old row's or the new \
+            "the key ({}) of {}, or its row, goes and comes back, as in a REPLACE, and has children that may be the old row's or the new \
              one's. In the copy, delete those that should go, give each of the others its parent by {cure}, even if that \
              changes nothing, and push again. If the copy lacks some of them, pull first",
             Vec::from_iter(self.old.iter().map(show)).join(", "),

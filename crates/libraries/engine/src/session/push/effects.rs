@@ -22,6 +22,10 @@ use crate::session::standing::is_hosts;
 
 /// How often a cause runs again, each time at a clock twice as far ahead, to show which of its values are volatile.
 const RERUNS_MAX: u32 = 32;
+/// Just over a second.
+const TICK_MS: i64 = 1001;
+/// By then, 136 years on, every period that the rows name is over.
+const FAR_MS: i64 = TICK_MS << RERUNS_MAX;
 /// How many changes ahead may be the cause of the next one, of those that may be effects too and of the others.
 const CAUSES_AHEAD: usize = 3;
 
@@ -101,11 +105,7 @@ impl<'a> Span<'a> {
         let Some(change) = self.changes.get(&from) else { return Ok(as_sent(&[from])) };
         let is_cause = self.causes.contains(&from);
         if !self.has_effects {
-            if !is_cause || self.is_replaced(request, from)? {
-                return Ok(as_sent(&[from]));
-            }
-            let stmt = request.between_steps(|connection| change.narrowed(connection, self.stmts[from]))?;
-            return Ok(Group { stmts: vec![(from, stmt)], effects: Effects::Triggers });
+            return self.alone(request, from);
         }
         let ahead = [&self.causes, &self.sure_causes].map(|it| it.range(from..).take(CAUSES_AHEAD).copied());
         // An effect can have triggers too, and come before its own cause.
@@ -126,7 +126,20 @@ impl<'a> Span<'a> {
             )));
         }
         self.note(request, strays, from, None)?;
-        Ok(as_sent(&[from]))
+        self.alone(request, from)
+    }
+
+    /// A change that came with no effects. It fires the server's triggers, even those that can only raise an error.
+    fn alone(&self, request: &mut Request<'_>, at: usize) -> Result<Group<'a>, Error> {
+        let (change, stmt) = (&self.changes[&at], self.stmts[at]);
+        let fires = self.causes.contains(&at)
+            || self.reaches.contains_key(sql_of(stmt))
+                && request.between_steps(|connection| change.find(connection))? != Found::Same;
+        if !fires || self.is_replaced(request, at)? {
+            return Ok(Group { stmts: vec![(at, Cow::Borrowed(stmt))], effects: Effects::None });
+        }
+        let stmt = request.between_steps(|connection| change.narrowed(connection, stmt))?;
+        Ok(Group { stmts: vec![(at, stmt)], effects: Effects::Triggers })
     }
 
     /// Tells `strays` of a change that is taken for no effect, and of the `group` whose cause it is.
@@ -207,17 +220,10 @@ impl<'a> Span<'a> {
             let Some(probed) = self.fire(request, reading, &probes, Time::Running)? else { return Ok(None) };
             due = probed;
         }
-        let mut volatile = Volatile::new();
-        for rerun in
-            (0..=RERUNS_MAX).take_while(|_| sent.has_rows_of(&due) && sent.keeps_within(&due, &probes))
-        {
-            if sent.has_values_of(&due, &volatile) {
-                return Ok(Some(places));
-            }
-            let again = self.fire(request, reading, &probes, Time::Ahead(1001 << rerun))?;
-            volatile.extend(again.iter().flat_map(|it| due.differences(it)));
-        }
-        Ok(None)
+        let fits = sent.has_rows_of(&due)
+            && sent.keeps_within(&due, &probes)
+            && has_steady_values(&sent, &due, |ms| self.fire(request, reading, &probes, Time::Ahead(ms)))?;
+        Ok(fits.then_some(places))
     }
 
     /// What the server's triggers would do at `time`. `None` if no group could do the same.
@@ -311,6 +317,36 @@ impl<'a> Span<'a> {
         let fails = rehearsal.run(self.stmts[next])?.is_none();
         rehearsal.undo().map(|()| fails)
     }
+}
+
+/// Whether `sent` has the values of `due`, but for volatile ones. `rerun` fires the cause so many milliseconds ahead.
+///
+/// A time or a random number keeps changing. Today's total changes too when the day ends, but then it rests.
+fn has_steady_values(
+    sent: &Outcome,
+    due: &Outcome,
+    mut rerun: impl FnMut(i64) -> Result<Option<Outcome>, Error>,
+) -> Result<bool, Error> {
+    let mut volatile = Volatile::new();
+    let mut fits_without = |more: Volatile| {
+        volatile.extend(more);
+        sent.has_values_of(due, &volatile)
+    };
+    if fits_without(Volatile::new()) {
+        return Ok(true);
+    }
+    if let (Some(next), Some(last)) = (rerun(TICK_MS)?, rerun(2 * TICK_MS)?)
+        && fits_without(&due.differences(&next) & &next.differences(&last))
+    {
+        return Ok(true);
+    }
+    let Some(far) = rerun(FAR_MS)? else { return Ok(false) };
+    for doublings in 0..=RERUNS_MAX {
+        if rerun(FAR_MS + (TICK_MS << doublings))?.is_some_and(|it| fits_without(far.differences(&it))) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 impl Reach {

@@ -150,3 +150,21 @@ async fn a_later_push_reaches_a_child_that_a_cascade_has_moved() {
         assert_eq!(db.all("roles").await, "5|0", "the write is lost");
     }
 }
+
+/// A pull turns an upsert into this.
+#[tokio::test]
+async fn a_row_that_comes_back_with_another_unique_value_loses_no_children() {
+    let db = TestDb::new(&format!(
+        "{FAMILY}; CREATE TABLE pets (id PRIMARY KEY, of REFERENCES users (name) ON DELETE CASCADE ON UPDATE CASCADE);
+        INSERT INTO pets VALUES (1, 2)"
+    ))
+    .await;
+    let changes = [
+        delete_user(2),
+        upsert("users", "name", [2, 7]),
+        change("UPDATE pets SET of = ? WHERE id IS ?", &[7, 1]),
+    ];
+    assert!(db.push((0, 9), &changes[..2]).await.unwrap_err().contains("has children"));
+    db.push((0, 9), &changes).await.unwrap();
+    assert_eq!(db.all("pets").await, "1|7");
+}

@@ -222,3 +222,57 @@ async fn a_row_that_a_trigger_inserted_only_in_the_copy_is_not_stored() {
     let changes = [change("UPDATE sales SET n = ? WHERE id IS ?", &[7, 1]), upsert("log", "n", [2, 7])];
     db.push((0, 9), &changes).await.expect_err("the stale effect is stored");
 }
+
+#[tokio::test]
+async fn a_lone_deletion_fires_its_trigger_on_the_server() {
+    let db = shop_with("DELETE", "INSERT INTO log (n) VALUES (old.n)").await;
+    db.push((0, 1), &[change("DELETE FROM sales WHERE id IS ?", &[1])]).await.unwrap();
+    assert_eq!([db.all("sales").await, db.all("log").await], ["", "1|0;2|100"]);
+}
+
+#[tokio::test]
+async fn a_trigger_that_only_raises_an_error_refuses_a_push() {
+    for (event, forbidden) in [
+        ("INSERT", upsert("sales", "n", [2, 1])),
+        ("UPDATE", upsert("sales", "n", [1, 1])),
+        ("UPDATE", change("UPDATE sales SET n = ? WHERE id IS ?", &[1, 1])),
+        ("DELETE", change("DELETE FROM sales WHERE id IS ?", &[1])),
+    ] {
+        for others in [vec![], vec![note(1), set_total(1)]] {
+            let db = shop_with(event, "SELECT RAISE(ABORT, 'closed') FROM log WHERE id = 2").await;
+            let trigger =
+                "CREATE TRIGGER u AFTER INSERT ON notes BEGIN UPDATE log SET n = 1 WHERE id = 1; END";
+            db.stream().script(&format!("{NOTES}; {trigger}; INSERT INTO log VALUES (2, 0)")).await;
+            let changes = [others, vec![forbidden.clone()]].concat();
+            assert!(db.push((0, 9), &changes).await.expect_err(event).contains("closed"));
+            assert_eq!(db.all("sales").await, "1|100");
+            db.stream().ok("DELETE FROM log WHERE id = 2").await;
+            db.push((0, 9), &changes).await.unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_total_of_a_period_is_compared() {
+    for total in [
+        "n + iif(date('now') <= (SELECT until FROM period), new.n, 0)",
+        "(SELECT sum(n) FROM sales, period WHERE date('now') <= until)",
+    ] {
+        let db = shop_with("DELETE", "SELECT 1").await;
+        db.stream()
+            .script(&format!(
+                "CREATE TABLE period AS SELECT date('now', '+1 day') AS until; UPDATE log SET n = 100;
+                CREATE TRIGGER u AFTER INSERT ON sales BEGIN UPDATE log SET n = {total}; END"
+            ))
+            .await;
+        db.push((0, 9), &[set_total(5), add("sales", [2, 5])]).await.expect_err(total);
+        db.push((0, 9), &[set_total(105), add("sales", [2, 5])]).await.unwrap();
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the stale total is stored")]
+async fn a_total_that_changes_with_every_tick_of_the_clock_is_compared() {
+    let db = shop_with("INSERT", "UPDATE log SET n = n + unixepoch() - new.n").await;
+    db.push((0, 9), &[set_total(5), add("sales", [2, 5])]).await.expect_err("the stale total is stored");
+}

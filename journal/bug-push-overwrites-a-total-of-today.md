@@ -1,0 +1,13 @@
+# A push overwrote a total of today
+
+An independent tester lost another client's part of a total whose trigger had a condition on `date('now')`.
+
+**Cause.** Any column that differed at a later clock counted as volatile, and wasn't compared. Today's total differs tomorrow.
+
+**Fix.** A column is volatile only if it keeps changing: in each of the next two seconds, or among clocks over 136 years ahead. A period's total has come to rest by then.
+
+**Cost.** Up to three more rehearsals. A value that the clock changes just once, such as an "overdue" flag, gets a push refused if it changed since the write.
+
+**Still open.** A total that never rests, such as a sum of durations up to now or one by the hour of the day, passes for a time. Telling them apart needs an experiment on the rows that the trigger reads, which hasn't been tried.
+
+**Tests.** `a_total_of_a_period_is_compared`. `a_total_that_changes_with_every_tick_of_the_clock_is_compared` is expected to fail.
