@@ -955,3 +955,6 @@ Each file says what is left of its bug, if anything.
 - [A refused undelete hides a deletion from a rebuild (open)](bug-refused-undelete-hides-a-deletion.md)
 - [Rows passed a quota behind a quoted name](bug-rows-pass-a-quota-behind-a-quoted-name.md)
 - [`\w` stores other text than in sqlean (open)](bug-word-class-differs-from-sqlean.md)
+- [Commits go on over a large transaction's lost upload (open)](bug-commits-go-on-over-a-lost-large-upload.md)
+- [A lost chunk of records bars a restore past it (open)](bug-lost-records-bar-a-restore.md)
+- [An old overdraft bars a full database's deletions (open)](bug-old-overdraft-bars-deletions.md)

@@ -8,6 +8,7 @@ import select
 import shutil
 import signal
 import socket
+import sqlite3
 import subprocess
 import sys
 import tempfile
@@ -309,6 +310,20 @@ class Cluster:
 
     def evict(self, db, **k):
         return self.api("POST", f"databases/{db}/suspend", {"evict": True}, **k)[0]
+
+    def file(self, script):
+        """The bytes of a SQLite file that the script makes."""
+        db = sqlite3.connect(":memory:")
+        db.executescript(script)
+        return db.serialize()
+
+    def metric(self, n, name):
+        try:
+            for entry in _open(self.nodes[n]["metrics_url"], timeout=1).read().decode().splitlines():
+                if entry.startswith(name + " "):
+                    return float(entry.split()[1])
+        except (OSError, http.client.HTTPException):
+            pass
 
     def unhealthy(self):
         st, _, b = self.api("GET", "nodes", timeout=25)
