@@ -30,6 +30,7 @@ pub(super) fn table_of(
             let may_be_saved = columns.iter().all(|it| all.contains(it))
                 && (key.is_empty() || !has(&key))
                 && (has(&all) || references.iter().any(|it| has(&it.from) && columns.len() > it.from.len()))
+                && !(place == schema && table.eq_ignore_ascii_case(child))
                 && inspect(connection, place, "foreign_key_list", &table)?.is_empty()
                 && schema::has_rows(connection, place, &table.to_ascii_lowercase())?;
             let columns = Vec::from_iter(columns.iter().map(|it| quoted(it))).join(", ");

@@ -230,6 +230,17 @@ async fn alembic_and_knex_rebuild_a_table_whose_children_have_no_key() {
 }
 
 #[tokio::test]
+async fn a_child_that_loses_its_foreign_key_is_no_saved_copy_of_itself() {
+    let rebuild = format!("{NEW} | {COPY}; {SWAP}").replace("new", "_alembic_tmp_member");
+    let script = format!(
+        "CREATE TABLE tag (member REFERENCES member ON DELETE CASCADE, word); INSERT INTO tag VALUES (2, 'x');
+        {rebuild}; CREATE TABLE _alembic_tmp_tag (member, word); INSERT INTO _alembic_tmp_tag SELECT * FROM tag;
+        DROP TABLE tag; ALTER TABLE _alembic_tmp_tag RENAME TO tag"
+    );
+    assert_eq!(migrate("CASCADE", &script).await.as_deref(), Ok(WHOLE));
+}
+
+#[tokio::test]
 async fn children_that_were_saved_without_their_keys_stop_a_rebuild() {
     for (save, is_safe) in [
         ("CREATE TABLE fees AS SELECT member, pence FROM fee", false),

@@ -1,0 +1,11 @@
+# A table that was no copy stopped Alembic's rebuild
+
+An independent tester had a migration refused beside a table of commenters, whose columns and values the comments had too. Another was refused because a keyless child, whose foreign key it dropped, passed for a copy of itself.
+
+**Cause.** The search for [saved children](bug-saved-children-are-doubled.md) looked at every table without references.
+
+**Fix.** It skips the child.
+
+**Still open.** The table of commenters. Skipping tables with a primary key was tried and undone: a migration that saves its children in such a table would then double them with no error, which is worse than a refusal.
+
+**Tests.** `a_child_that_loses_its_foreign_key_is_no_saved_copy_of_itself`. The case `summary` of `known-issues/unrelated_table_stops_alembics_rebuild.py` is expected to fail.
