@@ -10,12 +10,13 @@ use std::sync::Arc;
 
 use tidewell_hrana::{Error, Stmt, Value, to_json};
 
-use super::change::{Change, Found, hash};
+use super::change::{Change, Found, Writes, hash, sql_of};
 use super::keys::{Key, Keys, list};
-use super::refusal;
+use super::moves::{Moves, wrong_parent};
+use super::{effects, refusal};
 use crate::Database;
 use crate::budget::Reservation;
-use crate::connection::Connection;
+use crate::connection::{Connection, Effects};
 use crate::ffi::sys::{SQLITE_DELETE, SQLITE_INSERT};
 use crate::ffi::{SqliteError, fiber};
 use crate::session::references::{Action, Reference};
@@ -30,6 +31,7 @@ type Pointers = Vec<(Vec<String>, Pointer)>;
 pub struct Actions {
     keys: BTreeMap<String, Arc<Keys>>,
     departures: Vec<Departure>,
+    moves: Moves,
     /// The latest in each table.
     deletions: BTreeMap<String, Deletion>,
     /// By table, and a hash of the row's identity.
@@ -80,6 +82,7 @@ impl Actions {
         Self {
             keys: BTreeMap::new(),
             departures: Vec::new(),
+            moves: Moves::default(),
             deletions: BTreeMap::new(),
             pointers: BTreeMap::new(),
             bytes: 0,
@@ -105,9 +108,7 @@ impl Actions {
         let first = self.departures.len();
         for key in keys.referred_to.iter().filter(|key| deletes || change.gives_any(&key.columns)) {
             for old in change.read_all(connection, &list(&key.columns, ", ", |name, _| name))? {
-                let new =
-                    key.columns.iter().zip(&old).map(|(name, old)| change.given(name).unwrap_or(old).clone());
-                let new = (!deletes).then(|| Values::from_iter(new));
+                let new = (!deletes).then(|| change.applied(&key.columns, &old));
                 if !old.contains(&Value::Null)
                     && new.as_ref().is_none_or(|new| key.hash(new) != key.hash(&old))
                 {
@@ -115,6 +116,7 @@ impl Actions {
                         2 * size_of::<Departure>()
                             + to_json(&(&change.table, &key.columns, &old, &new)).len(),
                     )?;
+                    new.iter().for_each(|new| self.moves.note(&change.table, key, &old, new));
                     self.departures.push(Departure {
                         table: change.table.clone(),
                         columns: key.columns.clone(),
@@ -131,6 +133,19 @@ impl Actions {
         } else {
             Ok(None)
         }
+    }
+
+    /// Refuses a cause whose triggers may make `writes` to a parent that it has yet to follow.
+    pub fn require_parents(
+        &mut self,
+        connection: &Connection,
+        cause: &Change<'_>,
+        writes: &Writes,
+    ) -> Result<(), Error> {
+        let keys = self.keys(connection, &cause.table)?;
+        let parents = self.moves.parents_ahead(connection, &keys, cause)?;
+        let missed = writes.iter().find(|it| parents.contains(&it.1));
+        missed.map_or(Ok(()), |it| Err(wrong_parent(&cause.table, &it.1)))
     }
 
     /// Notes a deletion with its `departures`, or the insert that brings its row back.
@@ -201,6 +216,7 @@ impl Actions {
     pub fn rename(&mut self, old: &str, new: &str) {
         self.departures.iter_mut().filter(|it| it.table == old).for_each(|it| it.table = new.to_owned());
         super::rename(&mut self.pointers, old, new);
+        self.moves.rename(old, new);
     }
 
     /// The copy never made these changes, so they fire triggers, and actions of their own.
@@ -292,6 +308,17 @@ impl Actions {
         let mut run = |filter: &str, args: &[Value]| {
             let stmt = request
                 .between_steps(|connection| departure.statement(connection, reference, filter, args))?;
+            if heir.is_some() {
+                let Reference { child, parent, .. } = reference;
+                let writes =
+                    effects::of_triggers(request.stream.held(), sql_of(&stmt), Effects::TriggersAndActions)?;
+                if writes
+                    .iter()
+                    .any(|(action, table, _)| table == parent || table != child && *action != SQLITE_INSERT)
+                {
+                    return Err(wrong_parent(child, parent));
+                }
+            }
             request.execute(&stmt, None).map(drop)
         };
         if spares_any {

@@ -85,6 +85,11 @@ impl<'a> Change<'a> {
         self.values().iter().find(|it| it.0 == column).map(|it| it.1)
     }
 
+    /// What it makes of the `old` values of some columns.
+    pub fn applied(&self, columns: &[String], old: &[Value]) -> Vec<Value> {
+        columns.iter().zip(old).map(|(name, old)| self.given(name).unwrap_or(old).clone()).collect()
+    }
+
     pub fn gives_any(&self, columns: &[String]) -> bool {
         columns.iter().any(|column| self.given(column).is_some())
     }

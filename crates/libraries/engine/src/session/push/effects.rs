@@ -68,6 +68,16 @@ pub fn triggered_tables(connection: &Connection) -> Result<BTreeSet<String>, Err
     Ok(connection.run_own(find, &[])?.iter().map(|row| text(&row[0])).collect())
 }
 
+/// What a statement's triggers may write. Leaves the connection with `effects` allowed.
+pub fn of_triggers(connection: &mut Connection, sql: &str, effects: Effects) -> Result<Writes, Error> {
+    if triggered_tables(connection)?.is_empty() {
+        return Ok(Writes::new());
+    }
+    let reach = Reach::of(connection, sql);
+    connection.allow(effects);
+    Ok(reach?.alone)
+}
+
 impl<'a> Span<'a> {
     pub fn plan(connection: &mut Connection, stmts: &'a [&'a Stmt]) -> Result<Self, Error> {
         let triggered = triggered_tables(connection)?;
@@ -89,6 +99,11 @@ impl<'a> Span<'a> {
         let sure_causes = causes.iter().copied().filter(|at| !is_effect(&changes[at])).collect();
         let has_effects = changes.values().any(is_effect);
         Ok(Self { stmts, changes, reaches, effects, causes, sure_causes, has_effects })
+    }
+
+    /// The change at a place, if it is a cause, and what its triggers may write.
+    pub fn cause(&self, at: usize) -> Option<(&Change<'a>, &Writes)> {
+        self.causes.contains(&at).then(|| (&self.changes[&at], &self.reaches[sql_of(self.stmts[at])].alone))
     }
 
     /// The group that begins at `from`, once all before that has run.

@@ -12,6 +12,7 @@ mod change;
 mod effects;
 mod garbled;
 mod keys;
+mod moves;
 mod rehearsal;
 mod repeats;
 mod rowids;
@@ -171,6 +172,9 @@ impl<'a> Request<'a> {
                     self.stream.held().allow(group.effects);
                 }
                 for (at, stmt) in &group.stmts {
+                    if let Some((cause, writes)) = span.cause(*at) {
+                        self.between_steps(|it| pushing.actions.require_parents(it, cause, writes))?;
+                    }
                     let step = step_of(start + at);
                     let mut result = self.run_change(pushing, stmt, step)?;
                     if let Some(earlier) = &results[step] {

@@ -168,3 +168,24 @@ async fn a_row_that_comes_back_with_another_unique_value_loses_no_children() {
     db.push((0, 9), &changes).await.unwrap();
     assert_eq!(db.all("pets").await, "1|7");
 }
+
+#[tokio::test]
+async fn a_late_cascade_leaves_no_wrong_count() {
+    let delete = |table, id| change(&format!("DELETE FROM {table} WHERE id IS ?"), &[id]);
+    let rekey = |id| change("UPDATE tags SET id = ? WHERE id IS ?", &[id, 1]);
+    let mut outcomes = Vec::new();
+    for changes in
+        [[delete("tags", 2), rekey(2)], [rekey(9), delete("posts", 1)], [delete("tags", 2), rekey(9)]]
+    {
+        let db = TestDb::new(
+            "CREATE TABLE tags (id PRIMARY KEY, n); INSERT INTO tags VALUES (1, 2), (2, 1);
+            CREATE TABLE posts (id PRIMARY KEY, tag REFERENCES tags ON DELETE CASCADE ON UPDATE CASCADE);
+            INSERT INTO posts VALUES (1, 1), (2, 1), (3, 2);
+            CREATE TRIGGER gone AFTER DELETE ON posts BEGIN UPDATE tags SET n = n - 1 WHERE id = old.tag; END",
+        )
+        .await;
+        let pushed = db.push((0, 9), &changes).await.map_err(|it| it.contains("wrong parent"));
+        outcomes.push(pushed.and(Ok(db.all("tags").await)));
+    }
+    assert_eq!(outcomes, [Err(true), Err(true), Ok("9|2".into())]);
+}
