@@ -8,4 +8,4 @@ Found by an independent tester. A frozen server thawed beside its replacement, a
 
 **Left.** It learns that from its first heartbeat after the thaw. The catalog itself still checks only the generation.
 
-**Test.** The tester's script. CI has no test of it yet.
+**Test.** `a_page_server_that_was_replaced_under_its_name_uploads_nothing`.

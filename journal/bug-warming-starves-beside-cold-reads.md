@@ -8,4 +8,4 @@ Found by an independent tester. While another team kept the link to the store fu
 
 **Cost.** A team's copies take its share of a full link.
 
-**Test.** The tester's script, which judges by time, passes with the fix. CI has no test of it yet.
+**Test.** `a_warming_gets_its_share_beside_cold_reads`.

@@ -1,5 +1,6 @@
 //! Residents and their homes, through restarts, drains and deaths.
 
+mod busy_link;
 mod erased_rows;
 mod known_damage;
 mod lost_objects;

@@ -4,6 +4,7 @@ mod cache_disk;
 mod commit_order;
 mod lost_objects;
 mod page_memory;
+mod replaced_server;
 mod scratch;
 mod space;
 
