@@ -3,12 +3,14 @@
 use tidewell_catalog_state::backup::{Absence, Canvass, Holdings, Ruling};
 use tidewell_catalog_state::{Backup, MemoryTable, Op, apply};
 use tidewell_core::{DiskId, Handle, Incarnation, Position, SegmentId, Term, Timestamp};
+use tidewell_wire::awaited::Awaited;
+use tidewell_wire::catalog::Command;
 use tidewell_wire::fleet::NodeInfo;
 use tidewell_wire::rebuild::HeldSegment;
-use tidewell_wire::row::{Row, Segment};
+use tidewell_wire::row::{Row, Segment, Unsettled};
 use tidewell_wire::version::{ClusterVersion, Version};
 
-use self::State::{Empty, GivenUp, Old, Restarted, Silent, Sound};
+use self::State::{Drained, Empty, GivenUp, Old, Restarted, Silent, Sound};
 use crate::{DB, owner, segment};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -19,6 +21,8 @@ enum State {
     GivenUp,
     Empty,
     Old,
+    /// It is down too, so the fence doesn't ask it.
+    Drained,
 }
 
 const STATES: [State; 6] = [Sound, Restarted, Silent, GivenUp, Empty, Old];
@@ -67,6 +71,7 @@ fn ruling(table: &MemoryTable, row: &Row, phase: Phase, states: [State; 5]) -> O
         let mut info = node(number);
         match state {
             Sound => {}
+            Drained => continue,
             Restarted | Old => info.incarnation.0 += 10,
             Empty => (info.incarnation.0, info.disk.0) = (20, 20),
             Silent | GivenUp => {
@@ -98,19 +103,40 @@ fn ruling(table: &MemoryTable, row: &Row, phase: Phase, states: [State; 5]) -> O
     is_seen.then(|| held.ruling(row, &canvass))
 }
 
-#[test]
-fn every_commit_stays_on_two_listed_members_less_the_one_bad_disk() {
+fn awake_row() -> Row {
     let mut open = segment(0, Term(1), Position(1));
     for (number, member) in open.members.iter_mut().enumerate() {
         let NodeInfo { disk, incarnation, .. } = node(number);
         (member.disk, member.incarnation, member.handle) = (disk, incarnation, Handle(incarnation.0));
     }
-    let row = Row {
-        term: Term(1),
-        owner: Some(owner(1)),
-        segments: vec![open.clone()],
-        ..Row::new(DB, "shop".into())
+    Row { term: Term(1), owner: Some(owner(1)), segments: vec![open], ..Row::new(DB, "shop".into()) }
+}
+
+#[test]
+fn a_marked_row_waits_for_drained_nodes_until_they_are_retired() {
+    let (mut table, mut row, holders) = (table(), awake_row(), [node(0), node(1)]);
+    let awaited = Awaited { nodes: holders.iter().map(|it| it.name.clone()).collect(), can_give_up: false };
+    let disks = (0..5).map(node).map(|it| (it.name, it.disk)).collect();
+    row.extras.unsettled =
+        Some(Unsettled { segments: vec![SegmentId(1)], disks, awaited: awaited.clone() }.into());
+    let mut after = |ops: [Op; 2]| {
+        for op in ops {
+            apply(&mut table, Timestamp(1), op).applied.verdict.unwrap();
+        }
+        ruling(&table, &row, PHASES[2], [Drained, Drained, Restarted, Restarted, Restarted])
     };
+    after(holders.clone().map(|info| Op::Node { info, alive: false }));
+    let drains =
+        holders.clone().map(|it| Command::Drain { node: it.name, seen: u64::MAX, draining: true }.into());
+    assert!(matches!(after(drains), Some(Ruling::Wait(it)) if it == awaited), "it does without them");
+    let retirements = holders.map(|it| Command::Retire { node: it.name, disk: it.disk }.into());
+    assert!(matches!(after(retirements), Some(Ruling::RollOver(_))));
+}
+
+#[test]
+fn every_commit_stays_on_two_listed_members_less_the_one_bad_disk() {
+    let row = awake_row();
+    let open = row.segments[0].clone();
     let (table, mut roll_overs) = (table(), 0);
     for (phase, case) in
         PHASES.into_iter().flat_map(|phase| (0..6usize.pow(5)).map(move |case| (phase, case)))

@@ -236,7 +236,8 @@ impl Census {
         };
         let unread: Vec<_> = silent.iter().map(|node| (node.clone(), absence(&node.name))).collect();
         let canvass =
-            Canvass::new(table, self.log_nodes.clone(), |disk| self.stamps.get(&disk).copied(), &unread);
+            Canvass::new(table, self.log_nodes.clone(), |disk| self.stamps.get(&disk).copied(), &unread)
+                .explain_drained(|node| absence(&node.name));
         self.holdings
             .iter()
             .filter(|(id, _)| !read::is_spent(table, **id) || read::row(table, **id).is_some())

@@ -214,7 +214,10 @@ async fn canvass(member: &Member, logs: &[Written], silent: &[NodeInfo]) -> Canv
     let stamps = BTreeMap::from_iter(join_all(asked.map(stamp)).await);
     let read = logs.iter().map(|log| log.node.clone()).collect();
     let unread: Vec<_> = silent.iter().map(|node| (node.clone(), absence(&member.gate, node))).collect();
-    member.state.read(|table| Canvass::new(table, read, |disk| stamps.get(&disk).copied(), &unread))
+    member
+        .state
+        .read(|table| Canvass::new(table, read, |disk| stamps.get(&disk).copied(), &unread))
+        .explain_drained(|node| absence(&member.gate, node))
 }
 
 async fn ask<C: Call>(member: &Member, node: &NodeInfo, request: C) -> Option<C::Reply> {

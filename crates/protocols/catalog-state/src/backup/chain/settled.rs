@@ -29,6 +29,8 @@ pub struct Canvass {
     given_up: Vec<NodeInfo>,
     /// Those whose disks are replaced, old or declared lost, as they were before that.
     lost: Vec<NodeInfo>,
+    /// Those that are drained and down, and so weren't asked, or have come back on an old disk. Only a marked row misses them.
+    drained: Vec<(NodeInfo, Absence)>,
     has_restarts: bool,
     /// Every writer knows that the catalog may list its next segment from a later position.
     may_start_later: bool,
@@ -54,13 +56,19 @@ impl Canvass {
             unread.iter().filter(|(_, kind)| *kind == absence).map(|(node, _)| node.clone()).collect()
         };
         let known: Vec<_> = read::nodes(table).into_iter().map(|record| record.state).collect();
-        let in_use = known.iter().filter(|node| {
-            node.info.role == Role::Log && !node.is_retired() && (node.alive || !node.draining)
+        let logs = || known.iter().filter(|node| node.info.role == Role::Log && !node.is_retired());
+        let in_use = logs().filter(|node| node.alive || !node.draining);
+        let asked = || read.iter().chain(unread.iter().map(|(node, _)| node));
+        let is_old = |disk| stamp(disk).is_some_and(|stamp| stamp < read::stamp(table, disk));
+        let is_changed = |old: &NodeInfo| asked().all(|node| node.disk != old.disk) || is_old(old.disk);
+        let drained = logs().filter(|node| node.draining && !node.alive).filter_map(|node| {
+            let old = &node.info;
+            if is_old(old.disk) {
+                return Some((old.clone(), Absence::Lost));
+            }
+            let is_unasked = asked().all(|node| node.name != old.name && node.disk != old.disk);
+            is_unasked.then(|| (old.clone(), Absence::Unexplained))
         });
-        let is_changed = |old: &NodeInfo| {
-            read.iter().chain(unread.iter().map(|(node, _)| node)).all(|node| node.disk != old.disk)
-                || stamp(old.disk).is_some_and(|stamp| stamp < read::stamp(table, old.disk))
-        };
         Self {
             silent: [those(Absence::Unexplained), those(Absence::GivenUp)].concat(),
             given_up: those(Absence::GivenUp),
@@ -69,6 +77,7 @@ impl Canvass {
                 .filter(is_changed)
                 .chain(those(Absence::Lost))
                 .collect(),
+            drained: drained.collect(),
             has_restarts: read
                 .iter()
                 .any(|node| known.iter().all(|old| old.info.incarnation != node.incarnation)),
@@ -78,16 +87,33 @@ impl Canvass {
         }
     }
 
+    /// Takes in what an operator has said of the drained nodes that weren't asked.
+    #[must_use]
+    pub fn explain_drained(mut self, explain: impl Fn(&NodeInfo) -> Absence) -> Self {
+        for (node, absence) in self.drained.iter_mut().filter(|(_, it)| *it == Absence::Unexplained) {
+            *absence = explain(node);
+        }
+        self
+    }
+
     /// For a row that an earlier fence has marked. Any node may have restarted since, and any of its disks have been replaced.
+    /// A drain moves nothing of such a row, so it excuses no node.
     fn since_mark(&self, row: &Row) -> Cow<'_, Self> {
         let Some(mark) = &row.extras.unsettled else { return Cow::Borrowed(self) };
-        let replaced = mark.disks.iter().filter(|(_, disk)| self.nodes().all(|node| node.disk != *disk));
+        let mut since = Self { has_restarts: true, ..self.clone() };
+        let is_marked = |node: &NodeInfo| mark.disks.iter().any(|(_, disk)| *disk == node.disk);
+        for (node, absence) in self.drained.iter().filter(|(node, _)| is_marked(node)) {
+            let those = if *absence == Absence::Lost { &mut since.lost } else { &mut since.silent };
+            those.push(node.clone());
+            since.given_up.extend((*absence == Absence::GivenUp).then(|| node.clone()));
+        }
+        let replaced = mark.disks.iter().filter(|(_, disk)| since.nodes().all(|node| node.disk != *disk));
         let as_it_was = |(name, disk): &(_, DiskId)| {
             let node = self.known.iter().chain(self.nodes()).find(|node| node.name == *name)?;
             Some(NodeInfo { disk: *disk, ..node.clone() })
         };
-        let lost = replaced.filter_map(as_it_was).chain(self.lost.iter().cloned()).collect();
-        Cow::Owned(Self { lost, has_restarts: true, ..self.clone() })
+        let lost = replaced.filter_map(as_it_was).chain(since.lost.iter().cloned()).collect();
+        Cow::Owned(Self { lost, ..since })
     }
 
     fn nodes(&self) -> impl Iterator<Item = &NodeInfo> {
