@@ -2,7 +2,7 @@
 
 **Rule.** No answer shows a commit until three disks know its position. [No other rule](disk-stamps.md#what-no-rule-can-do) can tell two old disks from a commit that was never made.
 
-The third disk is the third member's, or else that of the compute or the page server, whichever first syncs a receipt. An [earlier attempt](bug-two-old-log-disks-lose-commits.md) had only the compute, so one dead log node beside one stalled disk stopped commits. That now takes a third fault. There is no time limit, which would open the gap again.
+The third disk is the third member's, or else that of the compute or the page server, whichever first syncs a receipt. An [earlier attempt](bug-two-old-log-disks-lose-commits.md) had only the compute, so one dead log node beside one stalled disk stopped commits. All three may share a disk, so [other machines stand in](bug-one-bad-disk-stops-commits.md) for a compute whose disk is stuck. There is no time limit, which would open the gap again.
 
 ## Why it is safe
 
@@ -27,7 +27,7 @@ Asking after 4 ms would have left a receipt for every busy database, in a file t
 
 ## Cost
 
-An answer waits for the slowest of three syncs, or for 4 to 7 ms and a witness's sync. A read waits for the commits that it saw. With a member dead, each commit takes two syncs in turn, and none is answered while both witnesses' disks are stalled or failing.
+An answer waits for the slowest of three syncs, or for 4 to 7 ms and a witness's sync. A read waits for the commits that it saw. With a member dead, each commit takes two syncs in turn, and none is answered while the disks of both witnesses and both stand-ins are stalled or failing.
 Until the upgrade to version 8 is final, page servers keep no receipts, so no answer waits.
 
 A witness on the same disk as one of the two log nodes adds nothing. It still releases the answer, or three machines would stop when one dies.

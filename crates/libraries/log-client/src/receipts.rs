@@ -19,12 +19,14 @@ use tidewell_wire::fleet::{Fleet, Role};
 use tidewell_wire::log::{BlindEnd, Ending, KeepReceipts, PollRows, ReadEndings};
 use tidewell_wire::row::Row;
 use tokio::sync::{Notify, watch};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::client::Shared;
 use crate::reserved::Reserved;
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// A little less than a writer takes to repeat a receipt.
+const STUCK_AFTER: Duration = Duration::from_millis(200);
 const CHECK_EVERY: Duration = Duration::from_secs(2);
 /// Long enough for a compute that has just started to [hand on its ends](crate::untold).
 const CHECKS_WITH_ALL_UP: u32 = 30;
@@ -56,12 +58,19 @@ pub struct Receipts {
     changes: watch::Sender<u64>,
     saved: watch::Sender<u64>,
     added: Notify,
+    /// When the first try of the present write began.
+    writing_since: Mutex<Option<Instant>>,
 }
 
 impl Receipts {
     pub fn load(folder: &Path) -> Self {
-        let (changes, saved, added) = Default::default();
-        Self { stored: Stored::load(folder).unwrap_or_default().into(), changes, saved, added }
+        let (changes, saved, added, writing_since) = Default::default();
+        Self { stored: Stored::load(folder).unwrap_or_default().into(), changes, saved, added, writing_since }
+    }
+
+    /// Whether this node's disk hangs or fails.
+    pub fn is_stuck(&self) -> bool {
+        self.writing_since.lock().is_some_and(|since| since.elapsed() >= STUCK_AFTER)
     }
 
     /// Changes the list at once. The future ends when the new receipts are synced.
@@ -111,19 +120,24 @@ fn are_all_computes_up(fleet: &Fleet) -> bool {
 impl Shared {
     pub async fn save_receipts(self: Arc<Self>) {
         let folder = self.node.args.data_dir.clone();
+        let writing_since = &self.receipts.writing_since;
+        *writing_since.lock() = Some(Instant::now());
         tokio::task::spawn_blocking(move || Stored::reserve(&folder)).await.ok();
+        *writing_since.lock() = None;
         let (mut changes, saved) = (self.receipts.changes.subscribe(), &self.receipts.saved);
         loop {
             let count =
                 *changes.wait_for(|count| *count > *saved.borrow()).await.expect("it holds the sender");
             let (mut next, folder) = (self.receipts.stored.lock().clone(), self.node.args.data_dir.clone());
             next.serial += 1;
+            writing_since.lock().get_or_insert_with(Instant::now);
             let save = tokio::task::spawn_blocking(move || next.save(&folder));
             if let Err(error) = save.await.map_err(std::io::Error::other).flatten() {
                 tracing::warn!(%error, "can't save the receipts of commits that have only two copies");
                 sleep(RETRY_PAUSE).await;
             } else {
                 self.receipts.stored.lock().serial += 1;
+                *writing_since.lock() = None;
                 saved.send_replace(count);
             }
         }

@@ -1,8 +1,10 @@
 //! Takes writers' receipts to their witnesses, which are this node and each database's page server, and asks for them back.
 //!
+//! Those two may share a disk with the late log node. So while this node's disk is stuck, other machines stand in.
+//!
 //! A witness has one batch at a time, so one write serves all the databases that wait.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,6 +21,7 @@ pub const SEGMENTS_ASKED_MAX: usize = 4096;
 /// A writer repeats a receipt that gets no answer. This only keeps calls from piling up behind a stalled disk.
 const SYNC_TIME_MAX: Duration = Duration::from_secs(20);
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(1);
+const STAND_INS: usize = 2;
 
 /// What a witness has yet to be sent.
 #[derive(Default)]
@@ -28,15 +31,35 @@ pub struct Unsent {
     pub caught_up: BTreeMap<SegmentId, Position>,
 }
 
+fn is_witness(node: &NodeState) -> bool {
+    node.alive && matches!(node.info.role, Role::Compute | Role::Page)
+}
+
 impl Shared {
     pub fn tell_witnesses(self: &Arc<Self>, page_server: Option<NodeName>, add: impl Fn(&mut Unsent)) {
-        let page_server = page_server.filter(|_| self.node.versions().may_use(Version::RELEASE_0_3));
-        for witness in page_server.into_iter().chain([self.node.info.name.clone()]) {
+        let mut others = BTreeSet::new();
+        if self.node.versions().may_use(Version::RELEASE_0_3) {
+            others.extend(page_server);
+            if self.receipts.is_stuck() {
+                others.extend(self.stand_ins());
+            }
+        }
+        for witness in others.into_iter().chain([self.node.info.name.clone()]) {
             add(self.unsent.lock().entry(witness).or_insert_with_key(|witness| {
                 tokio::spawn(self.clone().supply(witness.clone()));
                 Unsent::default()
             }));
         }
+    }
+
+    /// Witnesses that each have another machine. They follow this node by name, which spreads the work.
+    fn stand_ins(&self) -> Vec<NodeName> {
+        let (fleet, own) = (self.node.fleet(), &self.node.info);
+        let mut nodes = Vec::from_iter(fleet.nodes.values().filter(|node| is_witness(node)));
+        nodes.sort_by_key(|node| (!node.takes_work(), node.info.name < own.name));
+        let mut machines = BTreeSet::from([&own.machine]);
+        let apart = nodes.into_iter().filter(|node| machines.insert(&node.info.machine));
+        apart.take(STAND_INS).map(|node| node.info.name.clone()).collect()
     }
 
     /// Runs for as long as the witness has an entry in `unsent`.
@@ -72,13 +95,11 @@ impl Shared {
 
     /// Answers take-overs. A witness that is silent isn't waited for, since its disk may be lost. It reports when it is back.
     pub async fn canvass(self: Arc<Self>) {
-        let is_witness =
-            |node: &&NodeState| node.alive && matches!(node.info.role, Role::Compute | Role::Page);
         loop {
             let askers = self.canvassers.next().await;
             let question = ReadReceipts(askers.iter().map(|(_, segment)| *segment).collect());
             let (fleet, deadline) = (self.node.fleet(), Instant::now() + ANSWER_TIME_MAX);
-            let witnesses = fleet.nodes.values().filter(is_witness);
+            let witnesses = fleet.nodes.values().filter(|node| is_witness(node));
             let calls: Vec<_> =
                 witnesses.map(|node| self.node.link(&node.info.name).call(&question)).collect();
             let mut receipts = self.receipts.of(&question.0);

@@ -236,6 +236,23 @@ fn commits_go_on_with_two_log_nodes_while_their_page_servers_disk_is_stalled() {
     });
 }
 
+/// That is one fault where a machine's roles share a disk.
+#[test]
+fn commits_go_on_with_two_log_nodes_while_both_witnesses_disks_are_stalled() {
+    play_with(&[AWAKE], async |scene| {
+        let (lab, shop) = (&scene.lab, create(&scene.lab, "shop").await);
+        let (row, two) = (api(lab, 0).show("shop").await, members(lab, "shop").await[..2].to_vec());
+        for role in ["compute", "page_server"] {
+            lab.stall_disk(lab.named(row[role].as_str().unwrap()).unwrap());
+        }
+        lab.role("log").into_iter().filter(|node| !two.contains(node)).for_each(|node| lab.kill(node));
+        for _ in 0..10 {
+            timeout(Duration::from_secs(1), shop.run(SMALL)).await.expect("it commits");
+        }
+        assert_eq!(shop.value("SELECT count(*) FROM t").await, 10);
+    });
+}
+
 #[test]
 fn no_read_shows_a_commit_that_only_two_disks_know_of() {
     play_with(&[AWAKE], async |scene| {
