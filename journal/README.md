@@ -958,3 +958,11 @@ Each file says what is left of its bug, if anything.
 - [Commits go on over a large transaction's lost upload (open)](bug-commits-go-on-over-a-lost-large-upload.md)
 - [A lost chunk of records bars a restore past it (open)](bug-lost-records-bar-a-restore.md)
 - [An old overdraft bars a full database's deletions (open)](bug-old-overdraft-bars-deletions.md)
+- [A push's late cascade left a wrong count](bug-late-cascade-of-a-push-leaves-a-wrong-count.md)
+- [The only writer is refused for good by its triggers](bug-lone-copy-is-refused-for-good-by-its-triggers.md)
+- [A pulled upsert deleted the children that should follow](bug-pulled-upsert-deletes-the-children-that-should-follow.md)
+- [A push overwrote a total of today](bug-push-overwrites-a-total-of-today.md)
+- [A push skipped triggers that only refuse](bug-push-skips-triggers-that-refuse.md)
+- [The same change on two devices stops a copy for good](bug-same-change-on-two-devices-stops-a-copy-for-good.md)
+- [A table that was no copy stopped Alembic's rebuild](bug-unrelated-table-stops-alembics-rebuild.md)
+- [An upsert of a parent is refused after a pull](bug-upsert-of-a-parent-is-refused-after-a-pull.md)
