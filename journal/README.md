@@ -966,3 +966,5 @@ Each file says what is left of its bug, if anything.
 - [The same change on two devices stops a copy for good](bug-same-change-on-two-devices-stops-a-copy-for-good.md)
 - [A table that was no copy stopped Alembic's rebuild](bug-unrelated-table-stops-alembics-rebuild.md)
 - [An upsert of a parent is refused after a pull](bug-upsert-of-a-parent-is-refused-after-a-pull.md)
+- [A drain of silent log nodes loses a waiting database's commits](bug-drain-settles-a-waiting-roll-over.md)
+- [One machine's bad disk stops reads and commits](bug-one-bad-disk-stops-commits.md)

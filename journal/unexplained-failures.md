@@ -70,3 +70,13 @@ Of the 239 scripts of bugs that were fixed before 7bae59b3, 179 were run on 6323
 
 One **failed**, and passes on 7bae59b3. It starts a log node's folder under a new name, retires the old name, and waits for the new one to be healthy. A folder now keeps its name on purpose, so the new name never appears.
 A copy that retires nothing, and checks the same commits after the same rebuild, passes. So does the script's control.
+
+## Under a load of over 200 on 32 cores
+
+At d32bbf74, three tests failed while builds and other tests shared the machine. Nothing was changed for them.
+
+- The short fault run (seed 3077365880) failed `Progress`: two full reads got no answer in 120 s. Both databases were read whole right afterwards, in 19 s each.
+- In the run with real clients, `@libsql/client`'s replica printed a line that wasn't JSON, while other first pulls got 503. Its line wasn't kept. A creation took 35 s in that run.
+- `readers_that_scan_or_sort_are_all_answered` got `SQLITE_NOMEM`.
+
+Neither fault run lost a commit or gave a wrong answer, and both passed at a load of about 50, the first on another seed. That too little CPU caused all three is inferred.
