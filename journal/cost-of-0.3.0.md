@@ -1,5 +1,7 @@
 # What the fixes of 0.3.0 cost
 
+These figures are for bafb9d0f. They do not cover the later fixes, up to 3ef96c47.
+
 256 clients on one database commit more slowly, and a wake takes more of the catalog's CPU. The median waits of cold reads, cold writes, single commits and first pages stay within the old range.
 
 Release builds of 7bae59b3 (0.2.0) and bafb9d0f (0.3.0) ran in turn, three times each with no warm-up run, on one otherwise idle 32-core AMD EPYC virtual machine. The generator's source is the same in both. Every answer was checked, and none failed.
