@@ -163,6 +163,13 @@ impl<'a> Nemesis<'a> {
                 .await?;
             }
             Step::AwaitCommits => self.workload.require_progress().await.then_some(())?,
+            Step::AwaitCommitsWithout(away) => {
+                for (index, gateway) in nodes_of(&["gateway"]).iter().enumerate() {
+                    if !away.contains(gateway) {
+                        self.workload.require_progress_in(&lab.session.through(index)).await.then_some(())?;
+                    }
+                }
+            }
             Step::Errand { errand, seed, meanwhile } => {
                 self.note(format!("errand {errand:?}"));
                 let errand = errand.run(lab, self.workload, Rng::with_seed(seed));

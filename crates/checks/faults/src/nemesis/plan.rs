@@ -83,6 +83,8 @@ pub enum Step {
     },
     /// Each database commits once more.
     AwaitCommits,
+    /// It does so through each gateway that isn't one of these nodes.
+    AwaitCommitsWithout(Vec<NodeId>),
     /// The other steps go on beside it.
     Errand {
         errand: Errand,

@@ -24,7 +24,9 @@ pub(super) fn plan(rng: &mut Rng) -> Vec<Step> {
     let (away, other) = (rng.usize(1..3), rng.usize(..3));
     let mut steps = vec![wait(500..2000, rng), harm(other, Harm::Pause), wait(20..300, rng), Step::Heal];
     if rng.u8(..4) > 0 {
-        steps.extend([harm(away, outage), wait(0..3000, rng), Step::AwaitCommits, Step::Heal]);
+        // A gateway in that zone can only hold a request, and refuse it.
+        let commits = Step::AwaitCommitsWithout(zones[away].clone());
+        steps.extend([harm(away, outage), wait(0..3000, rng), commits, Step::Heal]);
         steps.push(Step::Wait { ms: HEALTH_LAG_MS });
     }
     steps.extend([Step::LoseZone(zones[other].clone()), wait(0..3000, rng), Step::Heal]);

@@ -161,11 +161,16 @@ impl Workload {
 
     /// Requires a commit of every database that isn't resting, or deleted meanwhile.
     pub async fn require_progress(&self) -> bool {
+        self.require_progress_in(&self.session).await
+    }
+
+    /// The same, through the gateways of that session.
+    pub async fn require_progress_in(&self, session: &Session) -> bool {
         let commit = async |database: Arc<Database>| {
             let deleted = || !self.databases().iter().any(|live| live.life == database.life);
             // In a task of its own, so that a write which outlasts the patience is still recorded.
             let touch = || {
-                let (session, database) = (self.session.clone(), database.clone());
+                let (session, database) = (session.clone(), database.clone());
                 self.tasks.spawn(async move { session.touch(&database).await.is_ok() })
             };
             let done = patiently(|| async { (deleted() || touch().await.unwrap()).then_some(()) });
