@@ -111,10 +111,19 @@ impl Tenant {
     async fn reset(&self) {
         let (name, moved) = (self.application.name, 10 * self.transfers("its last row").await);
         let parent = self.admin.database(&format!("{name}-parent"));
-        parent.run(&format!("UPDATE accounts SET n = iif(id = 1, -{moved}, {moved})")).await;
         let notes: Vec<_> = (1..=self.notes).map(|id| format!("({id})")).collect();
-        parent.run(&format!("INSERT OR IGNORE INTO notes VALUES {}", notes.join(", "))).await;
-        self.admin.post(&format!("databases/{name}/reset"), Value::Null).await;
+        let catch_up = format!(
+            "UPDATE accounts SET n = iif(id = 1, -{moved}, {moved}); INSERT OR IGNORE INTO notes VALUES {}",
+            notes.join(", ")
+        );
+        // This gateway holds a call for only a second, which a wake or an upload can outlast.
+        eventually("the parent catches up", async || parent.script(&catch_up).await.is_ok()).await;
+        let path = format!("databases/{name}/reset");
+        eventually("it is reset", async || match self.admin.call("POST", &path, Value::Null).await {
+            Err(failure) if failure.status == 503 || failure.code == "OUTCOME_UNKNOWN" => false,
+            outcome => outcome.map(|_| true).unwrap(),
+        })
+        .await;
     }
 
     /// Waits, for a while, until it has no transaction open.
