@@ -968,3 +968,4 @@ Each file says what is left of its bug, if anything.
 - [An upsert of a parent is refused after a pull](bug-upsert-of-a-parent-is-refused-after-a-pull.md)
 - [A drain of silent log nodes loses a waiting database's commits](bug-drain-settles-a-waiting-roll-over.md)
 - [One machine's bad disk stops reads and commits](bug-one-bad-disk-stops-commits.md)
+- [The episode of lost zones asked for commits through the zone that it had cut off](bug-zones-probe-asks-a-cut-off-gateway.md)
