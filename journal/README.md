@@ -969,3 +969,4 @@ Each file says what is left of its bug, if anything.
 - [A drain of silent log nodes loses a waiting database's commits](bug-drain-settles-a-waiting-roll-over.md)
 - [One machine's bad disk stops reads and commits](bug-one-bad-disk-stops-commits.md)
 - [The episode of lost zones asked for commits through the zone that it had cut off](bug-zones-probe-asks-a-cut-off-gateway.md)
+- [A rolling upgrade fails a push (open)](bug-upgrade-fails-a-push.md)
