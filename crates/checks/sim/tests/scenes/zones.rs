@@ -28,6 +28,8 @@ fn a_hiccup_leaves_no_zone_out_of_a_segment() {
     play_with(OPTIONS, async |scene| {
         let (lab, [.., late]) = (&scene.lab, logs(&scene.lab));
         let shop = crate::api(lab, 0).create("shop").await;
+        // A compute knows of a zone only from its next heartbeat on, and the cluster has just formed.
+        sleep_ms(2000).await;
         lab.pause(late);
         let hiccup = async {
             sleep_ms(300).await;
