@@ -7,7 +7,7 @@ use axum::Json;
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use tidewell_core::Timestamp;
-use tidewell_hrana::Value;
+use tidewell_hrana::{Batch, Stmt, Value};
 use tidewell_wire::catalog::{Command, Lookup, Refusal};
 use tidewell_wire::row::Row;
 use utoipa::{IntoParams, ToSchema};
@@ -23,6 +23,7 @@ use crate::body::Charge;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
 use crate::routing::Meant;
+use crate::sql::failure_of_read;
 
 const EXPIRES_IN_S_MAX: u64 = 3660 * 24 * 60 * 60;
 const SCHEMA: &str = "SELECT tbl_name, type, name, sql FROM sqlite_schema
@@ -182,8 +183,12 @@ pub async fn diff(
     };
     let against = grant.name_of(&other);
     let read = async |row| {
-        let (_, schema, mut charge) = gateway.read(&grant, row, SCHEMA).await?;
+        let (batch, mut charge) =
+            (Batch::transaction("BEGIN READONLY", [Stmt::new(SCHEMA)]), Charge::default());
+        let (_, result) =
+            gateway.run_batch(&grant, &row, batch, &mut charge).await.map_err(failure_of_read)?;
         charge.end_parsing();
+        let schema = result.whole().map_err(Failure::of_statement)?.into_iter().nth(1).unwrap_or_default();
         Ok::<_, Failure>((schema, charge))
     };
     let (before, after) = tokio::try_join!(read(other), read(row))?;

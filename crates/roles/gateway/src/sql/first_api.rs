@@ -59,7 +59,7 @@ fn statement(json: Json) -> Result<Stmt> {
 }
 
 /// A value as plain JSON.
-struct Plain(Value);
+pub struct Plain(pub Value);
 
 impl Serialize for Plain {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
@@ -80,13 +80,13 @@ impl Serialize for Plain {
 
 /// A statement's result as plain JSON.
 #[derive(Serialize)]
-pub struct PlainTable {
+struct PlainTable {
     columns: Vec<Option<String>>,
     rows: Vec<Vec<Plain>>,
 }
 
 impl PlainTable {
-    pub fn new(cols: Vec<Col>, rows: Vec<Vec<Value>>) -> Self {
+    fn new(cols: Vec<Col>, rows: Vec<Vec<Value>>) -> Self {
         let columns = cols.into_iter().map(|col| col.name).collect();
         let rows = rows.into_iter().map(|row| row.into_iter().map(Plain).collect()).collect();
         Self { columns, rows }

@@ -16,6 +16,7 @@ mod large_push;
 mod mark;
 mod outline;
 mod own;
+mod plain_rows;
 mod protobuf;
 mod slow;
 mod socket;
@@ -24,8 +25,9 @@ mod stranded;
 mod translate;
 
 pub use address::Address;
-pub use first_api::PlainTable;
 pub use forward::trivial_query;
 pub use http::{MIN_POSITION, POSITION, admit, answer, identified, pass_through, relay, respond, streamed};
+pub use own::OwnClient;
+pub use plain_rows::PlainRows;
 pub use slow::TRACES_AT_ONCE;
 pub use translate::{failure_of_read, no_room_for_read};

@@ -9,13 +9,40 @@ use tidewell_wire::row::Row;
 use super::forward::Sender;
 use super::translate::Translator;
 use crate::auth::Grant;
-use crate::body::Charge;
+use crate::body::{Allowance, Charge};
 use crate::failure::Result;
 use crate::gateway::Gateway;
 use crate::routing::{Destination, Meant};
 
+/// Stands for a client with this grant, on this database and no later one of its name.
+pub struct OwnClient<'a> {
+    gateway: &'a Arc<Gateway>,
+    grant: &'a Grant,
+    name: String,
+    meant: Meant,
+    allowance: Allowance,
+}
+
+impl<'a> OwnClient<'a> {
+    pub fn new(gateway: &'a Arc<Gateway>, grant: &'a Grant, row: &Row) -> Self {
+        let name = if grant.owner().is_some() { row.full_name() } else { row.name.clone() };
+        Self { gateway, grant, name, meant: Meant::Exactly(row.id), allowance: Allowance::default() }
+    }
+
+    pub fn translator(&self) -> Translator<'_> {
+        Translator {
+            id: Default::default(),
+            gateway: self.gateway,
+            to: Destination { grant: self.grant, name: &self.name, meant: self.meant, replica: false },
+            manner: Default::default(),
+            min_position: None,
+            allowance: &self.allowance,
+            sender: Sender::Http,
+        }
+    }
+}
+
 impl Gateway {
-    /// Runs a batch as a client with this grant would, on this database and no later one of its name.
     pub async fn run_batch(
         self: &Arc<Self>,
         grant: &Grant,
@@ -23,16 +50,6 @@ impl Gateway {
         batch: Batch,
         charge: &mut Charge,
     ) -> Result<(Position, BatchResult)> {
-        let name = if grant.owner().is_some() { row.full_name() } else { row.name.clone() };
-        let translator = Translator {
-            id: Default::default(),
-            gateway: self,
-            to: Destination { grant, name: &name, meant: Meant::Exactly(row.id), replica: false },
-            manner: Default::default(),
-            min_position: None,
-            allowance: &Default::default(),
-            sender: Sender::Http,
-        };
-        translator.batch(batch, charge).await
+        OwnClient::new(self, grant, row).translator().batch(batch, charge).await
     }
 }

@@ -28,7 +28,7 @@ use crate::routing::Destination;
 
 /// For a request and for a pipeline's answer. Escapes can make a text six times as long, and a request must fit in a
 /// message between nodes.
-const JSON_BYTES_MAX: usize = 128 << 20;
+pub const JSON_BYTES_MAX: usize = 128 << 20;
 const FETCH_BYTES: usize = 256 << 10;
 /// A longer line than this doesn't share its buffer with those after it.
 const LONG_LINE_BYTES: usize = 256 << 10;

@@ -2,7 +2,7 @@
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use serde_json::Value;
+use serde_json::{Value, json};
 use tidewell_testkit::{Api, eventually};
 
 use super::{peak_mib, series, team};
@@ -68,5 +68,34 @@ async fn slow_downloads_keep_no_turn_at_preparing_one() {
         for (method, path) in [("POST", "/db/app/pull-updates"), ("GET", "/api/v1/databases/app/file")] {
             unread.push(Api::send(red.request(method, path)).await.expect(path));
         }
+    }
+}
+
+#[tokio::test]
+async fn a_query_on_each_database_holds_little_more_than_its_lines() {
+    let cluster = start(&[]).await;
+    let red = &team(&cluster, "red").await;
+    // It widens on the small answers, and then meets the large ones together.
+    let length = |at| if at < 20 { 1 } else { 400_000 };
+    futures::future::join_all((0..60).map(async |at| {
+        red.create(&format!("d{at:02}"))
+            .await
+            .run(&format!("CREATE TABLE t AS SELECT {} x", length(at)))
+            .await
+    }))
+    .await;
+    let before = peak_mib(&cluster, "gateway-1");
+    let query = json!({"sql": "SELECT value % 10 AS n FROM t, generate_series(1, t.x)", "prefix": "d"});
+    let answer = Api::send(red.request("POST", "/api/v1/queries").json(&query)).await.unwrap();
+    let answer = answer.text().await.unwrap();
+    let grown = peak_mib(&cluster, "gateway-1") - before;
+    assert!(grown < 400, "the gateway grew by {grown} MiB");
+    let mut lines = Vec::from_iter(answer.lines());
+    assert_eq!((lines.pop(), lines.len()), (Some(r#"{"done":true}"#), 60));
+    lines.sort();
+    for (at, line) in lines.into_iter().enumerate() {
+        let rows = Vec::from_iter((1..=length(at)).map(|value| format!("[{}]", value % 10))).join(",");
+        let right = format!(r#"{{"database":"d{at:02}","position":1,"columns":["n"],"rows":[{rows}]}}"#);
+        assert!(line == right, "{}", &line[..line.len().min(100)]);
     }
 }

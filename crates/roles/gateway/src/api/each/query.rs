@@ -13,9 +13,8 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use tidewell_core::Position;
 use tidewell_engine::verb;
-use tidewell_hrana::{Batch, Stmt, StmtResult, Verb};
+use tidewell_hrana::Verb;
 use tidewell_shares::Permit;
 use tidewell_wire::migrations::Selection;
 use tidewell_wire::row::Row;
@@ -27,10 +26,9 @@ use super::{AT_ONCE_MAX, GROWTH, UNTIL_SERVED};
 use crate::api::Shared;
 use crate::api::extract::{Input, Manager};
 use crate::auth::Grant;
-use crate::body::Charge;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
-use crate::sql::{PlainTable, failure_of_read, no_room_for_read};
+use crate::sql::{OwnClient, PlainRows, failure_of_read, no_room_for_read};
 
 /// About how much the answers under way may add up to, which leaves most of the team's share to its applications.
 const HELD_BYTES: usize = 16 << 20;
@@ -47,12 +45,13 @@ pub struct QueryOnEach {
     team: Option<String>,
 }
 
-#[derive(Serialize)]
-struct Rows<'a> {
-    database: &'a str,
-    position: u64,
-    #[serde(flatten)]
-    table: PlainTable,
+/// A line, in pieces.
+type Line = Vec<Bytes>;
+
+fn line_of_rows(database: &str, PlainRows { position, columns, pieces }: PlainRows) -> Line {
+    let (database, position, columns) = (json!(database), position.0, json!(columns));
+    let start = format!(r#"{{"database":{database},"position":{position},"columns":{columns},"rows":["#);
+    [start.into()].into_iter().chain(pieces).chain(["]}\n".into()]).collect()
 }
 
 fn line(value: &impl Serialize) -> Vec<u8> {
@@ -71,42 +70,27 @@ struct Asked {
 }
 
 impl Gateway {
-    pub(in crate::api) async fn read(
-        self: &Arc<Self>,
-        grant: &Grant,
-        row: Row,
-        sql: &str,
-    ) -> Result<(Position, StmtResult, Charge)> {
-        let (batch, mut charge) = (Batch::transaction("BEGIN READONLY", [Stmt::new(sql)]), Charge::default());
-        let (position, result) =
-            self.run_batch(grant, &row, batch, &mut charge).await.map_err(failure_of_read)?;
-        let results = result.whole().map_err(Failure::of_statement)?;
-        Ok((position, results.into_iter().nth(1).unwrap_or_default(), charge))
-    }
-
     /// Fails only if the token has ended.
-    async fn line_of(self: Arc<Self>, asked: Arc<Asked>, mut row: Row) -> Result<Bytes> {
+    async fn line_of(self: Arc<Self>, asked: Arc<Asked>, mut row: Row) -> Result<Line> {
         let (Asked { grant, selection, sql, crowded }, lacked_room) = (&*asked, &AtomicBool::new(false));
         let gateway = &self;
-        let read = |row, _| async move {
+        let read = |row: Row, _| async move {
             let _turn = if lacked_room.load(Relaxed) { Some(crowded.lock().await) } else { None };
-            gateway
-                .read(grant, row, sql)
+            OwnClient::new(gateway, grant, &row)
+                .translator()
+                .plain_rows(sql)
                 .await
+                .map_err(failure_of_read)
                 .inspect_err(|it| _ = lacked_room.fetch_or(*it == no_room_for_read(), Relaxed))
         };
         let outcome = self.visit(selection, &mut row, read).await;
         let database = row.own_name();
         match outcome {
-            Ok(None) => Ok(Bytes::new()),
-            Ok(Some((position, StmtResult { cols, rows, .. }, charge))) => Ok(charge.attach(line(&Rows {
-                database,
-                position: position.0,
-                table: PlainTable::new(cols, rows),
-            }))),
+            Ok(None) => Ok(Line::new()),
+            Ok(Some(rows)) => Ok(line_of_rows(database, rows)),
             Err(failure) if failure.status == StatusCode::UNAUTHORIZED => Err(failure),
             Err(Failure { code, message, .. }) => {
-                Ok(line(&json!({"database": database, "code": code, "message": message})).into())
+                Ok(vec![line(&json!({"database": database, "code": code, "message": message})).into()])
             }
         }
     }
@@ -117,7 +101,7 @@ struct Visits {
     gateway: Arc<Gateway>,
     asked: Arc<Asked>,
     rows: BoxStream<'static, Result<Row>>,
-    running: JoinSet<Result<Bytes>>,
+    running: JoinSet<Result<Line>>,
     answers: usize,
     bytes: usize,
     _turn: Permit,
@@ -129,7 +113,7 @@ fn width(answers: usize, bytes: usize) -> usize {
 }
 
 impl Visits {
-    async fn next(&mut self) -> Result<Option<Bytes>> {
+    async fn next(&mut self) -> Result<Option<Line>> {
         while self.running.len() < width(self.answers, self.bytes)
             && let Some(row) = self.rows.try_next().await?
         {
@@ -137,7 +121,8 @@ impl Visits {
         }
         let Some(ended) = self.running.join_next().await else { return Ok(None) };
         let line = ended.map_err(Failure::unavailable)??;
-        (self.answers, self.bytes) = (self.answers + 1, self.bytes + line.len());
+        (self.answers, self.bytes) =
+            (self.answers + 1, self.bytes + line.iter().map(Bytes::len).sum::<usize>());
         Ok(Some(line))
     }
 }
@@ -165,10 +150,10 @@ pub async fn query_each(
     let rows = gateway.clone().selected(selection, None, UNTIL_SERVED).fuse().boxed();
     let visits = Visits { gateway, asked, rows, running: JoinSet::new(), answers: 0, bytes: 0, _turn: turn };
     let visits = stream::try_unfold(visits, async |mut visits| {
-        Ok::<_, Failure>(visits.next().await?.map(|line| (line, visits)))
+        Ok::<_, Failure>(visits.next().await?.map(|line| (stream::iter(line).map(Ok::<_, Failure>), visits)))
     });
     let end = stream::iter([Ok(line(&json!({"done": true})).into())]);
-    let lines = visits.chain(end).map_err(|failure| std::io::Error::other(failure.message));
+    let lines = visits.try_flatten().chain(end).map_err(|failure| std::io::Error::other(failure.message));
     Ok(([(header::CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)).into_response())
 }
 
