@@ -10,7 +10,7 @@
 
 use memchr::memmem;
 
-use crate::{Step, StreamRequest, Value};
+use crate::{BatchResult, Step, StreamRequest, Value};
 
 pub const MARKS_TABLE: &str = "turso_sync_last_change_id";
 pub const CREATE_MARKS: &str = "CREATE TABLE IF NOT EXISTS turso_sync_last_change_id \
@@ -68,6 +68,15 @@ impl<'a> Push<'a> {
 pub fn reader_of_mark(requests: &[StreamRequest]) -> Option<&str> {
     let [step] = only_batch(requests)? else { return None };
     step.stmt.args.first().filter(|_| is(step, READ_MARK))?.as_text()
+}
+
+/// Whether the answer to that tells the client that it has never pushed.
+pub fn finds_no_mark(result: &BatchResult) -> bool {
+    match (&result.step_results[..], &result.step_errors[..]) {
+        ([Some(read)], _) => read.rows.is_empty(),
+        (_, [Some(error)]) => error.message.contains("no such table"),
+        _ => false,
+    }
 }
 
 /// Whether a pipeline's JSON begins as a push's does.

@@ -408,6 +408,11 @@ pub enum Command {
         node: NodeName,
         again_ms: u64,
     },
+    /// Clears the row's `has_namesakes`. Superseded if it may have got its name since this `version`.
+    ForgetNamesakes {
+        database: DatabaseId,
+        version: u64,
+    },
 }
 
 /// Asks for the nodes under which databases are [noted](Command::NoteAbsentees).

@@ -104,6 +104,10 @@ stored::extras! {
     76 => overdrawn_from: Option<u32>,
     /// What reads have found missing or damaged. Each stays until its page server finds it sound, or no longer in use.
     75 => suspects: Vec<tidewell_core::Suspect>,
+    /// The latest names that it has given up, the oldest first.
+    90 => former_names: Vec<String>,
+    /// A [namesake](crate::trash::ListNamesakes) had its name before it, and copies may have pushed to that one.
+    91 => has_namesakes: bool,
     /// The marks of local copies that a restore or a reset has taken from it, until they are written again.
     63 => owed_marks: Vec<crate::sync::OwedMark>,
 }

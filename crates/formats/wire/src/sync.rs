@@ -67,7 +67,21 @@ impl OwedMark {
     const CLIENT_BYTES_MAX: usize = 128;
 
     pub fn new(client: &str, generation: i64, change: i64) -> Option<Self> {
-        (client.len() <= Self::CLIENT_BYTES_MAX).then(|| Self { client: client.into(), generation, change })
+        (1..=Self::CLIENT_BYTES_MAX).contains(&client.len()).then(|| Self {
+            client: client.into(),
+            generation,
+            change,
+        })
+    }
+
+    /// Stands for all the marks that the database had at a position. It has no client.
+    pub fn all_at(position: Position) -> Self {
+        Self { client: String::new(), generation: position.0 as i64, change: 0 }
+    }
+
+    /// The position, if it stands for [all](Self::all_at).
+    pub fn position(&self) -> Option<Position> {
+        self.client.is_empty().then_some(Position(self.generation as u64))
     }
 
     /// As many of the last as a row may hold.

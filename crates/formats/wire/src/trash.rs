@@ -26,7 +26,17 @@ pub struct ListTrash {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadTrashed(pub DatabaseId);
 
+/// Lists by id the databases of a team that have had this name, and have been renamed or are in the trash.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListNamesakes {
+    pub team: Option<String>,
+    pub name: String,
+    pub after: Option<DatabaseId>,
+    pub limit: u32,
+}
+
 crate::calls! {
+    0x01dc: ListNamesakes => Answer<Vec<Row>>;
     0x01d0: ListTrash => Answer<Vec<Trashed>>;
     0x01d1: ReadTrashed => Answer<Option<Trashed>>;
 }

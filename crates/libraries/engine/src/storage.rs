@@ -52,6 +52,21 @@ pub trait Storage: Send + Sync {
     fn owes_marks(&self) -> bool {
         false
     }
+
+    /// Tells this database from its branches, and from imports of its file.
+    fn identity(&self) -> String {
+        String::new()
+    }
+
+    /// Whether copies may have pushed to an earlier database of its name.
+    fn may_have_namesakes(&self) -> bool {
+        true
+    }
+
+    /// Whether its last primary may have been of release 0.2.0.
+    fn is_upgrading(&self) -> bool {
+        false
+    }
 }
 
 /// The database at one position. Its pages must stay readable until it is dropped.

@@ -165,7 +165,11 @@ impl Entry {
     fn index_keys(&self) -> BTreeSet<Vec<u8>> {
         let id = self.row.id;
         let duties = duties(&self.row).into_iter().map(|(node, duty)| keys::duty(node, id, duty));
-        duties.chain(self.due().map(|at| keys::due(at, id))).chain(self.trash_keys()).collect()
+        duties
+            .chain(self.due().map(|at| keys::due(at, id)))
+            .chain(self.trash_keys())
+            .chain(self.former_name_keys())
+            .collect()
     }
 
     /// The name that leads to it, if any does.

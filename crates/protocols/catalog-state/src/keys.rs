@@ -24,7 +24,8 @@
 //! | `b` ancestor, pin, branch | nothing: the branch shares that pin |
 //! | `l` ancestor, pin | the objects that the pin's branch uses. Without this key it may use any |
 //! | `D` team or all, name, database | nothing: it is in the trash |
-//! | `E` team, time, database | the same |
+//! | `m` team or none, name, database | nothing: it has [had that name](crate::namesakes) |
+//! | `E` team, time, database | nothing: it is in the trash |
 //! | `Z` team | how many bytes its trash stores |
 //! | `A` team or all, time, number | an entry of the audit log |
 //! | `G` team or all | a count that earlier releases left, and that nothing reads |
@@ -227,6 +228,10 @@ fn of_team(kind: u8, team: &str) -> Vec<u8> {
 pub fn trash_named(team: Option<&str>, name: Option<&str>) -> Vec<u8> {
     let name = name.map(|name| [name.as_bytes(), b"\0"].concat());
     [of_team(b'D', team.unwrap_or_default()), name.unwrap_or_default()].concat()
+}
+
+pub fn formerly_named(team: Option<&str>, name: &str) -> Vec<u8> {
+    [&of_team(b'm', team.unwrap_or_default()), name.as_bytes(), b"\0"].concat()
 }
 
 pub fn trash_by_age(team: &str, at: Option<Timestamp>) -> Vec<u8> {

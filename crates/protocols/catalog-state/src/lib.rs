@@ -25,6 +25,7 @@ mod ledger;
 mod loans;
 mod migrations;
 mod names;
+mod namesakes;
 mod nodes;
 mod op;
 mod pauses;

@@ -370,6 +370,7 @@ impl<'a, T: TableMut> Machine<'a, T> {
                 entry.row.extras.owed_marks = marks;
                 Ok(())
             }),
+            Command::ForgetNamesakes { database, version } => self.forget_namesakes(database, version),
             Command::RaiseFramesFrom { database, history, position } => self.edit(database, |_, entry| {
                 require(entry.row.history() == history)?;
                 let from = &mut entry.row.extras.frames_from;
@@ -457,6 +458,7 @@ impl<'a, T: TableMut> Machine<'a, T> {
 
     pub fn save(&mut self, before: Option<Entry>, mut after: Option<Entry>) {
         if let Some(after) = &mut after {
+            crate::namesakes::note(self.table, before.as_ref(), after);
             crate::changes::number(self.table, self.now, before.as_ref(), after);
         }
         entry::store(self.table, before.as_ref(), after.as_ref());

@@ -113,6 +113,7 @@ fn lane(op: &Op) -> Lane {
         | Command::NoteKeysOff { .. }
         | Command::RaiseFramesFrom { .. }
         | Command::ChangeStops { .. }
+        | Command::ForgetNamesakes { .. }
         | Command::OweMarks { .. }
         | Command::MoveHome { .. }
         | Command::NoteCopier { .. }

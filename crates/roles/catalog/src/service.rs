@@ -24,7 +24,7 @@ use tidewell_wire::names::{ListOwned, ReadAllOusted, ReadOusted, ReadUnnamed, Re
 use tidewell_wire::rebuild::{AwaitBackup, ReadBackup, ReadEra, ReadRebuild, revocable, timed_epoch};
 use tidewell_wire::row::Row;
 use tidewell_wire::team::{ListTeams, ReadTeam, ReadTotals, ReadUsage};
-use tidewell_wire::trash::{ListTrash, ReadTrashed};
+use tidewell_wire::trash::{ListNamesakes, ListTrash, ReadTrashed};
 use tidewell_wire::version::{Finalize, ReadVersion};
 
 use crate::backup;
@@ -166,6 +166,7 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
         .read(|table, ReadBorrowed(branch)| read::borrowed(table, branch))
         .read(|table, tidewell_wire::catalog::ListAbsentees| tidewell_catalog_state::absentees::all(table))
         .read(|table, ReadRemains(database)| read::remains(table, database))
+        .read(|table, list: ListNamesakes| read::list_namesakes(table, &list))
         .read(|table, list: ListTrash| read::list_trash(table, &list))
         .read(|table, ReadTrashed(database)| read::trashed(table, database))
         .call(|leader, request| async move { crate::archive::read(&leader.member, request).await })

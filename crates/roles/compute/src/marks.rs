@@ -3,23 +3,28 @@
 //! They are ordinary rows, so either takes them back, and a copy would then push its discarded writes again. So they are
 //! first noted in the catalog's row as *owed*. While they are, no push runs. Whichever request next needs them writes them,
 //! on whichever primary, and then clears the note. Writing them twice does no harm, since no mark is lowered.
+//! If the row has no room for them all, it also names the position before the restore, where the others are.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use tidewell_core::Position;
+use bytes::Bytes;
+use tidewell_core::{PageNo, Position};
 use tidewell_engine::{Access, SessionState};
-use tidewell_hrana::push::{CREATE_MARKS, MARKS_TABLE, WRITE_MARK};
+use tidewell_hrana::push::{CREATE_MARKS, MARKS_TABLE, Mark, WRITE_MARK};
 use tidewell_hrana::{Batch, Stmt, StreamRequest, StreamResponse, Value};
+use tidewell_transfer::{ReadPages, Tables};
+use tidewell_wire::Call;
 use tidewell_wire::catalog::Command;
 use tidewell_wire::compute::{ComputeError, Token};
-use tidewell_wire::sync::OwedMark;
+use tidewell_wire::page::{Describe, PageError};
+use tidewell_wire::sync::{CopyPages, OwedMark};
 use tidewell_wire::version::Version;
 
 use crate::database::Database;
 use crate::failure;
-use crate::pages::Snapshot;
+use crate::pages::{Snapshot, server};
 use crate::permit::{Permit, Running};
 
 const CATALOG_WAIT_MAX: Duration = Duration::from_secs(10);
@@ -41,7 +46,11 @@ impl Database {
             }
             if !marks.is_empty() {
                 marks.extend_from_slice(&self.claim().row().extras.owed_marks);
-                self.note_marks(OwedMark::for_a_row(&marks)).await?;
+                let mut noted = OwedMark::for_a_row(&marks);
+                if noted.len() < marks.len() {
+                    noted.push(OwedMark::all_at(self.confirmed_tip().await?.position));
+                }
+                self.note_marks(OwedMark::for_a_row(&noted)).await?;
             }
             self.marks.notes.fetch_add(1, SeqCst);
             Ok(())
@@ -86,10 +95,14 @@ impl Database {
     }
 
     /// The caller has the turn.
-    async fn pay(self: &Arc<Self>, marks: Vec<OwedMark>) -> Result<(), ComputeError> {
+    async fn pay(self: &Arc<Self>, mut marks: Vec<OwedMark>) -> Result<(), ComputeError> {
         if marks.is_empty() {
             return Ok(());
         }
+        for position in Vec::from_iter(marks.iter().filter_map(OwedMark::position)) {
+            marks.extend(Earlier(self, position).marks().await.or_else(unless_lasting)?);
+        }
+        marks.retain(|it| it.position().is_none());
         let raise =
             format!("{WRITE_MARK} WHERE (pull_gen, change_id) < (excluded.pull_gen, excluded.change_id)");
         let write = |OwedMark { client, generation, change }| {
@@ -134,6 +147,57 @@ impl Database {
             _ => unreachable!("a batch is answered as one"),
         });
         Ok(steps.map_err(failure::for_request)?.into_iter().flat_map(|step| step.rows).collect())
+    }
+}
+
+/// A database as it was before a restore.
+#[derive(Clone, Copy)]
+struct Earlier<'a>(&'a Database, Position);
+
+/// Why that can't be read.
+struct Unread(PageError);
+
+impl From<tidewell_transfer::Error> for Unread {
+    fn from(error: tidewell_transfer::Error) -> Self {
+        Self(PageError::Damaged(error.to_string()))
+    }
+}
+
+impl Earlier<'_> {
+    /// None, once that position has left the history.
+    async fn marks(self) -> Result<Vec<OwedMark>, ComputeError> {
+        let (claim, mut marks) = (self.0.claim(), Vec::new());
+        // A rewind may have taken the restore away, and commits before it.
+        let this = Self(self.0, self.1.min(self.0.confirmed_tip().await?.position));
+        let read = async {
+            let describe = Describe { database: claim.database(), history: claim.history, position: this.1 };
+            let tables = Tables::open(this, this.ask(&describe).await?.page_count).await?;
+            tables
+                .marks(|client, Mark { generation, change }| {
+                    marks.extend(OwedMark::new(client, generation, change))
+                })
+                .await
+        };
+        match read.await {
+            Ok(()) | Err(Unread(PageError::TooOld { .. })) => Ok(marks),
+            Err(Unread(error)) => Err(server::refusal(error)),
+        }
+    }
+
+    async fn ask<T>(self, call: &(impl Call<Reply = Result<T, PageError>> + Sync)) -> Result<T, Unread> {
+        server::persist(&self.0.pages.paging, self.0.claim(), None, |link, _| link.call(call))
+            .await
+            .map_err(Unread)
+    }
+}
+
+impl ReadPages for Earlier<'_> {
+    type Error = Unread;
+
+    async fn read(&self, pages: Vec<PageNo>) -> Result<Vec<Bytes>, Unread> {
+        let claim = self.0.claim();
+        self.ask(&CopyPages { database: claim.database(), history: claim.history, position: self.1, pages })
+            .await
     }
 }
 

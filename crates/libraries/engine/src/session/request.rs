@@ -259,7 +259,7 @@ impl<'a> Request<'a> {
             results.step_results.push(result);
             results.step_errors.push(error);
         }
-        self.note_read_of_mark(&results);
+        self.note_read_of_mark(&mut results);
         Ok(results)
     }
 

@@ -3,6 +3,8 @@
 use bytes::Bytes;
 use roaring::RoaringBitmap;
 use tidewell_core::PageNo;
+use tidewell_engine::{KeyPart, key_parts};
+use tidewell_hrana::push::{MARKS_TABLE, Mark};
 
 use super::{Header, SchemaRow, TreePage, u32_at};
 use crate::Error;
@@ -46,6 +48,20 @@ impl<R: ReadPages> Tables<R> {
         let parse =
             |record: &[u8]| SchemaRow::parse(record, self.header.encoding).into_iter().for_each(&mut each);
         self.records(vec![1], parse).await.map(drop)
+    }
+
+    /// Visits each local copy that has pushed, with its mark.
+    pub async fn marks(&self, mut each: impl FnMut(&str, Mark)) -> Result<(), R::Error> {
+        let mut roots = Vec::new();
+        self.schema(|row| roots.extend((row.name == MARKS_TABLE).then_some(row.root))).await?;
+        let parse = |record: &[u8]| {
+            if let [KeyPart::Text(client), KeyPart::Integer(generation), KeyPart::Integer(change)] =
+                Vec::from_iter(key_parts(record).take(3).flatten())[..]
+            {
+                each(&String::from_utf8_lossy(client), Mark { generation, change });
+            }
+        };
+        self.records(roots, parse).await.map(drop)
     }
 
     /// Visits each record of the tables with these roots, in the order of their rowids.

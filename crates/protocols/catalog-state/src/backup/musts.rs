@@ -149,6 +149,7 @@ fn weigh_command(command: &Command) -> Weight {
         | Command::Reinstate { .. }
         | Command::Lose { .. }
         | Command::NoteLostObject { .. }
+        | Command::ForgetNamesakes { .. }
         | Command::NoteSuspect { .. }
         | Command::NoteAbsentees { .. }
         | Command::RecallAbsentee { .. }

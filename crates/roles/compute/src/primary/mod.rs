@@ -332,6 +332,18 @@ impl<R: Requester> Storage for PrimaryStorage<R> {
         })
     }
 
+    fn identity(&self) -> String {
+        self.0.pages.claim.row().id.to_string()
+    }
+
+    fn may_have_namesakes(&self) -> bool {
+        self.0.pages.claim.row().extras.has_namesakes
+    }
+
+    fn is_upgrading(&self) -> bool {
+        !self.0.pages.claim.context.node.versions().may_use(tidewell_wire::version::Version::RELEASE_0_3)
+    }
+
     fn owes_marks(&self) -> bool {
         !self.0.pages.claim.row().extras.owed_marks.is_empty()
     }

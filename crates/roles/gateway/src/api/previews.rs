@@ -103,6 +103,7 @@ pub async fn reset(
         .map_err(unheard)?;
     // Otherwise the first copy to come has this done.
     gateway.settle_marks(&new).await.ok();
+    Box::pin(gateway.bar_the_rest(&row, &new)).await.ok();
     Ok(DatabaseDetail::new(new.into(), &grant))
 }
 

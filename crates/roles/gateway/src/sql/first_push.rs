@@ -1,9 +1,9 @@
 //! Keeps a local copy from pushing into a later database of the same name.
 //!
 //! A push doesn't name its database. But it begins by reading the copy's mark, and one that finds none sends every change
-//! that the copy has made. So that answer is given only if no deleted database of the name has the mark.
+//! that the copy has made. So that answer is given only if no earlier database of the name has the mark.
 
-use tidewell_hrana::push::{OPENING_BYTES, READ_MARK, reader_of_mark};
+use tidewell_hrana::push::{self, OPENING_BYTES, READ_MARK, reader_of_mark};
 use tidewell_hrana::{PipelineRequest, PipelineResponse, StreamResponse, from_json};
 
 /// The client, if a pipeline's body is its reading of its mark.
@@ -15,13 +15,9 @@ pub fn reader(body: &[u8]) -> Option<String> {
 /// Whether the answer to that tells the client that it has never pushed.
 pub fn finds_no_mark(answer: &[u8]) -> bool {
     let first = from_json::<PipelineResponse>(answer).ok().and_then(|it| it.results.into_iter().next());
-    let steps = match first.map(|it| it.into_result()) {
-        Some(Ok(StreamResponse::Batch { result })) => result.whole(),
-        Some(Err(error)) => Err(error),
-        _ => return false,
-    };
-    steps.map_or_else(
-        |it| it.message.contains("no such table"),
-        |steps| steps.iter().all(|it| it.rows.is_empty()),
-    )
+    match first.map(|it| it.into_result()) {
+        Some(Ok(StreamResponse::Batch { result })) => push::finds_no_mark(&result),
+        Some(Err(error)) => error.message.contains("no such table"),
+        _ => false,
+    }
 }

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use tidewell_hrana::{Error, Stmt, Value, to_json};
 
 use super::change::{Change, Found, Writes, hash, sql_of};
+use super::forwarding::Forwarding;
 use super::keys::{Key, Keys, list};
 use super::moves::{Moves, wrong_parent};
 use super::{effects, refusal};
@@ -32,10 +33,13 @@ pub struct Actions {
     keys: BTreeMap<String, Arc<Keys>>,
     departures: Vec<Departure>,
     moves: Moves,
+    pub forwarding: Forwarding,
     /// The latest in each table.
     deletions: BTreeMap<String, Deletion>,
     /// By table, and a hash of the row's identity.
     pointers: BTreeMap<String, BTreeMap<u64, Pointers>>,
+    /// How many changes have begun to run, or were skipped.
+    pub changes: usize,
     bytes: usize,
     reservation: Reservation,
 }
@@ -48,11 +52,15 @@ struct Departure {
     new: Option<Values>,
     /// The deleted row's primary key was inserted again. A pull turns an upsert into that, so the row may only have changed.
     may_be_saved: bool,
+    /// If the very next change did that: its number, and the values that it gave this key.
+    saved: Option<(usize, Values)>,
 }
 
 struct Deletion {
     key: Vec<(String, Value)>,
     departures: Range<usize>,
+    /// Its number among the push's changes.
+    change: usize,
 }
 
 /// How the next holder of a key came by it.
@@ -77,14 +85,16 @@ enum Owner {
 }
 
 impl Actions {
-    pub fn new(database: &Database) -> Self {
+    pub fn new(database: &Database, forwarding: Forwarding, skipped: usize) -> Self {
         let reservation = Reservation::new(database.budget().clone());
         Self {
             keys: BTreeMap::new(),
             departures: Vec::new(),
             moves: Moves::default(),
+            forwarding,
             deletions: BTreeMap::new(),
             pointers: BTreeMap::new(),
+            changes: skipped,
             bytes: 0,
             reservation,
         }
@@ -123,6 +133,7 @@ impl Actions {
                         old,
                         new,
                         may_be_saved: false,
+                        saved: None,
                     });
                 }
             }
@@ -157,13 +168,20 @@ impl Actions {
     ) -> Result<(), Error> {
         if change.action() == SQLITE_DELETE && !departures.is_empty() {
             let key = change.key.iter().map(|it| (it.0.clone(), it.1.clone())).collect();
-            self.deletions.insert(change.table.clone(), Deletion { key, departures });
+            self.deletions.insert(change.table.clone(), Deletion { key, departures, change: self.changes });
         } else if change.action() == SQLITE_INSERT
-            && let Some(Deletion { key, departures }) = self.deletions.get(&change.table)
+            && let Some(Deletion { key, departures, change: deletion }) = self.deletions.get(&change.table)
             && key.iter().all(|(column, value)| change.given(column) == Some(value))
             && change.find(connection)? == Found::Nothing
         {
-            self.departures[departures.clone()].iter_mut().for_each(|it| it.may_be_saved = true);
+            let is_upsert = deletion + 1 == self.changes && !change.takes_the_next_id(connection)?;
+            for it in &mut self.departures[departures.clone()] {
+                it.may_be_saved = true;
+                it.saved = it
+                    .saved
+                    .take()
+                    .or_else(|| is_upsert.then(|| (self.changes, change.applied(&it.columns, &it.old))));
+            }
         }
         Ok(())
     }
@@ -220,8 +238,15 @@ impl Actions {
     }
 
     /// The copy never made these changes, so they fire triggers, and actions of their own.
-    pub fn run(mut self, request: &mut Request<'_>) -> Result<(), Error> {
-        let departures = std::mem::take(&mut self.departures);
+    ///
+    /// A pull may have `replayed` so many of the push's first changes, and it turns an upsert into a deletion and an insert.
+    pub fn run(mut self, request: &mut Request<'_>, replayed: usize) -> Result<(), Error> {
+        let mut departures = std::mem::take(&mut self.departures);
+        for it in &mut departures {
+            if let Some((_, new)) = it.saved.take().filter(|it| it.0 <= replayed) {
+                (it.new, it.may_be_saved) = (Some(new), false);
+            }
+        }
         let (mut due, mut holders, mut ranks) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
         for (at, departure) in departures.iter().enumerate().rev() {
             fiber::share_thread()?;
@@ -231,6 +256,9 @@ impl Actions {
                 request.between_steps(|connection| departure.require_columns(connection, &keys))?;
                 continue;
             };
+            if new.as_ref().is_some_and(|new| key.hash(new) == key.hash(old)) {
+                continue;
+            }
             let held = request.between_steps(|connection| departure.held(connection, key))?;
             // A later departure from the key shows that it came back.
             let heir = holders.insert((table, columns, key.hash(old)), Heir::Inserted);
@@ -326,6 +354,11 @@ impl Actions {
             reached.iter().try_for_each(|child| run(&of_child, child))?;
         } else if !reached.is_empty() {
             run(&of_key, &departure.old)?;
+        }
+        if let (Action::Cascade, Some(new), [_, ..]) = (reference.on_update, &departure.new, &reached[..]) {
+            let columns = (reference.child.clone(), reference.from.clone());
+            request
+                .between_steps(|connection| self.forwarding.note(connection, columns, &departure.old, new))?;
         }
         for mut child in reached {
             let Some(mut pointers) = rows.remove(&hash(&child)) else { continue };

@@ -9,8 +9,11 @@ use tidewell_hrana::{Error, Stmt, Value, to_json};
 
 use crate::connection::Connection;
 use crate::ffi::sys;
-use crate::session::schema::primary_key;
+use crate::session::schema::{primary_key, text, value_of};
 use crate::sql::{TableName, Tokens, quoted, tokens};
+
+/// Of an upsert's unchanged columns that triggers watch, any beyond these are taken to be set together with the last.
+const WATCHED_MAX: usize = 5;
 
 /// Actions as the authorizer has them, each with its table, and its column if it is an update.
 pub type Writes = BTreeSet<(c_int, String, Option<String>)>;
@@ -38,8 +41,8 @@ pub enum Found {
     Row,
     /// A row with the values that it gives.
     Same,
-    /// A row that differs in these of them.
-    Differs(Vec<usize>),
+    /// A row that differs in these columns.
+    Differs(Vec<String>),
 }
 
 impl<'a> Change<'a> {
@@ -55,6 +58,10 @@ impl<'a> Change<'a> {
         let filter = &sql[rest.clone().nth(1)?.start..];
         let key = parts(&mut rest, ["WHERE", "AND"], &mut args)?;
         rest.next().is_none().then_some(Self { table, row: Vec::new(), set, key, filter })
+    }
+
+    pub fn of(stmt: &'a Stmt) -> Option<Self> {
+        Self::parse(sql_of(stmt), &stmt.args)
     }
 
     /// As the authorizer has it.
@@ -158,24 +165,62 @@ impl<'a> Change<'a> {
         Ok(match (values, &places[..]) {
             ([], _) => Found::Row,
             (_, []) => Found::Same,
-            _ => Found::Differs(places),
+            _ => Found::Differs(places.into_iter().map(|at| values[at].0.clone()).collect()),
         })
     }
 
-    /// An upsert is sent as if it set every column, which would fire each `UPDATE OF`. This sets only those that differ.
-    pub fn narrowed(&self, connection: &Connection, stmt: &'a Stmt) -> Result<Cow<'a, Stmt>, Error> {
+    /// An upsert is sent as if it set every column, which would fire each `UPDATE OF`. The first of these sets only those that
+    /// differ. The others also set some of the `watched` columns to their old values.
+    pub fn narrowed(
+        &self,
+        connection: &Connection,
+        stmt: &'a Stmt,
+        is_watched: impl Fn(&str) -> bool,
+    ) -> Result<Vec<Cow<'a, Stmt>>, Error> {
         // An application's own upsert says what it means.
         let sets_all = |it: &(&str, &str)| tokens(it.1).count() + 1 == 6 * self.row.len();
         let Some((insert, _)) = sql_of(stmt).rsplit_once(" DO UPDATE SET ").filter(sets_all) else {
-            return Ok(Cow::Borrowed(stmt));
+            return Ok(vec![Cow::Borrowed(stmt)]);
         };
-        let columns = match self.find(connection)? {
-            Found::Nothing | Found::Row => return Ok(Cow::Borrowed(stmt)),
-            Found::Same => vec![quoted(&self.target(connection)?[0].0)],
-            Found::Differs(places) => places.into_iter().map(|at| quoted(&self.row[at].0)).collect(),
+        let differing = match self.find(connection)? {
+            Found::Nothing | Found::Row => return Ok(vec![Cow::Borrowed(stmt)]),
+            Found::Same => vec![self.target(connection)?.swap_remove(0).0],
+            Found::Differs(columns) => columns,
         };
-        let set = Vec::from_iter(columns.iter().map(|name| format!("{name} = excluded.{name}"))).join(", ");
-        Ok(Cow::Owned(Stmt::new(format!("{insert} DO UPDATE SET {set}")).with_args(args_of(&self.row))))
+        let same = self.row.iter().map(|it| &it.0).filter(|it| is_watched(it) && !differing.contains(it));
+        let same = Vec::from_iter(same);
+        let setting = |choice: u32| {
+            let chosen = (0..)
+                .zip(&same)
+                .filter(|(at, _)| choice >> (WATCHED_MAX - 1).min(*at) & 1 == 1)
+                .map(|it| *it.1);
+            let set =
+                differing.iter().chain(chosen).map(|it| quoted(it)).map(|it| format!("{it} = excluded.{it}"));
+            let sql = format!("{insert} DO UPDATE SET {}", Vec::from_iter(set).join(", "));
+            Cow::Owned(Stmt::new(sql).with_args(args_of(&self.row)))
+        };
+        Ok((0..1 << same.len().min(WATCHED_MAX)).map(setting).collect())
+    }
+
+    /// Asks whether the values that it gives meet a `condition` on `new`. They have their columns' types and collations.
+    pub fn test(&self, condition: &str) -> Option<Stmt> {
+        let (columns, marks) = (join(self.values(), "", ", "), vec!["?"; self.values().len()].join(", "));
+        let sql = format!(
+            "WITH new AS MATERIALIZED (SELECT {columns} FROM main.{} WHERE 0 UNION ALL SELECT {marks}) \
+             SELECT ({condition}) IS TRUE FROM new",
+            quoted(&self.table)
+        );
+        (!marks.is_empty()).then(|| Stmt::new(sql).with_args(args_of(self.values())))
+    }
+
+    /// Whether an insert's key is the one that SQLite would give a row that has none.
+    pub fn takes_the_next_id(&self, connection: &Connection) -> Result<bool, Error> {
+        let [(column, id @ Value::Integer(_))] = &self.target(connection)?[..] else { return Ok(false) };
+        let sql = "SELECT sql FROM main.sqlite_schema WHERE type = 'table' AND lower(name) = ?";
+        let definition = text(&value_of(connection, sql, &[self.table.as_str().into()])?);
+        let next =
+            format!("SELECT coalesce(max({}), 0) + 1 FROM main.{}", quoted(column), quoted(&self.table));
+        Ok(!tokens(&definition).any(|it| it.is("AUTOINCREMENT")) && value_of(connection, &next, &[])? == **id)
     }
 
     /// An insert, as the `REPLACE` that it may have been.

@@ -5,14 +5,16 @@
 //! beside it. That *group* is stored only if it leaves every row as the cause alone does with the server's triggers on.
 
 use std::borrow::Cow;
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_hrana::{Error, Stmt};
 
 use super::change::{Change, Found, Writes, sql_of};
-use super::refusal;
 use super::rehearsal::{Outcome, Rehearsal, Volatile};
 use super::strays::Strays;
+use super::triggers::Triggers;
+use super::{clocks, refusal};
 use crate::connection::{Connection, Effects};
 use crate::ffi::fiber::{self, Time};
 use crate::ffi::sys::{SQLITE_DELETE, SQLITE_INSERT, SQLITE_UPDATE};
@@ -28,6 +30,8 @@ const TICK_MS: i64 = 1001;
 const FAR_MS: i64 = TICK_MS << RERUNS_MAX;
 /// How many changes ahead may be the cause of the next one, of those that may be effects too and of the others.
 const CAUSES_AHEAD: usize = 3;
+/// How often a span may look in vain for an earlier clock that explains a group.
+const VAIN_SEARCHES_MAX: usize = 32;
 
 /// What a statement's triggers may change.
 struct Reach {
@@ -48,6 +52,10 @@ pub struct Span<'a> {
     /// The causes that can't be effects.
     sure_causes: BTreeSet<usize>,
     has_effects: bool,
+    triggers: Triggers,
+    /// The earlier clock that has last explained a group.
+    clock: Cell<Option<i64>>,
+    vain_searches: Cell<usize>,
 }
 
 /// The changes to run next, with their places, in the order in which they are due.
@@ -57,10 +65,13 @@ pub struct Group<'a> {
 }
 
 /// One way in which a copy may have run a cause.
+#[derive(Clone, Copy)]
 struct Reading<'a> {
     cause: usize,
     stmt: &'a Stmt,
     effects: Effects,
+    /// Absent for the present.
+    clock: Option<i64>,
 }
 
 pub fn triggered_tables(connection: &Connection) -> Result<BTreeSet<String>, Error> {
@@ -98,7 +109,20 @@ impl<'a> Span<'a> {
         let is_effect = |change: &Change<'_>| change.writes().is_subset(&effects);
         let sure_causes = causes.iter().copied().filter(|at| !is_effect(&changes[at])).collect();
         let has_effects = changes.values().any(is_effect);
-        Ok(Self { stmts, changes, reaches, effects, causes, sure_causes, has_effects })
+        let triggers = if has_effects { Triggers::read(connection)? } else { Triggers::default() };
+        let (clock, vain_searches) = Default::default();
+        Ok(Self {
+            stmts,
+            changes,
+            reaches,
+            effects,
+            causes,
+            sure_causes,
+            has_effects,
+            triggers,
+            clock,
+            vain_searches,
+        })
     }
 
     /// The change at a place, if it is a cause, and what its triggers may write.
@@ -123,11 +147,16 @@ impl<'a> Span<'a> {
             return self.alone(request, from);
         }
         let ahead = [&self.causes, &self.sure_causes].map(|it| it.range(from..).take(CAUSES_AHEAD).copied());
-        // An effect can have triggers too, and come before its own cause.
-        for cause in BTreeSet::from_iter(ahead.into_iter().flatten()).into_iter().rev() {
-            if let Some(places) = self.group_of(request, from, cause)? {
-                self.note(request, strays, cause, Some(&places))?;
-                return Ok(as_sent(&places));
+        let ahead = BTreeSet::from_iter(ahead.into_iter().flatten());
+        for is_earlier in [false].into_iter().chain(self.triggers.read_the_clock.then_some(true)) {
+            // An effect can have triggers too, and come before its own cause.
+            for &cause in ahead.iter().rev() {
+                let fits = self.groups_of(request, from, cause, is_earlier)?;
+                // What only a wider reading has may belong to the next cause. If not, it runs as a direct write.
+                if let Some(places) = fits.first() {
+                    self.note(request, strays, cause, Some(&fits.concat()))?;
+                    return Ok(as_sent(places));
+                }
             }
         }
         if is_cause && !self.is_replaced(request, from)? {
@@ -153,7 +182,8 @@ impl<'a> Span<'a> {
         if !fires || self.is_replaced(request, at)? {
             return Ok(Group { stmts: vec![(at, Cow::Borrowed(stmt))], effects: Effects::None });
         }
-        let stmt = request.between_steps(|connection| change.narrowed(connection, stmt))?;
+        let stmt =
+            request.between_steps(|connection| change.narrowed(connection, stmt, |_| false))?.swap_remove(0);
         Ok(Group { stmts: vec![(at, stmt)], effects: Effects::Triggers })
     }
 
@@ -175,8 +205,9 @@ impl<'a> Span<'a> {
         let (found, inserts) =
             (request.between_steps(|it| change.find(it))?, change.action() == SQLITE_INSERT);
         let is_idle = found == Found::Same || found == Found::Nothing && !inserts;
+        let is_stamp = matches!(&found, Found::Differs(columns) if columns.iter().all(|it| self.triggers.only_stamp(it)));
         // Two direct writes that could each have caused the other would refuse each other.
-        if !is_sure && !is_idle && !writes.is_subset(&unmade) {
+        if !is_sure && !is_idle && (inserts || !is_stamp) && !writes.is_subset(&unmade) {
             strays.note_direct(&writes, &found)?;
         }
         for effect in group.into_iter().flatten().filter(|it| **it != at).map(|it| &self.changes[it]) {
@@ -184,41 +215,97 @@ impl<'a> Span<'a> {
             unmade
                 .retain(|(action, table, _)| *table != effect.table || (*action == SQLITE_DELETE) != deletes);
         }
+        if !unmade.is_empty() {
+            unmade = &unmade
+                & &self.triggers.possible(request, change, &self.reaches[sql_of(self.stmts[at])].alone)?;
+        }
         strays.note_cause(unmade, group.is_none() || is_idle || inserts && found != Found::Nothing, is_sure)
     }
 
-    /// The places of a cause and all its effects, if they begin at `from`.
-    fn group_of(
+    /// The places of a cause and all its effects, for each reading by which they begin at `from`.
+    fn groups_of(
         &self,
         request: &mut Request<'_>,
         from: usize,
         cause: usize,
-    ) -> Result<Option<Vec<usize>>, Error> {
+        is_earlier: bool,
+    ) -> Result<Vec<Vec<usize>>, Error> {
+        let mut fits = Vec::new();
         if !self.may_belong(from, cause) || !self.may_belong(from.max(cause.saturating_sub(1)), cause) {
-            return Ok(None);
+            return Ok(fits);
         }
         let (change, reach) = (&self.changes[&cause], &self.reaches[sql_of(self.stmts[cause])]);
-        let narrowed = request.between_steps(|connection| change.narrowed(connection, self.stmts[cause]))?;
+        let has_neighbour = from < cause || self.may_belong(cause + 1, cause);
+        let is_watched = |column: &str| has_neighbour && self.triggers.watch(&change.table, column);
+        let narrowed =
+            request.between_steps(|connection| change.narrowed(connection, self.stmts[cause], is_watched))?;
         let replacing = change.replacing().filter(|_| from < cause);
         let actions = (reach.with_actions != reach.alone).then_some(Effects::TriggersAndActions);
-        for stmt in [&*narrowed].into_iter().chain(&replacing) {
+        for (at, stmt) in narrowed.iter().map(|it| &**it).chain(&replacing).enumerate() {
+            if at == narrowed.len() && !fits.is_empty() {
+                break;
+            }
             for effects in [Effects::Triggers].into_iter().chain(actions) {
-                if let Some(places) = self.fit(request, from, &Reading { cause, stmt, effects })? {
-                    return Ok(Some(places));
+                let fit = if is_earlier { Self::fit_earlier } else { Self::fit };
+                if let Some(places) =
+                    fit(self, request, from, &Reading { cause, stmt, effects, clock: None })?
+                {
+                    fits.push(places);
+                    break;
                 }
             }
         }
+        Ok(fits)
+    }
+
+    /// As [`fit`](Self::fit), at a clock by which the triggers reach other rows, such as an earlier day's.
+    ///
+    /// A clock that only changes values, or takes all effects away, could pass a stale total or a lost effect by chance.
+    fn fit_earlier(
+        &self,
+        request: &mut Request<'_>,
+        from: usize,
+        reading: &Reading<'_>,
+    ) -> Result<Option<Vec<usize>>, Error> {
+        let Some(now) = self.fire(request, reading, &[], 0)? else { return Ok(None) };
+        let near = (from..=reading.cause + now.count).take_while(|&at| self.may_belong(at, reading.cause));
+        let near = Vec::from_iter(near.filter(|&at| at != reading.cause).take(2 * now.count));
+        // A new row's key is volatile anyway.
+        let mut reaches_a_row = false;
+        for at in &near {
+            reaches_a_row |= request.between_steps(|it| self.changes[at].find(it))? != Found::Nothing;
+        }
+        if self.vain_searches.get() == VAIN_SEARCHES_MAX
+            || near.is_empty()
+            || !reaches_a_row && !now.reaches_beyond(&self.changes[&reading.cause].table)
+        {
+            return Ok(None);
+        }
+        let values = near.iter().flat_map(|&at| &self.stmts[at].args);
+        let clocks = request.between_steps(|connection| clocks::candidates(connection, values))?;
+        for clock in self.clock.get().into_iter().chain(clocks) {
+            let reading = &Reading { clock: Some(clock), ..*reading };
+            if self
+                .fire(request, reading, &[], 0)?
+                .is_some_and(|it| it.count > 1 && !(it.has_rows_of(&now) && now.has_rows_of(&it)))
+                && let Some(places) = self.fit(request, from, reading)?
+            {
+                self.clock.set(Some(clock));
+                return Ok(Some(places));
+            }
+        }
+        self.vain_searches.update(|it| it + 1);
         Ok(None)
     }
 
-    /// The same, for one reading of the cause.
+    /// The places of a cause and all its effects, if by this reading they begin at `from`.
     fn fit(
         &self,
         request: &mut Request<'_>,
         from: usize,
         reading: &Reading<'_>,
     ) -> Result<Option<Vec<usize>>, Error> {
-        let Some(mut due) = self.fire(request, reading, &[], Time::Running)? else { return Ok(None) };
+        let Some(mut due) = self.fire(request, reading, &[], 0)? else { return Ok(None) };
         // Each change may come with the deletion of a row that it replaces.
         if reading.cause - from > 2 * due.count {
             return Ok(None);
@@ -232,24 +319,24 @@ impl<'a> Span<'a> {
         let sent = rehearsal.outcome(&probes)?;
         rehearsal.undo()?;
         if !probes.is_empty() {
-            let Some(probed) = self.fire(request, reading, &probes, Time::Running)? else { return Ok(None) };
+            let Some(probed) = self.fire(request, reading, &probes, 0)? else { return Ok(None) };
             due = probed;
         }
         let fits = sent.has_rows_of(&due)
             && sent.keeps_within(&due, &probes)
-            && has_steady_values(&sent, &due, |ms| self.fire(request, reading, &probes, Time::Ahead(ms)))?;
+            && has_steady_values(&sent, &due, |ms| self.fire(request, reading, &probes, ms))?;
         Ok(fits.then_some(places))
     }
 
-    /// What the server's triggers would do at `time`. `None` if no group could do the same.
+    /// What the server's triggers would do, so long after the reading's clock. `None` if no group could do the same.
     fn fire(
         &self,
         request: &mut Request<'_>,
         reading: &Reading<'_>,
         probes: &[&Change<'_>],
-        time: Time,
+        ahead_ms: i64,
     ) -> Result<Option<Outcome>, Error> {
-        request.time = time;
+        request.time = reading.clock.map_or(Time::Ahead(ahead_ms), |clock| Time::Fixed(clock + ahead_ms));
         let mut rehearsal = Rehearsal::begin(request, reading.effects, self.stmts.len())?;
         let count = rehearsal.run(reading.stmt)?.filter(|&it| it <= self.stmts.len());
         let outcome = count.map(|_| rehearsal.outcome(probes)).transpose()?;

@@ -9,26 +9,33 @@
 
 mod actions;
 mod change;
+mod clocks;
 mod effects;
+mod forwarding;
 mod garbled;
 mod keys;
 mod moves;
+mod notes;
+mod receipt;
 mod rehearsal;
 mod repeats;
 mod rowids;
 mod strays;
+mod triggers;
 
 use std::collections::BTreeMap;
 
 use actions::Actions;
 use change::{Change, sql_of};
 use effects::Span;
+use forwarding::Forwarding;
 use garbled::Garbled;
+use receipt::Receipt;
 pub(crate) use repeats::Pushers;
 use repeats::Run;
 use rowids::Rowids;
 use strays::Strays;
-use tidewell_hrana::push::{Mark, Push, READ_MARK, reader_of_mark};
+use tidewell_hrana::push::{Mark, Push, READ_MARK, finds_no_mark, reader_of_mark};
 use tidewell_hrana::{BatchResult, Error, Stmt, StmtResult, StreamState, code, to_json};
 
 use super::request::Request;
@@ -64,12 +71,20 @@ impl<'a> Request<'a> {
     }
 
     /// Due after any other batch.
-    pub(super) fn note_read_of_mark(&self, result: &BatchResult) {
-        if let Work::Pipeline(requests) = self.work
-            && let (Some(client), [Some(read)]) = (reader_of_mark(requests), &result.step_results[..])
+    ///
+    /// A gateway looks in a database's namesakes for a client that has no mark. If there are none to look in, such a client
+    /// is told the mark that comes before every change.
+    pub(super) fn note_read_of_mark(&self, result: &mut BatchResult) {
+        let Work::Pipeline(requests) = self.work else { return };
+        let (Some(client), database) = (reader_of_mark(requests), &self.stream.database) else { return };
+        if let [Some(read)] = &result.step_results[..]
             && let Some(mark) = read.rows.first().and_then(|row| Mark::of(row))
         {
-            self.stream.database.pushers().note_read(client, mark);
+            database.pushers().note_read(client, mark);
+        } else if finds_no_mark(result) && !database.storage().may_have_namesakes() {
+            let mut read = result.step_results.pop().flatten().unwrap_or_default();
+            read.rows = vec![vec![0.into(), 0.into()]];
+            *result = BatchResult { step_results: vec![Some(read)], step_errors: vec![None] };
         }
     }
 
@@ -133,15 +148,17 @@ impl<'a> Request<'a> {
         results[write] = Some(self.run_step(push, write)?);
         let Pushing { run, actions, rowids, garbled, .. } = *pushing;
         self.stream.held().allow(Effects::TriggersAndActions);
-        actions.run(self)?;
+        actions.run(self, run.replayed(push.mark))?;
+        let database = self.stream.database.clone();
         self.between_steps(|connection| {
             garbled.finish(connection)?;
+            Receipt::store(connection, &database, push, &run.tail)?;
             rowids.finish(connection)
         })?;
         // Another push may have the lock before the commit returns.
         if self.stream.holds_write_lock() {
             let position = self.stream.held().file().snapshot().position().next();
-            self.stream.database.pushers().note_push(push, run, position);
+            database.pushers().note_push(push, run, position);
         }
         results[commit] = Some(self.run_step(push, commit)?);
         Ok(())
@@ -201,11 +218,14 @@ impl<'a> Request<'a> {
         self.between_steps(|connection| {
             let stored = connection.run_own(READ_MARK, &[push.client.into()])?;
             let stored = stored.first().and_then(|row| Mark::of(row));
-            let Some((run, repeated)) = database.pushers().admit(push, stored, arrival)? else {
+            let stored = (stored, Receipt::load(connection, &database, push.client, stored)?);
+            let is_upgrading = database.storage().is_upgrading();
+            let Some((run, repeated)) = database.pushers().admit(push, stored, arrival, is_upgrading)? else {
                 return Ok(None);
             };
             let (garbled, strays, waiting) = Default::default();
-            let (rowids, actions) = (Rowids::load(connection, push, repeated > 0)?, Actions::new(&database));
+            let rowids = Rowids::load(connection, push, repeated > 0)?;
+            let actions = Actions::new(&database, Forwarding::load(connection, push)?, repeated);
             Ok(Some((Pushing { run, actions, rowids, garbled, strays, waiting }.into(), repeated)))
         })
     }
@@ -217,6 +237,13 @@ impl<'a> Request<'a> {
         if matches!(kind, Kind::Commit | Kind::Rollback | Kind::Savepoint) {
             return Err(refusal("one of its changes would end or undo a part of it"));
         }
+        if let Some(change) = &change
+            && let Some(forwarded) =
+                self.between_steps(|it| pushing.actions.forwarding.forward(it, change, stmt))?
+        {
+            return self.run_change(pushing, &forwarded, step);
+        }
+        pushing.actions.changes += 1;
         let old_row = self.between_steps(|connection| match &change {
             Some(change) => pushing.actions.before(connection, change),
             None => pushing.garbled.before(connection, sql).map(|()| None),

@@ -1,8 +1,10 @@
 //! Runs changes, notes the rows that they leave, and undoes them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::LazyLock;
 
-use tidewell_hrana::{Error, Stmt};
+use regex_automata::meta::Regex;
+use tidewell_hrana::{Error, Stmt, Value};
 
 use super::change::{Change, hash};
 use crate::connection::{Connection, Effects};
@@ -110,16 +112,21 @@ impl Outcome {
                 self.rows
                     .entry(Place::Table(table.clone()))
                     .or_default()
-                    .push(row.chunks(1).map(hash).collect());
+                    .push(row.iter().map(hash_of_value).collect());
             }
         }
         for (at, probe) in probes.iter().enumerate() {
             fiber::share_thread()?;
             if let Some(row) = probe.read_after(connection, "*")? {
-                self.rows.insert(Place::Probe(at), vec![row.chunks(1).map(hash).collect()]);
+                self.rows.insert(Place::Probe(at), vec![row.iter().map(hash_of_value).collect()]);
             }
         }
         Ok(())
+    }
+
+    /// Whether it may change an older row of any other table.
+    pub fn reaches_beyond(&self, table: &str) -> bool {
+        self.has_unnamed_rows || self.reached.iter().any(|it| !it.0.eq_ignore_ascii_case(table))
     }
 
     /// Whether it changes as many rows as `due`, and the same older ones.
@@ -159,4 +166,18 @@ impl Outcome {
         rows.sort_unstable();
         rows
     }
+}
+
+/// Engines write a real as text in their own ways, which agree in the first 15 digits.
+fn hash_of_value(value: &Value) -> u64 {
+    static REAL: LazyLock<Regex> =
+        LazyLock::new(|| Regex::new(r"[0-9]+(\.[0-9]+(e[+-][0-9]+)?|e[+-][0-9]+)").expect("it is valid"));
+    let Value::Text(text) = value else { return hash(std::slice::from_ref(value)) };
+    let (mut plain, mut end) = (String::new(), 0);
+    for found in REAL.find_iter(text) {
+        let real: f64 = text[found.range()].parse().expect("it is a number");
+        plain += &format!("{}{real:.14e}", &text[end..found.start()]);
+        end = found.end();
+    }
+    hash(&[(plain + &text[end..]).into()])
 }

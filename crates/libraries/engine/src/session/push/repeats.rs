@@ -1,8 +1,8 @@
 //! Keeps a client's changes from running twice.
 //!
 //! A push says where it ends, but not where it begins. That is at the mark which its client was last told, so a primary
-//! remembers what it told each, and digests of their latest pushes. One that has forgotten refuses, and the client's next
-//! push begins by reading its mark.
+//! remembers which mark each has read. Failing that, it goes by the [receipt](super::receipt): a push that begins at an
+//! earlier mark holds all of the last stored push, and more after it.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
@@ -14,6 +14,7 @@ use tidewell_core::Position;
 use tidewell_hrana::push::{Mark, Push};
 use tidewell_hrana::{Error, Step, Stmt, Value, to_json};
 
+use super::receipt::{Receipt, Tail};
 use super::refusal;
 
 const CLIENTS_MAX: usize = 4096;
@@ -22,18 +23,18 @@ const PUSHES_KEPT: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Pushers {
-    /// Rises whenever a client is told a mark.
+    /// Rises whenever a client reads its mark or pushes.
     clock: AtomicU64,
     /// No pull has been given a later position.
     pulled: AtomicU64,
     clients: Mutex<BTreeMap<[u8; 16], Client>>,
 }
 
+#[derive(Default)]
 struct Client {
-    told: Mark,
-    told_at: u64,
-    /// Otherwise it has only been sent the answer to a push, which it may have given up on.
-    has_read: bool,
+    /// The mark that it has read last, and when it first did.
+    read: Option<(Mark, u64)>,
+    seen_at: u64,
     /// Its latest pushes, in order. The last may have failed to commit.
     sent: Vec<Sent>,
 }
@@ -51,8 +52,9 @@ struct Sent {
 pub struct Run {
     digest: Sha256,
     changes: usize,
-    /// It is a retry if it begins with this push,
-    earlier: Option<Sent>,
+    pub tail: Tail,
+    /// It is a retry if it goes on after the changes of this push,
+    earlier: Option<Receipt>,
     /// or if it has more changes than there are numbers between the stored mark and its own.
     numbers_left: Option<i64>,
 }
@@ -70,19 +72,25 @@ fn overlap() -> Error {
 }
 
 impl Run {
+    /// How many of its first changes a pull may have replayed, at most.
+    ///
+    /// Those are numbered from 1 with no gap. Two numbers are left out after them, and one after each later transaction.
+    pub fn replayed(&self, mark: Mark) -> usize {
+        let gaps = usize::try_from(mark.change).unwrap_or(0).saturating_sub(self.changes);
+        let follows_a_pull = mark.generation > 0 && self.numbers_left.is_none();
+        if follows_a_pull { self.changes.saturating_sub(gaps.saturating_sub(1)) } else { 0 }
+    }
+
     pub fn add(&mut self, change: &Stmt) -> Result<(), Error> {
+        let follows_earlier = self.earlier.as_ref().is_some_and(|it| self.tail.ends_as(it));
+        self.tail.add(change);
         self.digest.update(to_json(change));
         self.changes += 1;
         // An insert whose key has a NULL comes after such a deletion, under the same number.
         let is_free =
             change.args.contains(&Value::Null) && change.sql.iter().any(|it| it.starts_with("DELETE"));
         self.numbers_left = self.numbers_left.map(|left| left - i64::from(!is_free));
-        let is_earlier = |it: Sent| it.changes == self.changes && it.digest == short(self.digest.clone());
-        if self.numbers_left == Some(-1) || self.earlier.is_some_and(is_earlier) {
-            Err(overlap())
-        } else {
-            Ok(())
-        }
+        if self.numbers_left == Some(-1) || follows_earlier { Err(overlap()) } else { Ok(()) }
     }
 }
 
@@ -96,39 +104,37 @@ impl Pushers {
     }
 
     pub(super) fn note_read(&self, client: &str, mark: Mark) {
-        self.tell(client, mark, None);
+        self.note(client, |client| {
+            client.read = client.read.filter(|it| it.0 == mark).or(Some((mark, client.seen_at)));
+        });
     }
 
     /// Due just before its commit.
     pub(super) fn note_push(&self, Push { client, mark, .. }: Push<'_>, run: Run, position: Position) {
-        self.tell(
-            client,
-            mark,
-            Some(Sent { mark, position, changes: run.changes, digest: short(run.digest) }),
-        );
+        self.note(client, |client| {
+            client.sent.push(Sent { mark, position, changes: run.changes, digest: short(run.digest) });
+            client.sent.drain(..client.sent.len().saturating_sub(PUSHES_KEPT));
+        });
     }
 
-    fn tell(&self, client: &str, told: Mark, sent: Option<Sent>) {
+    fn note(&self, client: &str, change: impl FnOnce(&mut Client)) {
         let mut clients = self.clients.lock();
-        let (told_at, has_read) = (self.clock.fetch_add(1, SeqCst) + 1, sent.is_none());
+        let now = self.clock.fetch_add(1, SeqCst) + 1;
         if clients.len() >= CLIENTS_MAX {
-            clients.retain(|_, client| told_at - client.told_at < CLIENTS_MAX as u64 / 2);
+            clients.retain(|_, client| now - client.seen_at < CLIENTS_MAX as u64 / 2);
         }
-        let client =
-            clients.entry(key(client)).or_insert(Client { told, told_at, has_read, sent: Vec::new() });
-        if (client.told, client.has_read) != (told, has_read) {
-            (client.told, client.told_at, client.has_read) = (told, told_at, has_read);
-        }
-        client.sent.extend(sent);
-        client.sent.drain(..client.sent.len().saturating_sub(PUSHES_KEPT));
+        let client = clients.entry(key(client)).or_default();
+        client.seen_at = now;
+        change(client);
     }
 
     /// Judges a push under the write lock. Gives how many of its first changes to skip, or `None` for all.
     pub(super) fn admit(
         &self,
         push: Push<'_>,
-        stored: Option<Mark>,
+        (stored, receipt): (Option<Mark>, Option<Receipt>),
         arrival: u64,
+        is_upgrading: bool,
     ) -> Result<Option<(Run, usize)>, Error> {
         let mut clients = self.clients.lock();
         let mut client = clients.get_mut(&key(push.client));
@@ -147,9 +153,13 @@ impl Pushers {
             drop(clients);
             Ok(Some((Run::default(), self.recorded_again(&sent, &push.steps[2..]).unwrap_or(0))))
         } else {
-            let client =
-                client.filter(|it| it.told == stored && it.told_at <= arrival).ok_or_else(overlap)?;
-            let earlier = client.sent.last().copied().filter(|_| !client.has_read);
+            let has_read =
+                client.and_then(|it| it.read).is_some_and(|(mark, at)| mark == stored && at <= arrival);
+            // Release 0.2.0 writes no receipt, and runs every push.
+            if !has_read && receipt.is_none() && !is_upgrading {
+                return Err(overlap());
+            }
+            let earlier = receipt.filter(|_| !has_read);
             let numbers_left = Some(push.mark.change.saturating_sub(stored.change));
             Ok(Some((Run { earlier, numbers_left, ..Run::default() }, 0)))
         }

@@ -11,11 +11,10 @@ use std::collections::BTreeMap;
 use tidewell_hrana::push::{MARKS_TABLE, Mark, Push, WRITE_MARK};
 use tidewell_hrana::{Error, StmtResult};
 
+use super::notes::{self, WITH_PREFIX};
 use super::{Change, refusal};
 use crate::connection::Connection;
 use crate::session::schema::{self, text};
-
-const WITH_PREFIX: &str = "client_id BETWEEN ?1 AND ?1 || char(0x10ffff)";
 
 pub struct Rowids {
     prefix: String,
@@ -84,8 +83,7 @@ impl Rowids {
     /// Refuses the push, or stores the doubts that it leaves.
     pub fn finish(self, connection: &Connection) -> Result<(), Error> {
         if self.has_stored_doubts {
-            let clear = format!("DELETE FROM {MARKS_TABLE} WHERE {WITH_PREFIX}");
-            connection.run_own(&clear, &[self.prefix.as_str().into()])?;
+            notes::clear(connection, &self.prefix)?;
         }
         for (table, inserted) in self.inserted.iter().filter(|(_, inserted)| !inserted.is_level) {
             if inserted.is_relied_on {

@@ -139,15 +139,50 @@ async fn a_reused_id_is_refused_until_the_push_deals_with_its_children() {
     }
 }
 
-/// A change of a row that another client has deleted has these bytes too.
 #[tokio::test]
-#[should_panic(expected = "the write is lost")]
 async fn a_later_push_reaches_a_child_that_a_cascade_has_moved() {
-    let roles = "CREATE TABLE roles (user PRIMARY KEY REFERENCES users ON UPDATE CASCADE, role)";
-    let db = TestDb::new(&format!("{FAMILY}; {roles}; INSERT INTO roles VALUES (1, 1)")).await;
-    db.push((0, 1), &[change("UPDATE users SET id = ? WHERE id IS ?", &[5, 1])]).await.unwrap();
-    if db.push((0, 3), &[change("UPDATE roles SET role = ? WHERE user IS ?", &[0, 1])]).await.is_ok() {
-        assert_eq!(db.all("roles").await, "5|0", "the write is lost");
+    let db = TestDb::new(&format!(
+        "{FAMILY}; CREATE TABLE roles (user PRIMARY KEY REFERENCES users ON UPDATE CASCADE, role);
+        CREATE TABLE rights (n, of REFERENCES roles ON UPDATE CASCADE, PRIMARY KEY (n, of));
+        INSERT INTO roles VALUES (1, 1); INSERT INTO rights VALUES (1, 1), (2, 1)"
+    ))
+    .await;
+    let rekey = |old, new| change("UPDATE users SET id = ? WHERE id IS ?", &[new, old]);
+    let set_role = |role| change("UPDATE roles SET role = ? WHERE user IS ?", &[role, 1]);
+    db.push((0, 1), &[rekey(1, 5)]).await.unwrap();
+    db.push((0, 3), &[rekey(5, 6)]).await.unwrap();
+    let db = db.moved();
+    db.push((0, 7), &[set_role(0), change("DELETE FROM rights WHERE n IS ? AND of IS ?", &[2, 1])])
+        .await
+        .unwrap();
+    assert_eq!([db.all("roles").await, db.all("rights").await], ["6|0", "1|6"], "the write is lost");
+    // After a pull, that key is another row's, which some client has deleted.
+    db.push((1, 3), &[set_role(9)]).await.unwrap();
+    assert_eq!(db.all("roles").await, "6|0");
+    assert_eq!(db.all("turso_sync_last_change_id WHERE client_id LIKE '%moved%'").await, "");
+}
+
+#[tokio::test]
+async fn an_upsert_that_a_pull_has_replayed_keeps_the_children() {
+    let save = |id, name| vec![delete_user(id), upsert("users", "name", [id, name])];
+    for (mark, changes, outcome) in [
+        ((1, 2), save(1, 1), Some("1|1;2|2")),
+        ((1, 5), [save(1, 7), vec![note(1)]].concat(), Some("1|7;2|2")),
+        // These were written after the pull.
+        ((1, 4), save(1, 1), None),
+        ((1, 6), [vec![note(1)], save(1, 1)].concat(), None),
+        // A new row would get this id.
+        ((1, 2), save(2, 2), None),
+    ] {
+        let db = TestDb::new(&format!(
+            "{NOTES}; CREATE TABLE users (id INTEGER PRIMARY KEY, name UNIQUE); INSERT INTO users VALUES (1, 1), (2, 2);
+            CREATE TABLE pets (user REFERENCES users ON DELETE CASCADE,
+                of REFERENCES users (name) ON DELETE CASCADE ON UPDATE CASCADE);
+            INSERT INTO pets VALUES (1, 1), (2, 2)"
+        ))
+        .await;
+        let pushed = db.push(mark, &changes).await;
+        assert_eq!(pushed.ok().and(Some(&*db.all("pets").await)), outcome, "{mark:?}");
     }
 }
 

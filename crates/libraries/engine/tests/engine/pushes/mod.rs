@@ -115,7 +115,10 @@ async fn a_push_goes_by_rowid_only_where_the_copys_rowids_are_the_servers() {
 
     db.push((1, 2), &[delete_note(1), note(6)]).await.unwrap();
     db.push((1, 9), &[3, 4, 5, 6].map(delete_note)).await.unwrap();
-    assert_eq!([db.all("notes").await, db.all("turso_sync_last_change_id").await], ["", "me|1|9"]);
+    assert_eq!(
+        [db.all("notes").await, db.all("turso_sync_last_change_id WHERE pull_gen NOTNULL").await],
+        ["", "me|1|9"]
+    );
 }
 
 /// The copy has pulled three rows, and deletes the second after the server has run `script`.
@@ -239,4 +242,29 @@ fn upsert(table: &str, column: &str, row: [i64; 2]) -> Stmt {
 async fn saving_a_row_that_another_client_has_deleted_holds_up_no_push() {
     let save = change("UPDATE users SET id = ?, name = ? WHERE id IS ?", &[3, 4, 3]);
     TestDb::new(FAMILY).await.push((0, 1), &[save]).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_push_is_stored_though_its_database_has_moved_since_it_read_its_mark() {
+    let mut db = TestDb::new(NOTES).await;
+    for (mark, changes) in [(1, &[1][..]), (4, &[2, 3]), (7, &[2, 3]), (11, &[3, 2, 3])] {
+        db.read_mark().await;
+        db = db.moved();
+        db.send((0, mark), &Vec::from_iter(changes.iter().copied().map(note))).await.unwrap();
+    }
+    // These are retries from the last mark but one, and from the one before.
+    for changes in [&[3, 2, 3, 4].map(note)[..], &[2, 3, 3, 2, 3, 4].map(note)] {
+        assert!(db.moved().send((0, 99), changes).await.unwrap_err().contains("push again"));
+    }
+    assert_eq!(db.all("notes").await, "1;2;3;2;3;3;2;3");
+}
+
+/// A retry has these bytes too.
+#[tokio::test]
+#[should_panic(expected = "push again")]
+async fn that_holds_for_one_which_writes_all_of_the_last_again_and_then_more() {
+    let db = TestDb::new(NOTES).await;
+    db.push((0, 1), &[note(1)]).await.unwrap();
+    db.read_mark().await;
+    db.moved().send((0, 5), &[1, 2, 3].map(note)).await.unwrap();
 }

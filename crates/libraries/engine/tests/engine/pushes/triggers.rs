@@ -276,3 +276,88 @@ async fn a_total_that_changes_with_every_tick_of_the_clock_is_compared() {
     let db = shop_with("INSERT", "UPDATE log SET n = n + unixepoch() - new.n").await;
     db.push((0, 9), &[set_total(5), add("sales", [2, 5])]).await.expect_err("the stale total is stored");
 }
+
+#[tokio::test]
+async fn a_real_in_a_text_may_have_the_digits_of_the_copys_engine() {
+    for (text, is_right) in [
+        ("[6.666666666666667]", true),
+        ("[6.66666666666667]", true),
+        ("[6.666666666666666963e-00]", true),
+        ("[6.6666666667]", false),
+    ] {
+        let db = shop_with("INSERT", "INSERT INTO log (n) VALUES (json_array(new.n / 3.0))").await;
+        let mut effect = upsert("log", "n", [3, 0]);
+        effect.args[1] = text.into();
+        assert_eq!(db.push((0, 9), &[effect, add("sales", [2, 20])]).await.is_ok(), is_right, "{text}");
+    }
+}
+
+#[tokio::test]
+async fn an_upsert_may_have_set_a_column_to_its_old_value() {
+    for turn in [0, 1] {
+        let db = shop_with("UPDATE OF n", "UPDATE log SET n = n + 1").await;
+        let [stale, fresh] = [7, 1].map(|total| {
+            let mut changes = [upsert("sales", "n", [1, 100]), set_total(total)];
+            changes.rotate_left(turn);
+            changes
+        });
+        db.push((0, 9), &stale).await.unwrap_err();
+        db.push((0, 9), &fresh).await.unwrap();
+        assert_eq!(db.all("log").await, "1|1");
+    }
+}
+
+#[tokio::test]
+async fn a_count_of_a_period_that_has_ended_is_checked_as_of_then() {
+    for period in
+        ["unixepoch(@) / 60", "unixepoch(@)", "0 + strftime('%Y%m%d', @)", "0 + strftime('%Y%W', @)"]
+    {
+        let now = period.replace('@', "'now'");
+        let db = shop_with(
+            "INSERT",
+            &format!("INSERT INTO log VALUES ({now}, 1) ON CONFLICT DO UPDATE SET n = n + 1"),
+        )
+        .await;
+        let then = db.stream().ok(&format!("SELECT {}", period.replace('@', "'now', '-20 days'"))).await;
+        let sale = |id, count| [upsert("log", "n", [then.parse().unwrap(), count]), add("sales", [id, 1])];
+        db.push((0, 9), &[sale(2, 1), sale(3, 2), sale(4, 3)].concat()).await.expect(period);
+        db.push((0, 19), &sale(5, 3)).await.expect_err(period);
+        assert_eq!(db.all(&format!("log WHERE id = {then}")).await, format!("{then}|3"));
+    }
+}
+
+#[tokio::test]
+async fn a_change_that_another_client_has_made_too_may_bring_its_own_time() {
+    let (update, delete) = ("UPDATE sales SET n = ? WHERE id IS ?", "DELETE FROM sales WHERE id IS ?");
+    for (event, cause) in [("UPDATE", change(update, &[100, 1])), ("DELETE", change(delete, &[2]))] {
+        for (value, is_time) in [
+            ("unixepoch()", true),
+            ("CAST(strftime('%s', 'now') AS INT)", true),
+            ("n + unixepoch()", false),
+            ("5", false),
+        ] {
+            let db = shop_with(event, &format!("UPDATE log SET n = {value} WHERE old.n < 100")).await;
+            assert_eq!(db.push((0, 9), &[cause.clone(), set_total(5)]).await.is_ok(), is_time, "{value}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_direct_write_may_lie_beside_a_change_whose_own_values_rule_a_trigger_out() {
+    for (condition, is_ruled_out) in [
+        ("new.n = 1", true),
+        ("old.n < 100 AND new.n IN (1, 2)", true),
+        ("new.n = 1 AND old.n = 1 OR old.n < 100", false),
+        ("old.n BETWEEN -5 AND 0", false),
+        ("new.n IN (SELECT id FROM log)", false),
+    ] {
+        let db = shop_with("DELETE", "SELECT 1").await;
+        db.stream()
+            .ok(&format!(
+                "CREATE TRIGGER u AFTER UPDATE ON sales WHEN {condition} BEGIN UPDATE log SET n = n - 1; END"
+            ))
+            .await;
+        let changes = [change("UPDATE sales SET n = ? WHERE id IS ?", &[7, 1]), set_total(50)];
+        assert_eq!(db.push((0, 9), &changes).await.is_ok(), is_ruled_out, "{condition}");
+    }
+}

@@ -1,14 +1,17 @@
 //! Sees to it that no copy pushes or pulls while its [mark](tidewell_hrana::push) is missing. The primary writes them.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
-use tidewell_engine::{KeyPart, key_parts};
-use tidewell_hrana::push::{MARKS_TABLE, READ_MARK};
+use tidewell_hrana::push::{CREATE_MARKS, READ_MARK, WRITE_MARK};
 use tidewell_hrana::{Batch, Stmt, code};
+use tidewell_wire::catalog::Command;
 use tidewell_wire::row::Row;
 use tidewell_wire::sync::OwedMark;
-use tidewell_wire::trash::{ListTrash, Trashed};
+use tidewell_wire::trash::ListNamesakes;
 use tidewell_wire::version::Version;
+use tokio::time::timeout;
 
 use crate::auth::Grant;
 use crate::body::Charge;
@@ -17,6 +20,10 @@ use crate::gateway::Gateway;
 use crate::routing::Destination;
 
 const LISTED_AT_ONCE: u32 = 100;
+/// Of more copies than these, a reset bars the earliest only while the old branch is in the trash.
+const CLIENTS_MAX: usize = 250_000;
+/// How long a first download waits for a look at the namesakes.
+const LOOK_TIME_MAX: Duration = Duration::from_secs(5);
 
 impl Gateway {
     /// What a branch's reset owes: for each copy that has pushed to it, a mark that none of its pushes can pass.
@@ -25,47 +32,86 @@ impl Gateway {
             return Ok(Vec::new());
         }
         let marks = self.clients(&branch, &|_| true).await?;
-        Ok(marks.into_iter().map(|mark| OwedMark { generation: i64::MAX, ..mark }).collect())
+        Ok(OwedMark::for_a_row(&marks)
+            .into_iter()
+            .map(|mark| OwedMark { generation: i64::MAX, ..mark })
+            .collect())
     }
 
-    /// Fails if the client has pushed to a database that had this name, and is now in the trash.
+    /// Bars the copies that a reset's row had no room for, while the `old` branch is still in the trash.
+    pub(in crate::api) async fn bar_the_rest(self: &Arc<Self>, old: &Row, new: &Row) -> Result<()> {
+        if new.extras.owed_marks.len() < OwedMark::IN_A_ROW_MAX {
+            return Ok(());
+        }
+        for marks in self.clients(&self.reread(old).await?, &|_| true).await?.chunks(OwedMark::IN_A_ROW_MAX) {
+            let bar = |it: &OwedMark| {
+                Stmt::new(WRITE_MARK).with_args([it.client.as_str().into(), i64::MAX.into(), 0.into()])
+            };
+            let batch = Batch::transaction(
+                "BEGIN IMMEDIATE",
+                [Stmt::new(CREATE_MARKS)].into_iter().chain(marks.iter().map(bar)),
+            );
+            Box::pin(self.run_batch(&Grant::Admin, new, batch, &mut Charge::default())).await?;
+        }
+        Ok(())
+    }
+
+    /// Fails if the client has pushed to an earlier database of this name.
     pub async fn refuse_former_copy(&self, to: Destination<'_>, client: &str) -> Result<()> {
-        let row = self.routes.row(to).await?;
-        let (team, name) = (row.team.clone(), row.own_name().to_owned());
-        let mut list = ListTrash { team, name: Some(name.clone()), after: None, limit: LISTED_AT_ONCE };
-        loop {
-            let former = self.node.catalog.call(&list).await?;
-            for Trashed { row: former, .. } in former.iter().filter(|it| it.row.team == row.team) {
-                if !self.clients(former, &|it| it == client).await?.is_empty() {
-                    return Err(super::foreign_copy());
-                }
+        if self.node.versions().may_use(Version::RELEASE_0_3)
+            && self.has_former_copy(&self.routes.row(to).await?, &|it| it == client).await?
+        {
+            return Err(super::foreign_copy());
+        }
+        Ok(())
+    }
+
+    /// Due at a copy's first download. If no namesake was ever pushed to, no push will need the catalog or the store for them.
+    pub(super) async fn look_at_namesakes(&self, row: &Row) {
+        let look = async {
+            if !self.has_former_copy(row, &|_| true).await.unwrap_or(true) {
+                self.node
+                    .catalog
+                    .call(&Command::ForgetNamesakes { database: row.id, version: row.version })
+                    .await
+                    .ok();
             }
-            let Some(last) = former.get(LISTED_AT_ONCE as usize - 1) else { return Ok(()) };
-            list.after = Some((name.clone(), last.row.id));
+        };
+        if row.extras.has_namesakes && row.extras.next_name.is_none() {
+            timeout(LOOK_TIME_MAX, Box::pin(look)).await.ok();
         }
     }
 
-    /// The latest of the wanted copies that have pushed to a database, as many as a row may hold. It wakes nothing.
+    async fn has_former_copy(&self, row: &Row, is_wanted: &(dyn Fn(&str) -> bool + Sync)) -> Result<bool> {
+        let (team, name) = (row.team.clone(), row.own_name().to_owned());
+        let mut list = ListNamesakes { team, name, after: None, limit: LISTED_AT_ONCE };
+        loop {
+            let former = self.node.catalog.call(&list).await?;
+            for former in former.iter().filter(|it| it.team == row.team && it.id != row.id) {
+                if !self.clients(former, is_wanted).await?.is_empty() {
+                    return Ok(true);
+                }
+            }
+            let Some(last) = former.get(LISTED_AT_ONCE as usize - 1) else { return Ok(false) };
+            list.after = Some(last.id);
+        }
+    }
+
+    /// The wanted copies that have pushed to a database, the latest last. It wakes nothing.
     async fn clients(&self, row: &Row, is_wanted: &(dyn Fn(&str) -> bool + Sync)) -> Result<Vec<OwedMark>> {
         let read = |row: Row| async move {
-            let (tip, mut roots) = (self.confirmed_tip(row).await?, Vec::new());
-            let (source, mut marks) = (self.source(&tip.row).await?, tip.row.extras.owed_marks.clone());
+            let tip = self.confirmed_tip(row).await?;
+            let (source, mut marks) =
+                (self.source(&tip.row).await?, VecDeque::from(tip.row.extras.owed_marks.clone()));
             marks.retain(|mark| is_wanted(&mark.client));
-            let Some(tables) = source.tables(tip.newest).await? else { return Ok(marks) };
-            tables.schema(|row| roots.extend((row.name == MARKS_TABLE).then_some(row.root))).await?;
-            let note = |record: &[u8]| {
-                if let Some(Some(KeyPart::Text(client))) = key_parts(record).next() {
-                    marks.extend(
-                        OwedMark::new(&String::from_utf8_lossy(client), 0, 0)
-                            .filter(|it| is_wanted(&it.client)),
-                    );
-                }
-                if marks.len() > 2 * OwedMark::IN_A_ROW_MAX {
-                    marks = OwedMark::for_a_row(&marks);
-                }
+            let note = |client: &str, _| {
+                marks.extend(OwedMark::new(client, 0, 0).filter(|_| is_wanted(client)));
+                marks.drain(..marks.len().saturating_sub(CLIENTS_MAX));
             };
-            tables.records(roots, note).await?;
-            Ok(OwedMark::for_a_row(&marks))
+            if let Some(tables) = source.tables(tip.newest).await? {
+                tables.marks(note).await?;
+            }
+            Ok(marks.into())
         };
         match self.patiently(row, read).await {
             // A reset or a deletion is a way out of damage.

@@ -97,6 +97,9 @@ impl Puller<'_> {
             ));
         }
         let is_first = wanted.or(held).is_none();
+        if is_first {
+            self.gateway.look_at_namesakes(&tip.row).await;
+        }
         let (base, must_fill) = match (wanted, held) {
             (Some(wanted), _) => (wanted.base, false),
             (None, Some(held)) => {

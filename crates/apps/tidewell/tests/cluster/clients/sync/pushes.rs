@@ -46,14 +46,13 @@ async fn a_push_undoes_no_restore_even_if_the_primary_goes_before_it_has_written
 }
 
 #[tokio::test]
-#[should_panic(expected = "a mark is lost")]
 async fn a_restore_that_is_cut_short_carries_any_number_of_marks() {
     let (_cluster, api, shop) = open_shop().await;
     let before = shop.run(PRICES).await;
     let size_bytes = api.show("shop").await["size_bytes"].clone();
     shop.run(CREATE_MARKS).await;
     shop.run(&format!(
-        "INSERT INTO {MARKS_TABLE} SELECT 'copy-' || value, 0, 1 FROM generate_series(1, 4097)"
+        "INSERT INTO {MARKS_TABLE} SELECT 'copy-' || value, 0, 1 FROM generate_series(1, 9000)"
     ))
     .await;
     // That keeps the restore itself from writing them.
@@ -61,7 +60,7 @@ async fn a_restore_that_is_cut_short_carries_any_number_of_marks() {
     api.post("databases/shop/restore", json!({"position": before})).await;
     api.call("PATCH", "databases/shop", json!({"size_limit_bytes": null})).await.unwrap();
     Replica::of_python(&api, "turso").await.does(&["pull"]).await;
-    assert_eq!(shop.value(&format!("SELECT count(*) FROM {MARKS_TABLE}")).await, 4097, "a mark is lost");
+    assert_eq!(shop.value(&format!("SELECT count(*) FROM {MARKS_TABLE}")).await, 9000, "a mark is lost");
 }
 
 #[tokio::test]
@@ -94,9 +93,11 @@ async fn a_reset_bars_any_number_of_copies() {
         "INSERT INTO {MARKS_TABLE} SELECT 'copy-' || value, 0, 1 FROM generate_series(1, 4097)"
     ))
     .await;
+    let old = api.show("shop").await["id"].clone();
     api.post("databases/shop/reset", Value::Null).await;
+    api.call("DELETE", &format!("deleted/{}", old.as_str().unwrap()), Value::Null).await.unwrap();
     for replica in &mut replicas {
-        replica.fails("push", "START_AFRESH").await;
+        replica.fails("push", "pull_gen").await;
     }
     assert_eq!(shop.rows(ALL).await, json!([[1, 100]]));
 }
@@ -232,14 +233,75 @@ async fn a_replaced_parent_is_stored_once_the_copy_has_said_whose_its_children_a
     }
 }
 
-/// A team's token opens the new database too, which has no mark to stop the copy.
-async fn push_after_deleting(path: &str) {
-    let (_cluster, api, shop) = open_shop().await;
-    let line = format!("env DATABASE_TOKEN={} {}", api.token, Replica::of_python(&api, "turso").await.line);
+/// A copy that has pushed a note, and whose token opens any database of the name.
+async fn teams_copy(api: &Api) -> Replica {
+    let line = format!("env DATABASE_TOKEN={} {}", api.token, Replica::of_python(api, "turso").await.line);
     let folder = TempDir::new().unwrap();
-    let application = Application::on_existing(&api, "shop", "http", folder.path(), &line).await;
+    let application = Application::on_existing(api, "shop", "http", folder.path(), &line).await;
     let mut replica = Replica { line, application, folder };
     replica.does(&["INSERT INTO notes VALUES (1, 'mine')", "push"]).await;
+    replica
+}
+
+#[tokio::test]
+async fn a_push_reaches_no_database_that_has_taken_a_renamed_ones_name() {
+    let (_cluster, api, shop) = open_shop().await;
+    let mut replica = teams_copy(&api).await;
+    api.post("databases/shop/rename", json!({"name": "old"})).await;
+    api.create("next").await.run(SCHEMA).await;
+    api.post("databases/next/rename", json!({"name": "shop"})).await;
+    Replica::of_python(&api, "turso").await.does(&["INSERT INTO notes VALUES (2, 'new')", "push"]).await;
+    replica.fails("push", "START_AFRESH").await;
+    api.call("DELETE", "databases/old", Value::Null).await.unwrap();
+    replica.fails("push", "START_AFRESH").await;
+    assert_eq!(shop.value(COUNT).await, 1);
+}
+
+#[tokio::test]
+async fn a_push_reaches_no_database_that_was_made_from_its_own() {
+    let (_cluster, api, shop) = open_shop().await;
+    let mut replica = teams_copy(&api).await;
+    api.post("databases", json!({"name": "earlier", "from": {"database": "shop"}})).await;
+    replica.does(&["DELETE FROM notes WHERE id = 1", "push"]).await;
+    api.call("DELETE", "databases/shop", Value::Null).await.unwrap();
+    api.post("databases/earlier/rename", json!({"name": "shop"})).await;
+    replica.fails("push", "another database").await;
+    assert_eq!(shop.value(COUNT).await, 1);
+}
+
+#[tokio::test]
+async fn a_first_push_needs_no_catalog_unless_a_namesake_has_been_pushed_to() {
+    let (cluster, api, shop) = open_shop().await;
+    api.call("DELETE", "databases/shop", Value::Null).await.unwrap();
+    api.create("shop").await.run(SCHEMA).await;
+    let mut replicas = Replica::of_kinds(&api, "shop", &["turso"]).await;
+    for (id, replica) in (1..).zip(&mut replicas) {
+        replica.does(&[&format!("INSERT INTO notes VALUES ({id}, 'mine')")]).await;
+    }
+    for node in cluster.names("catalog") {
+        cluster.kill(&node).await;
+    }
+    for replica in &mut replicas {
+        replica.does(&["push"]).await;
+    }
+    assert_eq!(shop.value(COUNT).await, 2);
+}
+
+#[tokio::test]
+async fn random_programs_are_stored_as_their_copies_ran_them() {
+    let (_cluster, api, _) = open_shop().await;
+    let Replica { line, folder, .. } = Replica::of_python(&api, "turso").await;
+    let line = line.replace("replica.py turso", "random_pushes.py 0 60");
+    let mut application = Application::on_existing(&api, "shop", "http", folder.path(), &line).await;
+    for seed in 0..60 {
+        assert_eq!(application.hear().await.as_deref(), Some("null"), "seed {seed}");
+    }
+}
+
+/// The new database has no mark to stop the copy.
+async fn push_after_deleting(path: &str) {
+    let (_cluster, api, shop) = open_shop().await;
+    let mut replica = teams_copy(&api).await;
     api.call("DELETE", path, Value::Null).await.unwrap();
     api.create("shop").await.run(SCHEMA).await;
     replica.ask("push").await;

@@ -1,0 +1,190 @@
+//! What the text of a database's triggers shows, where firing them here can't show it.
+
+use std::collections::BTreeSet;
+use std::ffi::c_int;
+
+use tidewell_hrana::{Error, Value};
+
+use super::change::{Change, Writes};
+use crate::connection::Connection;
+use crate::ffi::sys::{SQLITE_DELETE, SQLITE_INSERT, SQLITE_UPDATE};
+use crate::session::request::Request;
+use crate::session::schema::text;
+use crate::session::standing::is_hosts;
+use crate::sql::{Token, tokens};
+
+const TIME_FUNCTIONS: [&str; 5] = ["date", "time", "datetime", "julianday", "unixepoch"];
+const CLOCKS: [&str; 6] =
+    ["'now'", "'subsec'", "'subsecond'", "CURRENT_DATE", "CURRENT_TIME", "CURRENT_TIMESTAMP"];
+
+#[derive(Default)]
+pub struct Triggers {
+    all: Vec<Trigger>,
+    /// Some trigger or default does.
+    pub read_the_clock: bool,
+}
+
+struct Trigger {
+    table: String,
+    event: c_int,
+    /// Those after `UPDATE OF`.
+    columns: Vec<String>,
+    /// The parts of its `WHEN` that must each hold, and that read neither a table nor the clock.
+    conditions: Vec<String>,
+    /// All in its body, in lower case.
+    words: BTreeSet<String>,
+    /// Each column that it sets, and whether only to the time or to NULL, whatever other rows hold.
+    assignments: Vec<(String, bool)>,
+}
+
+impl Triggers {
+    pub fn read(connection: &Connection) -> Result<Self, Error> {
+        let mut triggers = Self::default();
+        let find = "SELECT lower(tbl_name), sql, type FROM main.sqlite_schema WHERE type != 'index'";
+        for row in connection.run_own(find, &[])? {
+            let sql = row[1].as_text().unwrap_or_default();
+            let all = Vec::from_iter(tokens(sql));
+            triggers.read_the_clock |= reads_the_clock(&all);
+            if row[2].as_text() == Some("trigger") {
+                triggers.all.push(Trigger::parse(text(&row[0]), sql, &all));
+            }
+        }
+        Ok(triggers)
+    }
+
+    /// Whether some trigger fires on an `UPDATE OF` this column.
+    pub fn watch(&self, table: &str, column: &str) -> bool {
+        self.all.iter().any(|it| it.table == table && it.columns.iter().any(|it| it == column))
+    }
+
+    /// Whether they only ever note a time in columns of this name. No such value is stale.
+    pub fn only_stamp(&self, column: &str) -> bool {
+        let mut all = self.all.iter().flat_map(|it| &it.assignments).filter(|it| it.0 == column).peekable();
+        all.peek().is_some() && all.all(|it| it.1)
+    }
+
+    /// Those of the writes in a change's `reach` that it could have set off in a copy, whatever rows that has.
+    pub fn possible(
+        &self,
+        request: &mut Request<'_>,
+        change: &Change<'_>,
+        reach: &Writes,
+    ) -> Result<Writes, Error> {
+        let upserted = change.row.iter().map(|it| (SQLITE_UPDATE, change.table.clone(), Some(it.0.clone())));
+        let (own, mut possible) = (Writes::from_iter(upserted.chain(change.writes())), Writes::new());
+        for trigger in self.all.iter().filter(|it| it.fires_on(&own) || it.fires_on(reach)) {
+            if !trigger.fires_on(&own) || !trigger.is_ruled_out(request, change, reach)? {
+                let is_named = |name| trigger.words.contains(name);
+                possible
+                    .extend(reach.iter().filter(|it| is_named(&it.1) && it.2.iter().all(is_named)).cloned());
+            }
+        }
+        Ok(possible)
+    }
+}
+
+impl Trigger {
+    fn parse(table: String, sql: &str, all: &[Token<'_>]) -> Self {
+        let find = |from: usize, words: &[&str]| {
+            (from..all.len())
+                .find(|&at| all[at].is_any(words) && !all[at - 1].is_any(&[".", "ON"]))
+                .unwrap_or(all.len() - 1)
+        };
+        let event = find(1, &["INSERT", "UPDATE", "DELETE"]);
+        let on = find(event, &["ON"]);
+        let begin = find(on, &["BEGIN"]);
+        let (when, body) = (all.get(find(on, &["WHEN"]) + 1..begin).unwrap_or_default(), &all[begin..]);
+        let is_chain = outer_parts(when, &["OR", "CASE", "BETWEEN"]).count() == 1;
+        let conditions = outer_parts(when, if is_chain { &["AND"] } else { &[] })
+            .filter(|it| !reads_a_table(it) && !reads_the_clock(it))
+            .filter_map(|it| Some(sql[it.first()?.start..it.last()?.end()].to_owned()));
+        let lists = outer_parts(body, &["SET"])
+            .skip(1)
+            .filter_map(|it| outer_parts(it, &["WHERE", "ON", ";"]).next());
+        let mut assignments = Vec::new();
+        for assignment in lists.flat_map(|it| outer_parts(it, &[","])) {
+            let (columns, value) =
+                assignment.split_at(assignment.iter().position(|it| it.is("=")).unwrap_or(0));
+            let is_stamp = is_stamp(value) && !reads_a_table(all);
+            assignments.extend(columns.iter().map(|it| (name(it), is_stamp)));
+        }
+        Self {
+            table,
+            event: match &*name(&all[event]) {
+                "insert" => SQLITE_INSERT,
+                "update" => SQLITE_UPDATE,
+                _ => SQLITE_DELETE,
+            },
+            columns: all[event..on].iter().skip(2).step_by(2).map(name).collect(),
+            conditions: conditions.collect(),
+            words: body.iter().map(name).collect(),
+            assignments,
+        }
+    }
+
+    fn fires_on(&self, writes: &Writes) -> bool {
+        writes.iter().any(|(action, table, column)| {
+            (*action, table) == (self.event, &self.table)
+                && (self.columns.is_empty() || column.iter().any(|it| self.columns.contains(it)))
+        })
+    }
+
+    /// Whether one of its conditions fails by the change's own values alone, which no write in `reach` alters.
+    fn is_ruled_out(
+        &self,
+        request: &mut Request<'_>,
+        change: &Change<'_>,
+        reach: &Writes,
+    ) -> Result<bool, Error> {
+        let is_altered =
+            |it: Token<'_>| reach.contains(&(SQLITE_UPDATE, self.table.clone(), Some(name(&it))));
+        for condition in self.conditions.iter().filter(|it| !tokens(it).any(is_altered)) {
+            let Some(test) = change.test(condition) else { break };
+            // It fails if it reads anything else.
+            match request.execute(&test, None) {
+                Ok(result) if result.rows == [[Value::Integer(0)]] => return Ok(true),
+                Err(error) if is_hosts(&error) || !request.stream.has_live_transaction() => {
+                    return Err(error);
+                }
+                _ => {}
+            }
+        }
+        Ok(false)
+    }
+}
+
+fn name(token: &Token<'_>) -> String {
+    token.name().to_ascii_lowercase()
+}
+
+/// Splits at each of `words` that is outside all parentheses.
+fn outer_parts<'t, 'a>(all: &'t [Token<'a>], words: &'t [&str]) -> impl Iterator<Item = &'t [Token<'a>]> {
+    let mut depth = 0;
+    all.split(move |token| {
+        depth += token.nesting();
+        depth == 0 && token.is_any(words)
+    })
+}
+
+fn reads_a_table(all: &[Token<'_>]) -> bool {
+    all.windows(2).any(|it| it[0].is("SELECT") || it[0].is("IN") && !it[1].is("("))
+}
+
+fn reads_the_clock(all: &[Token<'_>]) -> bool {
+    all.iter().any(|it| it.is_any(&CLOCKS))
+        || all.windows(3).any(|it| it[0].is_any(&TIME_FUNCTIONS) && it[1].is("(") && it[2].is(")"))
+        || all.windows(4).any(|it| it[0].is("strftime") && it[3].is(")"))
+}
+
+/// Whether `= value` gives NULL, or reads the clock and no column but the new row's.
+fn is_stamp(value: &[Token<'_>]) -> bool {
+    let is_column = |(at, token): (usize, &Token<'_>)| {
+        token.text.starts_with(|it: char| it.is_alphabetic() || "_\"`[".contains(it))
+            && !token.is_any(&CLOCKS)
+            && !token.is_any(&["new", "NULL", "CASE", "WHEN", "THEN", "ELSE", "END", "AS"])
+            && !value[at - 1].is_any(&[".", "AS"])
+            && !value.get(at + 1).is_some_and(|it| it.is("("))
+    };
+    matches!(value, [_, it] if it.is("NULL"))
+        || reads_the_clock(value) && !value.iter().enumerate().skip(1).any(is_column)
+}
