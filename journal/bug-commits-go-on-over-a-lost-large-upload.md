@@ -1,9 +1,16 @@
-# Commits go on over a large transaction's lost upload (open)
+# Commits went on over a large transaction's lost upload
 
-An independent tester found it. An export reported the object missing. A later commit to its rows was acknowledged, and gave `DAMAGED` once the compute had restarted.
+An independent tester found it. An export reported the object missing. A later commit to its rows was acknowledged, and gave `DAMAGED` once the compute had restarted. Nothing more was uploaded, not even a restore.
 
-**Cause,** by reading. `ObjectName::suspect` gives nothing for a `large/` key, and `present_objects` lacks a closed large span's objects.
+**Cause.** The search for lost objects knew only those that a head names. A key under `large/` named no suspect, and a database with no head wasn't looked at. A lost manifest only stopped ingest, which no commit asks about.
 
-No fix has been tried. A checkpoint that meets such damage could mark the row, and `vouch` refuse meanwhile.
+**Fix.**
 
-**Test.** The known issue `commits_go_on_over_a_lost_large_upload`.
+- A large transaction's blocks are present objects until it has its checkpoint. So they are asked for, listed and rescued like packs.
+- One whose manifest can't be read becomes [an unread span](bug-lost-records-bar-a-restore.md), which counts as a loss.
+- The row's mark has the position that its page server had applied. The next server gets as far before it looks, or it would find nothing lost and clear the mark. That position is committed in the mark's history, and counts in no other, so the wait ends.
+- Once a restore or a `VACUUM` needs none of the transaction, it goes into the head's log with a missing object for each lost block. Until then uploads wait, so that the object can be put back.
+
+**Cost.** Only positions that the loss had damaged stay so, but after such a restore, putting the upload back no longer mends them.
+
+**Tests.** The scenes in `homes::lost_commits`. Their first form passed without the fix, since the compute's cache was too small to hide the loss. They now read the row first.

@@ -11,4 +11,7 @@ A restore's unreadable target fails only the reads that reach it, and each tries
 
 **Tests.** The layers' `pointers.rs` and their model, and the scene `a_restore_whose_target_is_lost_after_its_rehearsal_holds_up_no_upload`.
 
-**Left.** No branch or copy can start from a restore that never got its checkpoint, and it can be read only while its target is in the history. If the store loses a large transaction's own upload before a page server has read it, uploads wait until that is back.
+**Branches and copies** were at first refused at a restore that never got its checkpoint. They now copy the packs of its target, and get all that differs from those as one large transaction in their log.
+A branch can't share those packs, since its pin doesn't hold them, so it costs what a copy does. `branches_and_copies_start_from_a_restore_that_has_no_checkpoint` shows it.
+
+**Left.** Such a restore can be read only while its target is in the history. [A lost upload](bug-commits-go-on-over-a-lost-large-upload.md) has its own fix.

@@ -12,4 +12,6 @@ A suspect only makes commits ask, so any node may add one. A catalog that forget
 
 **Tests.** The scenes in `homes::known_damage`, and `so_is_an_object_that_is_cut_short`. Three tests of restores made commits after a checkpoint had met damage. They now make them before it has.
 
-**Left.** `tidewell check` tells no page server of what it finds. A branch on another page server learns of a shared pack's loss only by its own checks.
+**`tidewell check`** reads the store by itself, and at first told no one. It now sends its suspect to a gateway, and warns if it can't. `damage_that_only_a_check_has_found_stops_commits_until_it_is_mended` shows that.
+
+**Left.** A branch on another page server learns of a shared pack's loss only by its own checks.

@@ -118,7 +118,7 @@ impl Clue {
     }
 }
 
-/// A head or a pack that a read has found missing or damaged.
+/// An object that a read has found missing or damaged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Suspect {
     pub generation: crate::Generation,

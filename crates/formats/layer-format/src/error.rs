@@ -39,9 +39,9 @@ impl ObjectName {
         Self(within.map_or(key, |(_database, name)| name).into())
     }
 
-    /// If it is a head or a pack.
+    /// Unless it is a large transaction's manifest.
     fn suspect(&self, piece: Option<(u32, u32)>) -> Option<Suspect> {
-        crate::ObjectId::named(&self.0).map(|id| id.suspected(piece))
+        crate::ObjectId::named(self.0.rsplit('/').next()?).map(|id| id.suspected(piece))
     }
 }
 

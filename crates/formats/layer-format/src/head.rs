@@ -52,6 +52,18 @@ impl Epoch {
         self.snapshot.into_iter().chain(self.log.iter().map(|&(_, extent)| extent))
     }
 
+    /// Without the chunks that a position doesn't need.
+    #[must_use]
+    pub fn through(&self, position: Position) -> Self {
+        let (mut epoch, whole) =
+            (self.clone(), self.log.partition_point(|(end, _)| end.position <= position));
+        epoch.log.truncate(whole);
+        if epoch.end().position < position {
+            epoch.log.extend(self.log.get(whole));
+        }
+        epoch
+    }
+
     pub fn log_bytes(&self) -> u64 {
         self.log.iter().map(|(_, extent)| u64::from(extent.length)).sum()
     }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tidewell_core::{DatabaseId, Format, PageNo, PinId};
 
-use crate::{Extent, upload_prefix};
+use crate::Extent;
 
 #[derive(Serialize, Deserialize)]
 pub struct LargeManifest {
@@ -29,10 +29,12 @@ impl LargeManifest {
         Self { database, pin: Self::IN_LOG, blocks }
     }
 
+    /// The pin under which its compute has uploaded its blocks, unless they are in a log.
+    pub fn upload(&self) -> Option<PinId> {
+        Some(self.pin).filter(|&pin| pin != Self::IN_LOG)
+    }
+
     pub fn key(&self, extent: &Extent) -> String {
-        if self.pin == Self::IN_LOG {
-            return extent.key(self.database);
-        }
-        format!("{}{}", upload_prefix(self.database, self.pin), extent.object)
+        extent.object.key_under(self.database, self.upload())
     }
 }

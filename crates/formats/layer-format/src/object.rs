@@ -31,6 +31,11 @@ impl ObjectId {
         format!("{}{self}", prefix(database))
     }
 
+    /// The same, for an object that may be of a large transaction's upload.
+    pub fn key_under(self, database: DatabaseId, upload: Option<PinId>) -> String {
+        upload.map_or_else(|| self.key(database), |pin| format!("{}{self}", upload_prefix(database, pin)))
+    }
+
     pub fn suspected(self, piece: Option<(u32, u32)>) -> Suspect {
         Suspect { generation: self.generation, nonce: self.nonce, piece }
     }

@@ -357,7 +357,7 @@ pub enum Command {
     NoteLostObject {
         database: DatabaseId,
         generation: Generation,
-        is_lost: bool,
+        applied: Option<Position>,
     },
     /// Applies `command` only if the guard holds.
     Guarded {

@@ -98,10 +98,11 @@ stored::extras! {
     51 => unsettled: Option<Box<Unsettled>>,
     /// When the catalog added it. Rows from before the cluster's version 8 lack this.
     67 => made_at: Option<Timestamp>,
-    /// The store has lost an object of its present state, so each commit needs its page server's leave.
-    73 => lost_object: bool,
-    /// Its least page count since deletions have been taking it past its team's quota.
-    76 => overdrawn_from: Option<u32>,
+    /// The store has lost an object of its present state, so each commit needs its page server's leave. That server
+    /// had applied this position, and the next must get as far before it can tell that nothing is lost.
+    73 => lost_object: Option<(History, Position)>,
+    /// Its least and its greatest page count since deletions have been taking it past its team's quota.
+    76 => overdraft: Option<(u32, u32)>,
     /// What reads have found missing or damaged. Each stays until its page server finds it sound, or no longer in use.
     75 => suspects: Vec<tidewell_core::Suspect>,
     /// The latest names that it has given up, the oldest first.
@@ -140,7 +141,7 @@ impl Rewind {
 impl Row {
     /// Whether each commit needs its page server's leave.
     pub fn may_lack_an_object(&self) -> bool {
-        self.extras.lost_object || !self.extras.suspects.is_empty()
+        self.extras.lost_object.is_some() || !self.extras.suspects.is_empty()
     }
 
     /// The row of a new, empty database.

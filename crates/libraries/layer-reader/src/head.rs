@@ -330,10 +330,17 @@ impl Head {
     /// The database at a position, which must be pinned or held for as long as the view is in use.
     pub async fn view(&self, position: Position) -> Result<View> {
         let epoch = self.epoch_at(position).await?;
-        let (reader, (mut spans, point)) = tokio::try_join!(
-            self.shelf.lazy_reader(epoch.snapshot),
-            self.shelf.spans(&epoch, |point| point.position <= position)
-        )?;
+        let is_reached = |point: &Point| point.position <= position;
+        let spans = async {
+            match self.shelf.spans(&epoch, is_reached).await {
+                // Views share an epoch's records, but the damage may lie in later ones.
+                Err(error) if error.is_damage() && position < epoch.end().position => {
+                    self.shelf.spans(&epoch.through(position), is_reached).await
+                }
+                spans => spans,
+            }
+        };
+        let (reader, (mut spans, point)) = tokio::try_join!(self.shelf.lazy_reader(epoch.snapshot), spans)?;
         if let Some(load) = self.load_target(&mut spans) {
             load.await?;
         }

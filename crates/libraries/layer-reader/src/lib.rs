@@ -42,7 +42,7 @@ pub use store::{Store, StoreOptions, Written};
 use tidewell_layer_format::{Error, Result};
 pub use tidewell_tier::{Options as TierOptions, Tier};
 
-pub use view::{Span, Target, View};
+pub use view::{Span, StoredCommits, Target, Unread, View};
 pub use warm::{Forest, Plan, Recalled};
 
 /// Runs work that would hold up other tasks: compression, and reads of a spool.

@@ -71,6 +71,7 @@ impl View {
                             pages.extend(block.entries().map(|(page, _)| page));
                         }
                     }
+                    Span::Unread(_, unread) => return Err(unread.damage.clone()),
                     Span::Restore(_, target) => {
                         view = target.view.as_ref().map_err(Clone::clone)?;
                         continue 'views;

@@ -11,33 +11,43 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
-use tidewell_core::DatabaseId;
-use tidewell_layer_format::{Error, Extent, ObjectId, Result, database_of};
+use tidewell_core::{DatabaseId, PinId};
+use tidewell_layer_format::{Error, Extent, ObjectId, Result, database_of, upload_pin};
 
-use crate::pieces::fetch_piece;
+use crate::pieces::fetch_many;
 use crate::{Reader, Store};
 
 const WORDS_KEPT: usize = 1 << 16;
 
-/// A head or a pack.
+/// A head, a pack, a chunk of records, or some of a large transaction's blocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Object {
     pub owner: DatabaseId,
     pub id: ObjectId,
+    pub upload: Option<PinId>,
 }
 
 impl Object {
+    pub fn new(owner: DatabaseId, id: ObjectId) -> Self {
+        Self { owner, id, upload: None }
+    }
+
     pub fn holding(extent: Extent, database: DatabaseId) -> Self {
-        Self { owner: extent.owner.unwrap_or(database), id: extent.object }
+        Self::new(extent.owner.unwrap_or(database), extent.object)
     }
 
     pub fn at(key: &str) -> Option<Self> {
         let owner = database_of(key)?;
-        Some(Self { owner, id: ObjectId::parse(owner, key)? })
+        let upload = upload_pin(owner, key);
+        let id = match upload {
+            Some(_) => ObjectId::named(key.rsplit('/').next()?),
+            None => ObjectId::parse(owner, key),
+        };
+        Some(Self { owner, id: id?, upload })
     }
 
     pub fn key(self) -> String {
-        self.id.key(self.owner)
+        self.id.key_under(self.owner, self.upload)
     }
 }
 
@@ -129,7 +139,7 @@ impl Store {
     /// Reads a piece from the store itself, and checks its seal.
     pub async fn confirm_piece(&self, object: Object, (offset, length): (u32, u32)) -> Result<()> {
         let extent = Extent { owner: None, object: object.id, offset, length };
-        fetch_piece(extent, &self.past_tier(), object.owner, |_| Ok(())).await
+        fetch_many(&self.past_tier(), vec![extent], |_| object.key(), |_| Ok(())).await.map(drop)
     }
 }
 

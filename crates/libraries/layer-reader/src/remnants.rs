@@ -11,7 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tidewell_core::DatabaseId;
 use tidewell_layer_format::{Block, Error, Extent, Result, Sheet};
 
-use crate::{CacheKey, Head, Object, Shelf, Store, StoredChunk};
+use crate::{CacheKey, Head, Object, Store, StoredChunk};
 
 const FOLDER: &str = ".saved/";
 const REMNANT_BYTES_MAX: u64 = 4 << 20;
@@ -100,23 +100,33 @@ impl Store {
 }
 
 impl Head {
-    /// Uploads the blocks, sheets and records in this part of an object that only memory still has.
-    pub async fn save_remnants_in_memory(&self, object: Object, part: &Range<u64>) -> Result<()> {
-        let (Shelf { store, database, .. }, key) = (&self.shelf, &object.key());
+    /// The blocks, sheets and records of its epoch.
+    pub async fn pieces(&self) -> Result<Vec<Extent>> {
         let snapshot = self.shelf.reader(self.root.epoch.snapshot).await?.snapshot;
-        let saved = store.remnants(key).await?;
-        let is_unsaved = |extent: &Extent| {
+        let blocks = snapshot.table.rows().map(|row| snapshot.layer(row).extent);
+        Ok(blocks.chain(snapshot.sheet_extents().into_values()).chain(self.root.epoch.extents()).collect())
+    }
+}
+
+impl Store {
+    /// Uploads those of a database's pieces that lie in this part of an object, and that only memory still has.
+    pub async fn save_remnants_in_memory(
+        &self,
+        (database, mut pieces): (DatabaseId, Vec<Extent>),
+        object: Object,
+        part: &Range<u64>,
+    ) -> Result<()> {
+        let key = &object.key();
+        let saved = self.remnants(key).await?;
+        pieces.retain(|extent| {
             let Range { start, end } = extent.range();
             extent.object == object.id
                 && part.contains(&start)
                 && !saved.iter().any(|it| it.start <= start && end <= it.end)
-        };
-        let blocks = snapshot.table.rows().map(|row| snapshot.layer(row).extent);
-        let pieces = blocks.chain(snapshot.sheet_extents().into_values()).chain(self.root.epoch.extents());
-        let pieces: Vec<_> = pieces.filter(is_unsaved).collect();
+        });
         let save = |extent: Extent| async move {
-            match store.sealed_from_memory(*database, extent) {
-                Some(sealed) => store.put(&name(key, &extent.range()), sealed).await,
+            match self.sealed_from_memory(database, extent) {
+                Some(sealed) => self.put(&name(key, &extent.range()), sealed).await,
                 None => Ok(()),
             }
         };

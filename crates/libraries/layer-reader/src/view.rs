@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use tidewell_core::{PageNo, PageSize, Position, ReadClass};
-use tidewell_layer_format::{Entry, Error, LargeManifest, Point, Records, Result};
+use tidewell_core::{ObjectRef, PageNo, PageSize, Position, ReadClass};
+use tidewell_layer_format::{Entry, Epoch, Error, LargeManifest, Point, Records, Result};
 
 use crate::{Reader, large};
 
@@ -15,6 +15,20 @@ pub enum Span {
     Records(Arc<Records>),
     Large(Point, Arc<LargeManifest>),
     Restore(Point, Arc<Target>),
+    Unread(Point, Arc<Unread>),
+}
+
+/// Commits that damage has kept from being loaded. That fails only the reads that get so far, so a restore can get past it.
+pub struct Unread {
+    pub commits: StoredCommits,
+    pub damage: Error,
+}
+
+#[derive(Clone)]
+pub enum StoredCommits {
+    Records(Epoch),
+    /// A large transaction's manifest.
+    Large(ObjectRef),
 }
 
 /// What a restore has brought back.
@@ -28,7 +42,7 @@ impl Span {
     pub fn end(&self) -> Point {
         match self {
             Self::Records(records) => records.end(),
-            Self::Large(point, _) | Self::Restore(point, _) => *point,
+            Self::Large(point, _) | Self::Restore(point, _) | Self::Unread(point, _) => *point,
         }
     }
 
@@ -44,6 +58,10 @@ impl Span {
         match self {
             Self::Records(records) => records.after.position.next(),
             Self::Large(point, _) | Self::Restore(point, _) => point.position,
+            Self::Unread(point, unread) => match &unread.commits {
+                StoredCommits::Records(part) => part.start.position.next(),
+                StoredCommits::Large(_) => point.position,
+            },
         }
     }
 }
@@ -104,6 +122,7 @@ impl View {
                     Span::Large(_, manifest) => {
                         Box::pin(large::image(manifest, &self.reader.store, page)).await?
                     }
+                    Span::Unread(_, unread) => return Err(unread.damage.clone()),
                     Span::Restore(_, target) => {
                         let target = Box::new(target.view.clone()?.in_class(self.reader.store.class()));
                         Some(target.image_in(&target.spans, page).await?)

@@ -2,7 +2,7 @@
 //!
 //! Each gives a head for the new row. If that row is never made, a page server clears up.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,13 +12,14 @@ use tidewell_core::{
     Timestamp,
 };
 use tidewell_layer_format::{
-    Chunk, Epoch, Error, Extent, Ledger, ObjectId, Outline, Point, Pointer, Result, Retention, in_object,
-    signposts,
+    Block, Chunk, Entry, Epoch, Error, Extent, Ledger, ObjectId, Outline, Point, Pointer, Result, Retention,
+    in_object, signposts,
 };
-use tidewell_layer_reader::{Head, Object, Reader, Shelf, Store};
+use tidewell_layer_reader::{Head, Object, Reader, Shelf, Span, Store, View};
 
 use crate::checkpoint::{Changes, Checkpoint};
 use crate::draft::{Draft, is_whole_object};
+use crate::large::BLOCK_BYTES;
 use crate::merge::BLOCKS_AT_REST;
 use crate::survey::Source;
 use crate::{Spool, Trees};
@@ -89,6 +90,9 @@ impl Import {
 pub async fn copy_to(head: &Head, position: Position, target: DatabaseId) -> Result<HeadRef> {
     let Shelf { store, database, .. } = &head.shelf;
     let epoch = &head.epoch_at(position).await?;
+    if let Some(view) = view_past_restore(head, epoch, position).await? {
+        return Box::pin(copy_view(view, target)).await;
+    }
     let snapshot = head.shelf.reader(epoch.snapshot).await?.snapshot;
     let (signposts, hot_set) = aids_at(head, position, &snapshot.outline);
     // No pin holds an ancestor's signposts, so a branch's copy goes without until it is next written.
@@ -104,12 +108,7 @@ pub async fn copy_to(head: &Head, position: Position, target: DatabaseId) -> Res
     // No pin holds a superseded head, so those go first, well within their grace time.
     let heads: BTreeSet<_> = epoch.extents().map(|extent| extent.object).chain([head.root.id]).collect();
     let heads = heads.into_iter().filter(|_| !new_head).map(|id| (id, None));
-    let objects: Vec<_> =
-        heads.chain(snapshot.outline.packs.iter().map(|pack| (pack.id, pack.owner))).collect();
-    let copy = |(id, owner): (ObjectId, Option<DatabaseId>)| async move {
-        store.copy(&id.key(owner.unwrap_or(*database)), &id.key(target)).await
-    };
-    let copies = stream::iter(objects).map(copy).buffer_unordered(COPIES_IN_FLIGHT).try_collect::<()>();
+    let copies = copy_objects(store, *database, heads.chain(packs_of(&snapshot.outline)).collect(), target);
     if new_head {
         let fork = fork(head, epoch, position, target, (signposts, hot_set), |_| None);
         return Ok(tokio::try_join!(fork, copies)?.0.0);
@@ -126,6 +125,56 @@ pub async fn copy_to(head: &Head, position: Position, target: DatabaseId) -> Res
         hot_set: hot_set.map(Box::new),
         ..head.reference
     })
+}
+
+fn packs_of(outline: &Outline) -> Vec<(ObjectId, Option<DatabaseId>)> {
+    outline.packs.iter().map(|pack| (pack.id, pack.owner)).collect()
+}
+
+/// Each comes with its owner, unless that is `source`.
+async fn copy_objects(
+    store: &Store,
+    source: DatabaseId,
+    objects: Vec<(ObjectId, Option<DatabaseId>)>,
+    target: DatabaseId,
+) -> Result<()> {
+    let copy = |(id, owner): (ObjectId, Option<DatabaseId>)| async move {
+        store.copy(&id.key(owner.unwrap_or(source)), &id.key(target)).await
+    };
+    stream::iter(objects).map(copy).buffer_unordered(COPIES_IN_FLIGHT).try_collect().await
+}
+
+/// The database at a position, if it rests on a restore that damage has kept from its checkpoint.
+async fn view_past_restore(head: &Head, epoch: &Epoch, position: Position) -> Result<Option<View>> {
+    if !epoch.has_pointers() {
+        return Ok(None);
+    }
+    let view = Box::pin(head.view(position)).await?;
+    Ok(view.spans.iter().any(|span| matches!(span, Span::Restore(..))).then_some(view))
+}
+
+/// Makes `target` a copy of the snapshot that a view rests on, with all that differs as one large transaction in its log.
+async fn copy_view(view: View, target: DatabaseId) -> Result<HeadRef> {
+    let ((Reader { store, database, snapshot }, pages), end) = (view.differences().await?, view.point);
+    copy_objects(&store, database, packs_of(&snapshot.outline), target).await?;
+    let Outline { page_size, page_count, .. } = snapshot.outline;
+    let shelf = Shelf { store, database: target, page_size };
+    let start = Point { position: end.position.previous(), page_count, ..end };
+    let mut draft = Draft::first(shelf, GENERATION, start, end.position);
+    draft.restate(Arc::new(snapshot.reowned(|_| None).into()));
+    let (pages, mut ranges) = (Vec::from_iter(pages), Vec::new());
+    for pages in pages.chunks(BLOCK_BYTES / page_size.bytes()) {
+        let images = view.read_all(pages.to_vec()).await?.into_iter().map(Entry::image);
+        draft.push_chunk(end, Block::encode(&pages.iter().copied().zip(images).collect::<BTreeMap<_, _>>()));
+        draft.upload_chunks().await?;
+        ranges.push((pages[0], pages[pages.len() - 1]));
+    }
+    if ranges.is_empty() {
+        // A pointer has two entries or more.
+        draft.push_chunk(end, Vec::new());
+    }
+    draft.push_chunk(end, Pointer::Blocks(ranges).encode());
+    finish(draft).await
 }
 
 /// The aids that a database inherits at a position, whose snapshot has this outline. Later ones would do for reads, but
@@ -168,6 +217,10 @@ async fn copy_hot_set(head: &Head, hot_set: Option<HotSet>, target: DatabaseId) 
 /// was made. The branch's head stays in the cache. It fails unless the store has each of those packs.
 pub async fn branch(head: &Head, position: Position, child: DatabaseId) -> Result<(HeadRef, Loans)> {
     let (Shelf { store, database: parent, .. }, epoch) = (&head.shelf, &head.epoch_at(position).await?);
+    if let Some(view) = view_past_restore(head, epoch, position).await? {
+        // The child's pin doesn't hold the packs of the restore's target.
+        return Ok((Box::pin(copy_view(view, child)).await?, Loans::new()));
+    }
     let snapshot = head.shelf.lazy_reader(epoch.snapshot).await?.snapshot;
     let aids = aids_at(head, position, &snapshot.outline);
     let (made, confirmed) = tokio::join!(
@@ -187,7 +240,7 @@ pub(crate) async fn confirm_packs(
     let packs: Vec<_> = outline
         .packs
         .iter()
-        .map(|it| (Object { owner: it.owner.unwrap_or(database), id: it.id }, it.length))
+        .map(|it| (Object::new(it.owner.unwrap_or(database), it.id), it.length))
         .collect();
     let questions = stream::iter(packs).map(|(pack, length)| store.confirm(pack, length, age_max));
     questions.buffer_unordered(QUESTIONS_AT_ONCE).try_collect().await
@@ -201,10 +254,9 @@ async fn fork(
     (signposts, hot_set): (Option<Signposts>, Option<HotSet>),
     owner: impl Fn(Option<DatabaseId>) -> Option<DatabaseId>,
 ) -> Result<(HeadRef, Loans)> {
-    let mut epoch = epoch.clone();
-    let whole_chunks = epoch.log.partition_point(|(end, _)| end.position <= position);
-    let reached = epoch.log[..whole_chunks].last().map_or(epoch.start, |&(end, _)| end);
-    epoch.log.truncate(whole_chunks + usize::from(reached.position < position));
+    let epoch = epoch.through(position);
+    let reached =
+        epoch.log.iter().map(|&(end, _)| end).rfind(|end| end.position <= position).unwrap_or(epoch.start);
     // The store copies the chunks that are whole objects, and only the rest pass through memory.
     let is_copied = |&(end, extent): &(Point, Extent)| end.position <= position && is_whole_object(extent);
     let (copied, log): (Vec<_>, _) = epoch.log.iter().copied().partition(is_copied);
@@ -232,11 +284,6 @@ async fn fork(
             continue;
         }
         let chunk = chunks.next().expect("it was read");
-        if let Ok(Pointer::Restore(_)) = Pointer::decode(&chunk) {
-            let why =
-                "damage kept it from getting a snapshot, so only a restore or an export can start from it";
-            return Err(Error::damaged(format_args!("the restore at position {}", end.position), why));
-        }
         if end.position <= position {
             draft.push_chunk(end, chunk.into());
             continue;

@@ -15,6 +15,7 @@ mod garbage;
 mod pointers;
 mod restores;
 mod strays;
+mod unread;
 mod uploads;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -27,7 +28,7 @@ use tidewell_core::{
     Body, DatabaseId, HeadRef, PageSize, PinId, Position, ReadClass, Record, Term, Timestamp,
 };
 use tidewell_layer_format::{Block, Error, Extent, LogPart, Point, Records, Result};
-use tidewell_layer_reader::{CacheKey, Head, Shelf, Snapshot, Span, Store, Target, View, large};
+use tidewell_layer_reader::{CacheKey, Head, Shelf, Snapshot, Span, Store, StoredCommits, Target, View};
 
 use self::strays::Strays;
 pub use self::uploads::{CHUNKS_MAX, Depth, Upload};
@@ -69,6 +70,8 @@ pub struct Backlog {
 pub struct Timeline {
     shelf: Shelf,
     state: Mutex<State>,
+    /// Held while unread commits are tried again.
+    mending: tokio::sync::Mutex<()>,
 }
 
 #[derive(Default)]
@@ -93,7 +96,7 @@ struct State {
     logged_pointer: Position,
     /// The last checkpoint has met damage.
     is_thwarted: bool,
-    /// Damage has been found in one of its snapshots.
+    /// Damage has been found in one of its snapshots or spans.
     is_distrusted: bool,
 }
 
@@ -113,6 +116,14 @@ impl State {
             self.closed
                 .push_back(Span::Records(std::mem::replace(&mut self.open, Arc::new(Records::new(end)))));
         }
+    }
+
+    /// Adds a span that is closed from the start.
+    fn push(&mut self, span: Span) {
+        self.close_records();
+        self.is_distrusted |= matches!(span, Span::Unread(..));
+        self.open = Arc::new(Records::new(span.end()));
+        self.closed.push_back(span);
     }
 
     /// `is_shared` says that the record's pages in memory are slices of it.
@@ -184,13 +195,14 @@ impl Timeline {
             let load_log = async {
                 for part in head.root.epoch.parts() {
                     match part {
-                        LogPart::Records(part) => {
-                            state.open = shelf.records_in_turn(&part, &room).await?.into()
-                        }
+                        LogPart::Records(part) => match shelf.records_in_turn(&part, &room).await {
+                            Ok(records) => state.open = records.into(),
+                            Err(error) => {
+                                state.push(unread::span(part.end(), StoredCommits::Records(part), error)?);
+                            }
+                        },
                         LogPart::Pointer(point, pieces) => {
-                            let span = Box::pin(shelf.pointer(point, &pieces)).await?;
-                            state.close_records();
-                            state.closed.push_back(span);
+                            state.push(Box::pin(shelf.pointer(point, &pieces)).await?);
                         }
                     }
                 }
@@ -200,7 +212,7 @@ impl Timeline {
             state.logged_pointer = reference.position;
             state.head = Some(Head { shelf: usual.clone(), ..head });
         }
-        Ok(Self { shelf: usual, state: Mutex::new(state) })
+        Ok(Self { shelf: usual, state: Mutex::new(state), mending: Default::default() })
     }
 
     pub fn head(&self) -> Option<Head> {
@@ -239,10 +251,9 @@ impl Timeline {
     /// Applies the next committed record. On an error nothing has changed. It keeps `encoded`, which should be no slice of a
     /// larger buffer.
     pub async fn apply(&self, encoded: &Bytes) -> Result<()> {
-        let Shelf { store, database, .. } = &self.shelf;
         let applied = self.applied();
         let (position, encoded) = (applied.position.next(), encoded.clone());
-        let (record, shared) = Record::decode_in_place(&encoded, *database, position)
+        let (record, shared) = Record::decode_in_place(&encoded, self.shelf.database, position)
             .map_err(|cause| Error::damaged(format_args!("the record at position {position}"), cause))?;
         let point = applied.then(&record);
         let span = match record.body {
@@ -257,8 +268,7 @@ impl Timeline {
                 return Ok(());
             }
             Body::Stored { manifest, .. } => {
-                let manifest = Box::pin(large::load(store, *database, &manifest)).await?;
-                Span::Large(point, Arc::new(manifest))
+                Box::pin(self.load(point, StoredCommits::Large(manifest))).await?
             }
             Body::Restore { target, pin } => {
                 let view = Box::pin(self.view(target..=target)).await;
@@ -269,9 +279,7 @@ impl Timeline {
         };
         let mut state = self.state.lock();
         state.note_term(position, record.term);
-        state.close_records();
-        state.closed.push_back(span);
-        state.open = Arc::new(Records::new(point));
+        state.push(span);
         Ok(())
     }
 
@@ -287,6 +295,19 @@ impl Timeline {
         };
         if let Some(head) = head.as_ref().filter(|_| at < start.position) {
             return Box::pin(head.view(at)).await;
+        }
+        if spans.iter().any(|span| matches!(span, Span::Unread(..))) {
+            // The damage may lie in records after this position.
+            if let Some(head) = head
+                .as_ref()
+                .filter(|_| matches!(spans.last(), Some(Span::Unread(end, _)) if at < end.position))
+            {
+                return Box::pin(head.view(at)).await;
+            }
+            match Box::pin(self.mend_spans(&mut spans)).await {
+                Err(error) if error.is_damage() => {}
+                mended => mended?,
+            }
         }
         if let Some(load) = head.as_ref().and_then(|head| head.load_target(&mut spans)) {
             let (loaded, closed) = (load.await?, &mut self.state.lock().closed);

@@ -333,11 +333,6 @@ impl World {
 
     async fn fork(&mut self, at: usize, position: Position) {
         let (id, head) = (DatabaseId(self.rng.random()), self.head(at).await);
-        if head.view(position).await.unwrap().spans.iter().any(|span| matches!(span, Span::Restore(..))) {
-            return assert!(
-                branch(&head, position, id).await.is_err() && copy_to(&head, position, id).await.is_err()
-            );
-        }
         let child = if self.rng.random() {
             self.databases[at].pins.push((position, None));
             branch(&head, position, id).await.map(|(head, _)| head)

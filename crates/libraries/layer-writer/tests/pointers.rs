@@ -177,3 +177,51 @@ async fn a_large_transaction_is_stored_though_a_sheet_is_damaged() {
     let sheet = |reader: &Reader| reader.snapshot.sheet_extent(0).unwrap();
     get_past_damage(Some(TreeShape::SQLITE), sheet, |story| vec![(PAGES, story.noise(SIZE.bytes()))]).await;
 }
+
+#[tokio::test]
+async fn branches_and_copies_start_from_a_restore_that_has_no_checkpoint() {
+    let store = Store::in_memory();
+    let timeline = Timeline::open(&store, DATABASE, SIZE, None).await.unwrap();
+    let mut story = Story {
+        store: store.clone(),
+        timeline,
+        rng: StdRng::seed_from_u64(1),
+        pages: Vec::new(),
+        shape: None,
+    };
+    let mut states = vec![Vec::new()];
+    for pages in [PAGES, 300, PAGES + 9] {
+        let images = (1..=pages).map(|page| (page, story.noise(SIZE.bytes()))).collect();
+        story.write(images).await;
+        assert!(pages == 300 || story.checkpoint().await);
+        states.push(story.pages.clone());
+    }
+    // The targets are empty, a snapshot, and one with records over it.
+    for target in 0..3 {
+        story.pages = states[target].clone();
+        story.commit(Body::Restore { target: Position(target as u64), pin: PinId(1) }).await;
+        story.timeline.log_pointer(Generation(1)).await.unwrap();
+        states.push(story.pages.clone());
+        let image = story.noise(SIZE.bytes());
+        story.write(vec![(1, image)]).await;
+        states.push(story.pages.clone());
+        assert!(story.upload(Depth::Log).await);
+    }
+    let (head, mut children) = (story.timeline.head().unwrap(), Vec::new());
+    for position in (4..states.len() as u64).map(Position) {
+        let [twig, copy] = [(); 2].map(|()| DatabaseId::random());
+        children.push((twig, position, branch(&head, position, twig).await.unwrap().0));
+        children.push((copy, position, copy_to(&head, position, copy).await.unwrap()));
+    }
+    // No pin at those positions holds a target's packs.
+    delete_database(&store, DATABASE).await.unwrap();
+    for (child, position, head) in children {
+        story.timeline = Timeline::open(&store.with_own_cache(), child, SIZE, Some(&head)).await.unwrap();
+        for _before_and_after_its_checkpoint in 0..2 {
+            let view = story.timeline.view(position..=position).await.unwrap();
+            let pages = view.read_all((1..=view.page_count()).map(PageNo).collect()).await.unwrap();
+            assert!(pages == states[position.0 as usize], "at {position}");
+            assert!(story.upload(Depth::Settle).await);
+        }
+    }
+}

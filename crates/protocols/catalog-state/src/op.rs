@@ -323,7 +323,7 @@ impl<'a, T: TableMut> Machine<'a, T> {
                 let granted = entry.reserved_page_count;
                 quota::reserve(machine.table, entry, term, page_count)?;
                 entry.reserved_page_count = page_count.max(granted);
-                entry.row.extras.overdrawn_from = None;
+                entry.row.extras.overdraft = None;
                 Ok(())
             }),
             Command::Overdraw { database, term, from, page_count } => {
@@ -384,8 +384,8 @@ impl<'a, T: TableMut> Machine<'a, T> {
             Command::MoveHome { database, from, to } => {
                 self.edit(database, |_, entry| entry.move_home(from, to))
             }
-            Command::NoteLostObject { database, generation, is_lost } => {
-                self.edit(database, |_, entry| entry.note_lost_object(generation, is_lost))
+            Command::NoteLostObject { database, generation, applied } => {
+                self.edit(database, |_, entry| entry.note_lost_object(generation, applied))
             }
             Command::NoteSuspect { database, suspect, is_cleared } => {
                 self.edit(database, |_, entry| entry.note_suspect(suspect, is_cleared))

@@ -82,11 +82,14 @@ pub(crate) fn reserve(table: &impl Table, entry: &mut Entry, term: Term, page_co
 
 pub(crate) fn overdraw(entry: &mut Entry, term: Term, from: u32, page_count: u32) -> Verdict {
     require(entry.row.term == term && entry.row.owner.is_some())?;
-    let least = entry.row.extras.overdrawn_from.map_or(from, |earlier| earlier.min(from));
+    // One that is larger than its overdraft let it be has had room since.
+    let earlier = entry.row.extras.overdraft.filter(|&(_, most)| from <= most);
+    let (least, most) =
+        earlier.map_or((from, page_count), |(least, most)| (least.min(from), most.max(page_count)));
     if u64::from(page_count) > REMOVAL_TIMES * u64::from(least) {
         return Err(Refusal::Quota("deletions have used up their room".into()));
     }
-    entry.row.extras.overdrawn_from = Some(least);
+    entry.row.extras.overdraft = Some((least, most));
     entry.reserved_page_count = entry.reserved_page_count.max(page_count);
     Ok(())
 }
@@ -102,6 +105,9 @@ pub(crate) fn give_back(entry: &mut Entry, term: Term, version: u64, page_count:
 /// Frees the room that a database won't grow into, since it has stopped. An owner may use all that it was granted.
 pub(crate) fn release(table: &impl Table, before: &Entry, entry: &mut Entry) {
     waive_precaution(table, entry);
+    if entry.row.extras.overdraft.is_some() && storage_room(table, &entry.row).is_none() {
+        entry.row.extras.overdraft = None;
+    }
     let has_shrunk = uploaded_page_count(&entry.row) < uploaded_page_count(&before.row);
     if entry.row.segments.is_empty() || has_shrunk && !counts_sizes(table) {
         entry.reserved_page_count = 0;

@@ -38,9 +38,9 @@ impl Entry {
         Ok(())
     }
 
-    pub(crate) fn note_lost_object(&mut self, generation: Generation, is_lost: bool) -> Verdict {
+    pub(crate) fn note_lost_object(&mut self, generation: Generation, applied: Option<Position>) -> Verdict {
         require(self.row.generation == generation)?;
-        self.row.extras.lost_object = is_lost;
+        self.row.extras.lost_object = applied.map(|applied| (self.row.history(), applied));
         Ok(())
     }
 

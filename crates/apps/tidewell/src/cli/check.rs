@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use serde_json::json;
 use tidewell_core::{DatabaseId, HeadRef};
-use tidewell_layer_format::{Error as Layers, ROOT};
+use tidewell_layer_format::{Error as Layers, ObjectId, ROOT};
 use tidewell_layer_reader::{Head, Store, StoreOptions};
 use tidewell_layer_writer::{Audit, loans};
 use tidewell_node::{Credentials, StoreArgs};
@@ -70,7 +70,7 @@ impl<'a> Subject<'a> {
                     let Self { shown, .. } = Self::find(self.client.clone(), self.store, name).await?;
                     ensure!(shown.id == self.shown.id, "{name} was deleted during its check");
                     if shown.head.as_ref().is_some_and(|newest| newest.object == head.object) {
-                        return Err(Layers::Missing(object)).context(self.failure(database, head).await);
+                        return Err(self.fail(database, head, Layers::Missing(object).into()).await);
                     }
                     missed.push(object);
                     ensure!(
@@ -82,19 +82,33 @@ impl<'a> Subject<'a> {
                 Err(error @ Error::Layers(Layers::Unavailable(_) | Layers::Scratch(_))) => {
                     return Err(error).context(format!("{name} could not be checked"));
                 }
-                Err(error) => return Err(error).context(self.failure(database, head).await),
+                Err(error) => return Err(self.fail(database, head, error).await),
                 Ok(value) => return Ok(value),
             }
         }
         Ok(T::default())
     }
 
-    /// Says where the object at fault may be. A branch uses some of its ancestors'.
-    async fn failure(&self, database: DatabaseId, head: &HeadRef) -> String {
+    /// Tells the cluster of the object at fault, and says where that may be. A branch uses some of its ancestors'.
+    async fn fail(&self, database: DatabaseId, head: &HeadRef, error: Error) -> anyhow::Error {
         let loans = async { loans(&Head::open(self.store, database, head).await?).await };
         let owners = [database].into_iter().chain(loans.await.unwrap_or_default().into_keys());
         let folders: Vec<_> = owners.map(|owner| format!("{ROOT}{owner}/")).collect();
-        format!("{} fails its check, in {}", self.name, folders.join(" or "))
+        if let Error::Layers(error) = &error
+            && let Some(suspect) = error.suspect()
+        {
+            let report = json!({"object": ObjectId::from(suspect).to_string(), "piece": suspect.piece});
+            if let Err(error) = self.client.post(&["databases", self.name, "damage"], report).await {
+                eprintln!(
+                    "The cluster could not be told of the damage, and may go on taking commits: {error:#}"
+                );
+            }
+        }
+        anyhow::Error::from(error).context(format!(
+            "{} fails its check, in {}",
+            self.name,
+            folders.join(" or ")
+        ))
     }
 }
 

@@ -104,3 +104,26 @@ fn a_deletion_passes_a_quota_that_history_has_filled_twice() {
         assert!(size_of(&shop).await > full);
     });
 }
+
+#[test]
+fn an_overdraft_under_an_earlier_quota_takes_no_room_from_deletions() {
+    play_without_detours(&[], async |scene| {
+        let api = api(&scene.lab, 0);
+        for (name, sleeps) in [("red", true), ("blue", false)] {
+            let (database, full) = fill(&api, name, true).await;
+            let quota = async |bytes: Option<u64>| {
+                api.call("PUT", &format!("teams/{name}/quota"), json!({"stored_bytes": bytes})).await.unwrap()
+            };
+            database.run("DELETE FROM notes WHERE id % 4 = 0").await;
+            if sleeps {
+                api.evict(name).await;
+            }
+            quota(None).await;
+            database.run(&format!("INSERT INTO plain VALUES (2, zeroblob({})); VACUUM", 2 * full)).await;
+            let grown = size_of(&database).await;
+            quota(Some(grown)).await;
+            database.run("DELETE FROM notes WHERE id % 4 = 1").await;
+            assert!(size_of(&database).await > grown);
+        }
+    });
+}

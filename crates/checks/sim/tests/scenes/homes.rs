@@ -3,6 +3,7 @@
 mod busy_link;
 mod erased_rows;
 mod known_damage;
+mod lost_commits;
 mod lost_objects;
 
 use object_store::ObjectStoreExt;

@@ -87,7 +87,8 @@ impl Timeline {
         if self.escapes_damage(span).await? {
             base.snapshot = blank_after(&base.snapshot);
         }
-        let changes = match span {
+        let changes = match &self.mended(span).await? {
+            Span::Unread(..) => unreachable!("it has been loaded"),
             Span::Records(records) => {
                 Changes::of_records(records.clone(), records.end(), size, shape).await?
             }

@@ -19,13 +19,32 @@ pub(super) fn blank_after(snapshot: &Snapshot) -> Arc<Snapshot> {
 }
 
 impl Timeline {
+    pub(super) fn spans(&self) -> Vec<Span> {
+        let state = self.state.lock();
+        state.closed.iter().cloned().chain([Span::Records(state.open.clone())]).collect()
+    }
+
+    /// How many of these spans the state after the last is known to do without.
+    pub(super) async fn first_needed(&self, spans: &[Span]) -> Result<usize> {
+        for (at, span) in spans.iter().enumerate().skip(1).rev() {
+            if matches!(span, Span::Restore(..)) || self.escapes_damage(span).await? {
+                return Ok(at);
+            }
+        }
+        Ok(0)
+    }
+
+    /// The large transactions that the present state needs, and that have no checkpoint yet.
+    pub async fn large_transactions(&self) -> Result<Vec<Arc<LargeManifest>>> {
+        let spans = self.spans();
+        let first = self.first_needed(&spans).await?;
+        let manifest = |span| if let Span::Large(_, manifest) = span { Some(manifest) } else { None };
+        Ok(spans.into_iter().skip(first).filter_map(manifest).collect())
+    }
+
     /// The position whose checkpoint will leave the recorded snapshot behind, if there is one.
     pub async fn fresh_start(&self) -> Result<Option<Position>> {
-        let spans: Vec<_> = {
-            let state = self.state.lock();
-            state.closed.iter().cloned().chain([Span::Records(state.open.clone())]).collect()
-        };
-        for span in spans.iter().rev() {
+        for span in self.spans().iter().rev() {
             if matches!(span, Span::Restore(..)) || self.is_whole(span).await? {
                 return Ok(Some(span.end().position));
             }
@@ -50,7 +69,7 @@ impl Timeline {
     pub(super) async fn way_past_damage(&self, closed: &[Span], uploaded: Position) -> Result<Option<Span>> {
         let (is_thwarted, reach) = {
             let state = self.state.lock();
-            (state.is_thwarted, state.uploadable().next())
+            (state.is_thwarted || state.is_distrusted, state.uploadable().next())
         };
         for span in closed.iter().skip(1).rev() {
             let is_restore = matches!(span, Span::Restore(_, target) if target.position <= uploaded);
@@ -69,8 +88,11 @@ impl Timeline {
 
     async fn is_whole(&self, span: &Span) -> Result<bool> {
         match span {
-            Span::Restore(..) => Ok(false),
-            Span::Large(end, manifest) => self.has_every_page(manifest, end.page_count).await,
+            Span::Restore(..) | Span::Unread(..) => Ok(false),
+            Span::Large(end, manifest) => match self.has_every_page(manifest, end.page_count).await {
+                Err(error) if error.is_damage() => Ok(false),
+                answer => answer,
+            },
             Span::Records(records) => {
                 let (end, size) = (records.end(), self.shelf.page_size);
                 let is_image = |page| matches!(records.entry(PageNo(page), end.position, size), Ok(Some(it)) if it.kind == Kind::Image);

@@ -41,12 +41,15 @@ impl Pages {
         // The server may not have heard yet of a restore or a `VACUUM` that gets past the damage.
         let at_least = self.versions().committed();
         server::ask(paging, claim, &Newest { database, history: claim.history, at_least }).await?;
-        server::ask(paging, claim, &Vouch(database)).await.map_err(|refusal| match refusal {
-            ComputeError::Damaged(loss) => ComputeError::Damaged(format!(
-                "{loss}. Commits go on once it is back, after a restore that doesn't need it, or after a VACUUM if no row does"
-            )),
-            refusal => refusal,
-        })
+        let answer = server::ask(paging, claim, &Vouch(database)).await;
+        let Err(ComputeError::Damaged(loss)) = answer else { return answer };
+        let vacuum = match server::ask(paging, claim, &VouchForHeads(database)).await {
+            Ok(()) => ". A VACUUM will do too, if every row can still be read",
+            Err(_) => "",
+        };
+        Err(ComputeError::Damaged(format!(
+            "{loss}. Commits go on once it is back, or after a restore that doesn't need it{vacuum}"
+        )))
     }
 
     /// By the time of a commit, the server that read the pages may be gone, and the store too.

@@ -19,7 +19,6 @@ use tidewell_wire::compute::{Abandon, OUTSIDE_HISTORY, Restore, Target, Token};
 use tidewell_wire::guard::Guard;
 use tidewell_wire::page::{FindTime, Flush, PageError};
 use tidewell_wire::row::{Pin, PinPurpose, Row};
-use tidewell_wire::version::Version;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use utoipa::{IntoParams, ToSchema};
 
@@ -208,11 +207,8 @@ impl Gateway {
         let outcome = work.await.map_err(Into::into);
         if let Err(transfer::Error::Layers(error)) = &outcome
             && let Some(suspect) = error.suspect()
-            && self.node.versions().may_use(Version::RELEASE_0_3)
         {
-            // Caches may be hiding it from the database's own nodes, which would go on taking commits.
-            let note = Command::NoteSuspect { database: row.id, suspect, is_cleared: false };
-            self.node.catalog.call(&note).await.ok();
+            self.note_suspect(row, suspect).await.ok();
         }
         match outcome {
             Err(transfer::Error::Layers(error @ tidewell_layer_format::Error::Missing(_)))

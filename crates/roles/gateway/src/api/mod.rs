@@ -27,6 +27,7 @@ mod set_aside;
 mod slow;
 mod state;
 mod strays;
+mod suspects;
 mod suspend;
 pub mod sync;
 mod teams;
@@ -84,6 +85,7 @@ pub fn router(gateway: Arc<Gateway>) -> anyhow::Result<Router> {
         .routes(routes!(warm::warm))
         .routes(routes!(set_aside::reinstate))
         .routes(routes!(losses::accept))
+        .routes(routes!(suspects::report_damage))
         .routes(routes!(activity::statements))
         .routes(routes!(activity::running))
         .routes(routes!(slow::slow_requests))

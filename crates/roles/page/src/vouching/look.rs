@@ -11,7 +11,7 @@ use futures::future::join_all;
 use quick_cache::sync::Cache;
 use tidewell_core::DatabaseId;
 use tidewell_layer_format::{Error, Result, prefix};
-use tidewell_layer_reader::{Head, Object};
+use tidewell_layer_reader::Object;
 use tidewell_layer_writer::Timeline;
 use tidewell_wire::page::PageError;
 use tokio::sync::Mutex;
@@ -40,9 +40,7 @@ impl Listings {
 
 pub async fn keep_looking(server: &Arc<Server>, database: &Database, timeline: &Timeline) -> ! {
     let (verdict, mut pause) = (&database.verdict, WORD_TIME);
-    if let Some(head) = timeline.head()
-        && (database.row().extras.lost_object || Box::pin(is_kept_from_earlier(server, timeline, head)).await)
-    {
+    if database.row().extras.lost_object.is_some() || Box::pin(is_kept_from_earlier(server, timeline)).await {
         verdict.want_first_look();
     }
     loop {
@@ -58,16 +56,16 @@ pub async fn keep_looking(server: &Arc<Server>, database: &Database, timeline: &
 }
 
 /// Whether a cache gave the head, or the tier has any of its objects, that the store hasn't just sent.
-async fn is_kept_from_earlier(server: &Server, timeline: &Timeline, head: Head) -> bool {
+async fn is_kept_from_earlier(server: &Server, timeline: &Timeline) -> bool {
+    let Some(head) = timeline.head() else { return false };
     let is_kept = |object: Object| object.id == head.root.id || server.tier.has_any(&object.key());
     let is_old = |&object: &Object| !server.store.has_word_on(object, FRESH_TIME) && is_kept(object);
-    present_objects(timeline, &head).await.map_or(true, |present| present.keys().any(is_old))
+    present_objects(timeline, Some(&head)).await.map_or(true, |present| present.keys().any(is_old))
 }
 
 async fn look(server: &Arc<Server>, database: &Database, timeline: &Timeline) -> Result<(), PageError> {
-    let Some(head) = timeline.head() else { return Ok(()) };
     // Whatever keeps the head from being read, that is no word on its objects.
-    let present = present_objects(timeline, &head)
+    let present = present_objects(timeline, timeline.head().as_ref())
         .await
         .map_err(|error| page_error(Error::Unavailable(error.to_string())))?;
     present.iter().for_each(|(&object, &length)| server.store.expect_length(object, length));

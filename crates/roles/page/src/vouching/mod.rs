@@ -13,6 +13,7 @@ mod look;
 mod questions;
 mod rescue;
 mod suspects;
+mod unread;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -63,6 +64,8 @@ pub struct Verdict {
     stay: Stay,
     /// With the refusal that names each.
     lost: watch::Sender<BTreeMap<Object, PageError>>,
+    /// Why some commits that the present state needs can't be loaded.
+    unread: watch::Sender<Option<PageError>>,
     suspects: watch::Sender<BTreeSet<Suspect>>,
     /// Whether a look has had the store's word on every object.
     has_looked: watch::Sender<bool>,
@@ -85,8 +88,8 @@ impl Vouching {
         let before = earlier.iter().flat_map(Stay::objects).filter(|(_, since)| since.elapsed() < WORD_TIME);
         let stay = Stay { reliance: Arc::default(), before: Arc::new(before.collect()) };
         self.earlier.insert(id, stay.clone());
-        let (lost, suspects, has_looked, look_is_wanted) = Default::default();
-        Verdict { stay, lost, suspects, has_looked, look_is_wanted }
+        let (lost, unread, suspects, has_looked, look_is_wanted) = Default::default();
+        Verdict { stay, lost, unread, suspects, has_looked, look_is_wanted }
     }
 }
 
@@ -111,7 +114,7 @@ impl Verdict {
     }
 
     fn loss(&self) -> Option<PageError> {
-        self.lost.borrow().values().next().cloned()
+        self.lost.borrow().values().next().cloned().or_else(|| self.unread.borrow().clone())
     }
 
     fn want_first_look(&self) {
@@ -123,7 +126,7 @@ impl Verdict {
 
 /// Whether a lost object stops the database's commits.
 pub fn is_stopped(server: &Server, database: &Database) -> bool {
-    database.row().extras.lost_object || !marks_rows(server) && database.verdict.loss().is_some()
+    database.row().extras.lost_object.is_some() || !marks_rows(server) && database.verdict.loss().is_some()
 }
 
 fn marks_rows(server: &Server) -> bool {
@@ -134,8 +137,10 @@ pub async fn vouch(server: Arc<Server>, Vouch(id): Vouch) -> Result<(), PageErro
     let work = async {
         let database = server.find(id).await?;
         let (verdict, timeline) = (&database.verdict, database.applied(Default::default()).await?);
-        let (unconfirmed, is_marked) =
-            (verdict.reliance().unconfirmed(&server.store, WORD_TIME), database.row().extras.lost_object);
+        let (unconfirmed, is_marked) = (
+            verdict.reliance().unconfirmed(&server.store, WORD_TIME),
+            database.row().extras.lost_object.is_some(),
+        );
         // Then the caller's pages came from elsewhere, or another process found the loss.
         if unconfirmed.is_empty() || is_marked {
             verdict.want_first_look();
@@ -174,7 +179,7 @@ pub async fn vouch_for_heads(server: Arc<Server>, VouchForHeads(id): VouchForHea
         let timeline = database.applied(Default::default()).await?;
         let Some(head) = timeline.head() else { return Ok(()) };
         let heads = heads_of(&head).collect();
-        Questions::about(&server, &database, &timeline, head).await?.ask_all(heads, FRESH_TIME).await
+        Questions::about(&server, &database, &timeline, Some(head)).await?.ask_all(heads, FRESH_TIME).await
     };
     within(crate::reads::PATIENCE, &server, Box::pin(work)).await
 }
@@ -188,44 +193,54 @@ pub async fn cover(server: &Arc<Server>, database: &Database, timeline: &Timelin
 
 /// Runs for as long as the database is loaded.
 pub async fn watch(server: &Arc<Server>, database: &Database, timeline: &Timeline) -> ! {
+    // What is lost may be a large transaction's, which only the log names.
+    if let Some((_, position)) = database.row().extras.lost_object.filter(|it| it.0 == database.history) {
+        while let Err(PageError::Unavailable(_)) = database.applied(position).await {
+            sleep(RETRY_PAUSE).await;
+        }
+    }
     tokio::select! {
         biased;
+        never = unread::keep_trying(server, database, timeline) => never,
         never = look::keep_looking(server, database, timeline) => never,
         never = suspects::keep_asking(server, database, timeline) => never,
-        never = keep_mark(server, database) => never,
+        never = keep_mark(server, database, timeline) => never,
     }
 }
 
 /// Has the row say whether an object is lost. Only a whole look can tell that none is.
-async fn keep_mark(server: &Arc<Server>, database: &Database) -> ! {
-    let (mut lost, mut has_looked) =
-        (database.verdict.lost.subscribe(), database.verdict.has_looked.subscribe());
+async fn keep_mark(server: &Arc<Server>, database: &Database, timeline: &Timeline) -> ! {
+    let verdict = &database.verdict;
+    let (mut lost, mut unread, mut has_looked) =
+        (verdict.lost.subscribe(), verdict.unread.subscribe(), verdict.has_looked.subscribe());
+    let marked = || database.row().extras.lost_object.map(|(_, position)| position);
     loop {
-        let (row, is_lost) = (database.row(), !lost.borrow_and_update().is_empty());
-        let is_known = *has_looked.borrow_and_update() || is_lost;
-        if !is_known || row.extras.lost_object == is_lost {
-            drop(row);
+        let applied = verdict.loss().map(|_| timeline.applied().position);
+        let is_known = *has_looked.borrow() || applied.is_some();
+        if !is_known || marked() == applied {
             tokio::select! {
                 biased;
                 _ = lost.changed() => {}
+                _ = unread.changed() => {}
                 _ = has_looked.changed() => {}
             }
             continue;
         }
-        note(server, Command::NoteLostObject { database: row.id, generation: row.generation, is_lost }).await;
-        if database.row().extras.lost_object != is_lost {
+        let generation = database.row().generation;
+        note(server, Command::NoteLostObject { database: database.id, generation, applied }).await;
+        if marked() != applied {
             sleep(RETRY_PAUSE).await;
         }
     }
 }
 
-/// For a database whose head or records are damaged. Its compute may have all the pages that it needs.
+/// For a database whose head is damaged. Its compute may have all the pages that it needs.
 pub async fn note_unloadable(server: &Arc<Server>, database: &Database) {
     let row = database.row();
     database.verdict.has_looked.send_replace(false);
-    if !row.extras.lost_object && row.owner.is_some() {
-        note(server, Command::NoteLostObject { database: row.id, generation: row.generation, is_lost: true })
-            .await;
+    if row.extras.lost_object.is_none() && row.owner.is_some() {
+        let applied = Some(row.uploaded());
+        note(server, Command::NoteLostObject { database: row.id, generation: row.generation, applied }).await;
     }
 }
 

@@ -11,7 +11,7 @@ use tidewell_layer_reader::{Head, Object};
 use tidewell_layer_writer::Timeline;
 use tidewell_wire::page::PageError;
 
-use super::suspects;
+use super::{suspects, unread};
 use crate::damage;
 use crate::database::Database;
 use crate::server::Server;
@@ -21,8 +21,8 @@ const QUESTIONS_AT_ONCE: usize = 256;
 pub struct Questions<'a> {
     pub server: &'a Arc<Server>,
     pub database: &'a Database,
-    timeline: &'a Timeline,
-    pub head: Head,
+    pub timeline: &'a Timeline,
+    pub head: Option<Head>,
     /// With the least length that each must have.
     pub present: BTreeMap<Object, u64>,
 }
@@ -36,13 +36,14 @@ pub async fn check(
     mut objects: BTreeSet<Object>,
     age_max: Duration,
 ) -> Result<(), PageError> {
+    Box::pin(unread::require_none(server, database, timeline)).await?;
     let suspects = suspects::all(database);
     objects.retain(|&object| !server.store.has_word_on(object, age_max));
     objects.extend(database.verdict.lost.borrow().keys());
-    let Some(head) = timeline.head().filter(|_| !objects.is_empty() || !suspects.is_empty()) else {
+    if objects.is_empty() && suspects.is_empty() {
         return Ok(());
-    };
-    let questions = Questions::about(server, database, timeline, head).await?;
+    }
+    let questions = Questions::about(server, database, timeline, timeline.head()).await?;
     objects.extend(suspects.into_iter().filter_map(|suspect| questions.object(suspect.into())));
     questions.ask_all(objects, age_max).await
 }
@@ -52,10 +53,10 @@ impl<'a> Questions<'a> {
         server: &'a Arc<Server>,
         database: &'a Database,
         timeline: &'a Timeline,
-        head: Head,
+        head: Option<Head>,
     ) -> Result<Self, PageError> {
         let questions = Self { server, database, timeline, head, present: BTreeMap::new() };
-        match present_objects(timeline, &questions.head).await {
+        match present_objects(timeline, questions.head.as_ref()).await {
             Ok(present) => Ok(Self { present, ..questions }),
             Err(error) => Err(questions.weigh(error).await),
         }
@@ -79,12 +80,16 @@ impl<'a> Questions<'a> {
             && let Err(refusal) = Box::pin(self.rescue(object, error)).await
         {
             if let PageError::Damaged(_) = refusal {
-                self.hurry_fresh_start().await;
+                hurry_fresh_start(self.database, self.timeline).await;
             }
             return Err(refusal);
         }
-        if verdict.lost.send_if_modified(|lost| lost.remove(&object).is_some()) && is_present {
-            self.server.tier.set_last_copy(&object.key(), false);
+        if verdict.lost.send_if_modified(|lost| lost.remove(&object).is_some()) {
+            if is_present {
+                self.server.tier.set_last_copy(&object.key(), false);
+            } else if object.upload.is_some() {
+                hurry_fresh_start(self.database, self.timeline).await;
+            }
         }
         Ok(())
     }
@@ -108,22 +113,21 @@ impl<'a> Questions<'a> {
     }
 
     pub async fn weigh(&self, error: Error) -> PageError {
-        damage::weigh(self.server, self.database, Some(self.head.reference.object.clone()), error).await
+        damage::weigh(self.server, self.database, damage::object_of(self.head.clone()), error).await
     }
+}
 
-    /// Has a restore or a `VACUUM` stored at once, however often checkpoints have met the damage before it.
-    async fn hurry_fresh_start(&self) {
-        let Self { database, timeline, .. } = *self;
-        timeline.distrust_snapshot();
-        if let Ok(Some(position)) = Box::pin(timeline.fresh_start()).await
-            && database.demands().fresh_start < position
-        {
-            database.note_upload_failure(None);
-            database.demand(|demands| {
-                demands.fresh_start = position;
-                demands.checkpoint_after = demands.checkpoint_after.map(|_| Timestamp(0));
-            });
-        }
+/// Has a restore or a `VACUUM` stored at once, however often checkpoints have met the damage before it.
+pub async fn hurry_fresh_start(database: &Database, timeline: &Timeline) {
+    timeline.distrust_snapshot();
+    if let Ok(Some(position)) = Box::pin(timeline.fresh_start()).await
+        && database.demands().fresh_start < position
+    {
+        database.note_upload_failure(None);
+        database.demand(|demands| {
+            demands.fresh_start = position;
+            demands.checkpoint_after = demands.checkpoint_after.map(|_| Timestamp(0));
+        });
     }
 }
 
@@ -135,7 +139,7 @@ pub fn heads_of(head: &Head) -> impl Iterator<Item = Object> {
 /// How far each is used. A database does without a head's ledger, which comes after that.
 fn used_of_heads(head: &Head) -> BTreeMap<Object, u64> {
     let owner = head.shelf.database;
-    let mut used = BTreeMap::from([(Object { owner, id: head.root.id }, head.reference.object.length)]);
+    let mut used = BTreeMap::from([(Object::new(owner, head.root.id), head.reference.object.length)]);
     for extent in head.root.epoch.extents() {
         let end = used.entry(Object::holding(extent, owner)).or_default();
         *end = extent.range().end.max(*end);
@@ -144,18 +148,37 @@ fn used_of_heads(head: &Head) -> BTreeMap<Object, u64> {
 }
 
 /// The objects that hold the present pages, with the least length that each must have.
-pub async fn present_objects(timeline: &Timeline, head: &Head) -> Result<BTreeMap<Object, u64>, Error> {
+pub async fn present_objects(
+    timeline: &Timeline,
+    head: Option<&Head>,
+) -> Result<BTreeMap<Object, u64>, Error> {
+    let mut present = match head {
+        Some(head) => objects_under(timeline, head).await?,
+        None => BTreeMap::new(),
+    };
+    for manifest in Box::pin(timeline.large_transactions()).await? {
+        let (owner, upload) = (manifest.database, manifest.upload());
+        // An object's blocks ascend, so its last one gives its length.
+        present.extend(
+            manifest.blocks.iter().map(|(.., it)| (Object { owner, id: it.object, upload }, it.range().end)),
+        );
+    }
+    Ok(present)
+}
+
+/// Those of a head's epoch, and of the snapshot that a restore has brought back.
+async fn objects_under(timeline: &Timeline, head: &Head) -> Result<BTreeMap<Object, u64>, Error> {
     let (own, reader) = (head.shelf.database, head.shelf.lazy_reader(head.root.epoch.snapshot).await?);
     let restored = timeline.restored_snapshot();
     let unread = restored.iter().filter_map(|it| it.as_ref().err()?.suspect());
     let unread = unread.map(|it| {
         (
-            Object { owner: own, id: it.into() },
+            Object::new(own, it.into()),
             it.piece.map_or(0, |(offset, length)| u64::from(offset) + u64::from(length)),
         )
     });
     let packs =
         restored.iter().flatten().chain([&reader.snapshot]).flat_map(|snapshot| &snapshot.outline.packs);
-    let packs = packs.map(|pack| (Object { owner: pack.owner.unwrap_or(own), id: pack.id }, pack.length));
+    let packs = packs.map(|pack| (Object::new(pack.owner.unwrap_or(own), pack.id), pack.length));
     Ok(unread.chain(used_of_heads(head)).chain(packs).collect())
 }

@@ -1,5 +1,6 @@
 //! Puts what the caches have of a lost object back into the store, so that the commits which rest on it outlive them.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use tidewell_layer_format::Error;
@@ -43,19 +44,28 @@ impl Questions<'_> {
         let (offset, length) = garbled.unwrap_or((0, u32::MAX));
         let part = u64::from(offset)..u64::from(offset) + u64::from(length);
         server.store.save_remnants(&key, &part).await.map_err(page_error)?;
-        match self.head.save_remnants_in_memory(object, &part).await {
+        match self.save_remnants_in_memory(object, &part).await {
             Err(error) if !error.is_damage() => Err(page_error(error)),
             _ => Err(loss),
         }
     }
 
+    async fn save_remnants_in_memory(&self, object: Object, part: &Range<u64>) -> Result<(), Error> {
+        let large = self.timeline.large_transactions().await?;
+        let mut pieces: Vec<_> = large.iter().flat_map(|it| &it.blocks).map(|&(.., block)| block).collect();
+        if let Some(head) = &self.head {
+            pieces.extend(head.pieces().await?);
+        }
+        self.server.store.save_remnants_in_memory((self.database.id, pieces), object, part).await
+    }
+
     async fn length_of(&self, object: Object) -> Option<u64> {
-        if object.id == self.head.root.id {
-            Some(self.head.object_bytes())
-        } else if heads_of(&self.head).any(|head| head == object) {
-            self.head.earlier_bytes(object.id).await.unwrap_or_default()
-        } else {
-            Some(self.present[&object])
+        match &self.head {
+            Some(head) if object.id == head.root.id => Some(head.object_bytes()),
+            Some(head) if heads_of(head).any(|head| head == object) => {
+                head.earlier_bytes(object.id).await.unwrap_or_default()
+            }
+            _ => Some(self.present[&object]),
         }
     }
 }

@@ -95,11 +95,9 @@ async fn settle(
         }
         return Ok(());
     }
-    if let Some(head) = timeline.head() {
-        let questions = Questions::about(server, database, timeline, head).await?;
-        if let Some(object) = questions.object(suspect.into()) {
-            questions.ask(object, Duration::ZERO).await?;
-        }
+    let questions = Questions::about(server, database, timeline, timeline.head()).await?;
+    if let Some(object) = questions.object(suspect.into()) {
+        questions.ask(object, Duration::ZERO).await?;
     }
     database.verdict.suspects.send_if_modified(|all| all.remove(&suspect));
     if database.row().extras.suspects.contains(&suspect) {

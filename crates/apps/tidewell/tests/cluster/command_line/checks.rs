@@ -53,6 +53,26 @@ async fn damage_to_a_sheet_the_ledger_or_the_history_is_found() {
 }
 
 #[tokio::test]
+async fn damage_that_only_a_check_has_found_stops_commits_until_it_is_mended() {
+    let cluster = start(&[]).await;
+    let shop = cluster.api().import("shop", sqlite_file(TABLE)).await.unwrap();
+    shop.run("PRAGMA integrity_check").await;
+    let bucket = cluster.store().bucket();
+    let listed: Vec<_> = bucket.list(Some(&"db".into())).try_collect().await.unwrap();
+    let pack = listed.into_iter().max_by_key(|it| it.size).unwrap().location;
+    let sound = bucket.get(&pack).await.unwrap().bytes().await.unwrap();
+    let mut flipped = sound.to_vec();
+    flipped[sound.len() / 2] ^= 1;
+    bucket.put(&pack, flipped.into()).await.unwrap();
+    fails(&mut cluster.command(&["check", "shop"]), pack.filename().unwrap()).await;
+    let update = "UPDATE t SET x = random() WHERE rowid = 1";
+    let is_refused = async || shop.script(update).await.is_err_and(|it| it.code == "DAMAGED");
+    eventually("its commits are refused", is_refused).await;
+    bucket.put(&pack, sound.into()).await.unwrap();
+    shop.run(update).await;
+}
+
+#[tokio::test]
 async fn objects_that_are_collected_during_a_check_are_no_damage() {
     let cluster = start(&["--node-option", "page=--grace-ms=1000"]).await;
     let (api, wire) = (cluster.api(), Wire::to(&cluster.manifest().store_url).await);

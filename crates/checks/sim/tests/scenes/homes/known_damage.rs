@@ -24,7 +24,7 @@ impl Shop<'_> {
         (pack, sound)
     }
 
-    async fn fail_an_export(&self) {
+    pub(super) async fn fail_an_export(&self) {
         let export = self.api.call("GET", &format!("databases/{NAME}/file"), json!(null)).await;
         assert_eq!(export.unwrap_err().code, "DAMAGED");
         sleep_ms(500).await;
@@ -53,24 +53,31 @@ impl Shop<'_> {
 
 #[test]
 fn a_vacuum_gets_past_a_lost_pack_of_free_pages() {
-    // The first is a large transaction, and the second a record.
-    for dropped in ["", "DROP TABLE unused; UPDATE a SET pad = 0; UPDATE b SET pad = 0; UPDATE d SET pad = 0"]
-    {
-        play(PATIENT, async move |shop| {
-            let (packs, database) = (shop.add_a_table().await, shop.api.database(NAME));
-            // The new table has the directory written again, in a pack that stays.
-            database.run("CREATE TABLE kept AS SELECT randomblob(300000)").await;
-            database.run(&format!("DROP TABLE late; {dropped}")).await;
-            shop.api.evict(NAME).await;
-            shop.lose(packs).await;
-            database.run("VACUUM").await;
-            shop.commit_to_that_part().await;
-            shop.api.evict(NAME).await;
-            shop.lose_every_cache().await;
-            shop.require_that_commit().await;
-            assert_eq!(database.value("PRAGMA integrity_check").await, "ok");
-        });
-    }
+    vacuum_past_free_pages("");
+}
+
+#[test]
+fn so_does_a_vacuum_that_fits_in_a_record() {
+    vacuum_past_free_pages(
+        "DROP TABLE unused; UPDATE a SET pad = 0; UPDATE b SET pad = 0; UPDATE d SET pad = 0",
+    );
+}
+
+fn vacuum_past_free_pages(dropped: &'static str) {
+    play(PATIENT, async move |shop| {
+        let (packs, database) = (shop.add_a_table().await, shop.api.database(NAME));
+        // The new table has the directory written again, in a pack that stays.
+        database.run("CREATE TABLE kept AS SELECT randomblob(300000)").await;
+        database.run(&format!("DROP TABLE late; {dropped}")).await;
+        shop.api.evict(NAME).await;
+        shop.lose(packs).await;
+        database.run("VACUUM").await;
+        shop.commit_to_that_part().await;
+        shop.api.evict(NAME).await;
+        shop.lose_every_cache().await;
+        shop.require_that_commit().await;
+        assert_eq!(database.value("PRAGMA integrity_check").await, "ok");
+    });
 }
 
 #[test]

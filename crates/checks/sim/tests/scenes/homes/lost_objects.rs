@@ -282,40 +282,47 @@ fn so_is_an_object_that_is_cut_short() {
 
 #[test]
 fn a_first_commit_waits_for_its_own_objects_and_not_for_a_listing_of_the_history() {
-    for is_lost in [false, true] {
-        play(PATIENT, async move |shop| {
-            let (pack, _) = shop.largest_pack().await;
-            for id in 1..60 {
-                shop.write(id).await;
-                // That brings on an upload.
-                shop.api.get(&format!("databases/{NAME}/commit")).await;
-            }
-            shop.api.database(NAME).run("SELECT twice FROM c WHERE id = 200").await;
+    first_commit_after_much_history(false);
+}
+
+#[test]
+fn such_a_commit_is_refused_if_one_of_them_is_lost() {
+    first_commit_after_much_history(true);
+}
+
+fn first_commit_after_much_history(is_lost: bool) {
+    play(PATIENT, async move |shop| {
+        let (pack, _) = shop.largest_pack().await;
+        for id in 1..60 {
+            shop.write(id).await;
+            // That brings on an upload.
+            shop.api.get(&format!("databases/{NAME}/commit")).await;
+        }
+        shop.api.database(NAME).run("SELECT twice FROM c WHERE id = 200").await;
+        shop.api.suspend(NAME).await;
+        sleep_ms(6000).await;
+        shop.restart_page_servers().await;
+        for compute in shop.lab.role("compute") {
+            shop.lab.restart(compute).await;
+        }
+        assert!(shop.lab.require_health().await);
+        if is_lost {
+            shop.lab.bucket().delete(&pack).await.unwrap();
+        }
+        let slow = json!({"latency_ms": [300, 300], "error_rate": 0.0, "listed_keys_max": 1});
+        shop.lab.store_faults(slow).await;
+        shop.api.database(NAME).script("SELECT twice FROM c WHERE id = 200").await.ok();
+        let began = Instant::now();
+        if is_lost {
+            shop.refuses_a_commit_to_that_part().await;
+        } else {
+            shop.commit_to_that_part().await;
+            assert!(began.elapsed() < Duration::from_secs(1), "the commit took {:?}", began.elapsed());
             shop.api.suspend(NAME).await;
-            sleep_ms(6000).await;
-            shop.restart_page_servers().await;
-            for compute in shop.lab.role("compute") {
-                shop.lab.restart(compute).await;
-            }
-            assert!(shop.lab.require_health().await);
-            if is_lost {
-                shop.lab.bucket().delete(&pack).await.unwrap();
-            }
-            let slow = json!({"latency_ms": [300, 300], "error_rate": 0.0, "listed_keys_max": 1});
-            shop.lab.store_faults(slow).await;
-            shop.api.database(NAME).script("SELECT twice FROM c WHERE id = 200").await.ok();
-            let began = Instant::now();
-            if is_lost {
-                shop.refuses_a_commit_to_that_part().await;
-            } else {
-                shop.commit_to_that_part().await;
-                assert!(began.elapsed() < Duration::from_secs(1), "the commit took {:?}", began.elapsed());
-                shop.api.suspend(NAME).await;
-                assert!(began.elapsed() < Duration::from_secs(8), "the suspend took {:?}", began.elapsed());
-            }
-            shop.lab.store_faults(json!({"latency_ms": [1, 1], "listed_keys_max": 1000})).await;
-        });
-    }
+            assert!(began.elapsed() < Duration::from_secs(8), "the suspend took {:?}", began.elapsed());
+        }
+        shop.lab.store_faults(json!({"latency_ms": [1, 1], "listed_keys_max": 1000})).await;
+    });
 }
 
 #[test]

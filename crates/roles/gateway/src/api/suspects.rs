@@ -1,0 +1,56 @@
+//! Passes on damage that was found past the caches, which may be hiding it from the database's own nodes.
+
+use axum::Json;
+use axum::extract::State;
+use serde::{Deserialize, Serialize};
+use tidewell_core::Suspect;
+use tidewell_layer_format::ObjectId;
+use tidewell_wire::catalog::Command;
+use tidewell_wire::row::Row;
+use tidewell_wire::version::Version;
+use utoipa::ToSchema;
+
+use super::Shared;
+use super::extract::{Admin, Database, Input};
+use crate::failure::{Failure, Result};
+use crate::gateway::Gateway;
+
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct DamageReport {
+    /// The last part of the object's key.
+    object: String,
+    /// The offset and the length of the piece that has a bad checksum, unless the object is missing or cut short.
+    #[schema(value_type = Option<Vec<u32>>)]
+    piece: Option<(u32, u32)>,
+}
+
+/// Report an object that is missing or damaged
+///
+/// `tidewell check` makes this call. The database's page server asks the store before the next commit, and refuses commits if
+/// the report is true and the present state uses the object.
+#[utoipa::path(post, path = "/api/v1/databases/{name}/damage", params(("name" = String, Path)),
+    request_body = DamageReport, responses((status = 200, body = DamageReport)))]
+pub async fn report_damage(
+    State(gateway): Shared,
+    _: Admin,
+    Database { row, .. }: Database,
+    Input(report): Input<DamageReport>,
+) -> Result<Json<DamageReport>> {
+    let object =
+        ObjectId::named(&report.object).ok_or_else(|| Failure::bad_request("that is no object's name"))?;
+    gateway.note_suspect(&row, object.suspected(report.piece)).await?;
+    Ok(Json(report))
+}
+
+impl Gateway {
+    pub(super) async fn note_suspect(&self, row: &Row, suspect: Suspect) -> Result<()> {
+        if !self.node.versions().may_use(Version::RELEASE_0_3) {
+            return Err(Failure::bad_request(
+                "damage can't be noted until the cluster's upgrade is finalized",
+            ));
+        }
+        let note = Command::NoteSuspect { database: row.id, suspect, is_cleared: false };
+        Ok(self.node.catalog.call(&note).await?.verdict?)
+    }
+}
