@@ -12,6 +12,6 @@ Noting whole commands, to do them again, was rejected. An erased database's name
 
 **Left.** Where the log disks are lost too, two histories that differ only in such a decision leave the same bytes, so no fix exists. The hold and the report's time remain for that, and for notes that are overwritten.
 
-**Cost.** 64 bytes in a note that was written anyway. It waits for version 8. A deletion that the catalog refused is named too, and its database loses its tokens in such a recovery.
+**Cost.** 64 bytes in a note that was written anyway. It waits for version 8. Refused commands were noted too, [until that hid a deletion](bug-refused-undelete-hides-a-deletion.md).
 
 **Tests.** The scenes `holds::the_report_names_the_changes_that_the_backup_lacks` and `old_buckets::keeping_tokens_brings_back_no_deleted_databases`. `old_buckets::nor_does_it_where_only_the_bucket_is_left` is expected to fail.

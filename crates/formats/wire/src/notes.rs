@@ -29,7 +29,7 @@ pub enum Fact {
     Uploaded(DatabaseId, Uploaded),
     /// This database was created while the backup was stalled.
     Created(Box<Row>),
-    /// A command asked for this change to a database. A rebuild whose backup lacks that names it.
+    /// This change was made to a database. A rebuild whose backup lacks that names it.
     Changed(DatabaseId, Decision),
 }
 
@@ -43,6 +43,9 @@ pub enum Decision {
     Reset,
     /// Its own creation, as a branch.
     Branching,
+    /// The deletion of the database that has its tokens, after a reset or an upload. A backup may lack that one's id.
+    HeirsDeletion,
+    HeirsUndeletion,
 }
 
 /// A fact of which a node keeps only the latest note.

@@ -1,6 +1,7 @@
 //! What the state knows of its own backup, and how a table restored from one is brought up to date.
 
 mod chain;
+mod decisions;
 pub mod hold;
 mod late;
 mod musts;
@@ -13,8 +14,9 @@ use tidewell_wire::catalog::Command;
 use tidewell_wire::fleet::Role;
 
 pub use self::chain::{Absence, Canvass, Chain, Holdings, Ruling, Tip};
+pub use self::decisions::{asked_decision, decisions};
 pub use self::late::{is_about_a_team, is_replayed, replay};
-pub use self::musts::{Musts, decision};
+pub use self::musts::Musts;
 pub use self::restore::{
     Doubt, Occasion, Recovered, adopt, doubt, drop_intentions, free_name, pin_ancestor, pin_settled,
     recovered_name, rename, revive, revoke, revoke_all, unfound,

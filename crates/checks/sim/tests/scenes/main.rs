@@ -31,6 +31,7 @@ mod links;
 mod local_copies;
 mod long_waits;
 mod lost_copies;
+mod lost_decisions;
 mod lost_leaders;
 mod lost_uploads;
 mod migrations;

@@ -1,12 +1,12 @@
 //! The changes that a backup must hold, since nothing else could tell a rebuild of them.
 
 use serde::{Deserialize, Serialize};
-use tidewell_core::{DatabaseId, Format};
+use tidewell_core::Format;
 use tidewell_wire::catalog::Command;
 use tidewell_wire::fleet::Progress;
 use tidewell_wire::keyring::KeyChange;
 use tidewell_wire::migrations::{MigrationChange, State};
-use tidewell_wire::notes::{Decision, Mark, Note};
+use tidewell_wire::notes::{Mark, Note};
 use tidewell_wire::rebuild::{Acceptance, OldTokens};
 
 use crate::table::load;
@@ -46,29 +46,6 @@ impl Musts {
     pub fn notes(self) -> Vec<Note> {
         vec![Mark::Changed.at(self.changed), Mark::Revoked.at(self.revoked)]
     }
-}
-
-/// What the log nodes are to note of an op, beside that there was one.
-pub fn decision(op: &Op) -> Option<(DatabaseId, Decision)> {
-    let Op::Command(command) = op else { return None };
-    Some(match command.bare() {
-        Command::Trash { database, .. }
-        | Command::TrashAndEvict { database, .. }
-        | Command::Erase { database, .. }
-        | Command::Delete { database } => (*database, Decision::Deletion),
-        Command::Undelete { database, .. } | Command::UndeleteAsNew { database, .. } => {
-            (*database, Decision::Undeletion)
-        }
-        Command::Rename { database, .. } => (*database, Decision::Renaming),
-        Command::Configure { database, .. } | Command::SetExpiry { database, .. } => {
-            (*database, Decision::Settings)
-        }
-        Command::Create { row, branch_of: None } => (row.extras.resets?, Decision::Reset),
-        Command::Create { row, .. } | Command::CreateBranch { row, .. } => {
-            row.extras.resets.map_or((row.id, Decision::Branching), |old| (old, Decision::Reset))
-        }
-        _ => return None,
-    })
 }
 
 /// What it costs if a backup lacks an op. No match here has a catch-all, so a new op doesn't compile until it is weighed.

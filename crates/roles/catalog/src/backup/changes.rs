@@ -17,7 +17,7 @@ use tidewell_wire::fleet::Progress;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
-use super::undone::decisions_in;
+use super::undone::decisions_at;
 use super::{batches, put_log, save_base};
 use crate::member::Member;
 use crate::raft::succession::store::minding;
@@ -174,7 +174,7 @@ impl Changes<'_> {
                         saved
                             .iter()
                             .for_each(|(index, it)| it.ops.iter().for_each(|op| musts.see(at(*index), op)));
-                        member.saved.unnoted.lock().extend(decisions_in(backup.era, &saved));
+                        member.saved.unnoted.lock().extend(decisions_at(member, backup.era, seen + 1..=last));
                     }
                     // Any of the entries that the log has dropped may have been a revocation.
                     None => musts = Musts { changed: at(last), revoked: at(last) },

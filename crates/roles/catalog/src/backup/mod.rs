@@ -27,6 +27,7 @@ mod salvage;
 mod saved;
 mod undone;
 
+use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::time::Duration;
 
@@ -63,6 +64,13 @@ enum Piece {
         first: u64,
         last: u64,
         batches: Vec<(u64, Batch)>,
+    },
+    /// The same, with the index and the place of each op that was refused. Beyond a gap no rebuild could tell.
+    JudgedLog {
+        first: u64,
+        last: u64,
+        batches: Vec<(u64, Batch)>,
+        refused: BTreeSet<(u64, u32)>,
     },
 }
 
@@ -127,9 +135,8 @@ pub async fn keep(leader: &Leader) -> anyhow::Result<()> {
     member.saved.through.send_replace(0);
     let through = backup.through.unwrap_or(0);
     // The last leader may have stored these and not noted them. Their senders now wait for this one.
-    let latest =
-        member.log.clone().try_get_log_entries(through.saturating_sub(NOTED_AGAIN)..=through).await?;
-    *member.saved.unnoted.lock() = undone::decisions_in(backup.era, &batches_of(member, latest));
+    *member.saved.unnoted.lock() =
+        undone::decisions_at(member, backup.era, through.saturating_sub(NOTED_AGAIN)..=through);
     member.saved.stored.send_replace((through, member.state.read(Musts::of)));
     tokio::select! {
         failed = changes::store(member, backup) => failed,
@@ -144,15 +151,12 @@ pub async fn batches(member: &Member, first: u64, last: u64) -> std::io::Result<
     }
     let entries = member.log.clone().try_get_log_entries(first..=last).await?;
     let whole = entries.len() as u64 == last + 1 - first;
-    Ok(whole.then(|| batches_of(member, entries)))
+    Ok(whole.then(|| batches_of(entries)))
 }
 
-/// Leaves out the commands that their guards refused. They changed nothing, and beyond a gap no rebuild could tell.
-fn batches_of(member: &Member, entries: Vec<Entry>) -> Vec<(u64, Batch)> {
+fn batches_of(entries: Vec<Entry>) -> Vec<(u64, Batch)> {
     let batches = entries.into_iter().filter_map(|entry| match entry.payload {
-        EntryPayload::Normal(batch) => {
-            Some((entry.log_id.index, member.state.without_barred(entry.log_id.index, batch)))
-        }
+        EntryPayload::Normal(batch) => Some((entry.log_id.index, batch)),
         EntryPayload::Blank | EntryPayload::Membership(_) => None,
     });
     batches.collect()
@@ -172,7 +176,13 @@ async fn put_log(
     last: u64,
     batches: Vec<(u64, Batch)>,
 ) -> anyhow::Result<u64> {
-    put(member, format!("{}-log", stem(era, last)), Piece::Log { first, last, batches }).await
+    let verdicts = member.state.verdicts().at(first..=last).into_iter();
+    let refused = verdicts.flat_map(|(index, it)| it.refused.into_iter().map(move |place| (index, place)));
+    let piece = match member.state.read(tidewell_catalog_state::read::is_0_3) {
+        true => Piece::JudgedLog { first, last, batches, refused: refused.collect() },
+        false => Piece::Log { first, last, batches },
+    };
+    put(member, format!("{}-log", stem(era, last)), piece).await
 }
 
 /// Stores the whole table under the index that it has reached, unless another is given. Gives that, and its bytes.

@@ -93,9 +93,12 @@ pub async fn restore(
     let mut logs = stream::iter(logs).buffered(REQUESTS_IN_FLIGHT);
     let (mut damaged, mut late) = (Vec::new(), BTreeMap::new());
     while let Some((key, piece)) = logs.next().await {
-        let (era, first, last, batches) = match (place(key), piece) {
+        let (era, first, last, batches, refused) = match (place(key), piece) {
             (Some(Progress { era, .. }), Ok(Piece::Log { first, last, batches })) => {
-                (era, first, last, batches)
+                (era, first, last, batches, BTreeSet::new())
+            }
+            (Some(Progress { era, .. }), Ok(Piece::JudgedLog { first, last, batches, refused })) => {
+                (era, first, last, batches, refused)
             }
             (_, Err(error @ FormatError::Version(..))) => return Err(error).context(key.clone()),
             _ => {
@@ -111,7 +114,10 @@ pub async fn restore(
                     restored.changed = Some(now);
                     ops.into_iter().for_each(|op| drop(apply(table, now, op)));
                 }
-                None => drop(late.insert(Progress { era, index }, (now, commands(ops)))),
+                None => late.extend((0..).zip(ops).filter_map(|(place, op)| {
+                    let is_refused = refused.contains(&(index, place));
+                    Some(((Progress { era, index }, place), (now, command_of(op)?, is_refused)))
+                })),
             }
         }
         require_fit(table)?;
@@ -120,11 +126,10 @@ pub async fn restore(
 
     // A later piece may have covered what an earlier one lacked.
     let reached = restored.reached;
-    let late = late.into_iter().filter(|(place, _)| Some(*place) > reached);
-    let late: Vec<_> =
-        late.flat_map(|(_, (at, commands))| commands.into_iter().map(move |it| (at, it))).collect();
-    restored.traces = traces(late.iter().map(|(_, command)| command));
-    restored.late = late.into_iter().filter_map(|(at, command)| Some((at, replayed(command)?))).collect();
+    late.retain(|(place, _), _| Some(*place) > reached);
+    restored.traces = traces(late.values().map(|(_, command, _)| command));
+    let done = late.into_values().filter(|(.., is_refused)| !is_refused);
+    restored.late = done.filter_map(|(at, command, _)| Some((at, replayed(command)?))).collect();
     let lost = damaged.into_iter().filter(|key| place(key) > reached);
     restored.findings.extend(lost.map(|key| format!("{key} is damaged, so the changes in it are lost.")));
     restored.has_gap = keys.iter().filter_map(|key| reach_of(key)).max() > reached;
@@ -138,17 +143,15 @@ pub async fn restore(
     Ok(restored)
 }
 
-fn commands(ops: Vec<Op>) -> Vec<Command> {
-    let commands = ops.into_iter().filter_map(|op| match op {
-        Op::Christen(row) => Some(Command::Create { row, branch_of: None }),
-        Op::Command(command) => Some(command.bare().clone()),
-        _ => None,
-    });
-    let is_trace = |command: &Command| {
-        use Command::{CreateBranch, Purge, SwapHead, Trimmed};
-        matches!(command, CreateBranch { .. } | SwapHead { .. } | Purge { .. } | Trimmed { .. })
+fn command_of(op: Op) -> Option<Command> {
+    use Command::{CreateBranch, Purge, SwapHead, Trimmed};
+    let command = match op {
+        Op::Christen(row) => Command::Create { row, branch_of: None },
+        Op::Command(command) => command.bare().clone(),
+        _ => return None,
     };
-    commands.filter(|command| is_replayed(command) || is_trace(command)).collect()
+    let is_trace = matches!(command, CreateBranch { .. } | SwapHead { .. } | Purge { .. } | Trimmed { .. });
+    (is_trace || is_replayed(&command)).then_some(command)
 }
 
 fn replayed(command: Command) -> Option<Command> {

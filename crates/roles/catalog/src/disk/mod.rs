@@ -13,6 +13,7 @@ mod state;
 mod table;
 #[cfg(test)]
 mod tests;
+mod verdicts;
 
 use std::io;
 use std::path::Path;
@@ -113,6 +114,8 @@ pub async fn keep(member: &Member) -> anyhow::Result<()> {
             member.state.flush().await?;
             flushed_at = Instant::now();
         }
+        let purged = member.raft.data_metrics().borrow_watched().purged;
+        purged.inspect(|last| member.state.verdicts().forget_through(last.index));
         let totals = member.state.read(read::totals);
         member.metrics.databases.set(totals.databases as i64);
         member.metrics.awake.set(totals.awake as i64);

@@ -1,6 +1,6 @@
 //! Raft's state machine: applies entries to the table, flushes it, and tells the leader what changed.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::io;
 use std::ops::RangeInclusive;
 use std::path::Path;
@@ -15,13 +15,15 @@ use redb::{
     Database, ReadableDatabase, ReadableTable, ReadableTableMetadata, TableDefinition, WriteTransaction,
 };
 use serde::{Deserialize, Serialize};
+use tidewell_catalog_state::backup::asked_decision;
 use tidewell_catalog_state::{Duty, Op, Outcome, apply, duties, likely_keys, read};
 use tidewell_core::{DatabaseId, Format, NodeName};
-use tidewell_wire::catalog::{Applied, Refusal};
+use tidewell_wire::catalog::Applied;
 use tokio::sync::{Notify, oneshot};
 use tokio::task::spawn_blocking;
 
 use super::table::{Changes, Draft, FileTable, Layers};
+use super::verdicts::{EntrysVerdicts, VERDICTS, Verdicts};
 use super::{Image, OrIo, Transfer, cause};
 use crate::raft::{Batch, Entry, LogId, Membership, SnapshotMeta, Types};
 
@@ -39,7 +41,6 @@ const SCATTERED_KEYS_MAX: usize = 32_768;
 /// From this size on, a batch is worth a thread that unpacks its blocks ahead of it.
 const READ_AHEAD_OPS: usize = 64;
 const DEPARTURES_MAX: usize = 8192;
-const BARRED_MAX: usize = 65_536;
 
 /// Hears of each op once readers can see it, and before its sender does.
 pub trait Watcher: Send + Sync {
@@ -77,8 +78,7 @@ pub(super) struct Shared {
     audience: Mutex<Audience>,
     /// What the file holds. Locked while the file's table is being changed.
     flushed: Mutex<Option<LogId>>,
-    /// The latest commands that their guards refused, by their entries' indexes and their places in those.
-    barred: Mutex<BTreeSet<(u64, usize)>>,
+    verdicts: Verdicts,
     pub flush_wanted: Notify,
     pub receiving: Mutex<Option<Transfer>>,
 }
@@ -93,16 +93,17 @@ impl State {
         write(&database, |transaction| {
             transaction.open_table(STATE)?;
             transaction.open_table(PROGRESS)?;
+            transaction.open_table(VERDICTS)?;
             super::snapshot::drop_unfinished(transaction)
         })?;
         let (file, applied) = read_file(&database)?;
         Ok(Self(Arc::new(Shared {
+            verdicts: Verdicts::load(&database)?,
             database,
             values_bytes,
             flushed: Mutex::new(applied.last_log_id),
             current: RwLock::new(Current { layers: Layers::new(file, values_bytes), applied }),
             audience: Mutex::default(),
-            barred: Mutex::default(),
             flush_wanted: Notify::new(),
             receiving: Mutex::default(),
         })))
@@ -159,8 +160,10 @@ impl State {
         let (changes, applied) = (current.layers.start_flush(), current.applied.clone());
         drop((current, taken));
         let edits = super::blocks::repack(&read_file(&self.0.database)?.0, &changes)?;
+        let [first, end] = [*flushed, applied.last_log_id].map(|last| last.map_or(0, |it| it.index + 1));
         write(&self.0.database, |transaction| {
             super::blocks::write(&mut transaction.open_table(STATE)?, &edits)?;
+            self.0.verdicts.flush(transaction, first..end)?;
             save_progress(transaction, &applied)
         })?;
         *flushed = applied.last_log_id;
@@ -190,23 +193,8 @@ impl State {
         Ok(())
     }
 
-    fn note_barred(&self, index: u64, outcomes: &[Outcome]) {
-        for (place, outcome) in outcomes.iter().enumerate() {
-            if let Err(Refusal::TokenEnded | Refusal::Moved) = outcome.applied.verdict {
-                let mut barred = self.0.barred.lock();
-                barred.insert((index, place));
-                if barred.len() > BARRED_MAX {
-                    barred.pop_first();
-                }
-            }
-        }
-    }
-
-    /// The batch that was applied at this index, without the commands that their guards refused.
-    pub fn without_barred(&self, index: u64, Batch { now, ops }: Batch) -> Batch {
-        let barred = self.0.barred.lock();
-        let kept = ops.into_iter().enumerate().filter(|(place, _)| !barred.contains(&(index, *place)));
-        Batch { now, ops: kept.map(|(_, op)| op).collect() }
+    pub fn verdicts(&self) -> &Verdicts {
+        &self.0.verdicts
     }
 
     fn apply_entry(&self, entry: Entry) -> Vec<Applied> {
@@ -217,12 +205,12 @@ impl State {
             (era, *current.applied.last_membership.log_id())
         };
         let before = identity(&current);
-        let (mut identifies, mut membership) = (false, None);
+        let (mut identifies, mut membership, mut verdicts) = (false, None, EntrysVerdicts::default());
         let mut draft = Draft { below: &current.layers, changes: Changes::new() };
         let outcomes: Vec<_> = match entry.payload {
             EntryPayload::Normal(batch) => {
                 identifies = batch.ops.iter().any(|op| matches!(op, Op::Identify(_)));
-                apply_batch(&mut draft, batch)
+                apply_batch(&mut draft, batch, &mut verdicts)
             }
             EntryPayload::Membership(members) => {
                 membership = Some(Membership::new(Some(entry.log_id), members));
@@ -230,7 +218,7 @@ impl State {
             }
             EntryPayload::Blank => Vec::new(),
         };
-        self.note_barred(entry.log_id.index, &outcomes);
+        self.0.verdicts.record(entry.log_id.index, verdicts);
         let changes = draft.changes;
         let mut current = RwLockUpgradableReadGuard::upgrade(current);
         changes.into_iter().for_each(|(key, value)| current.layers.change(key, value));
@@ -254,7 +242,7 @@ fn scattered_keys_to_flush(table: &Layers) -> usize {
     (table.file.len().unwrap_or(0) as usize / BLOCKS_FOR_A_SCATTERED_KEY).clamp(least, most)
 }
 
-fn apply_batch(draft: &mut Draft, Batch { now, ops }: Batch) -> Vec<Outcome> {
+fn apply_batch(draft: &mut Draft, Batch { now, ops }: Batch, verdicts: &mut EntrysVerdicts) -> Vec<Outcome> {
     std::thread::scope(|scope| {
         if ops.len() >= READ_AHEAD_OPS {
             // The first ops will have been applied by the time that it runs.
@@ -262,7 +250,12 @@ fn apply_batch(draft: &mut Draft, Batch { now, ops }: Batch) -> Vec<Outcome> {
             let table = draft.below;
             scope.spawn(move || keys.iter().for_each(|key| drop(table.block(key))));
         }
-        ops.into_iter().map(|op| apply(draft, now, op)).collect()
+        let judge = |(place, op)| {
+            let (asked, outcome) = (asked_decision(&op), apply(draft, now, op));
+            verdicts.add(place, asked, &outcome);
+            outcome
+        };
+        (0..).zip(ops).map(judge).collect()
     })
 }
 

@@ -198,9 +198,10 @@ impl Sheet {
                 self.raise(Mark::Overwritten, progress);
             }
             // Nothing says any longer whose tokens it ended.
-            Some(&Note { fact: Fact::Changed(_, Decision::Deletion), progress }) => {
-                self.raise(Mark::Revoked, progress)
-            }
+            Some(&Note {
+                fact: Fact::Changed(_, Decision::Deletion | Decision::HeirsDeletion),
+                progress,
+            }) => self.raise(Mark::Revoked, progress),
             _ => {}
         }
         cell

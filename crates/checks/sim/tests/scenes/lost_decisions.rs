@@ -1,0 +1,106 @@
+//! A rebuild goes by what came of the calls that its backup lacks, and not by what they asked for.
+
+use serde_json::{Value, json};
+use tidewell_faults::sleep_ms;
+use tidewell_testkit::{Api, eventually};
+
+use crate::old_buckets::{copy, recover};
+use crate::rebuilds::{backup, rebuild_from};
+use crate::{api, play_without_detours};
+
+/// The bucket is copied before `calls`, and the operator keeps the tokens after a recovery from that copy.
+fn token_of_a_branch(is_deleted: bool, calls: impl AsyncFnOnce(&Api) + Send + 'static) {
+    play_without_detours(&[], async move |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        api.create("main").await.run("CREATE TABLE t (x)").await;
+        api.post("databases", json!({"name": "shop", "from": {"database": "main"}})).await;
+        let token = api.post("databases/shop/tokens", json!({"access": "read_only"})).await;
+        let objects = copy(lab).await;
+        calls(&api).await;
+        backup(lab).await;
+
+        let report = recover(lab, &objects, true).await;
+        api.post("rebuild/accept", json!({"tokens": "keep"})).await;
+        api.database("shop").run("SELECT 1").await;
+        let old = api.with_token(token["token"].as_str().unwrap()).database("shop");
+        let refusal = old.script("SELECT 1").await.err().map(|it| it.status);
+        assert_eq!(refusal, is_deleted.then_some(401), "{report}");
+        assert_eq!(report.contains("a deletion of database shop"), is_deleted, "{report}");
+    });
+}
+
+async fn reset(api: &Api) {
+    api.post("databases/shop/reset", Value::Null).await;
+}
+
+/// Gives the path that undeletes it.
+async fn delete(api: &Api) -> String {
+    let id = api.show("shop").await["id"].take();
+    api.delete("shop").await;
+    format!("deleted/{}/undelete", id.as_str().unwrap())
+}
+
+#[test]
+fn a_refused_undeletion_hides_no_deletion() {
+    token_of_a_branch(true, async |api| {
+        let undelete = delete(api).await;
+        api.post("databases/main/rename", json!({"name": "shop"})).await;
+        assert_eq!(api.call("POST", &undelete, Value::Null).await.unwrap_err().status, 409);
+    });
+}
+
+#[test]
+fn nor_do_resets_before_it() {
+    token_of_a_branch(true, async |api| {
+        reset(api).await;
+        reset(api).await;
+        delete(api).await;
+    });
+}
+
+#[test]
+fn an_expiry_that_has_run_out_is_a_deletion() {
+    token_of_a_branch(true, async |api| {
+        api.call("PUT", "databases/shop/expiry", json!({"expires_in_s": 1})).await.unwrap();
+        eventually("it expires", async || api.call("GET", "databases/shop", Value::Null).await.is_err())
+            .await;
+    });
+}
+
+#[test]
+fn a_branch_that_was_reset_and_undeleted_keeps_its_tokens() {
+    token_of_a_branch(false, async |api| {
+        reset(api).await;
+        api.post(&delete(api).await, Value::Null).await;
+        reset(api).await;
+    });
+}
+
+#[test]
+fn refused_calls_stay_undone_beyond_a_gap() {
+    play_without_detours(&[], async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        let create = async |name| api.call("POST", "databases", json!({"name": name, "team": "acme"})).await;
+        api.post("teams", json!({"name": "acme"})).await;
+        create("shop").await.unwrap();
+        let before = backup(lab).await;
+        api.call("PUT", "teams/acme/quota", json!({"databases": 1})).await.unwrap();
+        let gap = Vec::from_iter(backup(lab).await.into_iter().filter(|key| !before.contains(key)));
+        assert_ne!(create("early").await.unwrap_err().status / 100, 5);
+
+        // The members flush this one's verdict and restart, before the store has the call.
+        lab.store_faults(json!({"put_error_rate": 1.0, "put_error_keys": "catalog/backup"})).await;
+        create("late").await.unwrap_err();
+        sleep_ms(15_000).await;
+        lab.role("catalog").into_iter().for_each(|member| lab.kill(member));
+        scene.heal().await;
+
+        let mut saved = backup(lab).await;
+        saved.retain(|key| !gap.contains(key));
+        rebuild_from(lab, &saved).await;
+        assert!(api.get("rebuild").await["report"].to_string().contains("has a gap"));
+        let listed = api.get("databases").await["databases"].take();
+        let names = Vec::from_iter(listed.as_array().unwrap().iter().map(|it| it["name"].to_string()));
+        assert_eq!(names.len(), 1, "a refused creation has taken effect: {names:?}");
+    });
+}
