@@ -12,7 +12,7 @@ The journal had its cause first, and an independent tester showed it.
 
 Nodes of the release before take only a multiple of 65,536 for a suspension. So the clock is used once the upgrade is final, or when new nodes take a store over.
 
-**Left.** It needs the members' clocks to be later than they were at the forgotten rebuild.
+**Left, and [since fixed](bug-slow-clock-keeps-a-forgotten-recoverys-tokens.md).** It needs the members' clocks to be later than they were at the forgotten rebuild.
 
 **Cost.** Just after a rebuild, one team's or database's tokens can be revoked only once a second.
 

@@ -39,7 +39,7 @@ pub const SALT_MAX: u32 = 1 << 22;
 
 const TOKEN_EPOCHS_IN_AN_ERA: u32 = 1 << 16;
 /// From here on epochs follow the clock. Each second has an even one for a suspension, and an odd one for a revocation.
-const FIRST_TIMED_EPOCH: u32 = 1 << 24;
+pub const FIRST_TIMED_EPOCH: u32 = 1 << 24;
 
 /// Above every epoch that any catalog had before this second.
 pub fn timed_epoch(now: Timestamp) -> u32 {
@@ -65,6 +65,21 @@ pub fn first_token_epoch(era: u64) -> u32 {
 pub fn is_suspension(epoch: u32) -> bool {
     epoch > 0 && epoch.is_multiple_of(if epoch < FIRST_TIMED_EPOCH { TOKEN_EPOCHS_IN_AN_ERA } else { 2 })
 }
+
+/// A rebuild passes over this many serials of a team's keys for each epoch before its first.
+pub const SERIALS_IN_AN_EPOCH: u64 = 1 << 16;
+
+/// A rebuild whose epochs follow the clock. A token with one of them names it, since a later recovery that knows nothing
+/// of this one may read an earlier time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recovery {
+    pub first_epoch: u32,
+    pub id: u64,
+}
+
+/// Asks for the recoveries that have led to this catalog, oldest first.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadRecoveries;
 
 /// An uploaded position, with the lineage of the row that shows it. Of two, the greater is the later.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -251,6 +266,7 @@ pub enum OldTokens {
 
 crate::calls! {
     0x01b9: ReadRebuild => Answer<Option<(RebuildReport, Hold)>>;
+    0x01bd: ReadRecoveries => Answer<Vec<Recovery>>;
     0x01b8: ReadBackup => Answer<BackupReach>;
     0x0121: AwaitBackup => Answer<bool>;
     0x012f: ReadEra => Answer<u64>;

@@ -50,7 +50,7 @@ pub async fn remember(node: &Node) {
 
 impl Node {
     /// Replaces a file in the node's folder. It can do without one, so a failure is only logged.
-    pub(crate) async fn record<T: Format>(&self, file: &str, value: &T) -> bool {
+    pub async fn record<T: Format>(&self, file: &str, value: &T) -> bool {
         let (path, bytes) = (self.args.data_dir.join(file), value.encode());
         let written = tokio::task::spawn_blocking(move || write_atomically(&path, &bytes)).await;
         let written = written.unwrap_or_else(|error| Err(error.into()));

@@ -8,7 +8,7 @@ use tidewell_wire::catalog::Refusal;
 use tidewell_wire::keyring::{
     DEFAULT_GROUP, Key, KeyChange, Keyring, Kind, Purpose, Reach, Revocations, Terms,
 };
-use tidewell_wire::rebuild::first_token_epoch;
+use tidewell_wire::rebuild::{SERIALS_IN_AN_EPOCH, first_token_epoch};
 use tidewell_wire::row::Row;
 use tidewell_wire::team::Team;
 
@@ -17,8 +17,6 @@ use crate::op::{Verdict, require};
 use crate::table::{has_any, load};
 use crate::version::is_0_3;
 use crate::{Table, TableMut, keys, read, secrets};
-
-const SERIALS_IN_AN_EPOCH: u64 = 1 << 16;
 
 #[derive(Default, Serialize, Deserialize)]
 struct StoredKeyring(Keyring);

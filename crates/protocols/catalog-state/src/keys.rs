@@ -88,6 +88,7 @@ pub const FENCE: &[u8] = b"F";
 pub const MUSTS: &[u8] = b"M";
 pub const REBUILD: &[u8] = b"R";
 pub const FIRST_EPOCH: &[u8] = b"Re";
+pub const RECOVERIES: &[u8] = b"Rr";
 pub const SUSPENSIONS: &[u8] = b"H";
 pub const ORPHANS: &[u8] = b"O";
 pub const LAST_CHANGE: &[u8] = b"I";

@@ -21,7 +21,9 @@ use tidewell_wire::keyring::{ReadKeyring, ReadRevocations};
 use tidewell_wire::log::{EndWakes, PollRows, ReadEndings, ReadStamp, RecordEnds, RecordStamp};
 use tidewell_wire::migrations::{ListRunning, ReadRound};
 use tidewell_wire::names::{ListOwned, ReadAllOusted, ReadOusted, ReadUnnamed, Resolve};
-use tidewell_wire::rebuild::{AwaitBackup, ReadBackup, ReadEra, ReadRebuild, revocable, timed_epoch};
+use tidewell_wire::rebuild::{
+    AwaitBackup, ReadBackup, ReadEra, ReadRebuild, ReadRecoveries, revocable, timed_epoch,
+};
 use tidewell_wire::row::Row;
 use tidewell_wire::team::{ListTeams, ReadTeam, ReadTotals, ReadUsage};
 use tidewell_wire::trash::{ListNamesakes, ListTrash, ReadTrashed};
@@ -189,6 +191,7 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
         .read(|table, ReadRevocations(team)| read::revocations(table, &team))
         .read(|table, list: ListTeams| read::teams(table, &list))
         .read(|table, ReadRebuild| hold::report(table).map(|report| (report, hold::hold(table))))
+        .read(|table, ReadRecoveries| hold::recoveries(table))
         .read(|table, ReadTotals| read::totals(table))
         .read(|table, usage: ReadUsage| read::usage(table, Timestamp::now(), &usage));
     let (seals, slot) = (slot.clone(), slot.clone());

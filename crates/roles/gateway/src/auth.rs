@@ -10,6 +10,7 @@ mod first_version;
 mod grant;
 mod own_signed;
 mod public_keys;
+mod recoveries;
 mod secrets;
 
 use std::sync::Arc;
@@ -28,6 +29,7 @@ use self::grant::Standing;
 pub use self::grant::{Grant, Scope, Tenancy};
 pub use self::own_signed::OwnSigned;
 pub use self::public_keys::KINDS_OF_KEY;
+use self::recoveries::Recoveries;
 pub use self::secrets::{Secret, Secrets};
 use crate::failure::{Failure, Result};
 use crate::gateway::is_0_3;
@@ -68,6 +70,7 @@ pub struct Authority {
     pub revisions: Signer,
     teams: TeamEpochs,
     pub own_signed: OwnSigned,
+    pub recoveries: Recoveries,
 }
 
 impl Authority {
@@ -77,7 +80,12 @@ impl Authority {
             revisions: Signer::new(&node.credentials.signing_secrets(), "tidewell revision"),
             own_signed: OwnSigned::new(node.clone(), options.jwks_allow.clone()),
             teams: TeamEpochs::new(node.catalog.clone()),
+            recoveries: Recoveries::new(node.clone()),
         }
+    }
+
+    pub async fn issue(&self, secret: &Secret, grant: &Grant) -> Result<String> {
+        Ok(secret.issue(grant, self.recoveries.of(grant.latest_epoch()).await?))
     }
 
     pub async fn authenticate(&self, token: &str) -> Result<Grant> {
@@ -108,6 +116,7 @@ impl Authority {
     async fn verify(&self, token: &str) -> Result<Grant> {
         match self.secrets.open(token) {
             Err(_) if token.contains('.') => Box::pin(self.own_signed.open(token.trim(), &self.teams)).await,
+            Ok((grant, _, Some(recovery))) => self.recoveries.require(recovery).await.map(|()| grant),
             opened => Ok(opened?.0),
         }
     }

@@ -113,6 +113,8 @@ pub async fn run(
     let leaving = gateway.leaving.clone();
     node.join(Router::new().call(move |IsServing| std::future::ready(!leaving.is_cancelled())))?;
     tokio::spawn(api::take_over_migrations(gateway.clone()));
+    let keeper = gateway.clone();
+    tokio::spawn(async move { keeper.authority.recoveries.keep().await });
     node.report(move || gateway.vitals());
     server.run(node.drained_after(terminated)).await
 }

@@ -143,9 +143,8 @@ fn an_empty_database_with_a_large_first_commit_needs_no_head() {
     });
 }
 
-/// An open bug. Each start draws another clock, so some recovery's is behind that of the one before.
+/// Each start draws another clock, so some recovery's is behind that of the one before.
 #[test]
-#[should_panic(expected = "a forgotten recovery's token works")]
 fn a_recovery_refuses_the_tokens_of_a_forgotten_one_whose_clock_was_ahead() {
     tidewell_sim::scene(0..2, async |dir| {
         let options = lab::Options { node_option: vec![TAKE_OVER.into()], ..defaults() };
@@ -160,6 +159,27 @@ fn a_recovery_refuses_the_tokens_of_a_forgotten_one_whose_clock_was_ahead() {
             let refusal = forgotten.script("SELECT 1").await.expect_err("a forgotten recovery's token works");
             assert_eq!(refusal.status, 401);
         }
+    });
+}
+
+#[test]
+fn a_token_of_a_known_recovery_outlives_the_next_and_needs_no_catalog() {
+    play_without_detours(&[AWAKE, TAKE_OVER], async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 1));
+        api.create("shop").await;
+        recover(lab, &copy(lab).await, false).await;
+        api.post("rebuild/accept", json!({"tokens": "revoke"})).await;
+        let token = api.post("databases/shop/tokens", json!({"access": "read_only"})).await;
+        recover(lab, &copy(lab).await, false).await;
+        api.post("rebuild/accept", json!({"tokens": "keep"})).await;
+        api.database("shop").run("SELECT 1").await;
+        scene.heal().await;
+
+        lab.role("catalog").into_iter().for_each(|member| lab.kill(member));
+        lab.restart(scene.near_gateway()).await;
+        let shop = crate::api(lab, 0).with_token(token["token"].as_str().unwrap()).database("shop");
+        eventually("a gateway that never saw it takes it", async || shop.script("SELECT 1").await.is_ok())
+            .await;
     });
 }
 

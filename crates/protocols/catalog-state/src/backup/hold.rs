@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tidewell_core::{DatabaseId, Format, Timestamp};
 use tidewell_wire::catalog::Refusal;
 use tidewell_wire::rebuild::{
-    Acceptance, Hold, OldTokens, RebuildReport, first_token_epoch, next_first_epoch,
+    Acceptance, Hold, OldTokens, RebuildReport, Recovery, first_token_epoch, next_first_epoch,
 };
 use tidewell_wire::row::Pin;
 use tidewell_wire::team::Team;
@@ -31,6 +31,15 @@ struct StoredReport(RebuildReport);
 impl Format for StoredReport {
     const NAME: &'static str = "rebuild's report";
     const MAGIC: [u8; 4] = *b"TWrr";
+    const VERSION: u16 = 1;
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Recoveries(Vec<Recovery>);
+
+impl Format for Recoveries {
+    const NAME: &'static str = "list of recoveries";
+    const MAGIC: [u8; 4] = *b"TWry";
     const VERSION: u16 = 1;
 }
 
@@ -102,11 +111,18 @@ pub fn first_epoch(table: &impl Table, era: u64) -> u32 {
     timed_first_epoch(table).unwrap_or(0).max(first_token_epoch(era))
 }
 
-/// Takes the first epoch from the clock, if it has been before or now `may` be.
-pub fn time_first_epoch(table: &mut impl TableMut, now: Timestamp, may: bool) {
+/// Takes the first epoch from the clock, if it has been before or now `may` be. The recovery gets the random `id`.
+pub fn time_first_epoch(table: &mut impl TableMut, now: Timestamp, may: bool, id: u64) {
     if let Some(last) = timed_first_epoch(table).or(may.then_some(0)) {
-        table.put(keys::FIRST_EPOCH, &next_first_epoch(last, now).to_be_bytes());
+        let first_epoch = next_first_epoch(last, now);
+        table.put(keys::FIRST_EPOCH, &first_epoch.to_be_bytes());
+        let all = [recoveries(table), vec![Recovery { first_epoch, id }]].concat();
+        table.put(keys::RECOVERIES, &Recoveries(all).encode());
     }
+}
+
+pub fn recoveries(table: &impl Table) -> Vec<Recovery> {
+    load::<Recoveries>(table, keys::RECOVERIES).unwrap_or_default().0
 }
 
 /// The epoch from which a team's tokens work, or will again if they are kept.

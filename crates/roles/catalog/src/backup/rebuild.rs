@@ -182,7 +182,7 @@ impl Rebuild<'_> {
         let is_final = self.finalize_if_needed(lacks_a_rebuild);
         let salt = if is_final { rand::random_range(1..=SALT_MAX) } else { 0 };
         let occasion = Occasion { era: self.era, at: Timestamp::now(), drawn: rand::random(), salt };
-        hold::time_first_epoch(&mut self.table, occasion.at, is_final);
+        hold::time_first_epoch(&mut self.table, occasion.at, is_final, rand::random());
         for id in ids(&self.table) {
             if trash.contains_key(&id) {
                 self.undelete(id);

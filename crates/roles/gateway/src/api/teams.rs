@@ -244,7 +244,7 @@ pub async fn create_team(
     let id = rand::random();
     let command = Command::CreateTeam { name: name.clone(), id, quota: quota.unwrap_or_default().into() };
     gateway.durably(gateway.command(&command)).await?;
-    let token = secret.issue(&Grant::for_team(&name, id, 0));
+    let token = gateway.authority.issue(&secret, &Grant::for_team(&name, id, 0)).await?;
     Ok((StatusCode::CREATED, Json(CreatedTeam { name, token })))
 }
 

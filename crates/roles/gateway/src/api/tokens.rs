@@ -55,8 +55,9 @@ pub struct Token {
 }
 
 impl Token {
-    pub(super) fn new(secret: &Secret, grant: &Grant) -> Self {
-        Self { token: secret.issue(grant), expires_at: grant.expires().map(rfc3339) }
+    pub(super) async fn new(gateway: &Gateway, secret: &Secret, grant: &Grant) -> Result<Self> {
+        let token = gateway.authority.issue(secret, grant).await?;
+        Ok(Self { token, expires_at: grant.expires().map(rfc3339) })
     }
 }
 
@@ -79,10 +80,8 @@ pub async fn issue(
     let expires = expiry(expires_in_s)?;
     // The row was then read before any revocation of the team's tokens, which will therefore cover this one.
     gateway.authority.confirm(&grant).await?;
-    Ok(Json(Token::new(
-        &secret,
-        &Grant::for_database(&row, access == Access::ReadOnly, expires).made_by(&grant),
-    )))
+    let new = Grant::for_database(&row, access == Access::ReadOnly, expires).made_by(&grant);
+    Token::new(&gateway, &secret, &new).await.map(Json)
 }
 
 /// Revoke all of a database's tokens
@@ -110,7 +109,7 @@ pub async fn issue_for_team(
     Name(name): Name,
 ) -> Result<Json<Token>> {
     let team = gateway.team(&Grant::Admin, &name).await?;
-    Ok(Json(Token::new(&secret, &Grant::for_team(&name, team.id, team.token_epoch))))
+    Token::new(&gateway, &secret, &Grant::for_team(&name, team.id, team.token_epoch)).await.map(Json)
 }
 
 /// Revoke all of a team's tokens, and those of its databases

@@ -7,7 +7,7 @@ use tidewell_hrana::code::{AUTH_JWT_EXPIRED, AUTH_JWT_INVALID};
 use tidewell_wire::guard::{Guard, TeamToken};
 use tidewell_wire::keyring::{Access, Reach, Revocations, Terms};
 use tidewell_wire::names::split;
-use tidewell_wire::rebuild::is_suspension;
+use tidewell_wire::rebuild::{SERIALS_IN_AN_EPOCH, is_suspension};
 use tidewell_wire::row::Row;
 use tidewell_wire::team::Team;
 
@@ -242,6 +242,13 @@ impl Grant {
     /// Its own and its maker's, with the team's name.
     pub(super) fn standings(&self) -> impl Iterator<Item = (&str, Standing)> {
         self.owner().zip(self.standing()).into_iter().chain(self.owner().zip(self.maker()))
+    }
+
+    /// The highest of its epochs, and of those from which its keys have their serials.
+    pub(super) fn latest_epoch(&self) -> u32 {
+        let own = if let Self::Database { epoch, .. } = self { *epoch } else { 0 };
+        let of_key = |it: Standing| (it.serial.unwrap_or(0) / SERIALS_IN_AN_EPOCH) as u32;
+        self.standings().map(|(_, it)| it.epoch.max(of_key(it))).fold(own, u32::max)
     }
 
     /// For a command that is to apply only while this token stands.

@@ -39,9 +39,26 @@ impl Format for StoredGrant {
     const VERSION: u16 = 1;
 }
 
+/// A token that holds only where this [recovery](super::recoveries) is known.
+#[derive(Serialize, Deserialize)]
+struct GrantAfter {
+    recovery: u64,
+    grant: Grant,
+}
+
+impl Format for GrantAfter {
+    const NAME: &'static str = "token from after a recovery";
+    const MAGIC: [u8; 4] = *b"TWty";
+    const VERSION: u16 = 1;
+}
+
 impl Secret {
-    pub fn issue(&self, grant: &Grant) -> String {
-        format!("{PREFIX}{}", self.signer.seal(grant))
+    pub(super) fn issue(&self, grant: &Grant, recovery: Option<u64>) -> String {
+        let sealed = match recovery {
+            Some(recovery) => self.signer.seal(&GrantAfter { recovery, grant: grant.clone() }),
+            None => self.signer.seal(grant),
+        };
+        format!("{PREFIX}{sealed}")
     }
 
     /// For [`Secrets::recall`].
@@ -56,12 +73,18 @@ impl Secret {
         }
     }
 
-    fn open(&self, token: &str) -> Option<Grant> {
+    fn open(&self, token: &str) -> Option<(Grant, Option<u64>)> {
         if self.admin_token.as_ref().is_some_and(|admin| token.as_bytes().ct_eq(admin.as_bytes()).into()) {
-            return Some(Grant::Admin);
+            return Some((Grant::Admin, None));
         }
+        let sealed = token.strip_prefix(PREFIX)?;
+        let after = || self.signer.open(sealed).map(|GrantAfter { recovery, grant }| (grant, Some(recovery)));
         // No such token is ever signed, and a retired secret must not be a way to make one.
-        self.signer.open(token.strip_prefix(PREFIX)?).filter(|grant| *grant != Grant::Admin)
+        self.signer
+            .open(sealed)
+            .map(|grant| (grant, None))
+            .or_else(after)
+            .filter(|(grant, _)| *grant != Grant::Admin)
     }
 }
 
@@ -78,19 +101,19 @@ impl Secrets {
         Self(credentials.signing_secrets().into_iter().map(secret).collect())
     }
 
-    /// For the admin's token, or one that the cluster has signed.
-    pub fn open(&self, token: &str) -> Result<(Grant, &Secret)> {
+    /// For the admin's token, or one that the cluster has signed. Also gives the recovery that it names.
+    pub fn open(&self, token: &str) -> Result<(Grant, &Secret, Option<u64>)> {
         let token = token.trim();
         if token.is_empty() {
             let message = "the request has no token: send `Authorization: Bearer TOKEN`";
             return Err(Failure::unauthorized(AUTH_JWT_MISSING, message));
         }
-        let (mut grant, secret) =
+        let ((mut grant, recovery), secret) =
             self.0.iter().find_map(|it| Some((it.open(token)?, it))).ok_or_else(invalid)?;
         if let Grant::Database { name, owner: Some(team), .. } = &mut grant {
             *name = join(name, Some(team));
         }
-        Ok((grant, secret))
+        Ok((grant, secret, recovery))
     }
 
     /// Reads a stored grant, unless its credential has ended. One from before version 8 names none.

@@ -71,6 +71,7 @@ pub async fn delete_group(State(gateway): Shared, ring: Ring, Name(name): Name) 
 #[utoipa::path(post, path = "/api/v1/groups/{name}/tokens", params(("name" = String, Path), Whose),
     request_body = TokenRequest, responses((status = 200, body = Token)))]
 pub async fn issue_for_group(
+    State(gateway): Shared,
     ring: Ring,
     secret: Secret,
     Name(name): Name,
@@ -80,7 +81,7 @@ pub async fn issue_for_group(
     let access = if access == tokens::Access::ReadOnly { Access::ReadOnly } else { Access::ReadWrite };
     let terms = Terms { access, reach: Reach::Group(name.clone()), expires: expiry(expires_in_s)? };
     let scope = Scope { key: format!("group {name}"), serial, terms, maker: None };
-    Ok(Json(Token::new(&secret, &Grant::within(&ring.team, scope).made_by(&ring.grant))))
+    Token::new(&gateway, &secret, &Grant::within(&ring.team, scope).made_by(&ring.grant)).await.map(Json)
 }
 
 /// Revoke a group's tokens, and those of its databases

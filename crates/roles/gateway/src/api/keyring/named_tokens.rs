@@ -106,10 +106,9 @@ pub async fn create_token(
     let terms = Terms { access, reach, expires: expiry(expires_in_s)? };
     let Key { id, name, serial, .. } =
         gateway.add_key(&ring, &secret, name, Purpose::Token(terms.clone())).await?;
-    let token = Token::new(
-        &secret,
-        &Grant::within(&ring.team, Scope { key: name.clone(), serial, terms, maker: None }),
-    );
+    let grant = Grant::within(&ring.team, Scope { key: name.clone(), serial, terms, maker: None });
+    let unsigned = |_| Failure::outcome_unknown("the name is taken, but its token wasn't made: revoke it");
+    let token = Token::new(&gateway, &secret, &grant).await.map_err(unsigned)?;
     Ok((StatusCode::CREATED, Json(CreatedToken { name, id: format!("{id:016x}"), token })))
 }
 
