@@ -8,7 +8,7 @@
 
 **Fix.** A member whose `--catalog` names itself and none of the voters' former addresses first pings every node of its table, before it speaks to any member. It ends if one answers that doesn't call it within 10 s, since that one works for another catalog. A cluster that has really moved has left no such node.
 
-**Left.** Copies that can reach none of the cluster's nodes look just like a cluster that has moved. They must not be given its bucket.
+**Left.** Copies that can reach none of the cluster's nodes can [still use its bucket](bug-copied-disks-use-the-clusters-bucket.md).
 
 **Cost.** A catalog that moves as a whole needs every node with the old list stopped first, and takes up to 1 s longer to start.
 

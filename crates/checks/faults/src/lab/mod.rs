@@ -124,7 +124,7 @@ pub struct Node {
     pub role: &'static str,
     dir: PathBuf,
     volume: Option<Box<dyn Volume>>,
-    ip: Ipv4Addr,
+    pub ip: Ipv4Addr,
     running: Mutex<Option<Running>>,
     full_since: Mutex<Option<Micros>>,
     /// Its last process ended for want of space, and a service manager would start another.

@@ -1,4 +1,4 @@
-//! Copies of a live cluster's disks are started on other machines, which can reach it.
+//! Copies of a live cluster's disks are started on other machines, which can reach its nodes or its bucket.
 
 use std::fs::File;
 use std::net::Ipv4Addr;
@@ -12,8 +12,9 @@ use tidewell_faults::{patiently, sleep_ms};
 use tidewell_kernel::{Machine, Process, Program};
 
 use crate::lost_copies::start;
+use crate::rebuilds::backup;
 use crate::slow_logs::AWAKE;
-use crate::{api, stage};
+use crate::{api, keys, play_without_detours, stage};
 
 fn ip_of_copy(node: NodeId) -> Ipv4Addr {
     [127, 0, 2, node as u8 + 1].into()
@@ -25,6 +26,10 @@ fn address(copy: NodeId) -> String {
 
 /// Starts the node's saved disk on another machine, with these members in its options.
 pub fn start_copy(lab: &Lab, node: NodeId, catalog: &[String]) -> Process {
+    start_copy_on(lab, node, catalog, &address(lab.role("store")[0]), &[])
+}
+
+fn start_copy_on(lab: &Lab, node: NodeId, catalog: &[String], store: &str, options: &[&str]) -> Process {
     let (name, dir) = (&lab.nodes[node].name, lab.dir.display());
     let arguments = [
         "node".into(),
@@ -33,12 +38,13 @@ pub fn start_copy(lab: &Lab, node: NodeId, catalog: &[String]) -> Process {
         format!("--machine=copy-of-{name}"),
         format!("--listen={}", address(node)),
         format!("--catalog={}", catalog.join(",")),
-        format!("--store-url=http://{}", address(lab.role("store")[0])),
+        format!("--store-url=http://{store}"),
         "--store-plain-http".into(),
         "--threads=2".into(),
         format!("--data-dir={dir}/{name}.old"),
         format!("--credentials={dir}/credentials.json"),
     ];
+    let arguments = Vec::from_iter(arguments.into_iter().chain(options.iter().map(|it| it.to_string())));
     let main = Arc::new(move || {
         let ended = serve(Role::parse_from(&arguments), std::future::pending());
         ended.inspect_err(|error| eprintln!("error: {error:#}")).map_or(1, |()| 0)
@@ -89,4 +95,53 @@ fn copies_of_a_live_clusters_disks_cost_it_no_commit() {
             assert_eq!(found, Ok(json!([[acknowledged]])), "the copies have left commits lost or in doubt");
         },
     );
+}
+
+#[test]
+fn copies_that_reach_only_the_bucket_leave_it_alone() {
+    start_copies_on_the_bucket(true, &[], |has_written| assert!(!has_written, "the copies use the bucket"));
+}
+
+#[test]
+fn they_take_it_over_on_the_operators_word() {
+    start_copies_on_the_bucket(true, &["--take-over-store"], |has_written| assert!(has_written));
+}
+
+/// An open bug. Their disks and the bucket are just as if the cluster had moved.
+#[test]
+#[should_panic(expected = "the copies use the bucket")]
+fn they_leave_it_alone_though_the_cluster_has_changed_nothing_since() {
+    start_copies_on_the_bucket(false, &[], |has_written| assert!(!has_written, "the copies use the bucket"));
+}
+
+/// The cluster is down while the copies run, which they can't tell from its being out of reach.
+fn start_copies_on_the_bucket(has_gone_on: bool, members_options: &'static [&str], check: fn(bool)) {
+    play_without_detours(&[], async move |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        let shop = api.create("shop").await;
+        shop.run("CREATE TABLE t AS SELECT 7 AS x").await;
+        api.evict("shop").await;
+        sleep_ms(30_000).await;
+        let copied = ["catalog", "log", "page", "compute"].map(|role| lab.role(role)).concat();
+        for node in &copied {
+            lab.save_disk(*node).await;
+        }
+        if has_gone_on {
+            shop.run("SELECT x FROM t").await;
+            backup(lab).await;
+        }
+        copied.iter().for_each(|node| lab.kill(*node));
+        sleep_ms(1000).await;
+        let before = keys(lab, "catalog/backup").await;
+
+        let catalog = Vec::from_iter(lab.role("catalog").into_iter().map(address));
+        let store = format!("{}:{LISTEN_PORT}", lab.nodes[lab.role("store")[0]].ip);
+        let copies = Vec::from_iter(copied.iter().map(|&node| {
+            let options = if lab.nodes[node].role == "catalog" { members_options } else { &[] };
+            start_copy_on(lab, node, &catalog, &store, options)
+        }));
+        sleep_ms(90_000).await;
+        copies.into_iter().for_each(|copy| copy.kill(Signal::SIGKILL as i32));
+        check(keys(lab, "catalog/backup").await != before);
+    });
 }

@@ -25,7 +25,18 @@ async fn shop_with_new_token(api: &Api) -> Database {
 
 #[test]
 fn a_deletion_that_is_being_retried_spares_a_bucket_that_is_restored_in_place() {
-    play_without_detours(&[AWAKE, "page=--grace-ms=2000"], async |scene| {
+    restore_beside_deletions(false);
+}
+
+/// An open bug. No page server runs between the restore and the deletion's arrival.
+#[test]
+#[should_panic(expected = "a late deletion has taken restored heads")]
+fn so_does_one_that_is_already_on_its_way() {
+    restore_beside_deletions(true);
+}
+
+fn restore_beside_deletions(arrive: bool) {
+    play_without_detours(&[AWAKE, "page=--grace-ms=2000"], async move |scene| {
         let (lab, api, servers) = (&scene.lab, api(&scene.lab, 0), scene.lab.role("page"));
         let (names, mut heads) = (["shop", "b", "c", "d", "e", "f", "g", "h"], Vec::new());
         for name in names {
@@ -58,8 +69,16 @@ fn a_deletion_that_is_being_retried_spares_a_bucket_that_is_restored_in_place() 
         lab.empty_catalog();
         put_back(lab, &objects).await;
         assert_eq!(missing().await, 0, "the bucket is restored");
-        servers.iter().for_each(|server| lab.network.reset(*server));
+        if arrive {
+            servers.iter().for_each(|server| lab.pause(*server));
+        } else {
+            servers.iter().for_each(|server| lab.network.reset(*server));
+        }
         lab.network.heal();
+        if arrive {
+            sleep_ms(1000).await;
+            servers.iter().for_each(|server| lab.resume(*server));
+        }
         rebuild(lab).await;
         sleep_ms(10_000).await;
         assert_eq!(missing().await, 0, "a late deletion has taken restored heads");

@@ -2,7 +2,7 @@
 
 use futures::TryStreamExt;
 use openraft::{EntryPayload, RaftLogReader};
-use tidewell_catalog_state::{Backup, Op, read};
+use tidewell_catalog_state::{Op, read};
 use tidewell_store_client::{Client, Result};
 use tidewell_wire::fleet::Progress;
 use tidewell_wire::version::Misfit;
@@ -27,14 +27,18 @@ pub async fn has_taken(store: &Client, through: Progress) -> Result<bool> {
     Ok(next.era == through.era || reached_from(store, era).await?.first() == Some(&next))
 }
 
-/// Returns once the backup, read back from the store, has all that the leader's table has. Deletes nothing.
-pub async fn secure(member: &Member, Backup { era, .. }: Backup) -> anyhow::Result<()> {
+/// How far the leader's table has come.
+pub async fn decided(member: &Member, era: u64) -> anyhow::Result<Progress> {
     let applied = member.state.applied_index();
     let entries = member.log.clone().try_get_log_entries(..=applied).await?;
     // Elections since the loss have added entries under indexes that the lost ones had.
     let blanks =
         entries.iter().rev().take_while(|entry| matches!(entry.payload, EntryPayload::Blank)).count();
-    let decided = Progress { era, index: applied - blanks as u64 };
+    Ok(Progress { era, index: applied - blanks as u64 })
+}
+
+/// Returns once the backup, read back from the store, has all that is [`decided`]. Deletes nothing.
+pub async fn secure(member: &Member, decided @ Progress { era, .. }: Progress) -> anyhow::Result<()> {
     for attempt in 0.. {
         let keys = insist("look for a backup", || member.store.list(FOLDER)).await;
         let mut table = Scratch::new(&member.node.args.data_dir)?;

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
@@ -29,7 +30,11 @@ const PAUSE: Duration = Duration::from_millis(50);
 const PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Default)]
-pub struct Callers(Arc<Mutex<BTreeMap<NodeName, Greet>>>);
+pub struct Callers {
+    greetings: Arc<Mutex<BTreeMap<NodeName, Greet>>>,
+    /// The whole cluster seems to have [moved](super::moved), so their disks prove nothing.
+    pub(super) may_be_copies: Arc<AtomicBool>,
+}
 
 impl Callers {
     pub fn routes(&self, router: Router, gate: &Arc<Gate>) -> Router {
@@ -38,7 +43,7 @@ impl Callers {
             let (callers, gate) = (callers.clone(), gate.clone());
             async move {
                 if !callers.is_taken(&gate, &greeting.info).await {
-                    callers.0.lock().insert(greeting.info.name.clone(), greeting);
+                    callers.greetings.lock().insert(greeting.info.name.clone(), greeting);
                 }
                 // A folder from another cluster never gets through the gate.
                 gate.state.read(read::cluster).filter(|_| gate.is_open())
@@ -49,7 +54,7 @@ impl Callers {
     /// Whether the disk that the table has under this caller's name is running elsewhere.
     async fn is_taken(&self, gate: &Gate, new: &NodeInfo) -> bool {
         let recorded = gate.state.read(|table| read::node(table, &new.name)).map(|it| it.state.info.disk);
-        let holder = self.0.lock().get(&new.name).map(|greeting| greeting.info.clone());
+        let holder = self.greetings.lock().get(&new.name).map(|greeting| greeting.info.clone());
         let rival = holder.filter(|it| it.address != new.address && Some(it.disk) == recorded);
         let Some(rival) = rival.filter(|it| !matches!(it.role, Role::Gateway | Role::Store)) else {
             return false;
@@ -59,7 +64,7 @@ impl Callers {
 
     /// The latest process of each node, unless its folder belongs to another cluster than this.
     pub fn of(&self, cluster: Option<ClusterId>) -> Vec<NodeInfo> {
-        let callers = self.0.lock();
+        let callers = self.greetings.lock();
         let ours = |caller: &&Greet| caller.cluster.zip(cluster).is_none_or(|(theirs, ours)| theirs == ours);
         callers.values().filter(ours).map(|caller| caller.info.clone()).collect()
     }

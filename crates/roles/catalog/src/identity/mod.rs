@@ -1,7 +1,7 @@
 //! Ties the catalog to its store and its nodes, and makes it fit to serve.
 //!
 //! `store` checks that a member's store is the cluster's. `callers` answers nodes' greetings, and keeps a rebuild off
-//! the store of a cluster that may be alive. `moved` keeps copies of its disks off its nodes.
+//! the store of a cluster that may be alive. `moved` keeps copies of its disks off its nodes and its bucket.
 
 mod callers;
 mod moved;
@@ -54,8 +54,10 @@ async fn make_fit(member: &Member) -> anyhow::Result<u64> {
 async fn clear(member: &Member) -> anyhow::Result<()> {
     let backup = member.state.read(read::backup);
     if let Some(backup) = backup {
+        let decided = reach::decided(member, backup.era).await?;
+        moved::wait_if_outrun(member, decided).await;
         tracing::warn!("rebuilding the catalog, which may lack its latest changes");
-        reach::secure(member, backup).await?;
+        reach::secure(member, decided).await?;
     }
     let op = Op::Clear { era: backup.map(|backup| backup.era) };
     while !member.state.read(read::is_empty) {

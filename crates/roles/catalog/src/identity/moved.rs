@@ -1,22 +1,28 @@
-//! Keeps copies of a live cluster's disks away from it.
+//! Keeps copies of a live cluster's disks away from it, and from its bucket.
 //!
 //! A copy has the cluster's id, its secret and all its addresses. Only its options differ: they give the whole catalog
-//! other addresses. So do those of a cluster that has moved, but that has left no node running behind it.
+//! other addresses. So do those of a cluster that has moved, but that has left no node running behind it, and its
+//! disks have all that its backup has.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
 use tidewell_catalog_state::leader::Probe;
 use tidewell_catalog_state::read;
 use tidewell_node::refuse;
-use tidewell_wire::fleet::{NodeInfo, Role};
+use tidewell_wire::fleet::{NodeInfo, Progress, Role};
 use tokio::time::{Instant, sleep};
 
+use crate::backup::insist;
+use crate::backup::reach::reached_from;
+use crate::member::Member;
 use crate::probe::dial;
 use crate::raft::gate::Gate;
 
 /// A node that has this member on its list calls well within this long.
 const CALLING_TIME: Duration = Duration::from_secs(10);
+const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
 const PAUSE: Duration = Duration::from_millis(50);
 
 /// Due before this member speaks to any other. If the catalog has moved as a whole, it ends the process unless every
@@ -33,6 +39,8 @@ pub async fn refuse_if_copied(gate: &Gate) {
         known.filter(|node| !node.is_retired() && !matches!(node.info.role, Role::Gateway | Role::Store));
     let known = Vec::from_iter(known.map(|node| node.info));
     let answers = join_all(known.iter().map(|node| dial(|| gate.node.network.link_to(node)))).await;
+    let is_alone = !answers.iter().any(|it| matches!(it, Probe::Answered(_)));
+    gate.callers.may_be_copies.store(is_alone, Relaxed);
     let began = Instant::now();
     for (NodeInfo { name, address, .. }, answer) in known.iter().zip(answers) {
         let Probe::Answered(process) = answer else { continue };
@@ -46,5 +54,28 @@ pub async fn refuse_if_copied(gate: &Gate) {
             }
             sleep(PAUSE).await;
         }
+    }
+}
+
+/// Due before a catalog that is behind writes to the backup. It never returns if nothing but disks has moved here, and some
+/// catalog has used the store since what they have `decided`.
+pub(super) async fn wait_if_outrun(member: &Member, decided: Progress) {
+    if !member.callers.may_be_copies.load(Relaxed) || member.options.take_over_store {
+        return;
+    }
+    let next = Progress { index: decided.index + 1, ..decided };
+    if insist("look for a backup", || reached_from(member.store.client(), next)).await.is_empty() {
+        return;
+    }
+    loop {
+        let complaint = format!(
+            "the catalog waits, since its folders may be copies of a live cluster's: --catalog names none of the members' \
+             former addresses, and {} has changes that they lack. If that cluster will never use this bucket again, start \
+             every member with --take-over-store",
+            member.node.args.store
+        );
+        tracing::warn!("{complaint}");
+        member.gate.stall.note_rebuild(complaint);
+        sleep(COMPLAIN_EVERY).await;
     }
 }
