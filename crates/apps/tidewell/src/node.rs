@@ -74,7 +74,7 @@ pub fn serve(role: Role, terminated: impl Future<Output = ()>) -> Result<()> {
                 .run(async |node, options| tidewell_page::run(node, options, TREE_SHAPE, follow_route).await)
         }
         Role::Catalog(arguments) => outlast_disk(arguments.run(tidewell_catalog::run)),
-        Role::Store(arguments) => arguments.run(tidewell_store::run),
+        Role::Store(arguments) => outlast_disk(arguments.run(tidewell_store::run)),
     }
 }
 

@@ -91,6 +91,14 @@ struct Disk {
     blobs: PathBuf,
 }
 
+/// Keeps the disk's own error as it is, by which a fault that may pass is told from damage.
+fn cause(error: impl Into<redb::Error>) -> anyhow::Error {
+    match error.into() {
+        redb::Error::Io(fault) => fault.into(),
+        other => other.into(),
+    }
+}
+
 impl Objects {
     pub fn open(dir: &Path) -> Result<Self> {
         let blobs = dir.join("blobs");
@@ -98,10 +106,10 @@ impl Objects {
         let path = dir.join("index.redb");
         let fill = |draft: &Path| Database::create(draft).map(drop).map_err(std::io::Error::other);
         tidewell_node::create_atomically(&path, fill)?;
-        let index = Database::builder().set_cache_size(INDEX_CACHE_BYTES).open(path)?;
-        let transaction = index.begin_write()?;
+        let index = Database::builder().set_cache_size(INDEX_CACHE_BYTES).open(path).map_err(cause)?;
+        let transaction = index.begin_write().map_err(cause)?;
         let start = Tables::open(&transaction)?.add("starts", 1)?;
-        transaction.commit()?;
+        transaction.commit().map_err(cause)?;
 
         let disk = Arc::new(Disk { index, blobs });
         let (changes, mut queue) = mpsc::channel::<Queued>(BATCH_CHANGES_MAX);
@@ -111,8 +119,7 @@ impl Objects {
             while queue.blocking_recv_many(&mut batch, BATCH_CHANGES_MAX) > 0 {
                 // After a failed write, only recovery knows what the disk holds.
                 if let Err(error) = writer.commit(std::mem::take(&mut batch)) {
-                    tracing::error!(%error, "the store's index can't be written");
-                    std::process::exit(1);
+                    tidewell_node::recover_from(error);
                 }
             }
         });

@@ -115,13 +115,8 @@ async fn fails_on_every(role: &str, fault: Fault) {
         }
     }
     eventually("the cluster has recovered", async || {
-        // A node that can't trust its disk ends, and its service manager starts it again.
-        for name in &names {
-            if !cluster.is_running(name) {
-                cluster.restart(name).await;
-            }
-        }
-        api.healthy(None).await && names.iter().all(|name| cluster.is_running(name))
+        assert!(names.iter().all(|name| cluster.is_running(name)), "its disk has ended a node");
+        api.healthy(None).await
     })
     .await;
 

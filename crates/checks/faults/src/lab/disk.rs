@@ -73,7 +73,6 @@ impl Lab {
     pub fn fill_disk(&self, id: NodeId) {
         let node = &self.nodes[id];
         node.full_since.lock().get_or_insert(self.session.record.now());
-        node.running.lock().iter_mut().for_each(|process| process.met_full_disk = true);
         node.volume.iter().for_each(|volume| volume.fill());
     }
 

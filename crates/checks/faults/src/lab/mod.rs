@@ -127,8 +127,6 @@ pub struct Node {
     pub ip: Ipv4Addr,
     running: Mutex<Option<Running>>,
     full_since: Mutex<Option<Micros>>,
-    /// Its last process ended for want of space, and a service manager would start another.
-    ran_out_of_space: AtomicBool,
     /// How often a newcomer has taken its place.
     replacements: AtomicU32,
     /// It starts on the older release.
@@ -138,9 +136,6 @@ pub struct Node {
 struct Running {
     process: Box<dyn Process>,
     asked_to_end: bool,
-    met_full_disk: bool,
-    /// Where its lines begin in the node's log.
-    log_offset: usize,
 }
 
 impl Node {
@@ -237,7 +232,6 @@ impl Lab {
                 ip: machines.ip(id),
                 running: Mutex::default(),
                 full_since: Mutex::default(),
-                ran_out_of_space: false.into(),
                 replacements: 0.into(),
                 is_older: options.episodes.contains(&Episode::Upgrades).into(),
             });
@@ -366,9 +360,7 @@ impl Lab {
             return;
         }
         self.kill(id);
-        node.ran_out_of_space.store(false, Relaxed);
         let log = File::options().create(true).append(true).open(self.log_path(node)).unwrap();
-        let log_offset = log.metadata().unwrap().len() as usize;
         let (arguments, clock_ahead_s) = (self.arguments(id), self.draw_clock_ahead_s());
         let process = self
             .machines
@@ -381,16 +373,13 @@ impl Lab {
                 log,
             })
             .await;
-        let met_full_disk = node.full_since.lock().is_some();
-        *node.running.lock() = Some(Running { process, asked_to_end: false, met_full_disk, log_offset });
+        *node.running.lock() = Some(Running { process, asked_to_end: false });
     }
 
     /// Sends SIGKILL, and returns once the process is gone.
     pub fn kill(&self, id: NodeId) {
         let node = &self.nodes[id];
-        let Some(Running { mut process, asked_to_end, met_full_disk, log_offset }) =
-            node.running.lock().take()
-        else {
+        let Some(Running { mut process, asked_to_end }) = node.running.lock().take() else {
             return;
         };
         let obeyed = |status: &ExitStatus| {
@@ -401,16 +390,7 @@ impl Lab {
             let mut tail: Vec<_> = log.lines().rev().take(4).collect();
             tail.reverse();
             let evidence = format!("{} ended by itself ({status}): {}", node.name, tail.join(" | "));
-            // A node that keeps data can't trust its files after a failed write, and says so as it ends.
-            if met_full_disk
-                && ["log", "catalog", "store"].contains(&node.role)
-                && log.get(log_offset..).is_some_and(|own| own.contains("No space left"))
-            {
-                node.ran_out_of_space.store(true, Relaxed);
-                self.session.record.note(format!("{} ran out of space, and ended", node.name));
-            } else {
-                self.session.record.broken(0, Promise::NoCrash, evidence);
-            }
+            self.session.record.broken(0, Promise::NoCrash, evidence);
         }
         process.signal(Signal::SIGKILL);
         self.end_stall(id);
@@ -495,25 +475,13 @@ impl Lab {
             tokio::time::timeout(PATIENCE, change).await.ok();
         }
         let calm = json!({"latency_ms": [0, 10], "error_rate": 0.01, "put_error_rate": 0, "put_error_keys": null, "put_bytes_per_s": null, "reads_per_s": null, "writes_per_s": null});
-        patiently(|| async {
-            self.restart_those_out_of_space().await;
-            self.store_faults(calm.clone()).await.then_some(())
-        })
-        .await;
-    }
-
-    /// A node may end for a failed write just after its disk was given room again.
-    async fn restart_those_out_of_space(&self) {
-        for id in self.all().into_iter().filter(|id| self.nodes[*id].ran_out_of_space.load(Relaxed)) {
-            self.start_node(id).await;
-        }
+        patiently(|| async { self.store_faults(calm.clone()).await.then_some(()) }).await;
     }
 
     /// Waits until every gateway lists every node as healthy.
     pub async fn require_health(&self) -> bool {
         let last = Mutex::new(None);
         let healthy = || async {
-            self.restart_those_out_of_space().await;
             for gateway in 0..self.role("gateway").len() {
                 let listed = self.session.client.through(gateway).healthy().await;
                 let lacking = |names: Vec<String>| {
