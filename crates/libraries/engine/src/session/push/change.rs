@@ -171,10 +171,13 @@ impl<'a> Change<'a> {
 
     /// An upsert is sent as if it set every column, which would fire each `UPDATE OF`. The first of these sets only those that
     /// differ. The others also set some of the `watched` columns to their old values.
+    ///
+    /// It comes with the values that it left, not those that it tried to insert. So it may have fired only `as_update`.
     pub fn narrowed(
         &self,
         connection: &Connection,
         stmt: &'a Stmt,
+        as_update: bool,
         is_watched: impl Fn(&str) -> bool,
     ) -> Result<Vec<Cow<'a, Stmt>>, Error> {
         // An application's own upsert says what it means.
@@ -182,9 +185,10 @@ impl<'a> Change<'a> {
         let Some((insert, _)) = sql_of(stmt).rsplit_once(" DO UPDATE SET ").filter(sets_all) else {
             return Ok(vec![Cow::Borrowed(stmt)]);
         };
+        let key = self.target(connection)?;
         let differing = match self.find(connection)? {
             Found::Nothing | Found::Row => return Ok(vec![Cow::Borrowed(stmt)]),
-            Found::Same => vec![self.target(connection)?.swap_remove(0).0],
+            Found::Same => vec![key[0].0.clone()],
             Found::Differs(columns) => columns,
         };
         let same = self.row.iter().map(|it| &it.0).filter(|it| is_watched(it) && !differing.contains(it));
@@ -194,8 +198,14 @@ impl<'a> Change<'a> {
                 .zip(&same)
                 .filter(|(at, _)| choice >> (WATCHED_MAX - 1).min(*at) & 1 == 1)
                 .map(|it| *it.1);
-            let set =
-                differing.iter().chain(chosen).map(|it| quoted(it)).map(|it| format!("{it} = excluded.{it}"));
+            let columns = Vec::from_iter(differing.iter().chain(chosen));
+            if as_update {
+                let set = Vec::from_iter(self.row.iter().filter(|it| columns.contains(&&it.0)).cloned());
+                let (list, filter) = (join(&set, " = ?", ", "), join(&key, " IS ?", " AND "));
+                let sql = format!("UPDATE main.{} SET {list} WHERE {filter}", quoted(&self.table));
+                return Cow::Owned(Stmt::new(sql).with_args([args_of(&set), args_of(&key)].concat()));
+            }
+            let set = columns.into_iter().map(|it| quoted(it)).map(|it| format!("{it} = excluded.{it}"));
             let sql = format!("{insert} DO UPDATE SET {}", Vec::from_iter(set).join(", "));
             Cow::Owned(Stmt::new(sql).with_args(args_of(&self.row)))
         };

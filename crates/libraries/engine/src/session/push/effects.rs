@@ -159,7 +159,7 @@ impl<'a> Span<'a> {
                 }
             }
         }
-        if is_cause && !self.is_replaced(request, from)? {
+        if is_cause && !self.is_replaced(request, from)? && !self.only_stamps(request, from)? {
             // The change's own failure says more.
             request.execute(self.stmts[from], None)?;
             return Err(refusal(format_args!(
@@ -173,6 +173,16 @@ impl<'a> Span<'a> {
         self.alone(request, from)
     }
 
+    /// Whether a cause's triggers can only note the time, which does no harm twice.
+    fn only_stamps(&self, request: &mut Request<'_>, at: usize) -> Result<bool, Error> {
+        let writes = self.triggers.possible(
+            request,
+            &self.changes[&at],
+            &self.reaches[sql_of(self.stmts[at])].alone,
+        )?;
+        Ok(writes.iter().all(|it| it.2.iter().any(|column| self.triggers.only_stamp(column))))
+    }
+
     /// A change that came with no effects. It fires the server's triggers, even those that can only raise an error.
     fn alone(&self, request: &mut Request<'_>, at: usize) -> Result<Group<'a>, Error> {
         let (change, stmt) = (&self.changes[&at], self.stmts[at]);
@@ -182,8 +192,9 @@ impl<'a> Span<'a> {
         if !fires || self.is_replaced(request, at)? {
             return Ok(Group { stmts: vec![(at, Cow::Borrowed(stmt))], effects: Effects::None });
         }
-        let stmt =
-            request.between_steps(|connection| change.narrowed(connection, stmt, |_| false))?.swap_remove(0);
+        let stmt = request
+            .between_steps(|connection| change.narrowed(connection, stmt, false, |_| false))?
+            .swap_remove(0);
         Ok(Group { stmts: vec![(at, stmt)], effects: Effects::Triggers })
     }
 
@@ -237,22 +248,28 @@ impl<'a> Span<'a> {
         let (change, reach) = (&self.changes[&cause], &self.reaches[sql_of(self.stmts[cause])]);
         let has_neighbour = from < cause || self.may_belong(cause + 1, cause);
         let is_watched = |column: &str| has_neighbour && self.triggers.watch(&change.table, column);
-        let narrowed =
-            request.between_steps(|connection| change.narrowed(connection, self.stmts[cause], is_watched))?;
-        let replacing = change.replacing().filter(|_| from < cause);
+        let mut narrowed = |as_update| {
+            request.between_steps(|connection| {
+                change.narrowed(connection, self.stmts[cause], as_update, is_watched)
+            })
+        };
+        let replacing = Vec::from_iter(change.replacing().filter(|_| from < cause).map(Cow::Owned));
+        let updating = self.triggers.precede_inserts(&change.table).then(|| narrowed(true)).transpose()?;
         let actions = (reach.with_actions != reach.alone).then_some(Effects::TriggersAndActions);
-        for (at, stmt) in narrowed.iter().map(|it| &**it).chain(&replacing).enumerate() {
-            if at == narrowed.len() && !fits.is_empty() {
-                break;
-            }
-            for effects in [Effects::Triggers].into_iter().chain(actions) {
-                let fit = if is_earlier { Self::fit_earlier } else { Self::fit };
-                if let Some(places) =
-                    fit(self, request, from, &Reading { cause, stmt, effects, clock: None })?
-                {
-                    fits.push(places);
-                    break;
+        let fit = if is_earlier { Self::fit_earlier } else { Self::fit };
+        for stmts in [narrowed(false)?, replacing, updating.unwrap_or_default()] {
+            for stmt in &stmts {
+                for effects in [Effects::Triggers].into_iter().chain(actions) {
+                    if let Some(places) =
+                        fit(self, request, from, &Reading { cause, stmt, effects, clock: None })?
+                    {
+                        fits.push(places);
+                        break;
+                    }
                 }
+            }
+            if !fits.is_empty() {
+                break;
             }
         }
         Ok(fits)

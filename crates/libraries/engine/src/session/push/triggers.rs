@@ -27,13 +27,14 @@ pub struct Triggers {
 struct Trigger {
     table: String,
     event: c_int,
+    is_after: bool,
     /// Those after `UPDATE OF`.
     columns: Vec<String>,
     /// The parts of its `WHEN` that must each hold, and that read neither a table nor the clock.
     conditions: Vec<String>,
     /// All in its body, in lower case.
     words: BTreeSet<String>,
-    /// Each column that it sets, and whether only to the time or to NULL, whatever other rows hold.
+    /// Each column that it sets to anything but NULL, and whether that is the time, whatever other rows hold.
     assignments: Vec<(String, bool)>,
 }
 
@@ -57,7 +58,11 @@ impl Triggers {
         self.all.iter().any(|it| it.table == table && it.columns.iter().any(|it| it == column))
     }
 
-    /// Whether they only ever note a time in columns of this name. No such value is stale.
+    pub fn precede_inserts(&self, table: &str) -> bool {
+        self.all.iter().any(|it| it.table == table && it.event == SQLITE_INSERT && !it.is_after)
+    }
+
+    /// Whether they only ever note a time in columns of this name, or clear it. No such value is stale.
     pub fn only_stamp(&self, column: &str) -> bool {
         let mut all = self.all.iter().flat_map(|it| &it.assignments).filter(|it| it.0 == column).peekable();
         all.peek().is_some() && all.all(|it| it.1)
@@ -105,6 +110,9 @@ impl Trigger {
         for assignment in lists.flat_map(|it| outer_parts(it, &[","])) {
             let (columns, value) =
                 assignment.split_at(assignment.iter().position(|it| it.is("=")).unwrap_or(0));
+            if matches!(value, [_, it] if it.is("NULL")) && !reads_a_table(all) {
+                continue;
+            }
             let is_stamp = is_stamp(value) && !reads_a_table(all);
             assignments.extend(columns.iter().map(|it| (name(it), is_stamp)));
         }
@@ -115,6 +123,7 @@ impl Trigger {
                 "update" => SQLITE_UPDATE,
                 _ => SQLITE_DELETE,
             },
+            is_after: all[event - 1].is("AFTER"),
             columns: all[event..on].iter().skip(2).step_by(2).map(name).collect(),
             conditions: conditions.collect(),
             words: body.iter().map(name).collect(),
@@ -176,7 +185,7 @@ fn reads_the_clock(all: &[Token<'_>]) -> bool {
         || all.windows(4).any(|it| it[0].is("strftime") && it[3].is(")"))
 }
 
-/// Whether `= value` gives NULL, or reads the clock and no column but the new row's.
+/// Whether `= value` reads the clock and no column but the new row's.
 fn is_stamp(value: &[Token<'_>]) -> bool {
     let is_column = |(at, token): (usize, &Token<'_>)| {
         token.text.starts_with(|it: char| it.is_alphabetic() || "_\"`[".contains(it))
@@ -185,6 +194,5 @@ fn is_stamp(value: &[Token<'_>]) -> bool {
             && !value[at - 1].is_any(&[".", "AS"])
             && !value.get(at + 1).is_some_and(|it| it.is("("))
     };
-    matches!(value, [_, it] if it.is("NULL"))
-        || reads_the_clock(value) && !value.iter().enumerate().skip(1).any(is_column)
+    reads_the_clock(value) && !value.iter().enumerate().skip(1).any(is_column)
 }

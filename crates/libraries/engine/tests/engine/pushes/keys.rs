@@ -224,3 +224,11 @@ async fn a_late_cascade_leaves_no_wrong_count() {
     }
     assert_eq!(outcomes, [Err(true), Err(true), Ok("9|2".into())]);
 }
+
+/// These bytes also come from a copy that has deleted its last user and added another, who must get none of those orders.
+#[tokio::test]
+#[should_panic(expected = "has children")]
+async fn a_replayed_upsert_of_the_highest_id_is_stored() {
+    let db = TestDb::new(&format!("{FAMILY}; INSERT INTO orders VALUES (9, 2)")).await;
+    db.push((1, 2), &[delete_user(2), upsert("users", "name", [2, 7])]).await.unwrap();
+}

@@ -335,6 +335,7 @@ async fn a_change_that_another_client_has_made_too_may_bring_its_own_time() {
             ("CAST(strftime('%s', 'now') AS INT)", true),
             ("n + unixepoch()", false),
             ("5", false),
+            ("NULL", false),
         ] {
             let db = shop_with(event, &format!("UPDATE log SET n = {value} WHERE old.n < 100")).await;
             assert_eq!(db.push((0, 9), &[cause.clone(), set_total(5)]).await.is_ok(), is_time, "{value}");
@@ -360,4 +361,39 @@ async fn a_direct_write_may_lie_beside_a_change_whose_own_values_rule_a_trigger_
         let changes = [change("UPDATE sales SET n = ? WHERE id IS ?", &[7, 1]), set_total(50)];
         assert_eq!(db.push((0, 9), &changes).await.is_ok(), is_ruled_out, "{condition}");
     }
+}
+
+#[tokio::test]
+async fn a_time_that_a_push_lacks_is_noted_by_the_server() {
+    let db = shop_with("UPDATE", "UPDATE log SET n = unixepoch()").await;
+    let update = |n| change("UPDATE sales SET n = ? WHERE id = ?", &[n, 1]);
+    db.push((0, 9), &[update(1), set_total(5), update(2)]).await.unwrap();
+    assert_eq!(db.stream().ok("SELECT sales.n, log.n > 5 FROM sales, log").await, "2|1");
+}
+
+#[tokio::test]
+async fn an_upsert_may_have_tried_to_insert_other_values() {
+    let db = shop_with("UPDATE", "UPDATE log SET n = n + 1").await;
+    db.stream()
+        .ok("CREATE TRIGGER u BEFORE INSERT ON sales WHEN new.n > 100 BEGIN DELETE FROM log; END")
+        .await;
+    db.push((0, 9), &[upsert("sales", "n", [1, 101]), set_total(1)]).await.unwrap();
+    assert_eq!(db.all("log").await, "1|1");
+}
+
+/// The row may be a refund, which must not be stored twice, or a direct write, which must not be dropped.
+#[tokio::test]
+#[should_panic(expected = "no such effect")]
+async fn a_logged_change_that_another_client_has_made_too_holds_up_no_push() {
+    let db = shop_with("UPDATE", "INSERT INTO log (n) SELECT new.n WHERE old.n != new.n").await;
+    let changes = [change("UPDATE sales SET n = ? WHERE id IS ?", &[100, 1]), upsert("log", "n", [2, 100])];
+    db.push((0, 9), &changes).await.unwrap();
+}
+
+/// A copy whose row was stale sends these bytes for a cause and its effect.
+#[tokio::test]
+#[should_panic(expected = "no such effect")]
+async fn a_direct_write_may_lie_beside_a_change_that_could_have_made_it() {
+    let db = shop_with("UPDATE", "UPDATE log SET n = n + 1 WHERE old.n < 100").await;
+    db.push((0, 9), &[change("UPDATE sales SET n = ? WHERE id IS ?", &[7, 1]), set_total(1)]).await.unwrap();
 }

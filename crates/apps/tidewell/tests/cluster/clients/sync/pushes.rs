@@ -45,8 +45,7 @@ async fn a_push_undoes_no_restore_even_if_the_primary_goes_before_it_has_written
     }
 }
 
-#[tokio::test]
-async fn a_restore_that_is_cut_short_carries_any_number_of_marks() {
+async fn cut_a_restore_short(outlasts_history: bool) {
     let (_cluster, api, shop) = open_shop().await;
     let before = shop.run(PRICES).await;
     let size_bytes = api.show("shop").await["size_bytes"].clone();
@@ -57,10 +56,30 @@ async fn a_restore_that_is_cut_short_carries_any_number_of_marks() {
     .await;
     // That keeps the restore itself from writing them.
     api.call("PATCH", "databases/shop", json!({"size_limit_bytes": size_bytes})).await.unwrap();
-    api.post("databases/shop/restore", json!({"position": before})).await;
+    let restored = api.post("databases/shop/restore", json!({"position": before})).await;
+    if outlasts_history {
+        api.call("PATCH", "databases/shop", json!({"history_ms": 0})).await.unwrap();
+        eventually("the end of the history", async || {
+            shop.run("UPDATE prices SET n = n + 1").await;
+            api.suspend("shop").await;
+            api.show("shop").await["oldest_position"].as_u64() > restored["position"].as_u64()
+        })
+        .await;
+    }
     api.call("PATCH", "databases/shop", json!({"size_limit_bytes": null})).await.unwrap();
     Replica::of_python(&api, "turso").await.does(&["pull"]).await;
     assert_eq!(shop.value(&format!("SELECT count(*) FROM {MARKS_TABLE}")).await, 9000, "a mark is lost");
+}
+
+#[tokio::test]
+async fn a_restore_that_is_cut_short_carries_any_number_of_marks() {
+    cut_a_restore_short(false).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "a mark is lost")]
+async fn it_does_so_even_if_no_copy_comes_within_the_history_window() {
+    cut_a_restore_short(true).await;
 }
 
 #[tokio::test]
