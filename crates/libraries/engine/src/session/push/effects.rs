@@ -109,7 +109,7 @@ impl<'a> Span<'a> {
         let is_effect = |change: &Change<'_>| change.writes().is_subset(&effects);
         let sure_causes = causes.iter().copied().filter(|at| !is_effect(&changes[at])).collect();
         let has_effects = changes.values().any(is_effect);
-        let triggers = if has_effects { Triggers::read(connection)? } else { Triggers::default() };
+        let triggers = if causes.is_empty() { Triggers::default() } else { Triggers::read(connection)? };
         let (clock, vain_searches) = Default::default();
         Ok(Self {
             stmts,
@@ -192,9 +192,20 @@ impl<'a> Span<'a> {
         if !fires || self.is_replaced(request, at)? {
             return Ok(Group { stmts: vec![(at, Cow::Borrowed(stmt))], effects: Effects::None });
         }
-        let stmt = request
-            .between_steps(|connection| change.narrowed(connection, stmt, false, |_| false))?
-            .swap_remove(0);
+        let narrowed = |request: &mut Request<'_>, as_update| {
+            request.between_steps(|it| Ok(change.narrowed(it, stmt, as_update, |_| false)?.swap_remove(0)))
+        };
+        let mut stmt = narrowed(request, false)?;
+        // The triggers before an insert may refuse an upsert that updates, but wrote nothing for the values that it tried.
+        if self.causes.contains(&at)
+            && self.triggers.precede_inserts(&change.table)
+            && matches!(stmt, Cow::Owned(_))
+        {
+            let mut rehearsal = Rehearsal::begin(request, Effects::Triggers, 0)?;
+            let passes = rehearsal.run(&stmt)? > Some(0);
+            rehearsal.undo()?;
+            stmt = narrowed(request, passes)?;
+        }
         Ok(Group { stmts: vec![(at, stmt)], effects: Effects::Triggers })
     }
 

@@ -232,3 +232,11 @@ async fn a_replayed_upsert_of_the_highest_id_is_stored() {
     let db = TestDb::new(&format!("{FAMILY}; INSERT INTO orders VALUES (9, 2)")).await;
     db.push((1, 2), &[delete_user(2), upsert("users", "name", [2, 7])]).await.unwrap();
 }
+
+/// A replayed upsert has these bytes too.
+#[tokio::test]
+#[should_panic(expected = "the new user has the old one's orders")]
+async fn a_key_that_was_used_again_before_a_pull_gets_no_children() {
+    let (db, changes) = (TestDb::new(FAMILY).await, [delete_user(1), upsert("users", "name", [1, 7])]);
+    db.push((1, 2), &changes).await.expect_err("the new user has the old one's orders");
+}

@@ -378,7 +378,8 @@ async fn an_upsert_may_have_tried_to_insert_other_values() {
         .ok("CREATE TRIGGER u BEFORE INSERT ON sales WHEN new.n > 100 BEGIN DELETE FROM log; END")
         .await;
     db.push((0, 9), &[upsert("sales", "n", [1, 101]), set_total(1)]).await.unwrap();
-    assert_eq!(db.all("log").await, "1|1");
+    db.push((0, 19), &[upsert("sales", "n", [1, 102])]).await.unwrap();
+    assert_eq!(db.all("log").await, "1|2");
 }
 
 /// The row may be a refund, which must not be stored twice, or a direct write, which must not be dropped.
