@@ -1,11 +1,19 @@
-# The only writer is refused for good by its triggers
+# The only writer was refused for good by its triggers
 
-An independent tester found three sound pushes that [the check of triggers](pushes.md#triggers) refuses. All are open, and no fix has been built.
+An independent tester found three sound pushes that [the check of triggers](pushes.md#triggers) refused. A developer found the last two.
 
-| case | cause | why the obvious fix isn't safe |
+| case | cause | fix |
 | --- | --- | --- |
-| a trigger logs a computed real as text | the two engines print other last digits | rounding numbers within texts would also pass texts that really differ |
-| an upsert sets a column to its old value, beside `UPDATE OF` it | the upsert is narrowed, so its effect is a stray | the same bytes come when another client has set that value, and the effect would count twice |
-| a trigger keys a row by the date, and the push comes on a later day | the server's trigger reaches another row | a push doesn't say when it was written, so the clock would be a guess |
+| a trigger logs a computed real as text | the two engines print other last digits | reals within texts are compared to 15 digits |
+| an upsert sets a column to its old value, beside `UPDATE OF` it | the upsert was narrowed, so its effect was a stray | it is also rehearsed with each choice of the watched columns. A stale effect fits none |
+| a trigger keys a row by the date, and the push comes on a later day | the server's trigger reached another row | it is rehearsed at the times that its neighbours name, and in recent hours, days and months |
+| an upsert updates, beside a `BEFORE INSERT` trigger | the push has the values that it left, not those that it tried | it is also rehearsed as an update |
+| stock is added beside a change to `packed`, and a trigger takes stock at `shipped` | the write passed for a stray | a `WHEN` that fails by the change's own values rules its trigger out |
 
-**Test.** `known-issues/lone_copy_is_refused_for_good_by_its_triggers.py` is expected to fail.
+An earlier clock counts only if it makes the triggers reach other rows, and leaves an effect. Otherwise yesterday's "add nothing" would pass a stale count.
+
+**Cost.** An upsert is rehearsed in up to 32 forms. In a schema that reads the clock, a change that fits no group can take 130 more rehearsals, up to 32 times in a push.
+
+**Still open.** A direct write beside a change that could have made it [has a stale effect's bytes](pushes.md#simpler-rules).
+
+**Tests.** `random_programs_are_stored_as_their_copies_ran_them`, and one for each case in the engine's `pushes::triggers`. `a_direct_write_may_lie_beside_a_change_that_could_have_made_it` is expected to fail.

@@ -6,6 +6,8 @@ Found by an independent tester. A child's primary key held an `ON UPDATE CASCADE
 
 **Fix.** Every action [waits for the push's end](pushes.md#no-effects-until-the-end).
 
-**Cost.** A push holds each changed key in memory.
+A later push lost such a write too, until the copy had pulled. So each cascade into a primary key is noted beside the copy's mark, for that generation. An update or a deletion that finds no row follows those notes.
 
-**Test.** `a_change_reaches_a_child_whose_key_follows_its_parents`.
+**Cost.** A push holds each changed key in memory, and stores a note of it for each such table. If a new row has taken the old key, the write reaches that one. A pull before the push still drops it, within the client.
+
+**Tests.** `a_change_reaches_a_child_whose_key_follows_its_parents` and `a_later_push_reaches_a_child_that_a_cascade_has_moved`.

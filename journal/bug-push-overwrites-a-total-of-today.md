@@ -8,6 +8,6 @@ An independent tester lost another client's part of a total whose trigger had a 
 
 **Cost.** Up to three more rehearsals. A value that the clock changes just once, such as an "overdue" flag, gets a push refused if it changed since the write.
 
-**Still open.** A total that never rests, such as a sum of durations up to now or one by the hour of the day, passes for a time. Telling them apart needs an experiment on the rows that the trigger reads, which hasn't been tried.
+**Still open.** A total that never rests, such as a sum of durations up to now or one by the hour of the day, passes for a time. No check can tell. Under `n = n + unixepoch() - new.began`, another client added 2. One `pyturso` copy pulled and wrote, and one wrote 2 s later without pulling. Both sent the same changes and mark to the same rows.
 
 **Tests.** `a_total_of_a_period_is_compared`. `a_total_that_changes_with_every_tick_of_the_clock_is_compared` is expected to fail.

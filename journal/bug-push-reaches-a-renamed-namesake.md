@@ -1,9 +1,11 @@
-# A push reaches a namesake after an import or a rename (open)
+# A push reached a namesake after an import or a rename
 
 An independent tester found it. With a team's token, a copy's old writes reached a later database of its name.
 
-**Cause.** The trash is read only if the database has no mark of the copy, and only under the present name. An imported export has an older mark, and a renamed database is elsewhere.
+**Cause.** The trash was read only if the database had no mark of the copy, and only under the present name. An imported export has an older mark, and a renamed database is elsewhere.
 
-No fix has been tried. An import could bar its file's marks, as a reset does, and a row could keep its former name.
+**Fix.** A push's [receipt](bug-upgrade-fails-a-push.md) names its database, so a mark that came in an import or a branch refuses its copy. A row keeps its last 16 names, and the gateway looks in every database that has had this one.
 
-**Test.** The known issue `push_reaches_a_renamed_or_imported_namesake`.
+**Cost.** A key in the catalog for each former name. A copy can't push its last writes to an import of its database. A mark that 7bae59b3 wrote has no receipt.
+
+**Tests.** `a_push_reaches_no_database_that_has_taken_a_renamed_ones_name` and `a_push_reaches_no_database_that_was_made_from_its_own`.

@@ -6,6 +6,10 @@ The journal had it first. A copy beyond the latest 4,096, or one whose first pus
 
 **Fix.** Such a copy finds no mark, so the gateway [looks in the trash](bug-push-reaches-a-later-namesake.md). The old branch is there, with every mark, for its history window.
 
-**Cost.** None beyond that fix's.
+The gateway then bars the others, up to 250,000, in commits of their own. A restore's note names the position before it, and whichever primary pays the note reads the other marks there.
 
-**Test.** `a_reset_bars_any_number_of_copies`. A restore has no trash to go by, so `a_restore_that_is_cut_short_carries_any_number_of_marks` is expected to fail.
+**Cost.** A reset takes a commit for each 4,096 copies, if it has that many.
+
+**Still open.** That position expires, if the restore was cut short and no copy syncs for a whole history window. A pin would keep discarded rows beyond the window, for as long as the database sleeps.
+
+**Tests.** `a_reset_bars_any_number_of_copies` and `a_restore_that_is_cut_short_carries_any_number_of_marks`. `it_does_so_even_if_no_copy_comes_within_the_history_window` is expected to fail.

@@ -17,6 +17,8 @@ If a key came back, each child must be shown to be the old holder's or the new o
 | never, and the key was deleted and inserted, as by a `REPLACE` | is in doubt |
 | in any other way | is in doubt |
 
+A deletion that the insert of its key follows at once is an update, if [a pull may have made the two of an upsert](bug-upsert-of-a-parent-is-refused-after-a-pull.md).
+
 One doubt refuses the push. Setting the reference again always settles it. The first design guessed instead. It took all but the next integer for a `REPLACE`, and moved children at once, and two testers broke that in five ways.
 A key with no action changes no row, so its children go to whichever row has the key at the commit, as they do in the copy.
 
@@ -32,9 +34,11 @@ A push doesn't label its effects. If it has no change that a trigger could have 
 - **Unnamed rows.** SQLite's hook misses tables without rowids, and a `DELETE` with no `WHERE`. Its count of changes doesn't, and those rows are read by the group's keys.
 - **Order.** An update of the cause's own row runs after the cause, since clients [send it too early](bug-push-loses-a-triggers-update-of-its-own-row.md).
 - **Upserts** are sent as setting every column, so they are narrowed to the columns that differ.
+- **Readings.** A push doesn't say how its cause ran. So a group stands if any of these reproduces it: an upsert that also set unchanged columns or tried other values, a `REPLACE`, keys on, or [an earlier clock](bug-lone-copy-is-refused-for-good-by-its-triggers.md).
+- **Times.** A column that triggers only [set to the time](bug-same-change-on-two-devices-stops-a-copy-for-good.md) is never stale, and never missing.
 - **Guards.** A trigger that writes nothing can double nothing, so it [fires on the server](bug-push-skips-triggers-that-refuse.md).
 - **Pieces.** In a database with triggers, each piece of a large push waits for the next.
-- **Strays.** A trigger may have fired only in the copy, and its effect then looks like a direct write. So such a write is refused beside a cause that could have made it and didn't, if it overwrites a value, or if the cause found the server's row missing, changed already, or in the way of its insert. Refusing every such write would bar an application that logs into its triggers' log.
+- **Strays.** A trigger may have fired only in the copy, and its effect then looks like a direct write. So such a write is refused beside a cause that could have made it and didn't, if it overwrites a value, or if the cause found the server's row missing, changed already, or in the way of its insert. A trigger whose `WHEN` fails by the change's own values could not have fired. Refusing every such write would bar an application that logs into its triggers' log.
 
 Comparing whole tables would scan them. Always dropping possible effects and firing would lose direct writes. The first design let each effect claim any later change, and never looked at what was stored.
 
@@ -46,11 +50,29 @@ What stays has the bytes of a correct program:
 | a trigger inserted or deleted a row only in the copy, by a value that another client has changed to a third one | a cause with no effect, and a direct write |
 | a client has lost the effects of a deletion, and inserts that key again | a `REPLACE` |
 | a pull has fired an unpushed write's trigger again | the cause, its effect, and a direct write |
-| a change names a child by a key that an earlier push's cascade has moved | a change of a row that another client has deleted |
+| a total that grows with the clock lacks another client's part | the same write, made earlier by a copy that had pulled |
+| a parent is deleted and its key used again, before a pull | an upsert before that pull |
 
 In a table without rowids, a new row under another key than the trigger's passes for one with a random key.
 
 `pushes::random` compares random programs with plain SQLite. It found that a group could take in a neighbour in place of an effect. Of 100 random programs with triggers, `pyturso` had one refused, for a stray. `@tursodatabase/sync` was refused where it had lost an effect. No stored row differed from the copy's.
+
+### Simpler rules
+
+Each tester found another sound push that was refused, so three simpler rules were built. `clients/sync/random_pushes.py 1000 1400 direct` ran 400 programs under each, in one or two of `pyturso`'s copies.
+
+| rule | sound programs refused | wrong counts stored |
+| --- | --- | --- |
+| trust the copy's effects | 0 | 9 |
+| check groups, and allow every stray | 0 | 1 |
+| refuse every stray | 33 | 0 |
+| the rules above | 23 | 0 |
+
+539cc4a7 failed 124 of them. No rule that goes by the push and the server's rows can have two zeros. Under `WHEN old.n < 100`, one copy with a stale row fired the trigger. Another pulled, made the same update, and then wrote what the trigger would have. With `pyturso` both sent the same changes and mark to the same rows, for an insert and for an update. So each stray is either stored wrongly or refused wrongly. An insert is stored, since it overwrites nothing.
+
+The position that a copy has pulled would tell them apart, and no push has it. A row for `turso_cdc` in the pulled `sqlite_sequence` was tried as a carrier, and neither client numbers its changes by that.
+
+Without direct writes, 539cc4a7 failed 130 of 400 programs, and 10 of 1,600 are still refused. In seven, a `BEFORE INSERT` trigger logged values that an upsert only tried, which made a stray. Three had a statement that changed nothing after a replayed upsert.
 
 ## Tables without a key
 
@@ -67,7 +89,7 @@ A push names its last change, but not its first. Let *stored* be the client's ma
 | --- | --- |
 | of an earlier generation | It is refused |
 | not above *stored* | It succeeds, and doesn't run |
-| above it, in the same generation | It runs only if the primary told the client *stored* before the push arrived, and nothing else since. If that was only by answering a push, this one must not begin with that one's changes. Nor may it have more changes than numbers |
+| above it, in the same generation | It runs if this primary saw the client read *stored* before the push arrived, or if [the receipt](bug-upgrade-fails-a-push.md) shows that it is no retry. Nor may it have more changes than numbers |
 | of a later generation | It skips those first changes which equal pushes that no pull has been given |
 
 A refusal costs one more `push()`, which reads the mark. The first design asked only whether the client had read its mark since. But a third try's read can come while the second still waits for the lock.
@@ -83,10 +105,10 @@ Marks are rows, so both took them back. They are now *owed* in the catalog's row
 3. The note is cleared only once the marks are confirmed by the log. The command names the row's version, and only the row's owner sends it, so no late copy clears a later note.
 4. Writing never lowers a mark, so a note that is set late, or paid twice, changes nothing.
 
-The note holds the marks, and not a position to read them at, since that could expire while the database sleeps. It is bounded at 4,096. A damaged database's marks are given up, since a restore or a reset is the way out of damage.
+The note holds the marks, and not a position to read them at, since that could expire while the database sleeps. It is bounded at 4,096, and names such a position [for the rest](bug-reset-bars-only-some-copies.md). A damaged database's marks are given up, since a restore or a reset is the way out of damage.
 If a size limit keeps the marks out, pushes fail and pulls go on.
 
-A reset reads the old branch's marks before that branch stops, and a new database of a deleted one's name gets none. So a gateway also [looks in the trash](bug-push-reaches-a-later-namesake.md) for a copy that has no mark.
+A reset reads the old branch's marks before that branch stops, and a new database of a deleted one's name gets none. So a gateway also [looks in namesakes](bug-push-reaches-a-renamed-namesake.md) for a copy that has no mark.
 
 ## What no server can tell
 
@@ -108,4 +130,4 @@ A higher limit would only move the wall. The gateway spools the body, and sends 
 
 ## Cost
 
-A change with triggers runs at least three times, and one that sets a reference with an action takes three more lookups. A `REPLACE` of a parent is refused until its children are settled. A push prepares its statements afresh, and reads its mark. One that crosses a move fails once. A restore or a reset of a database with marks takes one more commit and up to two more catalog commands, and restores of one database run one at a time.
+A change with triggers runs at least three times, and one that sets a reference with an action takes three more lookups. A `REPLACE` of a parent is refused until its children are settled. A push prepares its statements afresh, and reads its mark. It also reads and writes its receipt. A restore or a reset of a database with marks takes one more commit and up to two more catalog commands, and restores of one database run one at a time.

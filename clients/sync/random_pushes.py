@@ -2,6 +2,7 @@
 
 A lone copy is never refused, and each push leaves the server with its rows. With two copies, a refusal changes nothing,
 only a trigger that counts or logs may cause one, and no count is ever wrong. Each seed prints null, or what went wrong.
+A third argument, `direct`, adds writes to what the triggers write, of which some are still refused.
 """
 
 import json
