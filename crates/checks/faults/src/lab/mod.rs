@@ -287,9 +287,7 @@ impl Lab {
     fn arguments(&self, id: NodeId) -> Vec<OsString> {
         let (node, machines) = (&self.nodes[id], &self.machines);
         let members = self.role("catalog").into_iter().map(|id| machines.advertised(id).to_string());
-        let mut words = ["node", node.role, "--name", &node.present_name(), "--machine", &node.name]
-            .map(String::from)
-            .to_vec();
+        let mut words = ["node", node.role, "--name", &node.present_name()].map(String::from).to_vec();
         words.push(format!("--listen={}", node.address(LISTEN_PORT)));
         words.push(format!("--metrics-listen={}", node.address(METRICS_PORT)));
         words.push(format!("--catalog={}", members.collect::<Vec<_>>().join(",")));
@@ -303,6 +301,7 @@ impl Lab {
         }
         // Small caches and short timers, so that seconds of load reach what would otherwise take hours.
         let usual = [
+            format!("{}=--machine={}", node.role, node.name),
             format!("{}=--threads=2", node.role),
             format!("log=--log-disk-limit-mb={}", self.options.log_disk_limit_mb),
             format!("page=--upload-age-ms={UPLOAD_AGE_MS}"),

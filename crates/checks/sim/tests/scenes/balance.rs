@@ -227,6 +227,42 @@ fn a_database_that_has_just_moved_outlasts_an_outage_of_the_catalog() {
 }
 
 #[test]
+fn databases_stay_while_the_catalog_answers_reads_but_can_record_nothing() {
+    play(async |scene| {
+        let (lab, api) = (&scene.lab, &api(&scene.lab, 0));
+        let names = &crowd(api, 8).await;
+        let watch = async {
+            set_drains(api, "DELETE").await;
+            lab.role("catalog").into_iter().for_each(|member| lab.stall_disk(member));
+            sleep_ms(2 * TWO_MINUTES_MS).await;
+        };
+        beside_load(api, names, false, watch).await;
+    });
+}
+
+/// An open bug. Until the command is answered, neither compute can know which of them has the database.
+#[test]
+#[should_panic(expected = "a move has stranded a database")]
+fn a_database_outlasts_an_outage_of_the_catalog_that_begins_during_its_move() {
+    crate::play_without_detours(OPTIONS, async |scene| {
+        let (lab, api) = (&scene.lab, &api(&scene.lab, 0));
+        let (names, heir) = (&crowd(api, 8).await, lab.named("compute-2").unwrap());
+        lab.network.slow_links(&[heir], &lab.role("log"), 150, None);
+        let until_one_is_inherited = async {
+            api.call("DELETE", "nodes/compute-2/drain", Value::Null).await.unwrap();
+            let began = tokio::time::Instant::now();
+            while lab.metric(heir, "tidewell_compute_databases").await <= Some(0.0) {
+                assert!(began.elapsed().as_secs() < 30, "nothing moves");
+                sleep_ms(10).await;
+            }
+            lab.role("catalog").into_iter().for_each(|member| lab.pause(member));
+        };
+        beside_load(api, names, false, until_one_is_inherited).await;
+        each_commits(api, names).await;
+    });
+}
+
+#[test]
 fn databases_stay_while_their_page_server_has_no_room_for_their_backlog() {
     const SMALL_PAGE_SERVERS: &[&str] = &[OPTIONS[0], OPTIONS[1], "page=--ingest-mb=4"];
     crate::play_without_detours(SMALL_PAGE_SERVERS, async |scene| {

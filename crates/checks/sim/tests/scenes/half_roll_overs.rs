@@ -3,7 +3,7 @@
 use serde_json::Value;
 use tidewell_faults::lab::{Lab, NodeId};
 use tidewell_faults::sleep_ms;
-use tidewell_testkit::Database;
+use tidewell_testkit::{Database, eventually};
 
 use crate::forgetful_catalog::{serves, start};
 use crate::lost_copies::rows;
@@ -17,10 +17,16 @@ const ROWS: u64 = 12;
 
 /// Ends in a power cut. Gives the two log nodes that are in both segments, and that alone have the last ten rows.
 async fn commit_in_half_a_roll_over(lab: &Lab) -> [NodeId; 2] {
+    commit_in_half_a_roll_over_after(lab, async |_| ()).await
+}
+
+/// The `prelude` is given those two, just before the catalog stops.
+async fn commit_in_half_a_roll_over_after(lab: &Lab, prelude: impl AsyncFnOnce([NodeId; 2])) -> [NodeId; 2] {
     let shop = create(lab, "shop").await;
     back_up(&api(lab, 0)).await;
     sleep_ms(4000).await;
     let old = members(lab, "shop").await;
+    prelude([old[1], old[2]]).await;
     lab.role("catalog").into_iter().for_each(|member| lab.kill(member));
     lab.restart(old[0]).await;
     // The read shows the writer its loss, so the next segment begins where that node's copy ends.
@@ -195,5 +201,67 @@ fn a_log_node_that_missed_the_end_of_a_segment_keeps_no_sign_of_a_roll_over() {
         sleep_ms(60_000).await;
         assert!(!members(lab, "shop").await.contains(&left));
         assert_eq!(lab.metric(left, "tidewell_log_segments").await, Some(0.0));
+    });
+}
+
+/// The catalog records two log nodes as draining and dead, in either order. Their writer hears of neither.
+async fn waits_for_nodes_whose_drain_has_not_ended(lab: &Lab, is_drained_first: bool) {
+    let prelude = async |two: [NodeId; 2]| {
+        let catalog = lab.role("catalog");
+        lab.network.cut(&[lab.role("compute"), vec![lab.role("gateway")[0]]].concat(), &catalog);
+        for is_drains_turn in [is_drained_first, !is_drained_first] {
+            for node in two {
+                match is_drains_turn {
+                    true => drain(lab, node).await,
+                    false => lab.network.cut(&[node], &catalog),
+                }
+            }
+            sleep_ms(4000).await;
+        }
+    };
+    let late = commit_in_half_a_roll_over_after(lab, prelude).await;
+    lab.network.heal();
+    let shop = come_back_without(lab, &late).await;
+    has_every_row_once_all_are_back(lab, &shop).await;
+}
+
+async fn drain(lab: &Lab, node: NodeId) {
+    api(lab, 1).post(&format!("nodes/{}/drain", lab.nodes[node].name), Value::Null).await;
+}
+
+#[test]
+fn a_restarted_catalog_waits_for_log_nodes_that_went_down_during_their_drain() {
+    play_without_detours(OPTIONS, async |scene| {
+        waits_for_nodes_whose_drain_has_not_ended(&scene.lab, true).await
+    });
+}
+
+#[test]
+fn a_restarted_catalog_waits_for_log_nodes_that_went_down_before_their_drain() {
+    play_without_detours(OPTIONS, async |scene| {
+        waits_for_nodes_whose_drain_has_not_ended(&scene.lab, false).await
+    });
+}
+
+#[test]
+fn a_restarted_catalog_does_not_wait_for_log_nodes_that_went_down_after_their_drain() {
+    play_without_detours(OPTIONS, async |scene| {
+        let (lab, two) = (&scene.lab, &scene.lab.role("log")[..2]);
+        crate::forgetful_catalog::shop(lab).await;
+        for &node in two {
+            drain(lab, node).await;
+            let is_empty = |it: &Value| it["name"] == lab.nodes[node].name && it["databases"] == 0;
+            eventually("it may stop", async || {
+                api(lab, 1).get("nodes").await["nodes"].as_array().unwrap().iter().any(is_empty)
+            })
+            .await;
+            lab.kill(node);
+        }
+        sleep_ms(5000).await;
+        // A repeated drain changes nothing.
+        drain(lab, two[0]).await;
+        drain(lab, two[1]).await;
+        start(lab, "catalog").await;
+        crate::forgetful_catalog::until_it_serves(lab).await;
     });
 }

@@ -122,6 +122,46 @@ fn a_writer_waits_while_the_last_holder_of_a_closed_segment_is_dead() {
     });
 }
 
+/// Wakes the database on a segment that leaves out one of the two log nodes with its closed one, and gives those two.
+async fn wake_above_two_copies(lab: &Lab) -> (Database, Vec<NodeId>) {
+    let (shop, two) = close_segment(lab).await;
+    // So that nothing is copied.
+    lab.network.cut(&lab.role("log"), &two);
+    lab.network.cut(&lab.role("compute"), &two[..1]);
+    start(lab, &lab.role("log")).await;
+    assert_eq!(rows(&shop).await, 13);
+    (shop, two)
+}
+
+/// An open bug. The disks may as well go just after the answer, so no look before it could help.
+#[test]
+#[should_panic(expected = "it has committed above a hole")]
+fn a_writer_commits_nothing_above_a_hole_that_it_has_yet_to_hear_of() {
+    play_without_detours(&[AWAKE], async |scene| {
+        let lab = &scene.lab;
+        let (shop, two) = wake_above_two_copies(lab).await;
+        lab.role("page").into_iter().for_each(|node| lab.kill(node));
+        two.iter().for_each(|node| lab.put_back_disk(*node));
+        takes_no_commit(lab, &shop, two[0]).await;
+    });
+}
+
+/// Up to the answer, this is a history with no loss at all.
+#[test]
+fn an_accepted_hole_also_takes_a_commit_that_was_answered_before_it_opened() {
+    play_without_detours(&[AWAKE], async |scene| {
+        let lab = &scene.lab;
+        let (shop, two) = wake_above_two_copies(lab).await;
+        shop.run(SMALL).await;
+        lab.role("page").into_iter().for_each(|node| lab.kill(node));
+        two.iter().for_each(|node| lab.put_back_disk(*node));
+        lab.heal().await;
+        until_stopped(lab, &shop).await;
+        accept_loss(lab).await.unwrap();
+        goes_on_with(lab, &shop, 3).await;
+    });
+}
+
 #[test]
 fn a_hole_waits_for_a_silent_holder_and_mends_if_a_retired_one_returns() {
     play_with(&[AWAKE], async |scene| {

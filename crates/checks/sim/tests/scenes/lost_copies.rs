@@ -51,7 +51,7 @@ pub async fn reports(lab: &Lab) -> f64 {
     reports_by(lab, "compute").await
 }
 
-async fn reports_by(lab: &Lab, role: &str) -> f64 {
+pub async fn reports_by(lab: &Lab, role: &str) -> f64 {
     let count = |node| lab.metric(node, "tidewell_compute_doubtful_take_overs_total");
     join_all(lab.role(role).into_iter().map(count)).await.into_iter().flatten().sum()
 }

@@ -50,6 +50,28 @@ async fn hide_a_wake_on_two_log_nodes(lab: &Lab) -> Database {
     come_back_without(lab, &holders[..2]).await
 }
 
+/// A member of the catalog is away, and returns to record a wake. The other two go back to when it was away. Of the second
+/// row's log nodes, one is silent with that member, and the other's disk has gone back.
+async fn hide_a_wake_on_one_member(lab: &Lab) -> (Database, NodeId) {
+    let shop = shop(lab).await;
+    for node in lab.role("log") {
+        lab.save_recent_disk(node).await;
+    }
+    let member = blind_the_witnesses(lab).await;
+    shop.run(READ).await;
+    let [silent, old, late] = members(lab, "shop").await[..] else { panic!("it has three members") };
+    lab.role("log").into_iter().filter(|it| ![silent, old, late].contains(it)).for_each(|it| lab.kill(it));
+    lab.pause(late);
+    shop.run(SMALL).await;
+    lab.resume(member);
+    sleep_ms(1000).await;
+    lab.cut_power(&lab.all());
+    forget(lab, member);
+    lab.put_back_disk(old);
+    witnesses(lab).into_iter().for_each(|node| lab.wipe(node));
+    (come_back_without(lab, &[member, silent]).await, member)
+}
+
 async fn waiting_keeps_the_row(lab: &Lab, shop: Database) {
     sleep_ms(60_000).await;
     shop.script(READ).await.expect_err("it has gone on");
@@ -91,5 +113,41 @@ fn nothing_but_the_two_silent_log_nodes_shows_that_wake() {
         hide_a_wake_on_two_log_nodes(&scene.lab).await;
         go_on(&scene.lab).await;
         assert_eq!(api(&scene.lab, 0).show("shop").await["position"], 1);
+    });
+}
+
+#[test]
+fn waiting_for_one_member_keeps_a_wake_that_nothing_else_shows() {
+    play_without_detours(OPTIONS, async |scene| {
+        let lab = &scene.lab;
+        let (shop, member) = hide_a_wake_on_one_member(lab).await;
+        sleep_ms(60_000).await;
+        // The log node stays away for longer, and only this member knows that the database must wait for it.
+        lab.network.join(&[member], &lab.except(&[member]));
+        lab.start_node(member).await;
+        waiting_keeps_the_row(lab, shop).await
+    });
+}
+
+#[test]
+fn nothing_but_the_silent_member_shows_that_wake() {
+    play_without_detours(OPTIONS, async |scene| {
+        let (shop, _) = hide_a_wake_on_one_member(&scene.lab).await;
+        go_on(&scene.lab).await;
+        assert_eq!(api(&scene.lab, 0).show("shop").await["state"], "idle");
+        assert_eq!(rows(&shop).await, 1);
+    });
+}
+
+/// An open bug. The command can't tell this history from one in which it loses nothing.
+#[test]
+#[should_panic(expected = "going on has lost a commit")]
+fn going_on_keeps_a_commit_whose_receipt_is_out_of_reach() {
+    play_without_detours(OPTIONS, async |scene| {
+        let shop = hide_a_commit_on_one_log_node(&scene.lab).await;
+        go_on(&scene.lab).await;
+        shop.script(READ).await.ok();
+        scene.lab.heal().await;
+        assert_eq!(rows(&shop).await, 2, "going on has lost a commit");
     });
 }

@@ -122,6 +122,22 @@ fn the_catalog_serves_unaided_after_a_power_cut_that_leaves_two_log_nodes_dead()
     });
 }
 
+/// An open bug. The other two can't tell that it hasn't been back since their disks were copied.
+#[test]
+#[should_panic(expected = "the catalog waits for a dead member")]
+fn the_catalog_serves_unaided_after_a_power_cut_beside_a_member_that_died_long_before() {
+    play_with(OPTIONS, async |scene| {
+        let (lab, dead) = (&scene.lab, scene.lab.role("catalog")[0]);
+        shop(lab).await;
+        lab.kill(dead);
+        sleep_ms(30_000).await;
+        lab.cut_power(&lab.except(&[dead]));
+        come_back_without(lab, &[dead]).await;
+        sleep_ms(60_000).await;
+        assert!(serves(lab).await, "the catalog waits for a dead member");
+    });
+}
+
 /// The log nodes that answer hold just what they would if the commit had never been made. Only a receipt shows it.
 #[test]
 fn going_on_beside_an_old_disk_that_no_stamp_gives_away_loses_nothing() {

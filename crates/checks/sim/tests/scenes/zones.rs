@@ -94,3 +94,19 @@ fn no_log_node_is_in_every_quorum_once_a_zone_is_retired() {
         timeout(Duration::from_secs(10), shop.run(SMALL)).await.expect("it waits for its anchor");
     });
 }
+
+#[test]
+fn a_database_outlives_its_compute_with_a_spare_and_either_zone() {
+    play_with(&[AWAKE, "log-1=--zone=a", "log-3=--zone=b", "log-4=--zone=c"], async |scene| {
+        let (lab, shop) = (&scene.lab, wake_without_zone_c(&scene.lab).await);
+        let ([_, spare, ..], mut zoned) = (logs(lab), members(lab, "shop").await);
+        zoned.retain(|node| *node != spare);
+        shop.run(SMALL).await;
+        let (seed, _) = tidewell_sim::Run::assigned().unwrap();
+        let lost = [vec![spare, zoned[seed as usize % 2]], lab.role("compute"), lab.role("page")].concat();
+        lost.into_iter().for_each(|node| lab.wipe(node));
+        lab.heal().await;
+        assert_eq!(rows(&shop).await, 1);
+        assert_eq!(reports(lab).await, 0.0);
+    });
+}

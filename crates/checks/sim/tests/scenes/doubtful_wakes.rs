@@ -1,0 +1,99 @@
+//! The catalog restarts beside the segment of a wake that it hasn't recorded, and two log machines are silent.
+
+use serde_json::{Value, json};
+use tidewell_faults::lab::{Lab, NodeId};
+use tidewell_faults::sleep_ms;
+use tidewell_testkit::Database;
+use tokio::time::{Duration, timeout};
+
+use crate::forgetful_catalog::{
+    READ, blind_the_witnesses, forget, keeps_its_commits, serves, shop, was_rebuilt,
+};
+use crate::lost_copies::rows;
+use crate::lost_uploads::{back_up, rebuild};
+use crate::power_cuts::come_back_without;
+use crate::slow_logs::{AWAKE, SMALL, members};
+use crate::{api, play_without_detours};
+
+const OPTIONS: &[&str] = &[AWAKE, "page=--upload-age-ms=600000"];
+
+async fn only_the_shop_waits(lab: &Lab, silent: &[NodeId]) -> Database {
+    for role in ["catalog", "gateway", "compute", "page"] {
+        lab.role(role).into_iter().for_each(|node| lab.kill(node));
+    }
+    lab.network.heal();
+    let (shop, api) = (come_back_without(lab, silent).await, api(lab, 0));
+    sleep_ms(20_000).await;
+    api.call("POST", "nodes/go-on", Value::Null).await.ok();
+    assert!(serves(lab).await, "the whole catalog waits");
+    for side in [&shop, &shop.replica(None)] {
+        let said = side.script(READ).await.expect_err("it serves").message;
+        assert!(said.contains(&lab.nodes[silent[0]].name), "{said}");
+    }
+    let patience = Duration::from_secs(30);
+    let branch = api.call("POST", "databases", json!({"name": "twig", "from": {"database": "shop"}}));
+    assert!(timeout(patience, branch).await.ok().is_none_or(|it| it.expect_err("it branches").status == 503));
+    assert!(!matches!(timeout(patience, api.export("shop")).await, Ok(Ok(_))), "it is exported");
+    shop
+}
+
+/// Gives two log nodes that could have been its other members.
+async fn begin_a_wake(lab: &Lab) -> Vec<NodeId> {
+    let (shop, logs) = (shop(lab).await, lab.role("log"));
+    lab.network.cut(&lab.role("compute"), &[&logs[1..], &lab.role("catalog")].concat());
+    timeout(Duration::from_millis(800), shop.script(READ)).await.expect_err("its wake has ended");
+    assert!(lab.metric(logs[0], "tidewell_log_segments").await >= Some(1.0));
+    logs[2..].to_vec()
+}
+
+/// Gives the two log nodes that have its commit.
+async fn forget_a_wake(lab: &Lab) -> Vec<NodeId> {
+    let shop = shop(lab).await;
+    let lagging = blind_the_witnesses(lab).await;
+    shop.run(READ).await;
+    let holders = members(lab, "shop").await;
+    lab.network.cut(&lab.role("compute"), &holders[2..]);
+    shop.run(SMALL).await;
+    lab.role("compute").into_iter().for_each(|node| lab.kill(node));
+    lab.network.reset(holders[2]);
+    forget(lab, lagging);
+    holders[..2].to_vec()
+}
+
+#[test]
+fn only_the_database_that_was_waking_waits_for_two_silent_log_nodes() {
+    play_without_detours(OPTIONS, async |scene| {
+        let lab = &scene.lab;
+        let shop = only_the_shop_waits(lab, &begin_a_wake(lab).await).await;
+        lab.heal().await;
+        keeps_its_commits(lab, &shop).await;
+        assert!(!was_rebuilt(lab));
+    });
+}
+
+#[test]
+fn a_forgotten_wake_that_waits_alone_keeps_its_commit_through_another_restart() {
+    play_without_detours(OPTIONS, async |scene| {
+        let (lab, silent) = (&scene.lab, forget_a_wake(&scene.lab).await);
+        only_the_shop_waits(lab, &silent).await;
+        let shop = only_the_shop_waits(lab, &silent).await;
+        lab.heal().await;
+        assert_eq!(rows(&shop).await, 2);
+    });
+}
+
+#[test]
+fn a_wake_that_waits_alone_keeps_its_commits_through_a_rebuild() {
+    play_without_detours(OPTIONS, async |scene| {
+        let lab = &scene.lab;
+        let is_forgotten = tidewell_sim::Run::assigned().is_some_and(|(seed, _)| seed % 2 == 0);
+        let silent = if is_forgotten { forget_a_wake(lab).await } else { begin_a_wake(lab).await };
+        let shop = only_the_shop_waits(lab, &silent).await;
+        back_up(&api(lab, 0)).await;
+        lab.role("catalog").into_iter().for_each(|member| lab.kill(member));
+        lab.network.heal();
+        rebuild(lab, &lab.role("catalog")).await;
+        lab.heal().await;
+        assert_eq!(rows(&shop).await, 1 + u64::from(is_forgotten));
+    });
+}
