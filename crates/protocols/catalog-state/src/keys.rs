@@ -50,6 +50,7 @@
 //! | `U` database, team or all | nothing: some of its hours are to move to the store, or to be erased there |
 //! | `W` database, team or all | the first of its hours that the store has |
 //! | `N` node | [`crate::NodeRecord`] |
+//! | `P` node | nothing: that log node went down while it [may have had commits](crate::read::has_left) |
 //! | `L` disk | the latest stamp of a log disk |
 //! | `V` | how many times a node's record has changed |
 //! | `B` | [`crate::Backup`] |
@@ -354,4 +355,8 @@ pub fn stamp(disk: DiskId) -> Vec<u8> {
 
 pub fn node(name: &NodeName) -> Vec<u8> {
     [NODES, name.as_str().as_bytes()].concat()
+}
+
+pub fn undrained(name: &NodeName) -> Vec<u8> {
+    [b"P", name.as_str().as_bytes()].concat()
 }

@@ -3,11 +3,12 @@
 use serde::{Deserialize, Serialize};
 use tidewell_core::{DiskId, Format, NodeName};
 use tidewell_wire::catalog::Refusal;
-use tidewell_wire::fleet::{NodeInfo, NodeState};
+use tidewell_wire::fleet::{NodeInfo, NodeState, Role};
 
 use crate::op::{Machine, Verdict, require};
 use crate::table::load;
-use crate::{TableMut, keys};
+use crate::version::is_0_3;
+use crate::{Table, TableMut, keys};
 
 const EARLIER_DISKS_MAX: usize = 16;
 /// Far more changes than a fleet can have between two heartbeats.
@@ -54,8 +55,26 @@ impl NodeRecord {
     }
 }
 
+/// Whether a node is down, and was drained to the end first. Only then can it have no commit, since no row need list a
+/// segment that has some.
+pub fn has_left(table: &impl Table, node: &NodeState) -> bool {
+    node.draining && !node.alive && table.get(&keys::undrained(&node.info.name)).is_none()
+}
+
 impl<T: TableMut> Machine<'_, T> {
+    pub fn record_leaving(&mut self, info: NodeInfo) {
+        let undrained = keys::undrained(&info.name);
+        self.record_node(info, false);
+        self.table.delete(&undrained);
+    }
+
     pub fn record_node(&mut self, info: NodeInfo, alive: bool) {
+        if info.role == Role::Log && is_0_3(self.table) {
+            match alive {
+                true => self.table.delete(&keys::undrained(&info.name)),
+                false => self.table.put(&keys::undrained(&info.name), &[]),
+            }
+        }
         let mut record = load(self.table, &keys::node(&info.name)).unwrap_or_else(|| NodeRecord {
             state: NodeState { info: info.clone(), alive, draining: false, retired_disks: Vec::new() },
             changed: 0,

@@ -101,6 +101,8 @@ pub enum Op {
     FencedInPart(Vec<(DatabaseId, Option<Segment>)>, Vec<(DatabaseId, Unsettled)>),
     /// Fences such a row at last, or else renews its mark.
     Settle(DatabaseId, Box<Result<Option<Segment>, Unsettled>>),
+    /// Records the death of a log node whose drain had ended.
+    Left(NodeInfo),
 }
 
 impl From<Command> for Op {
@@ -201,6 +203,10 @@ impl<'a, T: TableMut> Machine<'a, T> {
             }),
             Op::Node { info, alive } => {
                 self.record_node(info, alive);
+                Ok(())
+            }
+            Op::Left(info) => {
+                self.record_leaving(info);
                 Ok(())
             }
             Op::Stamp { disk, stamp } => {

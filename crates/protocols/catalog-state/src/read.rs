@@ -22,6 +22,7 @@ pub use crate::ledger::admit_wake_beside;
 pub use crate::loans::{borrowed, remains};
 pub use crate::migrations::{migrations, newcomers, round, running_migrations};
 pub use crate::namesakes::list_namesakes;
+pub use crate::nodes::has_left;
 use crate::pins::StoredPin;
 pub use crate::quota::{counts_sizes, storage_room};
 pub use crate::secrets::{keyring_under, lacks_first_secrets};

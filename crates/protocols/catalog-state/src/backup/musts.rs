@@ -70,6 +70,7 @@ fn weigh(op: &Op) -> Weight {
         | Op::ExpirePins { .. }
         | Op::Evicted { .. }
         | Op::Node { .. }
+        | Op::Left(_)
         | Op::BackedUp(_)
         | Op::Load(_)
         | Op::Identify(_)

@@ -346,7 +346,7 @@ impl Rebuild<'_> {
         }
         for info in &census.given_up {
             let drain = Command::Drain { node: info.name.clone(), seen: u64::MAX, draining: true };
-            apply(&mut self.table, self.now, Op::Node { info: info.clone(), alive: false });
+            apply(&mut self.table, self.now, Op::Left(info.clone()));
             apply(&mut self.table, self.now, drain.into());
         }
     }

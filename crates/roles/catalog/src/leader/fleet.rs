@@ -9,10 +9,11 @@ use anyhow::Context;
 use futures::future::join_all;
 use openraft::Instant as _;
 use tidewell_catalog_state::leader::{Peer, Standing};
-use tidewell_catalog_state::read;
+use tidewell_catalog_state::{Op, read};
 use tidewell_core::{DatabaseId, NodeName, Timestamp};
 use tidewell_wire::Call;
 use tidewell_wire::fleet::{NodeInfo, NodeState, Role};
+use tidewell_wire::version::Version;
 use tokio::time::{sleep, timeout};
 
 use super::health::Told;
@@ -83,7 +84,13 @@ impl Leader {
 
     /// Doesn't wait for the outcome: `tend_fleet` proposes it again if need be.
     fn record(&self, desk: &Desk, peer: &Peer) {
-        drop(desk.fleet.to_record(peer).map(|op| self.member.proposer.propose(op)));
+        let has_left =
+            peer.has_ended_its_drain() && self.member.node.versions().may_use(Version::RELEASE_0_3);
+        let op = desk.fleet.to_record(peer).map(|op| match op {
+            Op::Node { info, alive: false } if info.role == Role::Log && has_left => Op::Left(info),
+            op => op,
+        });
+        drop(op.map(|op| self.member.proposer.propose(op)));
     }
 
     pub fn nodes(&self, role: Role) -> Vec<NodeState> {

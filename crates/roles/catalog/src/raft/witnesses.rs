@@ -16,7 +16,6 @@ use tokio::time::{sleep, timeout};
 
 use super::behind::Verdict;
 use super::gate::Gate;
-use crate::backup::census::has_left;
 use crate::backup::marker;
 use crate::backup::reach::reached_from;
 
@@ -33,6 +32,7 @@ pub(super) fn present(gate: &Gate, role: Role) -> Vec<(NodeInfo, bool)> {
     let is_retired = |info: &NodeInfo| {
         known.iter().any(|node| node.info.name == info.name && node.retired_disks.contains(&info.disk))
     };
+    let has_left = |node| gate.state.read(|table| read::has_left(table, node));
     let others = known.iter().filter(|node| !has_called(node) && !has_left(node));
     let all =
         callers.iter().map(|info| (info.clone(), true)).chain(others.map(|it| (it.info.clone(), false)));

@@ -57,11 +57,11 @@ impl Canvass {
         };
         let known: Vec<_> = read::nodes(table).into_iter().map(|record| record.state).collect();
         let logs = || known.iter().filter(|node| node.info.role == Role::Log && !node.is_retired());
-        let in_use = logs().filter(|node| node.alive || !node.draining);
+        let in_use = logs().filter(|node| !read::has_left(table, node));
         let asked = || read.iter().chain(unread.iter().map(|(node, _)| node));
         let is_old = |disk| stamp(disk).is_some_and(|stamp| stamp < read::stamp(table, disk));
         let is_changed = |old: &NodeInfo| asked().all(|node| node.disk != old.disk) || is_old(old.disk);
-        let drained = logs().filter(|node| node.draining && !node.alive).filter_map(|node| {
+        let drained = logs().filter(|node| read::has_left(table, node)).filter_map(|node| {
             let old = &node.info;
             if is_old(old.disk) {
                 return Some((old.clone(), Absence::Lost));

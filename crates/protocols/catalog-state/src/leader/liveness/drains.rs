@@ -20,14 +20,18 @@ pub(super) struct Vacancy {
 }
 
 impl Peer {
-    /// It is draining, and to stop it now could fail a request or lose a copy.
-    pub fn is_still_in_use(&self) -> bool {
+    pub fn has_ended_its_drain(&self) -> bool {
         let is_long =
             |it: Vacancy| it.changed == self.changed && it.until >= it.since + 2 * UNSETTLED_ROUTE_LASTS;
+        self.state.draining && self.vacancy.is_some_and(is_long)
+    }
+
+    /// It is draining, and to stop it now could fail a request or lose a copy.
+    pub fn is_still_in_use(&self) -> bool {
         matches!(self.state.info.role, Role::Compute | Role::Page | Role::Log)
             && self.state.draining
             && self.state.alive
-            && !self.vacancy.is_some_and(is_long)
+            && !self.has_ended_its_drain()
     }
 
     /// The count that an operator is shown.
