@@ -50,6 +50,8 @@ pub struct Row {
 stored::extras! {
     /// The latest point from which positions may have been given out again.
     1 => rewind: Option<Rewind>,
+    /// Replicas had read it before that rewind, and one that is cut off may not know of it yet.
+    52 => had_replicas: bool,
     /// No log node has the commit at this position, so the database is stopped. The mark goes once the row has no
     /// segment left: because the commit has turned up and all are uploaded, or because its loss has been accepted.
     /// Until then `page_count` may be wrong.

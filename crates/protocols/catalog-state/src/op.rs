@@ -448,6 +448,9 @@ impl<'a, T: TableMut> Machine<'a, T> {
         let verdict = change(self, &mut entry).and_then(|()| entry.require_settled_since(&before));
         if verdict.is_ok() {
             entry.tidy(self.now);
+            if entry.row.extras.rewind != before.row.extras.rewind && is_0_3(self.table) {
+                entry.row.extras.had_replicas = entry.replica_left > 0;
+            }
             if !entry.is_awake() {
                 self.finish_renaming(&mut entry);
             }

@@ -3,13 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use futures::{Stream, StreamExt};
 use tidewell_core::{Position, Record, Timestamp};
 use tidewell_hrana::Stmt;
 use tidewell_log_client::{End, Followed, Writer};
-use tidewell_wire::catalog::{Placement, Refusal};
+use tidewell_node::ask_or_outwait;
+use tidewell_wire::catalog::{Placement, Refusal, RowsChanged};
 use tidewell_wire::compute::{ComputeError, Target};
 use tidewell_wire::fleet::{NodeState, Role};
+use tidewell_wire::names::ReadOusted;
 use tidewell_wire::page::{Clues, Description, Prepare};
 use tidewell_wire::row::{Row, Usage};
 use tokio::time::{Instant, sleep, timeout};
@@ -26,6 +29,7 @@ use crate::replica::Replica;
 
 const HOPE_LASTS: Duration = Duration::from_millis(250);
 const LOOK_FOR_LOSS_EVERY: Duration = Duration::from_secs(1);
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
 const LAST_RECORD_TIME_MAX: Duration = Duration::from_secs(25);
 
 /// Starts a primary's term: at once, unless it must wait for the store anyway.
@@ -124,10 +128,28 @@ async fn primary(
         assert_eq!(position, placement.row.position, "a wake starts where the row ends");
         Description { page_count: claim.row().page_count, timestamp: Timestamp(0) }
     };
+    if claim.row().extras.had_replicas && claim.row().extras.rewind.is_some_and(|it| position <= it.end) {
+        Box::pin(outlast_old_replicas(&claim)).await;
+    }
     let primary =
         Primary::new(Pages::new(paging, claim, Snapshot { position, page_count }), writer, timestamp);
     primary.start_quota(placement);
     Ok(primary)
+}
+
+/// Returns once no replica of an earlier history can answer, so that its positions may be given out again. One may have
+/// left the row before the rewind, so the catalog says whom to tell.
+async fn outlast_old_replicas(claim: &Claim) {
+    let node = &claim.context.node;
+    let ousted = loop {
+        match node.catalog.call(&ReadOusted(claim.database())).await {
+            Ok(ousted) => break ousted,
+            Err(_) => sleep(RETRY_PAUSE).await,
+        }
+    };
+    let news = &RowsChanged(vec![Row::clone(&claim.row())]);
+    let tell = |(compute, left)| ask_or_outwait(left, move || node.link(&compute).call(news));
+    join_all(ousted.into_iter().map(tell)).await;
 }
 
 /// Returns once the row shows a lost commit.

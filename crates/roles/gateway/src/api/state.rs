@@ -202,17 +202,7 @@ impl Gateway {
         left: Duration,
         call: &C,
     ) -> Option<C::Reply> {
-        // The margin is for clocks that run at different rates.
-        let backoff = Backoff::new(left + READ_LEASE / 50);
-        let answered = async {
-            loop {
-                let reply = self.peers.call(node, call).await.ok();
-                if reply.is_some() || !backoff.pause().await {
-                    return reply;
-                }
-            }
-        };
-        timeout_at(backoff.deadline, answered).await.ok()?
+        tidewell_node::ask_or_outwait(left, || self.peers.call(node, call)).await
     }
 
     /// The catalog tells the computes too, but later. This makes a change hold there before its call returns.
