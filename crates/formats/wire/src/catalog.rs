@@ -364,8 +364,8 @@ pub enum Command {
         guard: Box<crate::guard::Guard>,
         command: Box<Command>,
     },
-    /// A `Switch` to a segment whose every quorum includes this member.
-    AnchoredSwitch(Box<Switch>, NodeName),
+    /// A `Switch` to a segment whose every quorum includes these members.
+    AnchoredSwitch(Box<Switch>, Vec<NodeName>),
     /// Sets the row's `owed_marks`. Superseded unless it has this `version`.
     OweMarks {
         database: DatabaseId,
@@ -382,7 +382,7 @@ pub enum Command {
     HandOver {
         suspend: Box<Switch>,
         wake: Box<Switch>,
-        anchor: Option<NodeName>,
+        anchors: Vec<NodeName>,
     },
     /// Adds one of the row's `suspects`, or takes it out.
     NoteSuspect {

@@ -92,8 +92,8 @@ stored::extras! {
     46 => resets: Option<DatabaseId>,
     /// The id that its tokens were made for, until a reset or an upload gave those to another.
     47 => former_token_id: Option<DatabaseId>,
-    /// Every quorum of this open segment includes this member, since the other two share a zone.
-    50 => anchor: Option<(SegmentId, NodeName)>,
+    /// Every quorum of this open segment includes each of these members, since the other two may share a zone.
+    53 => anchors: Option<(SegmentId, Vec<NodeName>)>,
     /// How far into its lineage the last rebuild began its terms.
     55 => salt: u32,
     /// A restarted catalog has yet to hear enough of a segment that may follow the open one.

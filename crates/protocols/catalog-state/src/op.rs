@@ -305,9 +305,9 @@ impl<'a, T: TableMut> Machine<'a, T> {
             Command::RaiseTerm { database, term, owner } => {
                 self.edit(database, |_, entry| entry.raise_term(term, owner))
             }
-            Command::Switch(switch) => self.switch_row(*switch, None),
-            Command::AnchoredSwitch(switch, anchor) => self.switch_row(*switch, Some(anchor)),
-            Command::HandOver { suspend, wake, anchor } => self.hand_over(*suspend, *wake, anchor),
+            Command::Switch(switch) => self.switch_row(*switch, Vec::new()),
+            Command::AnchoredSwitch(switch, anchors) => self.switch_row(*switch, anchors),
+            Command::HandOver { suspend, wake, anchors } => self.hand_over(*suspend, *wake, anchors),
             Command::SwapHead { database, generation, replaces, head, premises } => {
                 self.edit(database, |machine, entry| {
                     let head = machine.recheck(entry, head, &premises)?;

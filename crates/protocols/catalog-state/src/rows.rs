@@ -177,23 +177,23 @@ impl<T: TableMut> Machine<'_, T> {
     pub fn switch_row(
         &mut self,
         Switch { database, term, change }: Switch,
-        anchor: Option<NodeName>,
+        anchors: Vec<NodeName>,
     ) -> Verdict {
         self.edit(database, |machine, entry| {
             machine.switch(entry, term, change)?;
-            if let Some(anchor) = anchor {
-                entry.row.extras.anchor = entry.row.open_segment().map(|open| (open.id, anchor));
+            if !anchors.is_empty() {
+                entry.row.extras.anchors = entry.row.open_segment().map(|open| (open.id, anchors));
             }
             Ok(())
         })
     }
 
     /// Each half keeps its own checks, and the wake's fail unless the suspend has applied.
-    pub fn hand_over(&mut self, suspend: Switch, wake: Switch, anchor: Option<NodeName>) -> Verdict {
+    pub fn hand_over(&mut self, suspend: Switch, wake: Switch, anchors: Vec<NodeName>) -> Verdict {
         let is_stopped = read::entry(self.table, suspend.database).is_some_and(|entry| entry.is_stopped());
-        self.switch_row(suspend, None).ok();
+        self.switch_row(suspend, Vec::new()).ok();
         require(!is_stopped)?;
-        self.switch_row(wake, anchor)
+        self.switch_row(wake, anchors)
     }
 
     fn switch(&mut self, entry: &mut Entry, term: Term, change: Change) -> Verdict {

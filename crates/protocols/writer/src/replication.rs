@@ -135,9 +135,12 @@ impl Replication {
         (0..3).filter(|index| self.anchors[*index])
     }
 
-    /// The one that the row records.
-    pub fn anchor(&self) -> Option<&NodeName> {
-        Some(&self.segment.members[self.anchors().next()?].node)
+    pub fn is_anchored(&self) -> bool {
+        self.anchors.contains(&true)
+    }
+
+    pub fn anchor_names(&self) -> Vec<NodeName> {
+        self.anchors().map(|index| self.segment.members[index].node.clone()).collect()
     }
 
     pub fn synced(&self) -> Position {

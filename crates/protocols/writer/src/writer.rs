@@ -403,7 +403,7 @@ impl Writer {
                     current.segment.members.iter().any(|old| old.incarnation == new.incarnation)
                 };
                 current.is_fit(cx)
-                    && (current.anchor().is_none() || next.anchor().is_some())
+                    && (!current.is_anchored() || next.is_anchored())
                     && next.segment.members.iter().all(|new| is_known(new) || opening.is_cramped(&new.node))
             };
             if self.current.as_ref().is_some_and(is_no_better) {

@@ -1,4 +1,4 @@
-//! The quorums of a row's open segment: any two members, of which one must be the anchor if it has one.
+//! The quorums of a row's open segment: any two members, which must include its anchors.
 
 use super::{Member, Row};
 
@@ -7,14 +7,15 @@ impl Row {
         self.open_segment().into_iter().flat_map(|open| &open.members)
     }
 
-    pub fn anchor(&self) -> Option<&Member> {
-        let ((id, node), open) = self.extras.anchor.as_ref().zip(self.open_segment())?;
-        open.members.iter().find(|member| open.id == *id && member.node == *node)
+    pub fn anchors(&self) -> impl Iterator<Item = &Member> {
+        let open = self.open_segment().map(|open| open.id);
+        let anchors = self.extras.anchors.as_ref().filter(|(id, _)| Some(*id) == open);
+        self.members().filter(move |member| anchors.is_some_and(|(_, nodes)| nodes.contains(&member.node)))
     }
 
     /// Whether the members that pass the test could commit by themselves.
     pub fn is_quorum(&self, test: impl Fn(&Member) -> bool) -> bool {
-        self.members().filter(|member| test(member)).count() >= 2 && self.anchor().is_none_or(test)
+        self.members().filter(|member| test(member)).count() >= 2 && self.anchors().all(test)
     }
 
     /// Whether nothing can commit without a member that passes the test.

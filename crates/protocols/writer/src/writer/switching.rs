@@ -44,7 +44,7 @@ impl Writer {
             self.phase = Phase::Bequeathed(Switch { database: self.row.id, term: self.term, change }.into());
         }
         if let Some(Switch { term, change, .. }) = self.bequest().filter(|_| !self.has_heir).cloned() {
-            self.phase = Phase::Closing(self.propose(term, change, None, cx));
+            self.phase = Phase::Closing(self.propose(term, change, Vec::new(), cx));
         }
         if self.zones_retry_at.take_if(|at| *at <= cx.now).is_some() {
             self.zones_tried = None;
@@ -94,7 +94,7 @@ impl Writer {
         let Some(current) = &self.current else { return };
         let crowded = self.zones_tried != Some(cx.fleet.version)
             && (matches!(self.phase, Phase::Due(_, Trouble::Crowded))
-                || current.anchor().is_some() && !crate::zones::are_binding(cx.fleet)
+                || current.is_anchored() && !crate::zones::are_binding(cx.fleet)
                 || could_span_more_zones(
                     cx.fleet,
                     &self.owner.process.node,
@@ -253,7 +253,7 @@ impl Writer {
         } else {
             (self.term, Change::Roll { replaces: self.replaces(), segment })
         };
-        let asking = self.propose(term, change, next.anchor(), cx);
+        let asking = self.propose(term, change, next.anchor_names(), cx);
         self.phase = Phase::Joint(next, Some(asking));
     }
 
@@ -261,16 +261,16 @@ impl Writer {
         &mut self,
         term: Term,
         change: Change,
-        anchor: Option<&NodeName>,
+        mut anchors: Vec<NodeName>,
         cx: &mut Context<'_>,
     ) -> Box<Asking> {
         let switch = Switch { database: self.row.id, term, change }.into();
-        let command =
-            match (self.inherited.take(), anchor.filter(|_| (cx.may_use)(Version::RELEASE_0_3)).cloned()) {
-                (Some(suspend), anchor) => Command::HandOver { suspend, wake: switch, anchor },
-                (None, Some(anchor)) => Command::AnchoredSwitch(switch, anchor),
-                (None, None) => Command::Switch(switch),
-            };
+        anchors.retain(|_| (cx.may_use)(Version::RELEASE_0_3));
+        let command = match self.inherited.take() {
+            Some(suspend) => Command::HandOver { suspend, wake: switch, anchors },
+            None if anchors.is_empty() => Command::Switch(switch),
+            None => Command::AnchoredSwitch(switch, anchors),
+        };
         Asking::start(self.rng.random(), Some(command), cx).into()
     }
 

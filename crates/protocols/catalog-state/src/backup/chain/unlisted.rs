@@ -54,8 +54,9 @@ impl Holdings {
         let members = row.open_segment().into_iter().flat_map(|open| &open.members);
         let silent = members.filter(|member| !has_answered(&member.node)).count();
         let known = self.reach(row, |open| {
-            let alone = row.anchor().and_then(|anchor| open.anchors_end(anchor, has_answered(&anchor.node)));
-            alone.into_iter().fold(open.sure_end(silent), Position::min)
+            let alone =
+                row.anchors().filter_map(|anchor| open.anchors_end(anchor, has_answered(&anchor.node)));
+            alone.fold(open.sure_end(silent), Position::min)
         });
         self.unlisted(row).any(|(_, logged)| {
             // The end of a take-over may give positions out again.
