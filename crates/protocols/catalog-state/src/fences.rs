@@ -1,8 +1,8 @@
 //! What a restarted catalog records of the rows whose last changes it may have forgotten.
 
-use tidewell_core::DatabaseId;
+use tidewell_core::{DatabaseId, Handle, Incarnation, SegmentId};
 use tidewell_wire::catalog::Refusal;
-use tidewell_wire::row::{Row, Segment, Unsettled, Usage};
+use tidewell_wire::row::{Member, Owner, Process, Row, Segment, Unsettled, Usage};
 
 use crate::op::{Machine, Verdict, require};
 use crate::version::is_0_3;
@@ -51,15 +51,43 @@ impl Entry {
         if let Some((open, next)) = self.row.open_segment().zip(next) {
             self.roll(open.id, next)?;
         }
+        self.leap();
+        if self.row.extras.unsettled.take().is_some_and(|mark| mark.is_of_a_wake) {
+            // Its term stays used up, as if it had suspended with no commit.
+            self.row.segments.retain(|segment| segment.end.is_some());
+            self.row.owner = None;
+        }
+        Ok(())
+    }
+
+    fn leap(&mut self) {
         self.row.version += FORGOTTEN_CHANGES_MAX;
         self.row.generation.0 += FORGOTTEN_CHANGES_MAX;
-        self.row.extras.unsettled = None;
+    }
+
+    /// Makes the row that of a database whose take-over waits. Branches, exports and much else would take an idle row's
+    /// position for its last.
+    fn suppose_a_wake(&mut self, mark: &Unsettled) -> Verdict {
+        let (row, seen) = (&mut self.row, mark.segments.first().ok_or(Refusal::Superseded)?);
+        require(row.owner.is_none() && !mark.disks.is_empty())?;
+        let process = Process { node: "unknown".into(), incarnation: Incarnation(0) };
+        let members = std::array::from_fn(|seat| {
+            let (node, disk) = mark.disks[seat % mark.disks.len()].clone();
+            Member { node, disk, handle: Handle(0), incarnation: Incarnation(0) }
+        });
+        let (id, term, first) = (SegmentId(!seen.0), row.term.next(), row.position.next());
+        row.segments.push(Segment { id, term, first, end: None, members, copies: Vec::new() });
+        (row.term, row.owner) = (term, Some(Owner { process, claim: 0, taking_over: true }));
         Ok(())
     }
 
     /// Its replicas go, since the open segment may not be where the commits are.
     fn leave_unsettled(&mut self, mark: Unsettled) -> Verdict {
-        self.pass_the_forgotten(None)?;
+        self.require_live()?;
+        if mark.is_of_a_wake && self.row.extras.unsettled.is_none() {
+            self.suppose_a_wake(&mark)?;
+        }
+        self.leap();
         while let Some(replica) = self.row.replicas.first() {
             self.remove_replica(replica.claim, Usage::default());
         }

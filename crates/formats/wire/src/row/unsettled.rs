@@ -12,4 +12,6 @@ pub struct Unsettled {
     /// The log disks that may have held them. The table forgets a disk once it is replaced.
     pub disks: Vec<(NodeName, DiskId)>,
     pub awaited: Awaited,
+    /// The doubt is whether the database has woken. Its owner and its open segment are made up, and go with the mark.
+    pub is_of_a_wake: bool,
 }

@@ -117,8 +117,10 @@ fn a_marked_row_waits_for_drained_nodes_until_they_are_retired() {
     let (mut table, mut row, holders) = (table(), awake_row(), [node(0), node(1)]);
     let awaited = Awaited { nodes: holders.iter().map(|it| it.name.clone()).collect(), can_give_up: false };
     let disks = (0..5).map(node).map(|it| (it.name, it.disk)).collect();
-    row.extras.unsettled =
-        Some(Unsettled { segments: vec![SegmentId(1)], disks, awaited: awaited.clone() }.into());
+    row.extras.unsettled = Some(
+        Unsettled { segments: vec![SegmentId(1)], disks, awaited: awaited.clone(), is_of_a_wake: false }
+            .into(),
+    );
     let mut after = |ops: [Op; 2]| {
         for op in ops {
             apply(&mut table, Timestamp(1), op).applied.verdict.unwrap();

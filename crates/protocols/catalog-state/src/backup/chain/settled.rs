@@ -194,6 +194,10 @@ impl Holdings {
         if !outrun {
             return Ruling::Keep;
         }
+        if row.extras.unsettled.as_ref().is_some_and(|mark| mark.is_of_a_wake) {
+            // A wake writes nothing until it is recorded, so the catalog has forgotten that.
+            return Ruling::Rebuild;
+        }
         let Some(next) = self.unfinished_roll(row, &canvass.stand_ins()) else { return Ruling::Rebuild };
         let may_have_second_copy = canvass.silent_members(row).filter(|_| self.has_lone_copies(row, &next));
         match canvass.wait_for(may_have_second_copy, true) {
@@ -203,18 +207,21 @@ impl Holdings {
         }
     }
 
-    /// The mark by which a row can wait alone. It can't if it may have a later term than it shows, since much else goes by
-    /// a row's owner, or by its having none.
+    /// The mark by which a row can wait alone. It can't if its owner may have had a successor, or if more than a wake may
+    /// be missing.
     pub fn mark(&self, row: &Row, canvass: &Canvass, awaited: Awaited) -> Option<Unsettled> {
         if let Some(mark) = &row.extras.unsettled {
             return Some(Unsettled { awaited, ..Unsettled::clone(mark) });
         }
         let is_listed = |id| row.segments.iter().any(|listed| listed.id == id);
-        let unlisted = self.0.iter().filter(|(id, logged)| logged.term == row.term && !is_listed(**id));
-        (row.owner.is_some() && self.highest_term() <= row.term).then(|| Unsettled {
+        let is_of_a_wake = row.owner.is_none();
+        let term = if is_of_a_wake { row.term.next() } else { row.term };
+        let unlisted = self.0.iter().filter(|(id, logged)| logged.term == term && !is_listed(**id));
+        (self.highest_term().max(row.term) == term).then(|| Unsettled {
             segments: unlisted.map(|(id, _)| *id).collect(),
             disks: canvass.nodes().map(|node| (node.name.clone(), node.disk)).collect(),
             awaited,
+            is_of_a_wake,
         })
     }
 
