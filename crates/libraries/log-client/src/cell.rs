@@ -185,11 +185,11 @@ impl<M: Watched> Cell<M> {
             Output::Propose { ticket, command } => self.shared.propose(Proposal { tag, ticket, command }),
             Output::AskForTurn => self.shared.give_turn(tag),
             Output::Doubt { position, nodes } => self.shared.report_loss(database, position, None, &nodes),
-            Output::Receipt { segment, commit, page_server } => self
+            Output::Receipt { segment, commit, parties } => self
                 .shared
-                .tell_witnesses(page_server, |it| _ = it.receipts.insert(segment, (tag, (database, commit)))),
-            Output::CaughtUp { segment, synced, page_server } => {
-                self.shared.tell_witnesses(page_server, |it| _ = it.caught_up.insert(segment, synced))
+                .tell_witnesses(&parties, |it| _ = it.receipts.insert(segment, (tag, (database, commit)))),
+            Output::CaughtUp { segment, synced, parties } => {
+                self.shared.tell_witnesses(&parties, |it| _ = it.caught_up.insert(segment, synced))
             }
             Output::AskWitnesses(segment) => self.shared.canvassers.push((tag, segment), Duration::ZERO),
             Output::AskPageServer { ticket, to, question } => {

@@ -1,6 +1,7 @@
 //! Takes writers' receipts to their witnesses, which are this node and each database's page server, and asks for them back.
 //!
-//! Those two may share a disk with the late log node. So while this node's disk is stuck, other machines stand in.
+//! Nodes of other machines stand in for one that may share a disk with a member of the segment, and while this node's disk
+//! is stuck.
 //!
 //! A witness has one batch at a time, so one write serves all the databases that wait.
 
@@ -9,10 +10,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_core::{DatabaseId, NodeName, Position, SegmentId};
-use tidewell_wire::fleet::{NodeState, Role};
+use tidewell_wire::fleet::{Fleet, NodeInfo, NodeState, Role};
 use tidewell_wire::log::{KeepReceipts, ReadReceipts};
 use tidewell_wire::version::Version;
-use tidewell_writer::Input;
+use tidewell_writer::{Input, Parties};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::client::Shared;
@@ -21,7 +22,7 @@ pub const SEGMENTS_ASKED_MAX: usize = 4096;
 /// A writer repeats a receipt that gets no answer. This only keeps calls from piling up behind a stalled disk.
 const SYNC_TIME_MAX: Duration = Duration::from_secs(20);
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(1);
-const STAND_INS: usize = 2;
+const WITNESSES: usize = 2;
 
 /// What a witness has yet to be sent.
 #[derive(Default)]
@@ -35,31 +36,50 @@ fn is_witness(node: &NodeState) -> bool {
     node.alive && matches!(node.info.role, Role::Compute | Role::Page)
 }
 
+/// A segment's witnesses. One on a member's machine counts only if the fleet lacks two machines that could take its place.
+fn choose(fleet: &Fleet, own: &NodeInfo, is_stuck: bool, parties: &Parties) -> BTreeSet<NodeName> {
+    let machine = |name| fleet.nodes.get(name).map(|node| &node.info.machine);
+    let shared = parties.members.each_ref().map(machine);
+    let usual = [&own.name].into_iter().chain(&parties.page_server);
+    if !is_stuck && usual.clone().all(|name| !shared.contains(&machine(name))) {
+        return usual.cloned().collect();
+    }
+    // Stand-ins follow this node by name, which spreads the work.
+    let others = fleet.nodes.range(&own.name..).chain(fleet.nodes.range(..&own.name)).map(|(_, node)| node);
+    let candidates = (usual.clone().filter_map(|name| fleet.nodes.get(name)))
+        .chain(others.clone().filter(|node| node.takes_work()))
+        .chain(others)
+        .filter(|node| is_witness(node) && !(is_stuck && node.info.machine == own.machine));
+    let apart_from = |mut machines: BTreeSet<_>| {
+        let apart = candidates.clone().filter(|node| machines.insert(Some(&node.info.machine)));
+        BTreeSet::from_iter(apart.take(WITNESSES).map(|node| node.info.name.clone()))
+    };
+    let mut chosen = apart_from(shared.into());
+    let are_enough = chosen.len() == WITNESSES;
+    if !are_enough {
+        chosen.extend(usual.clone().cloned());
+    }
+    if is_stuck {
+        // Nothing tells whether the page server's disk is stuck too.
+        let avoided = usual.clone().map(machine).chain(shared.into_iter().filter(|_| are_enough));
+        chosen.extend(apart_from(avoided.collect()));
+    }
+    chosen
+}
+
 impl Shared {
-    pub fn tell_witnesses(self: &Arc<Self>, page_server: Option<NodeName>, add: impl Fn(&mut Unsent)) {
-        let mut others = BTreeSet::new();
-        if self.node.versions().may_use(Version::RELEASE_0_3) {
-            others.extend(page_server);
-            if self.receipts.is_stuck() {
-                others.extend(self.stand_ins());
-            }
-        }
-        for witness in others.into_iter().chain([self.node.info.name.clone()]) {
+    pub fn tell_witnesses(self: &Arc<Self>, parties: &Parties, add: impl Fn(&mut Unsent)) {
+        let own = &self.node.info;
+        let witnesses = match self.node.versions().may_use(Version::RELEASE_0_3) {
+            true => choose(&self.node.fleet(), own, self.receipts.is_stuck(), parties),
+            false => [own.name.clone()].into(),
+        };
+        for witness in witnesses {
             add(self.unsent.lock().entry(witness).or_insert_with_key(|witness| {
                 tokio::spawn(self.clone().supply(witness.clone()));
                 Unsent::default()
             }));
         }
-    }
-
-    /// Witnesses that each have another machine. They follow this node by name, which spreads the work.
-    fn stand_ins(&self) -> Vec<NodeName> {
-        let (fleet, own) = (self.node.fleet(), &self.node.info);
-        let mut nodes = Vec::from_iter(fleet.nodes.values().filter(|node| is_witness(node)));
-        nodes.sort_by_key(|node| (!node.takes_work(), node.info.name < own.name));
-        let mut machines = BTreeSet::from([&own.machine]);
-        let apart = nodes.into_iter().filter(|node| machines.insert(&node.info.machine));
-        apart.take(STAND_INS).map(|node| node.info.name.clone()).collect()
     }
 
     /// Runs for as long as the witness has an entry in `unsent`.

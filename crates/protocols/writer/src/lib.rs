@@ -23,5 +23,5 @@ mod writer;
 mod zones;
 
 pub use follower::{Followed, Follower};
-pub use machine::{Context, Input, Machine, Output, Turn};
+pub use machine::{Context, Input, Machine, Output, Parties, Turn};
 pub use writer::{End, Start, Status, Writer};

@@ -8,7 +8,7 @@ use tidewell_core::{NodeName, Position, SegmentId};
 use tidewell_wire::catalog::{Answer, Applied, Command};
 use tidewell_wire::fleet::Fleet;
 use tidewell_wire::log::{ReadFollowed, Reply, Request};
-use tidewell_wire::row::Row;
+use tidewell_wire::row::{Row, Segment};
 use tidewell_wire::version::Version;
 
 pub trait Machine {
@@ -88,19 +88,33 @@ pub enum Output {
         position: Position,
         nodes: Vec<NodeName>,
     },
-    /// The segment has commits up to here that one of its members misses. Keep that on the writer's own disk, and
-    /// on its page server's. The first to sync it answers.
+    /// The segment has commits up to here that one of its members misses. Have witnesses keep that on their
+    /// disks. The first to sync it answers.
     Receipt {
         segment: SegmentId,
         commit: Position,
-        page_server: Option<NodeName>,
+        parties: Box<Parties>,
     },
     /// All three members have synced the segment up to here, so receipts that go no further can be dropped.
     CaughtUp {
         segment: SegmentId,
         synced: Position,
-        page_server: Option<NodeName>,
+        parties: Box<Parties>,
     },
+}
+
+/// The nodes by which a segment's witnesses are chosen.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Parties {
+    pub members: [NodeName; 3],
+    pub page_server: Option<NodeName>,
+}
+
+impl Parties {
+    pub(crate) fn of(segment: &Segment, page_server: Option<&NodeName>) -> Box<Self> {
+        let members = segment.members.each_ref().map(|member| member.node.clone());
+        Self { members, page_server: page_server.cloned() }.into()
+    }
 }
 
 pub struct Context<'a> {

@@ -9,7 +9,7 @@ use tidewell_wire::log::{HURRY_LASTS, Reply, Request};
 use tidewell_wire::row::{Member, Segment};
 use tidewell_wire::version::Version;
 
-use crate::machine::{Context, backoff, earliest};
+use crate::machine::{Context, Parties, backoff, earliest};
 use crate::patience::{Patience, SILENT_AFTER};
 use crate::tail::Tail;
 use crate::witnessing::Witnessing;
@@ -317,7 +317,8 @@ impl Replication {
         }
         let vouched = goal.may_be_acknowledged.min(self.synced());
         let late_at = |grace| earliest(self.members.iter().map(|member| member.late_at(vouched, grace)));
-        self.witnessing.advance(vouched, self.on_all(), late_at(WITNESS_AFTER), goal.page_server, cx);
+        let parties = || Parties::of(&self.segment, goal.page_server);
+        self.witnessing.advance(vouched, self.on_all(), late_at(WITNESS_AFTER), parties, cx);
         if commit > self.missed && cx.is_due(late_at(QUIET_AFTER)) {
             self.missed = commit;
             if self.next_hurry <= cx.now {

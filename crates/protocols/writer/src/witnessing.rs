@@ -1,13 +1,13 @@
 //! Gets each of a segment's commits onto a third disk: its third member's, or as a receipt onto a witness's.
 //!
 //! Until then, putting two disks back would leave the cluster just as if the commit had never been made. So nobody is told
-//! of it. The witnesses are the writer's compute and its page server, and either will do.
+//! of it. The witnesses are computes and page servers, and any one will do.
 
 use std::time::Duration;
 
-use tidewell_core::{NodeName, Position, SegmentId};
+use tidewell_core::{Position, SegmentId};
 
-use crate::machine::{Context, Output};
+use crate::machine::{Context, Output, Parties};
 
 /// A receipt may be lost, and the row may name another page server.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
@@ -40,12 +40,12 @@ impl Witnessing {
         commit: Position,
         on_all: Position,
         late_at: Option<Duration>,
-        page_server: Option<&NodeName>,
+        parties: impl Fn() -> Box<Parties>,
         cx: &mut Context<'_>,
     ) {
         let segment = self.segment;
         if self.asked.take_if(|asked| *asked <= on_all).is_some() {
-            cx.out.push(Output::CaughtUp { segment, synced: on_all, page_server: page_server.cloned() });
+            cx.out.push(Output::CaughtUp { segment, synced: on_all, parties: parties() });
         }
         if commit <= on_all.max(self.kept) {
             self.ask_at = None;
@@ -54,7 +54,7 @@ impl Witnessing {
         }
         if cx.is_due(self.ask_at) {
             (self.asked, self.ask_at) = (Some(commit), Some(cx.now + ASK_AGAIN_AFTER));
-            cx.out.push(Output::Receipt { segment, commit, page_server: page_server.cloned() });
+            cx.out.push(Output::Receipt { segment, commit, parties: parties() });
         }
     }
 

@@ -15,7 +15,7 @@ use tidewell_wire::version::Version;
 use super::{End, Phase, Status, Writer};
 use crate::audit::{Audit, Finding};
 use crate::dropped::Dropped;
-use crate::machine::{Asking, Context, Output, backoff};
+use crate::machine::{Asking, Context, Output, Parties, backoff};
 use crate::opening::{Opening, Plan};
 use crate::placement::{candidates, could_span_more_zones};
 use crate::replication::Trouble;
@@ -233,7 +233,7 @@ impl Writer {
                 cx.out.push(Output::Receipt {
                     segment: old.segment.id,
                     commit: self.commit,
-                    page_server: self.row.page_server.clone(),
+                    parties: Parties::of(&old.segment, self.row.page_server.as_ref()),
                 });
                 self.drop_next(cx);
                 self.end(End::Fenced(Some(self.row.clone().into())));
