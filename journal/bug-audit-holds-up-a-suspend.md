@@ -13,4 +13,4 @@ This takes two faults: one holder that answers with its records ends the audit.
 
 **Cost.** None.
 
-**Test.** `a_writer_that_waits_for_the_only_good_copy_takes_no_commit_and_holds_up_no_drain`.
+**Test.** `a_writer_that_waits_for_the_only_good_copy_takes_no_commit_and_holds_up_no_drain`. For the wait that is left, `a_database_commits_while_the_only_good_copy_of_an_earlier_commit_is_silent` is expected to fail. The tooth "a writer rolls over a hole" shows what not waiting does.

@@ -12,6 +12,6 @@ Found by an independent tester.
 
 **Cost.** A live wake that takes over 9 s may have to start again. Unlisted empty segments are polled more often.
 
-**Left.** The wait remains for a wake that died in the last seconds before the catalog stopped, for a row with a recorded loss, and until the upgrade is finalized.
+**Left.** The wait remains until the upgrade is finalized. A wake that died in the last seconds before the catalog stopped [waits alone](bug-one-wake-stops-the-catalog.md).
 
 **Tests.** The scene `a_wake_that_died_long_ago_does_not_stop_a_restarted_catalog`, and log-state's `a_wake_counts_as_dead_only_after_a_long_silence_and_while_it_is_unrecorded`. The log's simulator sends `EndWake` too.

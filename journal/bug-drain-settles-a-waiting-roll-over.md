@@ -13,6 +13,6 @@ An operator's word counts for a drained node as for any other.
 
 **Cost.** The database waits until the node is back, given up or retired.
 
-**Left.** A node that was drained and down before the catalog stopped is in no mark, and the first fence still passes over it.
+A node that was drained and down before the catalog stopped was [another bug](bug-fence-passes-over-an-unfinished-drain.md).
 
 **Test.** `a_marked_row_waits_for_drained_nodes_until_they_are_retired`.

@@ -10,6 +10,6 @@ An independent tester found it, soon after [the third witness](third-witness.md)
 
 **Why it is safe.** An answer still waits for a synced receipt. Take-overs ask every running compute and page server, and each of those checks whatever receipts it has, so nothing relied on who keeps one.
 
-**Cost.** The first commit waits about 0.25 s. A stand-in may share a disk with one of the two log nodes, as the other witnesses may, and then adds nothing. It may keep its last receipt until the segment ends.
+**Cost.** The first commit waits about 0.25 s. A stand-in [could at first share a disk](bug-witness-shares-a-log-nodes-disk.md) with one of the two log nodes. It may keep its last receipt until the segment ends.
 
 **Test.** `commits_go_on_with_two_log_nodes_while_both_witnesses_disks_are_stalled`.

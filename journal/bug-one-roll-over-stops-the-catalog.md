@@ -18,8 +18,7 @@ A later look also takes every node for restarted. A second fence and a rebuild w
 
 **One rule.** The take-over, the leader and the fence each decided which members to wait for. They now share `wire/src/awaited.rs`. An audit and a search for a hole have no such choice, since they do without no node that isn't retired. The restart gate asks about all machines, and not about a segment.
 
-**Left.** The whole catalog still waits if the doubtful segment is a wake's, which includes one that died in the last 10 s. Its row has no owner, and branches, exports, renames and sweeps all take such a row's head for the database's last state, without changing it. Each would need its own refusal, and one that was missed would give a wrong answer in place of a wait.
-A dead wake can't be told from one that was forgotten, and has committed on two silent nodes.
+A doubtful wake [at first still held up the whole catalog](bug-one-wake-stops-the-catalog.md).
 
 **Cost.** About 20 bytes for each log node in a marked row, behind version 8. While a row is marked, log nodes list their segments every 10 s.
 

@@ -4,7 +4,7 @@ An independent tester found it. After a short outage of zone c, a database staye
 
 **Cause.** Only one of a and b became the anchor, so it and the spare were a quorum. And a segment with a member of no zone never looked for more zones.
 
-**Fix.** A member is an anchor whenever the other two aren't known to be in two zones. Here that is both a and b. The row still records one, and every quorum has it, so [take-overs](commits-in-two-zones.md) are unchanged. Where zones bind, the search for more zones leaves the spare out of its count.
+**Fix.** A member is an anchor whenever the other two aren't known to be in two zones. Here that is both a and b. The row [at first recorded one](bug-second-anchor-is-not-recorded.md). Where zones bind, the search for more zones leaves the spare out of its count.
 
 **Cost.** Beside such a spare, each commit waits for both other members.
 

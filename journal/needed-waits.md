@@ -7,7 +7,13 @@ A rule that goes on unaided in the first history does so in the second.
 | --- | --- | --- |
 | [one log node of a database](bug-take-over-waits-for-a-dead-log-node.md) | a commit is on that node, and on one whose disk has gone back with its witnesses' | `needed_waits`: waiting keeps the row, and going on finds no trace of it |
 | [two log machines](catalog-fence.md) | a wake and its commit are on those two, and two catalog disks have gone back | the same |
-| [one catalog member of three](bug-restart-of-two-members-beside-a-dead-one-stops-wakes.md) | it came back and helped to commit, and the others' disks have gone back to before that | `old_pledges_on_old_disks_lose_no_database`. Three fixes were built, and each could fork the log |
+| [one catalog member of three](bug-restart-of-two-members-beside-a-dead-one-stops-wakes.md) | it came back and helped to commit, and the others' disks have gone back to before that | the same, with a wake that only it knows of. Three fixes were built, and each could fork the log |
+
+Each wait has a scene in `power_cuts` that is expected to fail. So has the loss by `go-on` in the first history: `going_on_keeps_a_commit_whose_receipt_is_out_of_reach`.
+
+## Does the fence end the third?
+
+It finds a forgotten wake by its segment, but passes over one silent log machine. So a commit on that machine and on an old disk is hidden from it. Only the silent member's row makes the take-over wait for that machine, and the scene keeps the commit so.
 
 ## Do receipts end the first?
 

@@ -30,7 +30,7 @@ Asking after 4 ms would have left a receipt for every busy database, in a file t
 An answer waits for the slowest of three syncs, or for 4 to 7 ms and a witness's sync. A read waits for the commits that it saw. With a member dead, each commit takes two syncs in turn, and none is answered while the disks of both witnesses and both stand-ins are stalled or failing.
 Until the upgrade to version 8 is final, page servers keep no receipts, so no answer waits.
 
-A witness on the same disk as one of the two log nodes adds nothing. It still releases the answer, or three machines would stop when one dies.
+A witness on the same disk as one of the two log nodes adds nothing. So [other machines take its place](bug-witness-shares-a-log-nodes-disk.md), where there are two.
 
 ## Checks
 

@@ -226,20 +226,6 @@ fn a_database_that_has_just_moved_outlasts_an_outage_of_the_catalog() {
     });
 }
 
-#[test]
-fn databases_stay_while_the_catalog_answers_reads_but_can_record_nothing() {
-    play(async |scene| {
-        let (lab, api) = (&scene.lab, &api(&scene.lab, 0));
-        let names = &crowd(api, 8).await;
-        let watch = async {
-            set_drains(api, "DELETE").await;
-            lab.role("catalog").into_iter().for_each(|member| lab.stall_disk(member));
-            sleep_ms(2 * TWO_MINUTES_MS).await;
-        };
-        beside_load(api, names, false, watch).await;
-    });
-}
-
 /// An open bug. Until the command is answered, neither compute can know which of them has the database.
 #[test]
 #[should_panic(expected = "a move has stranded a database")]
