@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 
 use tidewell_core::{DiskId, Timestamp};
 use tidewell_wire::awaited::{Awaited, Presence};
-use tidewell_wire::fleet::{NodeInfo, Role};
+use tidewell_wire::fleet::{NodeInfo, NodeState, Role};
 use tidewell_wire::row::{Member, Row, Segment, Unsettled};
 use tidewell_wire::version::Version;
 
@@ -57,11 +57,16 @@ impl Canvass {
         };
         let known: Vec<_> = read::nodes(table).into_iter().map(|record| record.state).collect();
         let logs = || known.iter().filter(|node| node.info.role == Role::Log && !node.is_retired());
-        let in_use = logs().filter(|node| !read::has_left(table, node));
         let asked = || read.iter().chain(unread.iter().map(|(node, _)| node));
+        // A rebuild has a rule of its own for which drained nodes it asks.
+        let is_excused = |node: &NodeState| {
+            read::has_left(table, node)
+                || node.draining && !node.alive && asked().all(|it| it.name != node.info.name)
+        };
+        let in_use = logs().filter(|node| !is_excused(node));
         let is_old = |disk| stamp(disk).is_some_and(|stamp| stamp < read::stamp(table, disk));
         let is_changed = |old: &NodeInfo| asked().all(|node| node.disk != old.disk) || is_old(old.disk);
-        let drained = logs().filter(|node| read::has_left(table, node)).filter_map(|node| {
+        let drained = logs().filter(|node| is_excused(node)).filter_map(|node| {
             let old = &node.info;
             if is_old(old.disk) {
                 return Some((old.clone(), Absence::Lost));
