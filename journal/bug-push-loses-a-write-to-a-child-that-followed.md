@@ -10,4 +10,4 @@ A later push lost such a write too, until the copy had pulled. So each cascade i
 
 **Cost.** A push holds each changed key in memory, and stores a note of it for each such table. If a new row has taken the old key, the write reaches that one. A pull before the push still drops it, within the client.
 
-**Tests.** `a_change_reaches_a_child_whose_key_follows_its_parents` and `a_later_push_reaches_a_child_that_a_cascade_has_moved`.
+**Tests.** `a_change_reaches_a_child_whose_key_follows_its_parents` and `a_later_push_reaches_a_child_that_a_cascade_has_moved`. `a_pull_keeps_an_unpushed_write_to_a_row_that_a_cascade_has_moved` is expected to fail.

@@ -357,3 +357,19 @@ async fn a_pull_fires_no_trigger_of_an_unpushed_write_again() {
     replica.does(&["pull", "push"]).await;
     assert_eq!(shop.value("SELECT count(*) FROM ledger").await, 1, "the trigger fired twice");
 }
+
+/// The client replays the write onto pages in which the row has its new key, so no push ever has it.
+#[tokio::test]
+#[should_panic(expected = "the write is lost")]
+async fn a_pull_keeps_an_unpushed_write_to_a_row_that_a_cascade_has_moved() {
+    let (_cluster, api, shop) = open_shop().await;
+    shop.run(
+        "CREATE TABLE users (name TEXT PRIMARY KEY); INSERT INTO users VALUES ('a');
+        CREATE TABLE roles (user TEXT PRIMARY KEY REFERENCES users ON UPDATE CASCADE, role);
+        INSERT INTO roles VALUES ('a', 1)",
+    )
+    .await;
+    let mut replica = Replica::of_python(&api, "turso").await;
+    replica.does(&["UPDATE users SET name = 'b'", "push", "UPDATE roles SET role = 0", "pull", "push"]).await;
+    assert_eq!(shop.value("SELECT role FROM roles").await, 0, "the write is lost");
+}
