@@ -4,7 +4,7 @@ use object_store::ObjectStoreExt;
 use serde_json::{Value, json};
 use tidewell_testkit::{Cluster, eventually};
 
-use super::{fail_writes, head_of, id_of, with_new_token};
+use super::{empty_tiers, fail_writes, head_of, id_of, with_new_token};
 use crate::log_disks::{restart_after, spoil, wait_for_three_copies};
 use crate::rebuilds::{STAY_AWAKE, create, holds, kill_all, restart_all};
 use crate::{start, succeeds};
@@ -31,9 +31,8 @@ async fn take_over(harm: Head, commits: &[&str]) -> (Cluster, impl Future) {
     for commit in commits {
         api.database("shop").run(commit).await;
     }
-    for role in ["page", "compute"] {
-        kill_all(&cluster, role).await;
-    }
+    empty_tiers(&cluster).await;
+    kill_all(&cluster, "compute").await;
     fail_writes(&cluster, None).await;
     let bytes = bucket.get(&head).await.unwrap().bytes().await.unwrap();
     match harm {
@@ -119,6 +118,7 @@ async fn it_goes_to_sleep_if_no_log_node_can_give_its_last_record() {
     let bucket = cluster.store().bucket();
     let bytes = bucket.get(&head).await.unwrap().bytes().await.unwrap();
     restart_after(&mut cluster, async |cluster| {
+        empty_tiers(cluster).await;
         cluster.store().bucket().delete(&head).await.unwrap();
         for name in cluster.names("log") {
             spoil(cluster, &name, |bytes| {

@@ -46,6 +46,17 @@ pub async fn fail_writes(cluster: &Cluster, prefix: Option<&str>) {
     cluster.store().set_faults(faults).await;
 }
 
+/// Stops the page servers, and leaves them no copy from which to rescue a lost object.
+async fn empty_tiers(cluster: &Cluster) {
+    for name in cluster.names("page") {
+        if cluster.is_running(&name) {
+            cluster.kill(&name).await;
+        }
+        let tier = cluster.node(&name).data_dir.join("tier");
+        tier.exists().then(|| std::fs::remove_dir_all(tier).unwrap());
+    }
+}
+
 /// Flips a bit that far from the object's end. A second call mends it.
 pub async fn flip(cluster: &Cluster, key: &Key, from_end: usize) {
     let bucket = cluster.store().bucket();

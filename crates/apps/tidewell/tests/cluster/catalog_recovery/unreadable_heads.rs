@@ -10,8 +10,8 @@ use tidewell_testkit::{Cluster, eventually};
 
 use super::branches::expire_history;
 use super::{
-    allow_deletion, backup, fail_writes, flip, head_of, id_of, idle_piece, rebuild, rebuild_unaccepted,
-    reports, with_new_token,
+    allow_deletion, backup, empty_tiers, fail_writes, flip, head_of, id_of, idle_piece, rebuild,
+    rebuild_unaccepted, reports, with_new_token,
 };
 use crate::catalog::{BACKUP, keys, lose_the_catalog};
 use crate::log_disks::log_files;
@@ -242,7 +242,7 @@ async fn commits_that_only_the_log_has_follow_a_head_that_is_put_back() {
         add(&api, "shop", x).await;
     }
     lose_the_catalog(&cluster, &saved).await;
-    kill_all(&cluster, "page").await;
+    empty_tiers(&cluster).await;
     let bytes = bucket.get(&head).await.unwrap().bytes().await.unwrap();
     bucket.delete(&head).await.unwrap();
 
@@ -263,7 +263,7 @@ async fn an_import_with_no_row_and_no_head_is_not_taken_to_begin_empty(first_com
     api.import("shop", sqlite_file(file)).await.unwrap();
     let (name, head) = (recovered_name(&api, "shop").await, head_of(&api, "shop").await);
     let written = api.database("shop").value(READ).await;
-    kill_all(&cluster, "page").await;
+    empty_tiers(&cluster).await;
     api.database("shop").run(first_commit).await;
     lose_the_catalog(&cluster, &saved).await;
     let bytes = bucket.get(&head).await.unwrap().bytes().await.unwrap();
