@@ -6,6 +6,7 @@
 use serde::{Deserialize, Serialize};
 use tidewell_core::DatabaseId;
 
+use crate::audit::{AuditEntry, CallKind};
 use crate::fleet::Progress;
 use crate::rebuild::Uploaded;
 use crate::row::Row;
@@ -31,9 +32,18 @@ pub enum Fact {
     Created(Box<Row>),
     /// This change was made to a database. A rebuild whose backup lacks that names it.
     Changed(DatabaseId, Decision),
+    /// This call has succeeded, and hasn't waited for the backup.
+    Called(Box<AuditEntry>, CallKind),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+impl Fact {
+    /// Whether it stands in for the backup until that has it. The others only prove what a backup lacks.
+    pub fn is_only_copy(&self) -> bool {
+        matches!(self, Self::Created(_) | Self::Called(..))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Decision {
     Deletion,
     Undeletion,
@@ -46,6 +56,12 @@ pub enum Decision {
     /// The deletion of the database that has its tokens, after a reset or an upload. A backup may lack that one's id.
     HeirsDeletion,
     HeirsUndeletion,
+    /// From the trash. That of a database in use is a deletion.
+    Erasure,
+    /// Its own creation, as an import or a copy.
+    Import,
+    /// The upload that it awaited has taken its place.
+    Upload,
 }
 
 /// A fact of which a node keeps only the latest note.

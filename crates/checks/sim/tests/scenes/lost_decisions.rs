@@ -1,6 +1,7 @@
 //! A rebuild goes by what came of the calls that its backup lacks, and not by what they asked for.
 
 use serde_json::{Value, json};
+use tidewell_faults::lab::Lab;
 use tidewell_faults::sleep_ms;
 use tidewell_testkit::{Api, eventually};
 
@@ -9,14 +10,14 @@ use crate::rebuilds::{backup, rebuild_from};
 use crate::{api, play_without_detours};
 
 /// The bucket is copied before `calls`, and the operator keeps the tokens after a recovery from that copy.
-fn token_of_a_branch(is_deleted: bool, calls: impl AsyncFnOnce(&Api) + Send + 'static) {
+fn token_of_a_branch(is_deleted: bool, calls: impl AsyncFnOnce(&Api, &Lab) + Send + 'static) {
     play_without_detours(&[], async move |scene| {
         let (lab, api) = (&scene.lab, api(&scene.lab, 0));
         api.create("main").await.run("CREATE TABLE t (x)").await;
         api.post("databases", json!({"name": "shop", "from": {"database": "main"}})).await;
         let token = api.post("databases/shop/tokens", json!({"access": "read_only"})).await;
         let objects = copy(lab).await;
-        calls(&api).await;
+        calls(&api, lab).await;
         backup(lab).await;
 
         let report = recover(lab, &objects, true).await;
@@ -42,7 +43,7 @@ async fn delete(api: &Api) -> String {
 
 #[test]
 fn a_refused_undeletion_hides_no_deletion() {
-    token_of_a_branch(true, async |api| {
+    token_of_a_branch(true, async |api, _| {
         let undelete = delete(api).await;
         api.post("databases/main/rename", json!({"name": "shop"})).await;
         assert_eq!(api.call("POST", &undelete, Value::Null).await.unwrap_err().status, 409);
@@ -51,7 +52,7 @@ fn a_refused_undeletion_hides_no_deletion() {
 
 #[test]
 fn nor_do_resets_before_it() {
-    token_of_a_branch(true, async |api| {
+    token_of_a_branch(true, async |api, _| {
         reset(api).await;
         reset(api).await;
         delete(api).await;
@@ -60,7 +61,7 @@ fn nor_do_resets_before_it() {
 
 #[test]
 fn an_expiry_that_has_run_out_is_a_deletion() {
-    token_of_a_branch(true, async |api| {
+    token_of_a_branch(true, async |api, _| {
         api.call("PUT", "databases/shop/expiry", json!({"expires_in_s": 1})).await.unwrap();
         eventually("it expires", async || api.call("GET", "databases/shop", Value::Null).await.is_err())
             .await;
@@ -69,10 +70,94 @@ fn an_expiry_that_has_run_out_is_a_deletion() {
 
 #[test]
 fn a_branch_that_was_reset_and_undeleted_keeps_its_tokens() {
-    token_of_a_branch(false, async |api| {
+    token_of_a_branch(false, async |api, _| {
         reset(api).await;
         api.post(&delete(api).await, Value::Null).await;
         reset(api).await;
+    });
+}
+
+#[test]
+fn a_deletion_outlasts_log_disks_that_are_replaced_one_at_a_time() {
+    token_of_a_branch(true, async |api, lab| {
+        delete(api).await;
+        for node in lab.role("log") {
+            lab.wipe(node);
+            lab.start_node(node).await;
+            sleep_ms(5000).await;
+            api.wait_until_healthy().await;
+        }
+    });
+}
+
+#[test]
+fn it_outlasts_two_that_are_drained_and_replaced_together() {
+    token_of_a_branch(true, async |api, lab| {
+        let logs = lab.role("log");
+        logs[2..].iter().for_each(|node| lab.kill(*node));
+        delete(api).await;
+        lab.heal().await;
+        api.wait_until_healthy().await;
+        for &node in &logs[..2] {
+            api.post(&format!("nodes/{}/drain", lab.nodes[node].name), Value::Null).await;
+            sleep_ms(1000).await;
+        }
+        logs[..2].iter().for_each(|node| lab.wipe(*node));
+        lab.heal().await;
+        sleep_ms(5000).await;
+    });
+}
+
+#[test]
+fn only_an_erasure_is_reported_as_one() {
+    play_without_detours(&[], async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        api.create("erased").await;
+        let erased = api.show("erased").await["id"].take();
+        api.delete("erased").await;
+        api.create("shop").await;
+        let (undelete, saved) = (delete(&api).await, backup(lab).await);
+        api.post(&undelete, Value::Null).await;
+        delete(&api).await;
+        api.call("DELETE", &format!("deleted/{}", erased.as_str().unwrap()), Value::Null).await.unwrap();
+        lab.role("page").into_iter().for_each(|server| lab.wipe(server));
+        rebuild_from(lab, &saved).await;
+        let report = api.get("rebuild").await["report"].to_string();
+        let names = |name| report.contains(&format!("an erasure of database {name}"));
+        assert_eq!([names("erased"), names("shop")], [true, false], "{report}");
+    });
+}
+
+#[test]
+fn the_report_names_a_lost_import_and_a_lost_copy() {
+    play_without_detours(&[], async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        api.create("shop").await.run("CREATE TABLE t AS SELECT 7 AS x").await;
+        let objects = copy(lab).await;
+        api.import("imported", api.export("shop").await.unwrap()).await.unwrap();
+        api.post("databases", json!({"name": "copied", "from": {"database": "shop", "copy": true}})).await;
+        let lost = [api.show("imported").await, api.show("copied").await];
+        let report = recover(lab, &objects, true).await;
+        assert!(lost.iter().all(|it| report.contains(it["id"].as_str().unwrap())), "{report}");
+    });
+}
+
+#[test]
+fn the_record_of_a_token_an_export_and_a_restore_outlasts_a_stalled_backup() {
+    play_without_detours(&[], async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        api.create("shop").await.run("CREATE TABLE t (x); INSERT INTO t VALUES (7)").await;
+        let saved = backup(lab).await;
+        lab.store_faults(json!({"put_error_rate": 1.0, "put_error_keys": "catalog/backup"})).await;
+        api.post("databases/shop/tokens", json!({"access": "read_only"})).await;
+        api.export("shop").await.unwrap();
+        api.post("databases/shop/restore", json!({"position": 1})).await;
+        sleep_ms(10_000).await;
+        lab.empty_catalog();
+        lab.store_faults(json!({"put_error_rate": 0.0})).await;
+        rebuild_from(lab, &saved).await;
+        let calls = api.get("audit").await.to_string();
+        assert!(["shop/tokens", "shop/file", "shop/restore"].iter().all(|it| calls.contains(it)), "{calls}");
     });
 }
 

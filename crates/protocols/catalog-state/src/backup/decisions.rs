@@ -9,13 +9,14 @@ use crate::{Entry, Op, Outcome, RowChange};
 pub fn asked_decision(op: &Op) -> Option<(DatabaseId, Decision)> {
     let Op::Command(command) = op else { return None };
     Some(match command.bare() {
-        // Its database may be in the trash already.
-        Command::Erase { database, .. } | Command::Delete { database } => (*database, Decision::Deletion),
+        Command::Erase { database, .. } | Command::Delete { database } => (*database, Decision::Erasure),
         Command::Rename { database, .. } => (*database, Decision::Renaming),
         Command::Configure { database, .. } | Command::SetExpiry { database, .. } => {
             (*database, Decision::Settings)
         }
-        Command::Create { row, branch_of: None } => (row.extras.resets?, Decision::Reset),
+        Command::Create { row, branch_of: None } if row.extras.resets.is_none() => {
+            row.head.as_ref().map(|_| (row.id, Decision::Import))?
+        }
         Command::Create { row, .. } | Command::CreateBranch { row, .. } => {
             row.extras.resets.map_or((row.id, Decision::Branching), |old| (old, Decision::Reset))
         }
@@ -35,10 +36,15 @@ pub fn decisions(asked: Option<(DatabaseId, Decision)>, outcome: &Outcome) -> Ve
         let RowChange { before: Some(before), after: Some(after) } = change else { continue };
         let (id, tokens) = (before.row.id, before.row.token_id());
         let (own, heirs) = match (is_in_use(before), is_in_use(after)) {
-            (true, false) if !is_handed_on(tokens) => (Decision::Deletion, Decision::HeirsDeletion),
+            (true, false) if is_handed_on(tokens) => {
+                decided.extend(before.row.extras.awaits_upload.then_some((id, Decision::Upload)));
+                continue;
+            }
+            (true, false) => (Decision::Deletion, Decision::HeirsDeletion),
             (false, true) if before.is_trashed() => (Decision::Undeletion, Decision::HeirsUndeletion),
             _ => continue,
         };
+        decided.retain(|it| *it != (id, Decision::Erasure));
         decided.push((id, own));
         decided.extend((tokens != id).then_some((tokens, heirs)));
     }

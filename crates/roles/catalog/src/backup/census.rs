@@ -10,6 +10,7 @@ use tidewell_catalog_state::backup::{Absence, Canvass, Holdings};
 use tidewell_catalog_state::{Table, read};
 use tidewell_core::{ClusterId, DatabaseId, DiskId, NodeName, Timestamp};
 use tidewell_net::CallError;
+use tidewell_wire::catalog::Command;
 use tidewell_wire::fleet::{FleetVersion, NodeInfo, NodeState, Progress, ReadProgress, Role};
 use tidewell_wire::notes::{Fact, Mark, Note};
 use tidewell_wire::rebuild::{EndEra, ListRows, SealAll, Sealed, Uploaded};
@@ -45,6 +46,8 @@ pub struct Census {
     /// The latest of each kind that they have noted.
     marks: BTreeMap<Mark, Progress>,
     pub decisions: Decisions,
+    /// The audit entries that may be in no backup, each once for each of its notes.
+    pub calls: Vec<(Progress, Command)>,
     /// The log nodes that answered.
     pub log_nodes: Vec<NodeInfo>,
     /// Their disks'.
@@ -266,6 +269,7 @@ impl Census {
                 let latest = self.uploads.entry(database).or_default();
                 *latest = uploaded.max(*latest);
             }
+            Fact::Called(entry, kind) => self.calls.push((progress, Command::RecordCall { entry, kind })),
             Fact::Created(row) => self.creations.push(*row),
             Fact::Changed(database, decision) => {
                 let latest = self.decisions.entry((database, decision)).or_default();

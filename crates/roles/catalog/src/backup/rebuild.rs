@@ -164,6 +164,9 @@ impl Rebuild<'_> {
             self.add_if_unknown(*id, salvage, seen.objects.of(*id).is_some(), lenders.contains(id));
         }
         let deleted_late = self.replay(of_databases);
+        for (_, record) in seen.census.calls.drain(..).filter(|(at, _)| *at > self.reached) {
+            apply(&mut self.table, self.now, record.into());
+        }
         self.report_vanished(&seen);
         trash.retain(|id, trashed| !deleted_late.contains(id) && seen.has_committed_since(*id, trashed));
         // A deletion is acknowledged only once the backup has its database asleep. But a gap may have held that.

@@ -51,7 +51,7 @@ pub fn write(
         let whose = if doubted_end == changed { "The" } else { "An earlier rebuild's" };
         lines.push(format!(
             "{whose} backup ends at {end}. Later deletions, teams, settings and uploads may be undone, \
-             and so may renames, resets, undeletions and changes to expiries."
+             and so may renames, resets, creations, undeletions and changes to expiries."
         ));
     }
     let Hold { suspends_tokens, keeps_objects, .. } = hold::hold(table);

@@ -56,21 +56,21 @@ pub fn account_for(
         let is_deleted =
             forerunners.contains(&id) || stands(&noted, id, [Decision::Deletion, Decision::Undeletion]);
         let Some(row) = read::row(table, id) else {
-            lines.extend((decision == Decision::Branching && !is_deleted).then(|| {
-                format!(
-                    "A branch with the id {id} has left no trace in the store. If you can find its objects, put them \
-                     back and rebuild again before you allow deletion."
-                )
-            }));
+            let made = match decision {
+                Decision::Branching if !is_deleted => "A branch",
+                Decision::Import if !is_deleted => "An imported or copied database",
+                _ => continue,
+            };
+            lines.push(format!(
+                "{made} with the id {id} has left no trace in the store. If you can find its objects, put them back and \
+                 rebuild again before you allow deletion."
+            ));
             continue;
         };
         let (name, is_trashed) = (row.name, read::trashed(table, id).is_some());
-        let was_undeleted = noted.contains_key(&(id, Decision::Undeletion));
         let undone = match decision {
             _ if row.deleted => continue,
-            Decision::Deletion if is_deleted && is_trashed && !was_undeleted => {
-                format!("an erasure of database {name}")
-            }
+            Decision::Erasure => format!("an erasure of database {name}, whose id is {id}"),
             Decision::Deletion if is_deleted => {
                 revoke(table, now, era, id);
                 format!("a deletion of database {name}, whose tokens are therefore revoked")
@@ -81,8 +81,9 @@ pub fn account_for(
             }
             Decision::Renaming => format!("a renaming of database {name}"),
             Decision::Settings => format!("a change to the settings or the expiry of database {name}"),
+            Decision::Upload => format!("an upload to database {name}"),
             Decision::Reset => format!("a reset of database {name}"),
-            Decision::Deletion | Decision::Undeletion | Decision::Branching => continue,
+            Decision::Deletion | Decision::Undeletion | Decision::Branching | Decision::Import => continue,
             Decision::HeirsDeletion | Decision::HeirsUndeletion => continue,
         };
         lines.push(format!("The backup lacks {undone}. Repeat that call, unless it was refused."));

@@ -55,6 +55,13 @@ fn kind_of(method: &Method, route: &str, uri: &Uri, json: &Value) -> CallKind {
     }
 }
 
+/// Whether a call has a lasting effect outside the catalog, and so hasn't waited for a backup that would hold its record.
+fn outlasts_catalog(AuditEntry { method, path, .. }: &AuditEntry) -> bool {
+    let action =
+        path.trim_start_matches("/api/v1/").split('?').next().and_then(|path| path.split('/').nth(2));
+    matches!((&**method, action), ("POST", Some("tokens" | "restore")) | ("GET", Some("file")))
+}
+
 fn in_query(uri: &Uri, field: &str) -> Option<String> {
     axum::extract::Query::<HashMap<String, String>>::try_from_uri(uri).ok()?.0.remove(field)
 }
@@ -146,6 +153,17 @@ impl Gateway {
         }
         let response = call.await;
         begun.iter_mut().for_each(|entry| entry.status = Some(response.status().as_u16()));
+        while let Some(entry) =
+            begun.last().filter(|it| response.status().is_success() && outlasts_catalog(it))
+        {
+            Box::pin(self.record_durably(entry.clone(), kind)).await.map_err(|_| match kind {
+                CallKind::Restore => {
+                    Failure::outcome_unknown("the database is restored, but its audit entry isn't saved")
+                }
+                _ => Failure::unavailable("the call's audit entry can't be saved"),
+            })?;
+            begun.pop();
+        }
         Ok(response)
     }
 

@@ -4,11 +4,12 @@
 
 use axum::http::StatusCode;
 use tidewell_hrana::code;
-use tidewell_wire::catalog::{Answer, CatalogError};
+use tidewell_wire::audit::{AuditEntry, CallKind};
+use tidewell_wire::catalog::{Answer, CatalogError, Command};
 use tidewell_wire::fleet::{Progress, Role};
 use tidewell_wire::notes::{Fact, Note};
 use tidewell_wire::rebuild::{AwaitBackup, ReadBackup, ReadEra};
-use tidewell_wire::row::Row;
+use tidewell_wire::version::Version;
 
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
@@ -37,6 +38,17 @@ impl Gateway {
         require_saved(self.await_backup(era, IDLE_WAITS_MAX).await).map(|()| outcome)
     }
 
+    /// Records a call so that a rebuild finds it. Log nodes are quicker than the store, and so are asked first.
+    pub(super) async fn record_durably(&self, entry: AuditEntry, kind: CallKind) -> Result<()> {
+        let (era, entry) = (self.node.catalog.call(&ReadEra).await?, Box::new(entry));
+        self.node.catalog.call(&Command::RecordCall { entry: entry.clone(), kind }).await?;
+        let has_notes = self.node.versions().may_use(Version::RELEASE_0_3);
+        if has_notes && !self.leave_with_log_nodes(Fact::Called(entry, kind), era).await {
+            require_saved(self.await_backup(era, IDLE_WAITS_MAX).await)?;
+        }
+        Ok(())
+    }
+
     /// As [`AwaitBackup`], but goes on while the backup moves, and waits for no change that is made meanwhile.
     pub(super) async fn await_backup(&self, era: u64, idle_waits_max: u32) -> Answer<bool> {
         let catalog = &self.node.catalog;
@@ -59,14 +71,11 @@ impl Gateway {
         }
     }
 
-    /// Gives whether any rebuild of the catalog of that era will find the row.
-    pub(super) async fn leave_with_log_nodes(&self, row: &Row, era: u64) -> bool {
+    /// Gives whether any rebuild of the catalog of that era will find the fact.
+    pub(super) async fn leave_with_log_nodes(&self, fact: Fact, era: u64) -> bool {
         let (catalog, fleet) = (&self.node.catalog, self.node.fleet());
         let Ok(reach) = catalog.call(&ReadBackup).await else { return false };
-        let note = Note {
-            progress: Progress { era, index: reach.applied },
-            fact: Fact::Created(row.clone().into()),
-        };
+        let note = Note { progress: Progress { era, index: reach.applied }, fact };
         let has_log_nodes = fleet.nodes.values().any(|node| node.info.role == Role::Log && node.takes_work());
         // A rebuild may have read those nodes before they had it.
         has_log_nodes

@@ -17,6 +17,7 @@ use tidewell_wire::catalog::{Applied, CatalogError, Command, Lookup, Refusal};
 use tidewell_wire::guard::{Guard, Named};
 use tidewell_wire::migrations::ReadRound;
 use tidewell_wire::names;
+use tidewell_wire::notes::Fact;
 use tidewell_wire::rebuild::ReadEra;
 use tidewell_wire::row::{Limits, Row, Settings};
 use tokio_util::task::AbortOnDropHandle;
@@ -357,7 +358,7 @@ impl Gateway {
         };
         if keeps_more
             || !matches!(saved, Err(CatalogError::BackupStalled | CatalogError::NotesStalled))
-            || !self.leave_with_log_nodes(&row, era).await
+            || !self.leave_with_log_nodes(Fact::Created(row.clone().into()), era).await
         {
             require_saved(saved)?;
         }

@@ -3,6 +3,7 @@
 //! The file is made once, at its full size, and then overwritten in place, which needs no room on the disk. It is written
 //! beside the log, so no commit waits for it. `sheet` lays it out, and `released` reads the files that came before it.
 
+mod handing_on;
 mod released;
 mod sheet;
 #[cfg(test)]
@@ -68,6 +69,7 @@ impl Notes {
             .inspect(|heard| node.witness.recall(*heard));
         tokio::spawn(self.clone().follow_leader(node.clone()));
         tokio::spawn(self.clone().follow_backup(node.clone()));
+        tokio::spawn(handing_on::keep(self.clone(), node.clone()));
     }
 
     pub fn list(&self) -> Vec<Note> {
@@ -85,7 +87,7 @@ impl Notes {
     /// A node that has had no room for the file keeps them in memory. A restart leaves it with no marks, and not with
     /// old ones, so it then vouches for nothing. That won't do for a creation, whose row has no other copy.
     pub async fn add_for_good(self: Arc<Self>, notes: Vec<Note>) -> Result<(), String> {
-        let are_only_proof = notes.iter().all(|note| !matches!(note.fact, Fact::Created(_)));
+        let are_only_proof = notes.iter().all(|note| !note.fact.is_only_copy());
         notes.into_iter().try_for_each(|note| self.put(note))?;
         self.sheet.lock().have_marks_synced();
         match self.sync().await {

@@ -7,7 +7,8 @@
 //! A cell has 64 bytes, so none crosses a sector. A note starts a cell, and zeros fill its last. The uploads are a ring with a
 //! cell for each recent database. A new one takes the oldest cell that the backup has or, while that is stalled, the
 //! oldest of all, and [`Mark::Overwritten`] then says how far a backup must reach to make up for it. A creation may be the
-//! only copy of its row, so it stays until the backup has it. Decisions on databases share the uploads' ring.
+//! only copy of its row, so it stays until the backup has it. Decisions on databases share the uploads' ring, and calls
+//! the first half of the creations' cells.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
@@ -59,6 +60,7 @@ pub struct Sheet {
     /// Each by its first cell.
     notes: BTreeMap<usize, Note>,
     uploads: HashMap<DatabaseId, usize>,
+    decisions: HashMap<(DatabaseId, Decision), usize>,
     /// The uploads' cells that wait for the backup.
     waiting: BTreeSet<usize>,
     /// Where in the ring the search for a cell starts, so that the oldest goes first.
@@ -94,7 +96,7 @@ fn decode(bytes: &[u8]) -> BTreeMap<usize, Note> {
 impl Sheet {
     /// Leaves each note where it is.
     pub fn load(layout: Layout, bytes: Vec<u8>) -> Self {
-        let (notes, uploads, waiting, changed_blocks) = Default::default();
+        let (notes, uploads, decisions, waiting, changed_blocks) = Default::default();
         let found = decode(&bytes);
         let hand = layout.uploads.clone().position(|cell| !found.contains_key(&cell)).unwrap_or(0);
         let mut sheet = Self {
@@ -102,6 +104,7 @@ impl Sheet {
             bytes,
             notes,
             uploads,
+            decisions,
             waiting,
             hand,
             overwritten_unsaved: 0,
@@ -120,8 +123,7 @@ impl Sheet {
         let mut notes = Vec::from_iter(decode(bytes).into_values().chain(besides));
         // So those that wait for the backup come last, and push out the others.
         notes.sort_by_key(|note| note.progress);
-        let cells: usize =
-            notes.iter().filter(|note| matches!(note.fact, Fact::Created(_))).map(cells_of).sum();
+        let cells: usize = notes.iter().filter(|note| note.fact.is_only_copy()).map(cells_of).sum();
         layout.creations.end =
             layout.creations.end.max(layout.creations.start + cells.next_multiple_of(BLOCK_CELLS));
         let mut sheet = Self::load(layout.clone(), vec![0; layout.bytes()]);
@@ -137,7 +139,7 @@ impl Sheet {
         self.notes.get(&(mark as usize)).map(|note| note.progress)
     }
 
-    /// Refuses only a creation for which there is no room.
+    /// Refuses only a creation or a call for which there is no room.
     pub fn add(&mut self, note: Note) -> Result<(), String> {
         if note.progress != Note::UNSAVED && note.progress != Progress::default() {
             self.raise(Mark::Heard, note.progress);
@@ -145,16 +147,24 @@ impl Sheet {
         match &note.fact {
             Fact::Mark(mark) => self.raise(*mark, note.progress),
             Fact::Uploaded(database, uploaded) => self.add_upload(*database, *uploaded, note.progress),
-            Fact::Changed(..) => {
-                let cell = self.free_cell();
-                self.set(cell, Some(note));
+            &Fact::Changed(database, decision) => {
+                let cell =
+                    self.decisions.get(&(database, decision)).copied().unwrap_or_else(|| self.free_cell());
+                if !self
+                    .notes
+                    .get(&cell)
+                    .is_some_and(|it| it.fact == note.fact && it.progress >= note.progress)
+                {
+                    self.set(cell, Some(note));
+                }
             }
-            Fact::Created(_) => {
+            Fact::Created(_) | Fact::Called(..) => {
                 let Range { start, end } = self.layout.creations;
+                let end = if matches!(note.fact, Fact::Called(..)) { start.midpoint(end) } else { end };
                 let last = self.notes.range(start..).next_back();
                 let cell = last.map_or(start, |(cell, note)| cell + cells_of(note));
                 if cell + cells_of(&note) > end {
-                    return Err("it has no room for another creation".into());
+                    return Err("it has no room for another note".into());
                 }
                 self.set(cell, Some(note));
             }
@@ -227,6 +237,12 @@ impl Sheet {
         if let Some(Note { fact: Fact::Uploaded(database, _), progress }) = note {
             self.uploads.insert(database, cell);
             self.waiting.extend((progress == Note::UNSAVED).then_some(cell));
+        }
+        if let Some(Note { fact: Fact::Changed(database, decision), .. }) = old {
+            self.decisions.remove(&(database, decision));
+        }
+        if let Some(Note { fact: Fact::Changed(database, decision), .. }) = note {
+            self.decisions.insert((database, decision), cell);
         }
         self.notes.extend(note.map(|note| (cell, note)));
         let range = cell * CELL_BYTES..cell * CELL_BYTES + bytes.len();

@@ -1,0 +1,13 @@
+# A rebuild lost the record of a token, an export and a restore
+
+An independent tester found it. The token worked and the restore stood after a rebuild that was proven whole, but the audit log had neither. 7bae59b3 has it too.
+
+**Cause.** Those calls have their effects outside the catalog, and so waited for no backup. That left a second, or all of an outage of the store.
+
+**Fix.** Such a call is answered once log nodes on two machines have its entry, and they keep that until the backup does. Waiting for the backup instead would add a write to the store to every new token, and stop them all in an outage.
+
+**Left.** A suspend, a warm-up, a cancellation, a query on each database and a call on a node still don't wait. Nor do `accept-loss` and `reinstate`.
+
+**Cost.** Four calls to the catalog, and a sync of the notes on three log nodes. If the store is down and the notes are full, at about 5,000 calls, further ones fail.
+
+**Test.** The scene `lost_decisions::the_record_of_a_token_an_export_and_a_restore_outlasts_a_stalled_backup`.
