@@ -11,8 +11,10 @@
 **Why it is safe.** The fence goes by the same evidence as before, only later. The doubtful segments have the row's term and the row has an owner, so log nodes keep their records. The wake's own `Switch` names the term before, and is refused. Lifting the mark leaves what [`EndWake`](bug-dead-wake-stops-the-catalog.md) does.
 The made-up segment seats silent nodes first, so a rebuild that keeps it has a take-over miss them.
 
-**Left.** The whole catalog still waits if a segment is of a later term than its row's owner, or two terms past an idle row. That takes a forgotten command, or a move for balance at that moment.
+A move's heir opens such a segment while the row still has its owner. That row keeps its term and segment, and only its owner is replaced. An ordinary take-over follows the mark, which is safe whether or not the old owner has stopped.
+
+**Left.** The whole catalog still waits if a segment is two terms past its row. It has then surely forgotten commands.
 
 **Cost.** The database shows as waking while it waits. The mark needs version 8.
 
-**Tests.** The scenes in `doubtful_wakes`, each of which finds the whole catalog waiting without the fix.
+**Tests.** The scenes in `doubtful_wakes`, each of which finds the whole catalog waiting without the fix. So does `a_row_whose_owner_may_have_an_heir_waits_alone`.

@@ -11,7 +11,7 @@ use tidewell_core::{
     SegmentId, Term, Timestamp,
 };
 
-pub use self::unsettled::Unsettled;
+pub use self::unsettled::{DoubtedStep, Unsettled};
 pub use self::usage::Usage;
 use crate::rebuild::{LEAP, lineage};
 

@@ -2,7 +2,7 @@
 
 use tidewell_core::{DatabaseId, Handle, Incarnation, SegmentId};
 use tidewell_wire::catalog::Refusal;
-use tidewell_wire::row::{Member, Owner, Process, Row, Segment, Unsettled, Usage};
+use tidewell_wire::row::{DoubtedStep, Member, Owner, Process, Row, Segment, Unsettled, Usage};
 
 use crate::op::{Machine, Verdict, require};
 use crate::version::is_0_3;
@@ -45,6 +45,10 @@ impl<T: TableMut> Machine<'_, T> {
     }
 }
 
+fn unknown_owner(taking_over: bool) -> Owner {
+    Owner { process: Process { node: "unknown".into(), incarnation: Incarnation(0) }, claim: 0, taking_over }
+}
+
 impl Entry {
     fn pass_the_forgotten(&mut self, next: Option<Segment>) -> Verdict {
         self.require_live()?;
@@ -52,7 +56,7 @@ impl Entry {
             self.roll(open.id, next)?;
         }
         self.leap();
-        if self.row.extras.unsettled.take().is_some_and(|mark| mark.is_of_a_wake) {
+        if self.row.extras.unsettled.take().is_some_and(|mark| mark.step == DoubtedStep::Wake) {
             // Its term stays used up, as if it had suspended with no commit.
             self.row.segments.retain(|segment| segment.end.is_some());
             self.row.owner = None;
@@ -70,22 +74,24 @@ impl Entry {
     fn suppose_a_wake(&mut self, mark: &Unsettled) -> Verdict {
         let (row, seen) = (&mut self.row, mark.segments.first().ok_or(Refusal::Superseded)?);
         require(row.owner.is_none() && !mark.disks.is_empty())?;
-        let process = Process { node: "unknown".into(), incarnation: Incarnation(0) };
         let members = std::array::from_fn(|seat| {
             let (node, disk) = mark.disks[seat % mark.disks.len()].clone();
             Member { node, disk, handle: Handle(0), incarnation: Incarnation(0) }
         });
         let (id, term, first) = (SegmentId(!seen.0), row.term.next(), row.position.next());
         row.segments.push(Segment { id, term, first, end: None, members, copies: Vec::new() });
-        (row.term, row.owner) = (term, Some(Owner { process, claim: 0, taking_over: true }));
+        (row.term, row.owner) = (term, Some(unknown_owner(true)));
         Ok(())
     }
 
     /// Its replicas go, since the open segment may not be where the commits are.
     fn leave_unsettled(&mut self, mark: Unsettled) -> Verdict {
         self.require_live()?;
-        if mark.is_of_a_wake && self.row.extras.unsettled.is_none() {
-            self.suppose_a_wake(&mark)?;
+        match (mark.step, &mut self.row.owner) {
+            (DoubtedStep::Wake, _) if self.row.extras.unsettled.is_none() => self.suppose_a_wake(&mark)?,
+            // Or a revocation would be content with the old owner's answer.
+            (DoubtedStep::Succession, Some(owner)) => *owner = unknown_owner(owner.taking_over),
+            _ => {}
         }
         self.leap();
         while let Some(replica) = self.row.replicas.first() {

@@ -12,6 +12,16 @@ pub struct Unsettled {
     /// The log disks that may have held them. The table forgets a disk once it is replaced.
     pub disks: Vec<(NodeName, DiskId)>,
     pub awaited: Awaited,
-    /// The doubt is whether the database has woken. Its owner and its open segment are made up, and go with the mark.
-    pub is_of_a_wake: bool,
+    pub step: DoubtedStep,
+}
+
+/// What the catalog may have forgotten.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DoubtedStep {
+    /// A `Switch` by the row's owner.
+    Switch,
+    /// The row's owner and its open segment are made up, and go with the mark.
+    Wake,
+    /// A change of owners. The row's is made up, and is taken over from once the mark has gone.
+    Succession,
 }

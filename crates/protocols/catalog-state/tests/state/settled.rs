@@ -7,7 +7,7 @@ use tidewell_wire::awaited::Awaited;
 use tidewell_wire::catalog::Command;
 use tidewell_wire::fleet::NodeInfo;
 use tidewell_wire::rebuild::HeldSegment;
-use tidewell_wire::row::{Row, Segment, Unsettled};
+use tidewell_wire::row::{DoubtedStep, Row, Segment, Unsettled};
 use tidewell_wire::version::{ClusterVersion, Version};
 
 use self::State::{Drained, Empty, GivenUp, Old, Restarted, Silent, Sound};
@@ -118,8 +118,13 @@ fn a_marked_row_waits_for_drained_nodes_until_they_are_retired() {
     let awaited = Awaited { nodes: holders.iter().map(|it| it.name.clone()).collect(), can_give_up: false };
     let disks = (0..5).map(node).map(|it| (it.name, it.disk)).collect();
     row.extras.unsettled = Some(
-        Unsettled { segments: vec![SegmentId(1)], disks, awaited: awaited.clone(), is_of_a_wake: false }
-            .into(),
+        Unsettled {
+            segments: vec![SegmentId(1)],
+            disks,
+            awaited: awaited.clone(),
+            step: DoubtedStep::Switch,
+        }
+        .into(),
     );
     let mut after = |ops: [Op; 2]| {
         for op in ops {
@@ -174,4 +179,20 @@ fn every_commit_stays_on_two_listed_members_less_the_one_bad_disk() {
         }
     }
     assert!(roll_overs > 1000, "{roll_overs}");
+}
+
+#[test]
+fn a_row_whose_owner_may_have_an_heir_waits_alone() {
+    let (row, mut held) = (awake_row(), Holdings::default());
+    let (commit, records, unreadable, stamps) = Default::default();
+    let (id, term, handle) = (SegmentId(1), Term(2), Some(Handle(9)));
+    held.add(
+        &node(2),
+        HeldSegment { database: DB, id, term, handle, commit, held: records, unreadable, stamps },
+    );
+    let unread = [3, 4].map(|number| (node(number), Absence::GivenUp));
+    let canvass = Canvass::new(&table(), (0..3).map(node).collect(), |_| None, &unread);
+    let Ruling::Wait(awaited) = held.ruling(&row, &canvass) else { panic!("it doesn't wait") };
+    let mark = held.mark(&row, &canvass, awaited).expect("the whole catalog waits");
+    assert_eq!(mark.segments, [id]);
 }

@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 use tidewell_core::{DiskId, Timestamp};
 use tidewell_wire::awaited::{Awaited, Presence};
 use tidewell_wire::fleet::{NodeInfo, NodeState, Role};
-use tidewell_wire::row::{Member, Row, Segment, Unsettled};
+use tidewell_wire::row::{DoubtedStep, Member, Row, Segment, Unsettled};
 use tidewell_wire::version::Version;
 
 use super::{Holdings, Logged};
@@ -199,7 +199,7 @@ impl Holdings {
         if !outrun {
             return Ruling::Keep;
         }
-        if row.extras.unsettled.as_ref().is_some_and(|mark| mark.is_of_a_wake) {
+        if row.extras.unsettled.as_ref().is_some_and(|mark| mark.step == DoubtedStep::Wake) {
             // A wake writes nothing until it is recorded, so the catalog has forgotten that.
             return Ruling::Rebuild;
         }
@@ -212,21 +212,24 @@ impl Holdings {
         }
     }
 
-    /// The mark by which a row can wait alone. It can't if its owner may have had a successor, or if more than a wake may
-    /// be missing.
+    /// The mark by which a row can wait alone. It can't if the catalog has surely forgotten a whole term.
     pub fn mark(&self, row: &Row, canvass: &Canvass, awaited: Awaited) -> Option<Unsettled> {
         if let Some(mark) = &row.extras.unsettled {
             return Some(Unsettled { awaited, ..Unsettled::clone(mark) });
         }
         let is_listed = |id| row.segments.iter().any(|listed| listed.id == id);
-        let is_of_a_wake = row.owner.is_none();
-        let term = if is_of_a_wake { row.term.next() } else { row.term };
-        let unlisted = self.0.iter().filter(|(id, logged)| logged.term == term && !is_listed(**id));
-        (self.highest_term().max(row.term) == term).then(|| Unsettled {
+        let (step, terms) = match (&row.owner, self.highest_term().0.saturating_sub(row.term.0)) {
+            (Some(_), 0) => (DoubtedStep::Switch, row.term..),
+            (Some(_), 1) => (DoubtedStep::Succession, row.term..),
+            (None, 1) => (DoubtedStep::Wake, row.term.next()..),
+            _ => return None,
+        };
+        let unlisted = self.0.iter().filter(|(id, logged)| terms.contains(&logged.term) && !is_listed(**id));
+        Some(Unsettled {
             segments: unlisted.map(|(id, _)| *id).collect(),
             disks: canvass.nodes().map(|node| (node.name.clone(), node.disk)).collect(),
             awaited,
-            is_of_a_wake,
+            step,
         })
     }
 
