@@ -41,9 +41,15 @@ impl Role {
         counted.take(self.stand_ins_needed()).count()
     }
 
-    /// Whether the cluster serves with only these nodes of the role.
-    pub fn is_filled_by<'a>(self, nodes: impl IntoIterator<Item = &'a NodeState>) -> bool {
-        self.stand_ins(nodes) == self.stand_ins_needed()
+    /// Whether a cluster of these nodes has enough of the role to serve, even `without` one of them.
+    pub fn is_filled_by<'a>(
+        self,
+        nodes: impl Iterator<Item = &'a NodeState> + Clone,
+        without: Option<&NodeName>,
+    ) -> bool {
+        let workers = nodes.clone().filter(|node| node.takes_work() && Some(&node.info.name) != without);
+        self.stand_ins(workers.clone()) == self.stand_ins_needed()
+            && (self != Self::Log || log_zones(workers).len() >= log_zones_min(nodes))
     }
 
     pub fn as_str(self) -> &'static str {
@@ -56,6 +62,17 @@ impl Role {
             Self::Store => "store",
         }
     }
+}
+
+/// The zones that the log nodes among these name. Only retiring its nodes takes a zone away.
+pub fn log_zones<'a>(nodes: impl Iterator<Item = &'a NodeState>) -> BTreeSet<&'a String> {
+    let logs = nodes.filter(|node| node.info.role == Role::Log && !node.is_retired());
+    logs.filter_map(|node| node.info.zone.as_ref()).collect()
+}
+
+/// The fewest zones that a segment may span, in a cluster of these nodes.
+pub fn log_zones_min<'a>(nodes: impl Iterator<Item = &'a NodeState>) -> usize {
+    if log_zones(nodes).len() >= 3 { 2 } else { 0 }
 }
 
 /// What a node says of itself. Fixed for the life of its process.

@@ -131,7 +131,7 @@ impl Node {
 
     fn has_stand_ins(&self) -> bool {
         let (fleet, NodeInfo { name, role, .. }) = (self.leaders_fleet(), &self.info);
-        role.is_filled_by(fleet.nodes.values().filter(|it| it.info.name != *name))
+        role.is_filled_by(fleet.nodes.values(), Some(name))
     }
 
     async fn set_draining(&self, report: &NodeReport, draining: bool) {

@@ -5,26 +5,21 @@
 
 use std::collections::BTreeSet;
 
-use tidewell_wire::fleet::{Fleet, NodeState, Role};
-
-fn zones(fleet: &Fleet, test: impl Fn(&NodeState) -> bool) -> BTreeSet<&String> {
-    let logs =
-        fleet.nodes.values().filter(|node| node.info.role == Role::Log && !node.is_retired() && test(node));
-    logs.filter_map(|node| node.info.zone.as_ref()).collect()
-}
+use tidewell_wire::fleet::{Fleet, log_zones, log_zones_min};
 
 pub fn are_binding(fleet: &Fleet) -> bool {
-    zones(fleet, |_| true).len() >= 3
+    log_zones_min(fleet.nodes.values()) > 0
 }
 
 /// How many a new segment must span. No silence brings that below two, since a writer can't tell it from a partition.
 /// Nor does a drain, which a supervisor's stop begins too.
 pub fn needed(fleet: &Fleet, is_excused: impl Fn(&String) -> bool) -> usize {
-    if !are_binding(fleet) {
+    let least = log_zones_min(fleet.nodes.values());
+    if least == 0 {
         return 0;
     }
-    let working = zones(fleet, NodeState::takes_work).into_iter().filter(|zone| !is_excused(zone));
-    working.count().clamp(2, 3)
+    let working = log_zones(fleet.nodes.values().filter(|node| node.takes_work()));
+    working.into_iter().filter(|zone| !is_excused(zone)).count().clamp(least, 3)
 }
 
 /// Whether three members, of which these are some, can span that many.

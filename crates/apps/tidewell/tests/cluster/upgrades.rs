@@ -84,6 +84,22 @@ async fn a_cluster_goes_forward_back_and_forward_under_load_and_then_refuses_the
 }
 
 #[tokio::test]
+async fn a_log_node_is_not_safe_to_restart_if_the_rest_work_in_one_zone_of_three() {
+    let zones = (1..).zip("aaabc".chars()).map(|(n, zone)| format!("--node-option=log-{n}=--zone={zone}"));
+    let options = Vec::from_iter(zones.chain(["--log-nodes=5".into()]));
+    let cluster = start(&Vec::from_iter(options.iter().map(String::as_str))).await;
+    let api = cluster.api();
+    eventually("it is safe at first", async || node(&api, "log-4").await["safe_to_restart"] == true).await;
+    api.post("nodes/log-5/drain", json!({})).await;
+    eventually("only the last node of zone b is unsafe", async || {
+        let nodes = api.get("nodes").await["nodes"].take();
+        let logs = nodes.as_array().unwrap().iter().filter(|it| it["role"] == "log");
+        logs.filter(|it| it["safe_to_restart"] == false).map(|it| it["name"].as_str().unwrap()).eq(["log-4"])
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn log_nodes_of_one_machine_stand_in_for_one() {
     let mut cluster = start(&["--log-nodes", "4"]).await;
     for name in ["log-1", "log-4"] {

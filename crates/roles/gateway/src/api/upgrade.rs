@@ -39,8 +39,8 @@ pub(super) fn restarts_safely(nodes: &[NodeReport]) -> impl Fn(&NodeReport) -> b
     let states: Vec<_> = nodes.iter().map(|node| node.state.clone()).collect();
     move |node| {
         let NodeInfo { name, role, .. } = &node.state.info;
-        let others = states.iter().filter(|other| other.info.name != *name);
-        !node.state.alive || ailing == usize::from(is_ailing(node)) && role.is_filled_by(others)
+        !node.state.alive
+            || ailing == usize::from(is_ailing(node)) && role.is_filled_by(states.iter(), Some(name))
     }
 }
 

@@ -129,8 +129,12 @@ pub async fn go_on(State(gateway): Shared, _: Admin) -> Result<Json<GoneOn>> {
     let is_unheard =
         |node: &NodeReport| node.vitals.versions.is_none() && silent.contains(&node.state.info.name);
     let without = roll.keepers().filter(|node| !node.state.alive || is_unheard(node));
-    let can_wake = Role::Log.is_filled_by(roll.nodes.iter().map(|node| &node.state));
-    let lack = (!can_wake).then(|| "no database can wake until log nodes take work on three machines".into());
+    let states = roll.nodes.iter().map(|node| &node.state);
+    let zones =
+        if tidewell_wire::fleet::log_zones_min(states.clone()) > 0 { ", in at least two zones" } else { "" };
+    let can_wake = Role::Log.is_filled_by(states, None);
+    let lack = (!can_wake)
+        .then(|| format!("no database can wake until log nodes take work on three machines{zones}"));
     match roll.waiting().or(lack) {
         Some(waiting) => Err(Failure::conflict("CONFLICT", format_args!("even so, {waiting}"))),
         None => Ok(Json(GoneOn { without: without.map(|node| node.state.info.name.to_string()).collect() })),
