@@ -21,6 +21,8 @@ Until then it goes by a row that it has worked out itself, which no other node s
 **Rejected.** The first design had the heir return its segment, and the owner propose. The owner could then call the move off one round trip later. But the heir would hold a segment whose fate it couldn't ask for, and both would need new states. Step 1 covers the same faults.
 
 **Left.** If the catalog stops between step 1 and the command's answer, neither compute can know who owns the database. An heir that dies after step 1 leaves it idle. Drains still suspend, as do moves before version 8.
+Both ways round that wait were run on the log simulator, and are the teeth named "Hand-over". An heir that serves unanswered gives two writers in one term. An owner that serves again acknowledges commits after it has been replaced.
+`a_database_outlasts_an_outage_of_the_catalog_that_begins_during_its_move` is expected to fail.
 
 **Cost.** A move holds requests for one more round trip and one read of the catalog.
 
