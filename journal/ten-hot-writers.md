@@ -54,7 +54,15 @@ At first, records stood at their limit of 500 MB, because checkpoints were slow 
 
 **The second row is a limit that remains.** Its compute was too small for the indexes, which grow quickly as an import's full leaves split. It missed 167 pages a MB, and with no tier to speak of, nearly every commit waited for the store.
 With the compute's default of 1 GB, before these changes, it missed 2,200 pages a MB, and the writers got a third of their rate. In all those runs the page server's cache was at its least, 335 MB.
-Warm-ups had fetched 300 to 440 MB, and keep what the tier refuses for ten minutes. That case wasn't run with a large tier.
+Warm-ups had fetched 300 to 440 MB, and keep what the tier refuses for ten minutes.
+**That wait is the store's latency, and no hang.** Two databases each had 60 MB of random keys, with 8 MB of cache on the compute and 16 on the page server. Each commit added 50 keys, and each cell is of 12 commits in one run.
+
+| the store's latency | 25 ms | 100 ms | 400 ms |
+| --- | --- | --- | --- |
+| median and longest commit with no tier, ms | 210, 240 | 370, 570 | 1,270, 2,080 |
+| with a tier of 2,000 MB | 60, 150 | 50, 60 | 40, 60 |
+
+No commit failed, and the counts of rows and integrity checks were right from cold. The run of ten writers wasn't repeated with a large tier.
 
 ## CPU
 

@@ -14,6 +14,8 @@ const PAGE_BLOCKING_THREADS_MAX: usize = 12;
 /// A storm turns a page server's cache over every second, and memory costs far more to get back from the kernel than to
 /// fill. So the allocator waits this long to return what is freed, and four times as long for whole stretches.
 const PAGE_PURGE_DELAY_MS: std::ffi::c_long = 10_000;
+/// A smaller budget has no room for what is kept so, nor for the unused parts of huge pages.
+const PAGE_ROOMY_BYTES: u64 = 1 << 30;
 
 #[derive(clap::Parser)]
 pub enum Role {
@@ -53,6 +55,9 @@ pub fn run(role: Role) -> Result<()> {
     if matches!(role, Role::Gateway(_) | Role::Page(_) | Role::Store(_)) {
         widen_file_table()?;
     }
+    if let Role::Page(arguments) = &role {
+        fit_allocator(arguments.options.budget_bytes());
+    }
     serve(role, async { _ = signal(SignalKind::terminate()).expect("SIGTERM can be caught").recv().await })
 }
 
@@ -69,12 +74,22 @@ pub fn serve(role: Role, terminated: impl Future<Output = ()>) -> Result<()> {
         // A commit waits for a log node, and as a rule not for a page server. But one that misses a page waits with the
         // write lock held, so a page server keeps its share of the CPU. See journal/starvation.md.
         Role::Page(arguments) => {
-            mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PAGE_PURGE_DELAY_MS);
             Arguments { never_preempts: true, blocking_threads_max: PAGE_BLOCKING_THREADS_MAX, ..arguments }
                 .run(async |node, options| tidewell_page::run(node, options, TREE_SHAPE, follow_route).await)
         }
         Role::Catalog(arguments) => outlast_disk(arguments.run(tidewell_catalog::run)),
         Role::Store(arguments) => outlast_disk(arguments.run(tidewell_store::run)),
+    }
+}
+
+fn fit_allocator(budget_bytes: u64) {
+    let is_roomy = budget_bytes >= PAGE_ROOMY_BYTES;
+    mimalloc::option_set(
+        mimalloc::sys::mi_option_purge_delay,
+        if is_roomy { PAGE_PURGE_DELAY_MS } else { 0 },
+    );
+    if !is_roomy {
+        rustix::thread::disable_transparent_huge_pages(true).ok();
     }
 }
 

@@ -295,6 +295,10 @@ impl Store {
         self.class.serves_a_statement() && self.shared.scheduler.has_room_for(self.tenant, bytes)
     }
 
+    pub fn work_bytes(&self) -> u64 {
+        self.shared.options.work_bytes
+    }
+
     pub fn warm_bytes(&self) -> u64 {
         self.shared.options.warm_bytes
     }

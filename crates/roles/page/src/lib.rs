@@ -35,6 +35,10 @@ use tidewell_wire::fleet::Role;
 
 use crate::server::Server;
 
+/// What the process takes for its code, threads and connections.
+const OWN_BYTES: u64 = 64 << 20;
+const INGEST_MB_MIN: u64 = 4;
+
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
     /// Memory for heads, layers and warm-ups read from the store. With --ingest-mb, this is the server's budget
@@ -47,8 +51,8 @@ pub struct Options {
     /// The most that is written to that disk in a second
     #[arg(long, value_name = "MB", default_value_t = 500, value_parser = clap::value_parser!(u64).range(1..))]
     pub disk_write_mb_s: u64,
-    /// Memory for records that no checkpoint holds yet. Large checkpoints borrow from both
-    #[arg(long, value_name = "MB", default_value_t = 640, value_parser = clap::value_parser!(u64).range(4..))]
+    /// Memory for records that no checkpoint holds yet, up to a third of the budget. Large checkpoints borrow from both
+    #[arg(long, value_name = "MB", default_value_t = 640, value_parser = clap::value_parser!(u64).range(INGEST_MB_MIN..))]
     pub ingest_mb: u64,
     /// The most of a database that is fetched ahead of a session, while the link has room for it
     #[arg(long, value_name = "MB", default_value_t = tidewell_layer_reader::StoreOptions::WARM_MB)]
@@ -70,8 +74,13 @@ pub struct Options {
 }
 
 impl Options {
-    fn budget_bytes(&self) -> u64 {
+    pub fn budget_bytes(&self) -> u64 {
         (self.cache_mb + self.ingest_mb) << 20
+    }
+
+    /// A record is copied for its upload, and again for its checkpoint.
+    fn ingest_bytes(&self) -> u64 {
+        (self.budget_bytes().saturating_sub(OWN_BYTES) / 3).clamp(INGEST_MB_MIN << 20, self.ingest_mb << 20)
     }
 
     /// Half an hour by default. S3 refuses a request 15 minutes after it was signed.

@@ -71,7 +71,7 @@ impl Server {
         shape: TreeShape,
         guide: Guide,
     ) -> anyhow::Result<Arc<Self>> {
-        let ingest_bytes = options.ingest_mb << 20;
+        let ingest_bytes = options.ingest_bytes();
         let limits = StoreOptions {
             hedge: !options.no_hedge,
             memory_bytes: options.budget_bytes(),

@@ -14,12 +14,16 @@ async fn small_server() -> Cluster {
     start(&[&budget[..], &["--page-servers", "1"]].concat()).await
 }
 
-/// The allocator may keep some more for a moment.
-fn assert_kept_its_budget(cluster: &Cluster) {
+fn peak_mb(cluster: &Cluster) -> u64 {
     let pid = cluster.node(&cluster.names("page")[0]).pid;
     let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
     let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB"));
-    let peak_mb = peak.unwrap().parse::<u64>().unwrap() >> 10;
+    peak.unwrap().parse::<u64>().unwrap() >> 10
+}
+
+/// The allocator may keep some more for a moment.
+fn assert_kept_its_budget(cluster: &Cluster) {
+    let peak_mb = peak_mb(cluster);
     assert!(peak_mb <= BUDGET_MB * 3 / 2, "{peak_mb} MB");
 }
 
@@ -30,6 +34,21 @@ async fn branch_at_once(cluster: &Cluster, count: usize, position: u64) {
         api.post("databases", json!({"name": format!("b{n}"), "from": from})).await;
     };
     stream::iter(0..count).for_each_concurrent(None, branch).await;
+}
+
+#[tokio::test]
+async fn writers_of_random_keys_fit_in_a_very_small_budget() {
+    let budget = ["--node-option", "page=--cache-mb=32", "--node-option", "page=--ingest-mb=96"];
+    let cluster = start(&[&budget[..], &["--page-servers", "1"]].concat()).await;
+    let insert = "WITH n (i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n LIMIT 1000) INSERT INTO t SELECT randomblob(900) FROM n";
+    for name in ["a", "b", "c"] {
+        let database = cluster.api().create(name).await;
+        database.run("CREATE TABLE t (k PRIMARY KEY) WITHOUT ROWID").await;
+        for _ in 0..32 {
+            database.run(insert).await;
+        }
+    }
+    assert!(peak_mb(&cluster) <= 128 * 3 / 2, "{} MB", peak_mb(&cluster));
 }
 
 #[tokio::test]
