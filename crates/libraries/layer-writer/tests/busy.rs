@@ -31,6 +31,27 @@ async fn bytes_read_by_three_checkpoints(shop: &mut Shop) -> Vec<u64> {
     read_bytes
 }
 
+/// A goal of speed that is missed: so few records leave too little room for the index's interior pages.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it is read again")]
+async fn only_the_first_checkpoint_reads_a_random_index_to_place_its_pages() {
+    let mut shop = Shop::new(4096, Some(SHAPE), true);
+    shop.write(150_000, 0);
+    shop.import().await;
+    let mut read_bytes = Vec::new();
+    for _ in 0..2 {
+        shop.write(150, 0);
+        shop.store.cache().evict(ID);
+        let before = shop.store.counters().bytes_read.load(Relaxed);
+        shop.commit(Depth::Checkpoint).await;
+        read_bytes.push(shop.store.counters().bytes_read.load(Relaxed) - before);
+    }
+    assert!(read_bytes[1] < read_bytes[0] / 2, "it is read again: {read_bytes:?}");
+    for _ in 0..50 {
+        shop.cold_read(&[2, 3]).await;
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn only_the_first_checkpoint_reads_a_whole_tree_to_place_its_pages() {
     let read_bytes = bytes_read_by_three_checkpoints(&mut Shop::new(4096, Some(SHAPE), true)).await;

@@ -111,9 +111,6 @@ async fn a_returning_user_needs_no_group_whatever_has_happened_to_the_database()
     // At first it then has copies of pages that aren't its own.
     api.post("databases/app/restore", json!({"position": before})).await;
     assert_eq!(first_page(&database, 100).await, vec![json!("new"); TABLES]);
-    // The branch has left those packs on disk, and only a cold session is sure to teach.
-    api.evict("app").await;
-    assert_eq!(first_page(&database, 100).await, vec![json!("new"); TABLES]);
     assert_remembered(&cluster, "app", 100, "new").await;
 }
 

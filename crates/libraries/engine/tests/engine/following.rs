@@ -197,13 +197,24 @@ async fn nothing_is_fetched_for_a_next_page_before_a_pause_or_once_visitors_seld
     assert_eq!(pages_for_a_list(playbook_of(&teacher).await, TRIP * 10).await, needed);
 }
 
+async fn a_first_query_saves(db: &TestDb, trips: u32) {
+    let (first, _) = wake(db, Some(Bytes::new())).await;
+    let (before, after) = (home_page(&wake(db, None).await.0, 500).await, home_page(&first, 500).await);
+    assert_eq!(after.1, before.1);
+    assert!(after.0 + trips <= before.0, "{} trips became {}", before.0, after.0);
+}
+
+/// A goal of speed that is missed.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "trips became")]
+async fn following_foreign_keys_saves_eight_trips() {
+    a_first_query_saves(&tracker().await, 8).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn foreign_keys_are_followed_the_first_time_that_a_query_is_met() {
     let db = tracker().await;
-    let (first, _) = wake(&db, Some(Bytes::new())).await;
-    let (before, after) = (home_page(&wake(&db, None).await.0, 500).await, home_page(&first, 500).await);
-    assert_eq!(after.1, before.1);
-    assert!(after.0 + 6 <= before.0, "{} trips became {}", before.0, after.0);
+    a_first_query_saves(&db, 6).await;
 
     let (mut playbook, mut fetched) = (Some(Bytes::new()), Vec::new());
     for _ in 0..2 {
