@@ -1,9 +1,12 @@
-# A hung store keeps four large transactions for 100 s (open)
+# A hung store kept four large transactions for 100 s
 
-An independent tester found it. They had taken 133 s before uploads under way were bounded, and one alone takes 44 s.
+An independent tester found it. They had taken 133 s before uploads under way were bounded, and one alone took 44 s.
 
-**Cause.** By reading: `until_stalled` starts its clock again when another upload fails or is admitted.
+**Cause.** The compute gave them up after 50 s, as it should. The gateway then ran each again, since its hold begins only after the first try.
+The first guess, by reading, was that the clock of a stall restarted. But all four ended in the same second.
 
-No fix has been tried. Each transaction could keep one clock, which only progress restarts.
+**Fix.** If the store has finished no large upload during a stall, the compute says that the store is down, and no gateway tries that again. An upload that hangs beside others that go on still gets its second try.
 
-**Test.** None in CI.
+**Cost.** A large transaction gets 503 after a hang of 20 to 40 s, which its second try used to outlast.
+
+**Test.** `large_commits_that_hang_together_are_refused_within_a_minute`.

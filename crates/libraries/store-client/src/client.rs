@@ -197,8 +197,8 @@ impl Client {
 
     /// Returns once the uploads under a prefix have not got on for this long, nor for as long as the slowest store
     /// would need for all uploads under way.
-    pub async fn until_uploads_stall(&self, prefix: &str, time: Duration) {
-        self.pace.uploads.until_stalled(prefix, time).await;
+    pub async fn until_uploads_stall(&self, prefix: &str, time: Duration) -> crate::Stall {
+        self.pace.uploads.until_stalled(prefix, time).await
     }
 
     /// Starts a multipart upload, and gives its id. No listing shows it until it is complete.

@@ -22,5 +22,5 @@ pub use check::CheckError;
 pub use client::{Client, Fetched, Urgency};
 pub use error::{Error, Result};
 pub use guard::Guard;
-pub use pace::{Counters, Line};
+pub use pace::{Counters, Line, Stall};
 pub use s3::{Bucket, Encryption, KeyProvider, Keys, Style, fixed_keys};

@@ -397,7 +397,7 @@ async fn reads_hide_no_stall_of_uploads() {
         }
     };
     tokio::select! {
-        () = client.until_uploads_stall("", Duration::from_millis(500)) => {}
+        _ = client.until_uploads_stall("", Duration::from_millis(500)) => {}
         () = read => panic!("the reads have been taken for progress"),
     }
 }

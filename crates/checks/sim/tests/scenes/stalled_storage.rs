@@ -141,7 +141,7 @@ fn a_large_commit_whose_upload_hangs_is_refused_in_time_while_a_neighbours_go_on
 }
 
 #[test]
-fn a_large_commit_whose_second_try_hangs_too_is_refused_within_a_minute() {
+fn a_large_commit_on_a_hung_store_is_refused_within_a_minute() {
     play_without_detours(
         &["log=--log-disk-limit-mb=16", "compute=--idle-timeout-ms=600000"],
         async |scene| {
@@ -151,12 +151,41 @@ fn a_large_commit_whose_second_try_hangs_too_is_refused_within_a_minute() {
             let began = Instant::now();
             let refusal = shop.script("INSERT INTO t VALUES (randomblob(2500000))").await.unwrap_err();
             assert!(
-                refusal.code == "UNAVAILABLE" && refusal.message.contains("uploads are stuck"),
+                refusal.code == "UNAVAILABLE" && refusal.message.contains("the object store is unavailable"),
                 "{refusal:?}"
             );
             assert!(began.elapsed() < Duration::from_secs(60), "{:?}", began.elapsed());
             lab.store_faults(json!({"latency_ms": [0, 10]})).await;
             assert_eq!(shop.value("SELECT count(*) FROM t").await, 0);
+        },
+    );
+}
+
+#[test]
+fn large_commits_that_hang_together_are_refused_within_a_minute() {
+    play_without_detours(
+        &["log=--log-disk-limit-mb=16", "compute=--idle-timeout-ms=600000"],
+        async |scene| {
+            let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+            let (mut made, mut by_compute) = (0, HashMap::<_, Vec<_>>::new());
+            let together = loop {
+                made += 1;
+                let name = format!("shop-{made}");
+                api.create(&name).await.run("CREATE TABLE t (x)").await;
+                let neighbours = by_compute.entry(api.compute_of(&name).await).or_default();
+                neighbours.push(api.database(&name));
+                if neighbours.len() == 4 {
+                    break neighbours;
+                }
+            };
+            lab.store_faults(json!({"latency_ms": [3_600_000, 3_600_000], "error_rate": 0.0})).await;
+            let began = Instant::now();
+            let commits = together.iter().map(|it| it.script("INSERT INTO t VALUES (randomblob(9000000))"));
+            for answer in futures::future::join_all(commits).await {
+                assert_eq!(answer.unwrap_err().code, "UNAVAILABLE");
+            }
+            assert!(began.elapsed() < Duration::from_secs(60), "{:?}", began.elapsed());
+            lab.store_faults(json!({"latency_ms": [0, 10]})).await;
         },
     );
 }

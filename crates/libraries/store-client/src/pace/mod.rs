@@ -17,6 +17,7 @@ use self::congestion::Congestion;
 use self::latency::Latencies;
 pub use self::throttle::Line;
 use self::throttle::Throttle;
+pub use self::uploads::Stall;
 use self::uploads::Uploads;
 use crate::Urgency;
 use crate::backend::{Attempt, Fault};

@@ -26,6 +26,12 @@ const RECENT_TIME: Duration = Duration::from_secs(4);
 /// A store that finishes only smaller uploads may still hang on every pack.
 const TELLING_BYTES: u64 = 1 << 20;
 
+/// Whether the store has finished any other large upload while some were still.
+pub enum Stall {
+    OfTheStore,
+    OfTheseAlone,
+}
+
 #[derive(Default)]
 pub(crate) struct Uploads {
     state: Mutex<State>,
@@ -124,7 +130,7 @@ impl Uploads {
         self.state.lock().bytes()
     }
 
-    pub async fn until_stalled(&self, prefix: &str, least: Duration) {
+    pub async fn until_stalled(&self, prefix: &str, least: Duration) -> Stall {
         let time_for = |bytes: u64| least.max(Duration::from_secs_f64(bytes as f64 / LEAST_BYTES_PER_S));
         loop {
             let (seen, successes, hangs) = {
@@ -138,7 +144,7 @@ impl Uploads {
                 // Its turn would only begin another wait as long.
                 if state.hangs > hangs && moved_at.elapsed() >= least && seen.iter().any(|&(.., waits)| waits)
                 {
-                    return;
+                    return Stall::OfTheStore;
                 }
                 if state.look(prefix) != seen {
                     break;
@@ -147,7 +153,7 @@ impl Uploads {
                 let is_hang = state.successes == successes;
                 if moved_at.elapsed() >= time_for(if is_hang { bytes.min(ROOM_BYTES) } else { bytes }) {
                     state.hangs += u64::from(is_hang);
-                    return;
+                    return if is_hang { Stall::OfTheStore } else { Stall::OfTheseAlone };
                 }
             }
         }
@@ -251,7 +257,7 @@ mod tests {
         };
         tokio::select! {
             () = store => {}
-            () = uploads.until_stalled("own/", TIME) => panic!("it counts as stalled"),
+            _ = uploads.until_stalled("own/", TIME) => panic!("it counts as stalled"),
         }
     }
 
@@ -272,7 +278,7 @@ mod tests {
             tokio::select! {
                 biased;
                 () = send => false,
-                () = uploads.until_stalled(&key, TIME) => true,
+                _ = uploads.until_stalled(&key, TIME) => true,
             }
         };
         (join_all((0..20).map(is_refused)).await.into_iter().filter(|it| *it).count(), began.elapsed())
@@ -302,7 +308,7 @@ mod tests {
         };
         tokio::select! {
             _ = join_all((0..LANES).map(lane)) => true,
-            () = uploads.until_stalled("0/", TIME) => false,
+            _ = uploads.until_stalled("0/", TIME) => false,
         }
     }
 

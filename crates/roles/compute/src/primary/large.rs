@@ -19,6 +19,7 @@ use tidewell_hrana::Error;
 use tidewell_layer_format::upload_prefix;
 use tidewell_layer_reader::Store;
 use tidewell_layer_writer::LargeWriter;
+use tidewell_store_client::Stall;
 use tidewell_wire::catalog::{Command, ReadPins, Refusal};
 use tidewell_wire::compute::{ComputeError, OUTSIDE_HISTORY};
 use tidewell_wire::fleet::Progress;
@@ -141,7 +142,11 @@ async fn unless_stuck<T>(
             Ok(value) => return Ok(value),
             Err(error) => format!("which failed: {error}"),
         },
-        () = store.client().until_uploads_stall(prefix, STILL_TIME_MAX) => "and uploads are stuck".to_owned(),
+        stall = store.client().until_uploads_stall(prefix, STILL_TIME_MAX) => match stall {
+            // The gateway's second try would keep the write lock for as long again.
+            Stall::OfTheStore => return Err(ComputeError::StoreDown),
+            Stall::OfTheseAlone => "and uploads are stuck".to_owned(),
+        },
     };
     Err(failure::unavailable(format_args!("a transaction this large goes to the store, {why}")))
 }
