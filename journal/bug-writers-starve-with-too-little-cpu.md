@@ -1,12 +1,18 @@
-# A busy database's writers starve when the cluster has far too little CPU
+# Writers starve with too little CPU (open)
 
-Open. Found by the project's own fault run, with the whole cluster on one core.
+The fault run found it. [Two earlier rounds](starvation.md) mended a dozen causes.
 
-**How it shows.** One database's writers wait or are refused for over a minute. Nothing is lost.
+**The attempt.** Lock holders spent nearly all their time waiting for pages. A transaction that its request began now [gives the lock up](bug-slow-lock-holder-starves-other-writers.md) in three more cases. The three starved runs were then made again at 539cc4a7, each for 600 s with power cuts.
+Each had one core, which it shared with builds and other clusters. Earlier runs had a core to themselves.
 
-**Cause.** That core commits 40 to 70 transactions a second, of 400 requests that are offered, so most must be refused whatever is done. What can be mended is one database getting no turn at all, behind a lock holder that waits for pages.
+| seed | the machine's load, on 32 cores | result |
+| --- | --- | --- |
+| 4234026092 | 50 to 90 | every promise held |
+| 4234026093 | up to 270 | **failed** `Progress` twice: the nodes weren't healthy 120 s after a heal |
+| 4234026094 | the same | **failed** once, for one log node. It found even its link to itself slow, and its calls to the catalog timed out |
 
-**Attempts.** [Two rounds of changes](starvation.md) made the three known seeds pass. Since then, most holders [give the lock up](bug-slow-lock-holder-starves-other-writers.md) after 5 s. A transaction of several requests can't, and the time of its fetches grows with the shortage.
-The starved run hasn't been repeated since.
+No run lost a commit or gave a wrong answer.
 
-**Test.** CI has none: it takes ten minutes on a core of its own.
+**Why it stays.** Fifteen nodes and their clients had a fraction of one core. No design keeps a bound in seconds on an arbitrarily small share of CPU. Excess work is refused, as 5,946 writes were in the first run.
+
+**Test.** `taskset -c 0 tidewell-faults run --seed 4234026093 --seconds 600 --power-loss`, beside other work on that core. CI doesn't run it. The expected failure for a transaction of several requests shows the one cause that is known to be left.

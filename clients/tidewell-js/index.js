@@ -47,7 +47,7 @@ class Watched extends Promise {
 
 /**
  * @typedef {(name: string, listener: (error: unknown) => void) => void} Subscription
- * @typedef {{ on: Subscription, off: Subscription, listenerCount: (name: string) => number }} Emitter
+ * @typedef {{ prependListener: Subscription, off: Subscription, listenerCount: (name: string) => number }} Emitter
  */
 
 /** Finds the failures of a transaction's statements that nothing has caught. */
@@ -91,14 +91,17 @@ class Failures {
     const scope = /** @type {Partial<EventTarget> & { process?: Partial<Emitter> }} */ (globalThis);
     const note = (/** @type {unknown} */ error) => void this.#unhandled.add(error);
     const noteEvent = (/** @type {Event} */ event) => note("reason" in event && event.reason);
-    // A first listener for rejections would keep Node from ending at them.
-    const name = scope.process?.listenerCount?.("unhandledRejection")
-      ? "unhandledRejection"
-      : "uncaughtExceptionMonitor";
-    scope.process?.on?.(name, note);
+    const [{ process }, name] = [scope, "unhandledRejection"];
+    const noteRejection = (/** @type {unknown} */ error) => {
+      note(error);
+      process?.off?.(name, noteRejection);
+      // With no listener Node would have ended or warned, as its options say.
+      if (!process?.listenerCount?.(name)) Promise.reject(error);
+    };
+    process?.prependListener?.(name, noteRejection);
     scope.addEventListener?.("unhandledrejection", noteEvent);
     return () => {
-      scope.process?.off?.(name, note);
+      process?.off?.(name, noteRejection);
       scope.removeEventListener?.("unhandledrejection", noteEvent);
     };
   }

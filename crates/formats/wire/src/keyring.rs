@@ -178,6 +178,12 @@ impl Revocations {
         epoch < self.epoch || serial.is_some_and(is_listed)
     }
 
+    /// Whether only a rebuild's suspension covers such a token. That may have been lifted since, so only a lease can
+    /// speak for it.
+    pub fn only_suspend(&self, epoch: u32, serial: Option<u64>) -> bool {
+        is_suspension(self.epoch) && epoch < self.epoch && !self.cover(self.epoch, serial)
+    }
+
     /// Takes in news, which may come out of order.
     pub fn merge(&mut self, news: &Self) {
         if self.epoch < news.epoch || is_suspension(self.epoch) {

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use parking_lot::{Mutex, RwLock};
 use tidewell_wire::catalog::{Answer, CatalogError};
 use tidewell_wire::keyring::{ReadRevocations, Revocations};
+use tidewell_wire::rebuild::is_suspension;
 
 use crate::Catalog;
 
@@ -128,7 +129,9 @@ impl TeamEpochs {
             None => lease.within(TEAM_LEASE),
         };
         let is_leased = leased.is_some();
-        let revoked = leased.or_else(|| lease.within(Duration::MAX)).unwrap_or_default();
+        // A revocation is for good, but a suspension may have been lifted.
+        let last = || lease.within(Duration::MAX).filter(|it| !is_suspension(it.epoch));
+        let revoked = leased.or_else(last).unwrap_or_default();
         TeamReading { revoked, is_leased }
     }
 

@@ -43,6 +43,7 @@ pub struct Member {
     pub saved: Saved,
     /// A request of the leader's to the store is slow, or has failed.
     pub store_doubted: Notify,
+    pub audit_fetches: crate::archive::Fetches,
     pub leader: RwLock<Option<Arc<Leader>>>,
     pub metrics: Metrics,
 }
@@ -126,6 +127,7 @@ impl Member {
             barrier: Barrier::start(raft.clone(), node.clone()),
             saved: Saved::default(),
             store_doubted: Notify::new(),
+            audit_fetches: Default::default(),
             leader: RwLock::default(),
             node,
             raft,

@@ -21,13 +21,14 @@ impl KnownTeam {
         self.revoked.lock().clone()
     }
 
-    /// Whether such a token is revoked, if this is a primary that has read its team. A rebuild's suspension may have
-    /// been lifted since, so only a lease can speak for that.
+    pub fn is_suspended(&self) -> bool {
+        is_suspension(self.revoked.lock().epoch)
+    }
+
+    /// Whether such a token is revoked, if this is a primary that has read its team and can tell.
     pub fn has_revoked(&self, team: u64, epoch: u32, serial: u64) -> Option<bool> {
-        let revoked = self.revoked.lock();
-        let is_only_suspended = is_suspension(revoked.epoch)
-            && epoch < revoked.epoch
-            && !revoked.cover(revoked.epoch, Some(serial));
-        (self.id.get() == Some(&team) && !is_only_suspended).then(|| revoked.cover(epoch, Some(serial)))
+        let (revoked, serial) = (self.revoked.lock(), Some(serial));
+        (self.id.get() == Some(&team) && !revoked.only_suspend(epoch, serial))
+            .then(|| revoked.cover(epoch, serial))
     }
 }

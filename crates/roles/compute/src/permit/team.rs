@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use tidewell_node::TeamReading;
+use tidewell_node::{TEAM_LEASE, TeamReading};
 use tidewell_wire::compute::ComputeError;
 use tidewell_wire::keyring::{ReadRevocations, Revocations};
 use tidewell_wire::team::VouchForTeam;
@@ -38,7 +38,8 @@ pub async fn follow(database: &Database) -> ! {
     known.note(&revoked);
     known.id.set(id).expect("only this sets it");
     loop {
-        sleep(READ_AGAIN_EVERY).await;
+        // Nobody tells it when a suspension is lifted.
+        sleep(if known.is_suspended() { TEAM_LEASE / 2 } else { READ_AGAIN_EVERY }).await;
         if let Ok(revoked) = Box::pin(database.commons.teams.leased(&name, id)).await {
             known.note(&revoked);
         }
@@ -68,9 +69,10 @@ pub async fn has_revoked(
     if is_leased || last.cover(epoch, serial) {
         return Ok(last.cover(epoch, serial));
     }
+    let vouched = async { ask_primary(database, id).await.filter(|it| !it.only_suspend(epoch, serial)) };
     let current = tokio::select! {
         biased;
-        Ok(Some(vouched)) = timeout(VOUCH_TIME_MAX, ask_primary(database, id)) => vouched.into(),
+        Ok(Some(vouched)) = timeout(VOUCH_TIME_MAX, vouched) => vouched.into(),
         leased = teams.leased(name, id) => leased.map_err(failure::unavailable)?,
     };
     Ok(current.cover(epoch, serial))

@@ -98,8 +98,8 @@ pub async fn accept_rebuild(
     };
     let accepted = gateway.durably(free).await?;
     if tokens == Some(OldTokens::Keep) && hold.suspends_tokens {
-        // Until then a node may go by a team's suspended epoch.
-        tokio::time::sleep(TEAM_LEASE).await;
+        // Until then a node may go by a team's suspended epoch, and a primary may not have read it again.
+        tokio::time::sleep(2 * TEAM_LEASE).await;
     }
     Ok(Json(accepted.into()))
 }

@@ -61,3 +61,29 @@ async fn tokens_and_deletion_wait_for_the_operator_and_nodes_start_again_by_them
     assert!(succeeds(&mut rebuild(&["accept", "--allow-deletion"])).await.contains("holds nothing"));
     eventually("the erased objects have gone", async || keys(&bucket, &erased).await.is_empty()).await;
 }
+
+#[tokio::test]
+async fn kept_tokens_outlast_the_catalog_on_a_database_that_woke_while_they_were_suspended() {
+    let cluster = start(&["--idle-timeout-ms", "600000"]).await;
+    let api = cluster.api();
+    let team = with_new_token(&api, "teams", json!({"name": "acme"})).await;
+    let named = with_new_token(&team, "tokens", json!({"name": "app", "access": "read_write"})).await;
+    for name in ["shop", "deleted"] {
+        create(&team, name).await;
+        api.evict(name).await;
+    }
+    let saved = backup(&cluster).await;
+    api.delete("deleted").await;
+    lose_the_catalog(&cluster, &saved).await;
+    let members = start_members(&cluster, &[]);
+    until_it_serves(&api).await;
+    api.wait_until_healthy().await;
+    assert_eq!(api.database("shop").value("SELECT x FROM t").await, 1);
+
+    api.post("rebuild/accept", json!({"tokens": "keep"})).await;
+    drop(members);
+    tokio::time::sleep(2 * tidewell_node::TEAM_LEASE).await;
+    for token in [team, named] {
+        assert_eq!(token.database("shop").value("SELECT x FROM t").await, 1);
+    }
+}

@@ -263,3 +263,22 @@ async fn a_silent_socket_is_pinged() {
         socket.close();"#;
     succeeds(&mut script("silent.js", source, &cluster).await).await;
 }
+
+#[tokio::test]
+async fn a_socket_owes_only_a_few_pongs_however_many_streams_wait_for_one() {
+    let (cluster, _) = shop(&[]).await;
+    let source = r#"import assert from "node:assert/strict"; import { ready } from "./sockets.js";
+        const socket = await ready(undefined, ["hrana2"]), pong = socket.pong, owed = [];
+        socket.pong = (...frame) => owed.push(frame);
+        for (let stream_id = 1; stream_id <= 50; stream_id++) {
+          await socket.ask("open_stream", { stream_id });
+          socket.tell("sequence", { stream_id, sql: "BEGIN; SELECT 1; COMMIT" });
+        }
+        assert.equal((await socket.run("SELECT 1")).response.type, "execute");
+        assert.ok(owed.length > 0 && owed.length < 30, `it owes ${owed.length} pongs`);
+        socket.pong = pong;
+        for (const frame of owed) socket.pong(...frame);
+        for (let heard = 0; heard < 50; heard++) assert.equal((await socket.hear()).response.type, "sequence");
+        socket.close();"#;
+    succeeds(&mut script("owed.js", source, &cluster).await).await;
+}

@@ -32,8 +32,6 @@ const STREAM_REQUESTS: usize = 4;
 /// The other requests in flight hold at most this much, and reading stops until some are answered. The rest of a
 /// large one is charged to the gateway's budget, so that one alone can't stop the socket.
 const IN_FLIGHT_BYTES: usize = 8 << 20;
-/// Proxies close a socket that is silent for a minute, and some clients never reconnect.
-const PING_EVERY_MAX: Duration = Duration::from_secs(20);
 /// What a stream with no request takes.
 const STREAM_BYTES: usize = 4096;
 const MESSAGES_PER_TURN: u64 = 16;
@@ -105,14 +103,8 @@ impl Connection {
     pub async fn run(mut self, mut intake: Intake) {
         let (gateway, outbox) = (self.socket.gateway.clone(), self.socket.outbox.clone());
         let socket = self.socket.clone();
-        let keep_alive = async move {
-            loop {
-                sleep(socket.gateway.bodies.stall_time.min(PING_EVERY_MAX)).await;
-                socket.ping().await;
-            }
-        };
         let closing = tokio::select! {
-            never = keep_alive => never,
+            never = socket.keep_pinging() => never,
             closing = self.read(&mut intake) => closing.err(),
             () = outbox.closed() => None,
         };

@@ -8,12 +8,13 @@ mod channel;
 mod connection;
 mod intake;
 mod oversized;
+mod pings;
 mod stored;
 mod stream;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use axum::body::Body;
@@ -65,9 +66,8 @@ struct Socket {
     protobuf: bool,
     /// It speaks version 1 or 2.
     is_blind: bool,
-    /// How many pings have been numbered.
-    pings: AtomicU64,
-    /// The latest that the client has answered.
+    pings: pings::Pings,
+    /// The latest ping that the client has answered.
     pong: watch::Sender<u64>,
     /// The client didn't wait for its latest stream to open before it sent a request on it.
     is_ahead: Arc<AtomicBool>,
@@ -107,7 +107,7 @@ pub async fn upgrade(
         min_position,
         protobuf,
         is_blind: chosen.is_none_or(|chosen| !chosen.starts_with("hrana3")),
-        pings: AtomicU64::new(0),
+        pings: Default::default(),
         pong: watch::Sender::new(0),
         is_ahead: Arc::default(),
         allowance: Allowance::default(),
@@ -183,13 +183,6 @@ impl Socket {
 
     fn keep(&self, payer: Payer, bytes: usize) -> Result<Charge> {
         self.gateway.bodies.charge_kept(&self.allowance, payer, bytes)
-    }
-
-    /// Gives the ping's number. Whatever arrives before its pong was sent before the client read what follows the ping.
-    async fn ping(&self) -> u64 {
-        let number = self.pings.fetch_add(1, Relaxed) + 1;
-        self.outbox.send((Message::Ping(number.to_be_bytes().to_vec().into()), Share::default())).await.ok();
-        number
     }
 
     /// Does nothing if the socket has gone.

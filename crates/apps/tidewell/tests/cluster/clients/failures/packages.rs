@@ -12,6 +12,15 @@ async fn the_javascript_package_commits_whole_or_not_at_all() {
 }
 
 #[tokio::test]
+async fn it_does_so_where_node_only_warns_of_unhandled_rejections() {
+    for mode in ["warn", "warn-with-error-code"] {
+        let (node, ..) = installed().await;
+        let command = format!("node --unhandled-rejections={mode} only-warned.js");
+        assert_eq!(run(node, &command, OUTCOME).await, ("ok".into(), "0,0 0".into()));
+    }
+}
+
+#[tokio::test]
 async fn the_javascript_package_sends_no_task_of_a_failed_transaction() {
     let (node, ..) = installed().await;
     let (said, sum) = run(node, "node traced.js tidewell", "SELECT sum(n) FROM accounts").await;
