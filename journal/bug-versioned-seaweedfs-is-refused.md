@@ -10,4 +10,6 @@ Found by an independent tester. The check at a cluster's start failed.
 
 **Test.** `a_listing_after_a_key_lacks_that_key_though_the_store_gives_it`.
 
-**Small pages.** `small_pages` runs the client on MinIO and SeaweedFS, with and without versions, and with pages of one and two keys. With pages of one, versioned SeaweedFS kept a deleted `KEY` while `KEY.parts` stayed, probably since it lists those two out of order. It keeps neither if both are deleted, as in an erasure.
+**Small pages.** `small_pages` runs the client on MinIO and SeaweedFS, with and without versions, and with pages of one and two keys. With pages of one, versioned SeaweedFS kept a deleted `KEY` while `KEY.parts` stayed. It keeps neither if both are deleted, as in an erasure.
+The client was made to read on past any key that extends a wanted one, which changed nothing. Raw listings then showed why: SeaweedFS sorts only within a page, and leaves out some or all of `KEY`'s versions when a page ends at `KEY.parts`. With pages of one, none of the three markers and two prefixes that were tried showed any.
+`seaweedfs_erases_an_object_whose_marker_of_parts_stays` is an expected failure. Asking for each deleted key's version by `HEAD` hasn't been tried.

@@ -35,6 +35,7 @@ A compute drops kept pages at most once in 15 minutes. A database with a lost ob
 ## Left
 
 - To a commit that doesn't ask the store, a loss just before it looks like one just after it, and asking only moves that moment. `a_commit_between_a_loss_and_its_discovery_outlives_a_tier_that_goes_before_that` stays an expected failure.
+  A request in every commit would pass that scene, whose loss comes first. But the object can as well go between the store's answer and the acknowledgement, with the same result. Only a second copy of every page that a commit builds on would outlive that.
 - A page that the head carries counts as the head's, though its pack holds it too.
 
 Later fixes cover [other kinds of damage](bug-known-damage-stops-no-commit.md), [remnants from memory](bug-remnants-in-memory-are-not-saved.md), and [a lost pack of free pages](bug-lost-pack-of-free-pages-stops-a-database.md).

@@ -172,7 +172,7 @@ async fn start_minio() -> Server {
 #[tokio::test]
 #[ignore = "needs minio"]
 async fn minio() {
-    small_pages::leave_nothing_out(&start_minio().await).await;
+    small_pages::leave_nothing_out(&start_minio().await, true).await;
     let store = start_minio().await;
     every_use_works(&store, &store.url, &[]).await;
 }
@@ -248,9 +248,17 @@ async fn start_seaweedfs() -> Server {
 #[tokio::test]
 #[ignore = "needs weed"]
 async fn seaweedfs() {
-    small_pages::leave_nothing_out(&start_seaweedfs().await).await;
+    small_pages::leave_nothing_out(&start_seaweedfs().await, false).await;
     let store = start_seaweedfs().await;
     every_use_works(&store, &store.url, &[]).await;
+}
+
+/// With pages of one key, no listing of its versions shows that object.
+#[tokio::test]
+#[ignore = "needs weed"]
+#[should_panic(expected = "after a deletion in db/true1/")]
+async fn seaweedfs_erases_an_object_whose_marker_of_parts_stays() {
+    small_pages::leave_nothing_out(&start_seaweedfs().await, true).await;
 }
 
 async fn stand_in(faults: Faults) -> (SocketAddr, TempDir) {

@@ -36,7 +36,8 @@ async fn client(store: &Server, keys_a_page: usize) -> Client {
     .unwrap()
 }
 
-pub async fn leave_nothing_out(store: &Server) {
+/// `keeps_marker` has an object deleted while its marker of parts stays.
+pub async fn leave_nothing_out(store: &Server, keeps_marker: bool) {
     for is_versioned in [false, true] {
         if is_versioned {
             let setting = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
@@ -65,9 +66,10 @@ pub async fn leave_nothing_out(store: &Server) {
                     (0..keys.len()).filter(|&at| listing.contains(&format!("<Key>{}</Key>", keys[at]))),
                 )
             };
-            // An object never goes before its marker of parts. SeaweedFS would then pass over it at the end of a page.
-            client.delete(&[0, 1, 3, 7].map(|at| keys[at].clone())).await.unwrap();
-            assert_eq!(with_versions().await, [2, 4, 5, 6], "{prefix}");
+            let (gone, kept): (Vec<_>, Vec<_>) =
+                (0..keys.len()).partition(|at| [0, 3, 7].contains(at) || *at == 1 && !keeps_marker);
+            client.delete(&Vec::from_iter(gone.into_iter().map(|at| keys[at].clone()))).await.unwrap();
+            assert_eq!(with_versions().await, kept, "after a deletion in {prefix}");
 
             let hidden = format!("{}/tidewell/{}", store.url, keys[4]);
             call(Method::DELETE, &hidden, String::new()).await.unwrap().error_for_status().unwrap();
