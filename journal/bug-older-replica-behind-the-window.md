@@ -1,9 +1,13 @@
-# A `libsql-experimental` replica that falls behind the window fails for good (open)
+# A `libsql-experimental` replica that fell behind the window failed for good
 
 An independent tester found it. A database of 2.5 MB was enough.
 
-**Cause.** `Route::every_page` sends all pages on top of the frames that the replica has, past that client's 4,120.
+**Cause.** `Route::every_page` sent all pages on top of the frames that the replica had, past that client's 4,120.
 
-No fix has been tried. The replica could first be led into an empty generation.
+**Fix.** In a database of up to 4,000 pages, a later generation's start is made void, and the replica is led there without frames. It checkpoints on the way, and gets every page into an empty WAL.
 
-**Test.** The known issue `experimental_replica_behind_the_window_fails_for_good`.
+A void generation's replicas were all led on without frames, which would now have erased more local writes with no error. So one that lacks only the end's frame gets that first.
+
+**Cost.** A replica carries nothing across an end, so all the others of that generation get every page too, and one more generation ends. A larger database keeps the old way, since its up-to-date `libsql-experimental` replicas could not take every page.
+
+**Test.** `an_older_client_with_a_nearly_full_wal_returns_after_the_window`, which failed before. `another_replicas_late_return_hides_no_local_write` guards the end's frame.

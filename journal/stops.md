@@ -27,7 +27,7 @@ Waiting for the backup would do for 4 as well, but replicas would then stop with
 ## A replica that needs every page
 
 It needs frames that no other replica is sent, and there are numbers for those only past a generation's end. So its generation is ended, it gets every page as of that end, and is padded to the end's count plus a multiple of 64.
-If that position has expired, or its token may not read it, it is led on without frames. The starts that it passes are first marked void, so that nobody there is believed.
+If that position has expired, or its token may not read it, it is led on without frames. The starts that it passes are first marked void, so that nobody there is believed. [A small database's replica](bug-older-replica-behind-the-window.md) is led on in that way even if the position is kept.
 
 ## First files and new tokens
 
@@ -35,7 +35,7 @@ A new replica has the count 0. Giving it the generation's start would leave it s
 
 So it gets the newest state, and that stop is marked. From the count 0, the frames up to the last marked stop are one commit. The client compares only a frame's page bytes, so a page's earlier frames keep those, and get the numbers of padding. A token that may not read some stops is served the same way, with zeros for the bytes that were gone by its issue. That is the one case in which a frame differs.
 
-Joining every answer would spare the client a sync to disk for each stop. But libSQL 0.9.10 saves its count after each frame, and if it were killed at a stop inside a commit, it would be believed. That remains for the joined answers.
+Joining every answer would spare the client a sync to disk for each stop. But libSQL 0.9.10 counts each frame as it inserts it, and if an insert failed at a stop inside a commit, it would be believed. That remains for the joined answers.
 
 The first version failed now and then with two workers on a fresh token. A token's issue was rounded up to the second, so one worker got a frame as the newest, and the other got zeros for it. A mark now has the millisecond. A token that a team signs itself still has only `iat`.
 

@@ -9,7 +9,8 @@ async function withLibsql() {
   const options = process.argv[2] === "offline" ? { offline: true, syncInterval: 0.05 } : {};
   const db = createClient({ url: "file:local.db", syncUrl: DATABASE_URL, authToken: DATABASE_TOKEN, ...options });
   const pull = () => db.sync();
-  return { sync: pull, pull, run: async (sql) => (await db.execute(sql)).rows.map((row) => Array.from(row)) };
+  const execute = (sql) => db.execute(sql.includes(":text") ? { sql, args: { text: "named" } } : sql);
+  return { sync: pull, pull, run: async (sql) => (await execute(sql)).rows.map((row) => Array.from(row)) };
 }
 
 async function withTurso() {

@@ -95,12 +95,12 @@ impl Shop {
     }
 }
 
-/// Ends the generation at the tip, by asking for frames with a count that names no stop.
+/// Ends the generation at the tip, by asking for frames with a count that no stop can have.
 pub async fn end_generation(api: &Api) {
     let get = async |path: &str| Api::send(api.request("GET", &format!("/db/shop/{path}"))).await.unwrap();
     let generation = async || get("info").await.json::<Value>().await.unwrap()["current_generation"].take();
     let before = generation().await;
-    get(&format!("sync/{before}/4001/4129")).await;
+    get(&format!("sync/{before}/2/130")).await;
     assert_ne!(generation().await, before);
 }
 
@@ -384,4 +384,20 @@ async fn only_the_answers_whose_clients_check_it_have_a_length() {
         let answer = Api::send(shop.api.request(method, &format!("/db/shop/{path}"))).await.unwrap();
         assert_eq!(answer.headers().contains_key("content-length"), has_length, "{path}");
     }
+}
+
+/// libSQL asks again only after a status above 500. It reports any other as the failure of the write before the pull.
+#[tokio::test]
+async fn an_overload_refuses_a_replicas_pull_with_a_status_that_its_client_retries() {
+    let shop = Shop::with(&["--node-option", "gateway-1=--connections-max=32"]).await;
+    let token = shop.api.post("databases/shop/tokens", json!({"access": "read_write"})).await["token"].take();
+    let ([mut copy, _], mut connections) = (shop.copies().await, Vec::new());
+    let refusal = loop {
+        let client = Client::new(vec![shop.api.url.clone()], token.as_str().unwrap().into());
+        match copy.pull(&client, "shop").await {
+            Ok(()) if connections.len() < 32 => connections.push(client),
+            outcome => break outcome.unwrap_err(),
+        }
+    };
+    assert_eq!((refusal.status, &*refusal.code, refusal.retry_after), (503, "OVERLOADED", true));
 }

@@ -87,3 +87,30 @@ fn pulls_that_chase_a_writer_side_by_side_all_end() {
         }
     });
 }
+
+fn pull_slowly(away_ms: u64) {
+    play_without_detours(&[AWAKE], async move |scene| {
+        let ((shop, copy), client) = (open(&scene.lab).await, &scene.lab.session.client);
+        let write = async {
+            loop {
+                shop.run(WRITE).await;
+                sleep_ms(100).await;
+            }
+        };
+        tokio::select! {
+            _ = pull_from_afar(client, &shop, copy, away_ms) => {}
+            () = write => {}
+        }
+    });
+}
+
+#[test]
+fn a_pull_ends_although_each_answer_takes_most_of_the_longest_lull() {
+    pull_slowly(2500);
+}
+
+#[test]
+#[should_panic(expected = "the pull goes on")]
+fn a_pull_ends_although_each_answer_outlasts_the_longest_lull() {
+    pull_slowly(12_000);
+}

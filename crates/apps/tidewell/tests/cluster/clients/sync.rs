@@ -1,6 +1,7 @@
 //! Embedded replicas and Turso's sync, under the published clients.
 
 mod defects;
+mod left_behind;
 mod pushes;
 mod shared_files;
 
@@ -181,7 +182,7 @@ async fn an_offline_copys_timer_follows_a_busy_writer_and_its_own_writes_are_ref
     replica.fails("sync", "takes no frames").await;
 }
 
-/// SQLAlchemy's driver has an older libSQL, which saves its count after every frame.
+/// SQLAlchemy's driver has an older libSQL, which counts even the frames that end no commit.
 #[tokio::test]
 async fn an_older_client_goes_on_following() {
     let (_cluster, api, shop) = open_shop().await;

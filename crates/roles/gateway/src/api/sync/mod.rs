@@ -85,6 +85,22 @@ pub async fn answer(
     head: &Parts,
     body: Lingering,
 ) -> Result<Response> {
+    serve(gateway, place, (address, endpoint), head, body).await.map_err(|mut failure| {
+        // libSQL asks again only after a status above 500. It reports any other as the failure of the write before the pull.
+        if matches!(endpoint, Endpoint::Frames { .. }) && may_pass(&failure) && !failure.is_strangers {
+            failure.status = StatusCode::SERVICE_UNAVAILABLE;
+        }
+        failure
+    })
+}
+
+async fn serve(
+    gateway: &Arc<Gateway>,
+    place: &Place,
+    (address, endpoint): (&Address, Endpoint),
+    head: &Parts,
+    body: Lingering,
+) -> Result<Response> {
     let method = if endpoint == Endpoint::PullUpdates { Method::POST } else { Method::GET };
     match endpoint {
         Endpoint::Grpc => return Ok(no_grpc()),

@@ -94,3 +94,13 @@ async fn a_new_replica_has_every_commit_before_its_first_sync() {
     while shop.run(&add_notes(1, 20)).await < 70 {}
     assert_eq!(replica.ask(COUNT).await, shop.rows(COUNT).await, "the new replica is stale");
 }
+
+#[tokio::test]
+#[should_panic(expected = "0 arguments")]
+async fn javascripts_write_keeps_its_named_arguments() {
+    let (_cluster, api, shop) = open_shop().await;
+    let mut replica = Replica::of_kinds(&api, "shop", &["libsql"]).await.remove(0);
+    replica.answers("SELECT :text", &json!([["named"]])).await;
+    replica.does(&["INSERT INTO notes (text) VALUES (:text)"]).await;
+    assert_eq!(shop.value("SELECT text FROM notes").await, "named");
+}

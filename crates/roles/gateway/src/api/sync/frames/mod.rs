@@ -26,7 +26,7 @@ use futures::FutureExt;
 use serde_json::json;
 use tidewell_core::Position;
 use tidewell_wire::row::Row;
-use tidewell_wire::stops::{Stop, StopChange};
+use tidewell_wire::stops::{FRAMES_A_GENERATION_MAX, Stop, StopChange};
 
 pub use self::route::Appends;
 use self::route::{Next, Route};
@@ -75,6 +75,16 @@ fn count_of_end(end: &Stop, frames: u32) -> u32 {
     end.frames + frames.saturating_sub(end.frames).next_multiple_of(FRAMES_BETWEEN_ENDS)
 }
 
+/// Whether a copy must pass to a void start, and so checkpoint, before it gets every page. They may not fit on top of its
+/// frames. Or it may have died at a stop with later frames in its WAL, which they would conflict with.
+///
+/// All the generation's copies then get every page. So that is only for a database that every client can take whole.
+fn needs_an_empty_wal(frames: u32, end: &Stop, pages_now: u32) -> bool {
+    let (may_be_a_stop, overflows) =
+        (frames.is_multiple_of(2), frames + end.page_count > FRAMES_A_GENERATION_MAX);
+    (may_be_a_stop || overflows) && pages_now <= FRAMES_A_GENERATION_MAX
+}
+
 impl Puller<'_> {
     pub(super) async fn frames(self, row: Row, generation: u32, asked: Range<u32>) -> Result<Response> {
         if asked.start == 0 || asked.len() < 2 {
@@ -94,9 +104,11 @@ impl Puller<'_> {
 
 impl Route<'_> {
     async fn frames(self, generation: u32, frames: u32) -> Result<Next> {
+        // That frame shows up a write that only the copy has.
+        let lacks_only_the_end = frames > 0 && matches!(self.stops[..], [held, _] if held.frames == frames);
         if generation > self.list.last.generation {
             return Err(foreign_replica());
-        } else if generation < self.list.void_through {
+        } else if generation < self.list.void_through && !lacks_only_the_end {
             return self.lead_out_of(generation).await.map(Next::Answer);
         } else if let Some(end) = self.end().filter(|end| count_of_end(end, frames) == frames) {
             return Ok(for_copy_at(end.position, self.lead_out_of(generation).await?));
@@ -131,6 +143,11 @@ impl Route<'_> {
             Ok(end) => end,
             Err(void) => return self.change(void).await,
         };
+        if (generation, frames) != (self.list.void_through, 0)
+            && needs_an_empty_wal(frames, end, self.tip.page_count)
+        {
+            return self.change(StopChange::Void { before: end.position.next() }).await;
+        }
         self.await_witnesses().await?;
         let Self { puller, tip, .. } = self;
         let padding = frames..count_of_end(end, frames + end.page_count) - end.page_count;
