@@ -1,9 +1,16 @@
-# `\w` stores other text than in sqlean (open)
+# `\w` stores other text than in sqlean
 
 An independent tester found it. `regexp_replace('50 m² ½ cup', '\W+', '-')` gives `50-m-cup`, and `50-m²-½-cup` in sqlean.
 
 **Cause.** sqlean's word is `[\p{L}\p{N}_]`. Rust's has marks and joiners, and only decimal digits. Scripts such as `\p{Han}`, and `{1, 2}` with a space, differ too.
 
-No fix has been tried. A call could fail if its text has a character on which the two differ. That would refuse `\w` on most Hindi and Thai.
+**Fix.** A call fails if sqlean's answer would differ. To find that answer, each disputed character is swapped for one of the same length, which every class of the pattern treats here as sqlean treats the original. If there is none, the call fails too.
 
-**Test.** The expected failure `extras::a_word_class_gives_sqleans_result_or_an_error`.
+| option | why not |
+| --- | --- |
+| take sqlean's meaning | stored indexes and generated columns have Rust's, so a query would silently miss their rows |
+| refuse any text with a disputed character | one emoji with a variation selector would stop a search for `\bword\b` |
+
+**Cost.** Such a text is searched twice. A pattern that names a mark itself, beside `\w` or `\b`, is refused on a text with that mark. Characters that are newer than sqlean's Unicode 15 aren't compared.
+
+**Test.** `extras::a_word_class_gives_sqleans_result_or_an_error`.

@@ -220,12 +220,44 @@ async fn their_memory_is_charged() {
     }
 }
 
-/// An open bug. The dialects have different word characters beyond ASCII.
+/// Each expected text is sqlean's. Where there is none, Rust's reading gives another.
 #[tokio::test]
-#[should_panic(expected = "sqlean stores other text")]
 async fn a_word_class_gives_sqleans_result_or_an_error() {
-    let call = Stmt::new(r"SELECT regexp_replace('50 m² ½ cup', '\W+', '-')");
-    if let Ok(result) = TestDb::new("").await.stream().run(call).await {
-        assert_eq!(result.rows[0][0].as_text(), Some("50-m²-½-cup"), "sqlean stores other text");
+    let mut stream = TestDb::new("").await.stream();
+    for (text, pattern, expected) in [
+        ("50 m² ½ cup", r"\W+", None),
+        ("50 m² ½ cup", r"[^\p{L}\p{N}_]+", Some("50-m²-½-cup")),
+        ("50 m² ½ cup", r"\bcup\b", Some("50 m² ½ -")),
+        ("50 m² ½ cup", r"\bm\b", None),
+        ("m²", r"m\B", None),
+        ("Crème brûlée, 北京", r"\W+", Some("Crème-brûlée-北京")),
+        ("I ❤\u{fe0f} Tea", r"(?i)\bt\w+", Some("I ❤\u{fe0f} -")),
+        ("हिन्दी a@b", r"[\w.]+@\w+", Some("हिन्दी -")),
+        ("हिन्दी", r"[^\w]", None),
+        ("हिन्दी", r"[\w\p{M}]+", Some("-")),
+        ("हिन्दी ok", r"हिन्दी\s", Some("-ok")),
+        ("हिन्दी ok", r"\bहिन्दी\b", None),
+        ("a\u{180e}b", r"\s", None),
+        ("北京。", r"\p{Han}+", None),
+        ("北京。", r"[^\p{Han}]", None),
+        ("北京。", r"\p{sc=Han}+", Some("-。")),
+        ("北京。", r"\p{scx=Han}+", Some("-")),
+        ("北京 ok", r"\P{Han}+", Some("北京-")),
+        ("5\u{b5}m", r"(?i)\p{Greek}", None),
+        ("aa", "a{1, 2}", None),
+    ] {
+        let call = Stmt::new("SELECT regexp_replace(?, ?, '-')").with_args([text, pattern].map(Into::into));
+        match stream.run(call).await {
+            Ok(result) => assert_eq!(result.rows[0][0].as_text(), expected, "{pattern}"),
+            Err(error) => {
+                assert!(expected.is_none() && error.message.contains("sqlean"), "{pattern}: {error}")
+            }
+        }
+    }
+    // Only what a call answers is compared.
+    assert_eq!(stream.ok(r"SELECT 'm²' REGEXP '\w+', regexp_substr('a m²', '\w+')").await, "1|a");
+    for call in [r"'²' REGEXP '\w'", r"regexp_substr('m²', '\w+')", r"regexp_replace('m²', '(\w*).*', '$1')"]
+    {
+        stream.fails(&format!("SELECT {call}")).await;
     }
 }

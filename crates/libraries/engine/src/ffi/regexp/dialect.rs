@@ -6,6 +6,7 @@ use regex_syntax::ast::{
     Literal, LiteralKind, RepetitionKind, SpecialLiteralKind,
 };
 
+use super::classes::Classes;
 use crate::ffi::SqliteError;
 use crate::vector::refusal;
 
@@ -29,6 +30,7 @@ pub struct Differences {
     pub last_line_feed: LastLineFeed,
     /// A class such as `[:alpha:]` has only ASCII here.
     pub beyond_ascii: bool,
+    pub classes: Classes,
 }
 
 pub fn two_meanings(what: &str, cure: &str) -> SqliteError {
@@ -55,7 +57,7 @@ pub fn compare(pattern: &str) -> Result<Differences, SqliteError> {
         () if !walk.anchors.is_empty() => LastLineFeed::Matters(marked),
         () => LastLineFeed::Harmless,
     };
-    Ok(Differences { last_line_feed, beyond_ascii: walk.has_posix_class })
+    Ok(Differences { last_line_feed, beyond_ascii: walk.has_posix_class, classes: walk.classes })
 }
 
 #[derive(Clone, Copy, Default)]
@@ -63,12 +65,14 @@ struct Modes {
     is_multi_line: bool,
     ignores_case: bool,
     ignores_spaces: bool,
+    is_ascii: bool,
 }
 
 #[derive(Default)]
 struct Walk<'a> {
     pattern: &'a str,
     modes: Modes,
+    classes: Classes,
     has_posix_class: bool,
     has_inner_end: bool,
     /// Where each other `$` is, outside multi-line mode, and each `^` inside it.
@@ -78,6 +82,9 @@ struct Walk<'a> {
 impl Walk<'_> {
     /// `is_last` says that a match ends with this part.
     fn visit(&mut self, part: &Ast, is_last: bool) -> Result<(), SqliteError> {
+        if !self.modes.is_ascii || matches!(part, Ast::Literal(_)) {
+            self.classes.note(self.pattern, part, self.modes.ignores_case);
+        }
         match part {
             Ast::Flags(set) => self.set(&set.flags),
             Ast::Literal(literal) => check_literal(literal)?,
@@ -119,6 +126,10 @@ impl Walk<'_> {
                 {
                     return Err(two_meanings("+ after a repetition", "the repetition alone, or in a group"));
                 }
+                let counts = &self.pattern[repetition.op.span.start.offset..repetition.op.span.end.offset];
+                if counts.split_once('}').is_some_and(|(inside, _)| inside.contains(char::is_whitespace)) {
+                    return Err(two_meanings("a space between { and }", "none there"));
+                }
                 self.visit(&repetition.ast, false)?;
             }
             Ast::Group(group) => {
@@ -140,7 +151,8 @@ impl Walk<'_> {
     }
 
     fn set(&mut self, flags: &Flags) {
-        let Modes { is_multi_line, ignores_case, ignores_spaces } = &mut self.modes;
+        let Modes { is_multi_line, ignores_case, ignores_spaces, is_ascii } = &mut self.modes;
+        *is_ascii = !flags.flag_state(Flag::Unicode).unwrap_or(!*is_ascii);
         for (flag, mode) in [
             (Flag::MultiLine, is_multi_line),
             (Flag::CaseInsensitive, ignores_case),

@@ -1,5 +1,6 @@
 //! `text REGEXP pattern` and sqlean's functions of patterns, by automata, so that none takes exponential time.
 
+mod classes;
 mod dialect;
 
 use std::ffi::{CStr, c_int};
@@ -83,6 +84,25 @@ impl Program {
         })
     }
 
+    fn check_same_matches(
+        &mut self,
+        call: &Call<'_>,
+        text: &[u8],
+        disguise: &[u8],
+    ) -> Result<(), SqliteError> {
+        let mut both =
+            [text, disguise].map(|it| (Searcher::new(Input::new(it)), self.regex.create_captures()));
+        loop {
+            call.begin(text.len() as u64 * 1024)?;
+            let [ours, sqleans] = both.each_mut().map(|(searcher, groups)| self.next_match(searcher, groups));
+            if ours != sqleans || both[0].1.iter().ne(both[1].1.iter()) {
+                return Err(classes::dispute());
+            } else if ours.is_none() {
+                return Ok(());
+            }
+        }
+    }
+
     fn new(call: &Call<'_>, pattern: &str, groups: WhichCaptures) -> Result<Self, SqliteError> {
         let config =
             Regex::config().nfa_size_limit(Some(PROGRAM_BYTES_MAX)).hybrid_cache_capacity(CACHE_BYTES);
@@ -125,7 +145,25 @@ impl Matcher {
         Program::for_text(call, slot, &self.pattern, groups, text)
     }
 
-    /// Fails unless the first `count` matches are those that sqlean finds.
+    /// What `look` says of the first match, if sqlean would say the same.
+    fn first<T: PartialEq>(
+        &mut self,
+        call: &mut Call<'_>,
+        text: &[u8],
+        look: fn(&mut Program, &[u8]) -> T,
+    ) -> Result<T, SqliteError> {
+        let found = look(self.program(call, WhichCaptures::Implicit, text)?, text);
+        self.check_dialect(call, text, 1)?;
+        if let Some(disguise) = self.differences.classes.disguise(call, text)? {
+            self.check_dialect(call, &disguise, 1)?;
+            if look(self.program(call, WhichCaptures::Implicit, text)?, &disguise) != found {
+                return Err(classes::dispute());
+            }
+        }
+        Ok(found)
+    }
+
+    /// Fails unless the first `count` matches are those that sqlean finds, [classes] aside.
     fn check_dialect(&mut self, call: &Call<'_>, text: &[u8], count: usize) -> Result<(), SqliteError> {
         if self.differences.beyond_ascii && !text.is_ascii() {
             return Err(two_meanings(
@@ -183,9 +221,9 @@ fn search<'a>(
 fn finds<'a>(call: &mut Call<'a>, text: usize, pattern: usize) -> Result<Answer<'a>, SqliteError> {
     let text = call.bytes(text)?;
     search(call, (text, pattern), |call, matcher| {
-        let Program { regex, cache, .. } = matcher.program(call, WhichCaptures::Implicit, text)?;
-        let is_found = regex.search_half_with(cache, &Input::new(text).earliest(true)).is_some();
-        matcher.check_dialect(call, text, 1)?;
+        let is_found = matcher.first(call, text, |Program { regex, cache, .. }, text| {
+            regex.search_half_with(cache, &Input::new(text).earliest(true)).is_some()
+        })?;
         Ok(Answer::Integer(is_found.into()))
     })
 }
@@ -193,9 +231,9 @@ fn finds<'a>(call: &mut Call<'a>, text: usize, pattern: usize) -> Result<Answer<
 fn first_match<'a>(call: &mut Call<'a>) -> Result<Answer<'a>, SqliteError> {
     let text = call.bytes(0)?;
     search(call, (text, 1), |call, matcher| {
-        let Program { regex, cache, .. } = matcher.program(call, WhichCaptures::Implicit, text)?;
-        let found = regex.search_with(cache, &Input::new(text));
-        matcher.check_dialect(call, text, 1)?;
+        let found = matcher.first(call, text, |Program { regex, cache, .. }, text| {
+            regex.search_with(cache, &Input::new(text))
+        })?;
         Ok(found.map_or(Answer::Null, |found| Answer::Text(text[found.range()].into())))
     })
 }
@@ -251,10 +289,18 @@ fn replace<'a>(call: &mut Call<'a>) -> Result<Answer<'a>, SqliteError> {
     }
     let groups = if replacement.contains(&b'$') { WhichCaptures::All } else { WhichCaptures::Implicit };
     search(call, (text, 1), |call, matcher| {
-        matcher.check_dialect(call, text, usize::MAX)?;
+        // This refuses a pattern that is too complex, before its classes are built.
+        matcher.program(call, groups, text)?;
+        let disguise = matcher.differences.classes.disguise(call, text)?;
+        for text in [text].into_iter().chain(disguise.as_deref()) {
+            matcher.check_dialect(call, text, usize::MAX)?;
+        }
         let program = matcher.program(call, groups, text)?;
         let (mut searcher, mut groups) = (Searcher::new(Input::new(text)), program.regex.create_captures());
         let parts = parts(replacement, program.regex.group_info(), call.is_stored())?;
+        if let Some(disguise) = disguise {
+            program.check_same_matches(call, text, &disguise)?;
+        }
         let (mut replaced, mut end) = (Vec::new(), 0);
         while let Some(found) = program.next_match(&mut searcher, &mut groups) {
             // Each search may go through all that is left.
