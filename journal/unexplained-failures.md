@@ -77,6 +77,6 @@ At d32bbf74, three tests failed while builds and other tests shared the machine.
 
 - The short fault run (seed 3077365880) failed `Progress`: two full reads got no answer in 120 s. Both databases were read whole right afterwards, in 19 s each.
 - In the run with real clients, `@libsql/client`'s replica printed a line that wasn't JSON, while other first pulls got 503. Its line wasn't kept. A creation took 35 s in that run.
-- `readers_that_scan_or_sort_are_all_answered` got `SQLITE_NOMEM`.
+- `readers_that_scan_or_sort_are_all_answered` got `SQLITE_NOMEM`, which has since been [explained](bug-last-readers-of-a-crowd-run-out-of-memory.md).
 
 Neither fault run lost a commit or gave a wrong answer, and both passed at a load of about 50, the first on another seed. That too little CPU caused all three is inferred.

@@ -12,7 +12,10 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::Budget;
 
-const REQUESTS_MIN: usize = 32;
+/// What a reader may hold by itself: its page cache, a sort's memory, and a temporary file that has yet to spill. Requests
+/// are a crowd when there are too many for each to have that.
+const READER_BYTES: u64 = 24 << 20;
+const REQUESTS_MIN: u64 = 10;
 
 pub(super) struct Crowd {
     requests: AtomicUsize,
@@ -33,7 +36,8 @@ impl Budget {
     }
 
     fn has_crowd(&self) -> bool {
-        self.crowd.requests.load(Relaxed) >= REQUESTS_MIN
+        let fitting = self.config.database_memory_bytes_max / READER_BYTES;
+        self.crowd.requests.load(Relaxed) as u64 >= fitting.max(REQUESTS_MIN)
     }
 
     pub fn wants_small_caches(&self) -> bool {

@@ -30,6 +30,15 @@ async fn readers_that_scan_or_sort_are_all_answered() {
     read_together(&db, 300, "SELECT count(*) FROM (SELECT 1 FROM t GROUP BY id || hex(pad))", "2300").await;
 }
 
+/// So many are left near a crowd's end. Each takes many turns, as any does on a loaded machine.
+#[tokio::test]
+async fn the_last_of_a_crowd_are_answered_though_their_sorts_overlap() {
+    let slow = "instr(hex(pad) || hex(pad) || hex(pad), '01') = 0";
+    let sql =
+        format!("SELECT count(*) FROM (SELECT 1 FROM t WHERE {slow} GROUP BY id || hex(pad) HAVING {slow})");
+    read_together(&database().await, 31, &sql, "2300").await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn cold_readers_wait_for_the_store_together() {
     let mut waits = Vec::new();
