@@ -70,15 +70,38 @@ struct Lineage {
     seen: BTreeSet<(String, String)>,
     /// Those that first came with a drop that was no rebuild.
     strangers: BTreeSet<(String, String)>,
+    /// The words of each refusal for which the script has given cause.
+    causes: BTreeSet<&'static str>,
+}
+
+const NO_REBUILD: [&str; 2] = ["follows no rebuild's copy", "the next write must rename"];
+
+/// Whether the drop of `table` would run an action on a row of another.
+fn reaches_a_row(plain: &Connection, table: &str) -> bool {
+    let has_rows = |sql: String| plain_answer(plain, &sql).is_ok_and(|rows| !rows.is_empty());
+    ["p", "c", "g", "x"].iter().filter(|child| **child != table).any(|child| {
+        has_rows(format!(
+            "SELECT 1 FROM pragma_foreign_key_list('{child}'), {child} AS child, {table} AS parent
+            WHERE \"table\" = '{table}' AND on_delete NOT IN ('RESTRICT', 'NO ACTION') AND child.k = parent.id"
+        ))
+    })
 }
 
 /// Each step comes with whether it is a tool's rebuild.
 fn model(plain: &Connection, steps: &[(String, bool)], lineage: &mut Lineage) -> rusqlite::Result<()> {
     lineage.seen.extend(parents(plain));
     plain.execute_batch("BEGIN; PRAGMA defer_foreign_keys = ON")?;
+    let mut has_kept_rows = false;
     for (step, is_rebuild) in steps {
         let before = parents(plain);
+        if has_kept_rows && !is_rebuild && step.contains("INSERT") {
+            lineage.causes.insert("could double them");
+        }
         for sql in step.split(';') {
+            if sql.trim().strip_prefix("DROP TABLE ").is_some_and(|table| reaches_a_row(plain, table)) {
+                has_kept_rows |= *is_rebuild && !step.contains("ROLLBACK");
+                lineage.causes.extend(NO_REBUILD.iter().filter(|_| !is_rebuild));
+            }
             plain.set_db_config(
                 DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY,
                 !(*is_rebuild && sql.contains("DROP")),
@@ -92,7 +115,26 @@ fn model(plain: &Connection, steps: &[(String, bool)], lineage: &mut Lineage) ->
             }
         }
     }
+    let lacks_key = plain_answer(plain, "SELECT 1 FROM pragma_table_info('g') WHERE pk").unwrap().is_empty();
+    let keys = BTreeSet::from_iter(lineage.seen.iter().map(|(key, _)| key));
+    lineage.causes.extend((has_kept_rows && lacks_key).then_some("They can't be kept"));
+    lineage.causes.extend((keys.len() < lineage.seen.len()).then_some("other parents"));
+    lineage
+        .causes
+        .extend(["has no parent", "which this transaction"].iter().filter(|_| has_new_orphan(plain)));
     Ok(())
+}
+
+/// SQLite's own error, with keys as they are declared, but off for the drop in a tool's rebuild.
+fn error_beside_kept_rows(plain: &Connection, steps: &[(String, bool)]) -> Option<String> {
+    let run = |sql: &str, is_rebuild| {
+        plain.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY, !(is_rebuild && sql.contains("DROP")))?;
+        plain.execute_batch(sql)
+    };
+    let statements =
+        steps.iter().flat_map(|(step, is_rebuild)| step.split(';').map(|sql| (sql, *is_rebuild)));
+    let mut all = [("BEGIN", false)].into_iter().chain(statements).chain([("COMMIT", false)]);
+    all.find_map(|(sql, is_rebuild)| Some(run(sql, is_rebuild).err()?.to_string()))
 }
 
 async fn run_seed(seed: u64) {
@@ -131,7 +173,7 @@ async fn run_seed(seed: u64) {
     let context = format!("seed {seed}: {schema}\n{script}");
 
     let db = TestDb::new(&schema).await;
-    let [(stock, _stocks_file), (modelled, _models_file)] = [db.plain(), db.plain()];
+    let [(stock, _stocks_file), (modelled, _models_file), (declared, _file)] = [(); 3].map(|()| db.plain());
     let before = contents(&stock);
     let stock_commits = stock.execute_batch(&script).is_ok();
     let outcome = db.stream().request(StreamRequest::Sequence { sql: Some(script), sql_id: None }).await;
@@ -140,13 +182,21 @@ async fn run_seed(seed: u64) {
     let modelling = model(&modelled, &steps, &mut lineage);
     if let Err(error) = outcome {
         assert_eq!(contents(&ours), before, "{context}");
+        let is_sqlites =
+            [error_beside_kept_rows(&declared, &steps), modelling.err().map(|it| it.to_string())]
+                .contains(&Some(error.message.clone()));
+        let has_cause = lineage.causes.iter().any(|words| error.message.contains(words));
+        // An old orphan that is copied counts as a new one, in SQLite too.
+        let is_old_orphans = has_old_orphan && !stock_commits && error.message.contains("has no parent");
+        assert!(is_sqlites || has_cause || is_old_orphans, "{context}\n{error}");
         let is_tools = has_keys && steps.iter().all(|(_, is_rebuild)| *is_rebuild);
-        let keys = BTreeSet::from_iter(lineage.seen.iter().map(|(key, _)| key));
-        let is_reseed = keys.len() < lineage.seen.len() && error.message.contains("other parents");
-        let is_plain = !has_actions && !is_reseed && stock_commits && !has_new_orphan(&stock);
-        assert!(has_old_orphan || !is_tools && !is_plain, "{context}\n{error}");
+        assert!(!is_tools || has_old_orphan && !stock_commits, "{context}\n{error}");
+        let is_reseed = has_cause && error.message.contains("other parents");
+        assert!(has_actions || is_reseed || !stock_commits || has_new_orphan(&stock), "{context}\n{error}");
     } else {
         modelling.expect(&context);
+        assert!(!lineage.causes.contains(NO_REBUILD[0]), "an action would have reached a row: {context}");
+        assert!(stock_commits || context.contains("DROP"), "SQLite refuses it: {context}");
         assert!(
             !parents(&ours).into_iter().any(|it| lineage.strangers.contains(&it)),
             "other parents: {context}"
