@@ -4,8 +4,8 @@ An independent tester found it. A deleted R-Tree row's id and coordinates were i
 
 **Cause.** SQLite only lowers a node's count of cells, so its last cell stays in a live blob.
 
-**Fix.** A patch zeroes the freed cell, which covers queries and local copies too. An export also zeroes the end of each node, for trees that were stored or imported before. A query of such a tree's nodes, a dump or a local copy still shows its older remnants.
+**Fix.** A patch zeroes the freed cell, which covers queries and local copies too. An import and an export also zero the end of each node. A query of a tree's nodes, a dump or a local copy still shows what an earlier release stored there.
 
-**Cost.** An export reads the nodes once for each count of cells.
+**Cost.** An import or export reads the nodes once for each count of cells.
 
-**Test.** `protection::an_r_trees_node_keeps_no_deleted_place` in the engine's tests, and `an_r_tree_forgets_a_deleted_place` in those of transfers.
+**Test.** `protection::an_r_trees_node_keeps_no_deleted_place` in the engine's tests, and `an_r_tree_forgets_a_deleted_place` and `an_import_stores_no_place_that_an_r_tree_had_deleted` in those of transfers.

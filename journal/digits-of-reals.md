@@ -37,6 +37,7 @@ Of 4,000 with any exponent, 3 differed in the last digit. `quote()` differed in 
 No rule can give libSQL's last digit, since libSQL has two. It computes in `long double` where the machine has a wider one, and in pairs of doubles elsewhere, and a file's header doesn't say which.
 libsql-ffi 0.9.30 (SQLite 3.45.1) was run both ways, by `SQLITE_TESTCTRL_USELONGDOUBLE`, on a million reals with exponents from -300 to 300, and 10,644 had two texts.
 9.8772884414512442e+212 is `9.87728844145124e+212` one way and `9.87728844145125e+212` the other, so the same look-up needs either.
+SQLite 3.45.1, run both ways, stored both texts as keys and wrote the same file byte for byte. A look-up of that real then found the first row one way, and the second the other.
 
 ## Copying the arithmetic
 

@@ -48,6 +48,8 @@ pub struct Config {
     pub writes_shadow_tables: bool,
     /// Takes an unknown name in double quotes for a string, for such a host's queries that quote stored definitions.
     pub allows_quoted_strings: bool,
+    /// For such a host, `ALTER COLUMN` changes no definition. It writes a list of defaults into the rows that lack them.
+    pub only_stores_defaults: bool,
 }
 
 impl Config {
@@ -79,6 +81,7 @@ impl Config {
             prefetch_meter: None,
             writes_shadow_tables: false,
             allows_quoted_strings: false,
+            only_stores_defaults: false,
         }
     }
 }

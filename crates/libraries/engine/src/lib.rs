@@ -43,7 +43,7 @@ pub use prefetch::{
     key_parts, read_varint,
 };
 pub use session::{
-    Access, CommitMark, CursorChunk, KEYS_PRAGMA, MIGRATIONS_TABLE, Outcome, Report, Session,
+    Access, CommitMark, CursorChunk, Implied, KEYS_PRAGMA, MIGRATIONS_TABLE, Outcome, Report, Session,
     begins_with_lock, ends_in_forgettable, may_begin, may_commit, script_verb, verb,
 };
 pub use sql::allowed::has_module;

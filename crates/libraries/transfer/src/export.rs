@@ -12,8 +12,8 @@ use tidewell_layer_reader::{Head, Store};
 use tidewell_layer_writer::{Audit, Spool, to_spool};
 
 use crate::file::{
-    Leftovers, Pages, VectorIndexes, Verified, empty_database, may_have_remnants, normalize, remove_remnants,
-    schema_rows,
+    Leftovers, Pages, Reader, VectorIndexes, Verified, empty_database, may_have_remnants, normalize,
+    remove_remnants, schema_rows, store_added_columns,
 };
 use crate::{Error, in_parallel, resolve, run_sql, walk, work, work_alone};
 
@@ -78,8 +78,15 @@ pub async fn export(
         let file = empty_database();
         return Ok(Export { size_bytes: file.len() as u64, stream: stream::iter([Ok(file.into())]).boxed() });
     };
-    let page_count = set_vector_indexes_aside(&spool, page_count, temp_dir).await?;
-    let (page_count, leftovers) = forget(&spool, page_count, temp_dir).await?;
+    set_vector_indexes_aside(&spool, page_count, temp_dir).await?;
+    let (edited, folder) = (spool.clone(), temp_dir.to_owned());
+    match run_sql(async move { store_added_columns(edited, Reader::Engine, &folder).await }).await {
+        Err(Error::Invalid(cause)) => {
+            tracing::warn!(cause, "a file is exported with its rows as they are stored")
+        }
+        outcome => _ = outcome?,
+    }
+    let (page_count, leftovers) = forget(&spool, spool.page_count(), temp_dir).await?;
     let leftovers = Arc::new(leftovers);
     let chunk_pages = CHUNK_BYTES / page_bytes;
     let read_chunk = move |first: u32| {
@@ -102,24 +109,20 @@ pub async fn export(
     Ok(Export { size_bytes: u64::from(page_count) * page_bytes as u64, stream: stream.boxed() })
 }
 
-/// Gives the page count afterwards. A file that is too damaged for this goes out as it is, so that it can be salvaged.
-async fn set_vector_indexes_aside(
-    spool: &Arc<Spool>,
-    page_count: u32,
-    temp_dir: &Path,
-) -> Result<u32, Error> {
+/// A file that is too damaged for this goes out as it is, so that it can be salvaged.
+async fn set_vector_indexes_aside(spool: &Arc<Spool>, page_count: u32, temp_dir: &Path) -> Result<(), Error> {
     let (spool, temp_dir) = (spool.clone(), temp_dir.to_owned());
     let edit = async move {
         let indexes = VectorIndexes::of(&schema_rows(&*spool, page_count)?);
         if !indexes.need_setting_aside() {
-            return Ok(page_count);
+            return Ok(());
         }
-        indexes.set_aside(spool.clone(), &temp_dir).await.map(|()| spool.page_count())
+        indexes.set_aside(spool.clone(), &temp_dir).await
     };
     match run_sql(edit).await {
         Err(Error::Invalid(cause)) => {
             tracing::warn!(cause, "a file is exported with any vector indexes as they are stored");
-            Ok(page_count)
+            Ok(())
         }
         outcome => outcome,
     }

@@ -14,15 +14,29 @@ use tidewell_layer_reader::Store;
 use tidewell_layer_writer::{Import, Spool};
 use tokio::task::JoinSet;
 
-use crate::file::{HEADER_BYTES, Header, Pages, normalize};
+use crate::file::{
+    HEADER_BYTES, Header, Pages, Reader, is_r_tree, normalize, remove_remnants, schema_rows,
+    store_added_columns, take_reader,
+};
 use crate::{Error, THREADS_MAX, resolve, run_sql, survey, walk, work};
 
 /// A whole number of pages of any size.
 const CHUNK_BYTES: usize = 1 << 20;
 const UNUSABLE_NOTES_MAX: usize = 20;
-/// Nothing in such a file says whether it was closed, or copied without its log.
+const WAL_REFUSAL: &str = "the file is in WAL mode, so its latest commits may be in a -wal file beside it. Import it by \
+    its name with `tidewell db import`. Or close it, see that no -wal file is left, and send it with `closed=true`";
 const WAL_NOTE: &str = "the file was in WAL mode. If a -wal file lay beside it, the commits in that one are missing \
     here: delete this database, and import the file by its name with `tidewell db import`";
+
+/// What to do with a file in WAL mode. Nothing in it says whether it was closed, or copied without its log.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum InWalMode {
+    Refuse,
+    /// Its sender says that it has no log.
+    Accept,
+    /// For a protocol that demands the mode, and has no way to say that.
+    Note,
+}
 
 pub struct Imported {
     pub head: HeadRef,
@@ -39,11 +53,13 @@ pub async fn import(
     database: DatabaseId,
     body: impl Stream<Item = io::Result<Bytes>> + Send,
     bytes_max: u64,
+    in_wal_mode: InWalMode,
     temp_dir: &Path,
 ) -> Result<Imported, Error> {
-    let (spool, page_size, page_count) = receive(body, bytes_max, temp_dir).await?;
+    let (spool, page_size, page_count) = receive(body, bytes_max, in_wal_mode, temp_dir).await?;
     let mut first_page = Pages::read(&*spool, PageNo(1))?.to_vec();
     let was_in_wal_mode = Header::parse(&first_page)?.is_in_wal_mode;
+    let reader = Reader::Version(take_reader(&mut first_page));
     normalize(&mut first_page, page_count);
     Digits::of_file(&first_page).mark_stored(&mut first_page);
     spool.write(PageNo(1), &first_page)?;
@@ -56,7 +72,12 @@ pub async fn import(
         notes = run_sql(async move { indexes.build(edited, &temp_dir).await }).await?;
         (verified, doubts) = walk(&spool, spool.page_count()).await?;
     }
+    let (edited, folder) = (spool.clone(), temp_dir.to_owned());
+    if run_sql(async move { store_added_columns(edited, reader, &folder).await }).await? {
+        (verified, doubts) = walk(&spool, spool.page_count()).await?;
+    }
     resolve(&spool, doubts, temp_dir).await?;
+    erase_deleted_places(&spool, temp_dir).await?;
     notes.extend(verified.unusable.iter().take(UNUSABLE_NOTES_MAX).map(|(table, module)| {
         format!("the virtual table {table:.100} needs the module {module:.100}, which is absent, so it can only be dropped")
     }));
@@ -64,8 +85,19 @@ pub async fn import(
     let import = Import::begin(store, database, spool, verified.roots).await?;
     let (trees, generation) = import.trees();
     let head = import.finish(survey(trees, generation, temp_dir).await?).await?;
-    notes.extend(was_in_wal_mode.then(|| WAL_NOTE.to_owned()));
+    notes.extend((was_in_wal_mode && in_wal_mode == InWalMode::Note).then(|| WAL_NOTE.to_owned()));
     Ok(Imported { head, page_size, notes })
+}
+
+/// Queries, dumps and local copies get an R-Tree's nodes as they are stored.
+async fn erase_deleted_places(spool: &Arc<Spool>, temp_dir: &Path) -> Result<(), Error> {
+    let (spool, temp_dir) = (spool.clone(), temp_dir.to_owned());
+    run_sql(async move {
+        let mut trees = schema_rows(&*spool, spool.page_count())?;
+        trees.retain(is_r_tree);
+        if trees.is_empty() { Ok(()) } else { remove_remnants(spool, &trees, &temp_dir).await }
+    })
+    .await
 }
 
 /// A local copy gets an overflow page as it is stored, so its end must hold no deleted text.
@@ -78,12 +110,16 @@ fn zero_end(spool: &Spool, page: PageNo, end: Range<u32>) -> Result<(), Error> {
 async fn receive(
     body: impl Stream<Item = io::Result<Bytes>> + Send,
     bytes_max: u64,
+    in_wal_mode: InWalMode,
     temp_dir: &Path,
 ) -> Result<(Arc<Spool>, PageSize, u32), Error> {
     let mut body = pin!(body.fuse());
     let mut buffer = BytesMut::new();
     fill(&mut body, &mut buffer, HEADER_BYTES).await?;
-    let Header { page_size, page_count, usable_bytes, .. } = Header::parse(&buffer)?;
+    let Header { page_size, page_count, usable_bytes, is_in_wal_mode, .. } = Header::parse(&buffer)?;
+    if is_in_wal_mode && in_wal_mode == InWalMode::Refuse {
+        return Err(Error::Invalid(WAL_REFUSAL.into()));
+    }
     let page_bytes = page_size.bytes() as u64;
     let bytes_max = bytes_max.min(u64::from(u32::MAX - 1) * page_bytes);
     let stated_bytes = page_count.map(|count| u64::from(count) * page_bytes);

@@ -21,8 +21,11 @@ use tokio::runtime::Handle;
 
 pub use export::{Export, check, export};
 use file::Doubts;
-pub use file::{LIBSQLS_VECTOR_TABLE, ReadPages, Tables, VECTOR_INDEX_MARK, Verified, content_option};
-pub use import::{Imported, import};
+pub use file::{
+    LIBSQLS_VECTOR_TABLE, ReadPages, Tables, VECTOR_INDEX_MARK, Verified, content_option, note_reader,
+    writer_version,
+};
+pub use import::{Imported, InWalMode, import};
 pub use local_copy::LocalCopy;
 pub use survey::survey;
 

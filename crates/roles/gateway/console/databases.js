@@ -8,11 +8,14 @@ import { usageCard } from "./usage.js";
 
 function importCard() {
   const file = field("SQLite file", { type: "file", required: true });
+  const closed = h("input", { type: "checkbox" });
   const upload = async ({ name }) => {
-    const made = await (await send("PUT", `/api/v1/databases/${encodeURIComponent(name)}/file`, file.files[0])).json();
+    const path = `/api/v1/databases/${encodeURIComponent(name)}/file${closed.checked ? "?closed=true" : ""}`;
+    const made = await (await send("PUT", path, file.files[0])).json();
     return ["Imported ", link(made), ".", made.notes.map((text) => h("p", text))];
   };
-  return card("Import a SQLite file", form("Import", [file, field("Imported database's name", { name: "name", required: true })], upload));
+  const name = field("Imported database's name", { name: "name", required: true });
+  return card("Import a SQLite file", form("Import", [file, name, h("label.row", closed, "It is closed, and has no -wal file")], upload));
 }
 
 export function databasesPage({ signal, isAdmin }) {

@@ -111,7 +111,7 @@ pub fn new_file(path: &Path, pragmas: &str, fill: impl FnOnce(&Connection) -> Re
     connection.set_prepared_statement_cache_capacity(100);
     connection.execute_batch(&format!("{pragmas}; PRAGMA cache_size = -1500000; BEGIN"))?;
     fill(&connection)?;
-    connection.execute_batch("COMMIT")?;
+    connection.execute_batch("COMMIT; PRAGMA journal_mode = DELETE")?;
     drop(connection);
     unfinished.persist(path)?;
     Ok(())

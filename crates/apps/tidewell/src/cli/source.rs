@@ -18,6 +18,7 @@ use tidewell_engine::Digits;
 pub const STANDARD_STREAM: &str = "-";
 pub const DATABASE_MAGIC: &[u8] = b"SQLite format 3\0";
 const HEADER_BYTES: usize = 100;
+const WRITER_VERSION: std::ops::Range<usize> = 96..100;
 const SNIFF_BYTES: u64 = 512;
 /// The byte of the header that says whether a file is in WAL mode, and its value if so.
 const READ_VERSION_AT: usize = 19;
@@ -53,7 +54,7 @@ impl Source {
             source.length.is_some() && (&source.file).stream_position()? == source.start.len() as u64;
         if let Some(real) = path.canonicalize().ok().filter(|_| has_place) {
             let mut source = committed(source.file, &real)?;
-            // It has all that its log had, so the gateway needn't warn of that.
+            // It has all that its log had, so the gateway needn't refuse it.
             if source.start.get(READ_VERSION_AT) == Some(&WAL_VERSION) {
                 source.start[READ_VERSION_AT - 1..=READ_VERSION_AT].fill(1);
             }
@@ -70,7 +71,9 @@ impl Source {
     /// Does nothing to what is no database.
     pub fn set_digits(&mut self, digits: Digits) {
         if self.start.len() >= HEADER_BYTES && self.start.starts_with(DATABASE_MAGIC) {
+            let writer = tidewell_transfer::writer_version(&self.start);
             digits.mark_file(&mut self.start);
+            tidewell_transfer::note_reader(&mut self.start, writer);
         }
     }
 
@@ -140,7 +143,7 @@ fn committed(mut file: File, path: &Path) -> Result<Source> {
         return recovered(source.file, path);
     }
     // The copy will name our SQLite as its writer.
-    let digits = source.start.get(..HEADER_BYTES).map(Digits::of_file).unwrap_or_default();
+    let writer = source.start.get(WRITER_VERSION).map(<[u8]>::to_vec);
     // SQLite takes its own lock, and a writer that is about to commit would otherwise wait for ours meanwhile.
     drop(source);
     let needs_rollback = |error: &anyhow::Error| {
@@ -150,7 +153,9 @@ fn committed(mut file: File, path: &Path) -> Result<Source> {
     match Source::staged(|copy| snapshot(path, copy)) {
         Err(error) if needs_rollback(&error) => recovered(File::open(path)?, path),
         outcome => outcome.map(|mut copy| {
-            copy.set_digits(digits);
+            if let Some((field, writer)) = copy.start.get_mut(WRITER_VERSION).zip(writer) {
+                field.copy_from_slice(&writer);
+            }
             copy
         }),
     }

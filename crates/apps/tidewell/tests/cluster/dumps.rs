@@ -206,17 +206,30 @@ async fn a_comment_hides_no_lines_that_end_in_a_bare_carriage_return() {
     succeeds(&mut fed(&cluster, &["each", "migrate", "-", "--name", "one", "--prefix="], sound)).await;
 }
 
-/// An open bug. The file has the bytes of one that was closed before its last commit.
+#[tokio::test]
+async fn an_import_over_http_leaves_no_commit_in_a_wal_file() {
+    send_an_open_file(async |api| api.request("PUT", "/api/v1/databases/shop/file")).await;
+}
+
+/// An open bug. The file has the bytes of one that was closed before its last commit, and Turso's clients send those.
 #[tokio::test]
 #[should_panic(expected = "a commit is missing")]
-async fn an_import_over_http_leaves_no_commit_in_a_wal_file() {
+async fn tursos_upload_leaves_no_commit_in_a_wal_file() {
+    send_an_open_file(async |api| {
+        api.post("databases", json!({"name": "shop", "awaits_upload": true})).await;
+        api.request("POST", "/v1/upload").header("host", "shop.localhost")
+    })
+    .await;
+}
+
+async fn send_an_open_file(call: impl AsyncFnOnce(&Api) -> reqwest::RequestBuilder) {
     let cluster = start(&[]).await;
     let (api, path) = (cluster.api(), cluster.dir().join("open.db"));
     let source = rusqlite::Connection::open(&path).unwrap();
     let script =
         "PRAGMA journal_mode = WAL; CREATE TABLE t (x); PRAGMA wal_checkpoint; INSERT INTO t VALUES (1)";
     source.execute_batch(script).unwrap();
-    let import = api.request("PUT", "/api/v1/databases/shop/file").body(fs::read(&path).unwrap());
+    let import = call(&api).await.body(fs::read(&path).unwrap());
     if Api::send(import).await.is_ok() {
         assert_eq!(api.database("shop").value("SELECT count(*) FROM t").await, 1, "a commit is missing");
     }

@@ -49,7 +49,9 @@ async fn every_form_of_file() {
         let name = format!("form-{number}");
         let (path, file) = (cluster.dir().join(&name), sqlite_file(&format!("PRAGMA {form}; {CONTENT}")));
         fs::write(&path, &file).unwrap();
-        let (database, plain) = (api.import(&name, file).await.unwrap(), Connection::open(&path).unwrap());
+        let import = api.request("PUT", &format!("/api/v1/databases/{name}/file?closed=true"));
+        tidewell_testkit::Api::send(import.body(file)).await.unwrap();
+        let (database, plain) = (api.database(&name), Connection::open(&path).unwrap());
         for writes in ["SELECT 1", WRITES, "VACUUM"] {
             database.run(writes).await;
             plain.execute_batch(&writes.replace("SELECT 1", "")).unwrap();

@@ -34,6 +34,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+pub use alter::Implied;
 use cursor::Cursor;
 pub use cursor::{CursorChunk, Outcome};
 pub(crate) use drops::Drops;

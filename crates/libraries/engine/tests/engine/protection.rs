@@ -154,10 +154,10 @@ async fn an_r_trees_node_keeps_no_deleted_place() {
     assert_eq!(db.stream().ok(left).await, "0|1|ok");
 }
 
-/// An open bug. Other builds of SQLite leave a deleted cell's bytes behind a node's last cell.
+/// An open bug. Releases before 0.3.0 left a deleted cell's bytes behind a node's last cell.
 #[tokio::test]
 #[should_panic(expected = "the deleted place shows")]
-async fn an_r_trees_node_shows_no_place_that_was_deleted_before_an_import() {
+async fn an_r_trees_node_shows_no_place_that_an_earlier_release_deleted() {
     let db = TestDb::new(
         "CREATE VIRTUAL TABLE places USING rtree (id, low, high); INSERT INTO places VALUES (0x6c6976696e676964, 1, 2)",
     )

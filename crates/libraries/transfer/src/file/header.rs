@@ -1,5 +1,7 @@
 //! The first 100 bytes of a database file.
 
+use std::ops::Range;
+
 use tidewell_core::PageSize;
 use tidewell_engine::Digits;
 
@@ -11,6 +13,9 @@ const MAGIC: &[u8; 16] = b"SQLite format 3\0";
 const USABLE_BYTES_MIN: usize = 480;
 /// SQLite locks bytes at this offset, and never uses the page that holds them.
 const LOCK_OFFSET: usize = 1 << 30;
+/// Among the bytes that SQLite reserves: [`READER_TAG`], and a version.
+const READER_NOTE: Range<usize> = 80..88;
+const READER_TAG: [u8; 4] = *b"TWrv";
 
 #[derive(Clone, Copy)]
 pub struct Header {
@@ -99,6 +104,23 @@ pub fn normalize(first_page: &mut [u8], page_count: u32) {
     first_page[18..20].fill(1);
     first_page[28..32].copy_from_slice(&page_count.to_be_bytes());
     first_page.copy_within(24..28, 92);
+}
+
+pub fn writer_version(header: &[u8]) -> u32 {
+    u32_at(header, 96).unwrap_or_default()
+}
+
+/// Tells an import which SQLite's values an upload's rows have, where its writer's version must stand for its [`Digits`].
+pub fn note_reader(header: &mut [u8], version: u32) {
+    if version != writer_version(header) {
+        header[READER_NOTE].copy_from_slice([READER_TAG, version.to_be_bytes()].as_flattened());
+    }
+}
+
+/// Gives that version, and erases the note.
+pub fn take_reader(header: &mut [u8]) -> u32 {
+    let noted = header[READER_NOTE].strip_prefix(&READER_TAG).and_then(|version| u32_at(version, 0));
+    noted.inspect(|_| header[READER_NOTE].fill(0)).unwrap_or(writer_version(header))
 }
 
 /// A file with nothing in it, which unlike one of no bytes can be imported again.

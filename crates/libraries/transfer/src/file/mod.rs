@@ -3,6 +3,7 @@
 //! Uploaded files are untrusted, so their pages are read here, in safe Rust, and SQLite sees only a file whose structure
 //! is sound, for the few checks that take SQL. Together they match `PRAGMA integrity_check`, short of its constraints.
 
+mod added_columns;
 mod definition;
 mod evaluate;
 mod header;
@@ -17,10 +18,11 @@ mod tree_page;
 mod vector;
 mod verify;
 
+pub use added_columns::{Reader, store_added_columns};
 pub use evaluate::{Doubts, evaluate};
-pub use header::{HEADER_BYTES, Header, empty_database, normalize};
+pub use header::{HEADER_BYTES, Header, empty_database, normalize, note_reader, take_reader, writer_version};
 pub use leftovers::Leftovers;
-pub use remnants::{content_option, may_have_remnants, remove_remnants};
+pub use remnants::{content_option, is_r_tree, may_have_remnants, remove_remnants};
 pub use schema::{SchemaRow, with_schema};
 pub use tables::{Extent, ReadPages, Tables};
 pub use tree_page::TreePage;

@@ -36,7 +36,7 @@ fn has_module(row: &SchemaRow, modules: &[&str]) -> bool {
     row.module().is_some_and(|module| modules.contains(&&*module))
 }
 
-fn is_r_tree(row: &SchemaRow) -> bool {
+pub fn is_r_tree(row: &SchemaRow) -> bool {
     has_module(row, &["rtree", "rtree_i32"])
 }
 
@@ -82,7 +82,7 @@ pub async fn remove_remnants(spool: Arc<Spool>, schema: &[SchemaRow], temp_dir: 
     let outcome = tokio::time::timeout(time_max, all).await.unwrap_or(Err("that takes too long".into()));
     outcome.map_err(|cause: String| {
         let message =
-            format!("the words of deleted rows can't be removed from a full-text index: {cause:.200}");
+            format!("deleted rows can't be removed from a full-text index or an R-Tree: {cause:.200}");
         tidewell_layer_format::Error::Unavailable(message).into()
     })
 }
@@ -231,7 +231,7 @@ async fn merge_fts5(database: &Database, index: &SchemaRow) -> Result<(), hrana:
             _ => break,
         }
         let name = index.name.replace('\'', "''");
-        let columns = read(format!("SELECT name FROM pragma_table_info('{name}')")).await?;
+        let columns = read(format!("SELECT name FROM temp.pragma_table_info('{name}')")).await?;
         let columns: Vec<_> = columns.iter().filter_map(Value::as_text).map(quoted).collect();
         let text: Vec<_> = (0..count).map(passing_word).collect();
         let source = format!("(SELECT '{}' AS passing)", text.join(" "));

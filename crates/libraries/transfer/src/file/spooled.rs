@@ -30,6 +30,7 @@ pub fn open(spool: Arc<Spool>, temp_dir: &Path) -> (Database, Duration) {
         scout_after: None,
         writes_shadow_tables: true,
         allows_quoted_strings: true,
+        only_stores_defaults: true,
         ..Config::new(temp_dir)
     };
     (Database::new(config.into(), Arc::new(File { spool, commits: Arc::default() })), time_max)

@@ -16,6 +16,7 @@ use tidewell_layer_reader::{Store, StoreOptions};
 use tidewell_node::Node;
 use tidewell_shares::{Permit, Share, Shares};
 use tidewell_transfer as transfer;
+use tidewell_transfer::InWalMode;
 use tidewell_wire::keyring::Access;
 use tidewell_wire::row::Row;
 use utoipa::{IntoParams, ToSchema};
@@ -91,6 +92,8 @@ pub struct ImportSettings {
     /// For the admin: the team that will own it.
     team: Option<String>,
     group: Option<String>,
+    /// Says that the file was closed, and has no `-wal` file. One in WAL mode is refused without this.
+    closed: Option<bool>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -121,7 +124,9 @@ pub async fn import(
         delete_protection,
         team,
         group,
+        closed,
     }) = settings?;
+    let in_wal_mode = if closed == Some(true) { InWalMode::Accept } else { InWalMode::Refuse };
     let settings = SettingsChange {
         idle_timeout_ms,
         history_ms,
@@ -132,7 +137,8 @@ pub async fn import(
     let row = gateway.new_row(&grant, name, team, settings).await?;
     let row = gateway.in_group(&grant, row, group).await?;
     gateway.check_name_is_free(&row.name).await?;
-    let (row, notes) = gateway.to_the_end(gateway.clone().import(grant.clone(), row, body)).await?;
+    let (row, notes) =
+        gateway.to_the_end(gateway.clone().import(grant.clone(), row, body, in_wal_mode)).await?;
     let Json(database) = DatabaseDetail::new(row.into(), &grant);
     Ok((StatusCode::CREATED, Json(ImportedDatabase { database, notes })))
 }
@@ -253,6 +259,7 @@ impl Gateway {
         grant: Grant,
         row: Row,
         body: Lingering,
+        in_wal_mode: InWalMode,
     ) -> Result<(Row, Vec<String>)> {
         if body.bytes_left() > FILE_BYTES_MAX {
             return Err(transfer::Error::TooLarge { bytes_max: FILE_BYTES_MAX }.into());
@@ -272,7 +279,7 @@ impl Gateway {
         let (store, spool_dir) = (self.transfers.store(), &self.transfers.spool_dir);
         let intended = self.intend(row.id).await?;
         let chunks = self.while_granted(grant.clone(), &row, chunks);
-        let imported = transfer::import(&store, row.id, chunks, bytes_max, spool_dir).await;
+        let imported = transfer::import(&store, row.id, chunks, bytes_max, in_wal_mode, spool_dir).await;
         match imported {
             Err(transfer::Error::Body(_)) => self.authority.check(&grant).await?,
             Err(transfer::Error::TooLarge { bytes_max }) => self.check_room(&row, bytes_max + 1).await?,

@@ -7,6 +7,7 @@ use axum::Json;
 use axum::extract::{Request, State};
 use axum::response::{IntoResponse, Response};
 use serde_json::json;
+use tidewell_transfer::InWalMode;
 use tidewell_wire::audit::CallKind;
 use tidewell_wire::catalog::Refusal;
 use tidewell_wire::keyring::Access;
@@ -38,7 +39,8 @@ pub async fn upload(State(gateway): Shared, request: Request) -> Result<Response
     entry.team.clone_from(&waiting.team);
     let row = successor_of(waiting);
     let import = async {
-        let imported = gateway.to_the_end(gateway.clone().import(grant.clone(), row, body)).await;
+        let imported =
+            gateway.to_the_end(gateway.clone().import(grant.clone(), row, body, InWalMode::Note)).await;
         imported.map(|(_, notes)| Json(json!({"notes": notes}))).into_response()
     };
     let cost = pace::cost(&head.method, head.uri.path());

@@ -194,14 +194,46 @@ async fn a_dumps_schema_reads_its_numbers_as_its_source_did() {
 }
 
 #[tokio::test]
-async fn the_call_says_that_a_file_in_wal_mode_may_lack_commits() {
+async fn the_call_takes_a_file_in_wal_mode_only_if_it_is_said_to_be_closed() {
     let cluster = start(&[]).await;
     let api = cluster.api();
-    for (mode, notes) in [("wal", 1), ("delete", 0)] {
+    for (mode, query, status) in
+        [("wal", "", 400), ("wal", "?closed=false", 400), ("wal", "?closed=true", 201), ("delete", "", 201)]
+    {
         let file = sqlite_file(&format!("PRAGMA journal_mode = {mode}; CREATE TABLE t AS SELECT 7"));
-        let request = reqwest::Client::new().put(format!("{}/api/v1/databases/{mode}/file", api.url));
-        let answer = request.bearer_auth(&api.token).body(file).send().await.unwrap().text().await.unwrap();
-        assert_eq!(answer.matches("WAL mode").count(), notes, "{answer}");
+        let request = api.request("PUT", &format!("/api/v1/databases/{mode}/file{query}"));
+        let answer = request.body(file).send().await.unwrap();
+        assert_eq!(answer.status(), status);
+        assert_eq!(answer.text().await.unwrap().contains("WAL mode"), status == 400);
+    }
+    for mode in ["wal", "delete"] {
         assert_eq!(api.database(mode).value("SELECT * FROM t").await, 7);
+    }
+}
+
+#[tokio::test]
+async fn an_added_column_keeps_its_sources_values_whatever_the_digits_and_though_its_file_is_open() {
+    let cluster = start(&[]).await;
+    let script = "CREATE TABLE t (x); INSERT INTO t VALUES (1); ALTER TABLE t ADD c DEFAULT 1.0";
+    let path = cluster.dir().join("open.db");
+    std::fs::write(&path, by_libsql(sqlite_file(&format!("PRAGMA journal_mode = WAL; {script}")))).unwrap();
+    let application = rusqlite::Connection::open(&path).unwrap();
+    application.execute_batch("PRAGMA schema_version").unwrap();
+    for digits in ["15", "15-portable", "17"] {
+        let name = format!("shop-{digits}");
+        succeeds(&mut cluster.command(&[
+            "db",
+            "import",
+            &name,
+            path.to_str().unwrap(),
+            "--real-digits",
+            digits,
+        ]))
+        .await;
+        assert_eq!(
+            cluster.api().database(&name).value("SELECT typeof(c) FROM t").await,
+            "integer",
+            "{digits}"
+        );
     }
 }

@@ -5,6 +5,7 @@
 //! or anything would be lost, nothing changes. It all happens within a savepoint. See journal/alter-column.md.
 
 mod dependants;
+mod implied;
 mod mentions;
 mod shape;
 mod values;
@@ -12,6 +13,7 @@ mod values;
 use std::collections::BTreeSet;
 
 use dependants::Keys;
+pub use implied::Implied;
 use shape::Shape;
 use tidewell_hrana::{Error, Value, code};
 
@@ -30,7 +32,11 @@ pub(super) fn alter_column(connection: &mut Connection, statement: &str) -> Resu
     connection.handle().set_flag(sys::SQLITE_DBCONFIG_ENABLE_TRIGGER, false);
     connection.handle().set_flag(sys::SQLITE_DBCONFIG_ENABLE_FKEY, false);
     let altered = schema::as_one_statement(connection, |connection| {
-        Target::find(connection, &alter)?.change(&alter.definition, checks_keys)
+        let target = Target::find(connection, &alter)?;
+        if connection.file().budget.config.only_stores_defaults {
+            return target.store_defaults(alter.definition.text);
+        }
+        target.change(&alter.definition, checks_keys)
     });
     connection.handle().set_flag(sys::SQLITE_DBCONFIG_ENABLE_TRIGGER, true);
     connection.handle().set_flag(sys::SQLITE_DBCONFIG_ENABLE_FKEY, checks_keys);
@@ -84,7 +90,7 @@ impl<'a> Target<'a> {
             return Err(refuse(format!("the definition of {table} is not valid UTF-8; rebuild the table")));
         }
         let column = alter.column.to_ascii_lowercase();
-        if !alter.definition.is_one_of(&column) {
+        if !alter.definition.is_one_of(&column) && !connection.file().budget.config.only_stores_defaults {
             let why = format!("TO must be followed by one definition of {column}; RENAME COLUMN renames");
             return Err(refuse(why));
         }

@@ -17,7 +17,7 @@ pub(super) enum Affinity {
 
 impl Affinity {
     /// SQLite's rules, for a type in upper case.
-    fn of(declared_type: &str, is_strict: bool) -> Self {
+    pub fn of(declared_type: &str, is_strict: bool) -> Self {
         let has = |parts: &[&str]| parts.iter().any(|part| declared_type.contains(part));
         match () {
             () if has(&["INT"]) => Self::Numeric,

@@ -3,8 +3,8 @@
 use tidewell_hrana::{Error, Value};
 
 use super::shape::{Affinity, Shape};
-use super::{Target, misfit};
-use crate::session::schema::{text, value_of};
+use super::{Target, misfit, refuse};
+use crate::session::schema::{self, text, value_of};
 use crate::sql::{Definition, quoted};
 
 impl Target<'_> {
@@ -50,6 +50,21 @@ impl Target<'_> {
             self.connection.run_own(&store, &range)?;
         }
         Ok(())
+    }
+
+    /// Writes the defaults of a list of definitions into the rows that lack those columns. Their indexes must have
+    /// these values already. An update stores all of a row, so the defaults are put in place together.
+    pub fn store_defaults(&self, list: &str) -> Result<(), Error> {
+        let (mut create_table, (table, column)) = (self.create_table.clone(), self.quoted());
+        for new in Definition::all_in(&format!("({list})")) {
+            let old = Definition::all_in(&create_table).find(|old| old.name() == new.name());
+            let old = old.ok_or_else(|| refuse(format!("no such column: {}", new.name())))?;
+            let default = new.expressions("DEFAULT").last().unwrap_or("NULL");
+            create_table = old.replaced_in(&create_table, &format!("{} DEFAULT {default}", old.text));
+        }
+        schema::replace(self.connection, &self.schema_row, &create_table)?;
+        self.value_of(&format!("UPDATE OR ABORT {table} SET {column} = {column}"))?;
+        schema::replace(self.connection, &self.schema_row, &self.create_table)
     }
 
     /// Whether the new affinity converts any value. Fails if one could not be converted back.

@@ -1,0 +1,62 @@
+//! What each version of SQLite reads in a row that is older than an `ADD COLUMN`, and so holds no value for the column.
+//!
+//! Before 3.55, a real default was taken for the string of its digits, and given the column's affinity. Before 3.46, so
+//! was an integer beyond 32 bits, and a column without affinity counted as numeric. Before 3.44, `true` got none.
+
+use super::shape::Affinity;
+use crate::sql::tokens;
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Implied {
+    AsHere,
+    Literal(String),
+    /// No literal is known that gives it.
+    Unknown,
+}
+
+impl Implied {
+    /// `version` is as in a file's header.
+    pub fn by(version: u32, declared_type: &str, is_strict: bool, default: &str) -> Self {
+        let affinity = Affinity::of(&declared_type.to_ascii_uppercase(), is_strict);
+        let terms = Vec::from_iter(tokens(default).filter(|token| !token.is_any(&["(", ")", "+"])));
+        let (sign, term) = match &terms[..] {
+            _ if version >= 3_055_000 => return Self::AsHere,
+            [term] => ("", term),
+            [minus, term] if minus.is("-") => ("-", term),
+            [first, ..] if first.is_any(&["-", "CAST"]) && terms.iter().any(|it| is_doubtful(it.text)) => {
+                return Self::Unknown;
+            }
+            _ => return Self::AsHere,
+        };
+        if version < 3_044_000 && affinity == Affinity::Text && term.is_any(&["TRUE", "FALSE"]) {
+            return Self::Unknown;
+        }
+        let text = format!("{sign}{}", term.text);
+        let is_hex = text.contains(['x', 'X']);
+        let is_real = !is_hex && text.contains(['.', 'e', 'E']);
+        if !is_doubtful(term.text) || !is_real && version >= 3_046_000 {
+            return Self::AsHere;
+        }
+        let text = text.replace('_', "");
+        let Ok(real) = text.parse::<f64>() else { return Self::Literal(format!("'{text}'")) };
+        let is_negative_zero = real == 0.0 && real.is_sign_negative();
+        // Such a real has that same text with any number of digits.
+        let is_plain =
+            text.len() <= 15 && !text.contains('e') && text == format!("{real:?}") && !is_negative_zero;
+        match affinity {
+            Affinity::Text if !is_plain => Self::Literal(format!("'{text}'")),
+            Affinity::None if version < 3_046_000 && real.fract() == 0.0 && real.abs() < i64::MAX as f64 => {
+                Self::Literal((real as i64).to_string())
+            }
+            Affinity::Numeric | Affinity::Real if is_negative_zero => Self::Literal("0".into()),
+            _ => Self::AsHere,
+        }
+    }
+}
+
+/// Whether it is a number, but no integer of 32 bits.
+fn is_doubtful(token: &str) -> bool {
+    let (digits, radix) = token.split_once(['x', 'X']).map_or((token, 10), |(_, digits)| (digits, 16));
+    token.starts_with(|it: char| it.is_ascii_digit() || it == '.')
+        && i32::from_str_radix(digits, radix).is_err()
+}
