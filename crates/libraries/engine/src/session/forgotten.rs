@@ -1,6 +1,7 @@
-//! Keeps a setting from ending unused with its stream, which many clients close after each statement.
+//! Keeps a setting or a temporary object from ending unused with its stream, which many clients close after each statement.
 //!
-//! Such a PRAGMA is refused if later statements would silently do something else without it. But `drizzle-kit push`
+//! Such an object is refused, and so is a PRAGMA if later statements would silently do something else without it.
+//! But `drizzle-kit push`
 //! turns foreign keys off in just that way. So that one succeeds, and its token is *noted*: no key's action changes a row
 //! under that token, except on a stream that has itself turned keys on.
 //!
@@ -120,6 +121,22 @@ pub(super) fn explain(error: Error) -> Error {
     }
 }
 
+/// They stand among the settings' names. Only a write can use a trigger.
+const TEMPORARY_TABLE: &str = "table or view";
+const TEMPORARY_TRIGGER: &str = "trigger";
+
+/// Which of those a statement creates.
+fn temporary_object(sql: &str) -> Option<&'static str> {
+    let mut words = tokens(sql);
+    words.accept("CREATE").then_some(())?;
+    let is_declared = words.accept("TEMP") || words.accept("TEMPORARY");
+    words.accept("VIRTUAL");
+    let kind = words.next().filter(|kind| kind.is_any(&["TABLE", "VIEW", "TRIGGER"]))?;
+    let first = words.find(|word| !word.is_any(&["IF", "NOT", "EXISTS"]))?;
+    (is_declared || first.name().eq_ignore_ascii_case("temp") && words.accept("."))
+        .then_some(if kind.is("TRIGGER") { TEMPORARY_TRIGGER } else { TEMPORARY_TABLE })
+}
+
 /// The settings that some statements assign, and then run nothing that they could bear on.
 #[derive(Default)]
 struct Unused {
@@ -138,10 +155,13 @@ impl Unused {
                     self.names.extend((is_first && is_forgettable(sql)).then_some(name));
                 }
                 (Some(_), _) | (_, Kind::Commit | Kind::Rollback) => {}
+                (_, Kind::Other) if let Some(object) = temporary_object(sql) => {
+                    self.names.insert(object.into());
+                }
                 (_, Kind::Insert | Kind::UpdateOrDelete | Kind::AlterColumn | Kind::Other) => {
                     self.names.clear()
                 }
-                _ => self.names.retain(|name| name == "foreign_keys"),
+                _ => self.names.retain(|name| name == "foreign_keys" || name == TEMPORARY_TRIGGER),
             }
         }
     }
@@ -165,7 +185,11 @@ impl Request<'_> {
     /// Due before each statement.
     pub(super) fn check_setting(&mut self, text: &str) -> Result<(), Error> {
         let mut words = tokens(text);
-        if words.accept("PRAGMA") && words.accept(CURE) {
+        let Some(verb) = words.next() else { return Ok(()) };
+        if verb.is("CREATE") {
+            return self.check_temporary_object(text);
+        }
+        if verb.is("PRAGMA") && words.accept(CURE) {
             return self.grant(if words.any(|word| word.name().eq_ignore_ascii_case("everyone")) {
                 Wish::CureAll
             } else {
@@ -197,6 +221,19 @@ impl Request<'_> {
             return Err(Error::new(code::SQL_INPUT_ERROR, message));
         }
         Ok(())
+    }
+
+    fn check_temporary_object(&mut self, text: &str) -> Result<(), Error> {
+        match temporary_object(text) {
+            Some(object) if self.is_left_unused(object)? => {
+                let message = format!(
+                    "this temporary {object} would be gone at once, since its client closes the stream right after it. \
+                    Create it in one transaction, script or batch with the statements that need it"
+                );
+                Err(Error::new(code::SQL_INPUT_ERROR, message))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Whether it has one statement, in a script or not.

@@ -216,3 +216,23 @@ async fn a_setting_that_changes_answers_is_refused_if_its_stream_closes_behind_i
         }
     }
 }
+
+#[tokio::test]
+async fn a_temporary_object_is_refused_if_its_stream_closes_behind_it() {
+    let db = TestDb::new("CREATE TABLE t (x)").await;
+    let trigger = "CREATE TEMPORARY TRIGGER kept AFTER DELETE ON t BEGIN SELECT 1; END";
+    for (sql, failures) in [
+        ("CREATE TEMP TABLE t AS SELECT * FROM main.t", 1),
+        ("create view if not exists \"Temp\".t AS SELECT 1", 1),
+        ("BEGIN; CREATE VIRTUAL TABLE temp.t USING fts5 (x); COMMIT", 1),
+        (&format!("{trigger}; SELECT * FROM t"), 1),
+        (&format!("{trigger}; DELETE FROM t"), 0),
+        ("CREATE TEMP TABLE t (x); SELECT * FROM t", 0),
+        ("CREATE TEMP TABLE t (x); DROP TABLE t", 0),
+        ("CREATE TABLE temp (x)", 0),
+    ] {
+        let errors = errors(&mut db.stream(), &[script(sql), StreamRequest::Close]).await;
+        assert_eq!(errors.len(), failures, "{sql}");
+    }
+    db.stream().ok(trigger).await;
+}
