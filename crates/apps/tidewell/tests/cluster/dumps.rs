@@ -1,5 +1,7 @@
 //! Dumps and files as other programs write them load whole, or are refused with the cause and the way forward.
 
+mod own;
+
 use std::fs;
 
 use serde_json::json;

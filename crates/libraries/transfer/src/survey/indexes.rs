@@ -28,7 +28,7 @@ struct Column {
 }
 
 fn columns(schema: &Connection, index: &str) -> rusqlite::Result<Vec<Column>> {
-    let sql = "SELECT cid, key, NOT desc AND coll = 'BINARY' COLLATE NOCASE FROM pragma_index_xinfo(?)";
+    let sql = "SELECT cid, key, NOT desc AND coll = 'BINARY' COLLATE NOCASE FROM temp.pragma_index_xinfo(?)";
     let column = |row: &rusqlite::Row| {
         Ok(Column { number: row.get(0)?, is_key: row.get(1)?, sorts_plainly: row.get(2)? })
     };
@@ -47,7 +47,7 @@ pub fn of_table(
     if !primary.iter().all(|column| column.sorts_plainly) {
         return Ok(None);
     }
-    let mut listed = schema.prepare(r#"SELECT name, "unique" FROM pragma_index_list(?)"#)?;
+    let mut listed = schema.prepare(r#"SELECT name, "unique" FROM temp.pragma_index_list(?)"#)?;
     let mut indexes = Vec::new();
     for listed in
         listed.query_map([&table.name], |row| Ok((row.get::<_, String>(0)?, row.get::<_, bool>(1)?)))?

@@ -24,20 +24,20 @@ const VERSION: &str = "PRAGMA schema_version";
 /// The PRAGMAs for the header's fields, with their defaults. The first two work only before a database is begun.
 const FIELDS: [(&str, i64); 4] =
     [("page_size", 4096), ("auto_vacuum", 0), ("user_version", 0), ("application_id", 0)];
-/// SQLite's own tables come after the others, whose rows change them.
+/// SQLite's own tables come after the others, whose rows change them. With `temp.`, no table hides a PRAGMA's function.
 const SCHEMA: &str = r#"
     SELECT s.name, s.sql, CASE WHEN s.type = 'table' AND s.rootpage = 0 THEN 'virtual' ELSE s.type END,
         CASE WHEN s.type = 'table' AND s.rootpage > 0 THEN (
             SELECT concat_ws(',',
-                CASE WHEN NOT EXISTS (SELECT 1 FROM pragma_index_info(s.name)) AND (
-                    NOT EXISTS (SELECT 1 FROM pragma_table_xinfo(s.name) WHERE pk)
-                    OR EXISTS (SELECT 1 FROM pragma_index_list(s.name) WHERE origin = 'pk')
+                CASE WHEN NOT EXISTS (SELECT 1 FROM temp.pragma_index_info(s.name)) AND (
+                    NOT EXISTS (SELECT 1 FROM temp.pragma_table_xinfo(s.name) WHERE pk)
+                    OR EXISTS (SELECT 1 FROM temp.pragma_index_list(s.name) WHERE origin = 'pk')
                 ) THEN (
                     SELECT max(column1) FROM (VALUES ('rowid'), ('oid'), ('_rowid_'))
-                    WHERE column1 NOT IN (SELECT lower(name) FROM pragma_table_xinfo(s.name))
+                    WHERE column1 NOT IN (SELECT lower(name) FROM temp.pragma_table_xinfo(s.name))
                 ) END,
                 group_concat(format('"%w"', c.name), ',')
-            ) FROM pragma_table_xinfo(s.name) AS c WHERE c.hidden = 0
+            ) FROM temp.pragma_table_xinfo(s.name) AS c WHERE c.hidden = 0
         ) END
     FROM sqlite_schema AS s
     WHERE s.sql NOT NULL AND (s.name NOT GLOB 'sqlite_*' OR s.name IN ('sqlite_sequence', 'sqlite_stat1'))

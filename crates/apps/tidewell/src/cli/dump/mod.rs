@@ -1,5 +1,6 @@
 //! Runs a SQL dump into a local database, which is then imported like any other. So a bad dump creates nothing.
 
+mod collations;
 mod reals;
 mod rowids;
 
@@ -46,6 +47,7 @@ pub fn load(
 ) -> Result<Filled> {
     tidewell_engine::use_digits(database, digits);
     tidewell_engine::add_functions(database)?;
+    database.collation_needed(collations::stand_in)?;
     // The import builds each vector index afresh, so its entries here needn't take any room.
     let pure = FunctionFlags::SQLITE_DETERMINISTIC | FunctionFlags::SQLITE_INNOCUOUS;
     database.create_scalar_function(tidewell_transfer::VECTOR_INDEX_MARK, -1, pure, |_| Ok(Null))?;
@@ -70,7 +72,9 @@ pub fn load(
                 has_committed = tokens(&sql).accept("COMMIT");
                 let outcome =
                     with_own_tables(&sql, async |sql| run(database, literals.as_mut(), sql)).now_or_never();
-                outcome.expect("nothing is awaited").with_context(|| format!("line {line}"))?;
+                collations::check_unused()
+                    .and(outcome.expect("nothing is awaited"))
+                    .with_context(|| format!("line {line}"))?;
             }
             Piece::Command(command) if command == RECOVERY_OPENING => {}
             Piece::Command(_) => anyhow::bail!("line {line} is a command of the sqlite3 shell, not SQL"),

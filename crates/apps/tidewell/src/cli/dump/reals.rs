@@ -26,7 +26,7 @@ pub fn has_fifteen_digits(database: &Connection) -> Result<bool> {
         "SELECT (printf('%!.15g', CAST(?1 AS REAL)) = ?1) - (printf('%!.17g', CAST(?1 AS REAL)) = ?1)",
     )?;
     // Generated columns were computed just now.
-    let tables = r#"SELECT t.name, group_concat(printf('"%w"', c.name)) FROM sqlite_schema AS t, pragma_table_info(t.name) AS c
+    let tables = r#"SELECT t.name, group_concat(printf('"%w"', c.name)) FROM sqlite_schema AS t, temp.pragma_table_info(t.name) AS c
         WHERE t.type = 'table' AND t.rootpage > 0 GROUP BY 1"#;
     let mut lead = 0i64;
     for (table, columns) in rows::<(String, String)>(database, tables)? {
@@ -107,7 +107,7 @@ impl Literals {
 pub fn reindex_long_reals(database: &Connection) -> Result<()> {
     let columns = "SELECT text.name, content.name, field.name FROM sqlite_schema AS text
         JOIN sqlite_schema AS content ON content.name = text.name || '_content' AND content.rootpage > 0
-        JOIN pragma_table_info(content.name) AS field WHERE text.sql LIKE 'CREATE VIRTUAL TABLE %USING%fts%'";
+        JOIN temp.pragma_table_info(content.name) AS field WHERE text.sql LIKE 'CREATE VIRTUAL TABLE %USING%fts%'";
     let columns: Vec<(String, String, String)> =
         database.prepare(columns)?.query_map([], |row| row.try_into())?.collect::<Result<_, _>>()?;
     let mut stale = BTreeSet::new();

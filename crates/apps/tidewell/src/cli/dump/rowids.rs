@@ -48,8 +48,8 @@ fn count(database: &Connection, table: &str) -> rusqlite::Result<i64> {
 
 pub fn mend(database: &Connection, filled: &Filled) -> Result<()> {
     let unkeyed = "SELECT lower(name) FROM sqlite_schema AS t WHERE type = 'table' AND rootpage > 0
-        AND (NOT EXISTS (SELECT 1 FROM pragma_table_info(t.name) WHERE pk)
-            OR EXISTS (SELECT 1 FROM pragma_index_list(t.name) AS i, pragma_index_xinfo(i.name) WHERE origin = 'pk' AND cid = -1))";
+        AND (NOT EXISTS (SELECT 1 FROM temp.pragma_table_info(t.name) WHERE pk)
+            OR EXISTS (SELECT 1 FROM temp.pragma_index_list(t.name) AS i, temp.pragma_index_xinfo(i.name) WHERE origin = 'pk' AND cid = -1))";
     let mut moved: BTreeSet<_> = rows::<(String,)>(database, unkeyed)?.into_iter().map(|row| row.0).collect();
     moved.retain(|table| filled.renumbered.contains(table));
     let definitions = "SELECT type, lower(name), lower(tbl_name), sql FROM sqlite_schema WHERE rootpage = 0";

@@ -173,7 +173,7 @@ impl Replay {
             return Ok(());
         }
         let check = async {
-            let orphans = "SELECT \"table\", parent FROM pragma_foreign_key_check LIMIT 1";
+            let orphans = "SELECT \"table\", parent FROM temp.pragma_foreign_key_check LIMIT 1";
             let found = stream.execute(orphans, Vec::new()).await?.rows.concat();
             let names: Vec<_> = found.iter().filter_map(Value::as_text).collect();
             ensure!(
