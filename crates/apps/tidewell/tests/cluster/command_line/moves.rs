@@ -139,10 +139,6 @@ async fn a_number_is_found_wherever_its_database_goes() {
     let cluster = start(&[]).await;
     let api = cluster.api();
     let script = "CREATE TABLE payment (reference TEXT PRIMARY KEY); INSERT INTO payment VALUES ('1.79940000012345e+15');";
-    let by_libsql = |mut file: Vec<u8>| {
-        file[96..100].copy_from_slice(&3_045_001_u32.to_be_bytes());
-        file
-    };
     api.import("old", by_libsql(sqlite_file(script))).await.unwrap().run("CREATE TABLE t (a); VACUUM").await;
     api.post("databases/old/restore", json!({"position": 1})).await;
     api.post("databases", json!({"name": "branch", "from": {"database": "old"}})).await;
@@ -236,4 +232,9 @@ async fn an_added_column_keeps_its_sources_values_whatever_the_digits_and_though
             "{digits}"
         );
     }
+}
+
+fn by_libsql(mut file: Vec<u8>) -> Vec<u8> {
+    file[96..100].copy_from_slice(&3_045_001_u32.to_be_bytes());
+    file
 }
