@@ -17,6 +17,6 @@ destructive. The status decides too. A refused call is routine. One with no stat
 Entries from earlier releases are in no queue, and leave by age.
 
 Each queue and log remembers where its keys start, and drops 64 at a time. In a test of 101,000 calls that is fewer than 20 scans, none from below a deleted key.
-`full_audit_log_slows_the_catalog` passes, on a loaded machine.
+The script that first showed the slowness passed, on a loaded machine.
 
 A full queue of destructive calls now [moves its oldest to the store](bug-erasures-push-out-an-erasure.md).

@@ -8,6 +8,6 @@ Found by an independent tester of [the new check](confirmed-objects.md). A `SELE
 
 **Cost.** One `HEAD` after such a read.
 
-**Left.** An export reads in the gateway, and tells no page server. Nor does a branch on another server hear. Both wait for their own next check. `known-issues/commits_go_on_after_a_read_found_the_loss.py` shows the first.
+**Left.** A branch on another server doesn't hear, and waits for its own next check. An export told no page server either, and [now does](bug-known-damage-stops-no-commit.md): `a_loss_that_only_an_export_finds_stops_commits`.
 
 **Test.** `a_loss_that_a_read_finds_stops_commits_in_its_database_and_in_a_branch`, on the simulator.

@@ -79,7 +79,7 @@ A report comes up to 2 s later than before. A database that has had a blind take
 
 ## Checks
 
-- `known-issues/two_old_log_disks_lose_commits.py` cut the power right after its ten commits, and had lost them in 30 runs of 30. With stamps and the hurry it got a refusal in 6 runs of 6, unchanged, on a loaded machine. That depends on timing, so its successor, `log_faults::old_disks`, waits for a recorded stamp.
+- The script that first showed the loss, since removed, cut the power right after its ten commits, and had lost them in 30 runs of 30. With stamps and the hurry it got a refusal in 6 runs of 6, unchanged, on a loaded machine. That depends on timing, so its successor, `log_faults::old_disks`, waits for a recorded stamp.
 - The log simulator's seeds from 2,000,000,000 put back both disks of a commit. Without the verdict, the 18th seed loses a commit. Without it the episode `two-old-log-disks` fails in 3 seeds of 3.
 - The first version left out the rebuild, which reads log disks before any catalog can judge them. Two old ones then passed for whole, and its report was silent. It now compares their stamps with its backup's.
 - The cost to commits was not measured.
