@@ -6,7 +6,7 @@ An independent tester found it. The token worked and the restore stood after a r
 
 **Fix.** Such a call is answered once log nodes on two machines have its entry, and they keep that until the backup does. Waiting for the backup instead would add a write to the store to every new token, and stop them all in an outage.
 
-**Left.** A suspend, a warm-up, a cancellation, a query on each database and a call on a node still don't wait. Nor do `accept-loss` and `reinstate`.
+The same goes for a query on each database, `accept-loss` and `reinstate`. A suspend, a warm-up and a cancellation leave nothing behind, and don't wait. Nor does a call on a node, which must work without a catalog.
 
 **Cost.** Four calls to the catalog, and a sync of the notes on three log nodes. If the store is down and the notes are full, at about 5,000 calls, further ones fail.
 

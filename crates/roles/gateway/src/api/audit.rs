@@ -56,10 +56,11 @@ fn kind_of(method: &Method, route: &str, uri: &Uri, json: &Value) -> CallKind {
 }
 
 /// Whether a call has a lasting effect outside the catalog, and so hasn't waited for a backup that would hold its record.
-fn outlasts_catalog(AuditEntry { method, path, .. }: &AuditEntry) -> bool {
+fn outlasts_catalog(AuditEntry { method, path, .. }: &AuditEntry, kind: CallKind) -> bool {
     let action =
         path.trim_start_matches("/api/v1/").split('?').next().and_then(|path| path.split('/').nth(2));
-    matches!((&**method, action), ("POST", Some("tokens" | "restore")) | ("GET", Some("file")))
+    kind == CallKind::Export
+        || method == "POST" && matches!(action, Some("tokens" | "restore" | "accept-loss" | "reinstate"))
 }
 
 fn in_query(uri: &Uri, field: &str) -> Option<String> {
@@ -154,11 +155,11 @@ impl Gateway {
         let response = call.await;
         begun.iter_mut().for_each(|entry| entry.status = Some(response.status().as_u16()));
         while let Some(entry) =
-            begun.last().filter(|it| response.status().is_success() && outlasts_catalog(it))
+            begun.last().filter(|it| response.status().is_success() && outlasts_catalog(it, kind))
         {
             Box::pin(self.record_durably(entry.clone(), kind)).await.map_err(|_| match kind {
-                CallKind::Restore => {
-                    Failure::outcome_unknown("the database is restored, but its audit entry isn't saved")
+                CallKind::Restore | CallKind::Other => {
+                    Failure::outcome_unknown("the call has taken effect, but its audit entry isn't saved")
                 }
                 _ => Failure::unavailable("the call's audit entry can't be saved"),
             })?;
