@@ -1,6 +1,8 @@
 # Writers starve with too little CPU (open)
 
-The fault run found it. [Two earlier rounds](starvation.md) mended a dozen causes.
+The project's own fault run found it, with the whole cluster on one core. One database's writers waited or were refused for over a minute.
+
+**Cause.** That core commits 40 to 70 transactions a second, of 400 requests that are offered, so most must be refused whatever is done. What can be mended is one database getting no turn at all. [Two rounds of changes](starvation.md) made the three known seeds pass.
 
 **The attempt.** Lock holders spent nearly all their time waiting for pages. A transaction that its request began now [gives the lock up](bug-slow-lock-holder-starves-other-writers.md) in three more cases. The three starved runs were then made again at 539cc4a7, each for 600 s with power cuts.
 Each had one core, which it shared with builds and other clusters. Earlier runs had a core to themselves.
