@@ -7,7 +7,7 @@ mod stops;
 use rusqlite::Connection;
 use serde_json::{Value, json};
 use tidewell_faults::client::Client;
-use tidewell_faults::client::local_copy::{LocalCopy, PAGE_BYTES};
+use tidewell_faults::client::local_copy::{LocalCopy, PAGE_BYTES, only};
 use tidewell_testkit::{Api, Cluster, Database, eventually};
 
 use crate::{plain_rows, sqlite_file, start};
@@ -107,11 +107,6 @@ pub async fn end_generation(api: &Api) {
 /// Leaves out the schema version, which tells when page 1 was last sent.
 fn unstamped(copy: &LocalCopy) -> [&[u8]; 2] {
     [&copy.file[..40], &copy.file[44..]]
-}
-
-/// A Roaring bitmap with one page.
-fn only(page: u8) -> Vec<u8> {
-    vec![0x3a, 0x30, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 16, 0, 0, 0, page - 1, 0]
 }
 
 /// A copy whose next pull fetches a page that it lacks.

@@ -153,12 +153,12 @@ pub fn check(events: &[Event], report: &mut Report) {
     }
 }
 
-/// The name is free, or means a later database, which may have no tables yet and takes no earlier baton.
+/// The name is free, or means a later database, which may have no tables yet and takes no earlier baton or copy.
 fn says_gone(failure: &Failure) -> bool {
     let texts = [ANOTHER_LIFE, "no such table"];
     (400..=404).contains(&failure.status)
         || failure.code.ends_with("NOT_FOUND")
-        || failure.code == "STREAM_EXPIRED"
+        || ["STREAM_EXPIRED", "START_AFRESH"].contains(&&*failure.code)
         || texts.iter().any(|text| failure.message.contains(text))
 }
 

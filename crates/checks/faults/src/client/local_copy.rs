@@ -28,6 +28,8 @@ pub struct LocalCopy {
     pub request: PullRequest,
     /// How many it has been sent in all, without padding.
     pub pages_received: usize,
+    /// What [`history_of`] gave just before its first pull, if that was recorded.
+    pub made_in: String,
 }
 
 #[derive(Clone, Message)]
@@ -64,8 +66,8 @@ impl LocalCopy {
     }
 
     pub fn new(protocol: Protocol) -> Self {
-        let (file, request) = Default::default();
-        Self { protocol, file, position: 0, generation: 0, frames: 0, request, pages_received: 0 }
+        let (file, request, made_in) = Default::default();
+        Self { protocol, file, position: 0, generation: 0, frames: 0, request, pages_received: 0, made_in }
     }
 
     /// One that fails may have applied some commits.
@@ -145,44 +147,29 @@ impl LocalCopy {
     }
 }
 
-/// The position that an embedded replica's two numbers stand for.
-pub async fn position_of_frames(
-    client: &Client,
-    name: &str,
-    generation: u64,
-    frames: u64,
-) -> Result<u64, Failure> {
-    let path = format!("/db/{name}/sync/{generation}/{}/{}", frames + 1, frames + 129);
-    let answer = client.request("GET", &path).send().await?;
-    if answer.status() == 410 {
-        return Err(Failure::local(Failure::TOO_OLD, "another history has begun since the pull"));
+/// The database's id and history, as a revision names them.
+pub async fn history_of(client: &Client, name: &str) -> Result<String, Failure> {
+    let mut copy = LocalCopy::new(Protocol::PullUpdates);
+    copy.request.only = only(1);
+    copy.pull(client, name).await?;
+    Ok(Vec::from_iter(copy.request.held_revision.split('.').take(2)).join("."))
+}
+
+/// An embedded replica may be told to start afresh only if the history that it was made in has ended.
+pub async fn excuse_a_new_history(client: &Client, name: &str, made_in: &str, failure: Failure) -> Failure {
+    if failure.code != "START_AFRESH" {
+        return failure;
     }
-    let answer = if answer.status() == 400 { answer } else { accept(answer).await? };
-    match answer.headers().get("tidewell-held-position") {
-        Some(held) if held.is_empty() => {
-            Err(Failure::local(Failure::TOO_OLD, "the stop has gone since the pull"))
-        }
-        Some(held) => held.to_str().map_err(malformed)?.parse().map_err(malformed),
-        None => position_by_formula(client, name, generation, frames).await,
+    match history_of(client, name).await {
+        Ok(history) if history == made_in => failure,
+        Ok(_) => Failure { code: Failure::TOO_OLD.into(), ..failure },
+        Err(unanswered) => unanswered,
     }
 }
 
-/// For a run that upgrades from 0.2.0, whose gateways don't say.
-async fn position_by_formula(
-    client: &Client,
-    name: &str,
-    generation: u64,
-    frames: u64,
-) -> Result<u64, Failure> {
-    const COMMITS: u64 = 64;
-    let info = send(client.request("GET", &format!("/db/{name}/info"))).await?;
-    let passed = position(&info)? / COMMITS;
-    let first = number(info, "current_generation").await? - passed;
-    let commits = (0..=COMMITS).find(|commits| commits * 6 % 195 == frames % 195);
-    match generation.checked_sub(first).filter(|index| *index < passed + 10_000) {
-        Some(index) => Ok(index * COMMITS + commits.ok_or_else(|| malformed("the count names no position"))?),
-        None => Err(Failure::local(Failure::TOO_OLD, "another history has begun since the pull")),
-    }
+/// A Roaring bitmap with one page.
+pub fn only(page: u8) -> Vec<u8> {
+    vec![0x3a, 0x30, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 16, 0, 0, 0, page - 1, 0]
 }
 
 async fn number(response: Response, field: &str) -> Result<u64, Failure> {

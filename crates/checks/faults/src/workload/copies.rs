@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 
 use super::session::query_file;
 use super::{Database, Family, Session, Workload};
-use crate::client::local_copy::{LocalCopy, Protocol};
+use crate::client::local_copy::{LocalCopy, Protocol, excuse_a_new_history, history_of};
 use crate::client::malformed;
 use crate::model::{self, KEYS};
 use crate::record::{Failure, Source, What};
@@ -48,14 +48,24 @@ async fn follow(session: Session, family: Arc<Mutex<Family>>, protocol: Protocol
 }
 
 impl Session {
+    /// Only an embedded replica ends with the history that it was made in.
+    async fn pull_within(&self, name: &str, copy: &mut LocalCopy) -> Result<(), Failure> {
+        let is_embedded = copy.protocol == Protocol::Frames;
+        if is_embedded && copy.file.is_empty() {
+            copy.made_in = history_of(&self.client, name).await?;
+        }
+        match copy.pull(&self.client, name).await {
+            Err(failure) if is_embedded => {
+                Err(excuse_a_new_history(&self.client, name, &copy.made_in, failure).await)
+            }
+            outcome => outcome,
+        }
+    }
+
     pub async fn pull(&self, database: &Database, copy: &mut LocalCopy) -> Result<u64, Failure> {
         let (start, statement) = (self.record.now(), model::view(0..KEYS, database.known(), true));
-        let seen = match copy.pull(&self.client, &database.name).await {
+        let seen = match self.pull_within(&database.name, copy).await {
             Err(failure) if failure.message.contains("only pages of 4096 bytes") => return Err(failure),
-            // After a rewind or a rebuild.
-            Err(failure) if failure.code == "START_AFRESH" => {
-                Err(Failure { code: Failure::TOO_OLD.into(), ..failure })
-            }
             Err(failure) => Err(failure),
             Ok(()) => {
                 let (file, position) = (copy.file.clone(), copy.position);

@@ -1,6 +1,6 @@
 //! Local copies that the published clients keep of one database, while it is written, restored, vacuumed and evicted.
 //!
-//! After each pull the client's file is read whole, and recorded as a read at the position that the client's own notes name.
+//! After each pull the client's file is read whole, and recorded as a read at the position that the client's own files name.
 //! A client that fails is started again on the same files, so a copy that is stuck breaks the promise of progress.
 
 use std::path::{Path, PathBuf};
@@ -16,7 +16,7 @@ use tokio::process::Command;
 
 use super::{Application, RETRY_MS};
 use crate::check::Promise;
-use crate::client::local_copy::position_of_frames;
+use crate::client::local_copy::{excuse_a_new_history, history_of};
 use crate::client::malformed;
 use crate::model::{self, KEYS};
 use crate::record::{Failure, Source, Target, What};
@@ -45,6 +45,8 @@ struct Follower {
     application: Option<Application>,
     /// Absent until a pull has succeeded.
     folder: Option<TempDir>,
+    /// The database's, just before the folder was made.
+    history: String,
 }
 
 impl Workload {
@@ -65,7 +67,15 @@ impl Workload {
             command.env("DATABASE_URL", format!("{}/db/{name}", gateway.trim_end_matches('/')));
             let (session, database) = (self.session.clone(), database.clone());
             self.keep_following(
-                Follower { session, database, label, command, application: None, folder: None },
+                Follower {
+                    session,
+                    database,
+                    label,
+                    command,
+                    application: None,
+                    folder: None,
+                    history: String::new(),
+                },
                 rng.fork(),
             );
         }
@@ -143,7 +153,7 @@ fn interpret(text: &str) -> Failure {
         "Broken pipe",
     ];
     let code = match refusals.iter().chain(&libsqls).chain(&tursos).any(|words| text.contains(words)) {
-        _ if text.contains("START_AFRESH") => Failure::TOO_OLD,
+        _ if text.contains("START_AFRESH") => "START_AFRESH",
         true => Failure::NO_ANSWER,
         false => "an unknown error",
     };
@@ -157,24 +167,29 @@ impl Follower {
         let folder = self.folder.take().map_or_else(TempDir::new, Ok)?;
         let spawn = || Application::start(self.label, self.command.current_dir(&folder));
         let mut application = self.application.take().map_or_else(spawn, Ok)?;
-        let Self { session, database, .. } = &*self;
+        let (session, database) = (&self.session, &self.database);
+        if is_new {
+            let Ok(history) = history_of(&session.client, &database.name).await else { return Ok(false) };
+            self.history = history;
+        }
         let (start, statement) = (session.record.now(), model::view(0..KEYS, database.known(), true));
-        let position = match application.ask("pull").await? {
+        let seen = match application.ask("pull").await? {
+            Value::String(text) if self.label.contains("libsql") => {
+                Err(excuse_a_new_history(&session.client, &database.name, &self.history, interpret(&text))
+                    .await)
+            }
             Value::String(text) => Err(interpret(&text)),
-            _ => self.position(folder.path()).await?,
-        };
-        let seen = match position {
-            Ok(position) => {
+            _ => {
                 // The client holds locks on its own files.
                 let twin = TempDir::new()?;
-                for name in ["local.db", "local.db-wal"] {
+                for name in ["local.db", "local.db-wal", "local.db-info"] {
                     tokio::fs::copy(folder.path().join(name), twin.path().join(name)).await?;
                 }
-                let query = move || query_path(&twin.path().join("local.db"), position, statement);
+                let query =
+                    move || query_path(&twin.path().join("local.db"), position_in(twin.path())?, statement);
                 let json = tokio::task::spawn_blocking(query).await?.map_err(malformed);
                 json.and_then(|json| session.seen(database, &json, None))
             }
-            Err(failure) => Err(failure),
         };
         let how = format!("{} through {}", What::PULL, self.label);
         let failure = session.record_read(database, start, how, Source::Primary, vec![seen]).err();
@@ -183,17 +198,17 @@ impl Follower {
             failure.as_ref().is_none_or(|it| !is_new && it.code != Failure::TOO_OLD).then_some(folder);
         Ok(failure.is_none())
     }
+}
 
-    async fn position(&self, folder: &Path) -> Result<Result<u64, Failure>> {
-        let notes: Value = serde_json::from_slice(&tokio::fs::read(folder.join("local.db-info")).await?)?;
-        if let Some((generation, frames)) =
-            notes["generation"].as_u64().zip(notes["durable_frame_num"].as_u64())
-        {
-            return Ok(
-                position_of_frames(&self.session.client, &self.database.name, generation, frames).await
-            );
-        }
-        let position = notes["synced_revision"]["revision"].as_str().and_then(|it| it.split('.').nth(2));
-        Ok(Ok(position.with_context(|| format!("{notes} names no position"))?.parse()?))
+/// It asks no server, so every pull that succeeds is checked, even if its stop or its history has gone since.
+fn position_in(folder: &Path) -> Result<u64> {
+    let notes: Value = serde_json::from_slice(&std::fs::read(folder.join("local.db-info"))?)?;
+    if notes["generation"].is_u64() {
+        // A write notes its position in the journal. Any other commit changes page 1, whose schema version then has it.
+        let sql = "SELECT max(schema_version - 1, (SELECT ifnull(max(position), 0) FROM journal)) FROM pragma_schema_version";
+        let file = rusqlite::Connection::open(folder.join("local.db"))?;
+        return Ok(file.query_row(sql, [], |row| row.get::<_, i64>(0))? as u64);
     }
+    let position = notes["synced_revision"]["revision"].as_str().and_then(|it| it.split('.').nth(2));
+    Ok(position.with_context(|| format!("{notes} names no position"))?.parse()?)
 }
