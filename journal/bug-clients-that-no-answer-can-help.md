@@ -13,6 +13,19 @@ Trials with the real clients and independent testers found these. Each stays ope
 | Python's reads miss a pull beside an open cursor, or after `BEGIN READONLY` and `commit()` | The connection's own read transaction keeps its snapshot. The file gets the right pages, by a correct program's requests |
 | A partial copy of `@tursodatabase/sync` 0.7.2 can't pull after `checkpoint()` | It fails as it reads its own empty WAL, whatever the answer holds. A whole first download would need to know the version, which no request names |
 
+A proxy recorded what Python's `libsql` 0.1.11 and `@libsql/client` send:
+
+| case | requests |
+| --- | --- |
+| the script with a PRAGMA, also in `libsql-experimental`; an offline write; `VACUUM`; `ANALYZE` | none |
+| JavaScript's offline timer, for 20 intervals | none |
+| Python's, for 3 intervals after a `sync()` across a generation's end | none, and the copy lacked a commit |
+| a `DELETE` under `query_only` | a `describe`, a `batch` and a pull, as without it. The PRAGMA isn't sent |
+| a pull beside an open cursor, or after `BEGIN READONLY` and `commit()` | those of a plain replica. Another connection to each file saw the new row |
+| a pull beside a cursor at a generation's end | those of a plain replica, up to the checkpoint that fails |
+| a pull by a worker whose file another has taken past an end | those of a lone replica that is as far behind |
+| an insert whose pull is cut before the gateway | the insert, which committed. The client reported an error. [An overload](bug-overload-fails-a-replicas-committed-write.md) no longer does that at once |
+
 [A revoked partial copy](bug-partial-copy-hangs-after-one-failed-fetch.md) and [a conflicting pull](bug-conflicting-pull-locks-the-copy.md) have their own entries.
 
 A token that a team signs itself is trusted for its `iat`, so a signer whose clock is behind gives it older rows. The server has no other evidence of when it was signed.

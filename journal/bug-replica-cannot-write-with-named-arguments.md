@@ -7,3 +7,5 @@ An independent tester's write got "the statement has 2 parameters, but 0 argumen
 **Fix.** The values never arrive, so the write still fails. If a statement with named parameters gets no argument, the message now names this cause, and says to use positional ones. That costs nothing.
 
 **Test.** `a_statement_whose_named_arguments_are_missing_is_told_the_cure`.
+
+**Still open.** A proxy recorded the write as `"args":[],"named_args":[]`. `javascripts_write_keeps_its_named_arguments` is an expected failure.
