@@ -1,11 +1,13 @@
-# An upsert of a parent was refused after a pull
+# An upsert of a parent is refused after a pull (open)
 
 An independent tester saved a parent by an upsert, pulled, and had the push refused.
 
-**Cause.** The pull replays it as a deletion and an insert, which left its children in doubt.
+**Cause.** The pull replays it as a deletion and an insert, which leaves its children in doubt. Setting their references again cures that.
 
-**Fix.** Two such changes in a row count as an update, if a pull may have replayed them. The mark bounds that: both clients number replayed changes from 1, and leave a gap after them and after each later transaction. The server then has the copy's rows.
+**The attempt.** Two such changes in a row counted as an update, if a pull may have replayed them and the key wasn't the next integer id. The mark bounds that, since both clients number replayed changes from 1 and leave a gap after them. The tester's case passed.
 
-**Still open.** Both clients send the same changes and mark for a real deletion and insert before a pull, so that new row keeps the old one's children, as it does in the copy. So can one after a pull, if transactions of several rows follow it. The next integer id is reused by accident, so it is still refused, until the copy sets its children's references. So is an upsert after which a statement changed nothing, since that takes a number too.
+But both clients send the same changes and mark for a real deletion and insert before a pull. That new row then kept the old one's children, with no error. A wrong answer is worse than a refusal that has a cure, so the change was undone. No server can tell the two apart.
 
-**Tests.** `an_upsert_that_a_pull_has_replayed_keeps_the_children`. `a_replayed_upsert_of_the_highest_id_is_stored` and `a_key_that_was_used_again_before_a_pull_gets_no_children` are expected to fail.
+The random programs in `clients/sync/random_pushes.py` therefore don't pull while a parent's upsert is unpushed.
+
+**Tests.** `an_upsert_that_a_pull_has_replayed_is_stored` and `known-issues/upsert_of_a_parent_is_refused_after_a_pull.py` are expected to fail. Its twin, `a_key_that_was_used_again_before_a_pull_gets_no_children`, passes.

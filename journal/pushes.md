@@ -72,7 +72,7 @@ Each tester found another sound push that was refused, so three simpler rules we
 
 The position that a copy has pulled would tell them apart, and no push has it. A row for `turso_cdc` in the pulled `sqlite_sequence` was tried as a carrier, and neither client numbers its changes by that.
 
-Without direct writes, 539cc4a7 failed 130 of 400 programs, and 10 of 1,600 are still refused. In seven, a `BEFORE INSERT` trigger logged values that an upsert only tried, which made a stray. Three had a statement that changed nothing after a replayed upsert.
+Without direct writes, 539cc4a7 failed 130 of 400 programs, and 10 of 1,600 are still refused. In seven, a `BEFORE INSERT` trigger logged values that an upsert only tried, which made a stray. Three had a statement that changed nothing after a replayed upsert. These runs had [an attempt at such upserts](bug-upsert-of-a-parent-is-refused-after-a-pull.md) that was then undone.
 
 ## Tables without a key
 

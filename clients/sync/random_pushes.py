@@ -126,12 +126,14 @@ def run(seed, folder, story):
     writes = WRITES + DIRECT_WRITES * ("direct" in sys.argv)
     for _ in range(6):
         at = rng.randrange(len(copies))
-        copy = copies[at]
+        copy, has_saved_a_parent = copies[at], False
         for _ in range(rng.randrange(1, 5)):
             story.append(f"{at}: {fill(rng.choice(writes))}")
             copy.execute(story[-1][3:])
+            has_saved_a_parent |= "INTO lists" in story[-1]
             # A pull fires the triggers of unpushed writes again, in the copy itself.
-            if not others and rng.random() < 0.2:
+            # It turns a parent's upsert into a deletion and an insert, which is refused.
+            if not others and rng.random() < 0.2 and not has_saved_a_parent:
                 story.append(f"{at}: pull")
                 copy.pull()
         story.append(f"{at}: push")

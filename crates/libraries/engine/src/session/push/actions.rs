@@ -38,8 +38,6 @@ pub struct Actions {
     deletions: BTreeMap<String, Deletion>,
     /// By table, and a hash of the row's identity.
     pointers: BTreeMap<String, BTreeMap<u64, Pointers>>,
-    /// How many changes have begun to run, or were skipped.
-    pub changes: usize,
     bytes: usize,
     reservation: Reservation,
 }
@@ -52,15 +50,11 @@ struct Departure {
     new: Option<Values>,
     /// The deleted row's primary key was inserted again. A pull turns an upsert into that, so the row may only have changed.
     may_be_saved: bool,
-    /// If the very next change did that: its number, and the values that it gave this key.
-    saved: Option<(usize, Values)>,
 }
 
 struct Deletion {
     key: Vec<(String, Value)>,
     departures: Range<usize>,
-    /// Its number among the push's changes.
-    change: usize,
 }
 
 /// How the next holder of a key came by it.
@@ -85,7 +79,7 @@ enum Owner {
 }
 
 impl Actions {
-    pub fn new(database: &Database, forwarding: Forwarding, skipped: usize) -> Self {
+    pub fn new(database: &Database, forwarding: Forwarding) -> Self {
         let reservation = Reservation::new(database.budget().clone());
         Self {
             keys: BTreeMap::new(),
@@ -94,7 +88,6 @@ impl Actions {
             forwarding,
             deletions: BTreeMap::new(),
             pointers: BTreeMap::new(),
-            changes: skipped,
             bytes: 0,
             reservation,
         }
@@ -133,7 +126,6 @@ impl Actions {
                         old,
                         new,
                         may_be_saved: false,
-                        saved: None,
                     });
                 }
             }
@@ -168,20 +160,13 @@ impl Actions {
     ) -> Result<(), Error> {
         if change.action() == SQLITE_DELETE && !departures.is_empty() {
             let key = change.key.iter().map(|it| (it.0.clone(), it.1.clone())).collect();
-            self.deletions.insert(change.table.clone(), Deletion { key, departures, change: self.changes });
+            self.deletions.insert(change.table.clone(), Deletion { key, departures });
         } else if change.action() == SQLITE_INSERT
-            && let Some(Deletion { key, departures, change: deletion }) = self.deletions.get(&change.table)
+            && let Some(Deletion { key, departures }) = self.deletions.get(&change.table)
             && key.iter().all(|(column, value)| change.given(column) == Some(value))
             && change.find(connection)? == Found::Nothing
         {
-            let is_upsert = deletion + 1 == self.changes && !change.takes_the_next_id(connection)?;
-            for it in &mut self.departures[departures.clone()] {
-                it.may_be_saved = true;
-                it.saved = it
-                    .saved
-                    .take()
-                    .or_else(|| is_upsert.then(|| (self.changes, change.applied(&it.columns, &it.old))));
-            }
+            self.departures[departures.clone()].iter_mut().for_each(|it| it.may_be_saved = true);
         }
         Ok(())
     }
@@ -238,15 +223,8 @@ impl Actions {
     }
 
     /// The copy never made these changes, so they fire triggers, and actions of their own.
-    ///
-    /// A pull may have `replayed` so many of the push's first changes, and it turns an upsert into a deletion and an insert.
-    pub fn run(mut self, request: &mut Request<'_>, replayed: usize) -> Result<(), Error> {
-        let mut departures = std::mem::take(&mut self.departures);
-        for it in &mut departures {
-            if let Some((_, new)) = it.saved.take().filter(|it| it.0 <= replayed) {
-                (it.new, it.may_be_saved) = (Some(new), false);
-            }
-        }
+    pub fn run(mut self, request: &mut Request<'_>) -> Result<(), Error> {
+        let departures = std::mem::take(&mut self.departures);
         let (mut due, mut holders, mut ranks) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
         for (at, departure) in departures.iter().enumerate().rev() {
             fiber::share_thread()?;

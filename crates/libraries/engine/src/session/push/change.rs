@@ -9,7 +9,7 @@ use tidewell_hrana::{Error, Stmt, Value, to_json};
 
 use crate::connection::Connection;
 use crate::ffi::sys;
-use crate::session::schema::{primary_key, text, value_of};
+use crate::session::schema::primary_key;
 use crate::sql::{TableName, Tokens, quoted, tokens};
 
 /// Of an upsert's unchanged columns that triggers watch, any beyond these are taken to be set together with the last.
@@ -221,16 +221,6 @@ impl<'a> Change<'a> {
             quoted(&self.table)
         );
         (!marks.is_empty()).then(|| Stmt::new(sql).with_args(args_of(self.values())))
-    }
-
-    /// Whether an insert's key is the one that SQLite would give a row that has none.
-    pub fn takes_the_next_id(&self, connection: &Connection) -> Result<bool, Error> {
-        let [(column, id @ Value::Integer(_))] = &self.target(connection)?[..] else { return Ok(false) };
-        let sql = "SELECT sql FROM main.sqlite_schema WHERE type = 'table' AND lower(name) = ?";
-        let definition = text(&value_of(connection, sql, &[self.table.as_str().into()])?);
-        let next =
-            format!("SELECT coalesce(max({}), 0) + 1 FROM main.{}", quoted(column), quoted(&self.table));
-        Ok(!tokens(&definition).any(|it| it.is("AUTOINCREMENT")) && value_of(connection, &next, &[])? == **id)
     }
 
     /// An insert, as the `REPLACE` that it may have been.

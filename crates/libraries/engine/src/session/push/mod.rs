@@ -148,7 +148,7 @@ impl<'a> Request<'a> {
         results[write] = Some(self.run_step(push, write)?);
         let Pushing { run, actions, rowids, garbled, .. } = *pushing;
         self.stream.held().allow(Effects::TriggersAndActions);
-        actions.run(self, run.replayed(push.mark))?;
+        actions.run(self)?;
         let database = self.stream.database.clone();
         self.between_steps(|connection| {
             garbled.finish(connection)?;
@@ -225,7 +225,7 @@ impl<'a> Request<'a> {
             };
             let (garbled, strays, waiting) = Default::default();
             let rowids = Rowids::load(connection, push, repeated > 0)?;
-            let actions = Actions::new(&database, Forwarding::load(connection, push)?, repeated);
+            let actions = Actions::new(&database, Forwarding::load(connection, push)?);
             Ok(Some((Pushing { run, actions, rowids, garbled, strays, waiting }.into(), repeated)))
         })
     }
@@ -243,7 +243,6 @@ impl<'a> Request<'a> {
         {
             return self.run_change(pushing, &forwarded, step);
         }
-        pushing.actions.changes += 1;
         let old_row = self.between_steps(|connection| match &change {
             Some(change) => pushing.actions.before(connection, change),
             None => pushing.garbled.before(connection, sql).map(|()| None),

@@ -72,15 +72,6 @@ fn overlap() -> Error {
 }
 
 impl Run {
-    /// How many of its first changes a pull may have replayed, at most.
-    ///
-    /// Those are numbered from 1 with no gap. Two numbers are left out after them, and one after each later transaction.
-    pub fn replayed(&self, mark: Mark) -> usize {
-        let gaps = usize::try_from(mark.change).unwrap_or(0).saturating_sub(self.changes);
-        let follows_a_pull = mark.generation > 0 && self.numbers_left.is_none();
-        if follows_a_pull { self.changes.saturating_sub(gaps.saturating_sub(1)) } else { 0 }
-    }
-
     pub fn add(&mut self, change: &Stmt) -> Result<(), Error> {
         let follows_earlier = self.earlier.as_ref().is_some_and(|it| self.tail.ends_as(it));
         self.tail.add(change);

@@ -163,48 +163,6 @@ async fn a_later_push_reaches_a_child_that_a_cascade_has_moved() {
 }
 
 #[tokio::test]
-async fn an_upsert_that_a_pull_has_replayed_keeps_the_children() {
-    let save = |id, name| vec![delete_user(id), upsert("users", "name", [id, name])];
-    for (mark, changes, outcome) in [
-        ((1, 2), save(1, 1), Some("1|1;2|2")),
-        ((1, 5), [save(1, 7), vec![note(1)]].concat(), Some("1|7;2|2")),
-        // These were written after the pull.
-        ((1, 4), save(1, 1), None),
-        ((1, 6), [vec![note(1)], save(1, 1)].concat(), None),
-        // A new row would get this id.
-        ((1, 2), save(2, 2), None),
-    ] {
-        let db = TestDb::new(&format!(
-            "{NOTES}; CREATE TABLE users (id INTEGER PRIMARY KEY, name UNIQUE); INSERT INTO users VALUES (1, 1), (2, 2);
-            CREATE TABLE pets (user REFERENCES users ON DELETE CASCADE,
-                of REFERENCES users (name) ON DELETE CASCADE ON UPDATE CASCADE);
-            INSERT INTO pets VALUES (1, 1), (2, 2)"
-        ))
-        .await;
-        let pushed = db.push(mark, &changes).await;
-        assert_eq!(pushed.ok().and(Some(&*db.all("pets").await)), outcome, "{mark:?}");
-    }
-}
-
-/// A pull turns an upsert into this.
-#[tokio::test]
-async fn a_row_that_comes_back_with_another_unique_value_loses_no_children() {
-    let db = TestDb::new(&format!(
-        "{FAMILY}; CREATE TABLE pets (id PRIMARY KEY, of REFERENCES users (name) ON DELETE CASCADE ON UPDATE CASCADE);
-        INSERT INTO pets VALUES (1, 2)"
-    ))
-    .await;
-    let changes = [
-        delete_user(2),
-        upsert("users", "name", [2, 7]),
-        change("UPDATE pets SET of = ? WHERE id IS ?", &[7, 1]),
-    ];
-    assert!(db.push((0, 9), &changes[..2]).await.unwrap_err().contains("has children"));
-    db.push((0, 9), &changes).await.unwrap();
-    assert_eq!(db.all("pets").await, "1|7");
-}
-
-#[tokio::test]
 async fn a_late_cascade_leaves_no_wrong_count() {
     let delete = |table, id| change(&format!("DELETE FROM {table} WHERE id IS ?"), &[id]);
     let rekey = |id| change("UPDATE tags SET id = ? WHERE id IS ?", &[id, 1]);
@@ -225,17 +183,16 @@ async fn a_late_cascade_leaves_no_wrong_count() {
     assert_eq!(outcomes, [Err(true), Err(true), Ok("9|2".into())]);
 }
 
-/// These bytes also come from a copy that has deleted its last user and added another, who must get none of those orders.
+/// These bytes also come from a copy that has deleted a user and added another, who must get none of those orders.
 #[tokio::test]
 #[should_panic(expected = "has children")]
-async fn a_replayed_upsert_of_the_highest_id_is_stored() {
+async fn an_upsert_that_a_pull_has_replayed_is_stored() {
     let db = TestDb::new(&format!("{FAMILY}; INSERT INTO orders VALUES (9, 2)")).await;
     db.push((1, 2), &[delete_user(2), upsert("users", "name", [2, 7])]).await.unwrap();
 }
 
 /// A replayed upsert has these bytes too.
 #[tokio::test]
-#[should_panic(expected = "the new user has the old one's orders")]
 async fn a_key_that_was_used_again_before_a_pull_gets_no_children() {
     let (db, changes) = (TestDb::new(FAMILY).await, [delete_user(1), upsert("users", "name", [1, 7])]);
     db.push((1, 2), &changes).await.expect_err("the new user has the old one's orders");
