@@ -10,8 +10,10 @@
 
 **Why it is safe.** Those members show every commit of the old segment, and the new one must reach as far as any of them. So nothing is rewound, whatever the take-over heard. Terms never fall along a segment, so all its records are copies, and the two agree at each position as a roll-over's do. The fence's other checks are the same.
 
-**Left.** A rebuild still follows if that record has only one copy in the new segment too, which lasts for one trip. It loses nothing, and needs no operator. Keeping the row would be right only if no second copy ever existed, and a log node can't tell a spare's empty segment from a member's.
+**A record with one copy in the new segment too** still set off a rebuild, in a roll-over as well. A take-over that trusted two other members could have left it out. The fence now lists such a segment without its handles, so the take-over hears every member and keeps the record.
 
-**Cost.** None.
+That is the ruling after a restart of those nodes. They may restart at any moment, so it is safe whenever that ruling is. It is used only if it needs no silent node.
 
-**Tests.** The scene `sound_restarts::nor_does_one_during_a_take_over_that_copies_a_record_of_one_trusted_member`. `forgotten::so_is_one_whose_copy_has_reached_one_node` is expected to fail.
+**Cost.** That one take-over waits for all three members.
+
+**Tests.** The scene `sound_restarts::nor_does_one_during_a_take_over_that_copies_a_record_of_one_trusted_member`. For the lone copy, `nor_is_it_if_the_last_record_has_reached_one_node_of_each_segment` and `forgotten::so_is_one_whose_copy_has_reached_one_node`.

@@ -51,7 +51,7 @@ That writer may also be about to give the new segment up. So a log node no longe
 
 A take-over's `Switch` can't be made for it, since only it knows whether it was blind. But its segment is no news if the listed one leads as far, and its last record is of an earlier term. A record of its own term counts, because a take-over may give positions out again.
 
-**Left.** A rebuild still follows if the listed segment is longer on one node than the new one is on two, and the new one is ahead too. It [once followed](bug-restart-during-a-take-over-sets-off-a-rebuild.md) whenever a take-over had copied a record that one of three trusted members has.
+A record that only one node has [once set off a rebuild too](bug-restart-during-a-take-over-sets-off-a-rebuild.md).
 
 ## What the seal alone left
 

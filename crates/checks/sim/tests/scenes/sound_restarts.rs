@@ -67,6 +67,23 @@ fn a_catalog_that_returns_during_a_roll_over_is_not_rebuilt() {
 }
 
 #[test]
+fn nor_is_it_if_the_last_record_has_reached_one_node_of_each_segment() {
+    play_without_detours(OPTIONS, async |scene| {
+        let (lab, (shop, old)) = (&scene.lab, awake(&scene.lab).await);
+        lab.role("catalog").into_iter().for_each(|member| lab.kill(member));
+        lab.restart(old[0]).await;
+        shop.run(AGAIN).await;
+        sleep_ms(5000).await;
+        let others = Vec::from_iter(lab.role("log").into_iter().filter(|node| *node != old[1]));
+        lab.network.cut(&lab.role("compute"), &others);
+        leave_in_doubt(&shop).await;
+        start(lab, "catalog").await;
+        until_it_serves(lab).await;
+        goes_on_without_a_rebuild(lab, &shop, 3).await;
+    });
+}
+
+#[test]
 fn a_restart_of_the_catalog_during_a_take_over_sets_off_no_rebuild() {
     play_without_detours(OPTIONS, async |scene| {
         let lab = &scene.lab;

@@ -1,6 +1,6 @@
 //! Which of the log nodes' records show that a restarted catalog has forgotten a change.
 
-use tidewell_catalog_state::backup::Holdings;
+use tidewell_catalog_state::backup::{Canvass, Holdings, Ruling};
 use tidewell_catalog_state::{MemoryTable, apply, read};
 use tidewell_core::{Handle, Position, SegmentId, Term, Timestamp};
 use tidewell_wire::catalog::Command;
@@ -100,13 +100,17 @@ fn a_roll_over_is_finished_only_if_that_keeps_every_commit() {
 }
 
 fn take_over(new_copies: usize, made_in: u64, restarted: usize) -> Option<u128> {
+    roll(&taking_over(), copied(new_copies, made_in, restarted))
+}
+
+fn copied(new_copies: usize, made_in: u64, restarted: usize) -> Vec<HeldSegment> {
     let held =
         [vec![(LISTED, 1, 6), (LISTED, 1, 5), (LISTED, 1, 5)], vec![(2, 2, 6); new_copies], vec![(2, 2, 5)]];
     let mut copies = copies(&held.concat());
     let (position, term) = (Position(6), Term(made_in));
     copies[3].stamps = vec![Stamp { position, term, timestamp: Timestamp(0), page_count: 1, need: None }];
     copies[..restarted].iter_mut().for_each(|copy| copy.handle = None);
-    roll(&taking_over(), copies)
+    copies
 }
 
 #[test]
@@ -114,11 +118,11 @@ fn a_take_over_is_finished_only_if_it_has_merely_copied_what_trusted_members_hav
     assert_eq!([take_over(2, 1, 0), take_over(2, 2, 0), take_over(2, 1, 3)], [Some(2), None, None]);
 }
 
-/// An open bug.
 #[test]
-#[should_panic(expected = "a rebuild follows")]
 fn so_is_one_whose_copy_has_reached_one_node() {
-    assert_eq!(take_over(1, 1, 0), Some(2), "a rebuild follows");
+    let canvass = Canvass::new(&MemoryTable::default(), (0..5).map(node).collect(), |_| None, &[]);
+    let ruling = holdings(copied(1, 1, 0)).ruling(&taking_over(), &canvass);
+    assert!(matches!(ruling, Ruling::RollOver(next) if next.id.0 == 2), "a rebuild follows");
 }
 
 #[test]

@@ -203,7 +203,11 @@ impl Holdings {
             // A wake writes nothing until it is recorded, so the catalog has forgotten that.
             return Ruling::Rebuild;
         }
-        let Some(next) = self.unfinished_roll(row, &canvass.stand_ins()) else { return Ruling::Rebuild };
+        let Some(next) = self.unfinished_roll(row, &canvass.stand_ins()) else {
+            let restarted = Canvass { has_restarts: true, ..canvass.clone() };
+            let ruling = self.without_unlisted_handles(row).map(|held| held.ruling(row, &restarted));
+            return ruling.filter(|it| matches!(it, Ruling::RollOver(_))).unwrap_or(Ruling::Rebuild);
+        };
         let may_have_second_copy = canvass.silent_members(row).filter(|_| self.has_lone_copies(row, &next));
         match canvass.wait_for(may_have_second_copy, true) {
             Some(awaited) => Ruling::Wait(awaited),

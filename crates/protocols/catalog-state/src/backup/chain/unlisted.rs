@@ -87,6 +87,15 @@ impl Holdings {
         (keeps_all && segment.copies.is_empty()).then_some(segment)
     }
 
+    /// As if the holders of unlisted segments had restarted, unless they have. A take-over must then hear them all, and so
+    /// keeps a record that only one has.
+    pub(super) fn without_unlisted_handles(&self, row: &Row) -> Option<Self> {
+        let mut held = self.clone();
+        let unlisted = held.0.iter_mut().filter(|(id, _)| row.segments.iter().all(|it| it.id != **id));
+        let handles = unlisted.flat_map(|(_, it)| &mut it.copies).filter_map(|(_, copy)| copy.handle.take());
+        (handles.count() > 0).then_some(held)
+    }
+
     /// Whether the open segment's members that still have their handles meet every quorum.
     pub(super) fn has_trusted_quorum(&self, row: &Row) -> bool {
         let open = row.open_segment().and_then(|open| self.0.get(&open.id));
