@@ -102,3 +102,21 @@ The README's summaries also left out that the packages can't guard an ORM, and t
 - Two old log disks go unreported if the compute's and the page server's disks fail too. Read, and not run.
 
 **By design, the goals are met in another way.** A large transaction's pages go to the store before its record goes to the log. An idle database costs its bytes and the expiry of its history. A wake fetches ahead. The full size was measured once, on an earlier commit, as [Performance](../docs/performance.md) says.
+
+## Conditions added since 7bae59b3
+
+Another independent reader checked each change of [the promises](../docs/promises.md), by reading.
+
+| condition | verdict |
+| --- | --- |
+| A wake needs three log machines | The page on recovery said so at 7bae59b3 |
+| Only an operator accepts a loss or a doubtful rebuild, or reinstates a database | So did that page. [More rebuilds are doubtful now](bug-old-log-disks-prove-an-old-backup.md), which is the price of a fix |
+| A restart fails no request if the node is safe to restart | The page on upgrading required that. It now counts machines and zones |
+| A reset passes tokens on, and not the header | The page on previews said that it keeps tokens and gets a new `id`. The header's promise is unchanged |
+| A database that was opening a segment waits for any silent log node | A new wait, and [the price of losing no commit](settling-segments.md) |
+| So may the whole catalog, for one wake | It excused [a bug](bug-one-wake-stops-the-catalog.md), which is fixed. It is narrowed to a catalog that has lost commands |
+| An index's notes of deletions can pass a quota | Weaker on purpose, since [a full database couldn't make room](bug-full-database-cannot-delete-rows.md). The promise lacked the bound, and now has it |
+| A commit is in two zones | Stronger. It claimed too much just after a third zone first joins, before writers have rolled over, and now says so |
+| The known issues list where clients break the promises of sync | It read as an exception, and some of those bugs are the server's. The page now says once that open bugs break its promises |
+| Receipts, slow writers, drops, and clocks that jump | Stronger, or a refusal in place of a wrong answer |
+| A replica's identity, for each generation | The same open bug, in the new design's terms |

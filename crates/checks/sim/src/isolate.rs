@@ -1,6 +1,7 @@
 //! A run needs a real process of its own, since it leaves its threads and `static`s as they were. So this program
 //! starts itself again for each.
 
+use std::cell::Cell;
 use std::ffi::OsStr;
 use std::fs::File;
 use std::ops::Range;
@@ -85,6 +86,11 @@ pub fn scene(seeds: Range<u64>, play: impl AsyncFnOnce(&Path) + Send + 'static) 
             true
         });
     }
+    thread_local!(static HAS_PLAYED: Cell<bool> = const { Cell::new(false) });
+    assert!(
+        !HAS_PLAYED.replace(true),
+        "each run ends with a test's first scene, so give this one its own test"
+    );
     let parse = |text: String| {
         let (from, to) = text.split_once("..")?;
         Some(from.parse().ok()?..to.parse().ok()?)

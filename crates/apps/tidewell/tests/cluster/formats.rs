@@ -105,7 +105,9 @@ async fn check(archive: &Path) {
         cluster.start_again_with(&flags).await;
         if rebuild {
             // Stored notes are read, and show no lost end. But restarted log nodes prove nothing.
-            let report = cluster.api().get("rebuild").await["report"].to_string();
+            let rebuilt = cluster.api().get("rebuild").await;
+            assert_eq!([&rebuilt["tokens_suspended"], &rebuilt["deletion_held"]], [true; 2], "{archive:?}");
+            let report = rebuilt["report"].to_string();
             let doubts =
                 ["have restarted", "have given their notes", "lost the end"].map(|it| report.contains(it));
             assert_eq!(doubts, [has_notes, !has_notes, false], "{archive:?}: {report}");

@@ -90,6 +90,8 @@ fn a_rebuild_waits_for_log_nodes_that_its_backup_lacks() {
         assert_eq!(shop.rows("SELECT x FROM t").await, json!([[7]]));
         let report = api(lab, 0).get("rebuild").await["report"].to_string();
         assert!(report.contains("Findings: 0") && !report.contains("Too few log nodes"), "{report}");
+        let doubts = ["have restarted", "lost the end"].map(|it| report.contains(it));
+        assert_eq!((holds(lab).await, doubts), ([true; 2], [true, false]), "{report}");
     });
 }
 

@@ -41,6 +41,23 @@ fn a_hiccup_leaves_no_zone_out_of_a_segment() {
 }
 
 #[test]
+fn a_database_that_woke_before_a_third_zone_was_known_moves_into_it() {
+    play_with(OPTIONS, async |scene| {
+        let (lab, [.., late]) = (&scene.lab, logs(&scene.lab));
+        lab.wipe(late);
+        crate::node_names::retire(lab, late).await;
+        lab.nodes[late].rename();
+        sleep_ms(5000).await;
+        let shop = create(lab, "shop").await;
+        lab.start_node(late).await;
+        sleep_ms(15_000).await;
+        let members = crate::api(lab, 0).show("shop").await["log_nodes"].to_string();
+        assert!(members.contains(&lab.nodes[late].present_name()), "{members}");
+        shop.run(SMALL).await;
+    });
+}
+
+#[test]
 fn two_copies_in_one_zone_are_no_commit() {
     play_with(OPTIONS, async |scene| {
         let (lab, shop) = (&scene.lab, wake_without_zone_c(&scene.lab).await);
