@@ -97,3 +97,34 @@ fn a_wake_that_waits_alone_keeps_its_commits_through_a_rebuild() {
         assert_eq!(rows(&shop).await, 1 + u64::from(is_forgotten));
     });
 }
+
+#[test]
+fn a_log_node_takes_no_commit_while_the_catalog_could_forget_that_it_is_back() {
+    play_without_detours(OPTIONS, async |scene| {
+        let (lab, api, catalog) = (&scene.lab, api(&scene.lab, 0), scene.lab.role("catalog"));
+        let [returner, other, late, spare] = lab.role("log")[..] else { panic!("there are four") };
+        let shop = shop(lab).await;
+        api.post("nodes/log-1/drain", Value::Null).await;
+        sleep_ms(30_000).await;
+        [returner, spare].into_iter().for_each(|node| lab.kill(node));
+        sleep_ms(5000).await;
+        let lagging = blind_the_witnesses(lab).await;
+        lab.network.join(&catalog, &[returner]);
+        lab.start_node(returner).await;
+        let commit = async {
+            shop.script(READ).await?;
+            lab.pause(late);
+            shop.script(SMALL).await
+        };
+        let has_committed = matches!(timeout(Duration::from_secs(3), commit).await, Ok(Ok(_)));
+        lab.cut_power(&lab.except(&[spare]));
+        forget(lab, lagging);
+        let shop = come_back_without(lab, &[returner, other]).await;
+        sleep_ms(30_000).await;
+        lab.network.join(&[other], &lab.except(&[other, returner]));
+        lab.start_node(other).await;
+        shop.script(READ).await.ok();
+        lab.heal().await;
+        assert_eq!(rows(&shop).await, 1 + u64::from(has_committed), "a commit is lost");
+    });
+}

@@ -49,6 +49,12 @@ pub async fn progress(member: &Member, era: u64) -> Answer<BackupReach> {
     })
 }
 
+impl Saved {
+    pub fn has_stored(&self, index: u64) -> bool {
+        self.stored.borrow().0 >= index
+    }
+}
+
 /// Waits until every change so far is saved.
 pub async fn catch_up(member: &Member) -> Answer<()> {
     member.barrier.pass().await?;

@@ -99,6 +99,7 @@ impl Leader {
         let process = |desk: &Desk| desk.fleet.peer(&name).map(|peer| peer.state.info.incarnation);
         let before = process(desk);
         self.member.gate.roll.heard(&name);
+        vitals.ready &= !self.holds_back(desk, &info);
         let is_news = desk.fleet.heard(info, vitals);
         if is_news {
             if before.is_some() && before != process(desk) {

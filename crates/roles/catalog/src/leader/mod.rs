@@ -6,6 +6,7 @@
 //! changed rows. `balance` moves busy databases.
 
 mod absences;
+mod arrivals;
 mod balance;
 mod bury;
 mod chores;
@@ -82,6 +83,8 @@ struct Desk {
     to_scan: BTreeSet<NodeName>,
     scanning: Option<NodeName>,
     probing: HashSet<NodeName>,
+    /// The log nodes whose arrival has yet to reach a witness.
+    arriving: HashSet<NodeName>,
     /// When each page server may next be asked for a repair's upload.
     next_repair: HashMap<NodeName, tokio::time::Instant>,
     outboxes: HashMap<NodeName, notify::Outbox>,
@@ -146,6 +149,7 @@ async fn lead(member: &Arc<Member>, term: u64) -> anyhow::Result<()> {
             to_scan: BTreeSet::new(),
             scanning: None,
             probing: HashSet::new(),
+            arriving: HashSet::new(),
             next_repair: HashMap::new(),
             outboxes: HashMap::new(),
         };

@@ -1,0 +1,17 @@
+# A restarted catalog forgets that a log node has come back
+
+A developer found it, while looking for other routes to [an unfinished drain](bug-fence-passes-over-an-unfinished-drain.md).
+
+**How it showed.** A drained log node started again, and took a commit with one other. The power failed, and two catalog disks went back to before its return, of which no witness had heard. Both log nodes were late. The fence counted one silent machine, and the commit was lost.
+
+**Cause.** The fence takes its list of log nodes from a table that may be old. A new node, or a new disk under a retired name, was missed in the same way.
+
+**Fix.** The leader records such a node as not ready. It takes work once two running log machines have a note of that command, or else once the backup has it.
+
+**Why it is safe.** A catalog that has the command waits for the node. One that lacks it hears all other machines but one, so it finds a note and is rebuilt.
+
+**Left.** Each of these leaves the old gap of about a second: a change of leader during that wait, an arrival while fewer than two log machines run, and a store that is down when only the backup knows.
+
+**Cost.** Such a node takes work one sync later, or 4 s later beside stalled log disks.
+
+**Test.** The scene `a_log_node_takes_no_commit_while_the_catalog_could_forget_that_it_is_back`.
