@@ -36,17 +36,17 @@ impl Store {
         Ok(self.list(&format!("{key}{FOLDER}")).await?.iter().filter_map(|name| range_of(name)).collect())
     }
 
-    /// Uploads all that the tier has of this part of an object, unless that has been done.
-    pub async fn save_remnants(&self, key: &str, part: &Range<u64>) -> Result<()> {
+    /// Uploads all that the tier has of an object, unless that has been done.
+    pub async fn save_remnants(&self, key: &str) -> Result<()> {
         let Some(tier) = self.tier() else { return Ok(()) };
-        let (saved, mut kept, mut reached) = (self.remnants(key).await?, Vec::new(), 0);
-        for gap in tier.missing(key, 0..u32::MAX.into()) {
+        let (mut gaps, mut kept, mut reached) = (self.remnants(key).await?, Vec::new(), 0);
+        gaps.extend(tier.missing(key, 0..u32::MAX.into()));
+        gaps.sort_unstable_by_key(|gap| gap.start);
+        for gap in gaps {
             let starts = (reached..gap.start).step_by(REMNANT_BYTES_MAX as usize);
             kept.extend(starts.map(|start| start..gap.start.min(start + REMNANT_BYTES_MAX)));
-            reached = gap.end;
+            reached = gap.end.max(reached);
         }
-        kept.iter_mut().for_each(|range| *range = range.start.max(part.start)..range.end.min(part.end));
-        kept.retain(|range| !range.is_empty() && !saved.contains(range));
         let save = |range: Range<u64>| async move {
             self.put(&name(key, &range), self.last_copy(key, range).await?).await
         };
@@ -109,20 +109,17 @@ impl Head {
 }
 
 impl Store {
-    /// Uploads those of a database's pieces that lie in this part of an object, and that only memory still has.
+    /// Uploads those of a database's pieces that lie in an object, and that only memory still has.
     pub async fn save_remnants_in_memory(
         &self,
         (database, mut pieces): (DatabaseId, Vec<Extent>),
         object: Object,
-        part: &Range<u64>,
     ) -> Result<()> {
         let key = &object.key();
         let saved = self.remnants(key).await?;
         pieces.retain(|extent| {
             let Range { start, end } = extent.range();
-            extent.object == object.id
-                && part.contains(&start)
-                && !saved.iter().any(|it| it.start <= start && end <= it.end)
+            extent.object == object.id && !saved.iter().any(|it| it.start <= start && end <= it.end)
         });
         let save = |extent: Extent| async move {
             match self.sealed_from_memory(database, extent) {

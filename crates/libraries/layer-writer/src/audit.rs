@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tidewell_core::PageNo;
 use tidewell_layer_format::signposts::{self, BUCKET_BYTES};
 use tidewell_layer_format::{Directory, Error, Extent, Manifest, Result};
-use tidewell_layer_reader::{Head, Shelf, View, fetch_many};
+use tidewell_layer_reader::{Head, Reader, Shelf, View, fetch_many};
 
 use crate::Spool;
 use crate::scan::scan;
@@ -39,6 +39,16 @@ impl Audit {
         }
         self.sound.extend(pieces(snapshot));
         Ok(spool)
+    }
+
+    /// Reads the pieces of an earlier snapshot that a head's own lacks.
+    pub(crate) async fn what_returns(head: &Head, earlier: &Reader) -> Result<()> {
+        let sound = match head.pieces().await {
+            Err(error) if error.is_damage() => Vec::new(),
+            pieces => pieces?,
+        };
+        earlier.load_parts().await?;
+        Self { sound: sound.into_iter().collect() }.read(&head.shelf, pieces(&earlier.snapshot)).await
     }
 
     /// Reads the ledger, the history that it lists, and the signposts.
@@ -71,11 +81,9 @@ impl Audit {
     async fn read(&mut self, shelf: &Shelf, pieces: impl IntoIterator<Item = Extent>) -> Result<()> {
         let mut unread: Vec<_> = pieces.into_iter().filter(|piece| !self.sound.contains(piece)).collect();
         unread.sort_unstable();
-        let fetch = |batch: &[Extent]| {
-            fetch_many(&shelf.store, batch.to_vec(), |piece| piece.key(shelf.database), |_| Ok(()))
-        };
-        let mut batches =
-            stream::iter(unread.chunks(BATCH_PIECES)).map(fetch).buffer_unordered(BATCHES_IN_FLIGHT);
+        let fetch = |batch| fetch_many(&shelf.store, batch, |piece| piece.key(shelf.database), |_| Ok(()));
+        let batches: Vec<_> = unread.chunks(BATCH_PIECES).map(<[_]>::to_vec).collect();
+        let mut batches = stream::iter(batches).map(fetch).buffer_unordered(BATCHES_IN_FLIGHT);
         while let Some(batch) = batches.try_next().await? {
             self.sound.extend(batch.into_iter().map(|(piece, ())| piece));
         }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewell_core::{
     DatabaseId, Format, Generation, HeadRef, HotSet, Loans, ObjectRef, PageNo, Position, Record, Signposts,
-    Timestamp,
+    Suspect, Timestamp,
 };
 use tidewell_layer_format::{
     Block, Chunk, Entry, Epoch, Error, Extent, Ledger, ObjectId, Outline, Point, Pointer, Result, Retention,
@@ -109,6 +109,8 @@ pub async fn copy_to(head: &Head, position: Position, target: DatabaseId) -> Res
     let heads: BTreeSet<_> = epoch.extents().map(|extent| extent.object).chain([head.root.id]).collect();
     let heads = heads.into_iter().filter(|_| !new_head).map(|id| (id, None));
     let copies = copy_objects(store, *database, heads.chain(packs_of(&snapshot.outline)).collect(), target);
+    let confirmed = confirm_packs(store, *database, &snapshot.outline, WORD_LASTS);
+    let copies = async { tokio::try_join!(copies, confirmed) };
     if new_head {
         let fork = fork(head, epoch, position, target, (signposts, hot_set), |_| None);
         return Ok(tokio::try_join!(fork, copies)?.0.0);
@@ -228,6 +230,24 @@ pub async fn branch(head: &Head, position: Position, child: DatabaseId) -> Resul
         confirm_packs(store, *parent, &snapshot.outline, WORD_LASTS)
     );
     confirmed.and(made)
+}
+
+/// Fails if a position needs an object in which one of these pieces still fails its seal.
+pub async fn confirm_pieces(head: &Head, position: Position, suspects: &[Suspect]) -> Result<()> {
+    let Shelf { store, database, .. } = &head.shelf;
+    let epoch = head.epoch_at(position).await?.through(position);
+    let reader = match view_past_restore(head, &epoch, position).await? {
+        Some(view) => view.differences().await?.0,
+        None => head.shelf.lazy_reader(epoch.snapshot).await?,
+    };
+    let mut owners = BTreeMap::from_iter(packs_of(&reader.snapshot.outline));
+    owners.extend(epoch.log.iter().filter(|it| is_whole_object(it.1)).map(|(_, it)| (it.object, it.owner)));
+    for &suspect in suspects {
+        if let Some((owner, piece)) = owners.get(&suspect.into()).zip(suspect.piece) {
+            store.confirm_piece(Object::new(owner.unwrap_or(*database), suspect.into()), piece).await?;
+        }
+    }
+    Ok(())
 }
 
 /// Fails unless the store has each pack of a snapshot of this database.

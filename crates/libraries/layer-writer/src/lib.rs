@@ -28,7 +28,7 @@ mod wake_set;
 
 pub use audit::Audit;
 pub use discover::{Candidate, Packs, borrowed_by, discover, is_undercut};
-pub use fork::{Import, branch, copy_to};
+pub use fork::{Import, branch, confirm_pieces, copy_to};
 pub use large::{LargeWriter, makes_every_page};
 pub use lesson::Lesson;
 pub use loans::loans;

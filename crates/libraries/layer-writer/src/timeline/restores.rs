@@ -13,6 +13,7 @@ use tidewell_layer_format::{Ledger, Point, Result};
 use tidewell_layer_reader::{Reader, Snapshot, Span, Target};
 
 use super::{Timeline, Upload};
+use crate::Audit;
 use crate::draft::Draft;
 use crate::fork::confirm_packs;
 
@@ -44,7 +45,7 @@ impl Timeline {
         Ok(run)
     }
 
-    /// Reads all that the upload of a restore to this uploaded position will need, and asks for each pack that
+    /// Reads all that the upload of a restore to this uploaded position will need, and each block that
     /// it brings back. It stores nothing. `reads` shows how it is getting on.
     pub async fn rehearse_restore(
         &self,
@@ -60,7 +61,8 @@ impl Timeline {
         let restore = Span::Restore(point, Arc::new(Target { position: target, view: Ok(view) }));
         let confirmed =
             confirm_packs(&self.shelf.store, base.database, &base.snapshot.outline, Duration::ZERO);
-        tokio::try_join!(self.fold(base.clone(), &restore, &upload), confirmed).map(|_| point)
+        let returning = Box::pin(Audit::what_returns(&head, &base));
+        tokio::try_join!(self.fold(base.clone(), &restore, &upload), confirmed, returning).map(|_| point)
     }
 
     pub(super) async fn add_restores(

@@ -50,6 +50,7 @@ impl Gateway {
                 }
             }
         };
+        self.require_no_known_damage(&parent, position).await?;
         let (head, loans) = self.store_first_head(grant, (&parent, position), row.id, page_server).await?;
         drop(turn);
         let row = self.record(grant, with_head(row, head), Some((parent.id, position, loans))).await?;

@@ -269,6 +269,7 @@ impl Gateway {
         // Its objects keep their source's generations. Its own come after those, so that a listing shows whether it has changed.
         let row = Row { page_size: source.page_size, generation: source.generation, ..row };
         let Some(head) = &source.head else { return self.record(grant, row, None).await };
+        self.require_no_known_damage(source, pinned.position).await?;
         let intended = self.intend(row.id).await?;
         let make = async {
             copy_to(&Head::open(&pinned.store, source.id, head).await?, pinned.position, row.id).await

@@ -3,8 +3,10 @@
 use axum::Json;
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
-use tidewell_core::Suspect;
+use tidewell_core::{Position, Suspect};
 use tidewell_layer_format::ObjectId;
+use tidewell_layer_reader::Head;
+use tidewell_layer_writer::confirm_pieces;
 use tidewell_wire::catalog::Command;
 use tidewell_wire::row::Row;
 use tidewell_wire::version::Version;
@@ -44,6 +46,16 @@ pub async fn report_damage(
 }
 
 impl Gateway {
+    /// A branch or a copy would inherit the damage, and nothing that says so.
+    pub(super) async fn require_no_known_damage(&self, source: &Row, position: Position) -> Result<()> {
+        let suspects = &source.extras.suspects;
+        let Some(head) = source.head.as_ref().filter(|_| !suspects.is_empty()) else { return Ok(()) };
+        let store = self.transfers.store();
+        let confirm =
+            async { confirm_pieces(&Head::open(&store, source.id, head).await?, position, suspects).await };
+        self.read_stored(source, Box::pin(confirm)).await
+    }
+
     pub(super) async fn note_suspect(&self, row: &Row, suspect: Suspect) -> Result<()> {
         if !self.node.versions().may_use(Version::RELEASE_0_3) {
             return Err(Failure::bad_request(

@@ -1,6 +1,5 @@
 //! Puts what the caches have of a lost object back into the store, so that the commits which rest on it outlive them.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use tidewell_layer_format::Error;
@@ -41,22 +40,21 @@ impl Questions<'_> {
         if is_news {
             tracing::error!(database = %database.id, key, %loss, "the store has lost an object, so commits are refused");
         }
-        let (offset, length) = garbled.unwrap_or((0, u32::MAX));
-        let part = u64::from(offset)..u64::from(offset) + u64::from(length);
-        server.store.save_remnants(&key, &part).await.map_err(page_error)?;
-        match self.save_remnants_in_memory(object, &part).await {
+        // Other pieces may be garbled too, and no read meets them while a cache serves them.
+        server.store.save_remnants(&key).await.map_err(page_error)?;
+        match self.save_remnants_in_memory(object).await {
             Err(error) if !error.is_damage() => Err(page_error(error)),
             _ => Err(loss),
         }
     }
 
-    async fn save_remnants_in_memory(&self, object: Object, part: &Range<u64>) -> Result<(), Error> {
+    async fn save_remnants_in_memory(&self, object: Object) -> Result<(), Error> {
         let large = self.timeline.large_transactions().await?;
         let mut pieces: Vec<_> = large.iter().flat_map(|it| &it.blocks).map(|&(.., block)| block).collect();
         if let Some(head) = &self.head {
             pieces.extend(head.pieces().await?);
         }
-        self.server.store.save_remnants_in_memory((self.database.id, pieces), object, part).await
+        self.server.store.save_remnants_in_memory((self.database.id, pieces), object).await
     }
 
     async fn length_of(&self, object: Object) -> Option<u64> {

@@ -167,3 +167,52 @@ fn a_restore_that_needs_a_lost_pack_is_refused() {
         assert_eq!(restored.unwrap_err().code, "DAMAGED");
     });
 }
+
+#[test]
+fn all_that_the_tier_has_of_a_garbled_pack_is_saved() {
+    play(PATIENT, async |shop| {
+        shop.warm().await;
+        shop.keep_that_part().await;
+        shop.garble_a_pack().await;
+        shop.commit_to_that_part().await;
+        shop.fail_an_export().await;
+        let refused = shop.api.database(NAME).script("UPDATE c SET twice = 0 WHERE id = 200").await;
+        assert_eq!(refused.unwrap_err().code, "DAMAGED");
+        shop.lose_every_cache().await;
+        shop.require_that_commit().await;
+    });
+}
+
+#[test]
+fn no_branch_or_copy_is_made_of_known_damage_or_of_a_pack_that_is_cut_short() {
+    play(NO_TIER, async |shop| {
+        let refusal = async |copy: bool| {
+            let from = json!({"name": format!("new-{copy}"), "from": {"database": NAME, "copy": copy}});
+            shop.api.call("POST", "databases", from).await.err().map(|it| it.code)
+        };
+        let (pack, sound) = shop.largest_pack().await;
+        shop.lab.bucket().put(&pack, sound[..20].to_vec().into()).await.unwrap();
+        assert_eq!(refusal(true).await.unwrap(), "DAMAGED");
+        shop.lab.bucket().put(&pack, sound.clone().into()).await.unwrap();
+        shop.garble_a_pack().await;
+        shop.fail_an_export().await;
+        assert_eq!([refusal(true).await.unwrap(), refusal(false).await.unwrap()], ["DAMAGED"; 2]);
+        shop.lab.bucket().put(&pack, sound.into()).await.unwrap();
+        assert_eq!([refusal(true).await, refusal(false).await], [None, None]);
+    });
+}
+
+#[test]
+fn a_restore_that_brings_back_a_garbled_block_is_refused() {
+    play(NO_TIER, async |shop| {
+        let (packs, database) = (shop.add_a_table().await, shop.api.database(NAME));
+        let target = json!({"position": shop.api.show(NAME).await["uploaded_position"]});
+        database.run("DROP TABLE late; VACUUM").await;
+        shop.api.evict(NAME).await;
+        let (pack, mut bytes) = shop.objects().await.into_iter().find(|it| it.0 == packs[0]).unwrap();
+        bytes[1_500_000] ^= 1;
+        shop.lab.bucket().put(&pack, bytes.into()).await.unwrap();
+        let restored = shop.api.call("POST", &format!("databases/{NAME}/restore"), target).await;
+        assert_eq!(restored.unwrap_err().code, "DAMAGED");
+    });
+}
