@@ -14,3 +14,4 @@ An independent tester found it. An export reported the object missing. A later c
 **Cost.** Only positions that the loss had damaged stay so, but after such a restore, putting the upload back no longer mends them.
 
 **Tests.** The scenes in `homes::lost_commits`. Their first form passed without the fix, since the compute's cache was too small to hide the loss. They now read the row first.
+One then showed that a database which was detached while it waited for the mark's position looked at once, and cleared the mark.

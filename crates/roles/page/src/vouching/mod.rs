@@ -195,7 +195,7 @@ pub async fn cover(server: &Arc<Server>, database: &Database, timeline: &Timelin
 pub async fn watch(server: &Arc<Server>, database: &Database, timeline: &Timeline) -> ! {
     // What is lost may be a large transaction's, which only the log names.
     if let Some((_, position)) = database.row().extras.lost_object.filter(|it| it.0 == database.history) {
-        while let Err(PageError::Unavailable(_)) = database.applied(position).await {
+        while let Err(PageError::Unavailable(_) | PageError::NotHere) = database.applied(position).await {
             sleep(RETRY_PAUSE).await;
         }
     }
