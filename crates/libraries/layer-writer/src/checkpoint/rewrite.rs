@@ -17,7 +17,7 @@ use crate::layout::{Heirs, Traffic};
 use crate::merge::{self, Incoming};
 use crate::pack::Packer;
 
-/// Within these bounds, the batches in flight fit in the memory for checkpoints.
+/// Within these bounds, a batch takes a quarter of the memory for checkpoints.
 const BATCH_BYTES_MIN: u64 = 1 << 20;
 const BATCH_BYTES_MAX: u64 = 8 << 20;
 const BATCHES_IN_FLIGHT: usize = 6;
@@ -222,7 +222,7 @@ pub(super) async fn rewrite(
     let packer = |large_objects| Packer::new(store, prefix(database), checkpoint.generation, large_objects);
     let (mut images, mut deltas) = (packer(bulk && !store.is_rehearsing()), packer(false));
 
-    let batch_bytes = (store.work_bytes() / BATCHES_IN_FLIGHT as u64).clamp(BATCH_BYTES_MIN, BATCH_BYTES_MAX);
+    let batch_bytes = (store.work_bytes() / 4).clamp(BATCH_BYTES_MIN, BATCH_BYTES_MAX);
     let (mut batches, mut room) = (Vec::<Vec<Job>>::new(), 0);
     let mut jobs: Vec<_> = jobs.into_values().collect();
     if !small {
