@@ -6,6 +6,6 @@ An independent tester had a migration refused beside a table of commenters, whos
 
 **Fix.** It skips the child.
 
-**Still open.** The table of commenters. Skipping tables with a primary key was tried and undone: a migration that saves its children in such a table would then double them with no error, which is worse than a refusal.
+The table of commenters has [its own entry](bug-unrelated-table-stops-a-rebuild.md). Skipping tables with a primary key was tried and undone: a migration that saves its children in such a table would then double them with no error, which is worse than a refusal.
 
-**Tests.** `a_child_that_loses_its_foreign_key_is_no_saved_copy_of_itself`. The case `summary` of `known-issues/unrelated_table_stops_alembics_rebuild.py` is expected to fail.
+**Tests.** `a_child_that_loses_its_foreign_key_is_no_saved_copy_of_itself`.

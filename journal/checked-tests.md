@@ -17,8 +17,10 @@ Someone who wrote none of this code read each changed test, and ran some tests w
 | `small_pages` | Stricter on MinIO. SeaweedFS keeps its old case, and the new one is an expected failure |
 | `random_migrations`, the layer writer's model, and full disks in `disks` and the fault run | Stricter |
 | imports in WAL mode, word classes, and a cascade's moved child | Expected failures that became passing tests, with more cases. Turso's upload keeps its expected failure |
+| the fault run's local copies | Stricter. `START_AFRESH` is excused only after a new history, or where the database may be gone |
+| a replayed upsert | Its fix was undone, and its test became an expected failure again. `a_row_that_comes_back_with_another_unique_value_loses_no_children` was deleted with it, though it passes, and is back |
 
-No test was deleted between 539cc4a7 and e8cac32a, and three were renamed. These verdicts are from reading, but for the first, third and fourth.
+That covers the changes from 539cc4a7 to ac35dbfa. These verdicts are from reading, but for the first, third and fourth.
 
 **The script for moved log disks** still fails, and is wrong. It waits for a node of the new name, and [a folder now keeps its own](bug-renamed-hosts-lose-their-log-disks.md). When it waits for the old name, and lifts the drain, all ten commits survive.
 They also do if the disks are moved and the old names retired on 7bae59b3, and the cluster is then upgraded. Each was one run.
@@ -27,7 +29,7 @@ They also do if the disks are moved and the old names retired on 7bae59b3, and t
 
 ## Without the fix
 
-Each passed with its fix in the same build.
+Each but the third disk's was also run with its fix, and passed.
 
 | taken out | test | how it failed |
 | --- | --- | --- |
@@ -41,3 +43,8 @@ Each passed with its fix in the same build.
 | an end waits for the log nodes' notes | the same | nobody has witnessed the end |
 | lulls | all four passing scenes of `busy_pulls` | the pull goes on |
 | unsynced bytes count as lacking | `a_warmed_database_is_on_a_slow_disk_when_the_call_returns` | its comparison fails |
+| an answer waits for a third disk | `commits_that_two_old_disks_lose_in_a_power_cut_right_after_them_are_reported` | commits are lost with no report, on its fourth seed |
+| a replaced page server takes no turn | `a_page_server_that_was_replaced_under_its_name_uploads_nothing` | it uploads |
+| a copy reads in its team's turn | `a_warming_gets_its_share_beside_cold_reads` | **It passed** |
+
+That last scene now has random reads of 30 databases, in place of scans of 12. The warming takes about 45 s, and without the fix it hasn't ended after 90. Even with the fix it gets only about 6% of the link, which nobody has explained.

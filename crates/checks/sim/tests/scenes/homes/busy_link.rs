@@ -4,7 +4,7 @@ use futures::future::join_all;
 use serde_json::json;
 use tidewell_faults::sleep_ms;
 
-use super::{NAME, play};
+use super::{NAME, ROWS, USED, play};
 
 #[test]
 fn a_warming_gets_its_share_beside_cold_reads() {
@@ -13,7 +13,7 @@ fn a_warming_gets_its_share_beside_cold_reads() {
         lab.role("page").into_iter().skip(1).for_each(|other| lab.kill(other));
         sleep_ms(5000).await;
         api.post("teams", json!({"name": "red"})).await;
-        let names: Vec<_> = (0..12).map(|number| format!("copy-{number}")).collect();
+        let names: Vec<_> = (0..30).map(|number| format!("copy-{number}")).collect();
         for name in &names {
             api.post(
                 "databases",
@@ -21,9 +21,17 @@ fn a_warming_gets_its_share_beside_cold_reads() {
             )
             .await;
         }
-        lab.store_faults(json!({"get_bytes_per_s": 2_000_000, "error_rate": 0.0})).await;
-        let scan =
-            async |name: &String| while api.database(name).script("PRAGMA quick_check").await.is_err() {};
+        lab.store_faults(json!({"get_bytes_per_s": 4_000_000, "error_rate": 0.0})).await;
+        // Scans leave spare bytes, and so do fewer copies once they are cached.
+        let read = async |name: &String, table: &str| {
+            let ids = format!("SELECT abs(random()) % {ROWS} FROM generate_series(1, 20)");
+            let sql = format!("SELECT sum(twice) FROM {table} WHERE id IN ({ids})");
+            loop {
+                api.database(name).script(&sql).await.ok();
+                sleep_ms(200).await;
+            }
+        };
+        let readers = join_all(names.iter().flat_map(|name| USED.map(|table| read(name, table))));
         let warm = async {
             sleep_ms(5000).await;
             while api.call("POST", &format!("databases/{NAME}/warm"), json!({})).await.is_err() {}
@@ -31,7 +39,8 @@ fn a_warming_gets_its_share_beside_cold_reads() {
         tokio::select! {
             biased;
             () = warm => {}
-            _ = join_all(names.iter().map(scan)) => panic!("the warming has waited for twelve times its size"),
+            _ = readers => unreachable!(),
+            () = sleep_ms(90_000) => panic!("the warming has waited for over thirty times its size"),
         }
         lab.store_faults(json!({"get_bytes_per_s": null})).await;
     });

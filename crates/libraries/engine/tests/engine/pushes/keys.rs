@@ -162,6 +162,24 @@ async fn a_later_push_reaches_a_child_that_a_cascade_has_moved() {
     assert_eq!(db.all("turso_sync_last_change_id WHERE client_id LIKE '%moved%'").await, "");
 }
 
+/// A pull turns an upsert into this.
+#[tokio::test]
+async fn a_row_that_comes_back_with_another_unique_value_loses_no_children() {
+    let db = TestDb::new(&format!(
+        "{FAMILY}; CREATE TABLE pets (id PRIMARY KEY, of REFERENCES users (name) ON DELETE CASCADE ON UPDATE CASCADE);
+        INSERT INTO pets VALUES (1, 2)"
+    ))
+    .await;
+    let changes = [
+        delete_user(2),
+        upsert("users", "name", [2, 7]),
+        change("UPDATE pets SET of = ? WHERE id IS ?", &[7, 1]),
+    ];
+    assert!(db.push((0, 9), &changes[..2]).await.unwrap_err().contains("has children"));
+    db.push((0, 9), &changes).await.unwrap();
+    assert_eq!(db.all("pets").await, "1|7");
+}
+
 #[tokio::test]
 async fn a_late_cascade_leaves_no_wrong_count() {
     let delete = |table, id| change(&format!("DELETE FROM {table} WHERE id IS ?"), &[id]);
