@@ -1,10 +1,21 @@
 // Plain programs that their driver gets wrong. The argument names one, which prints what it has seen.
 
+import { createClient as createLibsqlClient } from "@libsql/client";
 import { connect } from "@tursodatabase/serverless";
 import { createClient } from "@tursodatabase/serverless/compat";
 import { authToken, url } from "./script.js";
 
 const db = connect({ url, authToken });
+const TAGS = "CREATE TABLE tags (account REFERENCES accounts ON DELETE CASCADE); INSERT INTO tags VALUES (1)";
+const REPLACE = "REPLACE INTO accounts VALUES (1, 2)";
+
+async function loseAQuery() {
+  const send = globalThis.fetch;
+  globalThis.fetch = () => Promise.reject(new TypeError("fetch failed"));
+  await db.get("SELECT 1").catch(() => {});
+  globalThis.fetch = send;
+}
+
 const programs = {
   async batch() {
     await db.batch(["UPDATE accounts SET n = n - 10 WHERE id = 1", "UPDATE accounts SET n = 1"]).catch(() => {});
@@ -18,11 +29,34 @@ const programs = {
   },
   async setting() {
     await db.exec("PRAGMA query_only = ON");
-    const send = globalThis.fetch;
-    globalThis.fetch = () => Promise.reject(new TypeError("fetch failed"));
-    await db.get("SELECT 1").catch(() => {});
-    globalThis.fetch = send;
+    await loseAQuery();
     await db.run("INSERT INTO hits VALUES (1)").catch(() => {});
+  },
+  async rowid() {
+    await db.run("INSERT INTO notes VALUES (7)");
+    await loseAQuery();
+    await db.run("INSERT INTO hits VALUES (last_insert_rowid())");
+  },
+  async keys() {
+    await db.exec(TAGS);
+    await createLibsqlClient({ url, authToken }).execute("PRAGMA foreign_keys = OFF");
+    await db.exec("PRAGMA recursive_triggers = ON; PRAGMA foreign_keys = ON");
+    await loseAQuery();
+    return db.run("DELETE FROM accounts").then(() => "ok", String);
+  },
+  async migrate() {
+    await db.exec(TAGS);
+    await createClient({ url, authToken }).migrate([REPLACE]);
+  },
+  async inherited() {
+    await db.exec(`${TAGS}; PRAGMA foreign_keys = OFF`);
+    await db.transactionAsync((tx) => tx.run(REPLACE))();
+  },
+  async ended() {
+    const tx = await createClient({ url, authToken }).transaction();
+    await tx.execute("ROLLBACK");
+    await tx.execute("INSERT INTO hits VALUES (1)").catch(() => {});
+    tx.close();
   },
   async large() {
     const { fetch } = await import("knexs-fetch");

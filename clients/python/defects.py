@@ -70,6 +70,21 @@ def rowcount():
     return str(cursor.execute("DELETE FROM notes").rowcount)
 
 
+def returning():
+    first = db.execute(HIT)
+    count = db.execute("DELETE FROM notes RETURNING id").rowcount
+    rowid = db.execute(f"{HIT} RETURNING n").lastrowid
+    db.execute(HIT)
+    return f"{count} {rowid} {first.lastrowid}"
+
+
+def autocommit():
+    other = turso_serverless.connect(url, auth_token=token)
+    other.autocommit = True
+    other.execute(HIT)
+    other.close()
+
+
 def fetchmany():
     cursor = db.cursor()
     cursor.execute("SELECT id FROM accounts").fetchmany(100)

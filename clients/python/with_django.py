@@ -1,24 +1,95 @@
-"""Makes a debit in one of Django's atomic blocks, which then fails in the way that the argument names."""
+"""Programs for Django. The arguments are one's name and "http", "ws" or "mended", and it prints the error that ends it."""
 
+import sqlite3
 import sys
+from contextlib import suppress
 
 import django
 from connect import token, url
 from django.conf import settings
-from django.db import connection, transaction
+from django.db import connection, models, transaction
 
-settings.configure(
-    DATABASES={"default": {"ENGINE": "django_libsql", "NAME": url, "AUTH_TOKEN": token}}
-)
+program, mode = sys.argv[1:]
+database = {
+    "ENGINE": "mended_libsql" if mode == "mended" else "django_libsql",
+    "NAME": url if mode == "http" else url.replace("http", "ws", 1),
+    "AUTH_TOKEN": token,
+}
+settings.configure(DATABASES={"default": database})
 django.setup()
-with transaction.atomic(), connection.cursor() as cursor:
-    cursor.execute("INSERT INTO hits VALUES (1)")
+
+
+class Account(models.Model):
+    n = models.IntegerField()
+
+    class Meta:
+        app_label, db_table = "shop", "accounts"
+
+
+def execute(sql):
+    return connection.cursor().execute(sql)
+
+
+def debit():
+    execute("UPDATE accounts SET n = n - 10 WHERE id = 1")
+
+
+def raises():
+    with transaction.atomic():
+        debit()
+        execute("SELECT 1")
+        raise KeyError("it has changed its mind")
+
+
+def conflicts():
+    with transaction.atomic():
+        execute("INSERT INTO hits VALUES (1)")
+    with transaction.atomic():
+        debit()
+        execute("INSERT INTO accounts VALUES (2, 10)")
+
+
+def saves():
+    with transaction.atomic():
+        Account.objects.create(n=2)
+    Account.objects.create(n=10)
+
+
+def nests():
+    with transaction.atomic():
+        Account.objects.create(n=2)
+        with suppress(Exception):
+            raises()
+
+
+def by_hand():
+    transaction.set_autocommit(False)
+    debit()
+    transaction.rollback()
+    Account.objects.create(n=2)
+    transaction.commit()
+
+
+def saves_by_key():
+    with transaction.atomic():
+        Account(pk=3, n=2).save()
+
+
+def many():
+    rows = [(3, 2), (1, 0), (4, 10)]
+    connection.cursor().executemany("INSERT INTO accounts VALUES (%s, %s)", rows)
+
+
+def blobs():
+    print(execute("SELECT x'', x'41', x'4142', x'414243', NULL").fetchone())
+
+
+def text():
+    print(execute("SELECT 'NaN'").fetchone()[0])
+
+
 try:
-    with transaction.atomic(), connection.cursor() as cursor:
-        cursor.execute("UPDATE accounts SET n = n - 10 WHERE id = 1")
-        if sys.argv[1] == "raises":
-            cursor.execute("SELECT 1")
-            raise KeyError("it has changed its mind")
-        cursor.execute("INSERT INTO accounts VALUES (2, 10)")
-except (KeyError, django.db.Error) as error:
+    globals()[program]()
+except (KeyError, django.db.Error, sqlite3.Error) as error:
     print(type(error).__name__)
+connection.close()

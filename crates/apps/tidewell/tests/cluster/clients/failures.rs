@@ -6,6 +6,7 @@
 //! `POINT`, and if that is `rollback` it changes its mind there.
 
 mod defects;
+mod django;
 mod habits;
 mod network;
 mod packages;

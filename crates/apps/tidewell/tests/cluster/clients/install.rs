@@ -29,7 +29,8 @@ pub async fn install(language: &str) -> PathBuf {
         ],
         "python" => &[
             "python3 -m venv .venv",
-            ".venv/bin/pip install --quiet -r requirements.txt \"$CLIENTS/tidewell-py\"",
+            // `libsql-client` would bring all that builds its manual.
+            ".venv/bin/pip install --quiet --no-deps -r requirements.txt \"$CLIENTS/tidewell-py\"",
         ],
         _ => &["cargo build --locked --target-dir ."],
     };

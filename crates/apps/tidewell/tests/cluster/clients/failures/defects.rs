@@ -119,12 +119,39 @@ async fn turso_serverless_reports_no_commit_of_a_transaction_that_it_has_lost() 
     assert_eq!(said == "committed", hits == 1, "the commit has stored nothing");
 }
 
-/// Before a query, the backend commits the block's writes just as it does at a block's end.
+/// The driver never reads that attribute.
 #[tokio::test]
-#[should_panic(expected = "the debit has committed alone")]
-async fn django_rolls_back_a_block_that_has_read() {
-    let (_, total) = run(&installed().await.1, ".venv/bin/python with_django.py raises", TOTAL).await;
-    assert_eq!(total, 0, "the debit has committed alone");
+#[should_panic(expected = "the write was rolled back")]
+async fn turso_serverless_commits_each_write_under_autocommit() {
+    assert_eq!(in_python("autocommit", HITS).await.1, 1, "the write was rolled back");
+}
+
+/// The driver keeps both on its connection, and ignores those of a statement that has rows.
+#[tokio::test]
+#[should_panic(expected = "they are another statement's")]
+async fn pythons_cursor_has_the_count_and_the_rowid_of_its_own_statement() {
+    assert_eq!(in_python("returning", HITS).await.0, "0 2 1", "they are another statement's");
+}
+
+/// It is sent as any other batch.
+#[tokio::test]
+#[should_panic(expected = "it has cascaded")]
+async fn serverless_compat_migrates_with_foreign_keys_off() {
+    assert_eq!(in_node("migrate", "SELECT count(*) FROM tags").await.1, 1, "it has cascaded");
+}
+
+/// It opens a stream just as another connection would.
+#[tokio::test]
+#[should_panic(expected = "it has cascaded")]
+async fn a_serverless_transaction_has_its_connections_settings() {
+    assert_eq!(in_node("inherited", "SELECT count(*) FROM tags").await.1, 1, "it has cascaded");
+}
+
+/// It sends just what a connection does that ends its own transaction, and then writes.
+#[tokio::test]
+#[should_panic(expected = "it has committed alone")]
+async fn serverless_compat_commits_no_write_of_a_transaction_after_a_rollback_statement() {
+    assert_eq!(in_node("ended", HITS).await.1, 0, "it has committed alone");
 }
 
 /// That `fetch` wraps the body in a second stream, which nobody reads.

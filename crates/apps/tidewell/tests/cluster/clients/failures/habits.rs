@@ -89,8 +89,11 @@ async fn the_serverless_drivers_keep_their_settings_through_a_network_error() {
 }
 
 #[tokio::test]
-async fn django_commits_nothing_of_a_block_whose_write_has_failed() {
-    let query = "SELECT sum(n) || ' ' || (SELECT count(*) FROM hits) FROM accounts";
-    let outcome = run(&installed().await.1, ".venv/bin/python with_django.py conflicts", query).await;
-    assert_eq!(outcome, ("IntegrityError".into(), "0 1".into()));
+async fn serverless_keeps_its_last_rowid_through_a_network_error() {
+    assert_eq!(in_node("rowid", "SELECT sum(n) FROM hits").await.1, 7);
+}
+
+#[tokio::test]
+async fn serverless_keeps_its_wish_for_foreign_keys_through_a_network_error() {
+    assert_eq!(in_node("keys", "SELECT count(*) FROM tags").await, ("ok".into(), 0.into()));
 }
