@@ -1,9 +1,14 @@
-# Departed `BEGIN`s pass the lock from one to the next behind HAProxy (open)
+# Departed `BEGIN`s passed the lock from one to the next behind HAProxy (open in part)
 
-An independent tester found it. With HAProxy's defaults and a steady arrival of transactions that time out after 2 s, none of 314 committed. [The earlier fix](bug-timed-out-writes-keep-the-lock-behind-haproxy.md) helps only a single client.
+An independent tester found it. With HAProxy's defaults and a steady arrival of transactions that time out after 2 s, none of 314 committed. [The earlier fix](bug-timed-out-writes-keep-the-lock-behind-haproxy.md) helped only a single client.
 
-**Cause.** By reading: a hang-up shows only a few probes later, and the head of the line is always the client that has just left.
+**Cause.** A hang-up shows only a few probes later, so the head of the line was always the client that had just left.
 
-No fix has been tried. A granted `BEGIN` could be probed a few more times.
+**Fix.** A gateway remembers for 10 s how long each departed `BEGIN` had waited. One that gets the lock within 500 ms short of such a wait gives it back, and asks again once that wait has passed.
+The real driver began ten transactions a second through HAProxy, while another program held the lock for the first 4 s. Without the fix none of 300 committed, and with it 190 did.
 
-**Test.** None in CI, which has no HAProxy.
+**Cost.** While others time out, a patient client can lose its place in the line, once.
+
+**Open.** That run still lost 110. A `BEGIN` on a stream that has been used before can't be sent twice, and keeps its turn.
+
+**Test.** `failed_requests::serverless_losses::a_begin_gives_up_its_turn_if_another_left_after_about_as_long_a_wait`.

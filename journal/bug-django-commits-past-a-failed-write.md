@@ -8,4 +8,4 @@ It was found by reading django-libsql-backend 0.1.3, in search of a cure for its
 
 **Cost.** None.
 
-**Test.** `clients::failures::habits::django_commits_nothing_of_a_block_whose_write_has_failed`.
+**Test.** `clients::failures::django::it_commits_nothing_of_a_block_whose_write_has_failed`.

@@ -1,7 +1,7 @@
 # Wrong values that arise inside the drivers (open)
 
 An independent tester found the first four, which no document listed. The manual had called every batch safe, and now says that one needs a mode. It had the others already.
-Each has an expected failure in `clients::failures::defects`, with the real driver. Each has [a recorded twin](twin-programs.md#shorter-pairs).
+Each has an expected failure in `clients::failures::defects` or `django`, with the real driver. Each has [a recorded twin](twin-programs.md#shorter-pairs).
 
 | defect | why the server can't mend it |
 | --- | --- |

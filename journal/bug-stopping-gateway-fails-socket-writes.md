@@ -19,6 +19,16 @@ The manual says to take a gateway out of the balancer a minute before.
 
 An idle client and one whose request is on its way have [sent the same bytes so far](twin-programs.md#shorter-pairs), and the client reads nothing after a close. So no moment for closing is safe.
 
+**A second attempt.** A real gateway was built to close its listener, and serve its sockets for 65 s more. Eight real clients wrote through HAProxy from 5 ms away, and a ninth kept one stream, as Knex does. Each row is one run.
+
+| the gateway | it stopped after | the eight's failed writes | the ninth |
+| --- | --- | --- | --- |
+| as it is, beside another | 5 s | 6 of 2,165 | failed |
+| serving on, beside another | 70 s | 0 of 15,472 | failed |
+| serving on, alone and not started again | 70 s | 125 of 12,620 | failed |
+
+That helps only a busy `@libsql/client` with another gateway to go to, just as the manual's step does. It keeps the next process from starting for 70 s, while a lone gateway takes no connection. So it was not put in.
+
 **Left untried.** Never closing: handing the open sockets to the next process on the same machine. That would cover a restart, but not a machine that leaves.
 
 **Test.** `clients::failures::proxies::a_stopping_gateway_answers_a_write_that_is_on_its_way_down_a_socket` delays one write in a proxy, and is

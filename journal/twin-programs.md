@@ -143,6 +143,14 @@ These were recorded in the same way. On a WebSocket, the frames were compared wi
 | Python `libsql` | reads `rowcount` or `fetchmany` of a reused cursor | uses a new cursor each time | the same two statements |
 | `turso-serverless` | `debit`, a *lost* query, `commit()` | ends with `rollback()` | `BEGIN DEFERRED`\* and `debit`, and nothing after |
 | Django, over HTTP | a block of `debit`, a query and an exception | a block of `debit`, and then the query | a batch that commits `debit`, and then the query |
+| Django, over HTTP | a block with `User(pk=2, n=5).save()` | a block with `filter(pk=2).update(n=5)`, which must insert nothing | a batch that commits the `UPDATE` |
+| Django, over HTTP | binds the text `NaN`, and reads a float | binds that float, and reads it | the text |
+| `turso-serverless` | sets `autocommit`, inserts and closes | inserts, and closes to discard that | `BEGIN DEFERRED`\*, the insert and `close` |
+| Python `libsql` | reads `rowcount` or `lastrowid` after `RETURNING` | reads the rows | the same statements |
+| serverless `compat` | `migrate([replace])`, which must not cascade | `batch([replace], "write")`, which must | that batch |
+| serverless `compat` | `ROLLBACK` and a write, in `transaction()` | `executeMultiple("BEGIN")`, and then both on the client | `BEGIN`\*, `ROLLBACK` and the write |
+| serverless `compat` | `COMMIT` and a write, in `transaction("write")` | likewise | `BEGIN IMMEDIATE`\*, `COMMIT` and the write |
+| serverless | `foreign_keys = OFF`, and then `transactionAsync` | runs the transaction on another connection | the PRAGMA\*, `BEGIN `\* and the write |
 | serverless | reads 9007199254740993, and rounds it | turns on safe integers | the query |
 | serverless `compat` | binds `{ id: 2, n: 1 }` to `:n` and `:id` | binds `[2, 1]` | 2 and 1, with no names |
 | serverless | takes `batch([debit, "bad"])` for a transaction | reads from its error that the debit stands | the two steps, with no `BEGIN` |

@@ -1,3 +1,4 @@
+# docs
 from django_libsql import base
 
 

@@ -67,22 +67,23 @@ pub(crate) struct Counters {
 }
 
 impl SessionState {
-    /// Whether the client believes that a transaction is open. A session made from such a state is aborted.
-    /// What a stream must not lose unawares, if it has any such: its lasting PRAGMAs, and that it has temporary objects.
-    pub fn into_settings(mut self) -> Option<Self> {
+    /// What a stream must not lose unawares, if it has any such: its lasting PRAGMAs, its counters, and that it has
+    /// temporary objects.
+    pub fn into_lasting(mut self) -> Option<Self> {
         self.pragmas.remove("defer_foreign_keys");
-        let Self { pragmas, has_temp_objects, .. } = self;
-        (has_temp_objects || !pragmas.is_empty()).then(|| Self {
-            pragmas,
-            has_temp_objects,
-            ..Self::default()
-        })
+        let lasting = Self { stored_sql: BTreeMap::new(), in_transaction: false, own_commits: 0, ..self };
+        (lasting != Self::default()).then_some(lasting)
+    }
+
+    pub fn has_settings(&self) -> bool {
+        self.has_temp_objects || !self.pragmas.is_empty()
     }
 
     pub fn stored_sql(&self) -> impl Iterator<Item = (i32, &str)> {
         self.stored_sql.iter().map(|(id, text)| (*id, &**text))
     }
 
+    /// Whether the client believes that a transaction is open. A session made from such a state is aborted.
     pub fn in_transaction(&self) -> bool {
         self.in_transaction
     }

@@ -29,6 +29,7 @@ pub struct Gateway {
     pub peers: Arc<Peers>,
     pub transfers: Transfers,
     pub copies: crate::api::sync::Copies,
+    pub departures: crate::sql::Departures,
     pub pace: Pace,
     pub reviews: crate::server::Reviews,
     /// Turns at visiting all of a team's databases, to tell them of a revocation.
@@ -63,6 +64,7 @@ impl Gateway {
             peers: Peers::new(node.clone(), metrics.clone()),
             transfers: Transfers::new(&node)?,
             copies: Default::default(),
+            departures: Default::default(),
             pace: Pace::in_fleet_of(node.clone()),
             reviews: Default::default(),
             revocations: Shares::new(16, 2),

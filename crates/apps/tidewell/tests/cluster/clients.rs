@@ -132,6 +132,7 @@ fn the_manual_shows_the_code_that_is_tested() {
         "node/knex.js",
         "python/with_libsql.py",
         "python/with_sqlalchemy.py",
+        "python/mended_libsql/base.py",
         "rust/src/main.rs",
     ] {
         let source = read(&format!("clients/{file}"));

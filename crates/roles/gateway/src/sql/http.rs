@@ -22,7 +22,9 @@ use tokio::time::timeout;
 use super::address::{Address, Endpoint};
 use super::forward::{Answer, Query, Sender};
 use super::translate::Translator;
-use super::{caller, dump, first_api, first_push, hang_ups, mark, protobuf, socket, spare, stranded};
+use super::{
+    caller, departures, dump, first_api, first_push, hang_ups, mark, protobuf, socket, spare, stranded,
+};
 use crate::auth::{Grant, bearer};
 use crate::body::{Allowance, Lingering, Payer, SMALL_BYTES, SQL_BYTES_MAX, Unread};
 use crate::failure::{Failure, Result};
@@ -165,7 +167,10 @@ async fn post(
             Endpoint::Base => Box::pin(first_api::run(translator, &body)).await,
             Endpoint::Dump => Box::pin(dump::dump(translator)).await.map_err(super::failure_of_read),
             Endpoint::V1Execute => translator.v1_execute(&body).await,
-            _ => translator.v1_batch(&body).await,
+            _ => {
+                let user_agent = head.headers.get(header::USER_AGENT).map(HeaderValue::as_bytes);
+                translator.v1_batch(&body, user_agent.unwrap_or_default()).await
+            }
         }
     };
     Box::pin(translated).await.or_else(|failure| match address.endpoint {
@@ -209,6 +214,8 @@ pub async fn relay(
     // A client whose URL has a mark already is known by that.
     let no_url = root.as_ref().err().copied().filter(|_| address.manner.mark.is_none());
     let manner = Manner { no_url, is_fetch: address.caller.is_fetch, ..address.manner };
+    let may_step_aside =
+        !address.caller.is_surely_direct && manner.is_fetch && stranded::starts_a_stream(&body);
     let body = spare::supply(gateway, address, body);
     let to = match destination(address, &grant) {
         Ok(to) => to,
@@ -229,7 +236,11 @@ pub async fn relay(
             let begun = async move {
                 let to = address.destination(&grant)?;
                 let query = Query { id, to, endpoint, manner, body, min_position, sender: Sender::Http };
-                let mut answer = owner.forward(query).await?;
+                let mut answer = if may_step_aside {
+                    departures::begin(&owner, query).await
+                } else {
+                    owner.forward(query).await
+                }?;
                 mark::direct(&owner, &address, (&root, to.name), &mut answer);
                 Ok(answer)
             };

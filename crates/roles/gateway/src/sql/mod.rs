@@ -5,6 +5,8 @@
 
 mod address;
 mod caller;
+mod departures;
+mod django;
 mod dump;
 mod dump_text;
 mod first_api;
@@ -25,6 +27,7 @@ mod stranded;
 mod translate;
 
 pub use address::Address;
+pub use departures::Departures;
 pub use forward::trivial_query;
 pub use http::{MIN_POSITION, POSITION, admit, answer, identified, pass_through, relay, respond, streamed};
 pub use own::OwnClient;

@@ -20,7 +20,7 @@ use tidewell_wire::compute::Endpoint;
 
 use super::forward::{Answer, Query, Sender};
 use super::http::{JSON, respond};
-use super::stranded;
+use super::{django, stranded};
 use crate::body::{Allowance, Charge, Payer, chew};
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
@@ -211,21 +211,24 @@ impl Translator<'_> {
         self.v1(StreamRequest::Execute { stmt }, charge).await
     }
 
-    pub async fn v1_batch(self, body: &[u8]) -> Result<Response> {
+    pub async fn v1_batch(self, body: &[u8], user_agent: &[u8]) -> Result<Response> {
         #[derive(Deserialize)]
         struct Request {
             batch: Batch,
         }
         let (Request { batch }, mut charge) = self.parse(body, json_parts, from_json)?;
-        if !is_djangos_block(&batch) {
+        let is_many = django::is_many(&batch, user_agent);
+        if !is_many && !django::is_block(&batch) {
             return self.v1(StreamRequest::Batch { batch }, charge).await;
         }
         let chain = Batch::chain(batch.steps.into_iter().map(|step| step.stmt));
         let (position, result) = self.batch(chain, &mut charge).await?;
-        if let Some(error) = result.step_errors.iter().flatten().next() {
-            return Err(Failure::of_statement(error.clone()));
+        let mut errors = result.step_errors.iter().zip(1..);
+        if let Some((error, number)) = errors.find_map(|(error, number)| Some((error.clone()?, number))) {
+            let error = if is_many && number > 1 { error.after_a_commit(number) } else { error };
+            return Err(Failure::of_statement(error));
         }
-        Ok(respond(position, JSON, charge.attach(to_json(&Outcome { result })).into()))
+        self.v1_answer(position, to_json(&Outcome { result }), charge)
     }
 
     /// Runs a batch on a stream of its own. Gives the results of the steps that ran, unless any failed.
@@ -257,7 +260,17 @@ impl Translator<'_> {
             Some(Err(error)) => return Err(Failure::of_statement(error)),
             _ => return Err(Failure::outcome_unknown("the answer doesn't match the request")),
         };
-        Ok(respond(position, JSON, charge.attach(body).into()))
+        self.v1_answer(position, body, charge)
+    }
+
+    fn v1_answer(self, position: Position, json: Vec<u8>, mut charge: Charge) -> Result<Response> {
+        let (bodies, added) = (&self.gateway.bodies, chew(json.len(), || django::blob_bytes(&json)));
+        if added > 0 {
+            let more = bodies.charge_answer(self.allowance, bodies.payer(self.to), added);
+            charge.merge(more.map_err(|_| no_room_for_answer())?);
+        }
+        let json = chew(json.len(), || django::with_blob_values(json));
+        Ok(respond(position, JSON, charge.attach(json).into()))
     }
 }
 
@@ -265,15 +278,6 @@ impl Translator<'_> {
 #[derive(Serialize)]
 struct Outcome<T> {
     result: T,
-}
-
-/// Whether this is how django-libsql-backend sends an `atomic` block. It sets no conditions and reads no step's error,
-/// so the rest of a block would commit without a write that failed, and its program would never know.
-fn is_djangos_block(batch: &Batch) -> bool {
-    let [begin, keys, .., commit] = &batch.steps[..] else { return false };
-    [begin, keys, commit].map(|step| step.stmt.sql.as_deref())
-        == ["BEGIN", "PRAGMA foreign_keys = ON", "COMMIT"].map(Some)
-        && batch.steps.iter().all(|step| step.condition.is_none())
 }
 
 impl Cursor {

@@ -39,6 +39,11 @@ impl Driver {
         driver
     }
 
+    /// A mark would come before them.
+    fn url_without_counts(&self) -> String {
+        self.url.split("settings-counts.").next().unwrap().into()
+    }
+
     /// As after a time-out.
     pub fn forgetting(self) -> Self {
         Self { baton: Value::Null, ..self }
@@ -105,7 +110,7 @@ async fn a_lost_baton_stops_writes_until_the_program_ends_its_transaction_or_beg
         assert_eq!(driver.results[1]["response"]["is_autocommit"], false);
         assert!(running(&api).await.is_empty(), "the lost transaction has kept its lock");
         assert_eq!(driver.exec(cure).await, code);
-        assert_eq!(driver.url, shop.url());
+        assert_eq!(driver.url_without_counts(), shop.url());
         assert_eq!(driver.exec("INSERT INTO t VALUES ('later')").await, OK);
     }
     assert_eq!(stored(&shop).await, "later,later,later");
@@ -129,7 +134,7 @@ async fn an_older_driver_that_loses_its_baton_is_held_back_too() {
     assert_eq!([driver.exec("BEGIN ").await, driver.exec(DEBIT).await], [OK; 2]);
     let mut driver = driver.forgetting().held_back_with(UNKNOWN).await;
     assert_eq!([driver.exec("ROLLBACK").await, driver.exec(CREDIT).await], [OK; 2]);
-    assert_eq!((stored(&shop).await, driver.url), ("credit".into(), shop.url()));
+    assert_eq!((stored(&shop).await, driver.url_without_counts()), ("credit".into(), shop.url()));
 }
 
 #[tokio::test]
@@ -180,7 +185,7 @@ async fn any_other_stream_writes_after_its_rollback() {
     let (cluster, shop) = shop(&[]).await;
     for before in [&["BEGIN"][..], &["SELECT 1", "BEGIN "], &["BEGIN ", "COMMIT", "BEGIN "]] {
         let driver = Driver::after(&cluster.api(), &[before, &[DEBIT, "ROLLBACK", CREDIT]].concat()).await;
-        assert_eq!(driver.url, shop.url());
+        assert_eq!(driver.url_without_counts(), shop.url());
     }
     assert_eq!(stored(&shop).await, "credit,credit,credit");
 }
@@ -231,7 +236,10 @@ async fn a_gateway_that_knows_no_url_takes_only_transactions_that_end_in_their_r
 
     assert_eq!(driver.exec(&format!("BEGIN; {DEBIT}; COMMIT")).await, OK);
     assert_eq!([driver.atomic(CREDIT).await, driver.exec(CREDIT).await], [OK; 2]);
-    assert_eq!((stored(&shop).await, driver.url), ("debit,credit,credit".into(), shop.url()));
+    assert_eq!(
+        (stored(&shop).await, driver.url_without_counts()),
+        ("debit,credit,credit".into(), shop.url())
+    );
     let reader = with_token(&api, "databases/shop/tokens", json!({"access": "read_only"})).await;
     assert_eq!(proxied(&reader).exec("BEGIN ").await, OK);
 }
@@ -318,4 +326,12 @@ async fn only_such_a_client_gets_a_base_url_whatever_the_size_of_its_request() {
             api.request("POST", "/db/shop/v3/pipeline").json(&json!({"requests": [execute(&begin)]}));
         assert_eq!(Api::send(request).await.unwrap().json::<Value>().await.unwrap()["base_url"], Value::Null);
     }
+}
+
+#[tokio::test]
+async fn counts_that_were_sealed_with_a_retired_secret_dont_stop_their_client() {
+    let (cluster, shop) = shop(&[]).await;
+    let mut driver =
+        Driver { url: format!("{}settings-counts.VFdidAMA/", shop.url()), ..Driver::new(&cluster.api()) };
+    assert_eq!(driver.exec(CREDIT).await, OK);
 }

@@ -52,6 +52,12 @@ async fn a_lost_transactions_writes_fail_after_a_drain_a_take_over_and_a_restart
     assert_eq!(stored(&shop).await, "");
 }
 
+async fn cancel_the_holder(api: &Api) {
+    let holder = running(api).await.into_iter().find(|it| it["holds_lock"] == true).unwrap();
+    let path = format!("databases/shop/running/{}", holder["id"].as_str().unwrap());
+    api.call("DELETE", &path, Value::Null).await.unwrap();
+}
+
 /// HAProxy passes on a client's hang-up only when it has something to send it.
 #[tokio::test]
 async fn a_waiting_begin_sends_spaces_so_that_a_proxy_finds_out_if_its_client_has_gone() {
@@ -76,19 +82,53 @@ async fn a_waiting_begin_sends_spaces_so_that_a_proxy_finds_out_if_its_client_ha
         );
     }
     drop(gone);
-    let cancel_the_holder = async || {
-        let holder = running(&api).await.into_iter().find(|it| it["holds_lock"] == true).unwrap();
-        let path = format!("databases/shop/running/{}", holder["id"].as_str().unwrap());
-        api.call("DELETE", &path, Value::Null).await.unwrap();
-    };
-    cancel_the_holder().await;
+    cancel_the_holder(&api).await;
     assert_ne!(holder.await.unwrap(), OK);
     let answer: Value = patient.json().await.unwrap();
     assert_eq!(codes(&answer["results"]), [OK; 2]);
     assert!(answer["base_url"].as_str().unwrap().contains("in-transaction-"), "{answer}");
-    cancel_the_holder().await;
+    cancel_the_holder(&api).await;
     eventually("none waits", async || running(&api).await.iter().all(|it| it["holds_lock"] == true)).await;
     until_the_lock_is_free(&api).await;
+}
+
+/// The second client stands for one whose hang-up a proxy has not yet passed on.
+#[tokio::test]
+async fn a_begin_gives_up_its_turn_if_another_left_after_about_as_long_a_wait() {
+    let (cluster, _) = shop(&["--node-option", "gateway=--public-url=https://db.example.com"]).await;
+    let api = cluster.api();
+    let begin = async || {
+        let body = r#"{"baton":null,"requests":[{"type":"sequence","sql":"BEGIN IMMEDIATE"},{"type":"get_autocommit"}]}"#;
+        let request = api.request("POST", "/db/shop/v3/pipeline").body(body).header("sec-fetch-mode", "cors");
+        Api::send(request.header("x-forwarded-host", "db.example.com")).await.unwrap()
+    };
+    let mut holder = Driver::after(&api, &[]).await;
+    tokio::spawn(async move { holder.exec(&format!("BEGIN IMMEDIATE; {ENDLESS}")).await });
+    eventually("it has the lock", async || running(&api).await.iter().any(|it| it["holds_lock"] == true))
+        .await;
+    // Their waits cover any that the next can have.
+    for gone in futures::future::join_all((0..30).map(|_| begin())).await {
+        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        drop(gone);
+    }
+    let doubtful = begin().await;
+    tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+    let mut next = Driver::after(&api, &[]).await;
+    let next = tokio::spawn(async move { next.exec("INSERT INTO t VALUES (1)").await });
+    eventually("both wait", async || {
+        running(&api).await.iter().any(|it| it.to_string().contains("INSERT INTO t"))
+    })
+    .await;
+    cancel_the_holder(&api).await;
+    let answer: Value = doubtful.json().await.unwrap();
+    assert_eq!(codes(&answer["results"]), [OK; 2]);
+    let count = json!([{"type": "execute", "stmt": {"sql": "SELECT count(*) FROM t"}}, {"type": "close"}]);
+    let request = api
+        .request("POST", "/db/shop/v3/pipeline")
+        .json(&json!({"baton": answer["baton"], "requests": count}));
+    let seen: Value = Api::send(request).await.unwrap().json().await.unwrap();
+    assert_eq!(seen["results"][0]["response"]["result"]["rows"][0][0]["value"], "1", "it has kept its turn");
+    assert_eq!(next.await.unwrap(), OK);
 }
 
 /// An open bug. A client whose answer was lost beyond a proxy looks like one that pauses.

@@ -6,6 +6,7 @@
 
 mod channel;
 mod connection;
+mod django;
 mod intake;
 mod oversized;
 mod pings;

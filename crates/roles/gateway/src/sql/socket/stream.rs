@@ -9,6 +9,7 @@ use tidewell_hrana::{
 use tidewell_wire::baton::Baton;
 use tokio::sync::mpsc;
 
+use super::django::DjangoGuard;
 use super::{Share, Socket};
 use crate::auth::Grant;
 use crate::body::{Charge, chew};
@@ -106,6 +107,7 @@ pub struct Stream {
     meant: Meant,
     /// Its id, and its entries until they fail.
     cursor: Option<(i32, Option<Cursor>)>,
+    django: DjangoGuard,
 }
 
 pub fn no_cursor(id: i32) -> Error {
@@ -126,6 +128,7 @@ impl Stream {
             grant: None,
             meant: Meant::now(),
             cursor: None,
+            django: DjangoGuard::NEW,
         };
         // Boxed, or each step of spawning would copy its kilobytes.
         gateway.node.network.executor().spawn(gateway.tasks.track_future(Box::pin(stream.run(jobs))));
@@ -138,6 +141,7 @@ impl Stream {
             next.filter(|_| !self.socket.outbox.is_closed())
         {
             (self.meant, next) = (meant, jobs.try_recv().ok());
+            work = self.django.vet(work);
             // The engine must see these together with a close that the client has sent right behind them.
             let may_be_lone = self.socket.is_blind && self.baton.is_none();
             if next.is_none() && (work.has_forgettable_setting() || may_be_lone && work.is_lone_begin()) {

@@ -26,7 +26,7 @@ async fn executemany_stops_at_the_row_that_fails() {
 
 #[tokio::test]
 async fn a_save_that_its_driver_would_never_commit_is_refused() {
-    assert_eq!(in_django("saves ws").await, ("DatabaseError".into(), 2.into()));
+    assert_eq!(in_django("saves ws").await, ("OperationalError".into(), 2.into()));
 }
 
 #[tokio::test]
@@ -35,7 +35,7 @@ async fn a_block_whose_commit_its_driver_would_skip_is_refused() {
 }
 
 #[tokio::test]
-async fn the_manuals_receiver_makes_it_work_as_on_a_file() {
+async fn the_manuals_backend_makes_it_work_as_on_a_file() {
     for (program, said, total) in [
         ("saves", "", 12),
         ("nests", "", 2),
