@@ -62,6 +62,7 @@ pub async fn begin(gateway: &Arc<Gateway>, query: Query<'_>) -> Result<Answer> {
     let baton = leading_baton(gateway, &first.start().unwrap_or_default());
     let Some(holder) = baton.filter(|baton| baton.in_transaction()) else { return Ok(first) };
     gateway.give_up(query.to, &holder);
-    sleep(doubt).await;
+    // Its hang-up may be slower to show than the other's was.
+    sleep(doubt + UNSEEN_TIME_MAX).await;
     gateway.forward(query).await
 }
