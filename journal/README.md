@@ -180,6 +180,7 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [Stops: a frame never changes](stops.md)
 - [A third witness for every answer](third-witness.md)
 - [Failures that nobody had explained](unexplained-failures.md)
+- [Changed tests, checked independently](checked-tests.md)
 - [Every commit in two zones](commits-in-two-zones.md)
 - [A commit builds only on confirmed objects](confirmed-objects.md)
 - [A push is a list of changes, and a mark never goes back](pushes.md)

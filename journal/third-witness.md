@@ -35,3 +35,7 @@ A witness on the same disk as one of the two log nodes adds nothing. So [other m
 ## Checks
 
 The log simulator checks the rule at each answer and at each change of a row, against the segment that the row lists. Both waits are among the [teeth](../crates/checks/sim/teeth.toml).
+
+## The budget of instructions
+
+With the later fixes of 0.3.0, a simulated commit went from 191,309 instructions to 193,908, past its budget of 193,000. We didn't find which of the commits between 7ddb8b1b and c9822293 did most of that. The fixes stay, and the budget is now 198,000.

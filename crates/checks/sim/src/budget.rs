@@ -21,7 +21,7 @@ use tokio::net::TcpStream;
 use crate::{Run, defaults, simulate_on, start_lab};
 
 /// For the build that `cargo test` makes, on x86-64. Each is a few percent above its count.
-const COMMIT_INSTRUCTIONS_MAX: u64 = 193_000;
+const COMMIT_INSTRUCTIONS_MAX: u64 = 198_000;
 const MEGABYTE_INSTRUCTIONS_MAX: u64 = 520_000_000;
 
 const CLIENTS: u64 = 50;

@@ -37,17 +37,26 @@ impl ReadPages for &Spool {
     }
 }
 
+fn has_stored_column(table: &SchemaRow) -> bool {
+    tokens(&table.sql).zip(tokens(&table.sql).skip(1)).any(|(end, word)| end.is(")") && word.is("STORED"))
+}
+
 /// Gives whether it has changed the file. It blocks its thread whenever it reads or writes a page.
 pub async fn store_added_columns(spool: Arc<Spool>, reader: Reader, temp_dir: &Path) -> Result<bool, Error> {
     let mut tables = schema_rows(&*spool, spool.page_count())?;
     tables.retain(|row| row.kind == "table" && row.root != 0 && tokens(&row.sql).any(|it| it.is("DEFAULT")));
+    // An update would compute such columns again. An export keeps them as they are, and an import is refused.
+    tables.retain(|row| !matches!(reader, Reader::Engine) || !has_stored_column(row));
     if tables.is_empty() {
         return Ok(false);
     }
     let columns: Vec<_> =
         with_schema(&tables, |blank| tables.iter().map(|table| in_doubt(blank, table, reader)).collect())?;
     let (pages, mut lacking) = (Tables::open(&*spool, spool.page_count()).await?, Vec::new());
-    for (table, columns) in tables.iter().zip(columns).filter(|(_, columns)| !columns.is_empty()) {
+    for (table, mut columns) in tables.iter().zip(columns).filter(|(_, columns)| !columns.is_empty()) {
+        if has_stored_column(table) {
+            columns.iter_mut().for_each(|it| it.default = None);
+        }
         let mut fewest = usize::MAX;
         let count = |record: &[u8]| {
             fewest = tidewell_engine::fields(record).map_or(fewest, |(_, fields)| fields.count().min(fewest));

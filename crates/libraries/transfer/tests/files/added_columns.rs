@@ -35,6 +35,7 @@ async fn an_import_keeps_the_values_of_an_added_column() {
         ("TEXT DEFAULT true", ["'1'"; 4]),
         ("DEFAULT +1.0 -- Why.\n", ["1", "1.0", "1.0", "1.0"]),
         ("DEFAULT 1.50", ["1.5"; 4]),
+        ("DEFAULT 1234567890123456789", ["1234567890123456789"; 4]),
         ("INTEGER DEFAULT 0x100000000", ["'0x100000000'", "4294967296", "4294967296", "4294967296"]),
         ("REAL DEFAULT 0.00", ["0.0"; 4]),
     ] {
@@ -87,4 +88,17 @@ async fn an_export_leaves_no_such_value_to_its_readers_version() {
         build("", "CREATE TABLE t (x); INSERT INTO t VALUES (1); ALTER TABLE t ADD c TEXT DEFAULT 0.00");
     let exported = round_trip(&file, u64::MAX).await.unwrap();
     assert_eq!(value_in(&exported, &respell("0.00", "''0.00''"), "SELECT c FROM t"), "0.0");
+}
+
+#[tokio::test]
+async fn no_stored_column_is_computed_again() {
+    let script = format!(
+        "CREATE TABLE t (x, s AS ('then') STORED); INSERT INTO t VALUES (1); ALTER TABLE t ADD c TEXT DEFAULT 0.00; {}",
+        respell("then", "anew")
+    );
+    let exported = round_trip(&build("", &script), u64::MAX).await.unwrap();
+    assert_eq!(value_in(&exported, "", "SELECT s FROM t"), "then");
+    let refusal =
+        round_trip(&written_by(3_045_001, &script), u64::MAX).await.map(drop).unwrap_err().to_string();
+    assert!(refusal.contains(r#"UPDATE "t" SET "c" = "c""#), "{refusal}");
 }

@@ -45,6 +45,7 @@ impl Implied {
             text.len() <= 15 && !text.contains('e') && text == format!("{real:?}") && !is_negative_zero;
         match affinity {
             Affinity::Text if !is_plain => Self::Literal(format!("'{text}'")),
+            Affinity::None if text.parse::<i64>().is_ok() => Self::AsHere,
             Affinity::None if version < 3_046_000 && real.fract() == 0.0 && real.abs() < i64::MAX as f64 => {
                 Self::Literal((real as i64).to_string())
             }

@@ -11,7 +11,8 @@ const AGE_MS_MAX: i64 = 3 * 365 * DAY_MS;
 /// Like all times here, in milliseconds of the Julian calendar.
 const UNIX_EPOCH: i64 = 210_866_760_000_000;
 
-/// The times that `values` may stand for, and then one in each recent hour, day and month.
+/// The times that `values` may stand for, and then one in each recent hour, day and month. None is in the future, where
+/// another client's row may have expired.
 pub fn candidates<'a>(
     connection: &Connection,
     values: impl Iterator<Item = &'a Value>,
@@ -33,8 +34,8 @@ pub fn candidates<'a>(
             _ => {}
         }
     }
-    times.retain(|it| (now - AGE_MS_MAX..now + DAY_MS).contains(it));
-    for (counts, unit) in [(-1..48, HOUR_MS), (2..56, DAY_MS), (2..27, 28 * DAY_MS)] {
+    times.retain(|it| (now - AGE_MS_MAX..=now).contains(it));
+    for (counts, unit) in [(0..48, HOUR_MS), (2..56, DAY_MS), (2..27, 28 * DAY_MS)] {
         times.extend(counts.map(|count| now - count * unit));
     }
     Ok(times)

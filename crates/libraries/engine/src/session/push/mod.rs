@@ -241,6 +241,14 @@ impl<'a> Request<'a> {
             && let Some(forwarded) =
                 self.between_steps(|it| pushing.actions.forwarding.forward(it, change, stmt))?
         {
+            // The copy may have written the row under its new key, or be replacing one that has taken the old.
+            if change.action() == crate::ffi::sys::SQLITE_DELETE {
+                return Err(refusal(format_args!(
+                    "it deletes from {} by a key that an earlier push has changed. Pull, delete the row if you still mean to, \
+                     and push again",
+                    change.table
+                )));
+            }
             return self.run_change(pushing, &forwarded, step);
         }
         let old_row = self.between_steps(|connection| match &change {

@@ -174,9 +174,11 @@ fn hash_of_value(value: &Value) -> u64 {
         LazyLock::new(|| Regex::new(r"[0-9]+(\.[0-9]+(e[+-][0-9]+)?|e[+-][0-9]+)").expect("it is valid"));
     let Value::Text(text) = value else { return hash(std::slice::from_ref(value)) };
     let (mut plain, mut end) = (String::new(), 0);
-    for found in REAL.find_iter(text) {
+    // No engine adds a digit to a short one, which may be part of a version or an address.
+    for found in REAL.find_iter(text).filter(|it| it.len() > 15) {
         let real: f64 = text[found.range()].parse().expect("it is a number");
-        plain += &format!("{}{real:.14e}", &text[end..found.start()]);
+        let rounded: f64 = format!("{real:.14e}").parse().expect("it is a number");
+        plain += &format!("{}{rounded:?}", &text[end..found.start()]);
         end = found.end();
     }
     hash(&[(plain + &text[end..]).into()])

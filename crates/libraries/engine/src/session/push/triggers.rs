@@ -106,14 +106,20 @@ impl Trigger {
         let lists = outer_parts(body, &["SET"])
             .skip(1)
             .filter_map(|it| outer_parts(it, &["WHERE", "ON", ";"]).next());
+        let updates_only_its_table = body.windows(2).all(|it| !it[0].is("UPDATE") || name(&it[1]) == table);
         let mut assignments = Vec::new();
         for assignment in lists.flat_map(|it| outer_parts(it, &[","])) {
             let (columns, value) =
                 assignment.split_at(assignment.iter().position(|it| it.is("=")).unwrap_or(0));
-            if matches!(value, [_, it] if it.is("NULL")) && !reads_a_table(all) {
+            if matches!(value, [_, it] if it.is("NULL")) && !reads_a_table(all) && updates_only_its_table {
                 continue;
             }
-            let is_stamp = is_stamp(value) && !reads_a_table(all);
+            // In another table's row, whatever depends on a condition may overwrite a later client's value.
+            let is_read = |column| body.iter().filter(|it| name(it) == name(column)).count() > 1;
+            let is_conditional =
+                value.iter().any(|it| it.is_any(&["new", "CASE"])) || columns.iter().any(is_read);
+            let is_stamp =
+                is_stamp(value) && !reads_a_table(all) && (updates_only_its_table || !is_conditional);
             assignments.extend(columns.iter().map(|it| (name(it), is_stamp)));
         }
         Self {
@@ -185,7 +191,7 @@ fn reads_the_clock(all: &[Token<'_>]) -> bool {
         || all.windows(4).any(|it| it[0].is("strftime") && it[3].is(")"))
 }
 
-/// Whether `= value` reads the clock and no column but the new row's.
+/// Whether `= value` reads the present time, and no column but the new row's.
 fn is_stamp(value: &[Token<'_>]) -> bool {
     let is_column = |(at, token): (usize, &Token<'_>)| {
         token.text.starts_with(|it: char| it.is_alphabetic() || "_\"`[".contains(it))
@@ -194,5 +200,8 @@ fn is_stamp(value: &[Token<'_>]) -> bool {
             && !value[at - 1].is_any(&[".", "AS"])
             && !value.get(at + 1).is_some_and(|it| it.is("("))
     };
-    reads_the_clock(value) && !value.iter().enumerate().skip(1).any(is_column)
+    let is_shifted = value
+        .iter()
+        .any(|it| it.text.starts_with("'+") || it.text.starts_with("'-") || it.is("|") || it.is("||"));
+    reads_the_clock(value) && !is_shifted && !value.iter().enumerate().skip(1).any(is_column)
 }

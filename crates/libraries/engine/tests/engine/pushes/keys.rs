@@ -152,10 +152,13 @@ async fn a_later_push_reaches_a_child_that_a_cascade_has_moved() {
     db.push((0, 1), &[rekey(1, 5)]).await.unwrap();
     db.push((0, 3), &[rekey(5, 6)]).await.unwrap();
     let db = db.moved();
-    db.push((0, 7), &[set_role(0), change("DELETE FROM rights WHERE n IS ? AND of IS ?", &[2, 1])])
-        .await
-        .unwrap();
-    assert_eq!([db.all("roles").await, db.all("rights").await], ["6|0", "1|6"], "the write is lost");
+    // This may also end a move of that row by hand, or begin a `REPLACE` under a new parent.
+    let delete = change("DELETE FROM rights WHERE n IS ? AND of IS ?", &[2, 1]);
+    assert!(
+        db.push((0, 7), &[set_role(0), delete]).await.unwrap_err().contains("an earlier push has changed")
+    );
+    db.push((0, 6), &[set_role(0)]).await.unwrap();
+    assert_eq!([db.all("roles").await, db.all("rights").await], ["6|0", "1|6;2|6"], "the write is lost");
     // After a pull, that key is another row's, which some client has deleted.
     db.push((1, 3), &[set_role(9)]).await.unwrap();
     assert_eq!(db.all("roles").await, "6|0");

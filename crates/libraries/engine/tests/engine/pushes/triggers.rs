@@ -334,6 +334,7 @@ async fn a_change_that_another_client_has_made_too_may_bring_its_own_time() {
             ("unixepoch()", true),
             ("CAST(strftime('%s', 'now') AS INT)", true),
             ("n + unixepoch()", false),
+            ("unixepoch('now', '+7 days')", false),
             ("5", false),
             ("NULL", false),
         ] {
@@ -397,4 +398,18 @@ async fn a_logged_change_that_another_client_has_made_too_holds_up_no_push() {
 async fn a_direct_write_may_lie_beside_a_change_that_could_have_made_it() {
     let db = shop_with("UPDATE", "UPDATE log SET n = n + 1 WHERE old.n < 100").await;
     db.push((0, 9), &[change("UPDATE sales SET n = ? WHERE id IS ?", &[7, 1]), set_total(1)]).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_stale_effect_passes_neither_for_a_later_one_nor_for_an_equal_real() {
+    let now = tidewell_core::Timestamp::now().0 as i64 / 1000;
+    let db = shop_with("UPDATE", "UPDATE log SET n = unixepoch() + 900 WHERE n < unixepoch()").await;
+    let sell = |n| change("UPDATE sales SET n = ? WHERE id IS ?", &[n, 1]);
+    db.push((0, 2), &[sell(1), set_total(now + 900)]).await.unwrap();
+    db.push((0, 9), &[sell(2), set_total(now + 901)]).await.unwrap_err();
+
+    let db = shop_with("INSERT", "INSERT INTO log (n) VALUES ('v1.' || new.n)").await;
+    let mut effect = upsert("log", "n", [3, 0]);
+    effect.args[1] = "v1.2".into();
+    db.push((0, 9), &[effect, add("sales", [2, 20])]).await.unwrap_err();
 }

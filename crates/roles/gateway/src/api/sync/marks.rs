@@ -51,7 +51,9 @@ impl Gateway {
                 "BEGIN IMMEDIATE",
                 [Stmt::new(CREATE_MARKS)].into_iter().chain(marks.iter().map(bar)),
             );
-            Box::pin(self.run_batch(&Grant::Admin, new, batch, &mut Charge::default())).await?;
+            let (_, result) =
+                Box::pin(self.run_batch(&Grant::Admin, new, batch, &mut Charge::default())).await?;
+            result.whole().map_err(crate::failure::Failure::of_statement)?;
         }
         Ok(())
     }
