@@ -115,7 +115,9 @@ impl Trigger {
                 continue;
             }
             // In another table's row, whatever depends on a condition may overwrite a later client's value.
-            let is_read = |column| body.iter().filter(|it| name(it) == name(column)).count() > 1;
+            let is_read = |column| {
+                body.windows(2).filter(|it| !it[0].is(".") && name(&it[1]) == name(column)).count() > 1
+            };
             let is_conditional =
                 value.iter().any(|it| it.is_any(&["new", "CASE"])) || columns.iter().any(is_read);
             let is_stamp =
