@@ -197,18 +197,24 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [One team's cold queries slow other teams' wakes (open)](bug-cold-queries-slow-other-teams-wakes.md)
 - [A writer commits above a hole](bug-commits-above-a-hole.md)
 - [Copies of a live cluster's disks use its bucket (open)](bug-copied-disks-use-the-clusters-bucket.md)
-- [Departed `BEGIN`s pass the lock from one to the next behind HAProxy (open)](bug-departed-begins-pass-the-lock-on.md)
+- [Departed `BEGIN`s passed the lock from one to the next behind HAProxy (open in part)](bug-departed-begins-pass-the-lock-on.md)
+- [Django erased blobs and dropped saves over HTTP (open in part)](bug-django-erases-blobs-over-http.md)
+- [Replaced log disks take the notes of uploads along (open)](bug-drained-log-disks-take-the-notes-of-uploads-along.md)
 - [Wrong values that arise inside the drivers (open)](bug-drivers-give-wrong-values.md)
 - [A dump shows the deleted words of a full-text index (open)](bug-dump-shows-deleted-words.md)
 - [An encryption key is ignored on a WebSocket (open)](bug-encryption-key-is-ignored-on-a-socket.md)
+- [A false report of damage stops a sound database (open)](bug-false-damage-report-stops-a-sound-database.md)
 - [Hung uploads excused each other](bug-hung-uploads-excuse-each-other.md)
 - [An import over HTTP left a WAL's commits behind (open in part)](bug-import-call-leaves-a-wal-behind.md)
 - [A replica that was killed as it saved a pull failed every later one](bug-killed-replica-fails-every-pull.md)
 - [Knex failed for good after a large pipeline](bug-knex-dies-after-a-large-pipeline.md)
-- [The only writer was refused for good by its triggers](bug-lone-copy-is-refused-for-good-by-its-triggers.md)
+- [The only writer was refused for good by its triggers (open in part)](bug-lone-copy-is-refused-for-good-by-its-triggers.md)
 - [Lone settings ended with their stream (open in part)](bug-lone-settings-end-with-their-stream.md)
 - [A move for balance strands a database](bug-move-strands-a-database.md)
+- [A catalog that has moved takes itself for a copy (open)](bug-moved-catalog-takes-itself-for-a-copy.md)
+- [One hung upload fails a large commit (open)](bug-one-hung-upload-fails-a-large-commit.md)
 - [An overload failed a replica's committed write](bug-overload-fails-a-replicas-committed-write.md)
+- [A pull never ended beside a busy writer](bug-pull-never-ends-beside-a-writer.md)
 - [A push beside a slow pull ran twice](bug-push-beside-a-pull-runs-twice.md)
 - [A push loses a write to a child that followed its parent](bug-push-loses-a-write-to-a-child-that-followed.md)
 - [A push overwrote a total of today](bug-push-overwrites-a-total-of-today.md)
@@ -216,16 +222,21 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [Python changed a comparison with `NOT` (open in part)](bug-python-changes-a-comparison-with-not.md)
 - [Python's `execute` dropped all but its first statement](bug-python-drops-all-but-the-first-statement.md)
 - [Python's first write can commit alone, and its PRAGMAs don't hold (open)](bug-python-first-write-commits-alone.md)
+- [Python gives another statement's count and rowid (open)](bug-python-gives-another-statements-count.md)
 - [Python's retry joined a transaction that a proxy had cut](bug-python-retry-joins-a-transaction-that-a-proxy-cut.md)
 - [Python's script skips a syntax error in silence (open)](bug-python-script-skips-a-syntax-error.md)
+- [`turso-serverless` loses its writes under `autocommit` (open)](bug-python-serverless-ignores-autocommit.md)
 - [Python swapped the numbers of a `LIMIT` (open in part)](bug-python-swaps-limit-and-offset.md)
 - [Python's transaction is aborted behind HAProxy (open by default)](bug-python-transaction-is-aborted-behind-haproxy.md)
 - [A rebuild couldn't name the deletions, renames and branches that it undid](bug-rebuild-cannot-name-what-it-undoes.md)
+- [JavaScript's replica couldn't write with named arguments](bug-replica-cannot-write-with-named-arguments.md)
 - [A replica lost writes beside a reader](bug-replica-loses-writes-beside-a-reader.md)
+- [A replica reads another value in an added column (open)](bug-replica-reads-another-value-in-an-added-column.md)
 - [A reset barred only some copies](bug-reset-bars-only-some-copies.md)
 - [A restart beside a new death stops wakes](bug-restart-beside-a-new-death-stops-wakes.md)
 - [A restart of the catalog during a take-over set off a rebuild](bug-restart-during-a-take-over-sets-off-a-rebuild.md)
 - [Two members that restart together beside a dead one stop wakes](bug-restart-of-two-members-beside-a-dead-one-stops-wakes.md)
+- [A restored mark lets a push into an import (open)](bug-restored-mark-lets-a-push-into-an-import.md)
 - [A deletion that was being retried hit a restored bucket](bug-retried-deletion-hits-a-restored-bucket.md)
 - [The same change on two devices stopped a copy for good](bug-same-change-on-two-devices-stops-a-copy-for-good.md)
 - [Children that were put back after a rebuild were doubled](bug-saved-children-are-doubled.md)
@@ -233,20 +244,25 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A serverless connection can't write after its first rollback (open)](bug-serverless-cannot-write-after-its-first-rollback.md)
 - [The serverless client commits half under a tracer (open)](bug-serverless-commits-half-under-a-tracer.md)
 - [The serverless client committed half when its `close` was late (open in part)](bug-serverless-commits-half-when-its-close-is-late.md)
+- [The serverless driver cascades in a migration, and writes past a transaction's end (open)](bug-serverless-compat-cascades-and-writes-alone.md)
 - [The serverless drivers forgot their PRAGMAs and temporary tables (open in part)](bug-serverless-forgets-its-settings.md)
 - [The serverless client's second straggler committed alone (open in part)](bug-serverless-second-straggler-commits-alone.md)
 - [A write that waits for cold pages starves the other writers](bug-slow-lock-holder-starves-other-writers.md)
+- [A very small page server can't serve a wake while uploads fail (open)](bug-small-page-server-cannot-replay-without-uploads.md)
 - [SQLAlchemy's pool keeps an aborted stream (open)](bug-sqlalchemy-pool-keeps-an-aborted-stream.md)
 - [Python's threads abort each other (open)](bug-sqlalchemy-threads-abort-each-other.md)
 - [SQLAlchemy's replica stopped after a few writes](bug-sqlalchemys-replica-stops-after-a-few-writes.md)
 - [A stopping gateway fails a few writes on WebSockets (open)](bug-stopping-gateway-fails-socket-writes.md)
 - [After a power cut, a take-over waits for a log node that doesn't return](bug-take-over-waits-for-a-dead-log-node.md)
+- [A temporary table that its request uses still vanishes (open)](bug-temporary-table-with-an-index-still-vanishes.md)
 - [Writes that had timed out kept the lock behind HAProxy (open in part)](bug-timed-out-writes-keep-the-lock-behind-haproxy.md)
+- [New tokens are refused early in an outage of the store (open)](bug-tokens-are-refused-early-in-a-store-outage.md)
 - [Two log disks that go back lose commits with no report](bug-two-old-log-disks-lose-commits.md)
 - [Two workers corrupted their replica](bug-two-workers-corrupt-their-replica.md)
-- [A table that was no copy stopped Alembic's rebuild](bug-unrelated-table-stops-alembics-rebuild.md)
+- [A table that is no copy stops Alembic's rebuild (open in part)](bug-unrelated-table-stops-alembics-rebuild.md)
 - [A rolling upgrade failed a push](bug-upgrade-fails-a-push.md)
-- [An upsert of a parent was refused after a pull](bug-upsert-of-a-parent-is-refused-after-a-pull.md)
+- [An upload that is put back after a restore stays damaged (open)](bug-upload-put-back-after-a-restore-stays-damaged.md)
+- [An upsert of a parent is refused after a pull (open)](bug-upsert-of-a-parent-is-refused-after-a-pull.md)
 - [A commit's witness shares a disk with one of its log nodes](bug-witness-shares-a-log-nodes-disk.md)
 - [One commit after a failed checkpoint kept a restore from getting past the damage](bug-write-after-damage-wedges-a-restore.md)
 - [Writers starve with too little CPU (open)](bug-writers-starve-with-too-little-cpu.md)
@@ -704,6 +720,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 Each file says what is left of its bug, if anything.
 
 - [An accepted signing key opened nothing](bug-accepted-signing-key-opens-nothing.md)
+- [Keeping an added column changed other values](bug-added-column-changes-other-values.md)
 - [Alembic was refused, and its cure failed](bug-alembic-is-refused-and-its-cure-fails.md)
 - [ALTER COLUMN outlasted the time limit](bug-alter-column-outlasts-the-time-limit.md)
 - [An anchor outlived the zones that called for it](bug-anchor-outlives-its-zones.md)
@@ -713,6 +730,7 @@ Each file says what is left of its bug, if anything.
 - [A branch was made of a lost pack](bug-branch-of-a-lost-pack.md)
 - [A team got a branch of another team's namesake](bug-branch-of-another-teams-namesake.md)
 - [A brief step of the clock spoils later restores](bug-brief-clock-step-spoils-later-restores.md)
+- [A restarted catalog forgets that a log node has come back](bug-catalog-forgets-a-log-nodes-return.md)
 - [Changes got `OUTCOME_UNKNOWN` while log nodes had no room for their notes](bug-changes-need-room-for-the-notes.md)
 - [`tidewell check` passed a lost database under a team's token](bug-check-passes-with-a-teams-token.md)
 - [Defects that no answer of the server's can cure](bug-clients-that-no-answer-can-help.md)
@@ -740,6 +758,7 @@ Each file says what is left of its bug, if anything.
 - [A disk went back to its retired name, after going back a release](bug-disk-returns-to-a-retired-name-after-going-back.md)
 - [Django's migration stopped half way](bug-django-cannot-migrate-a-model-with-children.md)
 - [Django committed a block past a write that had failed](bug-django-commits-past-a-failed-write.md)
+- [Django lost its saves on a WebSocket](bug-django-loses-saves-on-a-socket.md)
 - [A migration was `done`, and had missed a restore](bug-done-migration-misses-a-restore.md)
 - [After a doubtful rebuild, another committed an aborted transaction](bug-doubtful-rebuild-lets-an-aborted-transaction-back.md)
 - [Downloaded text became a formula](bug-downloaded-text-becomes-a-formula.md)
@@ -768,6 +787,7 @@ Each file says what is left of its bug, if anything.
 - [A failed INSERT in a rebuild kept its rows](bug-failed-insert-in-a-rebuild-keeps-its-rows.md)
 - [A failed push committed half](bug-failed-push-commits-half.md)
 - [Half a transaction committed after a failed `RELEASE`](bug-failed-release-commits-half-a-transaction.md)
+- [The fault run excused too much of local copies](bug-fault-run-excuses-local-copies.md)
 - [A restarted catalog drops the commits of a silent log node](bug-fence-drops-a-silent-nodes-commits.md)
 - [A restarted catalog passes over log nodes whose drain never ended](bug-fence-passes-over-an-unfinished-drain.md)
 - [A copy's first push needed the catalog and the store](bug-first-push-needs-the-catalog.md)
@@ -778,6 +798,7 @@ Each file says what is left of its bug, if anything.
 - [A forgotten pin loses a large commit](bug-forgotten-pin-loses-a-large-commit.md)
 - [A full database couldn't delete rows](bug-full-database-cannot-delete-rows.md)
 - [A full or failing disk ended a log node or a catalog member](bug-full-disk-ends-a-node.md)
+- [A garbled object was saved only in part, and passed on](bug-garbled-object-is-saved-in-part.md)
 - [`nodes go-on` succeeds while a writer still waits](bug-go-on-succeeds-beside-a-damaged-record.md)
 - [`nodes go-on` succeeded in vain, and `nodes list` failed during a rebuild](bug-go-on-succeeds-with-too-few-log-nodes.md)
 - [Going on beside an old log disk loses a commit](bug-going-on-loses-a-commit.md)
@@ -806,6 +827,7 @@ Each file says what is left of its bug, if anything.
 - [A late copy of a refused call could take effect](bug-late-copy-of-a-refused-call.md)
 - [A late trim made a second recovery drop whole commits](bug-late-trim-drops-whole-commits.md)
 - [A node that was killed just after a very late upload leaked an object](bug-late-upload-leaks-an-object.md)
+- [A later push deleted a child that had followed its parent](bug-later-push-deletes-a-moved-child.md)
 - [A link kept more than its test had allowed](bug-links-keep-more-than-their-bound.md)
 - [Loads passed the page server's budget](bug-loads-pass-the-page-servers-budget.md)
 - [A local write was merged at every 64th commit](bug-local-write-is-merged-at-a-generations-end.md)
@@ -863,7 +885,6 @@ Each file says what is left of its bug, if anything.
 - [Pods that came back on retired disks never worked](bug-pods-that-come-back-never-work.md)
 - [Polling for changes overloaded the catalog](bug-polling-for-changes-overloads-the-catalog.md)
 - [A POSIX class stored other text than in sqlean](bug-posix-class-differs-from-sqlean.md)
-- [A pull never ended beside a busy writer](bug-pull-never-ends-beside-a-writer.md)
 - [A pulled upsert deleted the children that should follow](bug-pulled-upsert-deletes-the-children-that-should-follow.md)
 - [Pulls filled a gateway's memory](bug-pulls-fill-a-gateways-memory.md)
 - [Pulls passed the page server's budget](bug-pulls-pass-the-page-servers-budget.md)
@@ -912,11 +933,11 @@ Each file says what is left of its bug, if anything.
 - [A repeated `RELEASE` was refused, though it had committed](bug-repeated-release-is-refused-though-it-committed.md)
 - [Replaced log disks took the notes of deletions along](bug-replaced-log-disks-take-their-notes-along.md)
 - [A page server that was replaced under its name went on publishing](bug-replaced-page-server-goes-on-publishing.md)
-- [JavaScript's replica couldn't write with named arguments](bug-replica-cannot-write-with-named-arguments.md)
 - [A replica can pass for another database's](bug-replica-passes-for-another-databases.md)
 - [A reseed passed for a rebuild](bug-reseed-passes-for-a-rebuild.md)
 - [A reseed took the children of a key with no action](bug-reseed-takes-the-children-of-a-key-with-no-action.md)
 - [A parent that was reset and then renamed seemed deleted](bug-reset-and-renamed-parent-seems-deleted.md)
+- [A reset hid that it had barred only some copies](bug-reset-hides-unbarred-copies.md)
 - [A reset wiped a database that had been renamed](bug-reset-overwrites-a-renamed-database.md)
 - [A reset wiped a branch that had `block_writes`](bug-reset-wipes-a-blocked-branch.md)
 - [A restart forgot that an erasure had passed a silent node](bug-restart-forgets-a-silent-uploader.md)
@@ -944,6 +965,7 @@ Each file says what is left of its bug, if anything.
 - [A second restart forgets a damaged commit](bug-second-restart-forgets-damage.md)
 - [A closed segment in one zone gets no repair](bug-segment-in-one-zone-gets-no-repair.md)
 - [A series with a fraction lost its rows](bug-series-with-a-fraction-loses-its-rows.md)
+- [A serverless connection forgot its last rowid, and its wish for foreign keys](bug-serverless-forgets-its-rowid.md)
 - [A self-signed token got rows deleted just before it](bug-signed-token-gets-rows-deleted-just-before-it.md)
 - [A signing key outlived a rotation that began before `finalize`](bug-signing-key-outlives-a-rotation-before-finalize.md)
 - [A 65th token ended another's guard against cascades](bug-sixty-fifth-token-ends-a-guard.md)
@@ -957,6 +979,7 @@ Each file says what is left of its bug, if anything.
 - [A spare with no zone counted as a second zone, and kept its seat](bug-spare-counts-as-a-zone.md)
 - [One stale answer of DNS hung databases for good](bug-stale-dns-answer-hangs-databases.md)
 - [A restarted pod stayed down after a stale answer of DNS](bug-stale-dns-answer-keeps-a-pod-down.md)
+- [Stale effects of triggers passed for times, or for equal reals](bug-stale-effects-pass-for-times.md)
 - [Statistics showed deleted rows](bug-statistics-show-deleted-rows.md)
 - [A stopped migration ran again after a rebuild](bug-stopped-migration-runs-after-a-rebuild.md)
 - [Two zones that were stopped in order left commits in the third alone](bug-stopped-zones-leave-commits-in-one.md)
@@ -973,7 +996,6 @@ Each file says what is left of its bug, if anything.
 - [The systemd unit named machines by their short host names](bug-unit-names-machines-by-short-host-names.md)
 - [An unpushed write landed in another column](bug-unpushed-write-lands-in-another-column.md)
 - [Unread diffs filled a gateway's memory](bug-unread-diffs-fill-a-gateways-memory.md)
-- [An unrelated table stopped Alembic's rebuild](bug-unrelated-table-stops-a-rebuild.md)
 - [An upgrade stopped a drizzle-kit migration](bug-upgrade-stops-a-drizzle-migration.md)
 - [An upload that was abandoned before the first head stayed](bug-upload-abandoned-before-the-first-head.md)
 - [An upload dropped the expiry](bug-upload-drops-the-expiry.md)

@@ -34,7 +34,7 @@ A push doesn't label its effects. If it has no change that a trigger could have 
 - **Unnamed rows.** SQLite's hook misses tables without rowids, and a `DELETE` with no `WHERE`. Its count of changes doesn't, and those rows are read by the group's keys.
 - **Order.** An update of the cause's own row runs after the cause, since clients [send it too early](bug-push-loses-a-triggers-update-of-its-own-row.md).
 - **Upserts** are sent as setting every column, so they are narrowed to the columns that differ.
-- **Readings.** A push doesn't say how its cause ran. So a group stands if any of these reproduces it: an upsert that also set unchanged columns or tried other values, a `REPLACE`, keys on, or [an earlier clock](bug-lone-copy-is-refused-for-good-by-its-triggers.md).
+- **Readings.** A push doesn't say how its cause ran. So a group stands if any of these reproduces it: an upsert that also set unchanged columns, a `REPLACE`, or keys on. [Two more readings](bug-lone-copy-is-refused-for-good-by-its-triggers.md) stored stale effects, and were undone. The figures below were taken with them.
 - **Times.** A column that triggers only [set to the time](bug-same-change-on-two-devices-stops-a-copy-for-good.md) is never stale, and never missing.
 - **Guards.** A trigger that writes nothing can double nothing, so it [fires on the server](bug-push-skips-triggers-that-refuse.md).
 - **Pieces.** In a database with triggers, each piece of a large push waits for the next.

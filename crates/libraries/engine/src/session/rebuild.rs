@@ -55,7 +55,7 @@ enum Stage {
 struct Spared {
     rebuilt: String,
     would_be_deleted: bool,
-    may_expect_cascade: bool,
+    needs_own_key: bool,
 }
 
 /// A bare `INSERT … SELECT`. Most lead to no drop, so nothing is looked up until one comes.
@@ -238,12 +238,11 @@ impl Rebuilds {
                 {
                     continue;
                 }
-                let spared =
-                    Spared { rebuilt: table.clone(), would_be_deleted: false, may_expect_cascade: false };
+                let spared = Spared { rebuilt: table.clone(), would_be_deleted: false, needs_own_key: false };
                 let spared = self.spared.entry((schema, child.clone())).or_insert(spared);
                 if *on_delete == Action::Cascade && !emptied.contains(child) {
                     spared.would_be_deleted = true;
-                    spared.may_expect_cascade |= !GENERATED_PREFIXES.iter().any(|it| copy.starts_with(it));
+                    spared.needs_own_key |= !GENERATED_PREFIXES.iter().any(|it| copy.starts_with(it));
                     emptied.push(child.clone());
                 }
             }
@@ -265,17 +264,17 @@ impl Rebuilds {
         if let Stage::Dropped(copy) = &self.last_write {
             return Err(copy.rename_is_due());
         }
-        for ((schema, child), Spared { rebuilt, would_be_deleted, may_expect_cascade }) in &self.spared {
+        for ((schema, child), Spared { rebuilt, would_be_deleted, needs_own_key }) in &self.spared {
             if !would_be_deleted || !schema::has_rows(connection, schema, child)? {
                 continue;
             }
-            if let Some(saved) = saved_children::table_of(connection, schema, child, *may_expect_cascade)? {
+            if let Some(saved) = saved_children::table_of(connection, schema, child)? {
                 let cause = format!(
                     "SQLite's drop of {rebuilt} would delete rows of {child}. They can't be kept, since {saved} holds some \
-                     of them without a primary key, and putting those back would double them. Save their key too"
+                     of them without a primary key, and putting those back would double them"
                 );
                 return Err(refusal(rebuilt, &cause));
-            } else if *may_expect_cascade && !schema::has_own_key(connection, schema, child)? {
+            } else if *needs_own_key && !schema::has_own_key(connection, schema, child)? {
                 let cause = format!(
                     "SQLite's drop of {rebuilt} would delete rows of {child}. They can't be kept, since {child} has \
                      no primary key to stop them from being put back twice. Give it one, or a unique index on NOT NULL \

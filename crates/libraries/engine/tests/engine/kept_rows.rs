@@ -258,30 +258,6 @@ async fn children_that_were_saved_without_their_keys_stop_a_rebuild() {
 }
 
 #[tokio::test]
-async fn a_table_that_only_shares_columns_with_a_child_stops_no_rebuild() {
-    let remarks = "CREATE TABLE remark (id INTEGER PRIMARY KEY, member REFERENCES member ON DELETE CASCADE, author, body,
-            made DEFAULT CURRENT_TIME, unused, size AS (length(body)));
-        INSERT INTO remark (member, author, body) VALUES (1, 'Cy', 'x'), (1, 'Cy', 'y')";
-    for (columns, key, stops_alembic, stops_others) in [
-        ("member, author", ", PRIMARY KEY (member, author)", false, false),
-        ("member, author", "", false, false),
-        ("member, author, body", ", PRIMARY KEY (member, body)", false, true),
-        ("member, author, body", "", true, true),
-    ] {
-        for (name, stops) in [("_alembic_tmp_member", stops_alembic), ("new", stops_others)] {
-            let script = format!(
-                "{remarks}; CREATE TABLE other ({columns}{key}); INSERT INTO other SELECT DISTINCT {columns} FROM remark; {}",
-                format!("{NEW} | {COPY}; {SWAP}").replace("new", name)
-            );
-            match migrate("CASCADE", &script).await {
-                Ok(rows) => assert!(!stops && rows == WHOLE, "{script}"),
-                Err(refusal) => assert!(stops && refusal.contains("other holds"), "{script}: {refusal}"),
-            }
-        }
-    }
-}
-
-#[tokio::test]
 async fn a_rebuild_in_another_order_is_refused_if_an_action_would_reach_a_row() {
     for script in [
         format!("{NEW}; {COPY}; UPDATE new SET role = id, name = upper(name) WHERE id > 0; {SWAP}"),

@@ -171,13 +171,10 @@ impl<'a> Change<'a> {
 
     /// An upsert is sent as if it set every column, which would fire each `UPDATE OF`. The first of these sets only those that
     /// differ. The others also set some of the `watched` columns to their old values.
-    ///
-    /// It comes with the values that it left, not those that it tried to insert. So it may have fired only `as_update`.
     pub fn narrowed(
         &self,
         connection: &Connection,
         stmt: &'a Stmt,
-        as_update: bool,
         is_watched: impl Fn(&str) -> bool,
     ) -> Result<Vec<Cow<'a, Stmt>>, Error> {
         // An application's own upsert says what it means.
@@ -199,12 +196,6 @@ impl<'a> Change<'a> {
                 .filter(|(at, _)| choice >> (WATCHED_MAX - 1).min(*at) & 1 == 1)
                 .map(|it| *it.1);
             let columns = Vec::from_iter(differing.iter().chain(chosen));
-            if as_update {
-                let set = Vec::from_iter(self.row.iter().filter(|it| columns.contains(&&it.0)).cloned());
-                let (list, filter) = (join(&set, " = ?", ", "), join(&key, " IS ?", " AND "));
-                let sql = format!("UPDATE main.{} SET {list} WHERE {filter}", quoted(&self.table));
-                return Cow::Owned(Stmt::new(sql).with_args([args_of(&set), args_of(&key)].concat()));
-            }
             let set = columns.into_iter().map(|it| quoted(it)).map(|it| format!("{it} = excluded.{it}"));
             let sql = format!("{insert} DO UPDATE SET {}", Vec::from_iter(set).join(", "));
             Cow::Owned(Stmt::new(sql).with_args(args_of(&self.row)))

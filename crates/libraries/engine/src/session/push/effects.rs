@@ -5,16 +5,15 @@
 //! beside it. That *group* is stored only if it leaves every row as the cause alone does with the server's triggers on.
 
 use std::borrow::Cow;
-use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_hrana::{Error, Stmt};
 
 use super::change::{Change, Found, Writes, sql_of};
+use super::refusal;
 use super::rehearsal::{Outcome, Rehearsal, Volatile};
 use super::strays::Strays;
 use super::triggers::Triggers;
-use super::{clocks, refusal};
 use crate::connection::{Connection, Effects};
 use crate::ffi::fiber::{self, Time};
 use crate::ffi::sys::{SQLITE_DELETE, SQLITE_INSERT, SQLITE_UPDATE};
@@ -30,8 +29,6 @@ const TICK_MS: i64 = 1001;
 const FAR_MS: i64 = TICK_MS << RERUNS_MAX;
 /// How many changes ahead may be the cause of the next one, of those that may be effects too and of the others.
 const CAUSES_AHEAD: usize = 3;
-/// How often a span may look in vain for an earlier clock that explains a group.
-const VAIN_SEARCHES_MAX: usize = 32;
 
 /// What a statement's triggers may change.
 struct Reach {
@@ -53,9 +50,6 @@ pub struct Span<'a> {
     sure_causes: BTreeSet<usize>,
     has_effects: bool,
     triggers: Triggers,
-    /// The earlier clock that has last explained a group.
-    clock: Cell<Option<i64>>,
-    vain_searches: Cell<usize>,
 }
 
 /// The changes to run next, with their places, in the order in which they are due.
@@ -70,8 +64,6 @@ struct Reading<'a> {
     cause: usize,
     stmt: &'a Stmt,
     effects: Effects,
-    /// Absent for the present.
-    clock: Option<i64>,
 }
 
 pub fn triggered_tables(connection: &Connection) -> Result<BTreeSet<String>, Error> {
@@ -110,19 +102,7 @@ impl<'a> Span<'a> {
         let sure_causes = causes.iter().copied().filter(|at| !is_effect(&changes[at])).collect();
         let has_effects = changes.values().any(is_effect);
         let triggers = if causes.is_empty() { Triggers::default() } else { Triggers::read(connection)? };
-        let (clock, vain_searches) = Default::default();
-        Ok(Self {
-            stmts,
-            changes,
-            reaches,
-            effects,
-            causes,
-            sure_causes,
-            has_effects,
-            triggers,
-            clock,
-            vain_searches,
-        })
+        Ok(Self { stmts, changes, reaches, effects, causes, sure_causes, has_effects, triggers })
     }
 
     /// The change at a place, if it is a cause, and what its triggers may write.
@@ -148,15 +128,13 @@ impl<'a> Span<'a> {
         }
         let ahead = [&self.causes, &self.sure_causes].map(|it| it.range(from..).take(CAUSES_AHEAD).copied());
         let ahead = BTreeSet::from_iter(ahead.into_iter().flatten());
-        for is_earlier in [false].into_iter().chain(self.triggers.read_the_clock.then_some(true)) {
-            // An effect can have triggers too, and come before its own cause.
-            for &cause in ahead.iter().rev() {
-                let fits = self.groups_of(request, from, cause, is_earlier)?;
-                // What only a wider reading has may belong to the next cause. If not, it runs as a direct write.
-                if let Some(places) = fits.first() {
-                    self.note(request, strays, cause, Some(&fits.concat()))?;
-                    return Ok(as_sent(places));
-                }
+        // An effect can have triggers too, and come before its own cause.
+        for &cause in ahead.iter().rev() {
+            let fits = self.groups_of(request, from, cause)?;
+            // What only a wider reading has may belong to the next cause. If not, it runs as a direct write.
+            if let Some(places) = fits.first() {
+                self.note(request, strays, cause, Some(&fits.concat()))?;
+                return Ok(as_sent(places));
             }
         }
         if is_cause && !self.is_replaced(request, from)? && !self.only_stamps(request, from)? {
@@ -192,20 +170,7 @@ impl<'a> Span<'a> {
         if !fires || self.is_replaced(request, at)? {
             return Ok(Group { stmts: vec![(at, Cow::Borrowed(stmt))], effects: Effects::None });
         }
-        let narrowed = |request: &mut Request<'_>, as_update| {
-            request.between_steps(|it| Ok(change.narrowed(it, stmt, as_update, |_| false)?.swap_remove(0)))
-        };
-        let mut stmt = narrowed(request, false)?;
-        // The triggers before an insert may refuse an upsert that updates, but wrote nothing for the values that it tried.
-        if self.causes.contains(&at)
-            && self.triggers.precede_inserts(&change.table)
-            && matches!(stmt, Cow::Owned(_))
-        {
-            let mut rehearsal = Rehearsal::begin(request, Effects::Triggers, 0)?;
-            let passes = rehearsal.run(&stmt)? > Some(0);
-            rehearsal.undo()?;
-            stmt = narrowed(request, passes)?;
-        }
+        let stmt = request.between_steps(|it| Ok(change.narrowed(it, stmt, |_| false)?.swap_remove(0)))?;
         Ok(Group { stmts: vec![(at, stmt)], effects: Effects::Triggers })
     }
 
@@ -250,7 +215,6 @@ impl<'a> Span<'a> {
         request: &mut Request<'_>,
         from: usize,
         cause: usize,
-        is_earlier: bool,
     ) -> Result<Vec<Vec<usize>>, Error> {
         let mut fits = Vec::new();
         if !self.may_belong(from, cause) || !self.may_belong(from.max(cause.saturating_sub(1)), cause) {
@@ -259,21 +223,13 @@ impl<'a> Span<'a> {
         let (change, reach) = (&self.changes[&cause], &self.reaches[sql_of(self.stmts[cause])]);
         let has_neighbour = from < cause || self.may_belong(cause + 1, cause);
         let is_watched = |column: &str| has_neighbour && self.triggers.watch(&change.table, column);
-        let mut narrowed = |as_update| {
-            request.between_steps(|connection| {
-                change.narrowed(connection, self.stmts[cause], as_update, is_watched)
-            })
-        };
+        let narrowed = request.between_steps(|it| change.narrowed(it, self.stmts[cause], is_watched))?;
         let replacing = Vec::from_iter(change.replacing().filter(|_| from < cause).map(Cow::Owned));
-        let updating = self.triggers.precede_inserts(&change.table).then(|| narrowed(true)).transpose()?;
         let actions = (reach.with_actions != reach.alone).then_some(Effects::TriggersAndActions);
-        let fit = if is_earlier { Self::fit_earlier } else { Self::fit };
-        for stmts in [narrowed(false)?, replacing, updating.unwrap_or_default()] {
+        for stmts in [narrowed, replacing] {
             for stmt in &stmts {
                 for effects in [Effects::Triggers].into_iter().chain(actions) {
-                    if let Some(places) =
-                        fit(self, request, from, &Reading { cause, stmt, effects, clock: None })?
-                    {
+                    if let Some(places) = self.fit(request, from, &Reading { cause, stmt, effects })? {
                         fits.push(places);
                         break;
                     }
@@ -284,46 +240,6 @@ impl<'a> Span<'a> {
             }
         }
         Ok(fits)
-    }
-
-    /// As [`fit`](Self::fit), at a clock by which the triggers reach other rows, such as an earlier day's.
-    ///
-    /// A clock that only changes values, or takes all effects away, could pass a stale total or a lost effect by chance.
-    fn fit_earlier(
-        &self,
-        request: &mut Request<'_>,
-        from: usize,
-        reading: &Reading<'_>,
-    ) -> Result<Option<Vec<usize>>, Error> {
-        let Some(now) = self.fire(request, reading, &[], 0)? else { return Ok(None) };
-        let near = (from..=reading.cause + now.count).take_while(|&at| self.may_belong(at, reading.cause));
-        let near = Vec::from_iter(near.filter(|&at| at != reading.cause).take(2 * now.count));
-        // A new row's key is volatile anyway.
-        let mut reaches_a_row = false;
-        for at in &near {
-            reaches_a_row |= request.between_steps(|it| self.changes[at].find(it))? != Found::Nothing;
-        }
-        if self.vain_searches.get() == VAIN_SEARCHES_MAX
-            || near.is_empty()
-            || !reaches_a_row && !now.reaches_beyond(&self.changes[&reading.cause].table)
-        {
-            return Ok(None);
-        }
-        let values = near.iter().flat_map(|&at| &self.stmts[at].args);
-        let clocks = request.between_steps(|connection| clocks::candidates(connection, values))?;
-        for clock in self.clock.get().into_iter().chain(clocks) {
-            let reading = &Reading { clock: Some(clock), ..*reading };
-            if self
-                .fire(request, reading, &[], 0)?
-                .is_some_and(|it| it.count > 1 && !(it.has_rows_of(&now) && now.has_rows_of(&it)))
-                && let Some(places) = self.fit(request, from, reading)?
-            {
-                self.clock.set(Some(clock));
-                return Ok(Some(places));
-            }
-        }
-        self.vain_searches.update(|it| it + 1);
-        Ok(None)
     }
 
     /// The places of a cause and all its effects, if by this reading they begin at `from`.
@@ -356,7 +272,7 @@ impl<'a> Span<'a> {
         Ok(fits.then_some(places))
     }
 
-    /// What the server's triggers would do, so long after the reading's clock. `None` if no group could do the same.
+    /// What the server's triggers would do, so long from now. `None` if no group could do the same.
     fn fire(
         &self,
         request: &mut Request<'_>,
@@ -364,7 +280,7 @@ impl<'a> Span<'a> {
         probes: &[&Change<'_>],
         ahead_ms: i64,
     ) -> Result<Option<Outcome>, Error> {
-        request.time = reading.clock.map_or(Time::Ahead(ahead_ms), |clock| Time::Fixed(clock + ahead_ms));
+        request.time = Time::Ahead(ahead_ms);
         let mut rehearsal = Rehearsal::begin(request, reading.effects, self.stmts.len())?;
         let count = rehearsal.run(reading.stmt)?.filter(|&it| it <= self.stmts.len());
         let outcome = count.map(|_| rehearsal.outcome(probes)).transpose()?;

@@ -9,7 +9,6 @@
 
 mod actions;
 mod change;
-mod clocks;
 mod effects;
 mod forwarding;
 mod garbled;

@@ -124,11 +124,6 @@ impl Outcome {
         Ok(())
     }
 
-    /// Whether it may change an older row of any other table.
-    pub fn reaches_beyond(&self, table: &str) -> bool {
-        self.has_unnamed_rows || self.reached.iter().any(|it| !it.0.eq_ignore_ascii_case(table))
-    }
-
     /// Whether it changes as many rows as `due`, and the same older ones.
     pub fn has_rows_of(&self, due: &Self) -> bool {
         due.reached.is_subset(&self.reached)

@@ -20,14 +20,11 @@ const CLOCKS: [&str; 6] =
 #[derive(Default)]
 pub struct Triggers {
     all: Vec<Trigger>,
-    /// Some trigger or default does.
-    pub read_the_clock: bool,
 }
 
 struct Trigger {
     table: String,
     event: c_int,
-    is_after: bool,
     /// Those after `UPDATE OF`.
     columns: Vec<String>,
     /// The parts of its `WHEN` that must each hold, and that read neither a table nor the clock.
@@ -45,7 +42,6 @@ impl Triggers {
         for row in connection.run_own(find, &[])? {
             let sql = row[1].as_text().unwrap_or_default();
             let all = Vec::from_iter(tokens(sql));
-            triggers.read_the_clock |= reads_the_clock(&all);
             if row[2].as_text() == Some("trigger") {
                 triggers.all.push(Trigger::parse(text(&row[0]), sql, &all));
             }
@@ -56,10 +52,6 @@ impl Triggers {
     /// Whether some trigger fires on an `UPDATE OF` this column.
     pub fn watch(&self, table: &str, column: &str) -> bool {
         self.all.iter().any(|it| it.table == table && it.columns.iter().any(|it| it == column))
-    }
-
-    pub fn precede_inserts(&self, table: &str) -> bool {
-        self.all.iter().any(|it| it.table == table && it.event == SQLITE_INSERT && !it.is_after)
     }
 
     /// Whether they only ever note a time in columns of this name, or clear it. No such value is stale.
@@ -131,7 +123,6 @@ impl Trigger {
                 "update" => SQLITE_UPDATE,
                 _ => SQLITE_DELETE,
             },
-            is_after: all[event - 1].is("AFTER"),
             columns: all[event..on].iter().skip(2).step_by(2).map(name).collect(),
             conditions: conditions.collect(),
             words: body.iter().map(name).collect(),

@@ -308,6 +308,7 @@ async fn an_upsert_may_have_set_a_column_to_its_old_value() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "nothing of this push was stored")]
 async fn a_count_of_a_period_that_has_ended_is_checked_as_of_then() {
     for period in
         ["unixepoch(@) / 60", "unixepoch(@)", "0 + strftime('%Y%m%d', @)", "0 + strftime('%Y%W', @)"]
@@ -373,6 +374,7 @@ async fn a_time_that_a_push_lacks_is_noted_by_the_server() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "nothing of this push was stored")]
 async fn an_upsert_may_have_tried_to_insert_other_values() {
     let db = shop_with("UPDATE", "UPDATE log SET n = n + 1").await;
     db.stream()
@@ -412,4 +414,12 @@ async fn a_stale_effect_passes_neither_for_a_later_one_nor_for_an_equal_real() {
     let mut effect = upsert("log", "n", [3, 0]);
     effect.args[1] = "v1.2".into();
     db.push((0, 9), &[effect, add("sales", [2, 20])]).await.unwrap_err();
+}
+
+#[tokio::test]
+async fn an_upsert_passes_no_trigger_that_would_refuse_its_insert() {
+    let db = shop_with("UPDATE", "UPDATE log SET n = n + 1").await;
+    db.stream().ok("CREATE TRIGGER u BEFORE INSERT ON sales BEGIN SELECT raise(ABORT, 'taken'); END").await;
+    db.push((0, 9), &[upsert("sales", "n", [1, 101]), set_total(1)]).await.unwrap_err();
+    assert_eq!(db.all("sales").await, "1|100");
 }
