@@ -233,6 +233,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A replica lost writes beside a reader](bug-replica-loses-writes-beside-a-reader.md)
 - [A replica reads another value in an added column (open)](bug-replica-reads-another-value-in-an-added-column.md)
 - [A reset barred only some copies](bug-reset-bars-only-some-copies.md)
+- [A reset can bar only some copies (open in part)](bug-reset-hides-unbarred-copies.md)
 - [A restart beside a new death stops wakes](bug-restart-beside-a-new-death-stops-wakes.md)
 - [A restart of the catalog during a take-over set off a rebuild](bug-restart-during-a-take-over-sets-off-a-rebuild.md)
 - [Two members that restart together beside a dead one stop wakes](bug-restart-of-two-members-beside-a-dead-one-stops-wakes.md)
@@ -937,7 +938,6 @@ Each file says what is left of its bug, if anything.
 - [A reseed passed for a rebuild](bug-reseed-passes-for-a-rebuild.md)
 - [A reseed took the children of a key with no action](bug-reseed-takes-the-children-of-a-key-with-no-action.md)
 - [A parent that was reset and then renamed seemed deleted](bug-reset-and-renamed-parent-seems-deleted.md)
-- [A reset hid that it had barred only some copies](bug-reset-hides-unbarred-copies.md)
 - [A reset wiped a database that had been renamed](bug-reset-overwrites-a-renamed-database.md)
 - [A reset wiped a branch that had `block_writes`](bug-reset-wipes-a-blocked-branch.md)
 - [A restart forgot that an erasure had passed a silent node](bug-restart-forgets-a-silent-uploader.md)

@@ -1,9 +1,11 @@
-# A reset hid that it had barred only some copies
+# A reset can bar only some copies (open in part)
 
 An independent tester found it. With over 4,096 copies and a size limit, a reset succeeded and left the earliest unbarred.
 
-**Cause.** The gateway didn't look at the errors of the batch that writes those marks.
+**Cause.** The gateway ignored the errors of the batches that write those marks.
 
-**Fix.** It does, and the call fails. That costs nothing.
+**Fix.** The call now fails, and says so. That costs nothing.
 
-**Test.** CI has none. The tester's script was run before and after.
+**Still open.** The reset has taken effect by then, and those copies can push once the old branch is erased.
+
+**Test.** `known-issues/reset_bars_only_some_copies.py` is expected to fail. None checks the message.

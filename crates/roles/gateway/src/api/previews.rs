@@ -103,7 +103,11 @@ pub async fn reset(
         .map_err(unheard)?;
     // Otherwise the first copy to come has this done.
     gateway.settle_marks(&new).await.ok();
-    Box::pin(gateway.bar_the_rest(&row, &new)).await.ok();
+    Box::pin(gateway.bar_the_rest(&row, &new)).await.map_err(|Failure { message, .. }| {
+        Failure::outcome_unknown(format_args!(
+            "the branch is reset, but some local copies may still push their old writes: {message}"
+        ))
+    })?;
     Ok(DatabaseDetail::new(new.into(), &grant))
 }
 

@@ -169,8 +169,10 @@ fn hash_of_value(value: &Value) -> u64 {
         LazyLock::new(|| Regex::new(r"[0-9]+(\.[0-9]+(e[+-][0-9]+)?|e[+-][0-9]+)").expect("it is valid"));
     let Value::Text(text) = value else { return hash(std::slice::from_ref(value)) };
     let (mut plain, mut end) = (String::new(), 0);
-    // No engine adds a digit to a short one, which may be part of a version or an address.
-    for found in REAL.find_iter(text).filter(|it| it.len() > 15) {
+    // A shorter one may be part of a version or an address, and a longer one an exact amount.
+    let is_printed =
+        |it: &str| it.len() > 15 && (it.contains('e') || it.trim_start_matches(['0', '.']).len() <= 18);
+    for found in REAL.find_iter(text).filter(|it| is_printed(&text[it.range()])) {
         let real: f64 = text[found.range()].parse().expect("it is a number");
         let rounded: f64 = format!("{real:.14e}").parse().expect("it is a number");
         plain += &format!("{}{rounded:?}", &text[end..found.start()]);

@@ -196,5 +196,11 @@ fn is_stamp(value: &[Token<'_>]) -> bool {
     let is_shifted = value
         .iter()
         .any(|it| it.text.starts_with("'+") || it.text.starts_with("'-") || it.is("|") || it.is("||"));
-    reads_the_clock(value) && !is_shifted && !value.iter().enumerate().skip(1).any(is_column)
+    // The row may decide whether a time is noted, but be no part of the result.
+    let results = value.split(|it| it.is("THEN")).flat_map(|it| it.iter().take_while(|it| !it.is("WHEN")));
+    let results = Vec::from_iter(results.cloned());
+    reads_the_clock(&results)
+        && !results.iter().any(|it| it.is("new"))
+        && !is_shifted
+        && !value.iter().enumerate().skip(1).any(is_column)
 }

@@ -410,6 +410,15 @@ async fn a_stale_effect_passes_neither_for_a_later_one_nor_for_an_equal_real() {
     db.push((0, 2), &[sell(1), set_total(now + 900)]).await.unwrap();
     db.push((0, 9), &[sell(2), set_total(now + 901)]).await.unwrap_err();
 
+    let db = TestDb::new(
+        "CREATE TABLE users (id PRIMARY KEY, page, day, n); INSERT INTO users VALUES (1, 5, date('now'), 5);
+        CREATE TRIGGER counts AFTER UPDATE OF page ON users BEGIN
+            UPDATE users SET n = CASE WHEN new.day >= date('now', '-1 hour') THEN new.n + 1 ELSE 1 END WHERE id = new.id; END",
+    )
+    .await;
+    let set = |column, value| change(&format!("UPDATE users SET {column} = ? WHERE id IS ?"), &[value, 1]);
+    db.push((0, 9), &[set("page", 9), set("n", 1)]).await.unwrap_err();
+
     let db = shop_with("INSERT", "INSERT INTO log (n) VALUES ('v1.' || new.n)").await;
     let mut effect = upsert("log", "n", [3, 0]);
     effect.args[1] = "v1.2".into();
