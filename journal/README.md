@@ -181,6 +181,7 @@ Today's figures are in [docs/performance.md](../docs/performance.md); those here
 - [A third witness for every answer](third-witness.md)
 - [Failures that nobody had explained](unexplained-failures.md)
 - [Changed tests, checked independently](checked-tests.md)
+- [Checks of the whole system for 0.3.0](checks-of-0.3.0.md)
 - [Every commit in two zones](commits-in-two-zones.md)
 - [A commit builds only on confirmed objects](confirmed-objects.md)
 - [A push is a list of changes, and a mark never goes back](pushes.md)

@@ -285,7 +285,8 @@ async fn a_write_through_a_replica_from_before_a_reset_says_that_it_has_run() {
         assert_eq!(shop.value("SELECT count(*) FROM notes").await, 1);
     }
 
-    api.import("saved", std::fs::read(replicas[0].folder.path().join("local.db")).unwrap()).await.unwrap();
+    let file = std::fs::read(replicas[0].folder.path().join("local.db")).unwrap();
+    Api::send(api.request("PUT", "/api/v1/databases/saved/file?closed=true").body(file)).await.unwrap();
     api.database("saved").run(&add_notes(1, 20)).await;
 }
 

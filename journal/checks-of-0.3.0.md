@@ -1,0 +1,44 @@
+# Checks of the whole system for 0.3.0
+
+These used release builds on one machine of 32 cores, which other work shared. Each was made once.
+
+## A zone lost in a storm
+
+At 539cc4a7, three zones had 35,000 awake databases, of which 300 committed each second. 4,000 cold ones woke at 500 a second, and 1,000 quiet ones were written. The leader's zone was lost for good halfway through the wakes. The store had no delay, and the machine's load was about 26.
+
+| the zone was | slowest wake | slowest quiet database | slowest request after the loss | suspended | commits read back from cold |
+| --- | --- | --- | --- | --- | --- |
+| killed | 0.9 s | 1.9 s | 2.0 s | all 39,000 | all 47,175 |
+| silent | 2.6 s | 2.7 s | 2.4 s | all 39,000 | all 47,065 |
+
+No database needed an operator. The script's own verdict was a failure, since it timed the quiet databases from the loss too, and not only from their requests.
+
+## Scripts
+
+- At 539cc4a7, 236 of the 239 scripts of earlier bugs passed, at loads of up to 270. One [is wrong](checked-tests.md). `replaced_compute_begins_a_stale_transaction` couldn't set its case up in time, and `partial_cuts_never_routed_round` **failed** eight cases.
+- At a load of 15, these passed: commits beside 35,000 roll-overs, wakes after the leader's loss, wakes beside cold queries, and the large rebuild.
+- The rolling upgrade from 7bae59b3 to 2741009e passed, with both kinds of local copy.
+
+## Planted faults
+
+`teeth.py` was stopped before its end at 539cc4a7. These four **weren't caught**. Whether a second guard covers each, or its scene has gone blunt, isn't known.
+
+- Roll over: commits need the new segment too
+- Rewinds: a rebuild passes over a fenced head
+- Stamps: a stamp stops naming a file before that goes
+- Fence: wait for all log machines but one
+
+## A record against the promises
+
+An independent tester recorded 38,905 commits and 37,885 reads under 145 faults at 539cc4a7, and no promise broke. That covered lists, settings, tokens, quotas, usage, expiry and the audit log too.
+It didn't cover timing, memory, two bad disks at once, `accept-loss`, old buckets, upgrades, published drivers or pushes.
+
+## Leads
+
+- With `--surges copies`, the simulator's seed 203 failed `NoCrash` near 3843222d: a catalog member ended when its disk filled 4 ms into its start.
+- `census.rs` and `witness.rs` still take a draining node that is down for one that has left.
+- `remnants.rs` takes a failed listing for no remnants.
+- Tokens that were made after a forgotten recovery's `--keep-tokens` once worked after the next one.
+- A plain power cut seems enough to give embedded replicas `START_AFRESH`.
+- A warming gets only about 6% of a link beside one other team.
+- `wakes_go_back_to_the_lost_leader` failed once on a debug build, and passed four times on release builds.
