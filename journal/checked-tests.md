@@ -48,3 +48,11 @@ Each but the third disk's was also run with its fix, and passed.
 | a copy reads in its team's turn | `a_warming_gets_its_share_beside_cold_reads` | **It passed** |
 
 That last scene now has random reads of 30 databases, in place of scans of 12. The warming takes about 45 s, and without the fix it hasn't ended after 90. Even with the fix it gets only about 6% of the link, which nobody has explained.
+
+## Changed since, and not yet checked by anyone else
+
+- The fault run's stream now reads its temporary table before it closes, since one that nothing can use is refused. The table is still left behind.
+- `a_checkpoint_that_keeps_meeting_a_damaged_block_…` allows for the damaged pack's saved remnants.
+- `random_pushes.py` excuses the known refusals beside two kinds of trigger, and doesn't pull while a parent's upsert is unpushed.
+- A commit's [budget of instructions](third-witness.md#the-budget-of-instructions) rose by 2.6%.
+- Four assertions in `failed_requests/serverless.rs` ignore the counts in a URL.

@@ -21,12 +21,14 @@ No database needed an operator. The script's own verdict was a failure, since it
 
 ## Planted faults
 
-`teeth.py` was stopped before its end at 539cc4a7. These four **weren't caught**. Whether a second guard covers each, or its scene has gone blunt, isn't known.
+At 539cc4a7, `teeth.py` caught 118 of its 124 faults. These six **weren't caught**. Whether a second guard covers each, or its scene has gone blunt, isn't known.
 
 - Roll over: commits need the new segment too
 - Rewinds: a rebuild passes over a fenced head
 - Stamps: a stamp stops naming a file before that goes
 - Fence: wait for all log machines but one
+- Rebuild: a change is noted before it is acknowledged
+- Vouching: the tier's part of a lost pack is saved
 
 ## A record against the promises
 

@@ -153,9 +153,11 @@ impl Session {
             "SELECT last_insert_rowid()",
             "SELECT count(*) FROM temp.sqlite_schema",
             "CREATE TEMP TABLE litter AS SELECT 1",
+            // One that nothing can use is refused.
+            "SELECT count(*) FROM litter",
         ];
         let statements = sql.map(Statement::new);
-        let result = stream.run(&statements[..4 + usize::from(last)], last).await.and_then(|answer| {
+        let result = stream.run(&statements[..4 + 2 * usize::from(last)], last).await.and_then(|answer| {
             let numbers =
                 answer.values[..4].iter().map(|value| decode(value)).collect::<Result<Vec<u64>, _>>()?;
             let other =

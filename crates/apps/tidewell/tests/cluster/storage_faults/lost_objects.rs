@@ -182,7 +182,14 @@ async fn a_checkpoint_that_keeps_meeting_a_damaged_block_leaves_nothing_and_the_
     eventually("the store has only the pack and the records", async || {
         let shown = api.show("shop").await;
         let needed = shown["head"]["stored_bytes"].as_u64().unwrap();
-        shown["uploaded_position"] == position && stored_bytes(&cluster, &id).await < needed + (4 << 20)
+        // What the caches had of the damaged pack is saved beside it.
+        let saved = objects(&cluster, &id)
+            .await
+            .into_iter()
+            .filter(|it| it.location.as_ref().starts_with(&format!("{}.saved/", pack.location)));
+        let saved = saved.map(|it| it.size).sum::<u64>().min(pack.size);
+        shown["uploaded_position"] == position
+            && stored_bytes(&cluster, &id).await < needed + saved + (4 << 20)
     })
     .await;
 }
