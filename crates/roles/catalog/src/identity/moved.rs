@@ -39,7 +39,7 @@ pub async fn refuse_if_copied(gate: &Gate) {
         known.filter(|node| !node.is_retired() && !matches!(node.info.role, Role::Gateway | Role::Store));
     let known = Vec::from_iter(known.map(|node| node.info));
     let answers = join_all(known.iter().map(|node| dial(|| gate.node.network.link_to(node)))).await;
-    let is_alone = !answers.iter().any(|it| matches!(it, Probe::Answered(_)));
+    let is_alone = !known.is_empty() && !answers.iter().any(|it| matches!(it, Probe::Answered(_)));
     gate.callers.may_be_copies.store(is_alone, Relaxed);
     let began = Instant::now();
     for (NodeInfo { name, address, .. }, answer) in known.iter().zip(answers) {
