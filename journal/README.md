@@ -209,6 +209,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [An import over HTTP left a WAL's commits behind (open in part)](bug-import-call-leaves-a-wal-behind.md)
 - [A replica that was killed as it saved a pull failed every later one](bug-killed-replica-fails-every-pull.md)
 - [Knex failed for good after a large pipeline](bug-knex-dies-after-a-large-pipeline.md)
+- [A late replica erases another's local write (open)](bug-late-replica-erases-anothers-local-write.md)
 - [The only writer was refused for good by its triggers (open in part)](bug-lone-copy-is-refused-for-good-by-its-triggers.md)
 - [Lone settings ended with their stream (open in part)](bug-lone-settings-end-with-their-stream.md)
 - [A move for balance strands a database](bug-move-strands-a-database.md)

@@ -12,7 +12,7 @@
 
 **A record with one copy in the new segment too** still set off a rebuild, in a roll-over as well. A take-over that trusted two other members could have left it out. The fence now lists such a segment without its handles, so the take-over hears every member and keeps the record.
 
-That is the ruling after a restart of those nodes. They may restart at any moment, so it is safe whenever that ruling is. It is used only if it needs no silent node.
+That is the ruling after a restart of those nodes. They may restart at any moment, so it is safe whenever that ruling is. It is used only if it needs no silent node. Unlike a restart it keeps the listed segment's handles, which are real, so whatever rests on them still holds.
 
 **Cost.** That one take-over waits for all three members.
 
