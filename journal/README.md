@@ -205,6 +205,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A dump shows the deleted words of a full-text index (open)](bug-dump-shows-deleted-words.md)
 - [An encryption key is ignored on a WebSocket (open)](bug-encryption-key-is-ignored-on-a-socket.md)
 - [A false report of damage stops a sound database (open)](bug-false-damage-report-stops-a-sound-database.md)
+- [Hung reads can stop uploads (open)](bug-hung-reads-stop-uploads.md)
 - [Hung uploads excused each other](bug-hung-uploads-excuse-each-other.md)
 - [An import over HTTP left a WAL's commits behind (open in part)](bug-import-call-leaves-a-wal-behind.md)
 - [A replica that was killed as it saved a pull failed every later one](bug-killed-replica-fails-every-pull.md)

@@ -56,3 +56,4 @@ That last scene now has random reads of 30 databases, in place of scans of 12. T
 - `random_pushes.py` excuses the known refusals beside two kinds of trigger, and doesn't pull while a parent's upsert is unpushed.
 - A commit's [budget of instructions](third-witness.md#the-budget-of-instructions) rose by 2.6%.
 - Four assertions in `failed_requests/serverless.rs` ignore the counts in a URL.
+- One seed of a scene of hung reads is now [expected to fail](bug-hung-reads-stop-uploads.md).
