@@ -5,10 +5,10 @@ An independent tester found it. With HAProxy's defaults and a steady arrival of 
 **Cause.** A hang-up shows only a few probes later, so the head of the line was always the client that had just left.
 
 **Fix.** A gateway remembers for 10 s how long each departed `BEGIN` had waited. One that gets the lock within 500 ms short of such a wait gives it back, and asks again 500 ms after that wait has passed.
-The real driver began ten transactions a second through HAProxy, while another program held the lock for the first 4 s. Without the fix none of 300 committed. A first version asked again with no margin. It committed 54 to 190 in four runs, and the stall came back.
+The real driver began ten transactions a second through HAProxy, while another program held the lock for the first 4 s. Without the fix none of 300 committed. A first version asked again with no margin. It committed 54 to 190 in four runs, and the stall came back. With the margin, 275 committed in one run.
 
 **Cost.** While others time out, a patient client can lose its place in the line and up to a second, once.
 
-**Open.** The run has not been repeated with the margin. A `BEGIN` on a stream that has been used before can't be sent twice, and keeps its turn.
+**Open.** A `BEGIN` on a stream that has been used before can't be sent twice, and keeps its turn.
 
 **Test.** `failed_requests::serverless_losses::a_begin_gives_up_its_turn_if_another_left_after_about_as_long_a_wait`.

@@ -17,7 +17,8 @@ No database needed an operator. The script's own verdict was a failure, since it
 
 - At 539cc4a7, 236 of the 239 scripts of earlier bugs passed, at loads of up to 270. One [is wrong](checked-tests.md). `replaced_compute_begins_a_stale_transaction` couldn't set its case up in time, and `partial_cuts_never_routed_round` **failed** eight cases.
 - At a load of 15, these passed: commits beside 35,000 roll-overs, wakes after the leader's loss, wakes beside cold queries, and the large rebuild.
-- The rolling upgrade from 7bae59b3 to 2741009e passed, with both kinds of local copy.
+- The rolling upgrade from 7bae59b3 to 2741009e passed, with both kinds of local copy. So did that to 29015581.
+- At 29015581, all the scripts on tenants (24), storage (16), recovery (18), SQL (22) and limits (12) passed, as did `replaced_compute_begins_a_stale_transaction`. `partial_cuts_never_routed_round` was stopped after 280 s with no verdict.
 
 ## Planted faults
 
