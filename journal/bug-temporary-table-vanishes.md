@@ -4,7 +4,7 @@ An independent tester found it. `execute("CREATE TEMP TABLE orders …")` of `@l
 
 **Cause.** The client closes its stream behind each statement. Only [settings](bug-lone-settings-end-with-their-stream.md) and `BEGIN` were refused for that.
 
-**Fix.** The rule for settings covers temporary tables, views and triggers. One that a later statement of its request could use still ends with its stream, since a batch with a scratch table sends the same.
+**Fix.** The rule for settings covers temporary tables, views and triggers. One that a later statement of its request could use still ends with its stream, since a batch with a scratch table sends the same. [A later fix](bug-temporary-table-with-an-index-still-vanishes.md) refuses it if it hides a real one.
 
 **Cost.** A lone `CREATE TEMP` gets an error. On a WebSocket whose stream stays open, it waits up to 250 ms for a close.
 

@@ -14,6 +14,7 @@ use std::ffi::CStr;
 use parking_lot::Mutex;
 use tidewell_hrana::{Condition, Dialect, Error, Step, StreamRequest, code};
 
+use super::hiding::{self, Left};
 use super::request::Request;
 use super::{Access, rebuild};
 use crate::Database;
@@ -127,34 +128,41 @@ const TEMPORARY_TRIGGER: &str = "trigger";
 
 /// Which of those a statement creates.
 fn temporary_object(sql: &str) -> Option<&'static str> {
+    if hiding::created(sql).is_some() {
+        return Some(TEMPORARY_TABLE);
+    }
     let mut words = tokens(sql);
     words.accept("CREATE").then_some(())?;
     let is_declared = words.accept("TEMP") || words.accept("TEMPORARY");
-    words.accept("VIRTUAL");
-    let kind = words.next().filter(|kind| kind.is_any(&["TABLE", "VIEW", "TRIGGER"]))?;
+    words.accept("TRIGGER").then_some(())?;
     let first = words.find(|word| !word.is_any(&["IF", "NOT", "EXISTS"]))?;
     (is_declared || first.name().eq_ignore_ascii_case("temp") && words.accept("."))
-        .then_some(if kind.is("TRIGGER") { TEMPORARY_TRIGGER } else { TEMPORARY_TABLE })
+        .then_some(TEMPORARY_TRIGGER)
 }
 
 /// The settings that some statements assign, and then run nothing that they could bear on.
 #[derive(Default)]
-struct Unused {
+pub(super) struct Unused {
     names: BTreeSet<String>,
     assigned: BTreeSet<String>,
+    pub left: Left,
 }
 
 impl Unused {
     fn follow(&mut self, script: &str) {
         for sql in sql::statements(script) {
-            match (Assignment::parse(sql), Kind::of(sql)) {
+            let kind = Kind::of(sql);
+            self.left.follow(sql, kind);
+            match (Assignment::parse(sql), kind) {
                 (Some(Assignment { name, .. }), _) if pragmas::default(&name).is_some() => {
                     // A script that sets one twice is putting it back. But keys start on.
                     let is_first = self.assigned.insert(name.clone()) || name == "foreign_keys";
                     self.names.remove(&name);
                     self.names.extend((is_first && is_forgettable(sql)).then_some(name));
                 }
-                (Some(_), _) | (_, Kind::Commit | Kind::Rollback) => {}
+                // Its argument may be a table, as that of `table_info` is.
+                (Some(_), _) => _ = self.names.remove(TEMPORARY_TABLE),
+                (_, Kind::Commit | Kind::Rollback) => {}
                 (_, Kind::Other) if let Some(object) = temporary_object(sql) => {
                     self.names.insert(object.into());
                 }
@@ -167,11 +175,11 @@ impl Unused {
     }
 }
 
-/// Whether a script would leave a setting unused that does harm if its stream closes at once.
+/// Whether a script would leave a setting unused, or a temporary table behind, that could do harm if its stream closes at once.
 pub fn ends_in_forgettable(script: &str) -> bool {
     let mut unused = Unused::default();
     unused.follow(script);
-    !unused.names.is_empty()
+    !unused.names.is_empty() || !unused.left.is_empty()
 }
 
 fn is_forgettable(text: &str) -> bool {
@@ -185,9 +193,13 @@ impl Request<'_> {
     /// Due before each statement.
     pub(super) fn check_setting(&mut self, text: &str) -> Result<(), Error> {
         let mut words = tokens(text);
-        let Some(verb) = words.next() else { return Ok(()) };
-        if verb.is("CREATE") {
-            return self.check_temporary_object(text);
+        let Some(verb) = words.find(|word| !word.is(";")) else { return Ok(()) };
+        if let Some(error) = self.hiding.as_deref().filter(|_| !verb.is("ROLLBACK")) {
+            return Err(error.clone());
+        }
+        if verb.is("CREATE") || verb.is("ALTER") {
+            let sql = &text[verb.start..];
+            return self.check_hiding(sql).and_then(|()| self.check_temporary_object(sql));
         }
         if verb.is("PRAGMA") && words.accept(CURE) {
             return self.grant(if words.any(|word| word.name().eq_ignore_ascii_case("everyone")) {
@@ -267,17 +279,19 @@ impl Request<'_> {
 
     /// Whether the request leaves it [unused](Unused), and closes.
     fn is_left_unused(&mut self, setting: &str) -> Result<bool, Error> {
-        if !self.closes_its_stream() {
-            return Ok(false);
-        }
-        if self.unused_settings.is_none() {
-            let mut unused = Unused::default();
+        Ok(self.unused()?.is_some_and(|unused| unused.names.contains(setting)))
+    }
+
+    /// `None` if its stream stays open.
+    pub(super) fn unused(&mut self) -> Result<Option<&Unused>, Error> {
+        if self.unused.is_none() && self.closes_its_stream() {
+            let mut unused = Box::<Unused>::default();
             for text in self.work.texts(&self.stream.state.stored_sql) {
                 fiber::share_thread()?;
                 unused.follow(text.sql());
             }
-            self.unused_settings = Some(unused.names);
+            self.unused = Some(unused);
         }
-        Ok(self.unused_settings.as_ref().is_some_and(|unused| unused.contains(setting)))
+        Ok(self.unused.as_deref())
     }
 }

@@ -11,6 +11,7 @@ mod foresight;
 mod forgotten;
 mod give_way;
 mod heirs;
+mod hiding;
 mod migrations;
 mod push;
 mod rebuild;

@@ -17,6 +17,7 @@ use tidewell_hrana::{
 use super::closing::Opening;
 use super::cursor::{Cursor, Outcome};
 use super::foresight::Foresight;
+use super::forgotten::Unused;
 use super::give_way::{Start, held_up_after};
 use super::room::Room;
 use super::standing::is_hosts;
@@ -63,8 +64,10 @@ pub(super) struct Request<'a> {
     pub begins: Option<BTreeSet<(usize, usize)>>,
     /// Present once a transaction has looked ahead in it.
     pub foresight: Option<Foresight<'a>>,
-    /// The settings that would be [forgotten](super::forgotten) at its end, once that has been asked.
-    pub unused_settings: Option<BTreeSet<String>>,
+    /// What would be [forgotten](super::forgotten) at its end, once that has been asked.
+    pub unused: Option<Box<Unused>>,
+    /// Why a temporary table was [refused](super::hiding). Its later statements would reach the real one, so they fail too.
+    pub hiding: Option<Box<Error>>,
 }
 
 impl<'a> Request<'a> {
@@ -104,7 +107,8 @@ impl<'a> Request<'a> {
                 leaves_open: OnceCell::new(),
                 begins: None,
                 foresight: None,
-                unused_settings: None,
+                unused: None,
+                hiding: None,
             };
             let answer = respond(&mut request);
             let kept =

@@ -17,7 +17,7 @@ impl TableName {
     }
 
     /// Skips the words of a condition, if they come first.
-    fn after(condition: &[&str], mut tokens: Tokens<'_>) -> Option<Self> {
+    pub fn after(condition: &[&str], mut tokens: Tokens<'_>) -> Option<Self> {
         let mut ahead = tokens.clone();
         let has_condition = condition.iter().all(|word| ahead.accept(word));
         Self::parse(if has_condition { &mut ahead } else { &mut tokens })

@@ -227,7 +227,8 @@ async fn a_temporary_object_is_refused_if_its_stream_closes_behind_it() {
         ("BEGIN; CREATE VIRTUAL TABLE temp.t USING fts5 (x); COMMIT", 1),
         (&format!("{trigger}; SELECT * FROM t"), 1),
         (&format!("{trigger}; DELETE FROM t"), 0),
-        ("CREATE TEMP TABLE t (x); SELECT * FROM t", 0),
+        ("CREATE TEMP TABLE own (x)", 1),
+        ("CREATE TEMP TABLE own (x); SELECT * FROM own", 0),
         ("CREATE TEMP TABLE t (x); DROP TABLE t", 0),
         ("CREATE TABLE temp (x)", 0),
     ] {
@@ -235,4 +236,54 @@ async fn a_temporary_object_is_refused_if_its_stream_closes_behind_it() {
         assert_eq!(errors.len(), failures, "{sql}");
     }
     db.stream().ok(trigger).await;
+}
+
+#[tokio::test]
+async fn an_empty_statement_hides_no_temporary_object() {
+    let db = TestDb::new("CREATE TABLE t (x)").await;
+    for sql in ["; CREATE TEMP TABLE t (x)", ";; CREATE TEMP TRIGGER r AFTER DELETE ON t BEGIN SELECT 1; END"]
+    {
+        assert_eq!(errors(&mut db.stream(), &[execute(sql), StreamRequest::Close]).await.len(), 1, "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn a_pragma_that_describes_a_temporary_view_has_used_it() {
+    let db = shop().await;
+    let describes =
+        steps(&["BEGIN", "CREATE TEMP VIEW own AS SELECT v FROM t", "PRAGMA table_info(own)", "COMMIT"]);
+    assert_eq!(errors(&mut db.stream(), &[describes, StreamRequest::Close]).await, []);
+}
+
+#[tokio::test]
+async fn a_temporary_table_that_hides_a_real_one_must_be_dropped_before_its_stream_closes() {
+    let db = TestDb::new("CREATE TABLE t (x); CREATE VIEW v AS SELECT 1; INSERT INTO t VALUES (1)").await;
+    for (sql, failures) in [
+        ("CREATE TEMP TABLE t (x); CREATE INDEX i ON t (x)", 1),
+        ("CREATE TEMP TABLE IF NOT EXISTS [T] (x); INSERT INTO t VALUES (2)", 1),
+        ("BEGIN; CREATE TABLE temp.t (x); SELECT * FROM t; COMMIT", 1),
+        ("CREATE TEMP VIEW v AS SELECT 2; PRAGMA table_info(v)", 1),
+        ("CREATE TEMP TABLE t (x); DROP TABLE main.t", 1),
+        ("CREATE TEMP TABLE own (x); ALTER TABLE own RENAME TO t", 1),
+        ("CREATE TEMP TABLE t (x); ALTER TABLE t RENAME TO own", 0),
+        ("CREATE TEMP TABLE t (x); DELETE FROM t; DROP TABLE IF EXISTS temp.T", 0),
+        ("CREATE TEMP VIEW v AS SELECT 2; SELECT * FROM v; DROP VIEW v", 0),
+        ("BEGIN; CREATE TEMP TABLE t (x); DELETE FROM t; ROLLBACK", 0),
+        ("CREATE TEMP TABLE own (x); CREATE INDEX i ON own (x); INSERT INTO own VALUES (1)", 0),
+        (
+            "BEGIN; CREATE TEMP TABLE own AS SELECT * FROM t; DELETE FROM t; INSERT INTO t SELECT * FROM own; END",
+            0,
+        ),
+    ] {
+        let errors = errors(&mut db.stream(), &[script(sql), StreamRequest::Close]).await;
+        assert_eq!(errors.len(), failures, "{sql}");
+        assert!(errors.iter().all(|error| error.message.contains("real one")), "{sql}: {errors:?}");
+        assert_eq!(db.stream().ok("SELECT * FROM t").await, "1", "{sql}");
+    }
+    db.stream().script("CREATE TEMP TABLE t (x); DELETE FROM t").await;
+
+    // What was meant for the refused table must not reach the real one.
+    let heedless = [execute("CREATE TEMP TABLE t (x)"), execute("DELETE FROM t"), StreamRequest::Close];
+    assert_eq!(errors(&mut db.stream(), &heedless).await.len(), 2);
+    assert_eq!(db.stream().ok("SELECT * FROM t").await, "1");
 }

@@ -56,15 +56,15 @@ impl Work {
     }
 
     fn has_forgettable_setting(&self) -> bool {
-        let ends_in_one = |sql: &Option<String>| {
-            let short = sql.as_deref().filter(|sql| sql.len() <= 4096);
-            short.is_some_and(tidewell_engine::ends_in_forgettable)
+        let sql = match self {
+            Self::Run(StreamRequest::Execute { stmt }) => stmt
+                .sql
+                .as_ref()
+                .filter(|sql| sql.len() <= 4096 || tidewell_engine::tokens(sql).accept("CREATE")),
+            Self::Run(StreamRequest::Sequence { sql, .. }) => sql.as_ref(),
+            _ => None,
         };
-        match self {
-            Self::Run(StreamRequest::Execute { stmt }) => ends_in_one(&stmt.sql),
-            Self::Run(StreamRequest::Sequence { sql, .. }) => ends_in_one(sql),
-            _ => false,
-        }
+        sql.is_some_and(|sql| chew(sql.len(), || tidewell_engine::ends_in_forgettable(sql)))
     }
 
     /// Whether it could begin a transaction, and is as `execute` or `executeMultiple` of `@libsql/client` send it.
