@@ -1,9 +1,15 @@
-# A replica reads another value in an added column (open)
+# A replica read another value in an added column (open in part)
 
-An independent tester found it. In older rows, a replica can read another value than the server in a column that was added with a default such as `0.00`, as text or with no type.
+An independent tester found it. In older rows, a replica read another value than the server in a column that was added with a default such as `0.00`, as text or with no type.
 
-**Cause.** Such rows hold no value, and libSQL reads the default by an older rule.
+**Cause.** Such rows hold no value, and libSQL reads the default by [an older rule](bug-import-changes-an-added-column.md).
 
-No fix has been tried. `ADD COLUMN` could store the value.
+**Fix.** If a replica would read its default otherwise, `ADD COLUMN` also stores the value in each row, with triggers off. An import does the same for a file from a newer SQLite.
 
-**Test.** `known-issues/replica_reads_another_value_in_an_added_column.py` is expected to fail.
+Respelling the default would need no rewrite, but tools compare a table's definition with their own.
+
+**Cost.** Such a statement rewrites its table, within the limits of a transaction. It is refused if that would fire a temporary trigger, or [change a stored column](bug-added-column-changes-other-values.md). A quoted default or a numeric type avoids both.
+
+**Open.** Rows stay as they are if the column was added before 0.3.0, or if an imported table has a stored column. `UPDATE t SET c = c` mends them. The server can't do that unasked: it would be a commit that no client made, perhaps past a size limit. Nor can it change just a replica's pages: longer rows split them, and no later commit's pages would fit.
+
+**Tests.** The engine's `added_columns::*`, and `added_columns::nor_does_an_import_of_a_newer_file` in those of transfers. The case `stored` of `known-issues/replica_reads_another_value_in_an_added_column.py` is expected to fail.

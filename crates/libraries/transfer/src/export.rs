@@ -12,8 +12,8 @@ use tidewell_layer_reader::{Head, Store};
 use tidewell_layer_writer::{Audit, Spool, to_spool};
 
 use crate::file::{
-    Leftovers, Pages, Reader, VectorIndexes, Verified, empty_database, may_have_remnants, normalize,
-    remove_remnants, schema_rows, store_added_columns,
+    Leftovers, Pages, VectorIndexes, Verified, empty_database, may_have_remnants, normalize, remove_remnants,
+    schema_rows, store_own_values,
 };
 use crate::{Error, in_parallel, resolve, run_sql, walk, work, work_alone};
 
@@ -80,12 +80,7 @@ pub async fn export(
     };
     set_vector_indexes_aside(&spool, page_count, temp_dir).await?;
     let (edited, folder) = (spool.clone(), temp_dir.to_owned());
-    match run_sql(async move { store_added_columns(edited, Reader::Engine, &folder).await }).await {
-        Err(Error::Invalid(cause)) => {
-            tracing::warn!(cause, "a file is exported with its rows as they are stored")
-        }
-        outcome => _ = outcome?,
-    }
+    run_sql(async move { store_own_values(edited, &folder).await }).await?;
     let (page_count, leftovers) = forget(&spool, spool.page_count(), temp_dir).await?;
     let leftovers = Arc::new(leftovers);
     let chunk_pages = CHUNK_BYTES / page_bytes;

@@ -16,7 +16,7 @@ use tokio::task::JoinSet;
 
 use crate::file::{
     HEADER_BYTES, Header, Pages, Reader, is_r_tree, normalize, remove_remnants, schema_rows,
-    store_added_columns, take_reader,
+    store_added_columns, store_own_values, take_reader,
 };
 use crate::{Error, THREADS_MAX, resolve, run_sql, survey, walk, work};
 
@@ -73,7 +73,11 @@ pub async fn import(
         (verified, doubts) = walk(&spool, spool.page_count()).await?;
     }
     let (edited, folder) = (spool.clone(), temp_dir.to_owned());
-    if run_sql(async move { store_added_columns(edited, reader, &folder).await }).await? {
+    let store_values = async move {
+        Ok(store_added_columns(edited.clone(), reader, &folder).await?
+            | store_own_values(edited, &folder).await?)
+    };
+    if run_sql(store_values).await? {
         (verified, doubts) = walk(&spool, spool.page_count()).await?;
     }
     resolve(&spool, doubts, temp_dir).await?;

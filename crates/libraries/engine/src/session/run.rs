@@ -111,6 +111,14 @@ impl Run<'_, '_> {
             prepared => prepared?,
         };
         if kind == Kind::Other
+            && let Some(column) = alter::DoubtfulDefault::of(only_statement(text)?)
+            && column.is_replicated(connection)?
+        {
+            let added = self.edit_schema(text, |connection| column.add(connection, prepared))?;
+            forgotten::follow_schema(database, text);
+            return Ok(added);
+        }
+        if kind == Kind::Other
             && let sql = only_statement(text)?
             && let Some(sql) =
                 vector::fit_to_rows(connection, sql, || schema::may_read_for_new_tree(connection, sql))?

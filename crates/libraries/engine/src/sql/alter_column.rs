@@ -25,6 +25,18 @@ impl<'a> AlterColumn<'a> {
         let definition = Definition::at(statement, name.start..tokens.last().unwrap_or(name).end());
         Some(Self { table, column, definition })
     }
+
+    /// The same parts of an `ALTER TABLE t ADD COLUMN definition`.
+    pub fn parse_added(statement: &'a str) -> Option<Self> {
+        let mut tokens = tokens(statement);
+        (tokens.accept("ALTER") && tokens.accept("TABLE")).then_some(())?;
+        let table = TableName::parse(&mut tokens)?;
+        tokens.accept("ADD").then_some(())?;
+        tokens.accept("COLUMN");
+        let name = tokens.next()?;
+        let definition = Definition::at(statement, name.start..tokens.last().unwrap_or(name).end());
+        Some(Self { table, column: name.name(), definition })
+    }
 }
 
 /// A column's definition, from its name on.
@@ -76,6 +88,26 @@ impl<'a> Definition<'a> {
     /// In lower case.
     pub fn name(&self) -> String {
         tokens(self.text).next().map(|token| token.name().to_ascii_lowercase()).unwrap_or_default()
+    }
+
+    /// Its words, up to the first constraint.
+    pub fn declared_type(&self) -> String {
+        const CONSTRAINTS: [&str; 12] = [
+            "AS",
+            "CHECK",
+            "COLLATE",
+            "CONSTRAINT",
+            "DEFAULT",
+            "DEFERRABLE",
+            "GENERATED",
+            "NOT",
+            "NULL",
+            "PRIMARY",
+            "REFERENCES",
+            "UNIQUE",
+        ];
+        let words = self.terms().take_while(|term| !term.is_any(&CONSTRAINTS));
+        Vec::from_iter(words.map(|term| term.text)).join(" ")
     }
 
     /// What follows each `keyword` outside parentheses: one term, with its sign or its parentheses.

@@ -1,5 +1,6 @@
 //! The engine through its public interface, on a host in memory.
 
+mod added_columns;
 mod alter_column;
 mod batches;
 mod cold;

@@ -1,7 +1,8 @@
 //! Stores the values that depend on which SQLite reads a file.
 //!
 //! A row that is older than an `ADD COLUMN` holds no value for the column, and [versions differ](Implied) in what they make
-//! of a few defaults. So an import writes its source's value into such rows, and an export writes ours.
+//! of a few defaults. So an import writes its source's value into such rows. It then writes ours into the rest, for
+//! replicas, and so does an export.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -39,6 +40,17 @@ impl ReadPages for &Spool {
 
 fn has_stored_column(table: &SchemaRow) -> bool {
     tokens(&table.sql).zip(tokens(&table.sql).skip(1)).any(|(end, word)| end.is(")") && word.is("STORED"))
+}
+
+/// Stores this engine's values, as far as the file's tables can be written. Gives whether it may have changed the file.
+pub async fn store_own_values(spool: Arc<Spool>, temp_dir: &Path) -> Result<bool, Error> {
+    match store_added_columns(spool, Reader::Engine, temp_dir).await {
+        Err(Error::Invalid(cause)) => {
+            tracing::warn!(cause, "a file's rows are left without the values of an added column");
+            Ok(true)
+        }
+        outcome => outcome,
+    }
 }
 
 /// Gives whether it has changed the file. It blocks its thread whenever it reads or writes a page.

@@ -18,7 +18,7 @@ mod tree_page;
 mod vector;
 mod verify;
 
-pub use added_columns::{Reader, store_added_columns};
+pub use added_columns::{Reader, store_added_columns, store_own_values};
 pub use evaluate::{Doubts, evaluate};
 pub use header::{HEADER_BYTES, Header, empty_database, normalize, note_reader, take_reader, writer_version};
 pub use leftovers::Leftovers;

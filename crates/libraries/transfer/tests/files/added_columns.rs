@@ -102,3 +102,25 @@ async fn no_stored_column_is_computed_again() {
         round_trip(&written_by(3_045_001, &script), u64::MAX).await.map(drop).unwrap_err().to_string();
     assert!(refusal.contains(r#"UPDATE "t" SET "c" = "c""#), "{refusal}");
 }
+
+#[tokio::test]
+async fn a_table_with_the_name_of_a_pragmas_function_is_no_obstacle() {
+    let script = "CREATE TABLE pragma_notes (x); CREATE TABLE pragma_table_list (x);
+        CREATE TABLE t (x); INSERT INTO t VALUES (1); ALTER TABLE t ADD c TEXT DEFAULT 0.00";
+    let exported = round_trip(&written_by(3_045_001, script), u64::MAX).await.unwrap();
+    assert_eq!(value_in(&exported, "", "SELECT c FROM t"), "0.00");
+}
+
+/// A replica gets the pages as they are stored, and has an older SQLite.
+#[tokio::test]
+async fn nor_does_an_import_of_a_newer_file() {
+    let script = "CREATE TABLE t (x); INSERT INTO t VALUES (1); ALTER TABLE t ADD c TEXT DEFAULT 0.00";
+    let (store, database, temp) = (Store::in_memory(), DatabaseId(7), std::env::temp_dir());
+    let body = stream::iter([Ok(written_by(3_055_000, script).into())]);
+    let head = import(&store, database, body, u64::MAX, InWalMode::Accept, &temp).await.unwrap().head;
+    let head = tidewell_layer_reader::Head::open(&store, database, &head).await.unwrap();
+    let spool = tidewell_layer_writer::to_spool(&head.view(Position(0)).await.unwrap(), &temp).await.unwrap();
+    let pages =
+        (1..=spool.page_count()).flat_map(|page| spool.read(tidewell_core::PageNo(page)).unwrap().unwrap());
+    assert_eq!(value_in(&Vec::from_iter(pages), &respell("0.00", "''0.00''"), "SELECT c FROM t"), "0.0");
+}

@@ -15,6 +15,9 @@ pub enum Implied {
 }
 
 impl Implied {
+    /// The oldest version that an embedded replica has.
+    pub const REPLICAS: u32 = 3_044_000;
+
     /// `version` is as in a file's header.
     pub fn by(version: u32, declared_type: &str, is_strict: bool, default: &str) -> Self {
         let affinity = Affinity::of(&declared_type.to_ascii_uppercase(), is_strict);

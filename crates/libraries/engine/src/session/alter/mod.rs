@@ -4,6 +4,7 @@
 //! brought into line and checked, as far as the difference between the two definitions calls for. If a row doesn't fit,
 //! or anything would be lost, nothing changes. It all happens within a savepoint. See journal/alter-column.md.
 
+mod added;
 mod dependants;
 mod implied;
 mod mentions;
@@ -12,6 +13,7 @@ mod values;
 
 use std::collections::BTreeSet;
 
+pub(super) use added::DoubtfulDefault;
 use dependants::Keys;
 pub use implied::Implied;
 use shape::Shape;
@@ -71,16 +73,19 @@ impl<'a> Target<'a> {
         let obstacles = "SELECT name FROM main.sqlite_schema WHERE lower(name) GLOB 'pragma_*' UNION ALL
             SELECT name FROM temp.sqlite_schema
             WHERE lower(name) GLOB 'pragma_*' OR type = 'trigger' AND lower(tbl_name) = ?";
-        if let Value::Text(obstacle) = value_of(connection, obstacles, &name)? {
+        // Storing defaults uses only those that are sought in `temp`, where a file has nothing.
+        if !connection.file().budget.config.only_stores_defaults
+            && let Value::Text(obstacle) = value_of(connection, obstacles, &name)?
+        {
             return Err(refuse(format!("ALTER COLUMN can't run while {obstacle} exists")));
         }
         let shadows =
-            connection.run_own("SELECT 1 FROM pragma_table_list(?) WHERE schema = 'temp'", &name)?;
+            connection.run_own("SELECT 1 FROM temp.pragma_table_list(?) WHERE schema = 'temp'", &name)?;
         if !alter.table.schema.as_ref().map_or(shadows.is_empty(), |it| it.eq_ignore_ascii_case("main")) {
             return Err(refuse("ALTER COLUMN works only on tables of the main database"));
         }
         let find = "SELECT s.rowid, s.sql, l.strict, l.wr
-            FROM pragma_table_list(?) AS l JOIN main.sqlite_schema AS s USING (name, type)
+            FROM temp.pragma_table_list(?) AS l JOIN main.sqlite_schema AS s USING (name, type)
             WHERE l.schema = 'main' AND type = 'table' AND lower(name) NOT GLOB 'sqlite_*'";
         let found = connection.run_own(find, &name)?.pop();
         let row = found.ok_or_else(|| refuse(format!("no such table: {}", alter.table.name)))?;
