@@ -8,6 +8,6 @@ An independent tester found it. A task that its block didn't await made a debit,
 
 **Cost.** The runtime doesn't say whose rejection it reports. So a block that has caught an error of SQL's is also rolled back if unrelated code leaks an error before the block ends.
 
-**Limit.** A task that isn't awaited, and throws though none of its statements has failed, isn't noticed. Listening from the start would let any stray rejection abort all of a process's transactions.
+**Limit.** A task that isn't awaited, and throws though none of its statements has failed, [isn't noticed](bug-package-misses-a-task-that-throws.md). Listening from the start would let any stray rejection abort all of a process's transactions.
 
 **Test.** `clients/node/tidewell.js`, in `clients::failures::packages`.

@@ -1,6 +1,7 @@
 // Plain programs that their driver gets wrong. The argument names one, which prints what it has seen.
 
 import { createClient as createLibsqlClient } from "@libsql/client";
+import { transaction } from "@tidewell/serverless";
 import { connect } from "@tursodatabase/serverless";
 import { createClient } from "@tursodatabase/serverless/compat";
 import { authToken, url } from "./script.js";
@@ -69,6 +70,14 @@ const programs = {
     const patience = new Promise((resolve) => setTimeout(resolve, 5000, "it hangs"));
     console.log(await Promise.race([sent.then((answer) => answer.json()).then(() => "ok"), patience]));
     process.exit();
+  },
+  async task() {
+    const thrown = new Promise((resolve) => process.on("unhandledRejection", resolve));
+    async function transfer(tx) {
+      await tx.run("UPDATE accounts SET n = n - 10 WHERE id = 1");
+      throw new Error("the payee is unknown");
+    }
+    await transaction(db, (tx) => void transfer(tx) ?? thrown).catch(() => {});
   },
   async rollback() {
     const failed = db.transaction(() => db.exec("UPDATE accounts SET n = 1"))();

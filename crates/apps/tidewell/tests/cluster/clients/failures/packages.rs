@@ -34,3 +34,10 @@ async fn the_python_package_rolls_back_a_first_write_however_it_begins() {
     let outcome = run(python, ".venv/bin/python with_tidewell.py", OUTCOME).await;
     assert_eq!(outcome, ("ok".into(), "-10,10 2".into()));
 }
+
+/// An open bug. The runtime doesn't say whose error nothing has caught.
+#[tokio::test]
+#[should_panic(expected = "the debit has committed alone")]
+async fn the_javascript_package_commits_nothing_of_a_task_that_throws_unawaited() {
+    assert_eq!(in_node("task", TOTAL).await.1, 0, "the debit has committed alone");
+}
