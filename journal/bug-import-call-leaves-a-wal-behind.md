@@ -10,4 +10,4 @@ The manual listed it. The main file of an open database was imported without its
 
 **Open.** Turso's upload keeps the note. Its clients must send WAL mode and can add no parameter, so a refusal would stop them all.
 
-**Tests.** `dumps::an_import_over_http_leaves_no_commit_in_a_wal_file`, and `the_call_takes_a_file_in_wal_mode_only_if_it_is_said_to_be_closed`.
+**Tests.** `dumps::an_import_over_http_leaves_no_commit_in_a_wal_file`, and `the_call_takes_a_file_in_wal_mode_only_if_it_is_said_to_be_closed`. `dumps::tursos_upload_leaves_no_commit_in_a_wal_file` is expected to fail.

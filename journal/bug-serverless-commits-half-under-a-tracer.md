@@ -1,4 +1,4 @@
-# The serverless client commits half under a tracer (open)
+# The serverless client committed half under a tracer
 
 An independent test of [the fix for a late `close`](bug-serverless-commits-half-when-its-close-is-late.md) found it, and that fix had caused it. With no fault, one task of a `Promise.all` fails, and another's write commits alone.
 Each of these did so 20 times of 20, and never before that fix:
@@ -18,8 +18,10 @@ The straggler is then the same request as the next write of a correct connection
 | no baton | the programs above commit half whenever a task fails |
 | either, and the next write is refused | the correct connection can't write outside a transaction |
 
-The second stays. The first broke the client as published, in the set-up that the manual recommends, under an ordinary fault.
+The second stayed for a time. The first broke the client as published, in the set-up that the manual recommends, under an ordinary fault.
 
-**A smaller cost,** seen once: behind a proxy without `--public-url`, a stray `COMMIT` after that `ROLLBACK` gets `OUTCOME_UNKNOWN`, and not "no transaction is active".
+**Fix.** [The rule against half transactions](half-transactions.md) chose the third.
 
-**Test.** `clients::failures::defects::serverless_commits_no_task_of_a_failed_transaction_under_a_tracer` is expected to fail.
+**Cost.** [That connection's writes are refused](bug-serverless-cannot-write-after-its-first-rollback.md) until its next `BEGIN`.
+
+**Test.** `clients::failures::habits::serverless_commits_no_task_of_a_failed_transaction_under_a_tracer`.

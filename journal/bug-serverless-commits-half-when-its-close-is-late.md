@@ -1,4 +1,4 @@
-# The serverless client committed half when its `close` was late (open in part)
+# The serverless client committed half when its `close` was late
 
 An independent test of the real clients behind balancers found it, and proposed the fix. One task of a `Promise.all` in `transactionAsync` broke a `CHECK`, and another's write was
 [queued behind the `ROLLBACK`](bug-serverless-commits-what-is-queued-behind-its-rollback.md). The balancer sent the `close` to a paused or dead gateway, and the write committed alone after 2 s,
@@ -15,8 +15,6 @@ The fix relies on the order of two promises in the client. That held in 1.4.1 as
 **Cost.** If a connection's first transaction began in that way and rolls back, `last_insert_rowid()`, `changes()` and `total_changes()` are 0 afterwards, where SQLite would count the undone rows.
 Without `--public-url` it is still a new connection, whose writes another's loss can hold back.
 
-**Open.** A transaction that sets a PRAGMA other than `defer_foreign_keys` keeps its stream, since the other kind of connection would silently lose the setting. Its straggler commits if the `close` is lost or 2 s late.
-[A correct program sends the same](twin-programs.md#serverless-after-a-pragma-and-a-rollback).
+That left a transaction that had set a PRAGMA, whose [twin needs its stream](twin-programs.md#serverless-after-a-pragma-and-a-rollback). [A later rule](half-transactions.md) replaced this fix: every such stream stays open, and refuses writes until a `BEGIN`.
 
-**Test.** `clients::failures::habits::serverless_commits_no_task_of_a_transaction_that_has_failed_though_its_close_is_late`, and those in `failed_requests::stragglers` that start with `the_rollback_closes`.
-`a_write_is_refused_behind_the_rollback_though_the_close_is_late` sets a PRAGMA, and is expected to fail.
+**Tests.** `clients::failures::habits::serverless_commits_no_task_of_a_transaction_that_has_failed_though_its_close_is_late`, and `failed_requests::serverless::a_stream_that_was_opened_for_a_transaction_writes_nothing_behind_its_rollback`.

@@ -1,4 +1,4 @@
-# The serverless client's second straggler committed alone (open in part)
+# The serverless client's second straggler committed alone
 
 An independent test of the real clients found it. In `transactionAsync`, with a time-out of 500 ms, two writes were [queued behind the `ROLLBACK`](bug-serverless-commits-what-is-queued-behind-its-rollback.md).
 The compute stalled or the `close` was late, and the second write committed alone.
@@ -13,6 +13,6 @@ and neither write is sent: it committed in none of 10. The mark is left for stre
 **Cost.** A connection that began with the deprecated `transaction()`, or `BEGIN` with a mode, set a PRAGMA there and rolled back, keeps the mark until a write or a `BEGIN` is answered. If it loses a request meanwhile, its writes are refused for 5 s,
 or up to a minute if they never pause. With a time-out under 2 s, its first write is such a request.
 
-**Open.** If the transaction has set a PRAGMA and the gateway doesn't know its URL, the second write still commits. [A correct program sends the same](twin-programs.md#serverless-after-a-pragma-and-a-rollback), with no fault and after any delay.
+That left a transaction that had set a PRAGMA, if the gateway didn't know its URL. [A later rule](half-transactions.md) replaced this fix, and such a gateway now refuses the `BEGIN`.
 
-**Test.** `failed_requests::stragglers::a_write_is_refused_if_the_baton_is_lost_behind_the_rollback`. The one whose name adds `and_the_url_is_unknown` is expected to fail.
+**Tests.** In `failed_requests::serverless`: `a_stream_that_was_opened_for_a_transaction_writes_nothing_behind_its_rollback` and `a_gateway_that_knows_no_url_takes_only_transactions_that_end_in_their_request`.

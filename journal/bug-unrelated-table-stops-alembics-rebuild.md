@@ -6,9 +6,9 @@ An independent tester had a migration refused beside a table of commenters, whos
 
 **Fix.** It skips the child.
 
-The table of commenters has [its own entry](bug-unrelated-table-stops-a-rebuild.md). Skipping tables with a primary key was tried and undone: a migration that saves its children in such a table would then double them with no error, which is worse than a refusal.
+**Open.** The table of commenters still stops it. Skipping tables with a primary key was tried and undone: a migration that saves its children in such a table would then double them with no error, which is worse than a refusal.
 
-**Tests.** `a_child_that_loses_its_foreign_key_is_no_saved_copy_of_itself`.
+**Tests.** `a_child_that_loses_its_foreign_key_is_no_saved_copy_of_itself`. `known-issues/unrelated_table_stops_alembics_rebuild.py` is expected to fail.
 
 **A later attempt.** A table counted as saved children only if it had every column that putting them back would need, and under Alembic only if it had no key. The summary table then passed.
 But an independent tester saved comments without `updated_at`, and put them back with a new one. Each was doubled, with no error. So that was undone.
