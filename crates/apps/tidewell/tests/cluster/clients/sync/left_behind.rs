@@ -30,23 +30,31 @@ async fn replicas<const N: usize>(api: &Api, kind: &str) -> [Replica; N] {
     join_all((0..N).map(|_| Replica::of_python(api, kind))).await.try_into().ok().unwrap()
 }
 
-#[tokio::test]
-async fn an_older_client_with_a_nearly_full_wal_returns_after_the_window() {
-    let (_cluster, api, shop) = open_shop().await;
+/// Gives a replica that is behind the window, and whose WAL has no room for every page, and one that has kept up.
+async fn late_with_a_nearly_full_wal(api: &Api, shop: &Database, kind: &str) -> [Replica; 2] {
     shop.run(&add_notes(300, 3000)).await;
-    let [mut late, mut follower] = replicas(&api, "experimental").await;
+    let [mut late, mut follower] = replicas(api, kind).await;
     late.does(&["sync"]).await;
     while late.folder.path().join("local.db-wal").metadata().unwrap().len() < 3700 * 4120 {
         shop.run("UPDATE notes SET text = hex(randomblob(1500)) WHERE id <= 40").await;
         late.does(&["sync"]).await;
     }
-    outlive_the_window(&api, &shop, &mut follower).await;
-    all_catch_up(&mut [late, follower], &api, NOTES).await;
+    outlive_the_window(api, shop, &mut follower).await;
+    [late, follower]
 }
 
-async fn return_after_the_window(ballast: &str) {
+#[tokio::test]
+async fn an_older_client_with_a_nearly_full_wal_returns_after_the_window() {
     let (_cluster, api, shop) = open_shop().await;
-    shop.run(ballast).await;
+    all_catch_up(&mut late_with_a_nearly_full_wal(&api, &shop, "experimental").await, &api, NOTES).await;
+}
+
+/// Its requests are those of a replica with a write of its own.
+#[tokio::test]
+#[should_panic(expected = "WAL frame insert conflict")]
+async fn a_replica_that_died_before_it_saved_its_count_returns_after_the_window() {
+    let (_cluster, api, shop) = open_shop().await;
+    shop.run(&add_notes(20, 3000)).await;
     let [mut replica, revived, mut follower] = replicas(&api, "libsql").await;
     replica.does(&["sync"]).await;
     shop.run(&add_notes(1, 20)).await;
@@ -56,26 +64,42 @@ async fn return_after_the_window(ballast: &str) {
 }
 
 #[tokio::test]
-async fn a_replica_that_died_before_it_saved_its_count_returns_after_the_window() {
-    return_after_the_window(&add_notes(20, 3000)).await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "WAL frame insert conflict")]
-async fn so_does_one_of_a_large_database() {
-    return_after_the_window(LARGER_THAN_THE_OLD_WAL).await;
-}
-
-#[tokio::test]
-async fn another_replicas_late_return_hides_no_local_write() {
+async fn a_late_return_hides_no_local_write() {
     let (_cluster, api, shop) = open_shop().await;
     shop.run(&add_notes(20, 3000)).await;
     let [mut late, mut follower] = replicas(&api, "libsql").await;
-    late.does(&["sync"]).await;
+    late.does(&["sync", LOCAL_SCRIPT]).await;
     outlive_the_window(&api, &shop, &mut follower).await;
     follower.does(&[LOCAL_SCRIPT]).await;
-    late.does(&["sync"]).await;
-    follower.fails("sync", "WAL frame insert conflict").await;
+    for mut replica in [late, follower] {
+        replica.fails("sync", "WAL frame insert conflict").await;
+    }
+}
+
+#[tokio::test]
+async fn a_return_with_a_nearly_full_wal_hides_no_local_write_of_another_replica() {
+    for commits in [0, 2] {
+        let (_cluster, api, shop) = open_shop().await;
+        let [mut late, mut follower] = late_with_a_nearly_full_wal(&api, &shop, "libsql").await;
+        api.call("PATCH", "databases/shop", json!({"history_ms": 3_600_000})).await.unwrap();
+        follower.does(&["sync", LOCAL_SCRIPT]).await;
+        for _ in 0..commits {
+            shop.run(&add_notes(1, 20)).await;
+        }
+        late.catches_up(NOTES, &shop.rows(NOTES).await).await;
+        follower.fails("sync", "WAL frame insert conflict").await;
+        follower.answers("SELECT text FROM notes WHERE id < 0", &json!([["mine"]])).await;
+    }
+}
+
+/// Its requests are those of an older client, which must checkpoint first.
+#[tokio::test]
+#[should_panic(expected = "the local write is erased")]
+async fn nor_does_it_hide_its_own() {
+    let (_cluster, api, shop) = open_shop().await;
+    let [mut late, _] = late_with_a_nearly_full_wal(&api, &shop, "libsql").await;
+    late.does(&[LOCAL_SCRIPT]).await;
+    assert!(late.ask("sync").await.is_string(), "the local write is erased");
 }
 
 /// It appends the same frames again, until its WAL is full.

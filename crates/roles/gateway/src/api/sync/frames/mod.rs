@@ -75,14 +75,11 @@ fn count_of_end(end: &Stop, frames: u32) -> u32 {
     end.frames + frames.saturating_sub(end.frames).next_multiple_of(FRAMES_BETWEEN_ENDS)
 }
 
-/// Whether a copy must pass to a void start, and so checkpoint, before it gets every page. They may not fit on top of its
-/// frames. Or it may have died at a stop with later frames in its WAL, which they would conflict with.
+/// Whether a copy must pass to a void start, and so checkpoint, since every page wouldn't fit on top of its frames.
 ///
 /// All the generation's copies then get every page. So that is only for a database that every client can take whole.
 fn needs_an_empty_wal(frames: u32, end: &Stop, pages_now: u32) -> bool {
-    let (may_be_a_stop, overflows) =
-        (frames.is_multiple_of(2), frames + end.page_count > FRAMES_A_GENERATION_MAX);
-    (may_be_a_stop || overflows) && pages_now <= FRAMES_A_GENERATION_MAX
+    frames + end.page_count > FRAMES_A_GENERATION_MAX && pages_now <= FRAMES_A_GENERATION_MAX
 }
 
 impl Puller<'_> {
@@ -104,12 +101,10 @@ impl Puller<'_> {
 
 impl Route<'_> {
     async fn frames(self, generation: u32, frames: u32) -> Result<Next> {
-        // That frame shows up a write that only the copy has.
-        let lacks_only_the_end = frames > 0 && matches!(self.stops[..], [held, _] if held.frames == frames);
         if generation > self.list.last.generation {
             return Err(foreign_replica());
-        } else if generation < self.list.void_through && !lacks_only_the_end {
-            return self.lead_out_of(generation).await.map(Next::Answer);
+        } else if generation < self.list.void_through {
+            return self.leave_the_void(generation, frames).await;
         } else if let Some(end) = self.end().filter(|end| count_of_end(end, frames) == frames) {
             return Ok(for_copy_at(end.position, self.lead_out_of(generation).await?));
         }
@@ -126,6 +121,16 @@ impl Route<'_> {
             None if self.lacks_news() => self.append().await,
             None => self.every_page(generation, frames).await,
         }
+    }
+
+    /// The copy will get every page. It first gets any frames that can be sent, since those show up a write that only it has.
+    async fn leave_the_void(&self, generation: u32, frames: u32) -> Result<Next> {
+        if let Some(held) = self.stops.first().filter(|stop| stop.frames == frames && frames > 0)
+            && let Some(response) = self.legs().await?
+        {
+            return Ok(for_copy_at(held.position, response));
+        }
+        self.lead_out_of(generation).await.map(Next::Answer)
     }
 
     async fn lead_out_of(&self, generation: u32) -> Result<Response> {
