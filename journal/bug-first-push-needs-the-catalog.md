@@ -10,4 +10,4 @@ A copy's first download reads the namesakes. If none has a mark, it clears the n
 
 **Cost.** A creation looks up two more keys. A first download waits up to 5 s for namesakes. Where one has been pushed to, a first push still waits for the catalog and the store, since only they can tell it from an old copy's. A database that got its name under 7bae59b3 has no note, and no guard, as in that release.
 
-**Test.** `a_first_push_needs_no_catalog_unless_a_namesake_has_been_pushed_to`.
+**Test.** `a_first_push_needs_no_catalog_unless_a_namesake_has_been_pushed_to`. `a_first_push_needs_no_catalog_even_if_a_namesake_has_been_pushed_to` is expected to fail. Both copies send only the reading of their mark, so to answer the new one unchecked would let the old one in.

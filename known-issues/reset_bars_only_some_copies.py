@@ -1,8 +1,8 @@
-"""A reset takes effect though its commits that bar the copies beyond 4,096 have failed, and an old copy brings its writes back.
+"""A reset takes effect though a fault fails its commits that bar the copies beyond 4,096, and an old copy brings its writes back.
 
-One real copy pushes to a branch, and 9,000 more marks are written by SQL, to stand for later copies. The branch gets a size
-limit that they don't fit in, and is reset. Then the limit is lifted, the old branch is erased, and the copy pushes.
-Right: the push is refused. `control` has no size limit.
+One real copy pushes to a branch, and 9,000 more marks are written by SQL, to stand for later copies. The branch is reset while
+every compute is down, and the call says what has happened. Then they start, the old branch is erased, and the copy pushes.
+Right: the push is refused. In `control` the computes stay up.
 """
 
 import subprocess
@@ -10,7 +10,7 @@ import subprocess
 from lab.outcome import arguments
 from lab.sync import Copy, judge, need_pyturso, url_of
 
-a = arguments(["limited", "control"], ["limited"])
+a = arguments(["outage", "control"], ["outage"])
 need_pyturso()
 
 
@@ -26,10 +26,13 @@ def case(C, name):
     copy.push()
     marks = "SELECT 'turso-sync-py-' || hex(randomblob(16)), 1, 1 FROM generate_series(1, 9000)"
     C.must("test", "INSERT INTO turso_sync_last_change_id " + marks, **team)
-    if name == "limited":
-        C.do("PATCH", "databases/test", {"size_limit_bytes": 65536}, **team)
-    C.api("POST", "databases/test/reset", {}, **team)
-    C.do("PATCH", "databases/test", {"size_limit_bytes": 1 << 30}, **team)
+    for database in ["shop", "test"]:
+        C.evict(database, **team)
+    if name == "outage":
+        C.kill(*C.role("compute"))
+    print(f"{name}: the reset gave {C.api('POST', 'databases/test/reset', {}, timeout=150, **team)[0]}")
+    C.start(*C.role("compute"))
+    C.wait_healthy()
     for old in next(it for it in C.do("GET", "deleted", **team).values() if isinstance(it, list)):
         C.do("DELETE", "deleted/" + old["id"], **team)
     pushed = copy.tries("push")

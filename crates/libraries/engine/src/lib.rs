@@ -44,7 +44,7 @@ pub use prefetch::{
 };
 pub use session::{
     Access, CommitMark, CursorChunk, Implied, KEYS_PRAGMA, MIGRATIONS_TABLE, Outcome, Report, Session,
-    begins_with_lock, ends_in_forgettable, may_begin, may_commit, script_verb, verb,
+    begins_with_lock, claim_marks, ends_in_forgettable, may_begin, may_commit, script_verb, verb,
 };
 pub use sql::allowed::has_module;
 pub use sql::pragmas::{Assignment, pragma_refusal};

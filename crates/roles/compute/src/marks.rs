@@ -4,6 +4,7 @@
 //! first noted in the catalog's row as *owed*. While they are, no push runs. Whichever request next needs them writes them,
 //! on whichever primary, and then clears the note. Writing them twice does no harm, since no mark is lowered.
 //! If the row has no room for them all, it also names the position before the restore, where the others are.
+//! That position will expire, so a primary then waits for no request.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -11,7 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewell_core::{PageNo, Position};
-use tidewell_engine::{Access, SessionState};
+use tidewell_engine::{Access, SessionState, claim_marks};
 use tidewell_hrana::push::{CREATE_MARKS, MARKS_TABLE, Mark, WRITE_MARK};
 use tidewell_hrana::{Batch, Stmt, StreamRequest, StreamResponse, Value};
 use tidewell_transfer::{ReadPages, Tables};
@@ -21,6 +22,7 @@ use tidewell_wire::compute::{ComputeError, Token};
 use tidewell_wire::page::{Describe, PageError};
 use tidewell_wire::sync::{CopyPages, OwedMark};
 use tidewell_wire::version::Version;
+use tokio::time::sleep;
 
 use crate::database::Database;
 use crate::failure;
@@ -28,6 +30,7 @@ use crate::pages::{Snapshot, server};
 use crate::permit::{Permit, Running};
 
 const CATALOG_WAIT_MAX: Duration = Duration::from_secs(10);
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// The row can change under each.
 const TRIES_MAX: usize = 8;
 
@@ -57,8 +60,31 @@ impl Database {
         };
         let restored = primary.restore::<Running>(target, is_abandoned, note).await?;
         // The restore stands even if this fails.
-        self.pay(marks).await.ok();
+        if self.pay(marks).await.is_err() {
+            self.save_expiring_marks();
+        }
         Ok(restored)
+    }
+
+    /// Sets out to write the marks that are owed, if some are only in the history. The database stays awake meanwhile.
+    pub fn save_expiring_marks(self: &Arc<Self>) {
+        let would_expire = self.claim().row().extras.owed_marks.iter().any(|it| it.position().is_some());
+        let Some(Ok(visit)) = (would_expire && self.primary().is_some()).then(|| self.enter(None, false))
+        else {
+            return;
+        };
+        self.context().spawn(async move {
+            let settle = async {
+                while visit.settle_marks().await.or_else(unless_lasting).is_err() {
+                    sleep(RETRY_PAUSE).await;
+                }
+            };
+            tokio::select! {
+                () = settle => {}
+                () = visit.ownership().closing() => {}
+                () = visit.claim().ended() => {}
+            }
+        });
     }
 
     /// Writes the marks that are owed, if any.
@@ -109,6 +135,7 @@ impl Database {
             Stmt::new(&raise).with_args([client.into(), generation.into(), change.into()])
         };
         let stmts = [Stmt::new(CREATE_MARKS)].into_iter().chain(marks.into_iter().map(write));
+        let stmts = stmts.chain([claim_marks(&self.engine)]);
         self.run_own(Batch::transaction("BEGIN IMMEDIATE", stmts), Access::ReadWrite).await?;
         self.confirmed_tip().await?;
         self.note_marks(Vec::new()).await

@@ -43,6 +43,7 @@ pub(crate) use forgotten::Notes;
 pub use forgotten::ends_in_forgettable;
 pub use migrations::{KEYS_PRAGMA, MIGRATIONS_TABLE};
 pub(crate) use push::Pushers;
+pub use push::claim_marks;
 pub(crate) use rebuild::LoneCopy;
 pub(crate) use replay::stale;
 use request::Request;

@@ -139,6 +139,7 @@ impl Host {
             database.claim().row().names().into_iter().map(|name| FindAwake { name, replica: key.replica });
         let names = Vec::from_iter(names);
         self.names.lock().extend(names.iter().map(|name| (name.clone(), key.database)));
+        database.save_expiring_marks();
         let suspended = supervise(&database, &self.batches).await;
         for name in names {
             if let Entry::Occupied(named) = self.names.lock().entry(name)

@@ -74,7 +74,7 @@ impl Gateway {
 
     async fn reset(self: Arc<Self>, grant: Grant, old: Row) -> Result<Row> {
         let parent = self.require_parent(&grant, &old).await?;
-        let owed_marks = Box::pin(self.marks_that_bar(old.clone())).await?;
+        let owed_marks = Box::pin(self.marks_that_bar(&old, &parent)).await?;
         let (id, mut new) = (old.id, successor_of(old));
         (new.extras.resets, new.extras.owed_marks) = (Some(id), owed_marks);
         self.derive_from(&grant, parent, Point::Now, new, false).await

@@ -30,6 +30,7 @@ use effects::Span;
 use forwarding::Forwarding;
 use garbled::Garbled;
 use receipt::Receipt;
+pub use receipt::claim_marks;
 pub(crate) use repeats::Pushers;
 use repeats::Run;
 use rowids::Rowids;

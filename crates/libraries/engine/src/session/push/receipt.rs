@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
-use tidewell_hrana::push::{Mark, Push};
+use tidewell_hrana::push::{MARKS_TABLE, Mark, Push};
 use tidewell_hrana::{Error, Stmt, to_json};
 
 use super::change::sql_of;
@@ -53,6 +53,17 @@ impl Tail {
 
 fn key(client: &str) -> String {
     format!("{client}/receipt")
+}
+
+/// Notes that the marks which have no receipt are this database's, so that no import or branch takes them for its own.
+/// These receipts describe no push. A mark that bars its copy needs none.
+pub fn claim_marks(database: &Database) -> Stmt {
+    let receipt = Receipt { database: database.storage().identity(), mark: (-1, -1), changes: 0, digest: 0 };
+    Stmt::new(format!(
+        "INSERT OR IGNORE INTO {MARKS_TABLE} (client_id, change_id) \
+         SELECT client_id || ?, ? FROM {MARKS_TABLE} WHERE pull_gen < ?"
+    ))
+    .with_args([key("").into(), notes::json(&receipt).into(), i64::MAX.into()])
 }
 
 impl Receipt {

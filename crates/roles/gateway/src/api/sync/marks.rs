@@ -9,33 +9,60 @@ use tidewell_hrana::{Batch, Stmt, code};
 use tidewell_wire::catalog::Command;
 use tidewell_wire::row::Row;
 use tidewell_wire::sync::OwedMark;
+use tidewell_wire::team::ReadTeam;
 use tidewell_wire::trash::ListNamesakes;
 use tidewell_wire::version::Version;
 use tokio::time::timeout;
 
 use crate::auth::Grant;
 use crate::body::Charge;
-use crate::failure::Result;
+use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
 use crate::routing::Destination;
 
 const LISTED_AT_ONCE: u32 = 100;
 /// Of more copies than these, a reset bars the earliest only while the old branch is in the trash.
 const CLIENTS_MAX: usize = 250_000;
+/// What a mark takes in a page, beside its client's name.
+const MARK_OVERHEAD_BYTES: u64 = 20;
 /// How long a first download waits for a look at the namesakes.
 const LOOK_TIME_MAX: Duration = Duration::from_secs(5);
 
 impl Gateway {
     /// What a branch's reset owes: for each copy that has pushed to it, a mark that none of its pushes can pass.
-    pub(in crate::api) async fn marks_that_bar(&self, branch: Row) -> Result<Vec<OwedMark>> {
+    pub(in crate::api) async fn marks_that_bar(&self, branch: &Row, parent: &Row) -> Result<Vec<OwedMark>> {
         if !self.node.versions().may_use(Version::RELEASE_0_3) {
             return Ok(Vec::new());
         }
-        let marks = self.clients(&branch, &|_| true).await?;
+        let marks = self.clients(branch, &|_| true).await?;
+        if marks.len() > OwedMark::IN_A_ROW_MAX {
+            self.require_room(branch, parent, &marks).await?;
+        }
         Ok(OwedMark::for_a_row(&marks)
             .into_iter()
             .map(|mark| OwedMark { generation: i64::MAX, ..mark })
             .collect())
+    }
+
+    /// Marks that a row can't hold can't wait for a limit to be raised, since the old branch may be erased first.
+    async fn require_room(&self, branch: &Row, parent: &Row, marks: &[OwedMark]) -> Result<()> {
+        // Each is in a table and in its index, whose pages may be half empty.
+        let bytes: u64 = marks.iter().map(|it| 3 * (it.client.len() as u64 + MARK_OVERHEAD_BYTES)).sum();
+        let parent = self.confirmed_tip(parent.clone()).await?;
+        let size_bytes = u64::from(parent.page_count) * parent.row.page_size.bytes() as u64 + bytes;
+        let team = match &branch.team {
+            Some(team) => self.node.catalog.call(&ReadTeam(team.clone())).await?,
+            None => None,
+        };
+        let cure = if branch.settings.limits.size_bytes.is_some_and(|limit| limit < size_bytes) {
+            format!("Raise its size limit to {size_bytes} bytes")
+        } else if team.and_then(|it| it.storage_room()).is_some_and(|room| room < bytes) {
+            format!("Make room for {bytes} bytes in its team's quota")
+        } else {
+            return Ok(());
+        };
+        let why = "the branch wasn't reset, since it would have no room to bar its local copies' old writes";
+        Err(Failure::conflict("CONFLICT", format_args!("{why}. {cure}")))
     }
 
     /// Bars the copies that a reset's row had no room for, while the `old` branch is still in the trash.
@@ -53,7 +80,7 @@ impl Gateway {
             );
             let (_, result) =
                 Box::pin(self.run_batch(&Grant::Admin, new, batch, &mut Charge::default())).await?;
-            result.whole().map_err(crate::failure::Failure::of_statement)?;
+            result.whole().map_err(Failure::of_statement)?;
         }
         Ok(())
     }

@@ -45,41 +45,73 @@ async fn a_push_undoes_no_restore_even_if_the_primary_goes_before_it_has_written
     }
 }
 
-async fn cut_a_restore_short(outlasts_history: bool) {
-    let (_cluster, api, shop) = open_shop().await;
-    let before = shop.run(PRICES).await;
-    let size_bytes = api.show("shop").await["size_bytes"].clone();
+async fn add_marks(shop: &Database, count: u32) {
     shop.run(CREATE_MARKS).await;
     shop.run(&format!(
-        "INSERT INTO {MARKS_TABLE} SELECT 'copy-' || value, 0, 1 FROM generate_series(1, 9000)"
+        "INSERT INTO {MARKS_TABLE} SELECT 'copy-' || value, 0, 1 FROM generate_series(1, {count})"
     ))
     .await;
-    // That keeps the restore itself from writing them.
-    api.call("PATCH", "databases/shop", json!({"size_limit_bytes": size_bytes})).await.unwrap();
-    let restored = api.post("databases/shop/restore", json!({"position": before})).await;
-    if outlasts_history {
-        api.call("PATCH", "databases/shop", json!({"history_ms": 0})).await.unwrap();
-        eventually("the end of the history", async || {
-            shop.run("UPDATE prices SET n = n + 1").await;
-            api.suspend("shop").await;
-            api.show("shop").await["oldest_position"].as_u64() > restored["position"].as_u64()
-        })
-        .await;
-    }
-    api.call("PATCH", "databases/shop", json!({"size_limit_bytes": null})).await.unwrap();
-    Replica::of_python(&api, "turso").await.does(&["pull"]).await;
-    assert_eq!(shop.value(&format!("SELECT count(*) FROM {MARKS_TABLE}")).await, 9000, "a mark is lost");
+}
+
+async fn limit_size(api: &Api, bytes: Value) {
+    api.call("PATCH", "databases/shop", json!({"size_limit_bytes": bytes})).await.unwrap();
+}
+
+/// Gives the restore's position. A size limit keeps it from writing its 9,000 marks.
+async fn cut_a_restore_short(api: &Api, shop: &Database) -> Option<u64> {
+    let before = shop.run(PRICES).await;
+    let size_bytes = api.show("shop").await["size_bytes"].clone();
+    add_marks(shop, 9000).await;
+    limit_size(api, size_bytes).await;
+    api.post("databases/shop/restore", json!({"position": before})).await["position"].as_u64()
+}
+
+async fn expire(api: &Api, shop: &Database, position: Option<u64>) {
+    api.call("PATCH", "databases/shop", json!({"history_ms": 0})).await.unwrap();
+    eventually("the end of the history", async || {
+        shop.run("UPDATE prices SET n = n + 1").await;
+        api.suspend("shop").await;
+        api.show("shop").await["oldest_position"].as_u64() > position
+    })
+    .await;
+}
+
+async fn a_copy_finds_every_mark(api: &Api, shop: &Database) {
+    Replica::of_python(api, "turso").await.does(&["pull"]).await;
+    assert_eq!(
+        shop.value(&format!("SELECT count(pull_gen) FROM {MARKS_TABLE}")).await,
+        9000,
+        "a mark is lost"
+    );
 }
 
 #[tokio::test]
 async fn a_restore_that_is_cut_short_carries_any_number_of_marks() {
-    cut_a_restore_short(false).await;
+    let (_cluster, api, shop) = open_shop().await;
+    cut_a_restore_short(&api, &shop).await;
+    limit_size(&api, Value::Null).await;
+    a_copy_finds_every_mark(&api, &shop).await;
+}
+
+/// Showing an awake database would have them written, as a pull does. Plain SQL doesn't.
+#[tokio::test]
+async fn the_next_primary_writes_them_before_any_copy_comes() {
+    let (_cluster, api, shop) = open_shop().await;
+    cut_a_restore_short(&api, &shop).await;
+    api.suspend("shop").await;
+    limit_size(&api, Value::Null).await;
+    eventually("the marks", async || shop.script(&format!("SELECT * FROM {MARKS_TABLE}")).await.is_ok())
+        .await;
+    assert_eq!(shop.value(&format!("SELECT count(pull_gen) FROM {MARKS_TABLE}")).await, 9000);
 }
 
 #[tokio::test]
 #[should_panic(expected = "a mark is lost")]
-async fn it_does_so_even_if_no_copy_comes_within_the_history_window() {
-    cut_a_restore_short(true).await;
+async fn it_does_so_even_if_a_size_limit_keeps_them_out_for_the_whole_history_window() {
+    let (_cluster, api, shop) = open_shop().await;
+    expire(&api, &shop, cut_a_restore_short(&api, &shop).await).await;
+    limit_size(&api, Value::Null).await;
+    a_copy_finds_every_mark(&api, &shop).await;
 }
 
 #[tokio::test]
@@ -108,11 +140,12 @@ async fn a_reset_bars_any_number_of_copies() {
     api.create("parent").await.run(PRICES).await;
     api.post("databases", json!({"name": "shop", "from": {"database": "parent"}})).await;
     let (shop, mut replicas) = (api.database("shop"), pushers(&api).await);
-    shop.run(&format!(
-        "INSERT INTO {MARKS_TABLE} SELECT 'copy-' || value, 0, 1 FROM generate_series(1, 4097)"
-    ))
-    .await;
+    add_marks(&shop, 4097).await;
     let old = api.show("shop").await["id"].clone();
+    limit_size(&api, json!(65_536)).await;
+    let refusal = api.call("POST", "databases/shop/reset", Value::Null).await.unwrap_err();
+    assert_eq!(api.show("shop").await["id"], old, "{refusal:?}");
+    limit_size(&api, json!(1 << 20)).await;
     api.post("databases/shop/reset", Value::Null).await;
     api.call("DELETE", &format!("deleted/{}", old.as_str().unwrap()), Value::Null).await.unwrap();
     for replica in &mut replicas {
@@ -286,6 +319,37 @@ async fn a_push_reaches_no_database_that_was_made_from_its_own() {
     api.post("databases/earlier/rename", json!({"name": "shop"})).await;
     replica.fails("push", "another database").await;
     assert_eq!(shop.value(COUNT).await, 1);
+}
+
+#[tokio::test]
+async fn nor_one_that_was_made_after_a_restore_to_before_the_copys_first_push() {
+    let (_cluster, api, shop) = open_shop().await;
+    let before = shop.run(PRICES).await;
+    let mut replica = teams_copy(&api).await;
+    api.post("databases/shop/restore", json!({"position": before})).await;
+    api.post("databases", json!({"name": "earlier", "from": {"database": "shop"}})).await;
+    replica.does(&["INSERT INTO notes VALUES (2, 'bad')", "push"]).await;
+    assert_eq!(shop.value(COUNT).await, 1);
+    api.call("DELETE", "databases/shop", Value::Null).await.unwrap();
+    api.post("databases/earlier/rename", json!({"name": "shop"})).await;
+    replica.fails("push", "another database").await;
+    assert_eq!(shop.value(COUNT).await, 0);
+}
+
+/// Only the catalog and the store can tell it from the earlier database's copy.
+#[tokio::test]
+#[should_panic(expected = "503")]
+async fn a_first_push_needs_no_catalog_even_if_a_namesake_has_been_pushed_to() {
+    let (cluster, api, _) = open_shop().await;
+    teams_copy(&api).await;
+    api.call("DELETE", "databases/shop", Value::Null).await.unwrap();
+    api.create("shop").await.run(SCHEMA).await;
+    let mut replica = Replica::of_python(&api, "turso").await;
+    replica.does(&["INSERT INTO notes VALUES (1, 'new')"]).await;
+    for node in cluster.names("catalog") {
+        cluster.kill(&node).await;
+    }
+    replica.does(&["push"]).await;
 }
 
 #[tokio::test]
