@@ -10,7 +10,7 @@ The stops have keys of their own. In the row, each pull would have raised its ve
 
 That was the reason against this design. A rebuild is harmless, since it begins another history. But if most members restart on old disks, the catalog can lose its last commands unnoticed. A replica may then hold numbers that the list lacks. The rule is that **no pair of numbers ever stands for two positions in one history.**
 
-Sending all replicas `START_AFRESH` at every such restart would do, but a plain power cut looks the same. Leaping over the generations that may be forgotten has no bound, and each costs the client a request. So:
+Sending all replicas `START_AFRESH` at every such restart would do, but a plain [power cut](bug-power-cut-ends-embedded-replicas.md) looks the same. Leaping over the generations that may be forgotten has no bound, and each costs the client a request. So:
 
 1. Commands are lost only if most members have restarted, and the next leader then applies `Fenced` before it answers. That now records its time. What is lost is always the end of the log.
 2. A generation that began before the latest fence takes no more stops. The next append ends it.
@@ -27,7 +27,7 @@ Waiting for the backup would do for 4 as well, but replicas would then stop with
 ## A replica that needs every page
 
 It needs frames that no other replica is sent, and there are numbers for those only past a generation's end. So its generation is ended, it gets every page as of that end, and is padded to the end's count plus a multiple of 64.
-If that position has expired, or its token may not read it, it is led on without frames. The starts that it passes are first marked void, so that nobody there is believed. [A small database's replica](bug-older-replica-behind-the-window.md) is led on in that way even if the position is kept.
+If that position has expired, or its token may not read it, it is led on without frames. The starts that it passes are first marked void, so that nobody there is believed. [A small database's replica](bug-older-replica-behind-the-window.md) whose WAL is nearly full is led on in that way even if the position is kept.
 
 ## First files and new tokens
 

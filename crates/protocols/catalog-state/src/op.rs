@@ -450,6 +450,7 @@ impl<'a, T: TableMut> Machine<'a, T> {
             entry.tidy(self.now);
             if entry.row.extras.rewind != before.row.extras.rewind && is_0_3(self.table) {
                 entry.row.extras.had_replicas = entry.replica_left > 0;
+                crate::stops::outlast_rewind(self.table, &before.row, &entry.row);
             }
             if !entry.is_awake() {
                 self.finish_renaming(&mut entry);

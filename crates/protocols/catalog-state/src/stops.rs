@@ -43,6 +43,15 @@ pub(crate) fn erase(table: &mut impl TableMut, database: DatabaseId) {
     }
 }
 
+/// Hands the list on to the history that a rewind has begun, if each of its positions names the same state there.
+pub(crate) fn outlast_rewind(table: &mut impl TableMut, before: &Row, after: &Row) {
+    if let Some((list, rewind)) = list_of(table, before).zip(after.extras.rewind)
+        && list.last.position <= rewind.end
+    {
+        table.put(&keys::stops(after.id), &StopList { history: after.history(), ..list }.encode());
+    }
+}
+
 /// Drops the stops that the row's history has passed.
 pub(crate) fn expire(table: &mut impl TableMut, row: &Row) {
     match list_of(table, row) {

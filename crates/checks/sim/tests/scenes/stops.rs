@@ -2,13 +2,14 @@
 
 use serde_json::{Value, json};
 use tidewell_faults::client::Client;
-use tidewell_faults::client::local_copy::{LocalCopy, Protocol};
+use tidewell_faults::client::local_copy::{LocalCopy, Protocol, history_of};
 use tidewell_faults::lab::Lab;
 use tidewell_faults::{patiently, sleep_ms};
 use tidewell_testkit::{Database, eventually};
 
 use crate::forgetful_catalog::{blind_the_witnesses, forget, start, until_it_serves, was_rebuilt};
 use crate::slow_logs::AWAKE;
+use crate::two_histories::{commit_past_the_old_end, commit_what_will_be_lost, lose_it, set_up};
 use crate::upgrades::{is_in_use, play_before_finalizing};
 use crate::{api, play_with, play_without_detours};
 
@@ -73,6 +74,65 @@ fn a_forgotten_stops_numbers_never_stand_for_another_position() {
         caught_up(client, &forgotten).await;
         caught_up(client, &stray).await;
     });
+}
+
+#[test]
+fn replicas_go_on_after_a_power_cut_that_lost_nothing() {
+    play_with(&[AWAKE], async |scene| {
+        let (lab, client) = (&scene.lab, &scene.lab.session.client);
+        let shop = api(lab, 0).create("shop").await;
+        fill(&shop).await;
+        let mut copies = vec![new_replica(lab).await];
+        for (row, roles) in (0..).zip([&["log", "compute"][..], &["log", "compute", "page", "catalog"]]) {
+            change(&shop, row).await;
+            copies.push(caught_up(client, &copies[0]).await);
+            let history = history_of(client, "shop").await.unwrap();
+            lab.cut_power(&Vec::from_iter(roles.iter().flat_map(|role| lab.role(role))));
+            lab.heal().await;
+            change(&shop, row + 10).await;
+            assert_ne!(patiently(|| async { history_of(client, "shop").await.ok() }).await, Some(history));
+            for copy in &copies {
+                assert!(caught_up(client, copy).await.pages_received < ROWS as usize);
+            }
+        }
+    });
+}
+
+/// A replica pulls commits that two old log disks then lose.
+fn lose_a_stops_commits(is_forgotten: bool) {
+    play_without_detours(&[AWAKE], async move |scene| {
+        let (lab, client) = (&scene.lab, &scene.lab.session.client);
+        let (shop, page_server) = set_up(lab).await;
+        let before = new_replica(lab).await;
+        let two = commit_what_will_be_lost(lab, &shop).await;
+        let lagging = if is_forgotten { Some(blind_the_witnesses(lab).await) } else { None };
+        let mut ahead = caught_up(client, &before).await;
+        lab.kill(page_server);
+        if let Some(lagging) = lagging {
+            forget(lab, lagging);
+            start(lab, "catalog").await;
+        }
+        lose_it(lab, &two).await;
+        lab.start_node(page_server).await;
+        commit_past_the_old_end(&shop).await;
+        assert!(!was_rebuilt(lab));
+        if is_forgotten {
+            caught_up(client, &before).await;
+            caught_up(client, &ahead).await;
+        } else {
+            assert_eq!(ahead.pull(client, "shop").await.unwrap_err().code, "START_AFRESH");
+        }
+    });
+}
+
+#[test]
+fn a_take_over_that_loses_a_stops_commits_ends_the_list() {
+    lose_a_stops_commits(false);
+}
+
+#[test]
+fn a_replica_at_a_forgotten_stop_keeps_no_lost_commit() {
+    lose_a_stops_commits(true);
 }
 
 #[test]

@@ -20,7 +20,7 @@ pub async fn commit_what_will_be_lost(lab: &Lab, shop: &Database) -> Vec<NodeId>
     two
 }
 
-async fn lose_it(lab: &Lab, two: &[NodeId]) {
+pub async fn lose_it(lab: &Lab, two: &[NodeId]) {
     two.iter().for_each(|node| lab.kill(*node));
     two.iter().for_each(|node| lab.put_back_disk(*node));
     start(lab, &lab.role("log")).await;
@@ -34,7 +34,7 @@ pub async fn go_on(lab: &Lab) {
 }
 
 /// Those past it change another page, so they apply cleanly to either history.
-async fn commit_past_the_old_end(shop: &Database) {
+pub async fn commit_past_the_old_end(shop: &Database) {
     assert_eq!(rows(shop).await, 0);
     for table in [["later"; 10].as_slice(), &["last"; 5]].concat() {
         shop.run(&format!("INSERT INTO {table} VALUES (0)")).await;

@@ -23,7 +23,7 @@ impl Catalog {
         catalog
     }
 
-    fn rewind(&self, committed: u64, end: u64) -> Command {
+    pub fn rewind(&self, committed: u64, end: u64) -> Command {
         self.switch(DB, |row, replaces| Change::Rewind {
             replaces,
             segment: segment(row.version.into(), row.term, Position(committed + 1)),

@@ -2,6 +2,7 @@
 
 use tidewell_catalog_state::stops::{STOPS_MAX, ahead};
 use tidewell_wire::stops::{FRAMES_A_GENERATION_MAX, ReadStops, Stop, StopChange, StopList};
+use tidewell_wire::version::{ClusterVersion, Version};
 
 use super::*;
 
@@ -53,4 +54,21 @@ fn stops_are_bounded_and_expire_with_the_history() {
     catalog.write(DB, end);
     catalog.ok(catalog.swap(DB, head(end, end)));
     assert_eq!(kept(&catalog), 2);
+}
+
+#[test]
+fn the_list_outlasts_a_rewind_only_if_its_last_stop_does() {
+    for (end, outlasts) in [(1, false), (2, true), (3, true)] {
+        let mut catalog = Catalog::with_stops();
+        catalog.ok(Op::BackedUp(Default::default()));
+        catalog.ok(Op::RaiseVersion(ClusterVersion::at(Version::RELEASE_0_3)));
+        catalog.ok(catalog.wake(DB));
+        (0..2).for_each(|from| catalog.ok(append(from, 1)));
+        catalog.ok(Command::RaiseTerm { database: DB, term: catalog.row(DB).term, owner: owner(9) });
+        catalog.ok(catalog.rewind(1, end));
+        // A gateway may have read a lost position.
+        catalog.run(append(2, 1)).unwrap_err();
+        let ahead = ahead(&catalog.table, ReadStops { database: DB, generation: 7, frames: 0 }).unwrap();
+        assert_eq!(ahead.list.is_some(), outlasts);
+    }
 }
