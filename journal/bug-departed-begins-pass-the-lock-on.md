@@ -9,6 +9,9 @@ The real driver began ten transactions a second through HAProxy, while another p
 
 **Cost.** While others time out, a patient client can lose its place in the line and up to a second, once.
 
-**Open.** A `BEGIN` on a stream that has been used before can't be sent twice, and keeps its turn.
+**A second fix.** The first left out streams that had been used, on the wrong guess that their `BEGIN` can't be sent twice. But a baton that needs no connection holds all of its stream's state, and each use of it starts a new stream. So they now step aside too.
+With one query before each transaction, none of 300 committed in each of three runs. With the fix, 274, 274 and 275 did.
 
-**Test.** `failed_requests::serverless_losses::a_begin_gives_up_its_turn_if_another_left_after_about_as_long_a_wait`.
+**Open.** A stream with temporary objects needs its connection, so its `BEGIN` keeps its turn. So does that of a client that [gets no probes](bug-timed-out-writes-keep-the-lock-behind-haproxy.md).
+
+**Tests.** `failed_requests::serverless_losses::a_begin_gives_up_its_turn_if_another_left_after_about_as_long_a_wait`, and `so_does_one_on_a_stream_that_has_been_used_and_it_keeps_its_settings`.

@@ -11,4 +11,4 @@ The manual listed it. Many clients close their stream behind each statement, so 
 
 **Open.** A setting that is alone in `transaction()` of `@libsql/client` ends at the commit. [A correct program sends the same](twin-programs.md#shorter-pairs). So it is with any setting or temporary object whose stream closes in a later request.
 
-**Tests.** The engine's `endings::a_setting_that_changes_answers_is_refused_if_its_stream_closes_behind_it`. `gateway::protection::a_setting_that_is_alone_in_a_transaction_is_refused_on_a_socket` and the engine's `protection::a_setting_holds_or_is_refused_though_its_stream_closes_in_a_later_request` are expected to fail.
+**Tests.** The engine's `endings::a_setting_that_changes_answers_is_refused_if_its_stream_closes_behind_it`. `gateway::protection::a_setting_that_is_alone_in_a_transaction_is_refused_on_a_socket` and the engine's `protection::a_setting_holds_or_is_refused_though_its_stream_closes_in_a_later_request` are expected to fail, and so is its twin for a temporary table.

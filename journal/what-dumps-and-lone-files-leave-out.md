@@ -16,5 +16,5 @@ sqlite3 3.48 adds to `sqlite_sequence` without emptying it. Emptying it first wo
 
 ## A WAL file
 
-After a checkpoint, a live database's main file is the same bytes as a closed one's, so the call can't tell them apart. So it [asks its sender](bug-import-call-leaves-a-wal-behind.md).
+After a checkpoint, a live database's main file is the same bytes as a closed one's, so the call can't tell them apart. That was run with SQLite 3.40.1, and a row in the live one's WAL. So it [asks its sender](bug-import-call-leaves-a-wal-behind.md).
 The command sees the side files, so it clears the header's mark of WAL mode.

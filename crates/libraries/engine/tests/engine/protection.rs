@@ -143,6 +143,19 @@ async fn a_setting_holds_or_is_refused_though_its_stream_closes_in_a_later_reque
     );
 }
 
+/// An open bug. A connection that is done with its temporary table ends in the same way.
+#[tokio::test]
+#[should_panic(expected = "the real table was emptied")]
+async fn a_temporary_table_holds_or_is_refused_though_its_stream_closes_in_a_later_request() {
+    let db = TestDb::new("CREATE TABLE t (x); INSERT INTO t VALUES (1)").await;
+    let mut stream = db.stream();
+    let is_created = stream.request(execute("CREATE TEMP TABLE t (x)")).await.is_ok();
+    if is_created && stream.request(StreamRequest::Close).await.is_ok() {
+        once(&db, "DELETE FROM t").await.ok();
+    }
+    assert_eq!(db.stream().ok("SELECT count(*) FROM t").await, "1", "the real table was emptied");
+}
+
 #[tokio::test]
 async fn an_r_trees_node_keeps_no_deleted_place() {
     let db = TestDb::new(

@@ -13,7 +13,7 @@ use scopeguard::ScopeGuard;
 use tokio::time::{Instant, sleep};
 
 use super::forward::{Answer, Query};
-use super::stranded::leading_baton;
+use super::stranded::{leading_baton, starts_a_stream};
 use crate::failure::Result;
 use crate::gateway::Gateway;
 
@@ -51,8 +51,18 @@ impl Departures {
     }
 }
 
-/// Forwards a `BEGIN` that starts its stream, and so can be sent twice.
+/// A baton that needs no connection holds all of its stream's state, and each use of it starts a stream with a new id.
+fn can_be_sent_twice(gateway: &Gateway, body: &[u8]) -> bool {
+    starts_a_stream(body)
+        || leading_baton(gateway, body)
+            .is_some_and(|baton| baton.held_by.is_none() && !baton.in_transaction() && !baton.temporary)
+}
+
+/// Forwards a lone `BEGIN`.
 pub async fn begin(gateway: &Arc<Gateway>, query: Query<'_>) -> Result<Answer> {
+    if !can_be_sent_twice(gateway, &query.body) {
+        return gateway.forward(query).await;
+    }
     let (database, started) = (query.to.name, Instant::now());
     let departed = scopeguard::guard((), |()| gateway.departures.note(database, started.elapsed()));
     let first = gateway.forward(Query { body: query.body.clone(), ..query }).await;

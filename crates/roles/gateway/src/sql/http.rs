@@ -214,8 +214,6 @@ pub async fn relay(
     // A client whose URL has a mark already is known by that.
     let no_url = root.as_ref().err().copied().filter(|_| address.manner.mark.is_none());
     let manner = Manner { no_url, is_fetch: address.caller.is_fetch, ..address.manner };
-    let may_step_aside =
-        !address.caller.is_surely_direct && manner.is_fetch && stranded::starts_a_stream(&body);
     let body = spare::supply(gateway, address, body);
     let to = match destination(address, &grant) {
         Ok(to) => to,
@@ -236,11 +234,7 @@ pub async fn relay(
             let begun = async move {
                 let to = address.destination(&grant)?;
                 let query = Query { id, to, endpoint, manner, body, min_position, sender: Sender::Http };
-                let mut answer = if may_step_aside {
-                    departures::begin(&owner, query).await
-                } else {
-                    owner.forward(query).await
-                }?;
+                let mut answer = departures::begin(&owner, query).await?;
                 mark::direct(&owner, &address, (&root, to.name), &mut answer);
                 Ok(answer)
             };

@@ -92,16 +92,32 @@ async fn a_waiting_begin_sends_spaces_so_that_a_proxy_finds_out_if_its_client_ha
     until_the_lock_is_free(&api).await;
 }
 
-/// The second client stands for one whose hang-up a proxy has not yet passed on.
 #[tokio::test]
 async fn a_begin_gives_up_its_turn_if_another_left_after_about_as_long_a_wait() {
+    gives_up_its_turn(None).await;
+}
+
+#[tokio::test]
+async fn so_does_one_on_a_stream_that_has_been_used_and_it_keeps_its_settings() {
+    let setting = gives_up_its_turn(Some("PRAGMA recursive_triggers = ON")).await;
+    assert_eq!(setting, "1");
+}
+
+/// The second client stands for one whose hang-up a proxy has not yet passed on. Gives its `recursive_triggers`.
+async fn gives_up_its_turn(earlier: Option<&str>) -> Value {
     let (cluster, _) = shop(&["--node-option", "gateway=--public-url=https://db.example.com"]).await;
     let api = cluster.api();
-    let begin = async || {
-        let body = r#"{"baton":null,"requests":[{"type":"sequence","sql":"BEGIN IMMEDIATE"},{"type":"get_autocommit"}]}"#;
+    let send = async |baton: &Value, sql: &str| {
+        let requests = json!([{"type": "sequence", "sql": sql}, {"type": "get_autocommit"}]);
+        let body = format!(r#"{{"baton":{baton},"requests":{requests}}}"#);
         let request = api.request("POST", "/db/shop/v3/pipeline").body(body).header("sec-fetch-mode", "cors");
         Api::send(request.header("x-forwarded-host", "db.example.com")).await.unwrap()
     };
+    let baton = match earlier {
+        Some(sql) => send(&Value::Null, sql).await.json::<Value>().await.unwrap()["baton"].take(),
+        None => Value::Null,
+    };
+    let begin = async || send(&baton, "BEGIN IMMEDIATE").await;
     let mut holder = Driver::after(&api, &[]).await;
     tokio::spawn(async move { holder.exec(&format!("BEGIN IMMEDIATE; {ENDLESS}")).await });
     eventually("it has the lock", async || running(&api).await.iter().any(|it| it["holds_lock"] == true))
@@ -122,13 +138,15 @@ async fn a_begin_gives_up_its_turn_if_another_left_after_about_as_long_a_wait() 
     cancel_the_holder(&api).await;
     let answer: Value = doubtful.json().await.unwrap();
     assert_eq!(codes(&answer["results"]), [OK; 2]);
-    let count = json!([{"type": "execute", "stmt": {"sql": "SELECT count(*) FROM t"}}, {"type": "close"}]);
+    let sql = "SELECT count(*), (SELECT * FROM pragma_recursive_triggers) FROM t";
+    let count = json!([{"type": "execute", "stmt": {"sql": sql}}, {"type": "close"}]);
     let request = api
         .request("POST", "/db/shop/v3/pipeline")
         .json(&json!({"baton": answer["baton"], "requests": count}));
     let seen: Value = Api::send(request).await.unwrap().json().await.unwrap();
     assert_eq!(seen["results"][0]["response"]["result"]["rows"][0][0]["value"], "1", "it has kept its turn");
     assert_eq!(next.await.unwrap(), OK);
+    seen["results"][0]["response"]["result"]["rows"][0][1]["value"].clone()
 }
 
 /// An open bug. A client whose answer was lost beyond a proxy looks like one that pauses.
