@@ -8,6 +8,6 @@ Found by an independent tester. A child's primary key held an `ON UPDATE CASCADE
 
 A later push lost such a write too, until the copy had pulled. So each cascade into a primary key is noted beside the copy's mark, for that generation. An update or a deletion that finds no row follows those notes.
 
-**Cost.** A push holds each changed key in memory, and stores a note of it for each such table. If a new row has taken the old key, the write reaches that one. A pull before the push still drops it, within the client.
+**Cost.** A push holds each changed key in memory, and stores a note of it for each such table. If a new row has taken the old key, the write reaches that one. A pull before the push still drops it, within the client: `pyturso`'s next push is byte for byte that of a copy which never made the write.
 
 **Tests.** `a_change_reaches_a_child_whose_key_follows_its_parents` and `a_later_push_reaches_a_child_that_a_cascade_has_moved`. `a_pull_keeps_an_unpushed_write_to_a_row_that_a_cascade_has_moved` is expected to fail.

@@ -6,7 +6,7 @@ A developer found it while carrying marks across a reset. A database was deleted
 
 **Fix.** When a copy's read finds no mark, the gateway reads the marks of each trashed database of that name. If one has the copy's, it answers `START_AFRESH`. That needs no command or format. Copying the marks at creation would have put a read on every creation, and been bounded by the row.
 
-Once the old database is erased, nothing tells the copy from a new one: both have no mark, and may be at generation 0. A fix would keep part of an erased database for ever.
+Once the old database is erased, nothing tells the copy from a new one: both have no mark, and may be at generation 0. With both clients, a proxy recorded the same requests from each, but for the client's name. A fix would keep part of an erased database for ever.
 
 **Cost.** A copy's first push lists the trash, and reads the schema and marks of each namesake in it.
 

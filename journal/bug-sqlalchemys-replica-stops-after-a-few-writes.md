@@ -8,7 +8,7 @@ An independent tester's replica of `libsql-experimental` failed for good after a
 
 **Test.** `an_older_client_starts_on_a_large_database_and_follows_more_than_its_wal_holds`.
 
-**Still open.** Over 16 MB of changes between two stops are one commit, which that client can't take. Split across generations, one transaction would show in halves. `an_older_client_takes_a_commit_that_is_larger_than_its_wal` is an expected failure.
+**Still open.** Over 16 MB of changes between two stops are one commit, which that client can't take. Split across generations, one transaction would show in halves. `an_older_client_takes_a_commit_that_is_larger_than_its_wal` is an expected failure. So is `an_older_client_takes_every_page_of_a_database_that_is_larger_than_its_wal`, where a restore makes that commit.
 
 The source of libSQL 0.9.10 shows why no answer gets round this. `wal_insert_frame` passes the frame's length, 4,120, as its number, so no frame is appended to a WAL that has so many. `try_pull` empties the WAL only at a generation's end, by a checkpoint that readers see. Nothing but frames changes a file that exists.
 

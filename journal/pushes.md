@@ -124,7 +124,7 @@ Each of these sends the bytes of a correct program, so a refusal would stop that
 | a view or a trigger is left out | a push from a program that made none |
 | a pull has moved unpushed values into other columns | a write of those values to those columns |
 
-The last five pairs were run in real clients, through a proxy. Each pair sent the same kinds of change, with the same tables, values and mark.
+All these pairs were run in real clients, through a proxy. Each pair sent the same kinds of change, with the same tables, values and mark.
 
 ## Large pushes
 

@@ -52,6 +52,18 @@ async fn an_older_client_takes_a_commit_that_is_larger_than_its_wal() {
     replica.does(&["sync"]).await;
 }
 
+#[tokio::test]
+#[should_panic(expected = "wal_insert_frame failed")]
+async fn an_older_client_takes_every_page_of_a_database_that_is_larger_than_its_wal() {
+    let (_cluster, api, shop) = open_shop().await;
+    let before = shop.run(LARGER_THAN_THE_OLD_WAL).await;
+    let mut replica = Replica::of_python(&api, "experimental").await;
+    shop.run(&add_notes(1, 20)).await;
+    assert!(replica.ask("sync").await.is_array(), "it follows a small commit");
+    api.post("databases/shop/restore", json!({"position": before})).await;
+    replica.does(&["sync"]).await;
+}
+
 async fn pull_without_a_gateway(kind: &str) {
     let (cluster, api, _) = open_shop().await;
     let mut replica = Replica::of_python(&api, kind).await;

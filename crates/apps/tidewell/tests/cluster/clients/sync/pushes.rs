@@ -336,6 +336,21 @@ async fn nor_one_that_was_made_after_a_restore_to_before_the_copys_first_push() 
     assert_eq!(shop.value(COUNT).await, 0);
 }
 
+/// Release 0.2.0 wrote marks with no receipt, as Turso does.
+#[tokio::test]
+#[should_panic(expected = "the old database's write is back")]
+async fn nor_one_whose_mark_has_no_receipt() {
+    let (_cluster, api, shop) = open_shop().await;
+    let mut replica = teams_copy(&api).await;
+    shop.run(&format!("DELETE FROM {MARKS_TABLE} WHERE pull_gen IS NULL")).await;
+    api.post("databases", json!({"name": "earlier", "from": {"database": "shop"}})).await;
+    replica.does(&["INSERT INTO notes VALUES (2, 'bad')", "push"]).await;
+    api.call("DELETE", "databases/shop", Value::Null).await.unwrap();
+    api.post("databases/earlier/rename", json!({"name": "shop"})).await;
+    replica.ask("push").await;
+    assert_eq!(shop.value(COUNT).await, 1, "the old database's write is back");
+}
+
 /// Only the catalog and the store can tell it from the earlier database's copy.
 #[tokio::test]
 #[should_panic(expected = "503")]
