@@ -49,11 +49,45 @@ Each but the third disk's was also run with its fix, and passed.
 
 That last scene now has random reads of 30 databases, in place of scans of 12. The warming takes about 45 s, and without the fix it hasn't ended after 90. Even with the fix it gets only about 6% of the link, which nobody has explained.
 
+## Changes after ac35dbfa
+
+A second reader checked these, up to d2c3f702.
+
+| change | verdict |
+| --- | --- |
+| the fault run's stream reads its temporary table | As strict. The table is still left behind, and later streams still look for it |
+| `a_checkpoint_that_keeps_meeting_a_damaged_block_…` allows for remnants | As strict. It allows only the bytes that are under that pack's `.saved/`, up to the pack's size |
+| four assertions in `failed_requests/serverless.rs` ignore a URL's counts | As strict. A mark comes before them, and a spare with settings has another prefix |
+| `random_pushes.py` excuses refusals beside two kinds of trigger | **Weaker:** it excused any refusal in such a schema. Now the push must hold an upsert of a task, or a write of a list from an earlier second |
+| it doesn't pull while a parent's upsert is unpushed | **Weaker:** such a push was never made. It pulls again, and only "has children" is excused |
+| two tests of triggers became expected failures | Right for their refusals. But one's second half, which no longer runs, shows [wrong rows](bug-pushed-upsert-fires-a-trigger-for-untried-values.md). That has its own expected failure now |
+| `a_table_that_only_shares_columns_…` was deleted with its fix | **Weaker:** its refusals still held, and nothing tested the loss for which the fix was undone. `children_that_were_saved_without_some_columns_stop_a_rebuild` has both |
+| `a_warming_gets_its_share_beside_cold_reads` | It fails without its fix. But its bound rose from 12 times the warming's size to over 30, so the old scene is back beside it |
+| `a_later_push_reaches_a_child_…` expects a deletion's refusal | Sound, and it fails without the refusal. Its update is still checked |
+| a replica's file is imported as `closed` | As strict: the same bytes must still take writes |
+| Django's two tests moved | The same programs and assertions |
+| the promise of zones begins after 15 s | Stronger than 7bae59b3's, and true with no fault. But it is [false](bug-third-zone-binds-no-awake-database.md) if the new zone or the catalog fails meanwhile |
+
+Of 900 seeds of the stricter `random_pushes.py`, only 850 failed, with those wrong rows.
+
+## More tests without their fixes
+
+These fixes' entries didn't say that their tests had been seen to fail. One build of d2c3f702 had a switch for each. Each test passed with all switches off, and **failed** with its own on, but for the two below the table.
+
+| area | taken out, one at a time |
+| --- | --- |
+| the log | [an arrival's witness](bug-catalog-forgets-a-log-nodes-return.md), [witnesses on other machines](bug-witness-shares-a-log-nodes-disk.md), [a take-over's wait for a receipt](bug-going-on-loses-a-commit.md), [an upload's position in its id](bug-forgotten-pin-loses-a-large-commit.md) |
+| rebuilds | [rosters](bug-rebuild-drops-commits-of-late-log-nodes.md), [departed disks](bug-rebuild-hides-commits-of-removed-log-nodes.md), [notes that are handed on](bug-replaced-log-disks-take-their-notes-along.md), [a late trim's lineage](bug-late-trim-drops-whole-commits.md), [restarted witnesses](bug-one-old-and-one-unread-note-prove-a-backup.md), [settled tails](bug-doubtful-rebuild-lets-an-aborted-transaction-back.md), [a large first commit's pages](bug-large-first-commit-hides-a-branch.md), [a lifted expiry](bug-rebuild-applies-a-lifted-expiry.md), [the trash's hold](bug-trash-expires-during-a-hold.md), [leave to delete](bug-retried-deletion-hits-a-restored-bucket.md) |
+| lost objects | [a read's suspect, and its word to branches](bug-commits-go-on-after-a-read-found-the-loss.md), [the row's suspect](bug-known-damage-stops-no-commit.md), [the mark's position](bug-commits-go-on-over-a-lost-large-upload.md), [remnants from memory](bug-remnants-in-memory-are-not-saved.md), [a head's remnants](bug-lost-head-is-not-rescued.md), [a branch's packs](bug-branch-of-a-lost-pack.md), and [a copy's packs, inherited damage and a restore's blocks](bug-garbled-object-is-saved-in-part.md) |
+| pushes | [a forwarded deletion](bug-later-push-deletes-a-moved-child.md), [a row that comes back](bug-pulled-upsert-deletes-the-children-that-should-follow.md), [a key's two holders](bug-push-deletes-children-that-were-moved-first.md), [a late cascade](bug-late-cascade-of-a-push-leaves-a-wrong-count.md), [triggers that refuse](bug-push-skips-triggers-that-refuse.md), [today's total](bug-push-overwrites-a-total-of-today.md), [shifted dates and short reals](bug-stale-effects-pass-for-times.md) |
+| SQL and clients | [saved children](bug-saved-children-are-doubled.md), [stored columns and large defaults](bug-added-column-changes-other-values.md), [Django's blobs and `executemany`](bug-django-erases-blobs-over-http.md), [its guard on a socket](bug-django-loses-saves-on-a-socket.md), [a serverless rowid](bug-serverless-forgets-its-rowid.md) |
+
+- `a_catalog_that_forgets_a_restores_pin_is_rebuilt` **passed** without the compute's note, since a gateway now notes a restore's call too. The scene now cuts the gateways from the log nodes and kills them, and fails. `teeth.toml` has it.
+- `a_restore_that_needs_a_lost_pack_is_refused` **passed** without the question for each pack, since a restore now reads the blocks that return. It fails with both taken out.
+
+The switches of Django's blobs and its saves on a socket were on together. Most other entries still don't say whether their test was seen to fail.
+
 ## Changed since, and not yet checked by anyone else
 
-- The fault run's stream now reads its temporary table before it closes, since one that nothing can use is refused. The table is still left behind.
-- `a_checkpoint_that_keeps_meeting_a_damaged_block_…` allows for the damaged pack's saved remnants.
-- `random_pushes.py` excuses the known refusals beside two kinds of trigger, and doesn't pull while a parent's upsert is unpushed.
 - A commit's [budget of instructions](third-witness.md#the-budget-of-instructions) rose by 2.6%.
-- Four assertions in `failed_requests/serverless.rs` ignore the counts in a URL.
 - One seed of a scene of hung reads is now [expected to fail](bug-hung-reads-stop-uploads.md).

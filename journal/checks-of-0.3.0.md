@@ -22,14 +22,16 @@ No database needed an operator. The script's own verdict was a failure, since it
 
 ## Planted faults
 
-At 539cc4a7, `teeth.py` caught 118 of its 124 faults. These six **weren't caught**. Whether a second guard covers each, or its scene has gone blunt, isn't known.
+At 539cc4a7, `teeth.py` caught 118 of its 124 faults. An independent reader followed up the other six at d2c3f702, with a switch for each in one debug build. All six are now caught. The 118 weren't run again.
 
-- Roll over: commits need the new segment too
-- Rewinds: a rebuild passes over a fenced head
-- Stamps: a stamp stops naming a file before that goes
-- Fence: wait for all log machines but one
-- Rebuild: a change is noted before it is acknowledged
-- Vouching: the tier's part of a lost pack is saved
+| fault | why it was missed | now |
+| --- | --- | --- |
+| Roll over: commits need the new segment too | No commit is shown until it is witnessed, which needs the new segment as well | Both are planted. Seed 2 finds a commit that only two disks know of |
+| Rewinds: a rebuild passes over a fenced head | The later term's records gave the head away too | A second scene has no later commit, and gets the lost ones back |
+| Stamps: a stamp stops naming a file before that goes | The scene left no time for a stamp to name the file | It waits 2 s first, and a sound disk is then called old |
+| Fence: wait for all log machines but one | Not shown. Probably the doubtful wake then held up the whole catalog. It now waits alone | Its scene catches it again. So does a second, in which no other node knows of the wake |
+| Rebuild: a change is noted before it is acknowledged | The log nodes got a note in time by another way | A second scene cuts them off, and the change is undone unnoticed |
+| Vouching: the tier's part of a lost pack is saved | Memory had the same blocks, and those are saved too | A new scene restarts the page servers first, and loses the rows. Memory's part is planted by itself |
 
 ## A record against the promises
 

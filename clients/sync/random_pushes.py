@@ -1,6 +1,6 @@
 """Runs random programs in pyturso's copies, for the seeds from the first argument up to the second.
 
-A lone copy is never refused, and each push leaves the server with its rows. With two copies, a refusal changes nothing,
+A lone copy is refused only by an open bug, and each push leaves the server with its rows. With two copies, a refusal changes nothing,
 only a trigger that counts or logs may cause one, and no count is ever wrong. Each seed prints null, or what went wrong.
 A third argument, `direct`, adds writes to what the triggers write, of which some are still refused.
 """
@@ -11,6 +11,7 @@ import random
 import re
 import sys
 import tempfile
+import time
 import urllib.request
 
 import turso.sync
@@ -96,6 +97,18 @@ def stored():
     }
 
 
+def is_known_refusal(error, triggers, unpushed, began):
+    """Whether an open bug explains it. The copy made these writes from that second on."""
+    if "has children" in error:
+        # A pull turns a parent's upsert into a deletion and an insert.
+        return re.search("INTO lists.*pull", unpushed)
+    has_upserted = re.search("DO UPDATE SET (name|done)", unpushed)
+    has_period_ended = " lists " in unpushed and int(time.time()) != began
+    return ("BEFORE INSERT" in triggers and has_upserted) or (
+        "periods" in triggers and has_period_ended
+    )
+
+
 def run(seed, folder, story):
     rng = random.Random(seed)
 
@@ -126,14 +139,12 @@ def run(seed, folder, story):
     writes = WRITES + DIRECT_WRITES * ("direct" in sys.argv)
     for _ in range(6):
         at = rng.randrange(len(copies))
-        copy, has_saved_a_parent = copies[at], False
+        copy, start, began = copies[at], len(story), int(time.time())
         for _ in range(rng.randrange(1, 5)):
             story.append(f"{at}: {fill(rng.choice(writes))}")
             copy.execute(story[-1][3:])
-            has_saved_a_parent |= "INTO lists" in story[-1]
             # A pull fires the triggers of unpushed writes again, in the copy itself.
-            # It turns a parent's upsert into a deletion and an insert, which is refused.
-            if not others and rng.random() < 0.2 and not has_saved_a_parent:
+            if not others and rng.random() < 0.2:
                 story.append(f"{at}: pull")
                 copy.pull()
         story.append(f"{at}: push")
@@ -143,8 +154,9 @@ def run(seed, folder, story):
         except turso.Error as error:
             if stored() != before:
                 return "a refused push changed rows"
-            # These triggers are known to get sound pushes refused.
-            is_known = re.search("periods|BEFORE INSERT", str(triggers))
+            is_known = is_known_refusal(
+                str(error), str(triggers), str(story[start:]), began
+            )
             return (
                 None
                 if is_known or (others and len(copies) > 1)

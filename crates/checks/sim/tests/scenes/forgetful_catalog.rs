@@ -138,6 +138,25 @@ fn a_catalog_waits_for_two_log_machines_that_could_commit_without_it() {
     });
 }
 
+/// The third holder has forgotten the empty segment, so no node that answers gives the wake away.
+#[test]
+fn a_catalog_waits_for_two_log_machines_that_alone_know_of_a_wake() {
+    play_without_detours(&[AWAKE], async |scene| {
+        let lab = &scene.lab;
+        let (shop, holders) = forget_a_wake(lab).await;
+        let others = Vec::from_iter(lab.role("log").into_iter().filter(|it| !holders[..2].contains(it)));
+        lab.network.cut(&lab.role("compute"), &others);
+        lab.network.cut(&lab.role("catalog"), &holders[..2]);
+        lab.restart(holders[2]).await;
+        start(lab, "catalog").await;
+        sleep_ms(10_000).await;
+        assert!(!serves(lab).await, "it serves beside a writer that it can't fence");
+        lab.network.heal();
+        until_it_serves(lab).await;
+        keeps_its_commits(lab, &shop).await;
+    });
+}
+
 #[test]
 fn a_catalog_that_waits_for_log_nodes_goes_on_once_one_is_retired() {
     play_without_detours(&[], async |scene| {
@@ -435,14 +454,21 @@ fn a_catalog_that_forgets_a_restores_pin_is_rebuilt() {
         sleep_ms(4000).await;
         // Or the log nodes would hear of the restore's upload.
         crate::slow_logs::stop_uploads(lab).await;
+        // Or a gateway's note of the call would give the catalog away.
+        lab.network.cut(&lab.role("gateway"), &lab.role("log"));
         let lagging = blind_the_witnesses(lab).await;
         let (gateway, is_restored) = (api(lab, 0), async || shop.rows(READ).await == json!([[0]]));
         let restore = gateway.call("POST", "databases/shop/restore", json!({"position": 1}));
         timeout(Duration::from_millis(400), restore).await.ok();
         eventually("it is restored", is_restored).await;
+        for node in lab.role("gateway") {
+            lab.kill(node);
+            lab.network.reset(node);
+        }
         forget(lab, lagging);
         start(lab, "page").await;
         start(lab, "catalog").await;
+        start(lab, "gateway").await;
         until_it_serves(lab).await;
         assert!(was_rebuilt(lab), "nothing keeps the restore's history");
         lab.heal().await;

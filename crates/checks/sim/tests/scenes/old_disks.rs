@@ -156,6 +156,8 @@ fn sound_disks_pass_after_the_files_of_their_last_writes_have_gone() {
         for write in [SMALL, "INSERT INTO t VALUES (randomblob(3000000))"] {
             rows(&shop).await;
             shop.run(write).await;
+            // Or the write's stamp could come after its file has gone, and name none.
+            sleep_ms(2000).await;
             api(lab, 0).evict("shop").await;
             sleep_ms(60_000).await;
             for node in lab.role("log") {

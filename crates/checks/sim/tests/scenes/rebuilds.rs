@@ -160,6 +160,25 @@ fn a_revocation_outlives_its_backup_and_every_log_disk_that_first_noted_it() {
     });
 }
 
+/// Neither a heartbeat nor a gateway can leave a note in the leader's stead.
+#[test]
+fn a_change_is_noted_before_it_is_acknowledged_though_the_log_nodes_are_out_of_reach() {
+    play_without_detours(&[], async |scene| {
+        let (lab, api, logs) = (&scene.lab, api(&scene.lab, 0), scene.lab.role("log"));
+        api.create("shop").await;
+        let saved = backup(lab).await;
+        lab.network.cut(&logs, &lab.except(&logs));
+        let answer = api.call("PATCH", "databases/shop", json!({"idle_timeout_ms": 9000})).await;
+        lab.empty_catalog();
+        lab.network.heal();
+        rebuild_from(lab, &saved).await;
+        match answer {
+            Ok(_) => assert_eq!(holds(lab).await, [true; 2], "the change is undone unnoticed"),
+            Err(failure) => assert_eq!(failure.code, "OUTCOME_UNKNOWN"),
+        }
+    });
+}
+
 #[test]
 fn a_change_is_noted_before_it_is_acknowledged_even_on_full_log_disks() {
     play_without_detours(&[], async |scene| {

@@ -211,22 +211,39 @@ fn a_head_that_a_rewind_overtakes_is_refused() {
     });
 }
 
+async fn counts_after_a_rebuild_beside_a_fenced_head(lab: &Lab, is_written: bool) -> (Value, Value) {
+    let (members, (shop, page_server)) = (lab.role("catalog"), set_up(lab).await);
+    let two = commit_what_will_be_lost(lab, &shop).await;
+    store_an_unrecorded_head(lab, page_server).await;
+    lab.kill(page_server);
+    stop_uploads(lab).await;
+    lab.network.heal();
+    lose_it(lab, &two).await;
+    lab.start_node(page_server).await;
+    if is_written {
+        commit_past_the_old_end(&shop).await;
+    } else {
+        assert_eq!(rows(&shop).await, 0);
+    }
+    back_up(&api(lab, 0)).await;
+    members.iter().for_each(|member| lab.kill(*member));
+    rebuild(lab, &members).await;
+    stored_counts(lab, &shop).await
+}
+
 #[test]
 fn a_rebuild_passes_over_a_head_that_a_rewind_has_fenced() {
     play_with(&[AWAKE], async |scene| {
-        let (lab, members) = (&scene.lab, scene.lab.role("catalog"));
-        let (shop, page_server) = set_up(lab).await;
-        let two = commit_what_will_be_lost(lab, &shop).await;
-        store_an_unrecorded_head(lab, page_server).await;
-        lab.kill(page_server);
-        stop_uploads(lab).await;
-        lab.network.heal();
-        lose_it(lab, &two).await;
-        lab.start_node(page_server).await;
-        commit_past_the_old_end(&shop).await;
-        back_up(&api(lab, 0)).await;
-        members.iter().for_each(|member| lab.kill(*member));
-        rebuild(lab, &members).await;
-        assert_eq!(stored_counts(lab, &shop).await, (json!(0), json!(10)), "it mixes two histories");
+        let counts = counts_after_a_rebuild_beside_a_fenced_head(&scene.lab, true).await;
+        assert_eq!(counts, (json!(0), json!(10)), "it mixes two histories");
+    });
+}
+
+/// No record of a later term gives the head away, so only the row's fence does.
+#[test]
+fn a_rebuild_passes_over_a_head_that_a_rewind_has_fenced_though_no_commit_has_followed() {
+    play_with(&[AWAKE], async |scene| {
+        let counts = counts_after_a_rebuild_beside_a_fenced_head(&scene.lab, false).await;
+        assert_eq!(counts, (json!(0), json!(0)), "the lost commits are back");
     });
 }

@@ -3,7 +3,7 @@
 use serde_json::json;
 use tidewell_faults::lab::{Lab, NodeId};
 use tidewell_faults::sleep_ms;
-use tidewell_testkit::Database;
+use tidewell_testkit::{Database, eventually};
 use tokio::time::{Duration, timeout};
 
 use crate::lost_copies::{reports, rows};
@@ -40,20 +40,69 @@ fn a_hiccup_leaves_no_zone_out_of_a_segment() {
     });
 }
 
+/// Returns as zone c's only node starts.
+async fn wake_before_zone_c_is_named(lab: &Lab) -> Database {
+    let [.., late] = logs(lab);
+    lab.wipe(late);
+    crate::node_names::retire(lab, late).await;
+    lab.nodes[late].rename();
+    sleep_ms(5000).await;
+    let shop = create(lab, "shop").await;
+    lab.start_node(late).await;
+    shop
+}
+
 #[test]
 fn a_database_that_woke_before_a_third_zone_was_known_moves_into_it() {
     play_with(OPTIONS, async |scene| {
         let (lab, [.., late]) = (&scene.lab, logs(&scene.lab));
-        lab.wipe(late);
-        crate::node_names::retire(lab, late).await;
-        lab.nodes[late].rename();
-        sleep_ms(5000).await;
-        let shop = create(lab, "shop").await;
-        lab.start_node(late).await;
+        let shop = wake_before_zone_c_is_named(lab).await;
         sleep_ms(15_000).await;
         let members = crate::api(lab, 0).show("shop").await["log_nodes"].to_string();
         assert!(members.contains(&lab.nodes[late].present_name()), "{members}");
         shop.run(SMALL).await;
+    });
+}
+
+/// These nodes die just after a third zone is named, and a minute later zone b falls silent.
+async fn commits_in_zone_a_alone(lab: &Lab, dead: &[NodeId]) -> bool {
+    let (shop, [_, _, of_b, late]) = (wake_before_zone_c_is_named(lab).await, logs(lab));
+    let (api, name) = (crate::api(lab, 0), lab.nodes[late].present_name());
+    eventually("it is listed", async || api.get("nodes").await.to_string().contains(&name)).await;
+    sleep_ms(1000).await;
+    dead.iter().for_each(|node| lab.kill(*node));
+    sleep_ms(60_000).await;
+    lab.pause(of_b);
+    matches!(timeout(Duration::from_millis(500), shop.script(SMALL)).await, Ok(Ok(_)))
+}
+
+#[test]
+fn a_third_zone_binds_an_awake_database() {
+    play_with(OPTIONS, async |scene| {
+        let lab = &scene.lab;
+        let (shop, [_, _, of_b, late]) = (wake_before_zone_c_is_named(lab).await, logs(lab));
+        sleep_ms(15_000).await;
+        [of_b, late].into_iter().for_each(|node| lab.pause(node));
+        assert!(timeout(Duration::from_millis(500), shop.script(SMALL)).await.is_err(), "it has committed");
+    });
+}
+
+/// An open bug. Only a roll-over gives a segment an anchor, and none is due while it could span no more zones.
+#[test]
+#[should_panic(expected = "it has committed")]
+fn so_does_one_that_is_lost_at_once() {
+    play_with(OPTIONS, async |scene| {
+        assert!(!commits_in_zone_a_alone(&scene.lab, &logs(&scene.lab)[3..]).await, "it has committed");
+    });
+}
+
+/// The same bug. That roll-over needs the catalog.
+#[test]
+#[should_panic(expected = "it has committed")]
+fn so_does_one_that_is_named_just_before_the_catalog_stops() {
+    play_with(OPTIONS, async |scene| {
+        let lab = &scene.lab;
+        assert!(!commits_in_zone_a_alone(lab, &lab.role("catalog")).await, "it has committed");
     });
 }
 

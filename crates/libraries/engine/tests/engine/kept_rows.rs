@@ -257,6 +257,25 @@ async fn children_that_were_saved_without_their_keys_stop_a_rebuild() {
     }
 }
 
+/// A program may put them back with new values in the other columns.
+#[tokio::test]
+async fn children_that_were_saved_without_some_columns_stop_a_rebuild() {
+    let remarks = "CREATE TABLE remark (id INTEGER PRIMARY KEY, member REFERENCES member ON DELETE CASCADE, author, body,
+            changed_at, made DEFAULT CURRENT_TIME, unused, size AS (length(body)));
+        INSERT INTO remark (member, author, body, changed_at) VALUES (1, 'Cy', 'x', 5), (1, 'Cy', 'y', 6)";
+    for columns in ["member, author, body, changed_at", "member, author, body"] {
+        for (key, name) in [("", "_alembic_tmp_member"), ("", "new"), (", PRIMARY KEY (member, body)", "new")]
+        {
+            let script = format!(
+                "{remarks}; CREATE TABLE other ({columns}{key}); INSERT INTO other SELECT {columns} FROM remark; {}",
+                format!("{NEW} | {COPY}; {SWAP}").replace("new", name)
+            );
+            let refusal = migrate("CASCADE", &script).await.expect_err(&script);
+            assert!(refusal.contains("other holds"), "{script}: {refusal}");
+        }
+    }
+}
+
 #[tokio::test]
 async fn a_rebuild_in_another_order_is_refused_if_an_action_would_reach_a_row() {
     for script in [

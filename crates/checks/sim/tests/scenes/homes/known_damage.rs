@@ -3,7 +3,7 @@
 use object_store::ObjectStoreExt;
 use object_store::path::Path as Key;
 use serde_json::json;
-use tidewell_faults::sleep_ms;
+use tidewell_faults::{patiently, sleep_ms};
 
 use super::{NAME, PATIENT, Shop, play};
 
@@ -180,6 +180,24 @@ fn all_that_the_tier_has_of_a_garbled_pack_is_saved() {
         assert_eq!(refused.unwrap_err().code, "DAMAGED");
         shop.lose_every_cache().await;
         shop.require_that_commit().await;
+    });
+}
+
+#[test]
+fn so_is_what_no_memory_has_of_it() {
+    play(PATIENT, async |shop| {
+        shop.warm().await;
+        shop.restart_page_servers().await;
+        shop.keep_that_part().await;
+        shop.garble_a_pack().await;
+        shop.fail_an_export().await;
+        let refused = shop.api.database(NAME).script("UPDATE c SET twice = 0 WHERE id = 200").await;
+        assert_eq!(refused.unwrap_err().code, "DAMAGED");
+        shop.lose_every_cache().await;
+        let database = shop.api.database(NAME);
+        let read = || async { database.script("SELECT sum(twice) FROM d").await.ok() };
+        patiently(read).await.expect("the rows have gone with the tier");
+        shop.read(1200).await;
     });
 }
 

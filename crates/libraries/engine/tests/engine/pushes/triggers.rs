@@ -385,6 +385,19 @@ async fn an_upsert_may_have_tried_to_insert_other_values() {
     assert_eq!(db.all("log").await, "1|2");
 }
 
+/// The copy has tried a lower value, so its trigger has done nothing. The push has only the value that was left.
+#[tokio::test]
+#[should_panic(expected = "the trigger has fired only on the server")]
+async fn an_upsert_that_updates_fires_no_trigger_for_values_that_it_never_tried_to_insert() {
+    let db = shop_with("DELETE", "SELECT 1").await;
+    db.stream()
+        .ok("CREATE TRIGGER u BEFORE INSERT ON sales WHEN new.n > 100 BEGIN DELETE FROM log; END")
+        .await;
+    let before = db.all("log").await;
+    db.push((0, 9), &[upsert("sales", "n", [1, 101])]).await.ok();
+    assert_eq!(db.all("log").await, before, "the trigger has fired only on the server");
+}
+
 /// The row may be a refund, which must not be stored twice, or a direct write, which must not be dropped.
 #[tokio::test]
 #[should_panic(expected = "no such effect")]

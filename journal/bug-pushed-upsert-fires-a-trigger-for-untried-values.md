@@ -1,0 +1,10 @@
+# A pushed upsert fires a trigger for values that it never tried (open)
+
+An independent reader found it with seed 850 of `random_pushes.py`, on a real cluster with one copy. A trigger logs `BEFORE INSERT … WHEN new.name = 9`. The copy upserted a row with the name 0, which changed another column of a row whose name was 9. The push succeeded, and the server had a log row that the copy lacked.
+
+**Cause.** The push has the values that the upsert left. It comes with no effects, so the server runs it as an upsert of those, with its triggers on.
+Rehearsing it as an update had avoided that, and [was undone](bug-lone-copy-is-refused-for-good-by-its-triggers.md). That fix's test became an expected failure of its first half, a refusal, which hid its second.
+
+**Not fixed.** Nothing more was tried. A push from a client that has lost the trigger's effects has the same bytes, so it would have to be refused.
+
+**Test.** `an_upsert_that_updates_fires_no_trigger_for_values_that_it_never_tried_to_insert` is expected to fail.
