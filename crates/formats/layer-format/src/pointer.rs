@@ -1,10 +1,10 @@
 //! A large transaction or a restore in an epoch's log. It is stored so only while damage keeps it from its checkpoint.
 //!
-//! It is two or more entries at one point: its blocks, or one empty piece for a restore, and then a [`Pointer`]. So ledgers,
+//! It is two or more entries at one point: its blocks, or else one empty piece, and then a [`Pointer`]. So ledgers,
 //! copies and checks treat its objects like any other records.
 
 use serde::{Deserialize, Serialize};
-use tidewell_core::{Format, PageNo, Position};
+use tidewell_core::{Format, ObjectRef, PageNo, Position};
 
 use crate::{Epoch, Extent, Point};
 
@@ -13,6 +13,8 @@ pub enum Pointer {
     /// Each block's first and last page.
     Blocks(Vec<(PageNo, PageNo)>),
     Restore(Position),
+    /// The manifest of a large transaction whose blocks could not be copied. Sweeps spare its upload, which may be put back.
+    Upload(ObjectRef),
 }
 
 impl Format for Pointer {

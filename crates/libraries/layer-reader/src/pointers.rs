@@ -4,26 +4,49 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use tidewell_core::{Format, PageNo, Position};
-use tidewell_layer_format::{Error, Extent, LargeManifest, Point, Pointer, Result, in_object};
+use tidewell_core::{Format, ObjectRef, PageNo, Position};
+use tidewell_layer_format::{
+    Epoch, Error, Extent, LargeManifest, LogPart, Point, Pointer, Result, in_object,
+};
 
 use crate::pieces::load_piece;
-use crate::{Head, Reader, Shelf, Span, StoredChunk, Target, View, large};
+use crate::{Head, Reader, Shelf, Span, StoredChunk, StoredCommits, Target, View, large};
 
 impl Shelf {
     /// A restore's target is left for [`Head::load_target`].
     pub async fn pointer(&self, point: Point, pieces: &[Extent]) -> Result<Span> {
-        let (&last, blocks) = pieces.split_last().expect("a pointer has two pieces or more");
-        let stored = load_piece(last, &self.store, self.database, |bytes| Ok(StoredChunk(bytes))).await?;
-        Ok(match Pointer::decode(&stored.0).map_err(in_object(&last.key(self.database)))? {
+        Ok(match self.read_pointer(pieces).await? {
             Pointer::Blocks(ranges) => {
-                Span::Large(point, LargeManifest::in_log(self.database, &ranges, blocks).into())
+                Span::Large(point, LargeManifest::in_log(self.database, &ranges, pieces).into())
             }
+            Pointer::Upload(manifest) => match large::load(&self.store, self.database, &manifest).await {
+                Ok(manifest) => Span::Large(point, manifest.into()),
+                Err(error) => Span::unread(point, StoredCommits::Large(manifest), error)?,
+            },
             Pointer::Restore(position) => {
                 let view = Err(Error::Unavailable("a restore's target isn't loaded".into()));
                 Span::Restore(point, Arc::new(Target { position, view }))
             }
         })
+    }
+
+    async fn read_pointer(&self, pieces: &[Extent]) -> Result<Pointer> {
+        let &last = pieces.last().expect("a pointer has two pieces or more");
+        let stored = load_piece(last, &self.store, self.database, |bytes| Ok(StoredChunk(bytes))).await?;
+        Pointer::decode(&stored.0).map_err(in_object(&last.key(self.database)))
+    }
+
+    /// The manifests of the large transactions that an epoch has left where their computes put them.
+    pub async fn uploads_of(&self, epoch: &Epoch) -> Result<Vec<ObjectRef>> {
+        let mut manifests = Vec::new();
+        for part in epoch.parts() {
+            if let LogPart::Pointer(_, pieces) = part
+                && let Pointer::Upload(manifest) = self.read_pointer(&pieces).await?
+            {
+                manifests.push(manifest);
+            }
+        }
+        Ok(manifests)
     }
 }
 

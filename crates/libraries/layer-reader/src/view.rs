@@ -39,6 +39,14 @@ pub struct Target {
 }
 
 impl Span {
+    /// Stands for commits whose load has failed so. Fails for anything but damage.
+    pub fn unread(end: Point, commits: StoredCommits, error: Error) -> Result<Self> {
+        if !error.is_damage() {
+            return Err(error);
+        }
+        Ok(Self::Unread(end, Arc::new(Unread { commits, damage: error })))
+    }
+
     pub fn end(&self) -> Point {
         match self {
             Self::Records(records) => records.end(),

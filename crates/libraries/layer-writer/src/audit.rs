@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tidewell_core::PageNo;
 use tidewell_layer_format::signposts::{self, BUCKET_BYTES};
 use tidewell_layer_format::{Directory, Error, Extent, Manifest, Result};
-use tidewell_layer_reader::{Head, Reader, Shelf, View, fetch_many};
+use tidewell_layer_reader::{Head, Reader, Shelf, View, fetch_many, large};
 
 use crate::Spool;
 use crate::scan::scan;
@@ -57,6 +57,12 @@ impl Audit {
         // The oldest come first, since they are the next to expire.
         for epoch in ledger.epochs().chain([&head.root.epoch]) {
             self.read(&head.shelf, epoch.log.iter().map(|&(_, chunk)| chunk)).await?;
+            for manifest in head.shelf.uploads_of(epoch).await? {
+                let manifest = large::load(&head.shelf.store, head.shelf.database, &manifest).await?;
+                for &(.., block) in &manifest.blocks {
+                    fetch_many(&head.shelf.store, vec![block], |it| manifest.key(it), |_| Ok(())).await?;
+                }
+            }
             if let Some(manifest) = epoch.snapshot.filter(|manifest| !self.sound.contains(manifest)) {
                 self.read(&head.shelf, pieces(&head.shelf.reader(Some(manifest)).await?.snapshot)).await?;
                 self.sound.insert(manifest);

@@ -90,7 +90,7 @@ impl Import {
 pub async fn copy_to(head: &Head, position: Position, target: DatabaseId) -> Result<HeadRef> {
     let Shelf { store, database, .. } = &head.shelf;
     let epoch = &head.epoch_at(position).await?;
-    if let Some(view) = view_past_restore(head, epoch, position).await? {
+    if let Some(view) = view_beyond_epoch(head, epoch, position).await? {
         return Box::pin(copy_view(view, target)).await;
     }
     let snapshot = head.shelf.reader(epoch.snapshot).await?.snapshot;
@@ -146,13 +146,18 @@ async fn copy_objects(
     stream::iter(objects).map(copy).buffer_unordered(COPIES_IN_FLIGHT).try_collect().await
 }
 
-/// The database at a position, if it rests on a restore that damage has kept from its checkpoint.
-async fn view_past_restore(head: &Head, epoch: &Epoch, position: Position) -> Result<Option<View>> {
+/// The database at a position, if it rests on a restore or an upload that damage has kept from its checkpoint.
+async fn view_beyond_epoch(head: &Head, epoch: &Epoch, position: Position) -> Result<Option<View>> {
     if !epoch.has_pointers() {
         return Ok(None);
     }
     let view = Box::pin(head.view(position)).await?;
-    Ok(view.spans.iter().any(|span| matches!(span, Span::Restore(..))).then_some(view))
+    let is_beyond = |span: &Span| match span {
+        Span::Records(_) => false,
+        Span::Large(_, manifest) => manifest.upload().is_some(),
+        Span::Restore(..) | Span::Unread(..) => true,
+    };
+    Ok(view.spans.iter().any(is_beyond).then_some(view))
 }
 
 /// Makes `target` a copy of the snapshot that a view rests on, with all that differs as one large transaction in its log.
@@ -219,8 +224,8 @@ async fn copy_hot_set(head: &Head, hot_set: Option<HotSet>, target: DatabaseId) 
 /// was made. The branch's head stays in the cache. It fails unless the store has each of those packs.
 pub async fn branch(head: &Head, position: Position, child: DatabaseId) -> Result<(HeadRef, Loans)> {
     let (Shelf { store, database: parent, .. }, epoch) = (&head.shelf, &head.epoch_at(position).await?);
-    if let Some(view) = view_past_restore(head, epoch, position).await? {
-        // The child's pin doesn't hold the packs of the restore's target.
+    if let Some(view) = view_beyond_epoch(head, epoch, position).await? {
+        // The child's pin doesn't hold the packs of a restore's target, and an upload can't be lent.
         return Ok((Box::pin(copy_view(view, child)).await?, Loans::new()));
     }
     let snapshot = head.shelf.lazy_reader(epoch.snapshot).await?.snapshot;
@@ -236,7 +241,7 @@ pub async fn branch(head: &Head, position: Position, child: DatabaseId) -> Resul
 pub async fn confirm_pieces(head: &Head, position: Position, suspects: &[Suspect]) -> Result<()> {
     let Shelf { store, database, .. } = &head.shelf;
     let epoch = head.epoch_at(position).await?.through(position);
-    let reader = match view_past_restore(head, &epoch, position).await? {
+    let reader = match view_beyond_epoch(head, &epoch, position).await? {
         Some(view) => view.differences().await?.0,
         None => head.shelf.lazy_reader(epoch.snapshot).await?,
     };

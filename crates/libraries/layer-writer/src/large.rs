@@ -78,9 +78,7 @@ impl LargeWriter {
     /// Makes everything durable, and gives the manifest for `Body::Stored`.
     pub async fn finish(mut self) -> Result<ObjectRef> {
         self.end_block(0).await?;
-        let bytes = Bytes::from(self.manifest.encode());
-        let key = manifest_key(self.manifest.database, self.manifest.pin);
-        let reference = ObjectRef { key, length: bytes.len() as u64, checksum: checksum(&bytes) };
+        let (reference, bytes) = stored(&self.manifest);
         tokio::try_join!(self.packer.finish(), self.store.put(&reference.key, bytes))?;
         Ok(reference)
     }
@@ -112,6 +110,11 @@ pub async fn makes_every_page(
         Err(error) if error.is_damage() => Ok(false),
         pages => Ok(pages? + unwritten >= page_count as usize),
     }
+}
+
+pub(crate) fn stored(manifest: &LargeManifest) -> (ObjectRef, Bytes) {
+    let (key, bytes) = (manifest_key(manifest.database, manifest.pin), Bytes::from(manifest.encode()));
+    (ObjectRef { key, length: bytes.len() as u64, checksum: checksum(&bytes) }, bytes)
 }
 
 fn manifest_key(database: DatabaseId, pin: PinId) -> String {

@@ -67,6 +67,13 @@ impl Listing {
             _ if head.is_some_and(|head| !self.keys.contains(&head.reference.object.key)) => None,
             ledger => Some(ledger?),
         };
+        let named = match (head, &ledger) {
+            (Some(head), Some(Some(ledger))) if self.uploads().any(|pin| !pins.contains(&pin)) => {
+                uploads_in_history(head, ledger).await?
+            }
+            (_, Some(_)) => Some(Vec::new()),
+            (_, None) => None,
+        };
         let unknown = |id| {
             let is_listed = |ledger: &Option<Ledger>| ledger.as_ref().is_some_and(|ledger| ledger.knows(id));
             head.is_none_or(|head| id != head.root.id) && ledger.as_ref().is_some_and(|it| !is_listed(it))
@@ -76,11 +83,26 @@ impl Listing {
         };
         let stray = |key: &String| match (id(key), upload_pin(self.database, key)) {
             (Some(id), _) => generations.contains(&id.generation) && unknown(id),
-            (None, pin) => pin.is_some_and(|pin| !pins.contains(&pin)),
+            (None, pin) => pin
+                .zip(named.as_ref())
+                .is_some_and(|(pin, named)| !pins.contains(&pin) && !named.contains(&pin)),
         };
         let strays: Vec<_> = self.keys.into_iter().filter(stray).collect();
         let count = strays.len();
         delete_listed(&self.store, strays).await?;
         Ok(count)
     }
+}
+
+/// The uploads that pointers name, unless damage hides one of those.
+async fn uploads_in_history(head: &Head, ledger: &Ledger) -> Result<Option<Vec<PinId>>> {
+    let mut pins = Vec::new();
+    for epoch in ledger.epochs().chain([&head.root.epoch]).filter(|epoch| epoch.has_pointers()) {
+        let manifests = match head.shelf.uploads_of(epoch).await {
+            Err(error) if error.is_damage() => return Ok(None),
+            manifests => manifests?,
+        };
+        pins.extend(manifests.iter().filter_map(|it| upload_pin(head.shelf.database, &it.key)));
+    }
+    Ok(Some(pins))
 }

@@ -198,7 +198,7 @@ impl Timeline {
                         LogPart::Records(part) => match shelf.records_in_turn(&part, &room).await {
                             Ok(records) => state.open = records.into(),
                             Err(error) => {
-                                state.push(unread::span(part.end(), StoredCommits::Records(part), error)?);
+                                state.push(Span::unread(part.end(), StoredCommits::Records(part), error)?);
                             }
                         },
                         LogPart::Pointer(point, pieces) => {

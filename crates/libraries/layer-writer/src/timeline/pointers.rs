@@ -2,13 +2,13 @@
 //!
 //! Otherwise only a checkpoint stores one, so no later commit could be uploaded, and no restore could get past the damage.
 //! This reads no older object. If the transaction's own upload is lost, it waits until that is back, or until a later commit
-//! needs none of it. The log then names a missing object for each lost block.
+//! needs none of it. The log then names the upload itself, which can still be put back.
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use tidewell_core::{Format, Generation, PageNo};
+use tidewell_core::{Format, Generation};
 use tidewell_layer_format::{Error, Extent, LargeManifest, ObjectId, Pointer, Result};
-use tidewell_layer_reader::{Span, Store, fetch_many};
+use tidewell_layer_reader::{Span, Store, StoredCommits, fetch_many};
 
 use super::Timeline;
 use super::strays::Strays;
@@ -20,7 +20,14 @@ impl Timeline {
     pub async fn log_pointer(&self, generation: Generation) -> Result<()> {
         let Some(span) = self.state.lock().barrier().cloned() else { return Ok(()) };
         let (store, written) = self.attempt();
-        let stored = self.store_pieces(&store.background(), &span, generation).await;
+        let store = store.background();
+        let stored = match self.copy_to_log(&store, &span, generation).await {
+            Err(error) => {
+                self.state.lock().strays.extend(Strays::of(&written, None));
+                self.name_upload(&store, &span, generation, error).await
+            }
+            copied => copied,
+        };
         let (mut state, point) = (self.state.lock(), span.end());
         let (pointer, pieces) = stored.inspect_err(|_| state.strays.extend(Strays::of(&written, None)))?;
         if let Pointer::Blocks(ranges) = &pointer {
@@ -34,45 +41,55 @@ impl Timeline {
         Ok(())
     }
 
-    async fn store_pieces(
+    async fn copy_to_log(
         &self,
         store: &Store,
         span: &Span,
         generation: Generation,
     ) -> Result<(Pointer, Vec<Extent>)> {
-        let put = |piece: Bytes| async move {
-            let (extent, sealed) = Extent::seal(piece.into(), ObjectId::new(generation), 0);
-            store.put(&extent.key(self.shelf.database), sealed).await.map(|()| extent)
-        };
-        let (spans, end) = (self.spans(), span.end());
-        let is_passed = end.position < spans[self.first_needed(&spans).await?].first();
-        let lost = |error: Error| match is_passed && error.is_damage() {
-            true => Ok(Extent::seal(Vec::new(), ObjectId::new(generation), 0).0),
-            false => Err(error),
-        };
-        let span = match self.mended(span).await {
-            Ok(span) => span,
-            Err(error) => {
-                return Ok((Pointer::Blocks(vec![(PageNo(1), PageNo(end.page_count))]), vec![lost(error)?]));
-            }
-        };
-        match &span {
+        match &self.mended(span).await? {
             Span::Unread(..) | Span::Records(_) => unreachable!("it is a barrier that has been loaded"),
-            Span::Restore(_, target) => {
-                Ok((Pointer::Restore(target.position), vec![put(Bytes::new()).await?]))
-            }
+            Span::Restore(_, target) => Ok((
+                Pointer::Restore(target.position),
+                vec![self.put(store, Bytes::new(), generation).await?],
+            )),
             Span::Large(_, manifest) => {
                 let (ranges, blocks): (_, Vec<_>) =
                     manifest.blocks.iter().map(|&(first, last, block)| ((first, last), block)).unzip();
                 let copy = |block| async move {
-                    match fetch_many(store, vec![block], |block| manifest.key(block), Ok).await {
-                        Ok(mut fetched) => put(fetched.remove(0).1).await,
-                        Err(error) => lost(error),
-                    }
+                    let mut fetched = fetch_many(store, vec![block], |block| manifest.key(block), Ok).await?;
+                    self.put(store, fetched.remove(0).1, generation).await
                 };
                 let pieces = stream::iter(blocks).map(copy).buffered(BLOCKS_AT_ONCE).try_collect().await?;
                 Ok((Pointer::Blocks(ranges), pieces))
             }
         }
+    }
+
+    /// For a large transaction that could not be copied. Fails so unless that is by damage that the present state does without.
+    async fn name_upload(
+        &self,
+        store: &Store,
+        span: &Span,
+        generation: Generation,
+        failure: Error,
+    ) -> Result<(Pointer, Vec<Extent>)> {
+        let spans = self.spans();
+        if !failure.is_damage() || spans[self.first_needed(&spans).await?].first() <= span.end().position {
+            return Err(failure);
+        }
+        let manifest = match span {
+            Span::Large(_, manifest) => crate::large::stored(manifest).0,
+            Span::Unread(_, unread) if let StoredCommits::Large(manifest) = &unread.commits => {
+                manifest.clone()
+            }
+            _ => return Err(failure),
+        };
+        Ok((Pointer::Upload(manifest), vec![self.put(store, Bytes::new(), generation).await?]))
+    }
+
+    async fn put(&self, store: &Store, piece: Bytes, generation: Generation) -> Result<Extent> {
+        let (extent, sealed) = Extent::seal(piece.into(), ObjectId::new(generation), 0);
+        store.put(&extent.key(self.shelf.database), sealed).await.map(|()| extent)
     }
 }

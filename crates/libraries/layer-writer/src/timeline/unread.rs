@@ -2,20 +2,10 @@
 //!
 //! The timeline goes on past them, since a later commit may need nothing of them. Until then, each use tries them again.
 
-use std::sync::Arc;
-
-use tidewell_layer_format::{Error, Point, Result};
-use tidewell_layer_reader::{Shelf, Span, StoredCommits, Unread, large};
+use tidewell_layer_format::{Point, Result};
+use tidewell_layer_reader::{Shelf, Span, StoredCommits, large};
 
 use super::Timeline;
-
-/// Stands for commits whose load has failed so. Fails for anything but damage.
-pub(super) fn span(end: Point, commits: StoredCommits, error: Error) -> Result<Span> {
-    if !error.is_damage() {
-        return Err(error);
-    }
-    Ok(Span::Unread(end, Arc::new(Unread { commits, damage: error })))
-}
 
 impl Timeline {
     pub(super) async fn load(&self, end: Point, commits: StoredCommits) -> Result<Span> {
@@ -26,7 +16,7 @@ impl Timeline {
                 large::load(store, *database, manifest).await.map(|it| Span::Large(end, it.into()))
             }
         };
-        loaded.or_else(|error| span(end, commits, error))
+        loaded.or_else(|error| Span::unread(end, commits, error))
     }
 
     pub fn has_unread_commits(&self) -> bool {

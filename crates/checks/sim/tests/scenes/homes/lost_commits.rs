@@ -3,9 +3,10 @@
 use object_store::ObjectStoreExt;
 use object_store::path::Path as Key;
 use serde_json::json;
-use tidewell_faults::patiently;
+use tidewell_faults::{patiently, sleep_ms};
 
 use super::{NAME, Shop, play};
+use crate::keys;
 
 /// Only the compute's memory has the lost pages.
 const OPTIONS: &[&str] = &["page=--warm-mb=0", "page=--disk-cache-mb=0", "compute=--cache-mb=256"];
@@ -108,6 +109,54 @@ fn a_restore_gets_past_a_lost_upload() {
 #[test]
 fn a_restore_gets_past_a_lost_manifest() {
     play(OPTIONS, async |shop| restore_past(shop, MANIFEST).await);
+}
+
+async fn put_back_after_a_restore(shop: Shop<'_>, part: &str) {
+    let sound = shop.api.database(NAME).run("UPDATE a SET pad = 0 WHERE id = 1").await;
+    let (key, bytes) = shop.lose_an_upload(part).await;
+    shop.go_on_from(sound).await;
+    let fork = async |name: &str, copy: bool| {
+        let from = json!({"database": NAME, "position": sound + 1, "copy": copy});
+        shop.api.call("POST", "databases", json!({"name": name, "from": from})).await
+    };
+    assert_eq!(fork("branch", false).await.unwrap_err().code, "DAMAGED");
+    shop.lab.bucket().put(&key, bytes.into()).await.unwrap();
+    sleep_ms(40_000).await;
+    for (name, copy) in [("branch", false), ("copy", true)] {
+        fork(name, copy).await.expect("the store has all that it was given");
+    }
+    shop.api.post(&format!("databases/{NAME}/restore"), json!({"position": sound + 1})).await;
+    shop.until_uploaded().await;
+    for name in ["branch", "copy", NAME] {
+        assert_eq!(shop.api.database(name).value("SELECT sum(state) FROM late").await, 120_000);
+        assert_eq!(shop.api.database(name).value("PRAGMA integrity_check").await, "ok");
+    }
+}
+
+#[test]
+fn an_upload_that_is_put_back_after_a_restore_mends_its_position() {
+    play(OPTIONS, async |shop| put_back_after_a_restore(shop, BLOCKS).await);
+}
+
+#[test]
+fn a_manifest_that_is_put_back_after_a_restore_mends_its_position() {
+    play(OPTIONS, async |shop| put_back_after_a_restore(shop, MANIFEST).await);
+}
+
+#[test]
+fn what_is_left_of_a_lost_upload_expires_with_its_history() {
+    play(OPTIONS, async |shop| {
+        let sound = shop.api.database(NAME).run("UPDATE a SET pad = 0 WHERE id = 1").await;
+        shop.lose_an_upload(MANIFEST).await;
+        shop.go_on_from(sound).await;
+        shop.until_uploaded().await;
+        let folder = format!("db/{}/large", shop.api.show(NAME).await["id"].as_str().unwrap());
+        sleep_ms(40_000).await;
+        assert!(!keys(shop.lab, &folder).await.is_empty(), "its history is kept");
+        shop.api.call("PATCH", &format!("databases/{NAME}"), json!({"history_ms": 0})).await.unwrap();
+        let is_gone = || async { keys(shop.lab, &folder).await.is_empty().then_some(()) };
+        patiently(is_gone).await.expect("it is deleted");
+    });
 }
 
 async fn vacuum_past(shop: Shop<'_>, part: &str) {
