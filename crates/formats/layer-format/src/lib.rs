@@ -45,8 +45,8 @@ pub use large::LargeManifest;
 pub use ledger::{Ledger, Retention, Volume};
 pub use manifest::{Crown, Manifest, Outline, Pack, WakeSet};
 pub use object::{
-    Extent, ObjectId, ROOT, database_of, in_object, prefix, upload_pin, upload_prefix, uploaded_under,
-    written_by,
+    Extent, ObjectId, ROOT, SEAL_BYTES, database_of, in_object, prefix, upload_pin, upload_prefix,
+    uploaded_under, written_by,
 };
 pub use pointer::{LogPart, Pointer};
 pub use records::{Chunk, Records};

@@ -13,7 +13,7 @@ use tidewell_core::{DatabaseId, FormatError, Generation, PinId, Suspect, checksu
 use crate::{Error, ObjectName, Result};
 
 /// `| the object's nonce: u64 | the piece's offset: u32 | CRC-32C of all before it: u32 |`
-const SEAL_BYTES: usize = 16;
+pub const SEAL_BYTES: usize = 16;
 
 /// Names an object under a database's prefix. The generation says who wrote it, for sweeping.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -121,6 +121,14 @@ impl Extent {
             return Err(FormatError::Magic("piece of this object"));
         }
         Ok(Self::inside(&sealed))
+    }
+
+    /// The first piece whose seal lies in these bytes of an object, which start at `at`. Nothing is checked yet.
+    pub fn first_sealed_in(bytes: &[u8], at: u64, object: ObjectId) -> Option<Self> {
+        bytes.windows(SEAL_BYTES).zip(at + SEAL_BYTES as u64..).find_map(|(seal, end)| {
+            let offset = seal.starts_with(&object.nonce.to_le_bytes()).then(|| crate::word(seal, 8))?;
+            Some(Self { owner: None, object, offset, length: u32::try_from(end).ok()?.checked_sub(offset)? })
+        })
     }
 
     /// Unseals what was read from the object at `key`, and decodes it.

@@ -12,12 +12,14 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use tidewell_core::{DatabaseId, PinId};
-use tidewell_layer_format::{Error, Extent, ObjectId, Result, database_of, upload_pin};
+use tidewell_layer_format::{Error, Extent, ObjectId, Result, SEAL_BYTES, database_of, upload_pin};
 
 use crate::pieces::fetch_many;
 use crate::{Reader, Store};
 
 const WORDS_KEPT: usize = 1 << 16;
+const SEARCH_STEP_BYTES: u64 = 1 << 20;
+const SEARCH_BYTES_MAX: u64 = 64 << 20;
 
 /// A head, a pack, a chunk of records, or some of a large transaction's blocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -136,10 +138,35 @@ impl Store {
         Ok(())
     }
 
-    /// Reads a piece from the store itself, and checks its seal.
+    /// Reads a piece from the store itself, and checks its seal. An extent that begins in some other, sound piece is no piece.
     pub async fn confirm_piece(&self, object: Object, (offset, length): (u32, u32)) -> Result<()> {
         let extent = Extent { owner: None, object: object.id, offset, length };
-        fetch_many(&self.past_tier(), vec![extent], |_| object.key(), |_| Ok(())).await.map(drop)
+        let store = self.past_tier();
+        let read =
+            async |extent| fetch_many(&store, vec![extent], |_| object.key(), |_| Ok(())).await.map(drop);
+        let damage = match read(extent).await {
+            Err(damage @ Error::Damaged { .. }) => damage,
+            outcome => return outcome,
+        };
+        match store.piece_around(object, offset).await? {
+            Some(other) if other != extent => {
+                read(other).await.map_err(|it| if it.is_damage() { damage } else { it })
+            }
+            _ => Err(damage),
+        }
+    }
+
+    /// The piece that has this byte, by what the next seal says.
+    async fn piece_around(&self, object: Object, byte: u32) -> Result<Option<Extent>> {
+        let (key, overlap) = (object.key(), SEAL_BYTES as u64 - 1);
+        let (start, length) = (u64::from(byte).saturating_sub(overlap), self.length(&key).await?);
+        for at in (start..length.min(start + SEARCH_BYTES_MAX)).step_by(SEARCH_STEP_BYTES as usize) {
+            let bytes = self.fetch_range(&key, at..length.min(at + SEARCH_STEP_BYTES + overlap)).await?;
+            if let Some(piece) = Extent::first_sealed_in(&bytes, at, object.id) {
+                return Ok(Some(piece).filter(|piece| piece.offset <= byte));
+            }
+        }
+        Ok(None)
     }
 }
 

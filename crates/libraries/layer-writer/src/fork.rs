@@ -245,10 +245,13 @@ pub async fn confirm_pieces(head: &Head, position: Position, suspects: &[Suspect
         Some(view) => view.differences().await?.0,
         None => head.shelf.lazy_reader(epoch.snapshot).await?,
     };
-    let mut owners = BTreeMap::from_iter(packs_of(&reader.snapshot.outline));
-    owners.extend(epoch.log.iter().filter(|it| is_whole_object(it.1)).map(|(_, it)| (it.object, it.owner)));
+    let packs = reader.snapshot.outline.packs.iter().map(|it| (it.id, (it.owner, it.length)));
+    let chunks = epoch.log.iter().map(|&(_, chunk)| chunk).filter(|&chunk| is_whole_object(chunk));
+    let objects = BTreeMap::from_iter(packs.chain(chunks.map(|it| (it.object, (it.owner, it.range().end)))));
     for &suspect in suspects {
-        if let Some((owner, piece)) = owners.get(&suspect.into()).zip(suspect.piece) {
+        if let Some((&(owner, length), piece)) = objects.get(&suspect.into()).zip(suspect.piece)
+            && u64::from(piece.0) < length
+        {
             store.confirm_piece(Object::new(owner.unwrap_or(*database), suspect.into()), piece).await?;
         }
     }

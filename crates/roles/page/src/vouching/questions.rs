@@ -104,12 +104,23 @@ impl<'a> Questions<'a> {
             .await?;
         for suspect in suspects {
             if let Some(piece) =
-                suspect.piece.filter(|&(offset, _)| u64::from(offset) < self.present[&object])
+                suspect.piece.filter(|&(offset, _)| u64::from(offset) < self.end_of_pieces(object))
             {
                 Box::pin(store.confirm_piece(object, piece)).await?;
             }
         }
         Ok(())
+    }
+
+    /// A head's root comes after its pieces, and has no seal.
+    fn end_of_pieces(&self, object: Object) -> u64 {
+        match self.head.as_ref().filter(|head| head.root.id == object.id) {
+            Some(head) => {
+                let own = head.root.epoch.extents().filter(|it| it.object == object.id);
+                own.map(|it| it.range().end).max().unwrap_or(0)
+            }
+            None => self.present[&object],
+        }
     }
 
     pub async fn weigh(&self, error: Error) -> PageError {

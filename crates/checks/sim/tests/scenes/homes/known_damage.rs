@@ -52,6 +52,28 @@ impl Shop<'_> {
 }
 
 #[test]
+fn a_report_of_an_extent_that_is_no_piece_stops_no_commit() {
+    play(PATIENT, async |shop| {
+        let (pack, bytes) = shop.largest_pack().await;
+        let mut reports = Vec::from_iter(
+            [[10, 100], [0, 0], [0, u32::MAX], [bytes.len() as u32 - 1, 100]]
+                .map(|piece| (pack.clone(), piece)),
+        );
+        // The last part of a head that reads need has no seal.
+        for (head, bytes) in shop.objects().await {
+            let root = bytes.windows(4).rposition(|magic| magic == b"TWhd");
+            reports.extend(root.map(|at| (head, [at as u32 + 4, 10])));
+        }
+        for (step, (key, piece)) in (1..).zip(reports) {
+            let report = json!({"object": key.filename(), "piece": piece});
+            shop.api.post(&format!("databases/{NAME}/damage"), report).await;
+            sleep_ms(500).await;
+            shop.write(step).await;
+        }
+    });
+}
+
+#[test]
 fn a_vacuum_gets_past_a_lost_pack_of_free_pages() {
     vacuum_past_free_pages("");
 }
