@@ -12,6 +12,9 @@ pub enum Error {
     /// Try again later.
     #[error("the object store is unavailable: {0}")]
     Unavailable(String),
+    /// Try again later. The store has shown this damage, and has then failed to say whether remnants make up for it.
+    #[error("the object store is unavailable: {0}, and what was saved of it can't be read just now")]
+    Unsure(Box<Error>),
     /// Try again once there is room.
     #[error("a scratch file failed: {0}")]
     Scratch(Arc<std::io::Error>),
@@ -85,6 +88,7 @@ impl Error {
         match self {
             Self::Missing(name) => name.suspect(None),
             Self::Damaged { suspect, .. } => *suspect,
+            Self::Unsure(damage) => damage.suspect(),
             _ => None,
         }
     }

@@ -78,15 +78,17 @@ impl Store {
     ) -> BoxFuture<'a, Result<Bytes>> {
         Box::pin(async move {
             if failure.is_damage() && self.tier().is_some() && remnant_of(key) == key {
-                return self.read_remnants(key, range).await?.ok_or(failure);
+                return match self.read_remnants(key, range).await {
+                    Err(error) if !error.is_damage() => Err(Error::Unsure(failure.into())),
+                    saved => saved?.ok_or(failure),
+                };
             }
             Err(failure)
         })
     }
 
     async fn read_remnants(&self, key: &str, mut range: Range<u64>) -> Result<Option<Bytes>> {
-        // The loss is certain, even if the store can't list.
-        let (saved, mut bytes) = (self.remnants(key).await.unwrap_or_default(), Vec::new());
+        let (saved, mut bytes) = (self.remnants(key).await?, Vec::new());
         while !range.is_empty() {
             let longest = saved.iter().filter(|it| it.contains(&range.start)).max_by_key(|it| it.end);
             let Some(remnant) = longest else { return Ok(None) };

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewell_core::{DatabaseId, PinId, Position, ReadClass};
+use tidewell_layer_format::Error;
 use tidewell_layer_writer::Timeline;
 use tidewell_log_client::Follower;
 use tidewell_wire::page::PageError;
@@ -150,8 +151,12 @@ impl Database {
                 Err(error) => {
                     tracing::warn!(database = %self.id, %error, "can't load the head");
                     self.share.set(&Default::default());
-                    let failure = damage::judge(&server, &self, head, error).await;
-                    if let PageError::Damaged(_) = failure {
+                    let failure = damage::judge(&server, &self, head.clone(), error.clone()).await;
+                    let found = match error {
+                        Error::Unsure(loss) => damage::weigh(&server, &self, head, *loss).await,
+                        _ => failure.clone(),
+                    };
+                    if let PageError::Damaged(_) = found {
                         vouching::note_unloadable(&server, &self).await;
                     }
                     // The head may be put back before anyone asks, and a client that hears of damage doesn't try again.

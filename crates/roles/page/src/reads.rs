@@ -24,7 +24,9 @@ const STILL_TIME_MAX: Duration = Duration::from_secs(3);
 
 pub fn page_error(error: Error) -> PageError {
     match error {
-        Error::Unavailable(_) | Error::Scratch(_) => PageError::Unavailable(error.to_string()),
+        Error::Unavailable(_) | Error::Unsure(_) | Error::Scratch(_) => {
+            PageError::Unavailable(error.to_string())
+        }
         Error::OutsideHistory { floor, .. } | Error::BeforeHistory { floor, .. } => {
             PageError::TooOld { floor }
         }

@@ -310,7 +310,9 @@ impl From<tidewell_layer_format::Error> for Failure {
     fn from(error: tidewell_layer_format::Error) -> Self {
         use tidewell_layer_format::Error;
         match error {
-            Error::Unavailable(_) | Error::Scratch(_) | Error::Missing(_) => Self::unavailable(error),
+            Error::Unavailable(_) | Error::Unsure(_) | Error::Scratch(_) | Error::Missing(_) => {
+                Self::unavailable(error)
+            }
             Error::OutsideHistory { .. } | Error::BeforeHistory { .. } => Self::outside_history(error),
             Error::Damaged { .. } | Error::NoSuchPage { .. } => Self::damaged(error),
         }

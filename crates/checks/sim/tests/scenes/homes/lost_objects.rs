@@ -198,6 +198,37 @@ fn a_commit_between_a_loss_and_its_discovery_outlives_the_tier_in_mid_wake() {
     });
 }
 
+#[test]
+fn a_read_of_remnants_is_told_to_try_again_while_listings_fail() {
+    play(PATIENT, async |shop| {
+        shop.lose_a_partly_kept_pack().await;
+        shop.commit_to_that_part().await;
+        shop.api.evict(NAME).await;
+        shop.lab.store_faults(json!({"lacks": "ListObjectsV2"})).await;
+        shop.lose_every_cache().await;
+        let read = shop.api.database(NAME).script("SELECT twice FROM c WHERE id = 200").await;
+        assert_eq!(read.unwrap_err().code, "UNAVAILABLE");
+        shop.lab.store_faults(json!({"lacks": null})).await;
+        shop.require_that_commit().await;
+    });
+}
+
+#[test]
+fn a_loss_that_a_read_meets_while_listings_fail_stops_commits() {
+    play(PATIENT, async |shop| {
+        shop.lose_a_partly_kept_pack().await;
+        shop.lab.store_faults(json!({"lacks": "ListObjectsV2"})).await;
+        let database = shop.api.database(NAME);
+        database.script("SELECT sum(twice) FROM d").await.unwrap_err();
+        sleep_ms(500).await;
+        database
+            .script("UPDATE c SET twice = 401 WHERE id = 200")
+            .await
+            .expect_err("it rests on a lost pack");
+        shop.lab.store_faults(json!({"lacks": null})).await;
+    });
+}
+
 /// Only a trip to the store in every commit would tell this from a loss just after the commit.
 #[test]
 #[should_panic(expected = "the commit has gone with the tier")]
