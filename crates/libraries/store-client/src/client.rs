@@ -15,14 +15,15 @@ use tokio::time::Instant;
 
 use crate::backend::{Attempt, Backend, Cursor, Fault, Payload};
 use crate::memory::Memory;
-use crate::pace::{Access, Pace};
+use crate::pace::{Access, Pace, TELLING_BYTES};
 use crate::read::read;
 use crate::s3::S3;
-use crate::{Bucket, Counters, Error, Guard, Line, Part, Result};
+use crate::{Bucket, Counters, Error, Guard, Line, Part, Result, Stall};
 
 pub(crate) const DELETE_KEYS_MAX: usize = 1000;
 /// In an outage thousands of calls fail for one cause.
 const LOG_EVERY: Duration = Duration::from_secs(1);
+const TRIAL_TIME_MAX: Duration = Duration::from_secs(4);
 
 /// Whether somebody waits for a read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -196,9 +197,19 @@ impl Client {
     }
 
     /// Returns once the uploads under a prefix have not got on for this long, nor for as long as the slowest store
-    /// would need for all uploads under way.
-    pub async fn until_uploads_stall(&self, prefix: &str, time: Duration) -> crate::Stall {
-        self.pace.uploads.until_stalled(prefix, time).await
+    /// would need for all uploads under way. A quiet store gets one more upload under the prefix, before it is blamed.
+    pub async fn until_uploads_stall(&self, prefix: &str, time: Duration) -> Stall {
+        match self.pace.uploads.until_stalled(prefix, time).await {
+            Stall::OfTheStore if !self.takes_an_upload(&format!("{prefix}trial")).await => Stall::OfTheStore,
+            _ => Stall::OfTheseAlone,
+        }
+    }
+
+    /// It waits in no line, and is tried again only after a quick failure.
+    async fn takes_an_upload(&self, key: &str) -> bool {
+        let payload = Payload::new(vec![vec![0; TELLING_BYTES as usize].into()]);
+        let put = self.pace.retry(Access::Write, |patience| self.backend.put(key, &payload, patience));
+        matches!(tokio::time::timeout(TRIAL_TIME_MAX, put).await, Ok(Ok(())))
     }
 
     /// Starts a multipart upload, and gives its id. No listing shows it until it is complete.

@@ -18,6 +18,7 @@ use self::latency::Latencies;
 pub use self::throttle::Line;
 use self::throttle::Throttle;
 pub use self::uploads::Stall;
+pub(crate) use self::uploads::TELLING_BYTES;
 use self::uploads::Uploads;
 use crate::Urgency;
 use crate::backend::{Attempt, Fault};

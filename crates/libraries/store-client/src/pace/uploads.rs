@@ -24,9 +24,9 @@ const LOOKS: u32 = 20;
 const ROOM_BYTES: u64 = 28 << 20;
 const RECENT_TIME: Duration = Duration::from_secs(4);
 /// A store that finishes only smaller uploads may still hang on every pack.
-const TELLING_BYTES: u64 = 1 << 20;
+pub(crate) const TELLING_BYTES: u64 = 1 << 20;
 
-/// Whether the store has finished any other large upload while some were still.
+/// Whether the store has finished any other large upload while some were still, or just afterwards.
 pub enum Stall {
     OfTheStore,
     OfTheseAlone,
