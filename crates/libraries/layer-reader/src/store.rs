@@ -93,6 +93,10 @@ enum Writes {
 pub struct Written(Arc<Mutex<Vec<String>>>);
 
 impl Written {
+    pub fn is_empty(&self) -> bool {
+        self.0.lock().is_empty()
+    }
+
     pub fn take(&self) -> Vec<String> {
         std::mem::take(&mut self.0.lock())
     }

@@ -1,17 +1,17 @@
 //! Does a database's chores, one at a time: uploads, head swaps and deletions. Only a large checkpoint has company:
-//! records go up beside it, so that the log is trimmed meanwhile.
+//! records go up beside it, so that the log is trimmed meanwhile. An upload that waits for reads gives way to them.
 //!
 //! A failure delays only this database, unless the store itself is down. Nothing is trimmed or deleted on the word of a head that the catalog
 //! hasn't recorded.
 
 use std::path::Path;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
 use futures::future::{Either, select};
-use tidewell_core::{Generation, HeadRef, NodeName, Signposts, Timestamp, TreeShape};
+use tidewell_core::{Generation, HeadRef, NodeName, Position, Signposts, Timestamp, TreeShape};
 use tidewell_layer_format::{Error, Retention};
 use tidewell_layer_reader::{Head, Store};
 use tidewell_layer_writer::{
@@ -25,6 +25,8 @@ use crate::schedule::{self, Chore, Standing};
 use crate::station::Station;
 
 pub const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// How long an upload's reads may keep records waiting.
+const READS_TIME_MAX: Duration = Duration::from_secs(3);
 const RETRY_PAUSES_MAX: u32 = 6;
 /// A checkpoint may upload a great deal before it meets damage again, so its pause doubles, up to this.
 const DAMAGE_PAUSE_MAX: Duration = Duration::from_secs(120);
@@ -114,6 +116,13 @@ impl<'a> Keeper<'a> {
                 damage_pause = if is_damage { DAMAGE_PAUSE_MAX.min(2 * damage_pause) } else { RETRY_PAUSE };
                 let after = Timestamp(Timestamp::now().0 + damage_pause.as_millis() as u64);
                 station.amend(|demands| demands.checkpoint_after = is_damage.then_some(after));
+            }
+            match (chore, &failure) {
+                (Chore::Upload(Depth::Checkpoint), Some(PageError::Unavailable(_))) => {
+                    station.amend(|demands| demands.records_first = true);
+                }
+                (Chore::Checkpoint, None) => station.amend(|demands| demands.records_first = false),
+                _ => {}
             }
             failures = if failure.is_some() { failures.saturating_add(1) } else { 0 };
             station.report(Event::ChoreEnded { failure, failures });
@@ -212,33 +221,65 @@ impl<'a> Keeper<'a> {
         uploaded.and(made.map_err(Into::into))
     }
 
+    /// Returns once a chore has lasted for a while, and records are due that come after what it `covers`.
+    async fn until_records_wait(&self, covers: impl Fn() -> Option<Position>) {
+        tokio::time::sleep(READS_TIME_MAX).await;
+        loop {
+            let (row, backlog, demands) =
+                (self.station.row(), self.timeline.backlog(), self.station.demands());
+            if covers().is_some_and(|position| position < backlog.applied)
+                && schedule::records_may_go_first(&row, &backlog, &demands)
+                && schedule::log_is_due(&backlog, &demands, Timestamp::now())
+            {
+                return;
+            }
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+    }
+
     async fn upload(&self, row: &Row, depth: Depth, lesson: Option<Lesson>) -> anyhow::Result<()> {
         let Self { station, timeline, .. } = *self;
         let upload_age_ms = station.terms().upload_age_ms;
         let turn = station.turn().await;
         let (began, pins) = (Timestamp::now(), self.pins_to_delete_by().await?);
         let (retention, premises) = self.retention(&pins).await;
+        let (only_records, sent) = (depth == Depth::Log && lesson.is_none(), OnceLock::new());
         let upload = self.plan(depth, &retention, lesson);
         let send = async {
+            let late = async {
+                match only_records {
+                    true => std::future::pending().await,
+                    false => self.until_records_wait(|| Some(row.uploaded())).await,
+                }
+            };
             // The recorded head's garbage goes meanwhile. If that fails, it stays listed.
-            let (head, _) = tokio::join!(timeline.upload(upload), self.delete_garbage(&pins));
+            let (head, _) = tokio::join!(timeline.upload_unless(upload, late), self.delete_garbage(&pins));
             drop(turn);
-            head
+            let head = head.ok_or(None)?.map_err(Some)?;
+            sent.set(head.reference().position).ok();
+            Ok::<_, Option<Error>>(head)
         };
         // A settled head may take the database away, and then nobody would save what its commits rest on.
+        // One that later commits have passed takes nothing away.
         let vouch = async {
             if depth == Depth::Settle {
-                crate::vouching::cover(
-                    &station.server,
-                    &station.database,
-                    timeline,
-                    timeline.applied().timestamp,
-                )
-                .await;
+                let time = timeline.applied().timestamp;
+                tokio::select! {
+                    biased;
+                    () = crate::vouching::cover(&station.server, &station.database, timeline, time) => {}
+                    () = self.until_records_wait(|| sent.get().copied()) => {}
+                }
             }
             Ok(())
         };
-        let (mut head, ()) = tokio::try_join!(send, vouch)?;
+        let mut head = match tokio::try_join!(send, vouch) {
+            Ok((head, ())) => head,
+            Err(Some(error)) => return Err(error.into()),
+            Err(None) => {
+                station.amend(|demands| demands.records_first = true);
+                return Ok(());
+            }
+        };
 
         let now = Timestamp::now().0;
         let sweep_soon = schedule::covers_an_upload(&pins, head.reference().position);

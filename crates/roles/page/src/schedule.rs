@@ -51,6 +51,8 @@ pub struct Demands {
     pub learn_at: Option<Timestamp>,
     /// A checkpoint has met damage, and the next waits until then. Records still go up.
     pub checkpoint_after: Option<Timestamp>,
+    /// An upload that reads has held up records, or failed. So the next checkpoint is made beside them, however small.
+    pub records_first: bool,
     /// Commits are refused until this position has its checkpoint, which leaves a lost object behind.
     pub fresh_start: Position,
     /// Every node can read a log that has large transactions and restores.
@@ -117,6 +119,13 @@ pub fn log_is_due(backlog: &Backlog, demands: &Demands, now: Timestamp) -> bool 
             || backlog.unuploaded_bytes >= worth_a_head(backlog, about(plenty, demands)))
 }
 
+/// Whether an awake database's records can all go up without waiting for a checkpoint or a settled head.
+pub fn records_may_go_first(row: &Row, backlog: &Backlog, demands: &Demands) -> bool {
+    row.open_segment().is_some()
+        && backlog.uploadable == backlog.applied
+        && backlog.checkpointed >= demands.fresh_start
+}
+
 pub fn checkpoint_is_due(backlog: &Backlog, demands: &Demands, now: Timestamp) -> bool {
     let pressed = now < demands.pressed_until;
     let worthwhile = backlog.amended_bytes.clamp(CHECKPOINT_BYTES, CHECKPOINT_BYTES_MAX);
@@ -169,7 +178,9 @@ pub fn next_chore(row: &Row, backlog: &Backlog, demands: &Demands, now: Timestam
     } else if backlog.checkpoint_ready {
         Chore::Upload(Depth::Log)
     } else if checkpoint_is_due(backlog, demands, now) {
-        let beside = backlog.memory_bytes >= BESIDE_FROM_BYTES || now < demands.pressed_until && unuploaded;
+        let beside = backlog.memory_bytes >= BESIDE_FROM_BYTES
+            || now < demands.pressed_until && unuploaded
+            || demands.records_first && records_may_go_first(row, backlog, demands);
         // The records just before a restore need no checkpoint, and so none that meets the damage again.
         let is_barred = demands.checkpoint_after.is_some() && backlog.uploadable < backlog.applied
             || backlog.checkpointed < demands.fresh_start;

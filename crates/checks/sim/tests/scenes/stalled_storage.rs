@@ -141,6 +141,49 @@ fn a_large_commit_whose_upload_hangs_is_refused_in_time_while_a_neighbours_go_on
 }
 
 #[test]
+fn a_large_commit_gets_a_second_try_after_one_hung_upload_to_a_quiet_store() {
+    play_without_detours(
+        &["log=--log-disk-limit-mb=16", "compute=--idle-timeout-ms=600000"],
+        async |scene| {
+            let (lab, shop) = (&scene.lab, api(&scene.lab, 0).create("shop").await);
+            shop.run("CREATE TABLE t (x)").await;
+            // A request keeps the latency that it began with.
+            lab.store_faults(json!({"latency_ms": [3_600_000, 3_600_000], "error_rate": 0.0})).await;
+            tokio::join!(shop.run("INSERT INTO t VALUES (randomblob(2500000))"), async {
+                sleep_ms(1000).await;
+                lab.store_faults(json!({"latency_ms": [0, 10]})).await;
+            });
+            assert_eq!(shop.value("SELECT count(*) FROM t").await, 1);
+        },
+    );
+}
+
+#[test]
+fn a_small_page_server_serves_a_wake_while_the_store_takes_no_upload() {
+    const SMALL: &[&str] = &["page=--cache-mb=16", "page=--ingest-mb=48", "log=--log-disk-limit-mb=1024"];
+    play_without_detours(SMALL, async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        for (name, fault) in
+            [("refused", json!({"put_error_rate": 1.0})), ("hung", json!({"put_bytes_per_s": 0}))]
+        {
+            let shop = api.create(name).await;
+            shop.run("CREATE TABLE t (x)").await;
+            lab.store_faults(fault).await;
+            for _ in 0..12 {
+                shop.run("INSERT INTO t VALUES (randomblob(1000000))").await;
+            }
+            for compute in lab.role("compute") {
+                lab.restart(compute).await;
+            }
+            assert!(lab.require_health().await);
+            assert_eq!(shop.value("SELECT sum(length(hex(x))) FROM t").await, 24_000_000);
+            lab.store_faults(json!({"put_error_rate": 0.0, "put_bytes_per_s": null})).await;
+            api.evict(name).await;
+        }
+    });
+}
+
+#[test]
 fn a_large_commit_on_a_hung_store_is_refused_within_a_minute() {
     play_without_detours(
         &["log=--log-disk-limit-mb=16", "compute=--idle-timeout-ms=600000"],
@@ -263,16 +306,8 @@ fn a_restore_waits_for_a_rehearsal_that_a_slow_store_draws_out() {
     });
 }
 
-/// Seed 1 is expected to fail at the uploads, by an open bug that depends on timing.
 #[test]
 fn a_restore_whose_reads_hang_is_refused_though_uploads_go_on() {
-    if let Err(failure) = std::panic::catch_unwind(restore_while_reads_hang) {
-        let text = failure.downcast_ref::<String>().unwrap();
-        assert!(text.contains("seed 1 failed") && text.contains("the uploads have stopped"), "{text}");
-    }
-}
-
-fn restore_while_reads_hang() {
     const PROMPT: &[&str] = &[ROOMY[0], ROOMY[1], "page=--upload-age-ms=1000"];
     play_without_detours(PROMPT, async |scene| {
         let (lab, api) = (&scene.lab, api(&scene.lab, 0));
@@ -301,6 +336,59 @@ fn restore_while_reads_hang() {
         );
         lab.store_faults(json!({"get_bytes_per_s": null})).await;
         assert_eq!(shop.value("SELECT count(*) FROM t").await, 24_001);
+    });
+}
+
+/// Its writer pauses, which has the head settled, and goes on until a checkpoint is due.
+async fn write_without_reads(lab: &Lab, fault: Value) {
+    let api = api(lab, 0);
+    let (shop, _) = slow_to_restore(lab, &api).await;
+    lab.store_faults(json!({"get_bytes_per_s": null})).await;
+    let write = async || shop.run("UPDATE t SET y = randomblob(850) WHERE rowid < 10").await;
+    write().await;
+    sleep_ms(10_000).await;
+    for server in lab.role("page") {
+        lab.restart(server).await;
+    }
+    assert!(lab.require_health().await);
+    write().await;
+    sleep_ms(20_000).await;
+    lab.store_faults(fault).await;
+    for round in 0..8 {
+        let position = write().await;
+        sleep_ms(3000).await;
+        for _ in 0..10 {
+            write().await;
+            sleep_ms(1000).await;
+        }
+        let uploaded = api.show("shop").await["uploaded_position"].as_u64().unwrap();
+        assert!(uploaded > position, "the uploads have stopped in round {round}");
+    }
+    lab.store_faults(json!({"get_bytes_per_s": null, "lacks": null})).await;
+    api.evict("shop").await;
+    assert_eq!(shop.value("PRAGMA integrity_check").await, "ok");
+}
+
+const FORGETFUL: &[&str] = &[
+    ROOMY[0],
+    ROOMY[1],
+    "compute=--idle-timeout-ms=600000",
+    "page=--upload-age-ms=1000",
+    "page=--disk-cache-mb=0",
+    "page=--warm-mb=0",
+];
+
+#[test]
+fn records_go_up_while_reads_hang() {
+    play_without_detours(FORGETFUL, async |scene| {
+        write_without_reads(&scene.lab, json!({"get_bytes_per_s": 0})).await
+    });
+}
+
+#[test]
+fn records_go_up_while_reads_fail() {
+    play_without_detours(FORGETFUL, async |scene| {
+        write_without_reads(&scene.lab, json!({"lacks": "GetObject"})).await
     });
 }
 

@@ -1,10 +1,12 @@
 //! Decides what the next head holds, and uploads it.
 
 use std::collections::BTreeSet;
+use std::future::pending;
 use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use tidewell_core::{DatabaseId, Generation, Position, TreeShape};
 use tidewell_layer_format::{Chunk, Error, Extent, GroupKey, Point, Records, Result, Retention, Sheet};
 use tidewell_layer_reader::{Head, Reader, Shelf, Span, Store};
@@ -105,15 +107,28 @@ impl State {
 impl Timeline {
     /// Uploads a successor to the recorded head. It may stop short of the applied position.
     pub async fn upload(&self, upload: Upload<'_>) -> Result<Head> {
+        self.upload_unless(upload, pending()).await.expect("it is never late")
+    }
+
+    /// The same, but it gives up if it has begun no write by the time that it is `late`.
+    pub async fn upload_unless(
+        &self,
+        upload: Upload<'_>,
+        late: impl Future<Output = ()>,
+    ) -> Option<Result<Head>> {
         let (store, written) = self.attempt();
         let mut key = None;
-        let head = self.upload_to(store, upload, &mut key).await;
-        if let Err(error) = &head {
+        let head = tokio::select! {
+            biased;
+            head = self.upload_to(store, upload, &mut key) => Some(head),
+            true = late.map(|()| written.is_empty()) => None,
+        };
+        if !matches!(head, Some(Ok(_))) {
             let mut state = self.state.lock();
-            state.is_thwarted |= error.is_damage();
+            state.is_thwarted |= matches!(&head, Some(Err(error)) if error.is_damage());
             state.strays.extend(Strays::of(&written, key));
         }
-        head.map(|head| Head { shelf: self.shelf.clone(), ..head })
+        Some(head?.map(|head| Head { shelf: self.shelf.clone(), ..head }))
     }
 
     async fn upload_to(&self, store: Store, upload: Upload<'_>, key: &mut Option<String>) -> Result<Head> {
