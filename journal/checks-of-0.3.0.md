@@ -42,7 +42,6 @@ It didn't cover timing, memory, two bad disks at once, `accept-loss`, old bucket
 
 - With `--surges copies`, the simulator's seed 203 failed `NoCrash` near 3843222d: a catalog member ended when its disk filled 4 ms into its start.
 - `census.rs` and `witness.rs` still take a draining node that is down for one that has left.
-- `remnants.rs` takes a failed listing for no remnants.
 - Tokens that were made after a forgotten recovery's `--keep-tokens` once worked after the next one.
 - A warming gets only about 6% of a link beside one other team.
 - `wakes_go_back_to_the_lost_leader` failed once on a debug build, and passed four times on release builds.
