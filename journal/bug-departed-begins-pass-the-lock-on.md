@@ -13,5 +13,7 @@ The real driver began ten transactions a second through HAProxy, while another p
 With one query before each transaction, none of 300 committed in each of three runs. With the fix, 274, 274 and 275 did.
 
 **Open.** A stream with temporary objects needs its connection, so its `BEGIN` keeps its turn. So does that of a client that [gets no probes](bug-timed-out-writes-keep-the-lock-behind-haproxy.md).
+In one run each, none of 300 committed with a temporary table, or through `@libsql/client` with a time-out in its `fetch`. With `option abortonclose`, 280 did.
+No fix has been tried for these. Probing `@libsql/client` would take the status from its failures, and its `BEGIN` comes with other statements.
 
-**Tests.** `failed_requests::serverless_losses::a_begin_gives_up_its_turn_if_another_left_after_about_as_long_a_wait`, and `so_does_one_on_a_stream_that_has_been_used_and_it_keeps_its_settings`.
+**Tests.** `failed_requests::serverless_losses::a_begin_gives_up_its_turn_if_another_left_after_about_as_long_a_wait`, and `so_does_one_on_a_stream_that_has_been_used_and_it_keeps_its_settings`. `so_does_one_on_a_stream_with_a_temporary_table` is expected to fail.

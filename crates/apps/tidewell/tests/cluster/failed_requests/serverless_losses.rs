@@ -103,6 +103,13 @@ async fn so_does_one_on_a_stream_that_has_been_used_and_it_keeps_its_settings() 
     assert_eq!(setting, "1");
 }
 
+/// An open bug. Its stream needs its connection, so its `BEGIN` can't be sent twice.
+#[tokio::test]
+#[should_panic(expected = "it has kept its turn")]
+async fn so_does_one_on_a_stream_with_a_temporary_table() {
+    gives_up_its_turn(Some("CREATE TEMP TABLE own (x)")).await;
+}
+
 /// The second client stands for one whose hang-up a proxy has not yet passed on. Gives its `recursive_triggers`.
 async fn gives_up_its_turn(earlier: Option<&str>) -> Value {
     let (cluster, _) = shop(&["--node-option", "gateway=--public-url=https://db.example.com"]).await;
@@ -117,7 +124,7 @@ async fn gives_up_its_turn(earlier: Option<&str>) -> Value {
         Some(sql) => send(&Value::Null, sql).await.json::<Value>().await.unwrap()["baton"].take(),
         None => Value::Null,
     };
-    let begin = async || send(&baton, "BEGIN IMMEDIATE").await;
+    let begin = async || send(&Value::Null, "BEGIN IMMEDIATE").await;
     let mut holder = Driver::after(&api, &[]).await;
     tokio::spawn(async move { holder.exec(&format!("BEGIN IMMEDIATE; {ENDLESS}")).await });
     eventually("it has the lock", async || running(&api).await.iter().any(|it| it["holds_lock"] == true))
@@ -127,7 +134,7 @@ async fn gives_up_its_turn(earlier: Option<&str>) -> Value {
         tokio::time::sleep(std::time::Duration::from_millis(200)).await;
         drop(gone);
     }
-    let doubtful = begin().await;
+    let doubtful = send(&baton, "BEGIN IMMEDIATE").await;
     tokio::time::sleep(std::time::Duration::from_millis(500)).await;
     let mut next = Driver::after(&api, &[]).await;
     let next = tokio::spawn(async move { next.exec("INSERT INTO t VALUES (1)").await });
