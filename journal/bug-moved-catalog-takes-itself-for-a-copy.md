@@ -1,11 +1,13 @@
-# A catalog that has moved takes itself for a copy (open)
+# A catalog that had moved took itself for a copy
 
-An independent tester found it, while trying to break a fix. A catalog that has moved to new addresses, and not restarted since, takes itself for a copy if it then loses most of its disks.
+An independent tester found it, while trying to break a fix. A catalog that had moved to new addresses, and not restarted since, waited for `--take-over-store` when it then lost most of its disks.
 
-**Cause.** The [guard against copied disks](bug-copied-disks-use-the-clusters-bucket.md) lasts for the life of the process, however long it has served.
+**Cause.** The [guard against copied disks](bug-copied-disks-use-the-clusters-bucket.md) lasted for the life of the process, however long it had served.
 
-No fix has been tried. It could end once the catalog has served.
+A newly founded member set the same flag, since none of its former nodes answered. The scene `a_member_that_was_passed_over_and_then_leads_knows_that_the_catalog_is_behind` found that.
 
-**Test.** `known-issues/moved_catalog_takes_itself_for_a_copy.py` is expected to fail.
+**Fix.** The guard ends once the member has seen the catalog serve. A catalog that serves writes to the backup anyway, so the guard has nothing left to keep from it. Copies that are behind never serve.
 
-A newly founded member set the same flag, since none of its former nodes answered. That is fixed. The scene `a_member_that_was_passed_over_and_then_leads_knows_that_the_catalog_is_behind` found it.
+**Cost.** None.
+
+**Test.** The scene `copied_disks::a_catalog_that_has_moved_and_served_rebuilds_itself_unaided`.

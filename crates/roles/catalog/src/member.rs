@@ -11,6 +11,7 @@ use tidewell_layer_reader::{Store, StoreOptions};
 use tidewell_node::Node;
 use tidewell_node::metrics::{Counter, Family, Gauge};
 use tidewell_wire::catalog::{Answer, CatalogError};
+use tidewell_wire::fleet::FleetVersion;
 use tokio::sync::Notify;
 
 use crate::Options;
@@ -141,6 +142,11 @@ impl Member {
     /// automatic rebuild give up on nodes that are merely late.
     pub fn takes_over_store(&self) -> bool {
         self.options.take_over_store && self.behind.era().is_none()
+    }
+
+    /// Whether this process has seen the catalog serve.
+    pub fn has_served(&self) -> bool {
+        self.node.fleet().version != FleetVersion::default()
     }
 
     /// Ends only if Raft has stopped, as it does when the disk fails.

@@ -1,5 +1,6 @@
 //! Copies of a live cluster's disks are started on other machines, which can reach its nodes or its bucket.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::net::Ipv4Addr;
 use std::sync::Arc;
@@ -10,6 +11,7 @@ use tidewell::node::{Role, serve};
 use tidewell_faults::lab::{LISTEN_PORT, Lab, NodeId, Signal};
 use tidewell_faults::{patiently, sleep_ms};
 use tidewell_kernel::{Machine, Process, Program};
+use tidewell_testkit::eventually;
 
 use crate::lost_copies::start;
 use crate::rebuilds::backup;
@@ -143,5 +145,44 @@ fn start_copies_on_the_bucket(has_gone_on: bool, members_options: &'static [&str
         sleep_ms(90_000).await;
         copies.into_iter().for_each(|copy| copy.kill(Signal::SIGKILL as i32));
         check(keys(lab, "catalog/backup").await != before);
+    });
+}
+
+#[test]
+fn a_catalog_that_has_moved_and_served_rebuilds_itself_unaided() {
+    play_without_detours(&[], async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        api.create("shop").await;
+        backup(lab).await;
+        let moved = ["catalog", "log", "page", "compute"].map(|role| lab.role(role)).concat();
+        moved.iter().for_each(|node| lab.kill(*node));
+        for node in &moved {
+            lab.save_disk(*node).await;
+        }
+        let catalog = Vec::from_iter(lab.role("catalog").into_iter().map(address));
+        let store = format!("{}:{LISTEN_PORT}", lab.nodes[lab.role("store")[0]].ip);
+        let start = |node: NodeId| start_copy_on(lab, node, &catalog, &store, &[]);
+        let running = BTreeMap::from_iter(moved.iter().map(|node| (*node, start(*node))));
+        let kill = |node| running[&node].kill(Signal::SIGKILL as i32);
+        sleep_ms(30_000).await;
+
+        let (members, log) = (lab.role("catalog"), lab.role("log")[0]);
+        running[&members[0]].pause();
+        // The backup takes this death, and the paused member misses it.
+        kill(log);
+        sleep_ms(10_000).await;
+        let mut again = vec![start(log)];
+        members[1..].iter().for_each(|member| kill(*member));
+        sleep_ms(1000).await;
+        for &member in &members[1..] {
+            std::fs::remove_dir_all(lab.dir.join(format!("{}.old", lab.nodes[member].name))).unwrap();
+            again.push(start(member));
+        }
+        let has_rebuilt =
+            async || keys(lab, "catalog/backup").await.iter().any(|key| key.as_ref().contains("/000001-"));
+        assert!(!has_rebuilt().await);
+        running[&members[0]].resume();
+        eventually("it rebuilds itself", has_rebuilt).await;
+        running.values().chain(&again).for_each(|process| process.kill(Signal::SIGKILL as i32));
     });
 }

@@ -58,9 +58,9 @@ pub async fn refuse_if_copied(gate: &Gate) {
 }
 
 /// Due before a catalog that is behind writes to the backup. It never returns if nothing but disks has moved here, and some
-/// catalog has used the store since what they have `decided`.
+/// catalog has used the store since what they have `decided`. Once the catalog has served from here, that was this one.
 pub(super) async fn wait_if_outrun(member: &Member, decided: Progress) {
-    if !member.callers.may_be_copies.load(Relaxed) || member.options.take_over_store {
+    if !member.callers.may_be_copies.load(Relaxed) || member.has_served() || member.options.take_over_store {
         return;
     }
     let next = Progress { index: decided.index + 1, ..decided };
