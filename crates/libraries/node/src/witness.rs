@@ -59,10 +59,11 @@ impl Witness {
 
 impl Node {
     /// Gives whether log nodes on enough machines have put the notes on disk, of those in this `fleet`.
+    ///
+    /// Only the catalog's table tells a node that has left from one that went down in its drain, so both count here.
     pub async fn leave_notes(&self, fleet: impl IntoIterator<Item = &NodeState>, notes: Vec<Note>) -> bool {
-        let has_left = |node: &NodeState| node.is_retired() || node.draining && !node.alive;
         let mut logs =
-            Vec::from_iter(fleet.into_iter().filter(|it| it.info.role == Role::Log && !has_left(it)));
+            Vec::from_iter(fleet.into_iter().filter(|it| it.info.role == Role::Log && !it.is_retired()));
         let machines = BTreeSet::from_iter(logs.iter().map(|node| &node.info.machine));
         let needed = machines.len().min(MACHINES_NEEDED);
         logs.retain(|node| node.alive);

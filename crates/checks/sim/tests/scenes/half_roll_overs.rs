@@ -1,6 +1,7 @@
 //! The catalog comes back to a roll-over that it never recorded, and some of that segment's members are silent.
 
-use serde_json::Value;
+use object_store::ObjectStoreExt;
+use serde_json::{Value, json};
 use tidewell_faults::lab::{Lab, NodeId};
 use tidewell_faults::sleep_ms;
 use tidewell_testkit::{Database, eventually};
@@ -9,8 +10,9 @@ use crate::forgetful_catalog::{serves, start};
 use crate::lost_copies::rows;
 use crate::lost_uploads::back_up;
 use crate::power_cuts::come_back_without;
+use crate::rebuilds::backup;
 use crate::slow_logs::{AWAKE, SMALL, create, members};
-use crate::{api, play_without_detours};
+use crate::{api, keys, play_without_detours};
 
 const OPTIONS: &[&str] = &[AWAKE, "page=--upload-age-ms=600000"];
 const ROWS: u64 = 12;
@@ -205,7 +207,7 @@ fn a_log_node_that_missed_the_end_of_a_segment_keeps_no_sign_of_a_roll_over() {
 }
 
 /// The catalog records two log nodes as draining and dead, in either order. Their writer hears of neither.
-async fn waits_for_nodes_whose_drain_has_not_ended(lab: &Lab, is_drained_first: bool) {
+async fn commit_to_nodes_whose_drain_has_not_ended(lab: &Lab, is_drained_first: bool) -> [NodeId; 2] {
     let prelude = async |two: [NodeId; 2]| {
         let catalog = lab.role("catalog");
         lab.network.cut(&[lab.role("compute"), vec![lab.role("gateway")[0]]].concat(), &catalog);
@@ -221,6 +223,11 @@ async fn waits_for_nodes_whose_drain_has_not_ended(lab: &Lab, is_drained_first: 
     };
     let late = commit_in_half_a_roll_over_after(lab, prelude).await;
     lab.network.heal();
+    late
+}
+
+async fn waits_for_nodes_whose_drain_has_not_ended(lab: &Lab, is_drained_first: bool) {
+    let late = commit_to_nodes_whose_drain_has_not_ended(lab, is_drained_first).await;
     let shop = come_back_without(lab, &late).await;
     has_every_row_once_all_are_back(lab, &shop).await;
 }
@@ -263,5 +270,71 @@ fn a_restarted_catalog_does_not_wait_for_log_nodes_that_went_down_after_their_dr
         drain(lab, two[1]).await;
         start(lab, "catalog").await;
         crate::forgetful_catalog::until_it_serves(lab).await;
+    });
+}
+
+/// No row names the two, since the backup has the database asleep.
+#[test]
+fn a_rebuild_waits_for_log_nodes_that_went_down_before_their_drain() {
+    play_without_detours(OPTIONS, async |scene| {
+        let (lab, catalog) = (&scene.lab, scene.lab.role("catalog"));
+        let shop = create(lab, "shop").await;
+        api(lab, 0).evict("shop").await;
+        let [first, second, third, spare] = lab.role("log")[..] else { panic!("there are four") };
+        let late = [first, second];
+        lab.network.cut(&late, &catalog);
+        sleep_ms(4000).await;
+        for node in late {
+            drain(lab, node).await;
+        }
+        let saved = backup(lab).await;
+        lab.network.heal();
+        for node in late {
+            let path = format!("nodes/{}/drain", lab.nodes[node].name);
+            api(lab, 1).call("DELETE", &path, Value::Null).await.unwrap();
+        }
+        lab.kill(spare);
+        sleep_ms(10_000).await;
+        shop.run("SELECT x FROM t").await;
+        lab.pause(third);
+        for _ in 0..ROWS {
+            shop.run(SMALL).await;
+        }
+        lab.cut_power(&lab.except(&[vec![spare], lab.role("store")].concat()));
+        for key in keys(lab, "catalog/backup").await.iter().filter(|key| !saved.contains(key)) {
+            lab.bucket().delete(key).await.unwrap();
+        }
+        catalog.iter().for_each(|member| lab.wipe(*member));
+        lab.set_rebuilding(true);
+        let shop = come_back_without(lab, &late).await;
+        lab.set_rebuilding(false);
+        has_every_row_once_all_are_back(lab, &shop).await;
+    });
+}
+
+#[test]
+fn a_revocation_is_not_noted_on_one_machine_for_drains_that_never_ended() {
+    play_without_detours(OPTIONS, async |scene| {
+        let (lab, api, catalog) = (&scene.lab, api(&scene.lab, 0), scene.lab.role("catalog"));
+        let team = api.post("teams", json!({"name": "acme"})).await;
+        let team = api.with_token(team["token"].as_str().unwrap());
+        let mut down = lab.role("log");
+        let last = down.pop().unwrap();
+        down.iter().for_each(|node| lab.kill(*node));
+        sleep_ms(4000).await;
+        for node in down {
+            drain(lab, node).await;
+        }
+        sleep_ms(15_000).await;
+        for member in &catalog {
+            lab.save_disk(*member).await;
+        }
+        let is_revoked = api.call("DELETE", "teams/acme/tokens", Value::Null).await.is_ok();
+        lab.cut_power(&lab.except(&lab.role("log")[..3]));
+        catalog.iter().for_each(|member| lab.put_back_disk(*member));
+        come_back_without(lab, &[vec![last], lab.role("store")].concat()).await;
+        sleep_ms(60_000).await;
+        let works = team.call("GET", "databases", Value::Null).await.is_ok();
+        assert!(!(is_revoked && works), "the revoked token works again");
     });
 }

@@ -11,7 +11,7 @@ use tidewell_catalog_state::{Table, read};
 use tidewell_core::{ClusterId, DatabaseId, DiskId, NodeName, Timestamp};
 use tidewell_net::CallError;
 use tidewell_wire::catalog::Command;
-use tidewell_wire::fleet::{FleetVersion, NodeInfo, NodeState, Progress, ReadProgress, Role};
+use tidewell_wire::fleet::{NodeInfo, NodeState, Progress, ReadProgress, Role};
 use tidewell_wire::notes::{Fact, Mark, Note};
 use tidewell_wire::rebuild::{EndEra, ListRows, SealAll, Sealed, Uploaded};
 use tidewell_wire::roster::{ReadRoster, Roster};
@@ -79,13 +79,7 @@ pub struct Census {
 /// Whether the operator has said to go on without what this node had, if it doesn't answer with it. That word is spent once
 /// this process has seen the catalog serve, since a node of that name may have taken commits afterwards.
 pub fn is_given_up(member: &Member, node: &NodeName) -> bool {
-    let has_served = member.node.fleet().version != FleetVersion::default();
-    member.takes_over_store() || !has_served && member.options.rebuild_without.contains(node)
-}
-
-/// It was drained and then stopped, or an earlier rebuild gave it up. It would lose that mark by starting again.
-pub fn has_left(node: &NodeState) -> bool {
-    node.draining && !node.alive
+    member.takes_over_store() || !member.has_served() && member.options.rebuild_without.contains(node)
 }
 
 async fn ask_within<C: Call>(
@@ -134,7 +128,8 @@ impl Census {
         let is_spared = |info: &NodeInfo| {
             logs().filter(|node| node.info.name == info.name).any(|node| {
                 let is_unused = || read::entries_on(table, &info.name, None, 1).is_empty();
-                node.retired_disks.contains(&info.disk) || node.info == *info && has_left(node) && is_unused()
+                node.retired_disks.contains(&info.disk)
+                    || node.info == *info && read::has_left(table, node) && is_unused()
             })
         };
         let (began, mut complained) = (Instant::now(), Instant::now());

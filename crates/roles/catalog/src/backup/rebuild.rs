@@ -329,7 +329,7 @@ impl Rebuild<'_> {
         }
     }
 
-    /// Adds the nodes that the backup lacks. Those that are given up have [left](census::has_left), so that nothing waits for them again.
+    /// Adds the nodes that the backup lacks. Those that are given up have [left](read::has_left), so that nothing waits for them again.
     /// No compute or page server is alive until it has started again.
     fn record_nodes(&mut self, census: &Census, backed_up: &[NodeState]) {
         let is_new = |name| backed_up.iter().all(|node| node.info.name != name);

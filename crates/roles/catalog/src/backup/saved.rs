@@ -11,7 +11,7 @@ use tidewell_catalog_state::backup::Musts;
 use tidewell_catalog_state::{read, stops};
 use tidewell_core::Timestamp;
 use tidewell_wire::catalog::{Answer, CatalogError};
-use tidewell_wire::fleet::{Progress, Role};
+use tidewell_wire::fleet::{NodeState, Progress, Role};
 use tidewell_wire::notes::{Fact, Mark, Note};
 use tidewell_wire::rebuild::BackupReach;
 use tidewell_wire::version::Version;
@@ -67,13 +67,26 @@ pub async fn catch_up(member: &Member) -> Answer<()> {
     }
 }
 
+/// The log nodes that a restart or a rebuild would ask.
+fn witnesses(leader: &Leader) -> Vec<NodeState> {
+    let has_left = |node: &NodeState| {
+        let state = &leader.member.state;
+        state.read(|table| {
+            read::node(table, &node.info.name).is_some_and(|it| read::has_left(table, &it.state))
+        })
+    };
+    let mut logs = leader.nodes(Role::Log);
+    logs.retain(|node| node.alive || !has_left(node));
+    logs
+}
+
 /// Has the log nodes note every change so far, without waiting for the store. Gives the latest fence.
 pub async fn witness(leader: &Leader) -> Answer<Timestamp> {
     let Member { barrier, state, node, .. } = &*leader.member;
     barrier.pass().await?;
     let fence = state.read(stops::fence);
     let note = Mark::Heard.at(Progress { era: leader.era, index: state.applied_index() });
-    let is_noted = node.leave_notes(&leader.nodes(Role::Log), vec![note]).await;
+    let is_noted = node.leave_notes(&witnesses(leader), vec![note]).await;
     is_noted.then_some(fence).ok_or(CatalogError::NotesStalled)
 }
 
@@ -92,7 +105,7 @@ pub(super) async fn note(leader: &Leader) -> ! {
         let note = |(&(id, decision), &progress)| Note { progress, fact: Fact::Changed(id, decision) };
         let notes = Vec::from_iter(musts.notes().into_iter().chain(decisions.iter().map(note)));
         let has_news = musts != noted || !decisions.is_empty();
-        if has_news && !node.leave_notes(&leader.nodes(Role::Log), notes).await {
+        if has_news && !node.leave_notes(&witnesses(leader), notes).await {
             sleep(NOTE_PAUSE).await;
             continue;
         }

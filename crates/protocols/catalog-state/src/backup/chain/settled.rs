@@ -58,11 +58,7 @@ impl Canvass {
         let known: Vec<_> = read::nodes(table).into_iter().map(|record| record.state).collect();
         let logs = || known.iter().filter(|node| node.info.role == Role::Log && !node.is_retired());
         let asked = || read.iter().chain(unread.iter().map(|(node, _)| node));
-        // A rebuild has a rule of its own for which drained nodes it asks.
-        let is_excused = |node: &NodeState| {
-            read::has_left(table, node)
-                || node.draining && !node.alive && asked().all(|it| it.name != node.info.name)
-        };
+        let is_excused = |node: &NodeState| read::has_left(table, node);
         let in_use = logs().filter(|node| !is_excused(node));
         let is_old = |disk| stamp(disk).is_some_and(|stamp| stamp < read::stamp(table, disk));
         let is_changed = |old: &NodeInfo| asked().all(|node| node.disk != old.disk) || is_old(old.disk);

@@ -4,7 +4,7 @@ use tidewell_catalog_state::{Table, read};
 use tidewell_wire::fleet::{FleetVersion, NodeInfo, NodeState};
 use tidewell_wire::roster::Enrolment;
 
-use super::{Census, has_left};
+use super::Census;
 
 impl Census {
     /// Each entry that is later than the backup's record of its node, with that record.
@@ -31,7 +31,8 @@ impl Census {
         self.departed.clear();
         for (Enrolment { state, .. }, known) in self.later_than(table) {
             let is_new_disk = known.as_ref().is_none_or(|known| known.info.disk != state.info.disk);
-            let is_back = known.as_ref().is_some_and(|known| has_left(known) && known.info != state.info);
+            let is_back =
+                known.as_ref().is_some_and(|known| read::has_left(table, known) && known.info != state.info);
             let present = self.nodes.get(&state.info.name);
             let has_called = present != known.as_ref().map(|known| &known.info)
                 && !present.is_some_and(|caller| state.has_replaced(caller));
