@@ -2,7 +2,7 @@
 
 use futures::future::join_all;
 use serde_json::json;
-use tidewell_faults::sleep_ms;
+use tidewell_faults::{patiently, sleep_ms};
 use tidewell_testkit::eventually;
 
 use crate::{api, play, play_without_detours};
@@ -93,5 +93,28 @@ fn outlives_a_full_disk(role: &'static str) {
         let log =
             std::fs::read_to_string(lab.dir.join(format!("logs/{}.log", lab.nodes[node].name))).unwrap();
         assert!(log.contains("No space left"), "no write has failed");
+    });
+}
+
+/// The others have a later vote, which it saves before Raft starts.
+#[test]
+fn a_catalog_member_outlives_a_disk_that_fills_as_it_starts() {
+    play_without_detours(&[], async |scene| {
+        let (lab, api, members) = (&scene.lab, api(&scene.lab, 0), scene.lab.role("catalog"));
+        for delay_ms in 0..24 {
+            let node = patiently(|| lab.leader_among(&members)).await.unwrap();
+            lab.kill(node);
+            if delay_ms % 2 == 0 {
+                lab.wipe(node);
+            }
+            sleep_ms(5000).await;
+            lab.start_node(node).await;
+            sleep_ms(delay_ms / 2).await;
+            lab.fill_disk(node);
+            sleep_ms(2000).await;
+            lab.mend_disk(node);
+            sleep_ms(10_000).await;
+            assert!(api.healthy(Some(&lab.nodes[node].name)).await, "a disk that filled has ended the node");
+        }
     });
 }

@@ -116,15 +116,24 @@ impl LogStore {
     }
 
     fn queue(&self, writes: Vec<Write>, done: Done) -> io::Result<()> {
-        self.writes.send((writes, done)).map_err(|_| io::Error::other("an earlier write to the log failed"))
+        self.writes.send((writes, done)).map_err(|_| io::Error::other("the log's thread has ended"))
+    }
+
+    async fn sync(&self, writes: Vec<Write>) -> io::Result<()> {
+        let (done, result) = oneshot::channel();
+        self.queue(writes, Box::new(|result| drop(done.send(result))))?;
+        result.await.or_io()?
     }
 
     async fn write(&self, write: Write) -> io::Result<()> {
-        let (done, result) = oneshot::channel();
-        self.queue(vec![write.clone()], Box::new(|result| drop(done.send(result))))?;
-        result.await.or_io()??;
+        self.sync(vec![write.clone()]).await?;
         self.log.lock().apply(&write);
         Ok(())
+    }
+
+    /// Gives the disk's own error if a write has failed, of which Raft keeps only the text.
+    pub async fn check(&self) -> io::Result<()> {
+        self.sync(Vec::new()).await
     }
 }
 
@@ -147,12 +156,19 @@ fn write_all(
             syncs.took.note(began.elapsed());
             syncs.under_way_since = None;
         }
-        let result = result.map_err(|error| error.to_string());
-        done.into_iter().for_each(|done| done(result.clone().map_err(io::Error::other)));
-        if result.is_err() {
-            return;
+        if let Err(fault) = result {
+            let later = queue.iter().map(|(_, done)| done);
+            return done.into_iter().chain(later).for_each(|done| done(Err(copy_of(&fault))));
         }
+        done.into_iter().for_each(|done| done(Ok(())));
     }
+}
+
+/// Keeps what tells a fault that may pass from damage.
+fn copy_of(fault: &io::Error) -> io::Error {
+    fault
+        .raw_os_error()
+        .map_or_else(|| io::Error::new(fault.kind(), fault.to_string()), io::Error::from_raw_os_error)
 }
 
 fn decode(entry: &Bytes) -> io::Result<Entry> {

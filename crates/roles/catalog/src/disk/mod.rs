@@ -43,7 +43,7 @@ const UNAPPLIED_BYTES_MAX: u64 = 2 << 20;
 
 fn open(folder: &Path, name: &str, cache_bytes: usize) -> io::Result<Database> {
     let path = folder.join(name);
-    tidewell_node::create_atomically(&path, |draft| Database::create(draft).map(drop).or_io())?;
+    tidewell_node::create_atomically(&path, |draft| Database::create(draft).map(drop).map_err(cause))?;
     // The check below follows the tree a page at a time, which from a cold disk is several times slower than this.
     io::copy(&mut io::BufReader::with_capacity(1 << 20, std::fs::File::open(&path)?), &mut io::sink())?;
     let file = checked::CheckedFile::new(paced::PacedFile::open(&path)?);

@@ -298,7 +298,11 @@ impl Gate {
         *self.floor.lock() = Some(round.floor());
         let (config, peers) = (Arc::new(super::config().validate()?), Peers::of(self));
         let _starting = self.starting.lock().await;
-        let raft = Raft::new(id, config, peers, self.log.clone(), self.state.clone()).await?;
+        let raft = Raft::new(id, config, peers, self.log.clone(), self.state.clone()).await;
+        if raft.is_err() {
+            self.log.check().await?;
+        }
+        let raft = raft?;
         Ok(self.raft.get_or_init(|| raft).clone())
     }
 
