@@ -1,4 +1,4 @@
-# A restarted catalog forgets that a log node has come back
+# A restarted catalog forgets that a log node has come back (open)
 
 A developer found it, while looking for other routes to [an unfinished drain](bug-fence-passes-over-an-unfinished-drain.md).
 
@@ -10,8 +10,10 @@ A developer found it, while looking for other routes to [an unfinished drain](bu
 
 **Why it is safe.** A catalog that has the command waits for the node. One that lacks it hears all other machines but one, so it finds a note and is rebuilt.
 
-**Left.** Each of these leaves the old gap of about a second: a change of leader during that wait, an arrival while fewer than two log machines run, and a store that is down when only the backup knows.
+A change of leader once ended that wait. A new leader now holds back, in the same way, each log node that its table has as down.
+
+**Left.** Two cases leave the old gap, until the backup or a second machine has heard: an arrival while fewer than two log machines run, and a store that is down when only the backup knows. In both, no second machine of the old table can take a note, and a restarted catalog may do without any one. To hold the node back until one can would keep new log nodes from a cluster that has lost its others, so that wasn't built.
 
 **Cost.** Such a node takes work one sync later, or 4 s later beside stalled log disks.
 
-**Test.** The scene `a_log_node_takes_no_commit_while_the_catalog_could_forget_that_it_is_back`.
+**Tests.** The scenes `doubtful_wakes::a_log_node_takes_no_commit_while_the_catalog_could_forget_that_it_is_back` and `nor_does_it_once_the_leader_that_held_it_back_is_gone`. `nor_do_two_that_come_back_beside_a_single_log_machine` is expected to fail.

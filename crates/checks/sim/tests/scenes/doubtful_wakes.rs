@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 use tidewell_faults::lab::{Lab, NodeId};
-use tidewell_faults::sleep_ms;
+use tidewell_faults::{patiently, sleep_ms};
 use tidewell_testkit::Database;
 use tokio::time::{Duration, timeout};
 
@@ -126,5 +126,73 @@ fn a_log_node_takes_no_commit_while_the_catalog_could_forget_that_it_is_back() {
         shop.script(READ).await.ok();
         lab.heal().await;
         assert_eq!(rows(&shop).await, 1 + u64::from(has_committed), "a commit is lost");
+    });
+}
+
+/// Drains and stops these log nodes, and kills the last. The members' disks are saved, and their backup ends here.
+async fn stop_before_a_return(lab: &Lab, returners: &[NodeId]) {
+    for node in returners {
+        api(lab, 0).post(&format!("nodes/{}/drain", lab.nodes[*node].name), Value::Null).await;
+    }
+    sleep_ms(30_000).await;
+    returners.iter().chain(lab.role("log").last()).for_each(|node| lab.kill(*node));
+    sleep_ms(5000).await;
+    for member in lab.role("catalog") {
+        lab.save_disk(member).await;
+    }
+    lab.network.cut(&lab.role("catalog"), &lab.role("store"));
+}
+
+/// Tries a commit without the `paused` log node. The members' disks then go back, and those that are `late` stay down.
+async fn commit_and_forget(lab: &Lab, shop: &Database, paused: NodeId, late: &[NodeId]) {
+    let commit = async {
+        shop.script(READ).await?;
+        lab.pause(paused);
+        shop.script(SMALL).await
+    };
+    let has_committed = matches!(timeout(Duration::from_secs(3), commit).await, Ok(Ok(_)));
+    lab.cut_power(&lab.except(&lab.role("log")[3..]));
+    lab.role("catalog").into_iter().for_each(|member| lab.put_back_disk(member));
+    lab.network.heal();
+    let shop = come_back_without(lab, late).await;
+    sleep_ms(30_000).await;
+    let last = *late.last().unwrap();
+    lab.network.join(&[last], &lab.except(late));
+    lab.start_node(last).await;
+    shop.script(READ).await.ok();
+    lab.heal().await;
+    assert_eq!(rows(&shop).await, 1 + u64::from(has_committed), "a commit is lost");
+}
+
+#[test]
+fn nor_does_it_once_the_leader_that_held_it_back_is_gone() {
+    play_without_detours(OPTIONS, async |scene| {
+        let (lab, catalog) = (&scene.lab, scene.lab.role("catalog"));
+        let [returner, other, third, _] = lab.role("log")[..] else { panic!("there are four") };
+        let shop = shop(lab).await;
+        stop_before_a_return(lab, &[returner]).await;
+        let leader = patiently(|| lab.leader_among(&catalog)).await.unwrap();
+        lab.network.cut(&catalog, &[other, third]);
+        lab.start_node(returner).await;
+        sleep_ms(300).await;
+        lab.kill(leader);
+        commit_and_forget(lab, &shop, third, &[returner, other]).await;
+    });
+}
+
+/// An open bug. The one machine that has a note of their return is the one that a restarted catalog may do without.
+#[test]
+#[should_panic(expected = "a commit is lost")]
+fn nor_do_two_that_come_back_beside_a_single_log_machine() {
+    play_without_detours(OPTIONS, async |scene| {
+        let lab = &scene.lab;
+        let [first, second, single, _] = lab.role("log")[..] else { panic!("there are four") };
+        let shop = shop(lab).await;
+        stop_before_a_return(lab, &[first, second]).await;
+        for node in [first, second] {
+            lab.start_node(node).await;
+        }
+        sleep_ms(1000).await;
+        commit_and_forget(lab, &shop, single, &[first, second, single]).await;
     });
 }

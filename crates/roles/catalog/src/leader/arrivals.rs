@@ -1,7 +1,8 @@
 //! Gives a log node no work while a restarted catalog could forget to ask it.
 //!
 //! The fence doesn't wait for a node that its table lacks, or shows as retired or drained. So such a node's arrival must
-//! reach the [witnesses](crate::raft) first.
+//! reach the [witnesses](crate::raft) first. Meanwhile it is recorded as down, so a new leader holds back every log node
+//! that it finds so.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,7 +34,7 @@ impl Leader {
             || desk.fleet.peers().any(|peer| peer.state.info.role == Role::Log && peer.state.alive);
         if info.role == Role::Log
             && self.member.node.versions().may_use(Version::RELEASE_0_3)
-            && is_unexpected()
+            && (desk.found_down.remove(&info.name) || is_unexpected())
             && has_witnesses()
             && desk.arriving.insert(info.name.clone())
         {

@@ -85,6 +85,8 @@ struct Desk {
     probing: HashSet<NodeName>,
     /// The log nodes whose arrival has yet to reach a witness.
     arriving: HashSet<NodeName>,
+    /// The nodes that were down when this member began to lead, and so may have been arriving.
+    found_down: HashSet<NodeName>,
     /// When each page server may next be asked for a repair's upload.
     next_repair: HashMap<NodeName, tokio::time::Instant>,
     outboxes: HashMap<NodeName, notify::Outbox>,
@@ -136,6 +138,7 @@ async fn lead(member: &Arc<Member>, term: u64) -> anyhow::Result<()> {
         }
     }
     let leader = member.state.watch(|table, departures| {
+        let down = read::nodes(table).into_iter().filter(|it| !it.state.alive);
         let mut desk = Desk {
             fleet: Liveness::new(era, read::nodes(table)),
             placer: Placer::new(read::duty_counts(table)),
@@ -150,6 +153,7 @@ async fn lead(member: &Arc<Member>, term: u64) -> anyhow::Result<()> {
             scanning: None,
             probing: HashSet::new(),
             arriving: HashSet::new(),
+            found_down: down.map(|it| it.state.info.name).collect(),
             next_repair: HashMap::new(),
             outboxes: HashMap::new(),
         };
