@@ -40,9 +40,6 @@ It didn't cover timing, memory, two bad disks at once, `accept-loss`, old bucket
 
 ## Leads
 
-- With `--surges copies`, the simulator's seed 203 failed `NoCrash` near 3843222d: a catalog member ended when its disk filled 4 ms into its start.
-- `census.rs` and `witness.rs` still take a draining node that is down for one that has left.
-- Tokens that were made after a forgotten recovery's `--keep-tokens` once worked after the next one.
 - A warming gets only about 6% of a link beside one other team.
 - `wakes_go_back_to_the_lost_leader` failed once on a debug build, and passed four times on release builds.
 - A table named `pragma_…` fails an import that has defaults to store. A batch of `CREATE TEMP VIEW` and `PRAGMA table_info` is refused.

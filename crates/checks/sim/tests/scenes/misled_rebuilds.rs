@@ -228,3 +228,24 @@ fn a_call_that_its_guard_refused_stays_undone_beyond_a_gap() {
         assert!(count().await <= made, "a revoked token's creation has taken effect");
     });
 }
+
+#[test]
+fn a_token_that_was_made_after_a_forgotten_recovery_had_kept_the_old_ones_is_not_kept() {
+    play_without_detours(&[TAKE_OVER], async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        api.create("shop").await;
+        let (old, objects) = (shop_with_new_token(&api).await, copy(lab).await);
+        let recover_and_keep = async || {
+            recover(lab, &objects, false).await;
+            api.post("rebuild/accept", json!({"tokens": "keep"})).await;
+            eventually("the old token works", async || old.script("SELECT 1").await.is_ok()).await;
+        };
+        recover_and_keep().await;
+        let forgotten = shop_with_new_token(&api).await;
+        forgotten.run("SELECT 1").await;
+        api.call("DELETE", "databases/shop/tokens", Value::Null).await.unwrap();
+        recover_and_keep().await;
+        let refusal = forgotten.script("SELECT 1").await.expect_err("a forgotten recovery's token works");
+        assert_eq!(refusal.status, 401);
+    });
+}

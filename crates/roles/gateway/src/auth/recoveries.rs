@@ -64,10 +64,12 @@ impl Recoveries {
         is_known().then_some(()).ok_or_else(|| Failure::unauthorized(AUTH_JWT_INVALID, message))
     }
 
-    /// The one that a new token with this epoch must name.
+    /// The one that a new token must name: the latest, since keeping old tokens brings an early epoch back.
     pub(super) async fn of(&self, epoch: u32) -> Result<Option<u64>> {
-        let list = if epoch < FIRST_TIMED_EPOCH { Vec::new() } else { self.read().await? };
-        Ok(list.iter().rfind(|it| it.first_epoch <= epoch).map(|it| it.id))
+        let is_final = || self.node.versions().cluster.is_some_and(|it| it.required >= Version::RELEASE_0_3);
+        let may_have_any = self.known.read().as_ref().map_or_else(is_final, |list| !list.is_empty());
+        let list = if may_have_any || epoch >= FIRST_TIMED_EPOCH { self.read().await? } else { Vec::new() };
+        Ok(list.last().map(|it| it.id))
     }
 
     async fn is_record_current(&self) -> bool {
