@@ -31,7 +31,8 @@ impl Inventory {
         router
             .call(move |ReadDiskStamp| std::future::ready(stamped.apply(|state, _| state.stamps.synced())))
             .call(move |AddNotes(notes)| {
-                notes.iter().for_each(|note| server.node.witness.recall(note.progress));
+                let heard = notes.iter().filter(|note| note.progress != Note::UNSAVED);
+                heard.for_each(|note| server.node.witness.recall(note.progress));
                 server.notes.clone().add_for_good(notes)
             })
             .call(move |SealAll| sealed.clone().seal_all())

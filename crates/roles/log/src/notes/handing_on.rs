@@ -1,15 +1,19 @@
-//! Has the notes of decisions outlast the disks that first took them, since the leader sends each only once.
+//! Has the notes of decisions and uploads outlast the disks that first took them, since each is made only once.
 //!
-//! A node gives its own to each log disk that joins, and to two other machines when it is drained.
+//! A node gives its own to each log disk that joins, and to two other machines when it is drained. A drain makes uploads
+//! too, and their notes follow as they are made.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use tidewell_core::{DatabaseId, DiskId};
 use tidewell_node::Node;
 use tidewell_wire::fleet::{Fleet, NodeState, Role};
-use tidewell_wire::notes::{AddNotes, Fact, Mark};
+use tidewell_wire::notes::{AddNotes, Fact, Mark, Note};
+use tidewell_wire::rebuild::Uploaded;
+use tidewell_wire::version::Version;
 use tokio::time::{sleep, timeout};
 
 use super::{Notes, PAUSE};
@@ -20,45 +24,68 @@ fn log_nodes(fleet: &Fleet) -> impl Iterator<Item = &NodeState> {
     fleet.nodes.values().filter(|it| it.info.role == Role::Log)
 }
 
-/// With the mark that stands for the deletions whose notes are overwritten.
-fn decisions(notes: &Notes) -> Option<AddNotes> {
+/// With the marks that stand for those that are overwritten. The decisions come last, so that a full ring keeps them.
+fn lasting(notes: &Notes, node: &Node) -> Vec<Note> {
+    // The release before would take the progress of an unsaved upload for the catalog's.
+    let with_uploads = node.versions().may_use(Version::RELEASE_0_3);
     let mut all = notes.list();
-    all.retain(|note| matches!(note.fact, Fact::Changed(..) | Fact::Mark(Mark::Revoked)));
-    all.iter().any(|note| note.progress != Default::default()).then_some(AddNotes(all))
+    all.retain(|note| match note.fact {
+        Fact::Changed(..) | Fact::Mark(Mark::Revoked) => true,
+        Fact::Uploaded(..) | Fact::Mark(Mark::Overwritten) => with_uploads,
+        Fact::Mark(Mark::Heard | Mark::Changed) | Fact::Created(_) | Fact::Called(..) => false,
+    });
+    all.sort_by_key(|note| (upload_in(note).is_none(), note.progress));
+    if all.iter().any(|note| note.progress != Default::default()) { all } else { Vec::new() }
+}
+
+fn upload_in(note: &Note) -> Option<(DatabaseId, Uploaded)> {
+    if let Fact::Uploaded(database, uploaded) = note.fact { Some((database, uploaded)) } else { None }
 }
 
 pub async fn keep(notes: Arc<Notes>, node: Arc<Node>) {
     let mut fleets = node.watch_fleet();
     let first = fleets.wait_for(|it| !it.nodes.is_empty()).await.expect("the node has the sender").clone();
     let mut disks: HashSet<_> = log_nodes(&first).map(|it| it.info.disk).collect();
-    let mut has_handed_on = false;
+    // The uploads whose notes have been left with others in this drain.
+    let mut handed_on: Option<BTreeSet<_>> = None;
     loop {
         let fleet = fleets.borrow_and_update().clone();
         let (own, others): (Vec<_>, Vec<_>) =
             log_nodes(&fleet).partition(|it| it.info.name == node.info.name);
         let is_draining = own.iter().any(|it| it.draining);
-        has_handed_on &= is_draining;
-        if is_draining && !has_handed_on {
-            has_handed_on = match decisions(&notes) {
-                Some(AddNotes(all)) => node.leave_notes(others.clone(), all).await,
-                None => true,
-            };
+        let mut has_failed = false;
+        if is_draining {
+            let mut due = lasting(&notes, &node);
+            if let Some(handed_on) = &handed_on {
+                due.retain(|note| upload_in(note).is_some_and(|upload| !handed_on.contains(&upload)));
+            }
+            let uploads = Vec::from_iter(due.iter().filter_map(upload_in));
+            has_failed = !due.is_empty() && !node.leave_notes(others.clone(), due).await;
+            if !has_failed {
+                handed_on.get_or_insert_default().extend(uploads);
+            }
+        } else {
+            handed_on = None;
         }
         let newcomers = others.iter().filter(|it| it.alive && !disks.contains(&it.info.disk));
         let gifts = Vec::from_iter(newcomers.map(|it| give(&notes, &node, it)));
         let given = join_all(gifts).await;
         disks.extend(given.iter().flatten());
-        if given.contains(&None) || is_draining && !has_handed_on {
+        if given.contains(&None) || has_failed {
             sleep(PAUSE).await;
-        } else {
-            fleets.changed().await.expect("the node has the sender");
+            continue;
+        }
+        tokio::select! {
+            changed = fleets.changed() => changed.expect("the node has the sender"),
+            () = notes.has_new_uploads.notified(), if is_draining => {}
         }
     }
 }
 
 /// Gives the newcomer's disk, if that now has them.
-async fn give(notes: &Notes, node: &Node, newcomer: &NodeState) -> Option<tidewell_core::DiskId> {
-    if let Some(request) = decisions(notes) {
+async fn give(notes: &Notes, node: &Node, newcomer: &NodeState) -> Option<DiskId> {
+    let request = AddNotes(lasting(notes, node));
+    if !request.0.is_empty() {
         timeout(ANSWER_TIME, node.network.link_to(&newcomer.info).call(&request)).await.ok()?.ok()?.ok()?;
     }
     Some(newcomer.info.disk)

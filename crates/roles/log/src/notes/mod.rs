@@ -39,6 +39,7 @@ pub struct Notes {
     /// Whether the file exists in the sheet's layout. It is locked for each write, so callers who wait together share one.
     is_made: Arc<tokio::sync::Mutex<bool>>,
     awaits_backup: Notify,
+    has_new_uploads: Notify,
 }
 
 impl Notes {
@@ -56,6 +57,7 @@ impl Notes {
             sheet: sheet.into(),
             is_made,
             awaits_backup: Notify::new(),
+            has_new_uploads: Notify::new(),
         }))
     }
 
@@ -107,6 +109,7 @@ impl Notes {
             let note = Note { progress: Note::UNSAVED, fact: Fact::Uploaded(database, uploaded) };
             self.put(note).expect("an upload takes the place of another");
         }
+        self.has_new_uploads.notify_one();
         sleep(GATHERING_TIME).await;
         self.sync().await.ok();
     }

@@ -7,8 +7,8 @@
 //! A cell has 64 bytes, so none crosses a sector. A note starts a cell, and zeros fill its last. The uploads are a ring with a
 //! cell for each recent database. A new one takes the oldest cell that the backup has or, while that is stalled, the
 //! oldest of all, and [`Mark::Overwritten`] then says how far a backup must reach to make up for it. A creation may be the
-//! only copy of its row, so it stays until the backup has it. Decisions on databases share the uploads' ring, and calls
-//! the first half of the creations' cells.
+//! only copy of its row, so it stays until the backup has it, in the first free cells. Decisions on databases share the
+//! uploads' ring, and calls may have half of the creations' cells.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
@@ -61,6 +61,10 @@ pub struct Sheet {
     notes: BTreeMap<usize, Note>,
     uploads: HashMap<DatabaseId, usize>,
     decisions: HashMap<(DatabaseId, Decision), usize>,
+    /// Where each creation or call ends, by its first cell.
+    extents: BTreeMap<usize, usize>,
+    /// How many cells the calls have.
+    call_cells: usize,
     /// The uploads' cells that wait for the backup.
     waiting: BTreeSet<usize>,
     /// Where in the ring the search for a cell starts, so that the oldest goes first.
@@ -105,6 +109,8 @@ impl Sheet {
             notes,
             uploads,
             decisions,
+            extents: BTreeMap::new(),
+            call_cells: 0,
             waiting,
             hand,
             overwritten_unsaved: 0,
@@ -116,7 +122,7 @@ impl Sheet {
         sheet
     }
 
-    /// Takes the notes from a file of another layout, if there is one, and these besides. It has room for every creation.
+    /// Takes the notes from a file of another layout, if there is one, and these besides. It has room for every creation and call.
     ///
     /// It adds no mark. A missing file says nothing of the past, so it proves nothing until a leader has given the marks.
     pub fn lay_out(mut layout: Layout, bytes: &[u8], besides: Vec<Note>) -> Self {
@@ -127,7 +133,7 @@ impl Sheet {
         layout.creations.end =
             layout.creations.end.max(layout.creations.start + cells.next_multiple_of(BLOCK_CELLS));
         let mut sheet = Self::load(layout.clone(), vec![0; layout.bytes()]);
-        notes.into_iter().for_each(|note| sheet.add(note).expect("there is room"));
+        notes.into_iter().for_each(|note| sheet.place(note).expect("there is room"));
         sheet
     }
 
@@ -141,11 +147,24 @@ impl Sheet {
 
     /// Refuses only a creation or a call for which there is no room.
     pub fn add(&mut self, note: Note) -> Result<(), String> {
+        let is_call = matches!(note.fact, Fact::Called(..));
+        let is_in_share = !is_call || 2 * (self.call_cells + cells_of(&note)) <= self.layout.creations.len();
+        is_in_share
+            .then(|| self.place(note))
+            .flatten()
+            .ok_or_else(|| "it has no room for another note".into())
+    }
+
+    fn place(&mut self, note: Note) -> Option<()> {
         if note.progress != Note::UNSAVED && note.progress != Progress::default() {
             self.raise(Mark::Heard, note.progress);
         }
         match &note.fact {
-            Fact::Mark(mark) => self.raise(*mark, note.progress),
+            Fact::Mark(mark) => {
+                // It may be another node's, and later than a backup that is being awaited.
+                self.overwritten_unsaved += u64::from(*mark == Mark::Overwritten);
+                self.raise(*mark, note.progress);
+            }
             Fact::Uploaded(database, uploaded) => self.add_upload(*database, *uploaded, note.progress),
             &Fact::Changed(database, decision) => {
                 let cell =
@@ -159,17 +178,18 @@ impl Sheet {
                 }
             }
             Fact::Created(_) | Fact::Called(..) => {
-                let Range { start, end } = self.layout.creations;
-                let end = if matches!(note.fact, Fact::Called(..)) { start.midpoint(end) } else { end };
-                let last = self.notes.range(start..).next_back();
-                let cell = last.map_or(start, |(cell, note)| cell + cells_of(note));
-                if cell + cells_of(&note) > end {
-                    return Err("it has no room for another note".into());
-                }
+                let cell = self.first_gap(cells_of(&note))?;
                 self.set(cell, Some(note));
             }
         }
-        Ok(())
+        Some(())
+    }
+
+    fn first_gap(&self, cells: usize) -> Option<usize> {
+        let Range { start, end } = self.layout.creations;
+        let mut gaps =
+            [&start].into_iter().chain(self.extents.values()).zip(self.extents.keys().chain([&end]));
+        gaps.find(|(from, to)| **from + cells <= **to).map(|(from, _)| *from)
     }
 
     pub fn have_marks_synced(&mut self) {
@@ -243,6 +263,13 @@ impl Sheet {
         }
         if let Some(Note { fact: Fact::Changed(database, decision), .. }) = note {
             self.decisions.insert((database, decision), cell);
+        }
+        if let (Some(end), Some(Note { fact: Fact::Called(..), .. })) = (self.extents.remove(&cell), &old) {
+            self.call_cells -= end - cell;
+        }
+        if let Some(note) = note.as_ref().filter(|note| note.fact.is_only_copy()) {
+            self.extents.insert(cell, cell + cells_of(note));
+            self.call_cells += if matches!(note.fact, Fact::Called(..)) { cells_of(note) } else { 0 };
         }
         self.notes.extend(note.map(|note| (cell, note)));
         let range = cell * CELL_BYTES..cell * CELL_BYTES + bytes.len();

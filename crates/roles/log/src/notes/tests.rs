@@ -1,4 +1,5 @@
-use tidewell_core::{Format, Position};
+use tidewell_core::{Format, Position, Timestamp};
+use tidewell_wire::audit::{AuditEntry, Author, CallKind};
 use tidewell_wire::notes::Decision;
 use tidewell_wire::row::Row;
 
@@ -107,6 +108,61 @@ async fn creations_stay_until_the_backup_has_them_even_under_a_lower_limit() {
     notes.add(vec![creation(7)]).await.unwrap();
     assert_eq!(creations(&*open(&folder, 4).await), 1);
     assert_eq!(fs::metadata(folder.path().join(FILE)).unwrap().len(), 52 << 10);
+}
+
+fn call(number: u32) -> Note {
+    let entry = AuditEntry {
+        id: (Timestamp(1), number),
+        by: Author::Admin,
+        team: None,
+        database: None,
+        method: "POST".into(),
+        path: format!("/api/v1/databases/{}/tokens", "x".repeat(number as usize % 100)),
+        body: String::new(),
+        status: Some(200),
+    };
+    Note { progress: BACKUP, fact: Fact::Called(entry.into(), CallKind::Routine) }
+}
+
+/// Gives how many it had room for.
+fn fill_with_calls(notes: &Notes) -> usize {
+    (0..).take_while(|number| notes.put(call(*number)).is_ok()).count()
+}
+
+#[tokio::test]
+async fn calls_that_the_backup_has_leave_their_room_though_later_ones_always_wait() {
+    let room = fill_with_calls(&*open(&tempfile::tempdir().unwrap(), 64).await);
+    let folder = tempfile::tempdir().unwrap();
+    let notes = open(&folder, 64).await;
+    for number in 0..3 * room as u32 {
+        let asked_about = notes.sheet.lock().unsaved();
+        notes.put(call(number)).expect("only one other waits");
+        notes.sheet.lock().saved(asked_about, BACKUP);
+    }
+    assert!(fill_with_calls(&notes) >= room - 2);
+    notes.sync().await.unwrap();
+    assert_eq!(open(&folder, 64).await.list(), notes.list());
+}
+
+#[tokio::test]
+async fn calls_leave_room_for_creations_and_stay_under_a_lower_limit() {
+    let folder = tempfile::tempdir().unwrap();
+    let notes = open(&folder, 64).await;
+    let calls = fill_with_calls(&notes);
+    notes.add((0..1000).map(creation).collect()).await.unwrap();
+    let notes = open(&folder, 4).await;
+    assert_eq!(notes.list().iter().filter(|note| note.fact.is_only_copy()).count(), calls + 1000);
+}
+
+#[tokio::test]
+async fn another_nodes_overwritten_upload_needs_a_later_backup() {
+    let notes = open(&tempfile::tempdir().unwrap(), 4).await;
+    let asked_about = notes.sheet.lock().unsaved();
+    notes.put(Mark::Overwritten.at(Note::UNSAVED)).unwrap();
+    notes.sheet.lock().saved(asked_about, BACKUP);
+    assert_eq!(mark(&notes, Mark::Overwritten), Some(Note::UNSAVED));
+    back_up(&notes).await;
+    assert_eq!(mark(&notes, Mark::Overwritten), Some(BACKUP));
 }
 
 #[tokio::test]
