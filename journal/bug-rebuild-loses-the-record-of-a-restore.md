@@ -6,8 +6,12 @@ An independent tester found it. The token worked and the restore stood after a r
 
 **Fix.** Such a call is answered once log nodes on two machines have its entry, and they keep that until the backup does. Waiting for the backup instead would add a write to the store to every new token, and stop them all in an outage.
 
-The same goes for a query on each database, `accept-loss` and `reinstate`. A suspend, a warm-up and a cancellation leave nothing behind, and don't wait. Nor does a call on a node, which must work without a catalog.
+The same goes for a query on each database, `accept-loss` and `reinstate`. A suspend, a warm-up and a cancellation leave nothing behind, and don't wait.
+
+A call on a node must work without a catalog, and may be what mends the notes. So it waits up to half a second for the same, and is answered either way.
+
+**Left.** A rebuild can lose the entry of a call that didn't wait. If suspends left notes, a few thousand of them in an outage of the store would use up the room for new tokens.
 
 **Cost.** Four calls to the catalog, and a sync of the notes on three log nodes. If the store is down and the notes are full, at about 5,000 calls, further ones fail.
 
-**Test.** The scene `lost_decisions::the_record_of_a_token_an_export_and_a_restore_outlasts_a_stalled_backup`.
+**Tests.** The scenes `lost_decisions::the_record_of_a_token_an_export_and_a_restore_outlasts_a_stalled_backup` and `the_record_of_a_drain_outlasts_a_stalled_backup`. `so_does_that_of_a_suspend` is expected to fail.

@@ -5,8 +5,10 @@ use tidewell_faults::lab::Lab;
 use tidewell_faults::sleep_ms;
 use tidewell_testkit::{Api, eventually};
 
+use crate::forgetful_catalog::{start, until_it_serves, was_rebuilt};
 use crate::old_buckets::{copy, recover};
 use crate::rebuilds::{backup, rebuild_from};
+use crate::slow_logs::{AWAKE, members};
 use crate::{api, play_without_detours};
 
 /// The bucket is copied before `calls`, and the operator keeps the tokens after a recovery from that copy.
@@ -188,4 +190,81 @@ fn refused_calls_stay_undone_beyond_a_gap() {
         let names = Vec::from_iter(listed.as_array().unwrap().iter().map(|it| it["name"].to_string()));
         assert_eq!(names.len(), 1, "a refused creation has taken effect: {names:?}");
     });
+}
+
+/// The bucket is copied before a commit, whose upload `replace` must not take along with the log disks.
+fn a_lost_upload_is_named(replace: impl AsyncFnOnce(&Api, &Lab) + Send + 'static) {
+    play_without_detours(&[AWAKE], async move |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        let shop = api.create("shop").await;
+        shop.run("CREATE TABLE t (x)").await;
+        let objects = copy(lab).await;
+        shop.run("INSERT INTO t VALUES (7)").await;
+        replace(&api, lab).await;
+        let report = recover(lab, &objects, true).await;
+        assert_eq!(shop.value("SELECT count(*) FROM t").await, 0);
+        assert!(report.contains("Database shop has lost commits"), "{report}");
+    });
+}
+
+#[test]
+fn the_note_of_an_upload_outlasts_log_disks_that_are_replaced_one_at_a_time() {
+    a_lost_upload_is_named(async |api, lab| {
+        copy(lab).await;
+        for node in lab.role("log") {
+            lab.wipe(node);
+            lab.start_node(node).await;
+            sleep_ms(5000).await;
+            api.wait_until_healthy().await;
+        }
+        // What was handed on is no progress that a restarted catalog could lack.
+        start(lab, "catalog").await;
+        until_it_serves(lab).await;
+        assert!(!was_rebuilt(lab));
+    });
+}
+
+#[test]
+fn so_does_one_that_is_made_while_all_its_log_nodes_drain() {
+    a_lost_upload_is_named(async |api, lab| {
+        let holders = members(lab, "shop").await;
+        for &node in &holders {
+            api.post(&format!("nodes/{}/drain", lab.nodes[node].name), Value::Null).await;
+        }
+        copy(lab).await;
+        holders.iter().for_each(|node| lab.wipe(*node));
+        lab.heal().await;
+        sleep_ms(5000).await;
+    });
+}
+
+/// The catalog is lost as soon as the call has been answered.
+fn the_record_outlasts_the_catalog(path: &'static str) {
+    play_without_detours(&[], async move |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        api.create("shop").await.run("CREATE TABLE t (x)").await;
+        let saved = backup(lab).await;
+        lab.store_faults(json!({"put_error_rate": 1.0, "put_error_keys": "catalog/backup"})).await;
+        api.post(path, Value::Null).await;
+        // Or else the gateway would tell the next catalog.
+        lab.role("gateway").into_iter().for_each(|gateway| lab.kill(gateway));
+        lab.empty_catalog();
+        lab.store_faults(json!({"put_error_rate": 0.0})).await;
+        start(lab, "gateway").await;
+        rebuild_from(lab, &saved).await;
+        let calls = api.get("audit").await.to_string();
+        assert!(calls.contains(path), "the audit log has lost the call");
+    });
+}
+
+#[test]
+fn the_record_of_a_drain_outlasts_a_stalled_backup() {
+    the_record_outlasts_the_catalog("nodes/compute-1/drain");
+}
+
+/// An open bug. Such calls would use up the room that new tokens need in an outage of the store.
+#[test]
+#[should_panic(expected = "the audit log has lost the call")]
+fn so_does_that_of_a_suspend() {
+    the_record_outlasts_the_catalog("databases/shop/suspend");
 }

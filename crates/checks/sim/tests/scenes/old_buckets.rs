@@ -79,6 +79,8 @@ fn a_rebuild_waits_for_log_nodes_that_its_backup_lacks() {
         let (saved, new, shop) = commit_to_newcomers(lab).await;
         lab.empty_catalog();
         new.iter().for_each(|node| lab.kill(*node));
+        // A piece that the last leader had sent would otherwise land after the later ones are deleted, and make a gap.
+        sleep_ms(5000).await;
         for node in [lab.role("compute"), lab.role("page")].concat() {
             lab.restart(node).await;
         }

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Json;
 use axum::body::Body;
@@ -16,6 +17,7 @@ use tidewell_core::Timestamp;
 use tidewell_wire::audit::{AuditEntry, Author, CallKind, ReadAudit};
 use tidewell_wire::catalog::{Command, Lookup};
 use tidewell_wire::keyring::Access;
+use tokio::time::timeout;
 use utoipa::{IntoParams, ToSchema};
 
 use super::extract::{Caller, Query, Time, json_in, page_length, read_body, rfc3339};
@@ -25,6 +27,7 @@ use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
 
 const TEXT_BYTES_MAX: usize = 256;
+const RECORD_PATIENCE: Duration = Duration::from_millis(500);
 
 fn start_of(text: &str) -> String {
     text[..text.floor_char_boundary(TEXT_BYTES_MAX)].to_owned()
@@ -163,6 +166,13 @@ impl Gateway {
                 }
                 _ => Failure::unavailable("the call's audit entry can't be saved"),
             })?;
+            begun.pop();
+        }
+        // Such a call may be what mends the catalog or the notes, so it neither fails for its record nor waits long.
+        if let Some(entry) = begun.last().filter(|_| cost.is_none() && response.status().is_success())
+            && let Ok(Ok(())) =
+                timeout(RECORD_PATIENCE, Box::pin(self.record_durably(entry.clone(), kind))).await
+        {
             begun.pop();
         }
         Ok(response)
