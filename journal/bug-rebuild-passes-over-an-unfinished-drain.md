@@ -14,3 +14,5 @@ A developer found it, while looking for other routes to [the same mistake in the
 **Cost.** A rebuild waits for two such machines until they are back or named in `--rebuild-without`. If they leave one log machine running, a change that must be noted gets `OUTCOME_UNKNOWN` until one is back or retired. Beside one running log machine and others that have left, a new token waits for the backup.
 
 **Tests.** The scenes `half_roll_overs::a_rebuild_waits_for_log_nodes_that_went_down_before_their_drain` and `a_revocation_is_not_noted_on_one_machine_for_drains_that_never_ended`.
+
+`a_rebuild_does_not_wait_for_log_nodes_that_were_drained_and_stopped` stopped its nodes as soon as their drains began, which is this bug's case. It now waits until each shows no databases, as the manual says to.

@@ -6,7 +6,7 @@ An independent test of the operator's tools found it.
 
 **Cause.** Such nodes stay in the table with disks that aren't retired, and each counted as an unread machine.
 
-**Fix.** A node that is draining and dead, and that no row names, isn't waited for. A rebuild marks the log nodes that it gives up in the same way, which unlike
+**Fix.** A node that stopped [after its drain had ended](bug-rebuild-passes-over-an-unfinished-drain.md), and that no row names, isn't waited for. A rebuild marks the log nodes that it gives up in the same way, which unlike
 retirement ends when they start again.
 
 **Cost.** None.

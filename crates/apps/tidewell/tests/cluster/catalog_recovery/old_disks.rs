@@ -151,13 +151,14 @@ async fn a_rebuild_does_not_wait_for_log_nodes_that_were_drained_and_stopped() {
     let mut cluster = start(&["--log-nodes", "6"]).await;
     let api = cluster.api();
     for name in ["log-5", "log-6"] {
-        api.post(&format!("nodes/{name}/drain"), Value::Null).await;
-        cluster.terminate(name).await;
-        eventually("it is known to be dead", async || {
+        let shows = async |field: &str, value: Value| {
             let nodes = api.get("nodes").await["nodes"].take();
-            nodes.as_array().unwrap().iter().any(|node| node["name"] == name && node["alive"] == false)
-        })
-        .await;
+            nodes.as_array().unwrap().iter().any(|node| node["name"] == name && node[field] == value)
+        };
+        api.post(&format!("nodes/{name}/drain"), Value::Null).await;
+        eventually("its drain has ended", async || shows("databases", 0.into()).await).await;
+        cluster.terminate(name).await;
+        eventually("it is known to be dead", async || shows("alive", false.into()).await).await;
     }
     create(&api, "shop").await;
     backup(&cluster).await;
