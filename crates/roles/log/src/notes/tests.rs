@@ -156,7 +156,8 @@ async fn calls_leave_room_for_creations_and_stay_under_a_lower_limit() {
 
 #[tokio::test]
 async fn another_nodes_overwritten_upload_needs_a_later_backup() {
-    let notes = open(&tempfile::tempdir().unwrap(), 4).await;
+    let folder = tempfile::tempdir().unwrap();
+    let notes = open(&folder, 4).await;
     let asked_about = notes.sheet.lock().unsaved();
     notes.put(Mark::Overwritten.at(Note::UNSAVED)).unwrap();
     notes.sheet.lock().saved(asked_about, BACKUP);
