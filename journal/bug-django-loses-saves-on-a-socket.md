@@ -4,7 +4,7 @@ An independent tester found it, by following the manual. With a `ws://` URL, eac
 
 **Cause.** The backend leaves `libsql-client` in the mode in which it adds `BEGIN ` before a write, and Django believes in autocommit. That driver also takes `ROLLBACK TO` for the transaction's end, and then sends no `COMMIT`.
 
-**Fix.** The gateway knows the backend by the two PRAGMAs that start its stream. There it refuses the driver's `BEGIN ` and Django's `ROLLBACK TO`, and points to the manual, whose ten lines of a subclass mend both in the client.
+**Fix.** The gateway knows the backend by the two PRAGMAs that start its stream. There it refuses the driver's `BEGIN ` and Django's `ROLLBACK TO`, and points to the manual, whose subclass mends both in the client.
 Ignoring that `BEGIN` would need no subclass, but Django leaves the same `BEGIN` to the driver when its autocommit is off, and its rollbacks would then undo nothing.
 
 **Cost.** Without the subclass, a program with autocommit off is refused too, and an inner block's exception is replaced by the refusal. `libsql-client` without Django is not guarded.

@@ -70,6 +70,29 @@ def by_hand():
     transaction.commit()
 
 
+def by_hand_after_a_block():
+    transaction.set_autocommit(False)
+    with suppress(KeyError):
+        raises()
+    with transaction.atomic():
+        debit()
+    debit()
+    transaction.rollback()
+    Account.objects.create(n=2)
+    transaction.commit()
+
+
+def fails_to_commit():
+    execute(
+        "CREATE TABLE tags (account REFERENCES accounts DEFERRABLE INITIALLY DEFERRED)"
+    )
+    for _ in range(2):
+        with suppress(Exception), transaction.atomic():
+            debit()
+            execute("INSERT INTO tags VALUES (9)")
+    saves()
+
+
 def saves_by_key():
     with transaction.atomic():
         Account(pk=3, n=2).save()

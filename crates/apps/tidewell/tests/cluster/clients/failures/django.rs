@@ -42,6 +42,8 @@ async fn the_manuals_backend_makes_it_work_as_on_a_file() {
         ("raises", "KeyError", 0),
         ("conflicts", "IntegrityError", 0),
         ("by_hand", "", 2),
+        ("by_hand_after_a_block", "", 2),
+        ("fails_to_commit", "", 12),
         ("saves_by_key", "", 2),
         ("text", "NaN", 0),
     ] {
