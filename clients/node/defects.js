@@ -38,6 +38,18 @@ const programs = {
     await loseAQuery();
     await db.run("INSERT INTO hits VALUES (last_insert_rowid())");
   },
+  async older() {
+    await db.run("INSERT INTO notes VALUES (7)");
+    const send = globalThis.fetch;
+    globalThis.fetch = async (...request) => {
+      await (await send(...request)).text();
+      throw new TypeError("fetch failed");
+    };
+    await db.run("INSERT INTO notes VALUES (8)").catch(() => {});
+    globalThis.fetch = send;
+    await db.run("INSERT INTO hits VALUES (last_insert_rowid())");
+    return String((await db.get("SELECT count(*) AS n FROM notes WHERE rowid IN (7, 8)")).n);
+  },
   async keys() {
     await db.exec(TAGS);
     await createLibsqlClient({ url, authToken }).execute("PRAGMA foreign_keys = OFF");

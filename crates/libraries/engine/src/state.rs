@@ -67,11 +67,17 @@ pub(crate) struct Counters {
 }
 
 impl SessionState {
-    /// What a stream must not lose unawares, if it has any such: its lasting PRAGMAs, its counters, and that it has
-    /// temporary objects.
+    /// What a stream must not lose unawares, if it has any such: its lasting PRAGMAs, and that it has temporary objects.
+    /// Its counters are left out, since a request whose answer was lost may have changed them.
     pub fn into_lasting(mut self) -> Option<Self> {
         self.pragmas.remove("defer_foreign_keys");
-        let lasting = Self { stored_sql: BTreeMap::new(), in_transaction: false, own_commits: 0, ..self };
+        let lasting = Self {
+            stored_sql: BTreeMap::new(),
+            counters: Counters::default(),
+            in_transaction: false,
+            own_commits: 0,
+            ..self
+        };
         (lasting != Self::default()).then_some(lasting)
     }
 

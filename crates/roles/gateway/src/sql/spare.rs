@@ -1,6 +1,6 @@
 //! The spare baton in the URL of a client that forgets its baton.
 //!
-//! Such a client's next stream would lack its PRAGMAs and its last rowid, and would reach permanent tables in place of its
+//! Such a client's next stream would lack its PRAGMAs, and would reach permanent tables in place of its
 //! temporary ones. So while a stream has any, its `base_url` holds a baton with just those, for a request without one.
 
 use bytes::Bytes;
@@ -15,7 +15,7 @@ use super::stranded::starts_a_stream;
 use crate::gateway::Gateway;
 
 pub const PREFIX: &str = "settings-";
-/// Starts a spare that has no settings. A client keeps its URL for good, so this kind lapses with its secret.
+/// Starts a spare that holds only a wish for foreign keys. A client keeps its URL for good, so this kind lapses with its secret.
 const LAPSING: &str = "counts.";
 const NULL: &[u8] = b"null";
 
