@@ -152,6 +152,10 @@ impl Unused {
     fn follow(&mut self, script: &str) {
         for sql in sql::statements(script) {
             let kind = Kind::of(sql);
+            // It exists already, so this creates nothing.
+            if kind == Kind::Other && hiding::created(sql).is_some_and(|name| self.left.has(&name)) {
+                continue;
+            }
             self.left.follow(sql, kind);
             match (Assignment::parse(sql), kind) {
                 (Some(Assignment { name, .. }), _) if pragmas::default(&name).is_some() => {

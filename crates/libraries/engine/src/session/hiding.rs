@@ -44,6 +44,10 @@ impl Left {
         self.names.is_empty()
     }
 
+    pub fn has(&self, name: &str) -> bool {
+        self.names.contains(name)
+    }
+
     pub fn follow(&mut self, sql: &str, kind: Kind) {
         match kind {
             Kind::Commit => self.are_uncommitted = false,
@@ -76,7 +80,7 @@ impl Request<'_> {
             _ => None,
         });
         let Some(name) = name else { return Ok(()) };
-        if !self.unused()?.is_some_and(|unused| unused.left.names.contains(&name)) {
+        if !self.unused()?.is_some_and(|unused| unused.left.has(&name)) {
             return Ok(());
         }
         let error = match self.describe(&format!("SELECT 1 FROM main.{}", quoted(&name))) {

@@ -228,6 +228,8 @@ async fn a_temporary_object_is_refused_if_its_stream_closes_behind_it() {
         (&format!("{trigger}; SELECT * FROM t"), 1),
         (&format!("{trigger}; DELETE FROM t"), 0),
         ("CREATE TEMP TABLE own (x)", 1),
+        ("CREATE TEMP TABLE own (x); SELECT * FROM own; CREATE TEMP TABLE IF NOT EXISTS own (x)", 0),
+        ("CREATE TEMP TABLE own (x); DROP TABLE own; CREATE TEMP TABLE own (x)", 1),
         ("CREATE TEMP TABLE own (x); SELECT * FROM own", 0),
         ("CREATE TEMP TABLE t (x); DROP TABLE t", 0),
         ("CREATE TABLE temp (x)", 0),
