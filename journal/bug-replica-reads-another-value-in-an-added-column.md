@@ -8,8 +8,8 @@ An independent tester found it. In older rows, a replica read another value than
 
 Respelling the default would need no rewrite, but tools compare a table's definition with their own.
 
-**Cost.** Such a statement rewrites its table, within the limits of a transaction. It is refused if that would fire a temporary trigger, or [change a stored column](bug-added-column-changes-other-values.md). A quoted default or a numeric type avoids both. A rewrite of over 16 MB also [stops `libsql-experimental`'s replicas for good](bug-sqlalchemys-replica-stops-after-a-few-writes.md), as a trial with 20 MB of rows showed.
+**Cost.** Such a statement rewrites its table, within the limits of a transaction. It is refused if that would fire a temporary trigger, or [change another value](bug-stored-default-converts-other-columns.md). A quoted default or a numeric type avoids both. A rewrite of over 16 MB also [stops `libsql-experimental`'s replicas for good](bug-sqlalchemys-replica-stops-after-a-few-writes.md), as a trial with 20 MB of rows showed.
 
-**Open.** Rows stay as they are if the column was added before 0.3.0, or if an imported table has a stored column. `UPDATE t SET c = c` mends them. The server can't do that unasked: it would be a commit that no client made, perhaps past a size limit. Nor can it change just a replica's pages: longer rows split them, and no later commit's pages would fit.
+**Open.** Rows stay as they are if the column was added before 0.3.0, or if an import can't rewrite them. `UPDATE t SET c = c` mends them, but also converts any value that doesn't fit its column's type. The server can't do that unasked: it would be a commit that no client made, perhaps past a size limit. Nor can it change just a replica's pages: longer rows split them, and no later commit's pages would fit.
 
-**Tests.** The engine's `added_columns::*`, and `added_columns::nor_does_an_import_of_a_newer_file` in those of transfers. The case `stored` of `known-issues/replica_reads_another_value_in_an_added_column.py` is expected to fail.
+**Tests.** The engine's `added_columns::*`, and `added_columns::nor_does_an_import_of_a_newer_file` in those of transfers. The case `retyped` of `known-issues/replica_reads_another_value_in_an_added_column.py` is expected to fail.

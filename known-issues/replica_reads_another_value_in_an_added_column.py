@@ -1,29 +1,32 @@
 """An embedded replica reads other values than its database in rows that lack an added column.
 
-`stored` imports a file from SQLite 3.55. Its table has a stored column, and got `fee TEXT DEFAULT 0.00` and
-`weight DEFAULT 1.0` after its row. An import can't write those values into such a table, and libSQL reads the defaults
+`retyped` imports a file from SQLite 3.55. Its table got `fee TEXT DEFAULT 0.00` and `weight DEFAULT 1.0` after its row, which
+has a text in an integer column. An import can't store those values without converting that, and libSQL reads the defaults
 otherwise. A column that was added before 0.3.0 is in the same state.
 
 Now: `fee, weight / 2` is '0.0' and 0.5 on the server, and '0.00' and 0 on the replica.
 Right: the two agree.
-`control` has no stored column, and in `added` the server adds the columns. It needs: pip install libsql==0.1.11
+`control` has no such text, and in `added` the server adds the columns. It needs: pip install libsql==0.1.11
 """
 
 from lab.outcome import arguments
 from lab.sync import Copy, judge, need_libsql, url_of
 
-a = arguments(["stored", "added", "control"], ["stored"])
+a = arguments(["retyped", "added", "control"], ["retyped"])
 need_libsql()
 READ = "SELECT fee, weight / 2 FROM orders"
 
 
 def case(C, name):
     statements = [
-        f"CREATE TABLE orders (id INTEGER PRIMARY KEY{', twice AS (id * 2) STORED' * (name == 'stored')})",
-        "INSERT INTO orders VALUES (1)",
+        "CREATE TABLE orders (code CLOB)",
+        "INSERT INTO orders VALUES ('007')",
         "ALTER TABLE orders ADD fee TEXT DEFAULT 0.00",
         "ALTER TABLE orders ADD weight DEFAULT 1.0",
     ]
+    if name == "retyped":
+        respell = "UPDATE sqlite_schema SET sql = replace(sql, 'CLOB', 'INTEGER')"
+        statements += ["PRAGMA writable_schema = ON", respell]
     if name == "added":
         C.create(name, *statements)
     else:

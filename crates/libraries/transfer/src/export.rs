@@ -12,8 +12,8 @@ use tidewell_layer_reader::{Head, Store};
 use tidewell_layer_writer::{Audit, Spool, to_spool};
 
 use crate::file::{
-    Leftovers, Pages, VectorIndexes, Verified, empty_database, may_have_remnants, normalize, remove_remnants,
-    schema_rows, store_own_values,
+    Leftovers, OwnValues, Pages, VectorIndexes, Verified, empty_database, may_have_remnants, normalize,
+    note_reader, remove_remnants, schema_rows, store_own_values,
 };
 use crate::{Error, in_parallel, resolve, run_sql, walk, work, work_alone};
 
@@ -80,7 +80,7 @@ pub async fn export(
     };
     set_vector_indexes_aside(&spool, page_count, temp_dir).await?;
     let (edited, folder) = (spool.clone(), temp_dir.to_owned());
-    run_sql(async move { store_own_values(edited, &folder).await }).await?;
+    let values = run_sql(async move { store_own_values(edited, &folder).await }).await?;
     let (page_count, leftovers) = forget(&spool, spool.page_count(), temp_dir).await?;
     let leftovers = Arc::new(leftovers);
     let chunk_pages = CHUNK_BYTES / page_bytes;
@@ -96,6 +96,10 @@ pub async fn export(
             if first == 1 {
                 normalize(&mut chunk, page_count);
                 Digits::of_stored(&chunk).mark_file(&mut chunk);
+                // The header may now name an older SQLite, whose reading of those rows an import would keep.
+                if values == OwnValues::Left {
+                    note_reader(&mut chunk, rusqlite::version_number() as u32);
+                }
             }
             Ok(chunk.into())
         })

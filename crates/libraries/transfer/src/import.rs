@@ -15,7 +15,7 @@ use tidewell_layer_writer::{Import, Spool};
 use tokio::task::JoinSet;
 
 use crate::file::{
-    HEADER_BYTES, Header, Pages, Reader, is_r_tree, normalize, remove_remnants, schema_rows,
+    HEADER_BYTES, Header, OwnValues, Pages, Reader, is_r_tree, normalize, remove_remnants, schema_rows,
     store_added_columns, store_own_values, take_reader,
 };
 use crate::{Error, THREADS_MAX, resolve, run_sql, survey, walk, work};
@@ -75,7 +75,7 @@ pub async fn import(
     let (edited, folder) = (spool.clone(), temp_dir.to_owned());
     let store_values = async move {
         Ok(store_added_columns(edited.clone(), reader, &folder).await?
-            | store_own_values(edited, &folder).await?)
+            | (store_own_values(edited, &folder).await? != OwnValues::NoneLacking))
     };
     if run_sql(store_values).await? {
         (verified, doubts) = walk(&spool, spool.page_count()).await?;

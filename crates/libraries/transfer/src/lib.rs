@@ -23,7 +23,7 @@ pub use export::{Export, check, export};
 use file::Doubts;
 pub use file::{
     LIBSQLS_VECTOR_TABLE, ReadPages, Tables, VECTOR_INDEX_MARK, Verified, content_option, note_reader,
-    writer_version,
+    take_reader,
 };
 pub use import::{Imported, InWalMode, import};
 pub use local_copy::LocalCopy;

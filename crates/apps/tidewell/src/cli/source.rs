@@ -71,9 +71,9 @@ impl Source {
     /// Does nothing to what is no database.
     pub fn set_digits(&mut self, digits: Digits) {
         if self.start.len() >= HEADER_BYTES && self.start.starts_with(DATABASE_MAGIC) {
-            let writer = tidewell_transfer::writer_version(&self.start);
+            let reader = tidewell_transfer::take_reader(&mut self.start);
             digits.mark_file(&mut self.start);
-            tidewell_transfer::note_reader(&mut self.start, writer);
+            tidewell_transfer::note_reader(&mut self.start, reader);
         }
     }
 

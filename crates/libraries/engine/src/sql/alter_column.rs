@@ -91,7 +91,7 @@ impl<'a> Definition<'a> {
     }
 
     /// Its words, up to the first constraint.
-    pub fn declared_type(&self) -> String {
+    pub fn declared_type(&self) -> &'a str {
         const CONSTRAINTS: [&str; 12] = [
             "AS",
             "CHECK",
@@ -106,8 +106,8 @@ impl<'a> Definition<'a> {
             "REFERENCES",
             "UNIQUE",
         ];
-        let words = self.terms().take_while(|term| !term.is_any(&CONSTRAINTS));
-        Vec::from_iter(words.map(|term| term.text)).join(" ")
+        let mut words = self.terms().take_while(|term| !term.is_any(&CONSTRAINTS));
+        words.next().map_or("", |first| &self.text[first.start..words.last().unwrap_or(first).end()])
     }
 
     /// What follows each `keyword` outside parentheses: one term, with its sign or its parentheses.

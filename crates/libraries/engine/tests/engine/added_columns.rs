@@ -92,3 +92,28 @@ async fn it_is_refused_where_that_would_do_more() {
         stream.ok(&add("'0.00'")).await;
     }
 }
+
+/// libSQL's `ALTER COLUMN` converts no row, and an update would.
+#[tokio::test]
+async fn no_change_of_a_column_converts_another() {
+    let source = TestDb::new(
+        "CREATE TABLE t (code CLOB, n TEXT); INSERT INTO t VALUES ('00123', '1'); ALTER TABLE t ADD late DEFAULT 1",
+    )
+    .await;
+    let (plain, file) = source.plain();
+    let respell =
+        "PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = replace(sql, 'CLOB', 'INTEGER')";
+    plain.execute_batch(respell).unwrap();
+    let storage = MemoryStorage::new(PageSize::DEFAULT);
+    storage.load(&std::fs::read(&file).unwrap().into());
+    let mut stream = TestDb::on(storage, |_| {}).stream();
+    for change in ["ADD c DEFAULT 0.0", "ALTER COLUMN late TO late DEFAULT 2", "ALTER COLUMN n TO n INTEGER"]
+    {
+        let outcome = stream.run(tidewell_hrana::Stmt::new(format!("ALTER TABLE t {change}"))).await;
+        assert_eq!(stream.ok("SELECT quote(code) FROM t").await, "'00123'", "{change}");
+        assert!(outcome.unwrap_err().message.contains("would change other values"), "{change}");
+    }
+    stream.ok("ALTER TABLE t ALTER COLUMN code TO code TEXT").await;
+    stream.ok("ALTER TABLE t ADD c DEFAULT 0.0").await;
+    assert_eq!(stream.ok("SELECT quote(code) FROM t").await, "'00123'");
+}

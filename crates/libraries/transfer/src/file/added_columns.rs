@@ -16,6 +16,10 @@ use super::remnants::SHORTAGES;
 use super::{Pages, ReadPages, SchemaRow, Tables, schema_rows, spooled, with_schema};
 use crate::Error;
 
+/// An update stores every default that a row lacks. They may add this many times the file's size, and some bytes more.
+const GROWTH_FACTOR_MAX: u64 = 10;
+const GROWTH_SLACK_BYTES: u64 = 16 << 20;
+
 /// Whose reading the rows are to keep.
 #[derive(Clone, Copy)]
 pub enum Reader {
@@ -38,18 +42,22 @@ impl ReadPages for &Spool {
     }
 }
 
-fn has_stored_column(table: &SchemaRow) -> bool {
-    tokens(&table.sql).zip(tokens(&table.sql).skip(1)).any(|(end, word)| end.is(")") && word.is("STORED"))
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum OwnValues {
+    NoneLacking,
+    Stored,
+    /// Some table's can't be stored. Others may have been.
+    Left,
 }
 
-/// Stores this engine's values, as far as the file's tables can be written. Gives whether it may have changed the file.
-pub async fn store_own_values(spool: Arc<Spool>, temp_dir: &Path) -> Result<bool, Error> {
+/// Stores this engine's values, as far as the file's tables can be written.
+pub async fn store_own_values(spool: Arc<Spool>, temp_dir: &Path) -> Result<OwnValues, Error> {
     match store_added_columns(spool, Reader::Engine, temp_dir).await {
         Err(Error::Invalid(cause)) => {
             tracing::warn!(cause, "a file's rows are left without the values of an added column");
-            Ok(true)
+            Ok(OwnValues::Left)
         }
-        outcome => outcome,
+        outcome => Ok(if outcome? { OwnValues::Stored } else { OwnValues::NoneLacking }),
     }
 }
 
@@ -57,29 +65,31 @@ pub async fn store_own_values(spool: Arc<Spool>, temp_dir: &Path) -> Result<bool
 pub async fn store_added_columns(spool: Arc<Spool>, reader: Reader, temp_dir: &Path) -> Result<bool, Error> {
     let mut tables = schema_rows(&*spool, spool.page_count())?;
     tables.retain(|row| row.kind == "table" && row.root != 0 && tokens(&row.sql).any(|it| it.is("DEFAULT")));
-    // An update would compute such columns again. An export keeps them as they are, and an import is refused.
-    tables.retain(|row| !matches!(reader, Reader::Engine) || !has_stored_column(row));
     if tables.is_empty() {
         return Ok(false);
     }
     let columns: Vec<_> =
         with_schema(&tables, |blank| tables.iter().map(|table| in_doubt(blank, table, reader)).collect())?;
     let (pages, mut lacking) = (Tables::open(&*spool, spool.page_count()).await?, Vec::new());
-    for (table, mut columns) in tables.iter().zip(columns).filter(|(_, columns)| !columns.is_empty()) {
-        if has_stored_column(table) {
-            columns.iter_mut().for_each(|it| it.default = None);
-        }
-        let mut fewest = usize::MAX;
+    let mut growth_bytes = 0u64;
+    for (table, (columns, defaults_bytes)) in tables.iter().zip(columns).filter(|(_, it)| !it.0.is_empty()) {
+        let (mut fewest, mut lacking_bytes) = (usize::MAX, 0u64);
         let count = |record: &[u8]| {
-            fewest = tidewell_engine::fields(record).map_or(fewest, |(_, fields)| fields.count().min(fewest));
+            let held = tidewell_engine::fields(record).map_or(usize::MAX, |(_, fields)| fields.count());
+            fewest = fewest.min(held);
+            lacking_bytes = lacking_bytes.saturating_add(defaults_bytes.get(held).copied().unwrap_or(0));
         };
         pages.records(vec![table.root], count).await?;
+        if columns.iter().any(|it| it.place >= fewest) {
+            growth_bytes = growth_bytes.saturating_add(lacking_bytes);
+        }
         lacking
             .extend(columns.into_iter().filter(|it| it.place >= fewest).map(|it| (quoted(&table.name), it)));
     }
     if lacking.is_empty() {
         return Ok(false);
     }
+    let file_bytes = u64::from(spool.page_count()) * spool.page_size().bytes() as u64;
     let (database, time_max) = spooled::open(spool.clone(), temp_dir);
     let all = async {
         for columns in lacking.chunk_by(|a, b| a.0 == b.0) {
@@ -88,9 +98,12 @@ pub async fn store_added_columns(spool: Arc<Spool>, reader: Reader, temp_dir: &P
                 Error::Invalid(format!(
                     "older rows of {table:.100} hold no value for an added column, and the one that this file's SQLite \
                      gave them can't be kept ({cause:.200}). Run UPDATE {table:.100} SET {name:.100} = {name:.100} \
-                     there first, or import a dump"
+                     there first, or import a dump. Either also converts any value that doesn't fit its column's type"
                 ))
             };
+            if growth_bytes > GROWTH_FACTOR_MAX * file_bytes + GROWTH_SLACK_BYTES {
+                return Err(refusal("their other defaults would make the file far larger"));
+            }
             let define =
                 |(_, it): &(_, Column)| Some(format!("{} DEFAULT ({}\n)", it.name, it.default.as_ref()?));
             let definitions: Option<Vec<_>> = columns.iter().map(define).collect();
@@ -115,15 +128,14 @@ fn shortage(cause: &str) -> Error {
     tidewell_layer_format::Error::Unavailable(message).into()
 }
 
-/// Their names are quoted. `blank` has the schema loaded.
+/// Their names are quoted. Also gives the bytes of the table's defaults from each place on. `blank` has the schema loaded.
 fn in_doubt(
     blank: &rusqlite::Connection,
     table: &SchemaRow,
     reader: Reader,
-) -> rusqlite::Result<Vec<Column>> {
-    let words = Vec::from_iter(tokens(&table.sql));
-    let is_strict = words.iter().rev().take_while(|it| !it.is(")")).any(|it| it.is("STRICT"));
-    let (mut columns, mut place) = (Vec::new(), 0);
+) -> rusqlite::Result<(Vec<Column>, Vec<u64>)> {
+    let is_strict = tokens(&table.sql).fold(false, |so_far, it| !it.is(")") && (so_far || it.is("STRICT")));
+    let (mut columns, mut defaults_bytes) = (Vec::new(), Vec::new());
     blank.pragma(None, "table_xinfo", &table.name, |row| {
         let text = |at| row.get_ref(at).map(|it| String::from_utf8_lossy(it.as_bytes().unwrap_or_default()));
         let (name, declared_type, default) = (text("name")?, text("type")?, text("dflt_value")?);
@@ -133,14 +145,20 @@ fn in_doubt(
             Reader::Engine if by(0) == Implied::AsHere => Implied::AsHere,
             Reader::Engine => Implied::Literal(default.to_string()),
         };
-        let mut add = |default| columns.push(Column { name: quoted(&name), place, default });
+        let mut add =
+            |default| columns.push(Column { name: quoted(&name), place: defaults_bytes.len(), default });
         match implied {
             Implied::AsHere => {}
             Implied::Literal(literal) => add(Some(literal)),
             Implied::Unknown => add(None),
         }
-        place += usize::from(row.get::<_, i64>("hidden")? != 2);
+        if row.get::<_, i64>("hidden")? != 2 {
+            defaults_bytes.push(default.len() as u64);
+        }
         Ok(())
     })?;
-    Ok(columns)
+    for place in (1..defaults_bytes.len()).rev() {
+        defaults_bytes[place - 1] += defaults_bytes[place];
+    }
+    Ok((columns, defaults_bytes))
 }

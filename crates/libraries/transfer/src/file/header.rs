@@ -106,7 +106,7 @@ pub fn normalize(first_page: &mut [u8], page_count: u32) {
     first_page.copy_within(24..28, 92);
 }
 
-pub fn writer_version(header: &[u8]) -> u32 {
+fn writer_version(header: &[u8]) -> u32 {
     u32_at(header, 96).unwrap_or_default()
 }
 

@@ -18,9 +18,9 @@ mod tree_page;
 mod vector;
 mod verify;
 
-pub use added_columns::{Reader, store_added_columns, store_own_values};
+pub use added_columns::{OwnValues, Reader, store_added_columns, store_own_values};
 pub use evaluate::{Doubts, evaluate};
-pub use header::{HEADER_BYTES, Header, empty_database, normalize, note_reader, take_reader, writer_version};
+pub use header::{HEADER_BYTES, Header, empty_database, normalize, note_reader, take_reader};
 pub use leftovers::Leftovers;
 pub use remnants::{content_option, is_r_tree, may_have_remnants, remove_remnants};
 pub use schema::{SchemaRow, with_schema};

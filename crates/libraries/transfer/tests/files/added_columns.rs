@@ -16,6 +16,19 @@ fn value_in(file: &[u8], script: &str, query: &str) -> String {
     database.query_row(query, [], |row| row.get(0)).unwrap()
 }
 
+/// The check's only complaint must be the one that the source had too.
+fn value_beside_misfits(file: &[u8], query: &str) -> String {
+    let dir = tempfile::tempdir().unwrap();
+    integrity_check(file, dir.path()).unwrap();
+    let database = Connection::open(dir.path().join("a.db")).unwrap();
+    let value = |query| database.query_row(query, [], |row| row.get::<_, String>(0)).unwrap();
+    assert_eq!(
+        value("SELECT group_concat(integrity_check) FROM pragma_integrity_check"),
+        "TEXT value in t.code"
+    );
+    value(query)
+}
+
 fn respell(from: &str, to: &str) -> String {
     format!(
         "PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = replace(sql, '{from}', '{to}');
@@ -123,4 +136,46 @@ async fn nor_does_an_import_of_a_newer_file() {
     let pages =
         (1..=spool.page_count()).flat_map(|page| spool.read(tidewell_core::PageNo(page)).unwrap().unwrap());
     assert_eq!(value_in(&Vec::from_iter(pages), &respell("0.00", "''0.00''"), "SELECT c FROM t"), "0.0");
+}
+
+/// libSQL's `ALTER COLUMN` converts no row.
+#[tokio::test]
+async fn no_other_column_is_converted_to_its_type() {
+    for index in ["", "CREATE INDEX i ON t (code);"] {
+        let script = format!(
+            "CREATE TABLE t (code CLOB); INSERT INTO t VALUES ('00123'); ALTER TABLE t ADD c DEFAULT 0.0; {}; {index}",
+            respell("CLOB", "INTEGER")
+        );
+        let exported = round_trip(&written_by(3_055_000, &script), u64::MAX).await.unwrap();
+        assert_eq!(value_beside_misfits(&exported, "SELECT quote(code) FROM t NOT INDEXED"), "'00123'");
+        let refusal = round_trip(&written_by(3_045_001, &script), u64::MAX).await.map(drop).unwrap_err();
+        assert!(refusal.to_string().contains("would change other values"), "{refusal}");
+    }
+}
+
+#[tokio::test]
+async fn an_export_that_leaves_them_unstored_imports_with_the_same_values() {
+    let script = format!(
+        "CREATE TABLE t (code CLOB); INSERT INTO t VALUES ('00123'); ALTER TABLE t ADD c TEXT DEFAULT 0.00; {}",
+        respell("CLOB", "INTEGER")
+    );
+    let mut file = written_by(3_045_001, &script);
+    tidewell_transfer::note_reader(&mut file, 3_055_000);
+    for _ in 0..2 {
+        file = round_trip(&file, u64::MAX).await.unwrap();
+        assert_eq!(value_beside_misfits(&file, "SELECT c || code FROM t"), "0.000123");
+    }
+}
+
+#[tokio::test]
+async fn a_long_default_is_not_written_into_every_row() {
+    let script = format!(
+        "CREATE TABLE t AS WITH n (i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n LIMIT 1000) SELECT i FROM n;
+        ALTER TABLE t ADD terms DEFAULT '{}'; ALTER TABLE t ADD c DEFAULT 1.0",
+        "x".repeat(100_000)
+    );
+    let file = written_by(3_055_000, &script);
+    assert_eq!(round_trip(&file, u64::MAX).await.unwrap().len(), file.len());
+    let refusal = round_trip(&written_by(3_045_001, &script), u64::MAX).await.map(drop).unwrap_err();
+    assert!(refusal.to_string().contains("far larger"), "{refusal}");
 }

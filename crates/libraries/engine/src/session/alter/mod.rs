@@ -5,6 +5,7 @@
 //! or anything would be lost, nothing changes. It all happens within a savepoint. See journal/alter-column.md.
 
 mod added;
+mod bystanders;
 mod dependants;
 mod implied;
 mod mentions;

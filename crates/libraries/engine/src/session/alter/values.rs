@@ -3,8 +3,8 @@
 use tidewell_hrana::{Error, Value};
 
 use super::shape::{Affinity, Shape};
-use super::{Target, misfit, refuse};
-use crate::session::schema::{self, text, value_of};
+use super::{Target, bystanders, misfit, refuse};
+use crate::session::schema;
 use crate::sql::{Definition, quoted};
 
 impl Target<'_> {
@@ -16,15 +16,8 @@ impl Target<'_> {
         Ok(())
     }
 
-    /// The table, for a query that must read its rows and not an index.
     fn own_tree(&self) -> Result<String, Error> {
-        let (table, _) = self.quoted();
-        if self.has_rowid {
-            return Ok(format!("{table} NOT INDEXED"));
-        }
-        let key = "SELECT name FROM pragma_index_list(?, 'main') WHERE origin = 'pk'";
-        let key = value_of(self.connection, key, &[self.table.as_str().into()])?;
-        Ok(format!("{table} INDEXED BY {}", quoted(&text(&key))))
+        bystanders::own_tree(self.connection, &self.table)
     }
 
     /// A row that is older than an `ADD COLUMN` holds no value for the column, and reads as whatever the default is.
@@ -47,7 +40,7 @@ impl Target<'_> {
         if range[0] != Value::Null {
             let store =
                 format!("UPDATE OR ABORT {table} SET {column} = {column} WHERE {rowid} BETWEEN ? AND ?");
-            self.connection.run_own(&store, &range)?;
+            bystanders::update(self.connection, &self.table, None, (&store, &range))?;
         }
         Ok(())
     }
@@ -63,7 +56,8 @@ impl Target<'_> {
             create_table = old.replaced_in(&create_table, &format!("{} DEFAULT {default}", old.text));
         }
         schema::replace(self.connection, &self.schema_row, &create_table)?;
-        self.value_of(&format!("UPDATE OR ABORT {table} SET {column} = {column}"))?;
+        let store = format!("UPDATE OR ABORT {table} SET {column} = {column}");
+        bystanders::update(self.connection, &self.table, None, (&store, &[]))?;
         schema::replace(self.connection, &self.schema_row, &self.create_table)
     }
 
@@ -115,7 +109,8 @@ impl Target<'_> {
                 }
                 _ => column.clone(),
             };
-            self.value_of(&format!("UPDATE OR ABORT {table} SET {column} = {value}"))?;
+            let convert = format!("UPDATE OR ABORT {table} SET {column} = {value}");
+            bystanders::update(self.connection, &self.table, Some(&self.column), (&convert, &[]))?;
             self.value_of(&reindex)?;
         }
         Ok(())
