@@ -256,7 +256,6 @@ async fn seaweedfs() {
 /// With pages of one key, no listing of its versions shows that object.
 #[tokio::test]
 #[ignore = "needs weed"]
-#[should_panic(expected = "after a deletion in db/true1/")]
 async fn seaweedfs_erases_an_object_whose_marker_of_parts_stays() {
     small_pages::leave_nothing_out(&start_seaweedfs().await, true).await;
 }

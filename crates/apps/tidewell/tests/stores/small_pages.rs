@@ -16,8 +16,8 @@ async fn client(store: &Server, keys_a_page: usize) -> Client {
         let is_listing = uri.query().is_some_and(|query| query.contains("prefix="));
         let limit = if is_listing { format!("&max-keys={keys_a_page}") } else { String::new() };
         let request = signed(method, &format!("{store}{uri}{limit}"), body).unwrap();
-        let request =
-            headers.get("content-md5").into_iter().fold(request, |it, md5| it.header("content-md5", md5));
+        let passed = headers.iter().filter(|(name, _)| matches!(name.as_str(), "content-md5" | "range"));
+        let request = passed.fold(request, |it, (name, value)| it.header(name, value));
         let answer = request.send().await.unwrap();
         let mut headers = answer.headers().clone();
         headers.remove("transfer-encoding");

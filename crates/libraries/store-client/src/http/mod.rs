@@ -41,6 +41,7 @@ pub(crate) struct Answer {
     pub etag: Option<String>,
     /// The CRC-64 of an upload, if the store repeats it.
     pub crc: Option<String>,
+    pub version_id: Option<String>,
     pub content_length: Option<usize>,
     /// Where the bytes of a `Content-Range` start.
     pub range_start: Option<u64>,
@@ -118,6 +119,7 @@ pub(crate) async fn send(
         status: head.status.as_u16(),
         etag: header("etag").map(String::from),
         crc: header(crate::s3::CRC_HEADER).map(String::from),
+        version_id: header("x-amz-version-id").map(String::from),
         content_length: header("content-length").filter(|_| !is_chunked).and_then(|it| it.parse().ok()),
         range_start: header("content-range")
             .and_then(|range| range.strip_prefix("bytes ")?.split_once('-')?.0.parse().ok()),

@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use super::xml::{self, Document, Entry, Version};
 use super::{Request, S3, lacks};
-use crate::backend::{Attempt, Backend, Fault, Payload};
+use crate::backend::{Attempt, Backend, Body, Fault, Payload};
 use crate::client::DELETE_KEYS_MAX;
 
 /// Versioning can be turned on at any time.
@@ -32,6 +32,14 @@ struct Page {
     versions: Vec<Version>,
     markers: Vec<Version>,
     next: Option<Version>,
+}
+
+#[derive(Default)]
+struct Found<'a> {
+    /// Each key's markers come last, so that no half-done deletion brings it back.
+    versions: Vec<Version>,
+    /// Those that begin a listed key which stays. SeaweedFS leaves out their versions if a page ends at that one.
+    extended: BTreeSet<&'a str>,
 }
 
 fn latest(key: &str) -> Version {
@@ -69,11 +77,14 @@ impl S3 {
         }
         let erasure = async {
             let keys = keys.iter().map(|key| key.as_str()).chain([&*absent]).collect();
-            let found = self.versions(&keys, patience).await?;
+            let Found { versions: found, extended } = self.versions(&keys, patience).await?;
             for versions in found.chunks(DELETE_KEYS_MAX) {
                 self.delete_objects(versions, patience).await?;
             }
-            if found.is_empty() || self.versions(&keys, patience).await?.is_empty() {
+            for key in &extended {
+                self.erase_unlisted(key, patience).await?;
+            }
+            if found.is_empty() || self.versions(&keys, patience).await?.versions.is_empty() {
                 return Ok(());
             }
             Err(Fault::Failed("it still lists versions of deleted keys".into()))
@@ -83,6 +94,24 @@ impl S3 {
             hide().await?;
         }
         outcome
+    }
+
+    /// Deletes whichever version a read gives, until there is none.
+    async fn erase_unlisted(&self, key: &str, patience: Duration) -> Attempt<()> {
+        let mut deleted = BTreeSet::new();
+        loop {
+            let mut answer = match self.read(key, 0, Some(1), patience).await {
+                // It is gone, or is empty or archived, and then no read names its version.
+                Err(fault) if fault.is_answer() => return Ok(()),
+                answer => answer?,
+            };
+            let id = answer.version_id.take().unwrap_or_else(|| "null".into());
+            Box::new(answer).discard().await;
+            if !deleted.insert(id.clone()) {
+                return Err(Fault::Failed("it still gives a deleted version".into()));
+            }
+            self.delete_objects(&[Version { key: key.into(), version_id: Some(id) }], patience).await?;
+        }
     }
 
     /// The keys under a prefix that have a marker. It always asks, since MinIO gives an absent key no marker.
@@ -147,22 +176,26 @@ impl S3 {
         faults.into_iter().find(|fault| !matches!(fault, Fault::Missing)).map_or(Ok(()), Err)
     }
 
-    /// Every version and marker of these keys. Each key's markers come last, so that no half-done deletion brings it back.
-    async fn versions(&self, keys: &BTreeSet<&str>, patience: Duration) -> Attempt<Vec<Version>> {
-        let (Some(first), Some(last)) = (keys.first(), keys.last()) else { return Ok(Vec::new()) };
+    /// Every version and marker of these keys.
+    async fn versions<'a>(&self, keys: &BTreeSet<&'a str>, patience: Duration) -> Attempt<Found<'a>> {
+        let (Some(first), Some(last)) = (keys.first(), keys.last()) else { return Ok(Found::default()) };
         let folders = first.rmatch_indices('/').map(|(at, _)| &first[..=at]);
         let prefix = folders.into_iter().find(|folder| last.starts_with(folder)).unwrap_or_default();
-        let (mut versions, mut markers) = (Vec::new(), Vec::new());
+        let (mut versions, mut markers, mut extended) = (Vec::new(), Vec::new(), BTreeSet::new());
         let mut after = latest(just_before(first));
         loop {
             let page = self.page_of_versions(first, prefix, &after, patience).await?;
             // The store's marker need be no key, so only a listed one tells how far it has got.
             let listed = page.versions.iter().chain(&page.markers).map(|it| &it.key).max().cloned();
+            let others = page.versions.iter().chain(&page.markers).filter(|it| !keys.contains(&*it.key));
+            extended.extend(others.filter_map(|it| keys.get(it.key.rsplit_once('.')?.0).copied()));
             versions.extend(page.versions.into_iter().filter(|it| keys.contains(&*it.key)));
             markers.extend(page.markers.into_iter().filter(|it| keys.contains(&*it.key)));
             let wanted =
                 keys.range(listed.as_deref().unwrap_or_default()..).next().map(|key| just_before(key));
-            let Some((wanted, next)) = wanted.zip(page.next) else { return Ok([versions, markers].concat()) };
+            let Some((wanted, next)) = wanted.zip(page.next) else {
+                return Ok(Found { versions: [versions, markers].concat(), extended });
+            };
             after =
                 if listed.as_deref().is_some_and(|listed| wanted > listed) { latest(wanted) } else { next };
         }
