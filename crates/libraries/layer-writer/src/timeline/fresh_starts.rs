@@ -65,6 +65,18 @@ impl Timeline {
         })
     }
 
+    /// Closes the newest records if they get past damage, though an earlier span still waits for its checkpoint.
+    pub(super) async fn close_if_fresh(&self) -> Result<()> {
+        let (open, is_behind) = {
+            let state = self.state.lock();
+            (Span::Records(state.open.clone()), !state.closed.is_empty())
+        };
+        if is_behind && self.escapes_damage(&open).await? {
+            self.state.lock().close_records();
+        }
+        Ok(())
+    }
+
     /// The last span that needs none of those before it, if those meet damage and can go up without checkpoints.
     pub(super) async fn way_past_damage(&self, closed: &[Span], uploaded: Position) -> Result<Option<Span>> {
         let (is_thwarted, reach) = {

@@ -144,6 +144,9 @@ impl Timeline {
         };
         *key = Some(draft.key());
         let base = self.base(&store).await?;
+        if upload.depth != Depth::Log {
+            self.close_if_fresh().await?;
+        }
         let closed = {
             let state = self.state.lock();
             let may_fold = upload.depth != Depth::Log && state.ready.is_none();

@@ -85,6 +85,30 @@ fn so_does_a_vacuum_that_fits_in_a_record() {
     );
 }
 
+#[test]
+fn a_vacuum_that_fits_in_a_record_gets_past_a_checkpoint_that_has_failed() {
+    play(&["page=--disk-cache-mb=0", "compute=--idle-timeout-ms=600000"], async |shop| {
+        shop.api.delete(NAME).await;
+        shop.api.create("source").await.run("CREATE TABLE t (pad); CREATE TABLE m AS SELECT 0 AS n").await;
+        let database = shop.api.import(NAME, shop.api.export("source").await.unwrap()).await.unwrap();
+        let (pack, _) =
+            shop.objects().await.into_iter().find(|(_, bytes)| bytes.starts_with(b"TWb2")).unwrap();
+        for _ in 0..2 {
+            database.run("INSERT INTO t VALUES (randomblob(500000)); UPDATE m SET n = random()").await;
+        }
+        shop.lab.bucket().delete(&pack).await.unwrap();
+        shop.api.call("POST", &format!("databases/{NAME}/suspend"), json!({})).await.unwrap_err();
+        let refusal = database.script("INSERT INTO t VALUES (1)").await.unwrap_err();
+        assert!(refusal.message.contains("A VACUUM will do"), "{refusal:?}");
+        database.run("VACUUM").await;
+        database.run("INSERT INTO t VALUES (1)").await;
+        shop.api.evict(NAME).await;
+        shop.lose_every_cache().await;
+        assert_eq!(database.value("SELECT count(*) FROM t").await, 3);
+        assert_eq!(database.value("PRAGMA integrity_check").await, "ok");
+    });
+}
+
 fn vacuum_past_free_pages(dropped: &'static str) {
     play(PATIENT, async move |shop| {
         let (packs, database) = (shop.add_a_table().await, shop.api.database(NAME));

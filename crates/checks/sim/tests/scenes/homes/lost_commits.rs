@@ -111,6 +111,25 @@ fn a_restore_gets_past_a_lost_manifest() {
     play(OPTIONS, async |shop| restore_past(shop, MANIFEST).await);
 }
 
+/// By then its checkpoints pause for long after each failure.
+#[test]
+fn no_commit_is_refused_after_a_late_restore_past_a_lost_upload() {
+    play(OPTIONS, async |shop| {
+        let database = shop.api.database(NAME);
+        let sound = database.run("UPDATE a SET pad = 0 WHERE id = 1").await;
+        shop.lose_an_upload(BLOCKS).await;
+        for _ in 0..70 {
+            database.run("SELECT 1").await;
+            sleep_ms(1000).await;
+        }
+        shop.api.post(&format!("databases/{NAME}/restore"), json!({"position": sound})).await;
+        for id in 1..120 {
+            shop.write(id).await;
+            sleep_ms(500).await;
+        }
+    });
+}
+
 async fn put_back_after_a_restore(shop: Shop<'_>, part: &str) {
     let sound = shop.api.database(NAME).run("UPDATE a SET pad = 0 WHERE id = 1").await;
     let (key, bytes) = shop.lose_an_upload(part).await;
