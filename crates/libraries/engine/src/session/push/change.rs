@@ -216,9 +216,18 @@ impl<'a> Change<'a> {
 
     /// An insert, as the `REPLACE` that it may have been.
     pub fn replacing(&self) -> Option<Stmt> {
+        self.inserting("REPLACE", "")
+    }
+
+    /// An insert that leaves an older row alone, and so fires only what comes before an insert.
+    pub fn attempt(&self) -> Option<Stmt> {
+        self.inserting("INSERT", "ON CONFLICT DO NOTHING")
+    }
+
+    fn inserting(&self, verb: &str, ending: &str) -> Option<Stmt> {
         let (columns, marks) = (join(&self.row, "", ", "), vec!["?"; self.row.len()].join(", "));
-        let replace = format!("REPLACE INTO main.{}({columns}) VALUES ({marks})", quoted(&self.table));
-        (!self.row.is_empty()).then(|| Stmt::new(replace).with_args(args_of(&self.row)))
+        let sql = format!("{verb} INTO main.{}({columns}) VALUES ({marks}) {ending}", quoted(&self.table));
+        (!self.row.is_empty()).then(|| Stmt::new(sql).with_args(args_of(&self.row)))
     }
 }
 

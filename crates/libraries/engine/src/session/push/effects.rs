@@ -3,6 +3,7 @@
 //! A push doesn't say which of its changes are effects. If no trigger could have made any, nothing can be doubled, and the
 //! triggers fire here. Otherwise each change that has triggers is a *cause*, and its client has sent its effects right
 //! beside it. That *group* is stored only if it leaves every row as the cause alone does with the server's triggers on.
+//! A cause with no group fires them too, if no change of the push can be one of its effects but for a note of the time.
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,7 +13,7 @@ use tidewell_hrana::{Error, Stmt};
 use super::change::{Change, Found, Writes, sql_of};
 use super::refusal;
 use super::rehearsal::{Outcome, Rehearsal, Volatile};
-use super::strays::Strays;
+use super::strays::{Strays, first_time};
 use super::triggers::Triggers;
 use crate::connection::{Connection, Effects};
 use crate::ffi::fiber::{self, Time};
@@ -20,6 +21,7 @@ use crate::ffi::sys::{SQLITE_DELETE, SQLITE_INSERT, SQLITE_UPDATE};
 use crate::session::request::Request;
 use crate::session::schema::text;
 use crate::session::standing::is_hosts;
+use crate::sql::quoted;
 
 /// How often a cause runs again, each time at a clock twice as far ahead, to show which of its values are volatile.
 const RERUNS_MAX: u32 = 32;
@@ -137,12 +139,11 @@ impl<'a> Span<'a> {
                 return Ok(as_sent(places));
             }
         }
-        if is_cause && !self.is_replaced(request, from)? && !self.only_stamps(request, from)? {
-            // The change's own failure says more.
-            request.execute(self.stmts[from], None)?;
+        if is_cause && !self.is_replaced(request, from)? && self.may_double(request, strays, from)? {
+            self.require_success(request, from)?;
             return Err(refusal(format_args!(
-                "it lacks some effects that the triggers of {} have on the server. Another client has changed what they \
-                 use, or this one has left effects out. Don't pull: save what only this copy has, delete its files, and \
+                "it lacks some effects that the triggers of {} have on the server. Another client or the clock has \
+                 changed what they use, or this one has left effects out. Don't pull: save what only this copy has, delete its files, and \
                  write that again in a new copy",
                 change.table
             )));
@@ -151,14 +152,91 @@ impl<'a> Span<'a> {
         self.alone(request, from)
     }
 
-    /// Whether a cause's triggers can only note the time, which does no harm twice.
-    fn only_stamps(&self, request: &mut Request<'_>, at: usize) -> Result<bool, Error> {
-        let writes = self.triggers.possible(
-            request,
-            &self.changes[&at],
-            &self.reaches[sql_of(self.stmts[at])].alone,
-        )?;
-        Ok(writes.iter().all(|it| it.2.iter().any(|column| self.triggers.only_stamp(column))))
+    /// Whether firing a cause could repeat what other changes write.
+    fn may_double(&self, request: &mut Request<'_>, strays: &Strays, at: usize) -> Result<bool, Error> {
+        let writes = self.lasting_writes(request, at)?;
+        if writes.is_empty() {
+            return Ok(false);
+        }
+        let may_be_effect = |next: &usize| {
+            self.may_belong(*next, at)
+                || self.changes.get(next).is_some_and(|it| it.writes().is_subset(&self.effects))
+        };
+        let mut following = (at + 1..).take_while(may_be_effect);
+        Ok(!strays.unclaimed.is_disjoint(&writes)
+            || following.any(|next| !self.with_reach(next).is_disjoint(&writes)))
+    }
+
+    /// What a change's triggers may have written, but for notes of the time, which do no harm twice.
+    fn lasting_writes(&self, request: &mut Request<'_>, at: usize) -> Result<Writes, Error> {
+        let reach = &self.reaches[sql_of(self.stmts[at])].alone;
+        let mut writes = self.triggers.possible(request, &self.changes[&at], reach)?;
+        writes.retain(|(_, table, column)| !column.iter().any(|it| self.triggers.only_stamp(table, it)));
+        Ok(writes)
+    }
+
+    /// An upsert that updates is sent with the values that it left, and not those that it tried to insert. So a trigger
+    /// that goes by those may write here, though it didn't in the copy.
+    fn refuse_untried_values(&self, request: &mut Request<'_>, at: usize) -> Result<(), Error> {
+        let change = &self.changes[&at];
+        let attempt = change.attempt().filter(|_| self.triggers.judge_before_insert(&change.table));
+        let Some(attempt) = attempt else { return Ok(()) };
+        if request.between_steps(|it| change.find(it))? == Found::Nothing
+            || self.lasting_writes(request, at)?.is_empty()
+        {
+            return Ok(());
+        }
+        let mut rehearsal = Rehearsal::begin(request, Effects::Triggers, 0)?;
+        let count = rehearsal.run(&attempt)?;
+        rehearsal.undo()?;
+        if count.unwrap_or(0) == 0 {
+            return Ok(());
+        }
+        Err(refusal(format_args!(
+            "its upsert into {} would fire a BEFORE INSERT trigger for values that it may never have tried to insert. \
+             Don't pull: save what only this copy has, delete its files, and write that again by UPDATE in a new copy",
+            change.table
+        )))
+    }
+
+    /// What a change and its triggers may write.
+    fn with_reach(&self, at: usize) -> Writes {
+        let reach = self.reaches.get(sql_of(self.stmts[at])).into_iter().flat_map(|it| &it.alone);
+        reach.cloned().chain(self.changes[&at].writes()).collect()
+    }
+
+    /// Gives the error of a change that is to be refused, or the one that a trigger raises. Those say more.
+    fn require_success(&self, request: &mut Request<'_>, at: usize) -> Result<(), Error> {
+        let mut rehearsal = Rehearsal::begin(request, Effects::None, 0)?;
+        let fails = rehearsal.run(self.stmts[at])?.is_none();
+        rehearsal.undo()?;
+        if fails {
+            return request.execute(self.stmts[at], None).map(drop);
+        }
+        let Group { stmts, effects } = self.alone(request, at)?;
+        request.stream.held().allow(effects);
+        match request.execute(&stmts[0].1, None) {
+            // An effect can collide with the one that the copy has sent.
+            Err(error) if is_hosts(&error) || !error.message.contains("constraint failed") => Err(error),
+            _ => Ok(()),
+        }
+    }
+
+    /// Whether the `columns` in which a change notes the time have one already, or get one from the next cause.
+    fn renews_times(&self, request: &mut Request<'_>, at: usize, columns: &[String]) -> Result<bool, Error> {
+        let change = &self.changes[&at];
+        let tests = columns.iter().map(|it| format!("coalesce({} NOT IN (0, ''), 0)", quoted(it)));
+        let test = Vec::from_iter(tests).join(" AND ");
+        let has_times = |it: &Connection| Ok(change.read_before(it, &test)? == Some(vec![1.into()]));
+        if request.between_steps(has_times)? {
+            return Ok(true);
+        }
+        let next = self.sure_causes.range(at..).next().filter(|cause| self.may_belong(at, **cause));
+        let Some(&cause) = next else { return Ok(false) };
+        let mut rehearsal = Rehearsal::begin(request, Effects::Triggers, 0)?;
+        rehearsal.run(self.stmts[cause])?;
+        let gets_times = rehearsal.read(has_times)?;
+        rehearsal.undo().map(|()| gets_times)
     }
 
     /// A change that came with no effects. It fires the server's triggers, even those that can only raise an error.
@@ -170,6 +248,7 @@ impl<'a> Span<'a> {
         if !fires || self.is_replaced(request, at)? {
             return Ok(Group { stmts: vec![(at, Cow::Borrowed(stmt))], effects: Effects::None });
         }
+        self.refuse_untried_values(request, at)?;
         let stmt = request.between_steps(|it| Ok(change.narrowed(it, stmt, |_| false)?.swap_remove(0)))?;
         Ok(Group { stmts: vec![(at, stmt)], effects: Effects::Triggers })
     }
@@ -192,19 +271,47 @@ impl<'a> Span<'a> {
         let (found, inserts) =
             (request.between_steps(|it| change.find(it))?, change.action() == SQLITE_INSERT);
         let is_idle = found == Found::Same || found == Found::Nothing && !inserts;
-        let is_stamp = matches!(&found, Found::Differs(columns) if columns.iter().all(|it| self.triggers.only_stamp(it)));
-        // Two direct writes that could each have caused the other would refuse each other.
-        if !is_sure && !is_idle && (inserts || !is_stamp) && !writes.is_subset(&unmade) {
-            strays.note_direct(&writes, &found)?;
+        // One that changes nothing, and fires nothing, might as well not have come.
+        if !is_sure && (!is_idle || found == Found::Same && !unmade.is_empty()) {
+            strays.unclaimed.extend(self.with_reach(at));
         }
-        for effect in group.into_iter().flatten().filter(|it| **it != at).map(|it| &self.changes[it]) {
-            let deletes = effect.action() == SQLITE_DELETE;
-            unmade
-                .retain(|(action, table, _)| *table != effect.table || (*action == SQLITE_DELETE) != deletes);
+        // Two direct writes that could each have caused the other would refuse each other.
+        if !is_sure && !is_idle && !writes.is_subset(&unmade) {
+            match &found {
+                Found::Differs(columns)
+                    if !inserts && columns.iter().all(|it| self.triggers.only_stamp(&change.table, it)) =>
+                {
+                    if !self.renews_times(request, at, columns)? {
+                        strays.note_direct(&writes.iter().map(first_time).collect(), &found)?;
+                    }
+                }
+                _ => strays.note_direct(&writes, &found)?,
+            }
+        }
+        let effects = group.into_iter().flatten().filter(|it| **it != at).map(|it| &self.changes[it]);
+        for (action, table, column) in Writes::from_iter(effects.flat_map(Change::writes)) {
+            let searches = match &column {
+                Some(column) => request.between_steps(|it| self.triggers.search(it, &table, column))?,
+                None => false,
+            };
+            unmade.retain(|it| {
+                let is_other_update =
+                    action == SQLITE_UPDATE && it.0 == action && (searches || it.2 != column);
+                it.1 != table || (it.0 == SQLITE_DELETE) != (action == SQLITE_DELETE) || is_other_update
+            });
         }
         if !unmade.is_empty() {
             unmade = &unmade
                 & &self.triggers.possible(request, change, &self.reaches[sql_of(self.stmts[at])].alone)?;
+        }
+        // An insert brings its whole row, and a pull replays an upsert's time as a direct write. Only a search can be stale.
+        let is_whole = inserts || !unmade.is_empty() && self.is_replaced(request, at)?;
+        for write @ (_, table, column) in &unmade.clone() {
+            if let Some(column) = column
+                && (!is_whole || request.between_steps(|it| self.triggers.search(it, table, column))?)
+            {
+                unmade.insert(first_time(write));
+            }
         }
         strays.note_cause(unmade, group.is_none() || is_idle || inserts && found != Found::Nothing, is_sure)
     }

@@ -33,7 +33,7 @@ pub struct Outcome {
     pub has_unnamed_rows: bool,
     /// The tables and rowids of the older rows among those that changed.
     reached: BTreeSet<(String, i64)>,
-    /// A hash of each value.
+    /// See [`hashes`].
     rows: BTreeMap<Place, Vec<Vec<u64>>>,
 }
 
@@ -61,6 +61,10 @@ impl<'r, 'a> Rehearsal<'r, 'a> {
             Err(error) if is_hosts(&error) || !self.request.stream.has_live_transaction() => Err(error),
             Err(_) => Ok(None),
         }
+    }
+
+    pub fn read<T>(&mut self, read: impl FnOnce(&Connection) -> Result<T, Error>) -> Result<T, Error> {
+        self.request.between_steps(read)
     }
 
     fn count(&mut self) -> usize {
@@ -109,16 +113,13 @@ impl Outcome {
             }
             let find = format!("SELECT * FROM main.{} WHERE _rowid_ = {rowid}", quoted(table));
             for row in connection.run_own(&find, &[])? {
-                self.rows
-                    .entry(Place::Table(table.clone()))
-                    .or_default()
-                    .push(row.iter().map(hash_of_value).collect());
+                self.rows.entry(Place::Table(table.clone())).or_default().push(hashes(&row));
             }
         }
         for (at, probe) in probes.iter().enumerate() {
             fiber::share_thread()?;
             if let Some(row) = probe.read_after(connection, "*")? {
-                self.rows.insert(Place::Probe(at), vec![row.iter().map(hash_of_value).collect()]);
+                self.rows.insert(Place::Probe(at), vec![hashes(&row)]);
             }
         }
         Ok(())
@@ -161,6 +162,16 @@ impl Outcome {
         rows.sort_unstable();
         rows
     }
+}
+
+/// Each value counts as two columns: itself, and what is left of it without its numbers. The clock changes only the first,
+/// so a time doesn't excuse a NULL, or the text around it.
+fn hashes(row: &[Value]) -> Vec<u64> {
+    let form = |value: &Value| match value {
+        Value::Null => Value::Null,
+        _ => value.as_text().unwrap_or_default().replace(|it| "0123456789.+-eE".contains(it), "").into(),
+    };
+    row.iter().flat_map(|value| [hash_of_value(value), hash(&[form(value)])]).collect()
 }
 
 /// Engines write a real as text in their own ways, which agree in the first 15 digits.

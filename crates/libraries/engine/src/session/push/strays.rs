@@ -4,19 +4,31 @@
 //! looks like a direct write. Such a *stray* lies beside its cause, with only other effects between them.
 
 use std::collections::BTreeSet;
+use std::ffi::c_int;
 
 use tidewell_hrana::Error;
 
 use super::change::{Found, Writes};
 use super::refusal;
 
-/// What has run since the last change that no trigger could have made.
 #[derive(Default)]
 pub struct Strays {
+    /// All that the push may have written so far as an effect, and that no sure cause accounts for.
+    pub unclaimed: Writes,
+    /// This and the next have what has run since the last change that no trigger could have made.
+    ///
     /// What each cause could have written and didn't, and whether the server's row shows that it may be stale.
     unmade: BTreeSet<(Writes, bool)>,
     /// Each write that belongs to no cause, and whether it overwrites a value.
     direct: BTreeSet<(Writes, bool)>,
+}
+
+type Write = (c_int, String, Option<String>);
+
+/// An update that notes a time where there was none, as an action of its own. A later time is never stale, but the first
+/// says that something has happened, which may be so only in the copy.
+pub fn first_time((_, table, column): &Write) -> Write {
+    (0, table.clone(), column.clone())
 }
 
 impl Strays {
@@ -31,7 +43,7 @@ impl Strays {
         self.unmade.insert(cause.clone());
         self.check()?;
         if is_sure {
-            *self = Self { unmade: [cause].into(), direct: BTreeSet::new() };
+            (self.unmade, self.direct) = ([cause].into(), BTreeSet::new());
         }
         Ok(())
     }

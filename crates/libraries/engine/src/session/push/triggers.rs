@@ -9,7 +9,7 @@ use super::change::{Change, Writes};
 use crate::connection::Connection;
 use crate::ffi::sys::{SQLITE_DELETE, SQLITE_INSERT, SQLITE_UPDATE};
 use crate::session::request::Request;
-use crate::session::schema::text;
+use crate::session::schema::{primary_key, text};
 use crate::session::standing::is_hosts;
 use crate::sql::{Token, tokens};
 
@@ -25,14 +25,24 @@ pub struct Triggers {
 struct Trigger {
     table: String,
     event: c_int,
+    is_before: bool,
+    has_condition: bool,
     /// Those after `UPDATE OF`.
     columns: Vec<String>,
     /// The parts of its `WHEN` that must each hold, and that read neither a table nor the clock.
     conditions: Vec<String>,
     /// All in its body, in lower case.
     words: BTreeSet<String>,
-    /// Each column that it sets to anything but NULL, and whether that is the time, whatever other rows hold.
-    assignments: Vec<(String, bool)>,
+    assignments: Vec<Assignment>,
+}
+
+struct Assignment {
+    table: String,
+    column: String,
+    /// Whether it sets the time, whatever other rows hold. `None` if it only clears its own table's column.
+    is_stamp: Option<bool>,
+    /// The columns that its `WHERE` sets equal to something. `None` if it has none.
+    filter: Option<Vec<String>>,
 }
 
 impl Triggers {
@@ -54,10 +64,34 @@ impl Triggers {
         self.all.iter().any(|it| it.table == table && it.columns.iter().any(|it| it == column))
     }
 
-    /// Whether they only ever note a time in columns of this name, or clear it. No such value is stale.
-    pub fn only_stamp(&self, column: &str) -> bool {
-        let mut all = self.all.iter().flat_map(|it| &it.assignments).filter(|it| it.0 == column).peekable();
-        all.peek().is_some() && all.all(|it| it.1)
+    /// Whether one that fires before an insert has a condition.
+    pub fn judge_before_insert(&self, table: &str) -> bool {
+        self.all
+            .iter()
+            .any(|it| it.table == table && it.event == SQLITE_INSERT && it.is_before && it.has_condition)
+    }
+
+    fn assignments(&self, table: &str, column: &str) -> impl Iterator<Item = &Assignment> {
+        self.all
+            .iter()
+            .flat_map(|it| &it.assignments)
+            .filter(move |it| it.table == table && it.column == column)
+    }
+
+    /// Whether they only ever note a time in this column, or clear it.
+    pub fn only_stamp(&self, table: &str, column: &str) -> bool {
+        let mut all = self.assignments(table, column).filter_map(|it| it.is_stamp).peekable();
+        all.peek().is_some() && all.all(|it| it)
+    }
+
+    /// Whether they search for the rows in which to set this column. A copy may then have found more than the server.
+    pub fn search(&self, connection: &Connection, table: &str, column: &str) -> Result<bool, Error> {
+        let key = primary_key(connection, "main", table)?;
+        let names_one_row = |filter: &Vec<String>| {
+            !key.is_empty() && key.iter().all(|it| filter.contains(it))
+                || filter.iter().any(|it| ["rowid", "_rowid_", "oid"].contains(&&**it))
+        };
+        Ok(!self.assignments(table, column).flat_map(|it| &it.filter).all(names_one_row))
     }
 
     /// Those of the writes in a change's `reach` that it could have set off in a copy, whatever rows that has.
@@ -95,17 +129,19 @@ impl Trigger {
         let conditions = outer_parts(when, if is_chain { &["AND"] } else { &[] })
             .filter(|it| !reads_a_table(it) && !reads_the_clock(it))
             .filter_map(|it| Some(sql[it.first()?.start..it.last()?.end()].to_owned()));
-        let lists = outer_parts(body, &["SET"])
-            .skip(1)
-            .filter_map(|it| outer_parts(it, &["WHERE", "ON", ";"]).next());
+        let lists = outer_parts(body, &[";"]).flat_map(|statement| {
+            let lists = outer_parts(statement, &["SET"]).skip(1);
+            lists.filter_map(move |it| Some((statement, outer_parts(it, &["WHERE", "ON"]).next()?)))
+        });
         let updates_only_its_table = body.windows(2).all(|it| !it[0].is("UPDATE") || name(&it[1]) == table);
         let mut assignments = Vec::new();
-        for assignment in lists.flat_map(|it| outer_parts(it, &[","])) {
+        for (statement, assignment) in
+            lists.flat_map(|it| outer_parts(it.1, &[","]).map(move |part| (it.0, part)))
+        {
             let (columns, value) =
                 assignment.split_at(assignment.iter().position(|it| it.is("=")).unwrap_or(0));
-            if matches!(value, [_, it] if it.is("NULL")) && !reads_a_table(all) && updates_only_its_table {
-                continue;
-            }
+            let only_clears =
+                matches!(value, [_, it] if it.is("NULL")) && !reads_a_table(all) && updates_only_its_table;
             // In another table's row, whatever depends on a condition may overwrite a later client's value.
             let is_read = |column| {
                 body.windows(2).filter(|it| !it[0].is(".") && name(&it[1]) == name(column)).count() > 1
@@ -114,7 +150,12 @@ impl Trigger {
                 value.iter().any(|it| it.is_any(&["new", "CASE"])) || columns.iter().any(is_read);
             let is_stamp =
                 is_stamp(value) && !reads_a_table(all) && (updates_only_its_table || !is_conditional);
-            assignments.extend(columns.iter().map(|it| (name(it), is_stamp)));
+            assignments.extend(columns.iter().map(|column| Assignment {
+                table: target(statement),
+                column: name(column),
+                is_stamp: (!only_clears).then_some(is_stamp),
+                filter: filter(statement),
+            }));
         }
         Self {
             table,
@@ -123,6 +164,8 @@ impl Trigger {
                 "update" => SQLITE_UPDATE,
                 _ => SQLITE_DELETE,
             },
+            is_before: !all[event - 1].is_any(&["AFTER", "OF"]),
+            has_condition: all.iter().any(|it| it.is_any(&["WHEN", "WHERE"])),
             columns: all[event..on].iter().skip(2).step_by(2).map(name).collect(),
             conditions: conditions.collect(),
             words: body.iter().map(name).collect(),
@@ -165,6 +208,29 @@ fn name(token: &Token<'_>) -> String {
     token.name().to_ascii_lowercase()
 }
 
+/// The table of an update or an upsert.
+fn target(statement: &[Token<'_>]) -> String {
+    let words = ["BEGIN", "UPDATE", "INSERT", "OR", "ROLLBACK", "ABORT", "FAIL", "IGNORE", "REPLACE", "INTO"];
+    statement.iter().find(|it| !it.is_any(&words)).map(name).unwrap_or_default()
+}
+
+/// See [`Assignment::filter`].
+fn filter(statement: &[Token<'_>]) -> Option<Vec<String>> {
+    let condition = outer_parts(statement, &["WHERE"]).nth(1)?;
+    let is_chain = outer_parts(condition, &["OR", "CASE", "BETWEEN"]).count() == 1;
+    let terms = outer_parts(condition, &["AND"]).filter(|_| is_chain);
+    let sides = terms.flat_map(|it| outer_parts(it, &["="]).filter(move |side| side.len() < it.len()));
+    let column = |side: &[Token<'_>]| match side {
+        [column] => Some(name(column)),
+        [table, dot, column] if dot.is(".") && !table.is_any(&["new", "old"]) => Some(name(column)),
+        _ => None,
+    };
+    let has_inequality = |it: &[Token<'_>]| it.last().is_some_and(|it| it.is_any(&["!", "<", ">"]));
+    let sides = Vec::from_iter(sides);
+    let is_compared = |at: usize| at > 0 && has_inequality(sides[at - 1]);
+    Some((0..sides.len()).filter(|at| !is_compared(*at)).filter_map(|at| column(sides[at])).collect())
+}
+
 /// Splits at each of `words` that is outside all parentheses.
 fn outer_parts<'t, 'a>(all: &'t [Token<'a>], words: &'t [&str]) -> impl Iterator<Item = &'t [Token<'a>]> {
     let mut depth = 0;
@@ -193,9 +259,10 @@ fn is_stamp(value: &[Token<'_>]) -> bool {
             && !value[at - 1].is_any(&[".", "AS"])
             && !value.get(at + 1).is_some_and(|it| it.is("("))
     };
-    let is_shifted = value
-        .iter()
-        .any(|it| it.text.starts_with("'+") || it.text.starts_with("'-") || it.is("|") || it.is("||"));
+    // A modifier may be put together in a call. Outside all calls, `||` only adds a suffix such as 'Z'.
+    let joins = value.iter().filter(|it| it.is_any(&["|", "||"])).count();
+    let is_shifted = value.iter().any(|it| it.text.starts_with("'+") || it.text.starts_with("'-"))
+        || joins >= outer_parts(value, &["|", "||"]).count();
     // The row may decide whether a time is noted, but be no part of the result.
     let results = value.split(|it| it.is("THEN")).flat_map(|it| it.iter().take_while(|it| !it.is("WHEN")));
     let results = Vec::from_iter(results.cloned());

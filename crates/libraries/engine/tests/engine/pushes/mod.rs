@@ -2,6 +2,7 @@
 
 mod keys;
 mod random;
+mod stale_effects;
 mod triggers;
 
 use tidewell_core::Position;

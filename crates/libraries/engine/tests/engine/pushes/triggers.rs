@@ -91,9 +91,10 @@ async fn each_deletion_needs_its_effects_unless_it_is_part_of_a_replace() {
     let (delete, sale) =
         (|id| change("DELETE FROM sales WHERE id = ?", &[id]), |row| upsert("sales", "n", row));
     let lossy = [sale([2, 7]), delete(2), upsert("log", "n", [7, 0]), delete(1), sale([3, 3])];
-    assert!(db.push((0, 9), &lossy).await.unwrap_err().contains("lacks some effects"));
     db.push((0, 9), &[delete(1), sale([1, 3])]).await.unwrap();
     assert_eq!(db.all("log").await, "1|0");
+    db.push((0, 19), &lossy).await.unwrap();
+    assert_eq!(db.all("log").await, "1|0;3|0;7|0");
 }
 
 #[tokio::test]
@@ -162,9 +163,10 @@ async fn a_direct_write_to_what_a_trigger_writes_needs_its_own_effects() {
         ))
         .await;
     let changes = [set_total(101), note(101), add("sales", [2, 1]), set_total(0), note(0)];
-    db.push((0, 9), &changes[..4]).await.unwrap_err();
-    db.push((0, 9), &changes).await.unwrap();
+    db.push((0, 9), &changes[..4]).await.unwrap();
     assert_eq!(db.all("notes").await, "101;0");
+    db.push((0, 19), &changes[3..]).await.unwrap();
+    assert_eq!(db.all("notes").await, "101;0;0");
 }
 
 #[tokio::test]
@@ -340,6 +342,7 @@ async fn a_change_that_another_client_has_made_too_may_bring_its_own_time() {
             ("NULL", false),
         ] {
             let db = shop_with(event, &format!("UPDATE log SET n = {value} WHERE old.n < 100")).await;
+            db.stream().ok("UPDATE log SET n = 4").await;
             assert_eq!(db.push((0, 9), &[cause.clone(), set_total(5)]).await.is_ok(), is_time, "{value}");
         }
     }
@@ -387,7 +390,6 @@ async fn an_upsert_may_have_tried_to_insert_other_values() {
 
 /// The copy has tried a lower value, so its trigger has done nothing. The push has only the value that was left.
 #[tokio::test]
-#[should_panic(expected = "the trigger has fired only on the server")]
 async fn an_upsert_that_updates_fires_no_trigger_for_values_that_it_never_tried_to_insert() {
     let db = shop_with("DELETE", "SELECT 1").await;
     db.stream()
