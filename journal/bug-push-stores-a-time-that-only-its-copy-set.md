@@ -10,6 +10,6 @@ An independent tester's copy soft-deleted a task that another client had moved, 
 
 **Cost.** A direct write of a first time is refused beside a change whose trigger could have made it.
 
-**Still open.** A stale time can replace an earlier one.
+**Still open.** A stale time can replace an earlier one. To refuse that would again [stop the later of two devices](bug-same-change-on-two-devices-stops-a-copy-for-good.md) that make the same change. `so_is_a_later_one` is expected to fail.
 
 **Tests.** `a_first_time_is_stored_only_where_the_servers_trigger_sets_one`, which failed before, and `a_pull_may_have_replayed_an_upsert_and_its_first_time`.

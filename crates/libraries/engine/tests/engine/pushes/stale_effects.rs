@@ -70,8 +70,17 @@ async fn a_first_time_is_stored_only_where_the_servers_trigger_sets_one() {
     let db = orders_with(&[&STAMP.replace("BEGIN", "WHEN old.n = 5 BEGIN")]).await;
     let changes = [set("orders", 1, "at", 9), set("orders", 1, "n", 6)];
     db.push((0, 9), &changes).await.unwrap_err();
-    db.stream().ok("UPDATE orders SET at = 8").await;
+    db.stream().ok("UPDATE orders SET n = 5").await;
     db.push((0, 9), &changes).await.unwrap();
+}
+
+#[tokio::test]
+#[should_panic(expected = "the stale time is stored")]
+async fn so_is_a_later_one() {
+    let db = orders_with(&[&STAMP.replace("BEGIN", "WHEN old.n = 5 BEGIN")]).await;
+    db.stream().ok("UPDATE orders SET at = 8").await;
+    db.push((0, 9), &[set("orders", 1, "at", 9), set("orders", 1, "n", 6)]).await.ok();
+    assert_eq!(db.stream().ok("SELECT at FROM orders WHERE id = 1").await, "8", "the stale time is stored");
 }
 
 #[tokio::test]
