@@ -23,7 +23,6 @@ mod windows;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -105,7 +104,7 @@ pub struct Workload {
     resting: Vec<Arc<Mutex<Family>>>,
     herd: Arc<Mutex<Family>>,
     /// The database of each, and its count of acknowledged commits.
-    applications: Vec<(Arc<Database>, Arc<AtomicU64>)>,
+    applications: Vec<applications::Running>,
     shrink: u64,
     stop: CancellationToken,
     tasks: TaskTracker,
@@ -178,7 +177,7 @@ impl Workload {
         };
         let databases = [surges::live(&self.families), self.herd.lock().live.clone()].concat();
         join_all(databases.into_iter().map(commit)).await.into_iter().all(|done| done)
-            && self.require_applications().await
+            && self.require_applications_of(session).await
     }
 
     /// Starts nothing more, and waits for what is under way.

@@ -5,7 +5,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result};
 use fastrand::Rng;
@@ -76,6 +76,7 @@ impl Workload {
                     folder: None,
                     history: String::new(),
                 },
+                gateway,
                 rng.fork(),
             );
         }
@@ -88,9 +89,8 @@ impl Workload {
         Ok(())
     }
 
-    fn keep_following(&mut self, mut follower: Follower, mut rng: Rng) {
-        let (stop, pulls) = (self.stop.clone(), Arc::<AtomicU64>::default());
-        self.applications.push((follower.database.clone(), pulls.clone()));
+    fn keep_following(&mut self, mut follower: Follower, gateway: &str, mut rng: Rng) {
+        let (stop, pulls) = (self.stop.clone(), self.enlist(gateway, &follower.database));
         self.spawn(async move {
             while !stop.is_cancelled() {
                 match follower.pull().await {

@@ -44,6 +44,13 @@ pub(super) struct Application {
     output: Lines<BufReader<ChildStdout>>,
 }
 
+/// An application or a follower, which knows only one gateway.
+pub(super) struct Running {
+    gateway: String,
+    database: Arc<Database>,
+    successes: Arc<AtomicU64>,
+}
+
 impl Workload {
     /// Adds an application for each client on each gateway. `clients` is a copy of `clients/` with its packages installed.
     pub async fn with_applications(mut self, clients: Option<&Path>, seed: u64) -> Result<Self> {
@@ -59,7 +66,7 @@ impl Workload {
         ];
         let family = Arc::<Mutex<Family>>::default();
         let mut operator = Operator::new(self.session.clone(), 600_000, 1000);
-        for gateway in self.session.client.gateways() {
+        for gateway in &self.session.client.gateways().to_vec() {
             for (label, scheme, program, arguments) in kinds {
                 let name = format!("a{:x}", fastrand::u32(..));
                 let database = operator.create(&name, Origin::Empty).await.context("a create failed")?;
@@ -69,7 +76,7 @@ impl Workload {
                 command.args(arguments).current_dir(clients.join("node"));
                 command.env("DATABASE_URL", url).env("DATABASE_TOKEN", token.context("no token was issued")?);
                 family.lock().live.push(database.clone());
-                self.keep_running(Application::start(label, &mut command)?, database, rng.fork());
+                self.keep_running(Application::start(label, &mut command)?, gateway, database, rng.fork());
             }
         }
         self.resting.push(family);
@@ -77,9 +84,23 @@ impl Workload {
         Ok(self)
     }
 
-    fn keep_running(&mut self, mut application: Application, database: Arc<Database>, mut rng: Rng) {
-        let (session, stop, commits) = (self.session.clone(), self.stop.clone(), Arc::<AtomicU64>::default());
-        self.applications.push((database.clone(), commits.clone()));
+    /// Gives the count of its commits or pulls.
+    fn enlist(&mut self, gateway: &str, database: &Arc<Database>) -> Arc<AtomicU64> {
+        let (gateway, database, successes) =
+            (gateway.to_owned(), database.clone(), Arc::<AtomicU64>::default());
+        self.applications.push(Running { gateway, database, successes: successes.clone() });
+        successes
+    }
+
+    fn keep_running(
+        &mut self,
+        mut application: Application,
+        gateway: &str,
+        database: Arc<Database>,
+        mut rng: Rng,
+    ) {
+        let (session, stop, commits) =
+            (self.session.clone(), self.stop.clone(), self.enlist(gateway, &database));
         self.spawn(async move {
             while !stop.is_cancelled() {
                 match application.transact(&session, &database, rng.fork()).await {
@@ -96,12 +117,18 @@ impl Workload {
 
     /// Requires one more commit or pull of each application.
     pub async fn require_applications(&self) -> bool {
-        let commit = async |(database, commits): &(Arc<Database>, Arc<AtomicU64>)| {
-            let before = commits.load(Relaxed);
-            let done = patiently(|| async { (commits.load(Relaxed) > before).then_some(()) });
+        self.require_applications_of(&self.session).await
+    }
+
+    /// The same, of those that use that session's gateways.
+    pub(super) async fn require_applications_of(&self, session: &Session) -> bool {
+        let commit = async |Running { database, successes, .. }: &Running| {
+            let before = successes.load(Relaxed);
+            let done = patiently(|| async { (successes.load(Relaxed) > before).then_some(()) });
             self.session.require(database, "an application's commit or pull", done.await)
         };
-        futures::future::join_all(self.applications.iter().map(commit)).await.into_iter().all(|done| done)
+        let reached = self.applications.iter().filter(|it| session.client.gateways().contains(&it.gateway));
+        futures::future::join_all(reached.map(commit)).await.into_iter().all(|done| done)
     }
 }
 
