@@ -9,7 +9,7 @@ use rayon::prelude::*;
 use tidewell_core::PageNo;
 
 use super::tree_page::{Payload, TreePage};
-use super::verify::{DEPTH_MAX, Pages, SCHEMA_BYTES_MAX};
+use super::verify::{DEPTH_MAX, Pages, SchemaBytes};
 use super::{Header, SchemaRow, free_trunk, u32_at};
 use crate::Error;
 
@@ -23,6 +23,7 @@ const PREFIX: u16 = 3;
 pub struct Leftovers {
     header: Header,
     uses: Vec<AtomicU16>,
+    schema_bytes: SchemaBytes,
 }
 
 impl Leftovers {
@@ -56,7 +57,11 @@ impl Leftovers {
 
     fn of_schema(pages: &dyn Pages, page_count: u32) -> Result<(Self, Vec<SchemaRow>), Error> {
         let header = Header::parse(&pages.read(PageNo(1))?)?;
-        let this = Self { header, uses: (0..=page_count).map(|_| UNKNOWN.into()).collect() };
+        let this = Self {
+            header,
+            uses: (0..=page_count).map(|_| UNKNOWN.into()).collect(),
+            schema_bytes: SchemaBytes::default(),
+        };
         let schema = this.tree(pages, 1, 0, true)?;
         Ok((this, schema))
     }
@@ -86,8 +91,10 @@ impl Leftovers {
         let bytes = pages.read(PageNo(number))?;
         let Ok(page) = TreePage::parse(number, &bytes[..self.header.usable_bytes]) else { return Ok(rows) };
         for payload in page.cells.iter().filter_map(|cell| cell.payload.as_ref()) {
-            let record =
-                self.payload(pages, payload, is_schema && payload.total_bytes <= 2 * SCHEMA_BYTES_MAX)?;
+            if is_schema {
+                self.schema_bytes.count(payload)?;
+            }
+            let record = self.payload(pages, payload, is_schema)?;
             rows.extend(record.and_then(|record| SchemaRow::parse(&record, self.header.encoding)));
         }
         let children: Vec<_> =

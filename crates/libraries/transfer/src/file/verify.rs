@@ -25,6 +25,22 @@ use crate::{Error, in_parallel};
 pub const DEPTH_MAX: u32 = 20;
 pub const SCHEMA_BYTES_MAX: u64 = 64 << 20;
 
+/// How much of a schema has been gathered in memory.
+#[derive(Default)]
+pub(super) struct SchemaBytes(AtomicU64);
+
+impl SchemaBytes {
+    pub(super) fn count(&self, row: &Payload<'_>) -> Result<(), Error> {
+        if self.0.fetch_add(row.total_bytes + 512, Relaxed) + row.total_bytes > SCHEMA_BYTES_MAX {
+            return Err(Error::Invalid(format!(
+                "the database's schema is over {} MiB",
+                SCHEMA_BYTES_MAX >> 20
+            )));
+        }
+        Ok(())
+    }
+}
+
 pub trait Pages: Sync {
     fn read(&self, page: PageNo) -> Result<Bytes, Error>;
 }
@@ -79,7 +95,7 @@ struct Walk<'a> {
     link_sum: AtomicU64,
     /// By rowid, which is the order that SQLite loads them in.
     schema: Mutex<BTreeMap<Option<i64>, SchemaRow>>,
-    schema_bytes: AtomicU64,
+    schema_bytes: SchemaBytes,
     stale_ends: Mutex<Vec<(PageNo, Range<u32>)>>,
 }
 
@@ -107,7 +123,7 @@ fn walk_schema(pages: &dyn Pages, page_count: u32) -> Result<(Walk<'_>, Vec<Sche
         used: (0..=page_count / 64).map(|_| AtomicU64::new(0)).collect(),
         link_sum: AtomicU64::new(0),
         schema: Mutex::default(),
-        schema_bytes: AtomicU64::new(0),
+        schema_bytes: SchemaBytes::default(),
         stale_ends: Mutex::default(),
     };
     let top = Expected { in_schema: true, by_rowid: Some(true), ..Expected::default() };
@@ -251,14 +267,8 @@ impl Walk<'_> {
         in_schema: bool,
         reads_values: bool,
     ) -> Result<Vec<Value<'p>>, Error> {
-        if in_schema
-            && self.schema_bytes.fetch_add(payload.total_bytes + 512, Relaxed) + payload.total_bytes
-                > SCHEMA_BYTES_MAX
-        {
-            return Err(Error::Invalid(format!(
-                "the database's schema is over {} MiB",
-                SCHEMA_BYTES_MAX >> 20
-            )));
+        if in_schema {
+            self.schema_bytes.count(payload)?;
         }
         let mut record = in_schema.then(|| payload.local.to_vec());
         let spilled = payload.total_bytes as usize - payload.local.len();

@@ -14,8 +14,9 @@ const PIECE_BYTES: usize = 32 << 10;
 #[derive(Default)]
 pub struct PlainRows {
     pub position: Position,
-    pub columns: Vec<Option<String>>,
-    /// An array for each row, with commas between them. Each piece holds its charge.
+    /// An array of their names. Like each piece, it holds its charge.
+    pub columns: Bytes,
+    /// An array for each row, with commas between them.
     pub pieces: Vec<Bytes>,
 }
 
@@ -29,7 +30,10 @@ impl Translator<'_> {
             for entry in cursor.fetch(usize::MAX, &mut Charge::default()).await? {
                 match entry {
                     CursorEntry::StepBegin { cols, .. } => {
-                        rows.columns = cols.into_iter().map(|col| col.name).collect();
+                        let names = Vec::from_iter(cols.into_iter().map(|col| col.name));
+                        let names = serde_json::to_vec(&names).expect("any text can be written");
+                        require_within_limit(names.len())?;
+                        rows.columns = cursor.charge_part(names.len())?.attach(names.into_boxed_slice());
                     }
                     CursorEntry::Row { row } => {
                         piece.extend((bytes + piece.len() > 0).then_some(b','));
@@ -42,11 +46,8 @@ impl Translator<'_> {
                     }
                 }
             }
-            if bytes + piece.len() > JSON_BYTES_MAX {
-                return Err(Failure::too_large(format_args!(
-                    "the rows are too large: as JSON they are over {JSON_BYTES_MAX} bytes"
-                )));
-            } else if piece.len() >= PIECE_BYTES || cursor.is_done() {
+            require_within_limit(rows.columns.len() + bytes + piece.len())?;
+            if piece.len() >= PIECE_BYTES || cursor.is_done() {
                 bytes += piece.len();
                 let piece = std::mem::take(&mut piece).into_boxed_slice();
                 rows.pieces.push(cursor.charge_part(piece.len())?.attach(piece));
@@ -54,4 +55,13 @@ impl Translator<'_> {
         }
         Ok(PlainRows { position: cursor.position(), ..rows })
     }
+}
+
+fn require_within_limit(bytes: usize) -> Result<()> {
+    if bytes > JSON_BYTES_MAX {
+        return Err(Failure::too_large(format_args!(
+            "the rows are too large: as JSON they are over {JSON_BYTES_MAX} bytes"
+        )));
+    }
+    Ok(())
 }

@@ -99,3 +99,33 @@ async fn a_query_on_each_database_holds_little_more_than_its_lines() {
         assert!(line == right, "{}", &line[..line.len().min(100)]);
     }
 }
+
+#[tokio::test]
+async fn the_names_of_its_columns_count_towards_a_lines_limit() {
+    let cluster = start(&[]).await;
+    let red = &team(&cluster, "red").await;
+    // As JSON each name takes 6 MiB.
+    red.create("d").await.run(&format!("CREATE TABLE t AS SELECT 1 AS [{}]", "\u{1}".repeat(1 << 20))).await;
+    let line = async |columns: usize| {
+        let query = json!({"sql": format!("SELECT {} FROM t", vec!["*"; columns].join(",")), "prefix": "d"});
+        let answer = Api::send(red.request("POST", "/api/v1/queries").json(&query)).await.unwrap();
+        serde_json::from_str::<Value>(answer.text().await.unwrap().lines().next().unwrap()).unwrap()
+    };
+    assert_eq!(line(1).await["rows"], json!([[1]]));
+    assert_eq!(line(22).await["code"], "TOO_LARGE");
+}
+
+#[tokio::test]
+async fn an_export_gathers_no_more_of_a_schema_than_an_import_takes() {
+    let cluster = start(&[]).await;
+    let api = cluster.api();
+    let database = api.create("long").await;
+    for at in 0..3 {
+        database.run(&format!("CREATE VIEW v{at} AS SELECT /* {} */ 1", "x".repeat(23_000_000))).await;
+    }
+    let export = || Api::send(api.request("GET", "/api/v1/databases/long/file"));
+    let refusal = export().await.expect_err("it is exported");
+    assert!(refusal.status == 400 && refusal.message.contains("schema is over 64 MiB"), "{refusal:?}");
+    database.run("DROP VIEW v0").await;
+    export().await.unwrap();
+}

@@ -49,9 +49,8 @@ pub struct QueryOnEach {
 type Line = Vec<Bytes>;
 
 fn line_of_rows(database: &str, PlainRows { position, columns, pieces }: PlainRows) -> Line {
-    let (database, position, columns) = (json!(database), position.0, json!(columns));
-    let start = format!(r#"{{"database":{database},"position":{position},"columns":{columns},"rows":["#);
-    [start.into()].into_iter().chain(pieces).chain(["]}\n".into()]).collect()
+    let start = format!(r#"{{"database":{},"position":{},"columns":"#, json!(database), position.0);
+    [start.into(), columns, r#","rows":["#.into()].into_iter().chain(pieces).chain(["]}\n".into()]).collect()
 }
 
 fn line(value: &impl Serialize) -> Vec<u8> {
