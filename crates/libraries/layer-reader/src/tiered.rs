@@ -31,13 +31,16 @@ impl Store {
         fetch: impl Future<Output = Result<Bytes>>,
         decode: impl Fn(Bytes) -> Result<T>,
     ) -> Result<T> {
-        let forget = |_: &Error| _ = self.tier().map(|tier| tier.forget_range(key, range.clone()));
+        let forget = |range: Range<u64>| _ = self.tier().map(|tier| tier.forget_range(key, range));
         if let Some(bytes) = self.kept(key, range.clone()).await
-            && let Ok(decoded) = decode(bytes).inspect_err(forget)
+            && let Ok(decoded) = decode(bytes).inspect_err(|_| forget(range.clone()))
         {
             return Ok(decoded);
         }
-        let damage = match decode(fetch.await?).inspect_err(forget) {
+        // What the tier has already may be the last good copy.
+        let gaps = self.tier().map(|tier| tier.missing(key, range.clone())).unwrap_or_default();
+        let fetched = decode(fetch.await?).inspect_err(|_| gaps.into_iter().for_each(forget));
+        let damage = match fetched {
             Ok(decoded) => return Ok(decoded),
             Err(damage) => damage,
         };

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tidewell_core::PageNo;
+use tidewell_core::{PageNo, Suspect};
 use tidewell_layer_format::signposts::{self, BUCKET_BYTES};
 use tidewell_layer_format::{Directory, Error, Extent, Manifest, Result};
 use tidewell_layer_reader::{Head, Reader, Shelf, View, fetch_many, large};
@@ -41,12 +41,17 @@ impl Audit {
         Ok(spool)
     }
 
-    /// Reads the pieces of an earlier snapshot that a head's own lacks.
-    pub(crate) async fn what_returns(head: &Head, earlier: &Reader) -> Result<()> {
-        let sound = match head.pieces().await {
+    /// Reads the pieces of an earlier snapshot that a head's own lacks, or that lie in a suspected object.
+    pub(crate) async fn what_returns(
+        head: &Head,
+        earlier: &Reader,
+        suspects: &BTreeSet<Suspect>,
+    ) -> Result<()> {
+        let mut sound = match head.pieces().await {
             Err(error) if error.is_damage() => Vec::new(),
             pieces => pieces?,
         };
+        sound.retain(|piece| suspects.iter().all(|&suspect| piece.object != suspect.into()));
         earlier.load_parts().await?;
         Self { sound: sound.into_iter().collect() }.read(&head.shelf, pieces(&earlier.snapshot)).await
     }

@@ -1,9 +1,10 @@
 //! Finds what no ledger lists: the uploads of zombies, of failed attempts and of finished large transactions.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use futures::future::OptionFuture;
-use tidewell_core::{DatabaseId, Generation, Lent, PinId};
+use tidewell_core::{DatabaseId, Generation, Lent, PinId, Timestamp};
 use tidewell_layer_format::{Ledger, ObjectId, Result, prefix, upload_pin};
 use tidewell_layer_reader::{Head, Store, remnant_of};
 
@@ -59,6 +60,7 @@ impl Listing {
         head: Option<&Head>,
         generations: Range<Generation>,
         pins: &[PinId],
+        now: Timestamp,
     ) -> Result<usize> {
         let ledger = match OptionFuture::from(head.map(Head::whole_ledger)).await.transpose() {
             // Any object may be one that the damaged part lists.
@@ -81,8 +83,12 @@ impl Listing {
         let id = |key: &str| {
             ObjectId::parse(self.database, marked(key).map_or(remnant_of(key), |(object, _)| object))
         };
+        // Garbage is deleted by its own key, which leaves its remnants.
+        let ripe = ledger.iter().flatten().flat_map(|ledger| ledger.deletable(Timestamp(0), now));
+        let ripe = BTreeSet::from_iter(ripe);
+        let is_left = |key: &str, id| remnant_of(key) != key && ripe.contains(&id);
         let stray = |key: &String| match (id(key), upload_pin(self.database, key)) {
-            (Some(id), _) => generations.contains(&id.generation) && unknown(id),
+            (Some(id), _) => generations.contains(&id.generation) && (unknown(id) || is_left(key, id)),
             (None, pin) => pin
                 .zip(named.as_ref())
                 .is_some_and(|(pin, named)| !pins.contains(&pin) && !named.contains(&pin)),

@@ -211,7 +211,10 @@ async fn a_head_that_only_a_cache_has_condemns_no_stray() {
         let older = tidewell_layer_format::ObjectId::new(Generation(0)).key(DATABASE);
         store.put(&older, "older".into()).await.unwrap();
         let listing = Listing::take(store, DATABASE).await.unwrap();
-        assert_eq!(listing.sweep(Some(&head), Generation(0)..Generation(1), &[]).await.unwrap(), strays);
+        assert_eq!(
+            listing.sweep(Some(&head), Generation(0)..Generation(1), &[], Timestamp(0)).await.unwrap(),
+            strays
+        );
         store.delete(vec![head.reference.object.key.clone()]).await.unwrap();
     }
 }

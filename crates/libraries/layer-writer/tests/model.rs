@@ -312,7 +312,7 @@ impl World {
         let pins: Vec<_> = database.uploads.iter().map(|upload| upload.0).collect();
         let listing = Listing::take(&self.store, database.id).await.unwrap();
         listing
-            .sweep(database.timeline.head().as_ref(), Generation(0)..database.generation, &pins)
+            .sweep(database.timeline.head().as_ref(), Generation(0)..database.generation, &pins, Timestamp(0))
             .await
             .unwrap();
     }

@@ -19,6 +19,7 @@ use crate::damage;
 use crate::database::Database;
 use crate::reads::{PATIENCE, description, page_error};
 use crate::server::Server;
+use crate::vouching::suspects;
 
 /// A template's branches share one look at the store for this long.
 const LOOK_LASTS: Duration = Duration::from_secs(1);
@@ -113,7 +114,7 @@ async fn rehearse(
         lesson: None,
         scratch: &server.node.args.data_dir,
     };
-    match Box::pin(timeline.rehearse_restore(position, upload, reads)).await {
+    match Box::pin(timeline.rehearse_restore(position, upload, reads, &suspects::all(&database))).await {
         Ok(point) => Ok(point),
         Err(error) => Err(damage::judge(&server, &database, damage::object_of(head), error).await),
     }

@@ -412,7 +412,7 @@ impl<'a> Keeper<'a> {
         }
         let before = if pin_ids.contains(&Pin::STRAYS) { Generation(0) } else { row.generation };
         let generations = schedule::first_deletable(&pins, self.generation)..before;
-        let strays = listing.sweep(timeline.head().as_ref(), generations, &pin_ids).await?;
+        let strays = listing.sweep(timeline.head().as_ref(), generations, &pin_ids, Timestamp::now()).await?;
         station.report(Event::Deleted(strays));
         station.amend(|demands| demands.sweep_at = None);
         drop(turn);

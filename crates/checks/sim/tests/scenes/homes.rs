@@ -2,6 +2,7 @@
 
 mod busy_link;
 mod erased_rows;
+mod garbled_packs;
 mod known_damage;
 mod lost_commits;
 mod lost_objects;

@@ -294,6 +294,28 @@ async fn slow_to_restore(lab: &Lab, api: &Api) -> (Database, Value) {
 }
 
 #[test]
+fn a_long_restore_outlasts_a_drain_of_its_page_server() {
+    play_without_detours(ROOMY, async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        let (_shop, target) = slow_to_restore(lab, &api).await;
+        lab.store_faults(json!({"get_bytes_per_s": 300_000})).await;
+        let drain = async {
+            sleep_ms(65_000).await;
+            let server = api.show("shop").await["page_server"].take();
+            api.post(&format!("nodes/{}/drain", server.as_str().unwrap()), json!({})).await;
+            sleep_ms(60_000).await;
+            lab.store_faults(json!({"get_bytes_per_s": null})).await;
+        };
+        let began = Instant::now();
+        let restore = async {
+            api.post("databases/shop/restore", target).await;
+            assert!(began.elapsed().as_secs() > 115, "it ended too soon to tell: {:?}", began.elapsed());
+        };
+        tokio::join!(restore, drain);
+    });
+}
+
+#[test]
 fn a_restore_waits_for_a_rehearsal_that_a_slow_store_draws_out() {
     play_without_detours(ROOMY, async |scene| {
         let (lab, api) = (&scene.lab, api(&scene.lab, 0));

@@ -4,11 +4,12 @@
 //! built on them. Nor do those before [a whole span](super::fresh_starts) that gets past damage. Restores to one
 //! position share a snapshot.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use tidewell_core::Position;
+use tidewell_core::{Position, Suspect};
 use tidewell_layer_format::{Ledger, Point, Result};
 use tidewell_layer_reader::{Reader, Snapshot, Span, Target};
 
@@ -52,6 +53,7 @@ impl Timeline {
         target: Position,
         upload: Upload<'_>,
         reads: Arc<AtomicU64>,
+        suspects: &BTreeSet<Suspect>,
     ) -> Result<Point> {
         let Some(mut head) = self.head() else { return Ok(Point::default()) };
         head.shelf.store = self.shelf.store.rehearsing(reads);
@@ -61,7 +63,7 @@ impl Timeline {
         let restore = Span::Restore(point, Arc::new(Target { position: target, view: Ok(view) }));
         let confirmed =
             confirm_packs(&self.shelf.store, base.database, &base.snapshot.outline, Duration::ZERO);
-        let returning = Box::pin(Audit::what_returns(&head, &base));
+        let returning = Box::pin(Audit::what_returns(&head, &base, suspects));
         tokio::try_join!(self.fold(base.clone(), &restore, &upload), confirmed, returning).map(|_| point)
     }
 

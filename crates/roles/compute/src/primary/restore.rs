@@ -60,19 +60,22 @@ impl Primary {
         drop(self.restores.write().await);
     }
 
-    /// Waits for as long as the page server's rehearsal gets further than it has been.
+    /// Waits for as long as reads of the page server's rehearsal go on ending.
     async fn rehearse(&self, position: Position, pin: PinId) -> Result<Option<Description>, ComputeError> {
         let claim = &self.pages.claim;
         let rehearsal = RehearseRestore {
             target: Describe { database: claim.database(), history: claim.history, position },
             pin,
         };
-        let (mut furthest, mut since) = (0, Instant::now());
+        let (mut last, mut since) = (0, Instant::now());
         while since.elapsed() < STILL_TIME_MAX {
             match server::ask(&self.pages.paging, claim, &rehearsal).await? {
                 Rehearsed::Whole(description) => return Ok(Some(description)),
-                Rehearsed::SoFar { reads } if reads > furthest => (furthest, since) = (reads, Instant::now()),
-                Rehearsed::SoFar { .. } => {}
+                // Another page server counts from 0 again.
+                Rehearsed::SoFar { reads } => {
+                    since = if reads > last { Instant::now() } else { since };
+                    last = reads;
+                }
             }
         }
         Ok(None)

@@ -12,7 +12,7 @@
 mod look;
 mod questions;
 mod rescue;
-mod suspects;
+pub mod suspects;
 mod unread;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -16,7 +16,7 @@ impl Shop<'_> {
     }
 
     /// Spoils every block of the largest pack, and gives that as it was.
-    async fn garble_a_pack(&self) -> (Key, Vec<u8>) {
+    pub(super) async fn garble_a_pack(&self) -> (Key, Vec<u8>) {
         let (pack, sound) = self.largest_pack().await;
         let mut garbled = sound.clone();
         garbled.iter_mut().step_by(100).for_each(|byte| *byte ^= 1);
