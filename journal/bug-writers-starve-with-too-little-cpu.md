@@ -17,4 +17,4 @@ No run lost a commit or gave a wrong answer.
 
 **Why it stays.** Fifteen nodes and their clients had a fraction of one core. No design keeps a bound in seconds on an arbitrarily small share of CPU. Excess work is refused, as 5,946 writes were in the first run.
 
-**Test.** `taskset -c 0 tidewell-faults run --seed 4234026093 --seconds 600 --power-loss`, beside other work on that core. CI doesn't run it. The expected failure for a transaction of several requests shows the one cause that is known to be left.
+**Test.** `known-issues/writers_starve_with_too_little_cpu.py`, which depends on timing. On one shared core, 15 of its 40 databases committed nothing in a minute. With every core, each committed.

@@ -3,10 +3,8 @@
 Now: those wakes can take several seconds.
 Right: none takes over 2 s. `control` has no queries."""
 
-import os
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 
 from lab.clusters import QUICK_STORE, Cluster, pmap, series
 from lab.outcome import arguments, verdict
@@ -25,12 +23,7 @@ with Cluster(a.binary, QUICK_STORE) as C:
         copies = [{"name": f"{team}{i}", **copy} for i in range(count)]
         pmap(lambda body: C.do("POST", "databases", body), copies)
     C.faults(latency_ms=[50, 300])
-    core = {max(os.sched_getaffinity(0))}
-    for name, node in C.nodes.items():
-        if name not in C.role("store"):
-            for thread in os.listdir(f"/proc/{node['pid']}/task"):
-                with suppress(ProcessLookupError):
-                    os.sched_setaffinity(int(thread), core)
+    C.keep_to_one_core()
 
     def wake(i):
         time.sleep(i / 5)

@@ -16,6 +16,7 @@ import threading
 import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 now = time.monotonic
 _local = threading.local()
@@ -147,6 +148,15 @@ class Cluster:
 
     def role(self, r):
         return [n for n, v in self.nodes.items() if v["role"] == r]
+
+    def keep_to_one_core(self):
+        """Moves every node but the store to one core."""
+        core = {max(os.sched_getaffinity(0))}
+        for name, node in self.nodes.items():
+            if name not in self.role("store"):
+                for thread in os.listdir(f"/proc/{node['pid']}/task"):
+                    with suppress(ProcessLookupError):
+                        os.sched_setaffinity(int(thread), core)
 
     def alive(self, n):
         return not select.select([self.nodes[n]["fd"]], [], [], 0)[0]
