@@ -31,7 +31,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 pub use marks::Mark;
 pub use weather::{
-    HAND_OVER_SEEDS_FROM, HARSH_SEEDS_FROM, MOVES_SEEDS_FROM, OLD_DISKS_SEEDS_FROM, ZONES_SEEDS_FROM,
+    HAND_OVER_SEEDS_FROM, HARSH_SEEDS_FROM, LATE_ZONES_SEEDS_FROM, MOVES_SEEDS_FROM, OLD_DISKS_SEEDS_FROM,
+    ZONES_SEEDS_FROM,
 };
 
 thread_local! {

@@ -14,7 +14,8 @@ struct Options {
     seeds: u64,
     /// The first seed. Those from 1000000000 on add slow disks, slow records and aimed damage, and those from
     /// 2000000000 on two old disks instead. Those from 3000000000 on only add moves for balance, those from
-    /// 4000000000 on three zones and their outages, and those from 5000000000 on hand-overs between computes
+    /// 4000000000 on three zones and their outages, those from 5000000000 on hand-overs between computes, and
+    /// those from 6000000000 on zones that are named late
     #[arg(long, default_value_t = 0)]
     from: u64,
     /// [default: one for each core]

@@ -57,6 +57,8 @@ pub struct Oracle {
     pub histories: BTreeMap<DatabaseId, History>,
     /// The bits of each zone's nodes, if every commit must be in two zones.
     pub zones: Vec<u32>,
+    /// The first record that must.
+    zones_from: Option<Serial>,
     pub witnesses: Witnesses,
     /// From each segment's latest receipt to the lowest end that a take-over has told of.
     bounds: BTreeMap<SegmentId, RangeInclusive<Position>>,
@@ -73,6 +75,11 @@ impl Oracle {
         self.serials.insert(bytes.clone(), serial);
         self.made.push(Made { database, term, position, synced_on: 0 });
         (serial, bytes)
+    }
+
+    /// Every compute has heard of three zones.
+    pub fn bind_zones(&mut self) {
+        self.zones_from.get_or_insert(self.made.len() as Serial);
     }
 
     pub fn identify(&self, record: &Bytes) -> Serial {
@@ -106,7 +113,8 @@ impl Oracle {
         let made = &self.made[serial as usize];
         assert_eq!((made.database, made.position), (database, position), "a record is out of place");
         assert!(made.synced_on.count_ones() >= 2, "a commit is not on two disks: {position} of {database}");
-        let is_spread = self.zones.iter().all(|zone| made.synced_on & !zone != 0);
+        let is_spread = self.zones_from.is_none_or(|first| serial < first)
+            || self.zones.iter().all(|zone| made.synced_on & !zone != 0);
         assert!(is_spread, "a commit is in one zone only: {position} of {database}");
         let history = self.histories.entry(database).or_default();
         if let Some(earlier) = history.seen.insert(position, serial) {

@@ -25,12 +25,17 @@ pub const ZONES_SEEDS_FROM: u64 = 4_000_000_000;
 /// Seeds from here on have primaries hand their databases to other computes.
 pub const HAND_OVER_SEEDS_FROM: u64 = 5_000_000_000;
 
+/// Seeds from here on are as those with zones, but the log nodes of one zone or two start late.
+pub const LATE_ZONES_SEEDS_FROM: u64 = 6_000_000_000;
+
 #[derive(Debug)]
 pub struct Weather {
     pub log_nodes: usize,
     pub computes: usize,
     /// With none, nodes name no zone. With three, the nodes take turns, and otherwise each draws its own.
     pub zones: usize,
+    /// The last so many of three have no log node at first.
+    pub late_zones: usize,
     pub databases: usize,
     pub log: Config,
     pub storm: Duration,
@@ -88,14 +93,20 @@ impl Weather {
                 Self { stranding: 0.1, has_two_old_disks: true, ..usual }
             }
             MOVES_SEEDS_FROM..ZONES_SEEDS_FROM => Self { replace_member: 0.3, ..usual },
-            HAND_OVER_SEEDS_FROM.. => Self { hand_over: 0.1, ..usual },
-            ZONES_SEEDS_FROM..HAND_OVER_SEEDS_FROM => {
-                let mut faults = [&usual.faults[..], &[Fault::CrashZone; 3], &[Fault::PauseZone; 3]].concat();
-                // By these an operator may take zones away.
-                faults.retain(|fault| ![Fault::Drain, Fault::Destroy].contains(fault));
-                Self { zones: 3, log_nodes: rng.random_range(4..=6), replace_member: 0.02, faults, ..usual }
+            ZONES_SEEDS_FROM..HAND_OVER_SEEDS_FROM => usual.in_zones(rng),
+            HAND_OVER_SEEDS_FROM..LATE_ZONES_SEEDS_FROM => Self { hand_over: 0.1, ..usual },
+            LATE_ZONES_SEEDS_FROM.. => {
+                let (weather, late_zones) = (usual.in_zones(rng), rng.random_range(1..=2));
+                Self { late_zones, log_nodes: weather.log_nodes.max(3 + late_zones), ..weather }
             }
         }
+    }
+
+    fn in_zones(self, rng: &mut Rng) -> Self {
+        let mut faults = [&self.faults[..], &[Fault::CrashZone; 3], &[Fault::PauseZone; 3]].concat();
+        // By these an operator may take zones away.
+        faults.retain(|fault| ![Fault::Drain, Fault::Destroy].contains(fault));
+        Self { zones: 3, log_nodes: rng.random_range(4..=6), replace_member: 0.02, faults, ..self }
     }
 
     /// The slow disks and links outlast a writer's first patience, which is a second.
@@ -130,6 +141,7 @@ impl Weather {
             log_nodes: pick(&[3.0, 4.0, 4.0, 5.0, 6.0]) as usize,
             computes: pick(&[2.0, 3.0]) as usize,
             zones: pick(&[0.0, 0.0, 2.0, 4.0]) as usize,
+            late_zones: 0,
             databases: pick(&[1.0, 1.0, 2.0, 3.0]) as usize,
             log,
             storm: ms(pick(&[3000.0, 6000.0, 12_000.0])),

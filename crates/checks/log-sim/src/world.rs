@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::RngExt;
 use tidewell_catalog_state::{Op, apply};
 use tidewell_core::{DiskId, Incarnation};
-use tidewell_wire::fleet::{Fleet, NodeInfo, Role};
+use tidewell_wire::fleet::{Fleet, NodeInfo, Role, log_zones_min};
 
 use crate::Report;
 use crate::env::{CATALOG, Env, Event, Io, Link, Node, NodeId};
@@ -48,6 +48,13 @@ impl World {
             (Role::Compute, computes),
             (Role::Page, PAGE_SERVERS),
         ];
+        let first_late = 3 - env.weather.late_zones;
+        // Three log nodes are there from the start.
+        let zone_of = |id: NodeId| match id {
+            1..=3 => id % first_late,
+            4 if first_late == 2 => 2,
+            _ => id % 3,
+        };
         let mut nodes = Vec::new();
         for role in roles.into_iter().flat_map(|(role, count)| std::iter::repeat_n(role, count)) {
             let name = format!("{}-{}", role.as_str(), nodes.len());
@@ -58,14 +65,17 @@ impl World {
                 machine: name,
                 zone: match env.weather.zones {
                     0 => None,
-                    3 => Some((nodes.len() % 3).to_string()),
+                    3 => Some(zone_of(nodes.len()).to_string()),
                     zones => Some(env.rng.random_range(0..zones).to_string()),
                 },
                 incarnation: Incarnation(0),
                 disk: DiskId(0),
             };
             env.names.push(info.name.clone());
-            env.schedule(Duration::ZERO, Event::Start(nodes.len()));
+            let is_late = role == Role::Log && zone_of(nodes.len()) >= first_late;
+            let start_at =
+                if is_late { env.weather.storm.mul_f64(env.rng.random()) / 2 } else { Duration::ZERO };
+            env.schedule(start_at, Event::Start(nodes.len()));
             nodes.push(Node {
                 info,
                 fleet: Fleet::default(),
@@ -76,6 +86,10 @@ impl World {
         }
         let mut catalog = CatalogHost::new();
         if env.weather.zones == 3 {
+            let bits = |zone| (0..nodes.len()).filter(|id| zone_of(*id) == zone).map(|id| 1 << id).sum();
+            env.oracle.zones = (0..3).map(bits).collect();
+        }
+        if env.weather.zones == 3 && env.weather.late_zones == 0 {
             // A zone counts only once the catalog has heard of it.
             for node in nodes.iter().filter(|node| node.info.role == Role::Log) {
                 apply(
@@ -84,8 +98,7 @@ impl World {
                     Op::Node { info: node.info.clone(), alive: false },
                 );
             }
-            env.oracle.zones =
-                (0..3).map(|zone| (zone..nodes.len()).step_by(3).map(|id| 1 << id).sum()).collect();
+            env.oracle.bind_zones();
         }
         env.links = vec![vec![Link::default(); nodes.len()]; nodes.len()];
         env.schedule(env.weather.fault_gap, Event::Fault);
@@ -224,6 +237,9 @@ impl World {
             node.fleet
                 .nodes
                 .extend(update.changed.iter().map(|state| (state.info.name.clone(), state.clone())));
+            if self.compute_ids().all(|id| log_zones_min(self.nodes[id].fleet.nodes.values()) > 0) {
+                self.env.oracle.bind_zones();
+            }
         }
         let is_judged =
             |world: &Self| !world.log_ids().contains(&to) || world.logs[to - 1].judged_disk().is_some();

@@ -1,8 +1,8 @@
 //! The simulator's share of CI.
 
 use tidewell_log_sim::{
-    HAND_OVER_SEEDS_FROM, HARSH_SEEDS_FROM, MOVES_SEEDS_FROM, Mark, OLD_DISKS_SEEDS_FROM, ZONES_SEEDS_FROM,
-    run, run_all,
+    HAND_OVER_SEEDS_FROM, HARSH_SEEDS_FROM, LATE_ZONES_SEEDS_FROM, MOVES_SEEDS_FROM, Mark,
+    OLD_DISKS_SEEDS_FROM, ZONES_SEEDS_FROM, run, run_all,
 };
 
 #[test]
@@ -21,6 +21,12 @@ fn thousands_of_seeds_keep_the_promises_and_reach_every_rare_branch() {
 fn slow_disks_slow_records_and_aimed_damage_break_no_promise() {
     let seeds = HARSH_SEEDS_FROM..HARSH_SEEDS_FROM + 1500;
     assert_eq!(run_all(seeds, std::thread::available_parallelism().unwrap().get()).runs, 1500);
+}
+
+#[test]
+fn zones_that_are_named_late_bind_every_later_commit() {
+    let seeds = LATE_ZONES_SEEDS_FROM..LATE_ZONES_SEEDS_FROM + 1000;
+    assert_eq!(run_all(seeds, std::thread::available_parallelism().unwrap().get()).runs, 1000);
 }
 
 /// Three busy databases share three nodes whose syncs take 1.9 s, and whose queues are always full.

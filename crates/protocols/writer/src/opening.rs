@@ -174,8 +174,7 @@ impl Opening {
         let record_bytes_max = opened.iter().map(|opened| opened.record_bytes_max).min()?;
         Some(Replication::new(
             segment,
-            zones::anchors(opened.each_ref().map(|opened| &opened.zone))
-                .map(|is| is && self.zones_needed >= 2),
+            (self.zones_needed >= 2).then(|| zones::anchors(opened.each_ref().map(|opened| &opened.zone))),
             opened.each_ref().map(|opened| opened.allowance_bytes),
             record_bytes_max,
         ))

@@ -65,7 +65,7 @@ pub fn could_span_more_zones(
     database: DatabaseId,
     members: &[Member],
 ) -> bool {
-    let zone = |member: &Member| fleet.nodes.get(&member.node)?.info.zone.as_ref();
+    let zone = |member: &Member| zones::of(fleet, member);
     let zones = BTreeSet::from_iter(members.iter().filter_map(zone));
     if members.iter().any(|member| zone(member).is_none()) && !zones::are_binding(fleet) {
         return false;

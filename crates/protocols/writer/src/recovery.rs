@@ -24,6 +24,7 @@ use tidewell_wire::row::{Member, Owner, Row, Segment};
 use crate::machine::{Asking, Context, Input, Output, backoff};
 use crate::tail::Tail;
 use crate::writer::End;
+use crate::zones;
 
 const RESEAL_AFTER: Duration = Duration::from_millis(50);
 const RESEALS_PER_LOOK: u32 = 8;
@@ -446,8 +447,17 @@ fn synced_on_quorum(row: &Row, answers: &Answers, known: Position, cx: &Context<
             .filter(|answer| answer.disk == member.disk && !is_retired(member, cx));
         own.is_some_and(|answer| answer.synced.iter().any(|range| range.contains(&position)))
     };
+    // The row has no anchor for a segment that opened before zones bound.
+    let are_binding = zones::are_binding(cx.fleet);
+    let is_spread = |position| {
+        !are_binding
+            || zones::are_in_two(
+                cx.fleet,
+                open(row).members.iter().filter(|member| has_synced(member, position)),
+            )
+    };
     let mut end = known;
-    while row.is_quorum(|member| has_synced(member, end.next())) {
+    while row.is_quorum(|member| has_synced(member, end.next())) && is_spread(end.next()) {
         end = end.next();
     }
     end

@@ -13,6 +13,7 @@ use crate::machine::{Context, Parties, backoff, earliest};
 use crate::patience::{Patience, SILENT_AFTER};
 use crate::tail::Tail;
 use crate::witnessing::Witnessing;
+use crate::zones::Binding;
 
 /// A commit point that no append has carried is sent alone after this long, if a reader waits for it.
 const ANNOUNCE_AFTER: Duration = Duration::from_millis(4);
@@ -64,6 +65,9 @@ pub struct Replication {
     pub record_bytes_max: u64,
     members: [Progress; 3],
     anchors: [bool; 3],
+    binding: Binding,
+    /// Zones have kept a quorum's records from being committed.
+    has_held_back: bool,
     unannounced_since: Option<Duration>,
     pub witnessing: Witnessing,
     /// The last commit point that a member was found to miss.
@@ -109,7 +113,13 @@ struct Progress {
 }
 
 impl Replication {
-    pub fn new(segment: Segment, anchors: [bool; 3], allowances: [u64; 3], record_bytes_max: u64) -> Self {
+    /// `anchors` is absent unless zones bind.
+    pub fn new(
+        segment: Segment,
+        anchors: Option<[bool; 3]>,
+        allowances: [u64; 3],
+        record_bytes_max: u64,
+    ) -> Self {
         let start = segment.first.previous();
         let members = allowances.map(|allowance_bytes| Progress {
             sent: start,
@@ -124,7 +134,9 @@ impl Replication {
             segment,
             record_bytes_max,
             members,
-            anchors,
+            anchors: anchors.unwrap_or_default(),
+            binding: if anchors.is_some() { Binding::FromTheStart } else { Binding::Free(None) },
+            has_held_back: false,
             unannounced_since: None,
             missed: start,
             next_hurry: Duration::ZERO,
@@ -141,6 +153,24 @@ impl Replication {
 
     pub fn anchor_names(&self) -> Vec<NodeName> {
         self.anchors().map(|index| self.segment.members[index].node.clone()).collect()
+    }
+
+    pub fn heed_zones(&mut self, cx: &Context<'_>) {
+        self.binding.update(cx.fleet, &self.segment.members);
+    }
+
+    pub fn is_bound_late(&self) -> bool {
+        matches!(self.binding, Binding::Late(..))
+    }
+
+    /// How much of what a quorum has `synced` the zones allow to be committed.
+    #[inline]
+    pub fn in_enough_zones(&mut self, synced: Position) -> Position {
+        let Some(quorums) = self.binding.quorums() else { return synced };
+        let on_both = |[one, other]: [usize; 2]| self.members[one].synced.min(self.members[other].synced);
+        let allowed = quorums.map(on_both).max().unwrap_or_default();
+        self.has_held_back |= allowed < synced;
+        allowed.min(synced)
     }
 
     pub fn synced(&self) -> Position {
@@ -374,8 +404,17 @@ impl Replication {
                 || member.quiet && dead()
                 || has_room && self.refuses(member, cx)
         };
-        let lacks_anchor = self.anchors().any(|at| useless(&(&self.members[at], &self.segment.members[at])));
-        if lacks_anchor || self.members.iter().zip(&self.segment.members).filter(useless).count() >= 2 {
+        let is_useless = |at: usize| useless(&(&self.members[at], &self.segment.members[at]));
+        // Idle segments in a single zone may be many, so they roll over at leisure.
+        let lacks_zone = self.has_held_back
+            && self
+                .binding
+                .quorums()
+                .is_some_and(|mut quorums| quorums.all(|pair| pair.into_iter().any(is_useless)));
+        if self.anchors().any(is_useless)
+            || lacks_zone
+            || self.members.iter().zip(&self.segment.members).filter(useless).count() >= 2
+        {
             Some(Trouble::Stuck)
         } else if !self.is_fit(cx) {
             Some(Trouble::Weak)

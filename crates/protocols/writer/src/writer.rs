@@ -403,6 +403,7 @@ impl Writer {
                     current.segment.members.iter().any(|old| old.incarnation == new.incarnation)
                 };
                 current.is_fit(cx)
+                    && !current.is_bound_late()
                     && (!current.is_anchored() || next.is_anchored())
                     && next.segment.members.iter().all(|new| is_known(new) || opening.is_cramped(&new.node))
             };
@@ -424,6 +425,7 @@ impl Writer {
 
     /// Acts on whatever has changed.
     fn advance(&mut self, cx: &mut Context<'_>) {
+        self.current.iter_mut().for_each(|current| current.heed_zones(cx));
         self.count(cx);
         self.steer(cx);
         if self.may_append_again() {
@@ -470,15 +472,21 @@ impl Writer {
         self.tail.drop_through(needless);
     }
 
-    /// Raises the commit point and the confirmed round to what every segment agrees to.
-    fn count(&mut self, cx: &Context<'_>) {
+    /// Raises the commit point and the confirmed round to what every segment agrees to. Gives whether a quorum had more
+    /// than was committed.
+    fn count(&mut self, cx: &Context<'_>) -> bool {
         if self.current.is_none() {
-            return;
+            return false;
         }
         let synced = self.segments().map(|replication| replication.synced()).min().unwrap_or_default();
         let confirmed = self.segments().map(|replication| replication.confirmed()).min().unwrap_or_default();
-        if synced > self.commit {
-            self.commit = synced;
+        let has_more = synced > self.commit;
+        if has_more
+            && let Some(current) = &mut self.current
+            && let commit = current.in_enough_zones(synced)
+            && commit > self.commit
+        {
+            self.commit = commit;
             let sync_time = self.segments().map(|replication| replication.sync_time()).max();
             self.patience.committed(sync_time.unwrap_or_default());
             self.reannounce_at = Some(cx.now + REANNOUNCE_AFTER);
@@ -490,6 +498,7 @@ impl Writer {
             self.reannounce_at = Some(cx.now + REANNOUNCE_AFTER);
         }
         self.nonce_confirmed = self.nonce_confirmed.max(confirmed.min(self.nonce_sent));
+        has_more
     }
 }
 
@@ -520,10 +529,8 @@ impl Machine for Writer {
             (Phase::Steady, Input::Log { from, segment, reply: reply @ Reply::Synced { .. } })
                 if self.status == Status::Serving =>
             {
-                let commit = self.commit;
                 self.hear(&from, segment, &reply, cx);
-                self.count(cx);
-                if self.commit > commit {
+                if self.count(cx) {
                     self.steer(cx);
                 }
                 return self.send(cx);

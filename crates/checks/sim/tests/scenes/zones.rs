@@ -40,16 +40,25 @@ fn a_hiccup_leaves_no_zone_out_of_a_segment() {
     });
 }
 
-/// Returns as zone c's only node starts.
-async fn wake_before_zone_c_is_named(lab: &Lab) -> Database {
+async fn wake_without_naming_zone_c(lab: &Lab) -> Database {
     let [.., late] = logs(lab);
     lab.wipe(late);
     crate::node_names::retire(lab, late).await;
     lab.nodes[late].rename();
     sleep_ms(5000).await;
-    let shop = create(lab, "shop").await;
-    lab.start_node(late).await;
+    create(lab, "shop").await
+}
+
+/// Returns as zone c's only node starts.
+async fn wake_before_zone_c_is_named(lab: &Lab) -> Database {
+    let shop = wake_without_naming_zone_c(lab).await;
+    lab.start_node(logs(lab)[3]).await;
     shop
+}
+
+async fn await_listing(lab: &Lab, node: NodeId) {
+    let (api, name) = (crate::api(lab, 0), lab.nodes[node].present_name());
+    eventually("it is listed", async || api.get("nodes").await.to_string().contains(&name)).await;
 }
 
 #[test]
@@ -64,15 +73,19 @@ fn a_database_that_woke_before_a_third_zone_was_known_moves_into_it() {
     });
 }
 
-/// These nodes die just after a third zone is named, and a minute later zone b falls silent.
-async fn commits_in_zone_a_alone(lab: &Lab, dead: &[NodeId]) -> bool {
-    let (shop, [_, _, of_b, late]) = (wake_before_zone_c_is_named(lab).await, logs(lab));
-    let (api, name) = (crate::api(lab, 0), lab.nodes[late].present_name());
-    eventually("it is listed", async || api.get("nodes").await.to_string().contains(&name)).await;
+/// These nodes die just after a third zone is named, and a minute passes.
+async fn lose_as_zone_c_is_named(lab: &Lab, dead: &[NodeId]) -> Database {
+    let shop = wake_before_zone_c_is_named(lab).await;
+    await_listing(lab, logs(lab)[3]).await;
     sleep_ms(1000).await;
     dead.iter().for_each(|node| lab.kill(*node));
     sleep_ms(60_000).await;
-    lab.pause(of_b);
+    shop
+}
+
+async fn commits_in_zone_a_alone(lab: &Lab, dead: &[NodeId]) -> bool {
+    let shop = lose_as_zone_c_is_named(lab, dead).await;
+    lab.pause(logs(lab)[2]);
     matches!(timeout(Duration::from_millis(500), shop.script(SMALL)).await, Ok(Ok(_)))
 }
 
@@ -87,22 +100,61 @@ fn a_third_zone_binds_an_awake_database() {
     });
 }
 
-/// An open bug. Only a roll-over gives a segment an anchor, and none is due while it could span no more zones.
 #[test]
-#[should_panic(expected = "it has committed")]
 fn so_does_one_that_is_lost_at_once() {
     play_with(OPTIONS, async |scene| {
         assert!(!commits_in_zone_a_alone(&scene.lab, &logs(&scene.lab)[3..]).await, "it has committed");
     });
 }
 
-/// The same bug. That roll-over needs the catalog.
 #[test]
-#[should_panic(expected = "it has committed")]
 fn so_does_one_that_is_named_just_before_the_catalog_stops() {
     play_with(OPTIONS, async |scene| {
         let lab = &scene.lab;
         assert!(!commits_in_zone_a_alone(lab, &lab.role("catalog")).await, "it has committed");
+    });
+}
+
+/// An open bug. Its compute can't tell this from two zones without a catalog, where it must go on.
+#[test]
+#[should_panic(expected = "it has committed")]
+fn so_does_one_that_no_compute_can_hear_of() {
+    play_with(OPTIONS, async |scene| {
+        let (lab, [_, _, of_b, late]) = (&scene.lab, logs(&scene.lab));
+        let shop = wake_without_naming_zone_c(lab).await;
+        lab.network.cut(&lab.role("compute"), &[lab.role("catalog"), vec![late]].concat());
+        lab.start_node(late).await;
+        await_listing(lab, late).await;
+        sleep_ms(20_000).await;
+        lab.pause(of_b);
+        let write = timeout(Duration::from_millis(500), shop.script(SMALL)).await;
+        assert!(!matches!(write, Ok(Ok(_))), "it has committed");
+    });
+}
+
+/// Only the row's anchor lets a take-over go on with one member.
+#[test]
+fn a_third_zone_that_is_lost_at_once_still_has_the_anchor_recorded() {
+    play_with(OPTIONS, async |scene| {
+        let lab = &scene.lab;
+        let shop = lose_as_zone_c_is_named(lab, &logs(lab)[3..]).await;
+        stop_uploads(lab).await;
+        shop.run(SMALL).await;
+        let lost = [&logs(lab)[..2], &lab.role("compute"), &lab.role("page")].concat();
+        lost.into_iter().for_each(|node| lab.wipe(node));
+        lab.heal().await;
+        assert_eq!(rows(&shop).await, 1);
+        assert_eq!(reports(lab).await, 0.0);
+    });
+}
+
+#[test]
+fn two_zones_still_commit_without_the_catalog_once_a_third_is_named() {
+    play_with(OPTIONS, async |scene| {
+        let lab = &scene.lab;
+        let shop = lose_as_zone_c_is_named(lab, &lab.role("catalog")).await;
+        lab.pause(logs(lab)[0]);
+        timeout(Duration::from_millis(500), shop.run(SMALL)).await.expect("it waits");
     });
 }
 

@@ -94,6 +94,7 @@ impl Writer {
         let Some(current) = &self.current else { return };
         let crowded = self.zones_tried != Some(cx.fleet.version)
             && (matches!(self.phase, Phase::Due(_, Trouble::Crowded))
+                || current.is_bound_late()
                 || current.is_anchored() && !crate::zones::are_binding(cx.fleet)
                 || could_span_more_zones(
                     cx.fleet,
@@ -334,6 +335,9 @@ impl Writer {
                         self.patience.gave_up();
                     }
                     old.close(Some(end), cx);
+                } else {
+                    // What a take-over has recovered is committed now, even if zones have begun to bind meanwhile.
+                    self.count(cx);
                 }
                 (self.failures, self.blind_end, self.dropped) = (0, None, Dropped::default());
                 if self.status == Status::Starting {
