@@ -29,6 +29,11 @@ fn zones_that_are_named_late_bind_every_later_commit() {
     assert_eq!(run_all(seeds, std::thread::available_parallelism().unwrap().get()).runs, 1000);
 }
 
+#[test]
+fn they_bind_a_take_over_that_has_yet_to_hear_of_the_fleet() {
+    assert_eq!(run(LATE_ZONES_SEEDS_FROM + 8848, false).runs, 1);
+}
+
 /// Three busy databases share three nodes whose syncs take 1.9 s, and whose queues are always full.
 #[test]
 fn writers_grow_patient_with_nodes_that_are_too_busy_to_take_their_records() {

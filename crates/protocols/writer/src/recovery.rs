@@ -447,10 +447,10 @@ fn synced_on_quorum(row: &Row, answers: &Answers, known: Position, cx: &Context<
             .filter(|answer| answer.disk == member.disk && !is_retired(member, cx));
         own.is_some_and(|answer| answer.synced.iter().any(|range| range.contains(&position)))
     };
-    // The row has no anchor for a segment that opened before zones bound.
-    let are_binding = zones::are_binding(cx.fleet);
+    // The row has no anchor for a segment that opened before zones bound. A new process can't tell yet whether they do.
+    let may_bind = cx.fleet.nodes.is_empty() || zones::are_binding(cx.fleet);
     let is_spread = |position| {
-        !are_binding
+        !may_bind
             || zones::are_in_two(
                 cx.fleet,
                 open(row).members.iter().filter(|member| has_synced(member, position)),
