@@ -186,3 +186,34 @@ fn a_catalog_that_has_moved_and_served_rebuilds_itself_unaided() {
         running.values().chain(&again).for_each(|process| process.kill(Signal::SIGKILL as i32));
     });
 }
+
+#[test]
+fn members_on_empty_folders_let_no_copies_onto_the_bucket() {
+    play_without_detours(&[], async |scene| {
+        let (lab, api, members) = (&scene.lab, api(&scene.lab, 0), scene.lab.role("catalog"));
+        api.create("shop").await;
+        sleep_ms(30_000).await;
+        let copied = [vec![members[0]], lab.role("log")].concat();
+        for node in &copied {
+            lab.save_disk(*node).await;
+        }
+        api.create("late").await;
+        backup(lab).await;
+        lab.except(&lab.role("store")).into_iter().for_each(|node| lab.kill(node));
+        sleep_ms(5000).await;
+        let before = keys(lab, "catalog/backup").await;
+
+        let catalog = Vec::from_iter(members.iter().copied().map(address));
+        let store = format!("{}:{LISTEN_PORT}", lab.nodes[lab.role("store")[0]].ip);
+        let start = |node: &NodeId| start_copy_on(lab, *node, &catalog, &store, &[]);
+        let mut copies = Vec::from_iter(copied.iter().chain(&members[1..]).map(start));
+        sleep_ms(30_000).await;
+        // One of the others then leads.
+        copies[0].kill(Signal::SIGKILL as i32);
+        sleep_ms(5000).await;
+        copies[0] = start(&members[0]);
+        sleep_ms(60_000).await;
+        copies.into_iter().for_each(|copy| copy.kill(Signal::SIGKILL as i32));
+        assert_eq!(keys(lab, "catalog/backup").await, before, "the copies use the bucket");
+    });
+}

@@ -5,8 +5,7 @@
 //! disk that the backup knows.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
@@ -32,8 +31,9 @@ const PATIENCE: Duration = Duration::from_secs(10);
 #[derive(Clone, Default)]
 pub struct Callers {
     greetings: Arc<Mutex<BTreeMap<NodeName, Greet>>>,
-    /// The whole cluster seems to have [moved](super::moved), so their disks prove nothing.
-    pub(super) may_be_copies: Arc<AtomicBool>,
+    /// The whole cluster seems to have [moved](super::moved), so their disks prove nothing. Absent if this member
+    /// started with no table to tell that by.
+    pub(super) may_be_copies: Arc<OnceLock<bool>>,
 }
 
 impl Callers {

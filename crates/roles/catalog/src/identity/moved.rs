@@ -4,7 +4,6 @@
 //! other addresses. So do those of a cluster that has moved, but that has left no node running behind it, and its
 //! disks have all that its backup has.
 
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -32,15 +31,14 @@ pub async fn refuse_if_copied(gate: &Gate) {
     if !listed.contains(&gate.node.info.address)
         || held.voters().any(|(_, seat)| listed.contains(&seat.address))
     {
+        gate.callers.may_be_copies.get_or_init(|| false);
         return;
     }
-    let known = gate.state.read(read::nodes).into_iter().map(|record| record.state);
-    let known =
-        known.filter(|node| !node.is_retired() && !matches!(node.info.role, Role::Gateway | Role::Store));
-    let known = Vec::from_iter(known.map(|node| node.info));
-    let answers = join_all(known.iter().map(|node| dial(|| gate.node.network.link_to(node)))).await;
-    let is_alone = !known.is_empty() && !answers.iter().any(|it| matches!(it, Probe::Answered(_)));
-    gate.callers.may_be_copies.store(is_alone, Relaxed);
+    let known = known_nodes(gate);
+    let answers = dial_each(gate, &known).await;
+    if !known.is_empty() {
+        gate.callers.may_be_copies.get_or_init(|| is_alone(&answers));
+    }
     let began = Instant::now();
     for (NodeInfo { name, address, .. }, answer) in known.iter().zip(answers) {
         let Probe::Answered(process) = answer else { continue };
@@ -57,10 +55,37 @@ pub async fn refuse_if_copied(gate: &Gate) {
     }
 }
 
+fn known_nodes(gate: &Gate) -> Vec<NodeInfo> {
+    let known = gate.state.read(read::nodes).into_iter().map(|record| record.state);
+    let known =
+        known.filter(|node| !node.is_retired() && !matches!(node.info.role, Role::Gateway | Role::Store));
+    known.map(|node| node.info).collect()
+}
+
+async fn dial_each(gate: &Gate, nodes: &[NodeInfo]) -> Vec<Probe> {
+    join_all(nodes.iter().map(|node| dial(|| gate.node.network.link_to(node)))).await
+}
+
+fn is_alone(answers: &[Probe]) -> bool {
+    !answers.iter().any(|it| matches!(it, Probe::Answered(_)))
+}
+
+/// A member that started empty goes by the table that it has been given since.
+async fn may_be_copies(gate: &Gate) -> bool {
+    if let Some(found) = gate.callers.may_be_copies.get() {
+        return *found;
+    }
+    let known = known_nodes(gate);
+    let members = Vec::from_iter(known.iter().filter(|node| node.role == Role::Catalog));
+    let has_moved =
+        !members.is_empty() && members.iter().all(|it| !gate.node.args.catalog.contains(&it.address));
+    has_moved && is_alone(&dial_each(gate, &known).await)
+}
+
 /// Due before a catalog that is behind writes to the backup. It never returns if nothing but disks has moved here, and some
 /// catalog has used the store since what they have `decided`. Once the catalog has served from here, that was this one.
 pub(super) async fn wait_if_outrun(member: &Member, decided: Progress) {
-    if !member.callers.may_be_copies.load(Relaxed) || member.has_served() || member.options.take_over_store {
+    if member.has_served() || member.options.take_over_store || !may_be_copies(&member.gate).await {
         return;
     }
     let next = Progress { index: decided.index + 1, ..decided };
