@@ -195,33 +195,41 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 ### Open, in whole or in part
 
 - [An audit waits without limit, and holds up the suspend](bug-audit-holds-up-a-suspend.md)
+- [A restarted catalog forgets that a log node has come back (open)](bug-catalog-forgets-a-log-nodes-return.md)
 - [One team's cold queries slow other teams' wakes (open)](bug-cold-queries-slow-other-teams-wakes.md)
 - [A writer commits above a hole](bug-commits-above-a-hole.md)
 - [Copies of a live cluster's disks use its bucket (open)](bug-copied-disks-use-the-clusters-bucket.md)
+- [A copy of a past position takes damage that an export has found (open)](bug-copy-takes-damage-that-an-export-has-found.md)
+- [A copy's cascade deletes a child that had moved (open)](bug-copys-cascade-deletes-a-moved-child.md)
 - [Departed `BEGIN`s passed the lock from one to the next behind HAProxy (open in part)](bug-departed-begins-pass-the-lock-on.md)
 - [Django erased blobs and dropped saves over HTTP (open in part)](bug-django-erases-blobs-over-http.md)
-- [Replaced log disks take the notes of uploads along (open)](bug-drained-log-disks-take-the-notes-of-uploads-along.md)
 - [Wrong values that arise inside the drivers (open)](bug-drivers-give-wrong-values.md)
 - [A dump shows the deleted words of a full-text index (open)](bug-dump-shows-deleted-words.md)
 - [An encryption key is ignored on a WebSocket (open)](bug-encryption-key-is-ignored-on-a-socket.md)
-- [A false report of damage stops a sound database (open)](bug-false-damage-report-stops-a-sound-database.md)
-- [Hung reads can stop uploads (open)](bug-hung-reads-stop-uploads.md)
+- [Exports of a large schema filled a gateway (open in part)](bug-exports-of-a-large-schema-fill-a-gateway.md)
+- [A copy's first push needed the catalog and the store](bug-first-push-needs-the-catalog.md)
 - [Hung uploads excused each other](bug-hung-uploads-excuse-each-other.md)
 - [An import over HTTP left a WAL's commits behind (open in part)](bug-import-call-leaves-a-wal-behind.md)
 - [A replica that was killed as it saved a pull failed every later one](bug-killed-replica-fails-every-pull.md)
 - [Knex failed for good after a large pipeline](bug-knex-dies-after-a-large-pipeline.md)
-- [A late replica erases another's local write (open)](bug-late-replica-erases-anothers-local-write.md)
+- [A large update takes a page server past a small budget (open)](bug-large-update-passes-a-page-servers-budget.md)
+- [A late replica erased another's local write](bug-late-replica-erases-anothers-local-write.md)
 - [The only writer was refused for good by its triggers (open in part)](bug-lone-copy-is-refused-for-good-by-its-triggers.md)
 - [Lone settings ended with their stream (open in part)](bug-lone-settings-end-with-their-stream.md)
+- [Missing effects stopped a lone copy (open in part)](bug-missing-effects-stop-a-lone-copy.md)
 - [A move for balance strands a database](bug-move-strands-a-database.md)
-- [A catalog that has moved takes itself for a copy (open)](bug-moved-catalog-takes-itself-for-a-copy.md)
-- [One hung upload fails a large commit (open)](bug-one-hung-upload-fails-a-large-commit.md)
 - [An overload failed a replica's committed write](bug-overload-fails-a-replicas-committed-write.md)
+- [The JavaScript package misses a task that throws unawaited (open)](bug-package-misses-a-task-that-throws.md)
 - [A pull never ended beside a busy writer](bug-pull-never-ends-beside-a-writer.md)
 - [A push beside a slow pull ran twice](bug-push-beside-a-pull-runs-twice.md)
+- [A push lacked some of its triggers' effects](bug-push-lacks-effects-of-triggers.md)
 - [A push loses a write to a child that followed its parent](bug-push-loses-a-write-to-a-child-that-followed.md)
 - [A push overwrote a total of today](bug-push-overwrites-a-total-of-today.md)
 - [A push reached a later database of the name](bug-push-reaches-a-later-namesake.md)
+- [A push reached a namesake after an import or a rename](bug-push-reaches-a-renamed-namesake.md)
+- [A push stored a stale value where its trigger gives a time](bug-push-stores-a-stale-value-for-a-time.md)
+- [A push stored a time that only its copy's trigger had set](bug-push-stores-a-time-that-only-its-copy-set.md)
+- [A pushed upsert fired a trigger for values that it never tried](bug-pushed-upsert-fires-a-trigger-for-untried-values.md)
 - [Python changed a comparison with `NOT` (open in part)](bug-python-changes-a-comparison-with-not.md)
 - [Python's `execute` dropped all but its first statement](bug-python-drops-all-but-the-first-statement.md)
 - [Python's first write can commit alone, and its PRAGMAs don't hold (open)](bug-python-first-write-commits-alone.md)
@@ -232,40 +240,36 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [Python swapped the numbers of a `LIMIT` (open in part)](bug-python-swaps-limit-and-offset.md)
 - [Python's transaction is aborted behind HAProxy (open by default)](bug-python-transaction-is-aborted-behind-haproxy.md)
 - [A rebuild couldn't name the deletions, renames and branches that it undid](bug-rebuild-cannot-name-what-it-undoes.md)
+- [A rebuild lost the record of a token, an export and a restore](bug-rebuild-loses-the-record-of-a-restore.md)
 - [JavaScript's replica couldn't write with named arguments](bug-replica-cannot-write-with-named-arguments.md)
 - [A replica lost writes beside a reader](bug-replica-loses-writes-beside-a-reader.md)
-- [A replica reads another value in an added column (open)](bug-replica-reads-another-value-in-an-added-column.md)
+- [A replica read another value in an added column (open in part)](bug-replica-reads-another-value-in-an-added-column.md)
 - [A reset barred only some copies](bug-reset-bars-only-some-copies.md)
 - [A reset can bar only some copies (open in part)](bug-reset-hides-unbarred-copies.md)
 - [A restart beside a new death stops wakes](bug-restart-beside-a-new-death-stops-wakes.md)
 - [A restart of the catalog during a take-over set off a rebuild](bug-restart-during-a-take-over-sets-off-a-rebuild.md)
 - [Two members that restart together beside a dead one stop wakes](bug-restart-of-two-members-beside-a-dead-one-stops-wakes.md)
-- [A restored mark lets a push into an import (open)](bug-restored-mark-lets-a-push-into-an-import.md)
 - [A deletion that was being retried hit a restored bucket](bug-retried-deletion-hits-a-restored-bucket.md)
+- [The same change was refused for the form of its time (open in part)](bug-same-change-is-refused-for-the-form-of-its-time.md)
 - [The same change on two devices stopped a copy for good](bug-same-change-on-two-devices-stops-a-copy-for-good.md)
 - [Children that were put back after a rebuild were doubled](bug-saved-children-are-doubled.md)
 - [A second connection to a replica failed for ever](bug-second-connection-to-a-replica-fails-for-ever.md)
 - [A serverless connection can't write after its first rollback (open)](bug-serverless-cannot-write-after-its-first-rollback.md)
-- [The serverless client commits half under a tracer (open)](bug-serverless-commits-half-under-a-tracer.md)
-- [The serverless client committed half when its `close` was late (open in part)](bug-serverless-commits-half-when-its-close-is-late.md)
 - [The serverless driver cascades in a migration, and writes past a transaction's end (open)](bug-serverless-compat-cascades-and-writes-alone.md)
+- [A serverless connection forgets its last rowid (open in part)](bug-serverless-forgets-its-rowid.md)
 - [The serverless drivers forgot their PRAGMAs and temporary tables (open in part)](bug-serverless-forgets-its-settings.md)
-- [The serverless client's second straggler committed alone (open in part)](bug-serverless-second-straggler-commits-alone.md)
 - [A write that waits for cold pages starves the other writers](bug-slow-lock-holder-starves-other-writers.md)
-- [A very small page server can't serve a wake while uploads fail (open)](bug-small-page-server-cannot-replay-without-uploads.md)
 - [SQLAlchemy's pool keeps an aborted stream (open)](bug-sqlalchemy-pool-keeps-an-aborted-stream.md)
 - [Python's threads abort each other (open)](bug-sqlalchemy-threads-abort-each-other.md)
 - [SQLAlchemy's replica stopped after a few writes](bug-sqlalchemys-replica-stops-after-a-few-writes.md)
 - [A stopping gateway fails a few writes on WebSockets (open)](bug-stopping-gateway-fails-socket-writes.md)
 - [After a power cut, a take-over waits for a log node that doesn't return](bug-take-over-waits-for-a-dead-log-node.md)
-- [A temporary table that its request uses still vanishes (open)](bug-temporary-table-with-an-index-still-vanishes.md)
+- [A new third zone binds no awake database (fixed, unless its compute can't hear of it)](bug-third-zone-binds-no-awake-database.md)
 - [Writes that had timed out kept the lock behind HAProxy (open in part)](bug-timed-out-writes-keep-the-lock-behind-haproxy.md)
-- [New tokens are refused early in an outage of the store (open)](bug-tokens-are-refused-early-in-a-store-outage.md)
 - [Two log disks that go back lose commits with no report](bug-two-old-log-disks-lose-commits.md)
 - [Two workers corrupted their replica](bug-two-workers-corrupt-their-replica.md)
 - [A table that is no copy stops Alembic's rebuild (open in part)](bug-unrelated-table-stops-alembics-rebuild.md)
 - [A rolling upgrade failed a push](bug-upgrade-fails-a-push.md)
-- [An upload that is put back after a restore stays damaged (open)](bug-upload-put-back-after-a-restore-stays-damaged.md)
 - [An upsert of a parent is refused after a pull (open)](bug-upsert-of-a-parent-is-refused-after-a-pull.md)
 - [A commit's witness shares a disk with one of its log nodes](bug-witness-shares-a-log-nodes-disk.md)
 - [One commit after a failed checkpoint kept a restore from getting past the damage](bug-write-after-damage-wedges-a-restore.md)
@@ -734,9 +738,10 @@ Each file says what is left of its bug, if anything.
 - [A branch was made of a lost pack](bug-branch-of-a-lost-pack.md)
 - [A team got a branch of another team's namesake](bug-branch-of-another-teams-namesake.md)
 - [A brief step of the clock spoils later restores](bug-brief-clock-step-spoils-later-restores.md)
-- [A restarted catalog forgets that a log node has come back](bug-catalog-forgets-a-log-nodes-return.md)
+- [A catalog member ended if its disk filled as it started](bug-catalog-member-ends-if-its-disk-fills-as-it-starts.md)
 - [Changes got `OUTCOME_UNKNOWN` while log nodes had no room for their notes](bug-changes-need-room-for-the-notes.md)
 - [`tidewell check` passed a lost database under a team's token](bug-check-passes-with-a-teams-token.md)
+- [A checkpoint wiped the last good copy of a pack](bug-checkpoint-wipes-the-last-good-copy.md)
 - [Defects that no answer of the server's can cure](bug-clients-that-no-answer-can-help.md)
 - [A clustered search missed new subjects](bug-clustered-search-misses-new-subjects.md)
 - [Commits go on after a known loss](bug-commits-go-on-after-a-known-loss.md)
@@ -758,16 +763,20 @@ Each file says what is left of its bug, if anything.
 - [A deleted branch lived on after a reset](bug-deleted-branch-lives-on-after-a-reset.md)
 - [A deleted branch stayed on the tier](bug-deleted-branch-stays-on-the-tier.md)
 - [A deleted database stayed on the tier](bug-deleted-database-stays-on-the-tier.md)
+- [A batch that described its temporary view was refused](bug-described-temporary-view-is-refused.md)
 - [A diff or a dump that finds no room gets `OUTCOME_UNKNOWN`](bug-diff-without-room-has-an-unknown-outcome.md)
 - [A disk went back to its retired name, after going back a release](bug-disk-returns-to-a-retired-name-after-going-back.md)
 - [Django's migration stopped half way](bug-django-cannot-migrate-a-model-with-children.md)
 - [Django committed a block past a write that had failed](bug-django-commits-past-a-failed-write.md)
+- [The manual's Django backend lost saves after a failed commit](bug-django-loses-saves-after-a-failed-commit.md)
 - [Django lost its saves on a WebSocket](bug-django-loses-saves-on-a-socket.md)
 - [A migration was `done`, and had missed a restore](bug-done-migration-misses-a-restore.md)
 - [After a doubtful rebuild, another committed an aborted transaction](bug-doubtful-rebuild-lets-an-aborted-transaction-back.md)
 - [Downloaded text became a formula](bug-downloaded-text-becomes-a-formula.md)
 - [A drain never ended after a rebuild that lost commits](bug-drain-counts-records-kept-for-a-rebuild.md)
+- [A drain failed a long restore](bug-drain-fails-a-long-restore.md)
 - [A drain of silent log nodes loses a waiting database's commits](bug-drain-settles-a-waiting-roll-over.md)
+- [Replaced log disks took the notes of uploads along](bug-drained-log-disks-take-the-notes-of-uploads-along.md)
 - [A dump by `quote()` changed a real](bug-dump-by-quote-changes-a-real.md)
 - [A dump changed the digits of reals](bug-dump-changes-the-digits-of-reals.md)
 - [One dump filled a gateway's memory](bug-dump-fills-a-gateways-memory.md)
@@ -776,7 +785,9 @@ Each file says what is left of its bug, if anything.
 - [`each migrate` failed a key to a unique column](bug-each-migrate-fails-a-key-to-a-unique-column.md)
 - [`each migrate` gave rows to other parents](bug-each-migrate-gives-rows-to-other-parents.md)
 - [A query on each database filled a gateway's memory](bug-each-query-fills-a-gateways-memory.md)
+- [`each query` held its columns' names unpaid](bug-each-query-holds-column-names-unpaid.md)
 - [Eight slow copies stopped a team's syncs](bug-eight-slow-copies-stop-a-teams-syncs.md)
+- [Members on empty folders let copies onto the bucket](bug-empty-members-let-copies-onto-the-bucket.md)
 - [Ended named tokens were listed, and signing keys outlived a leak](bug-ended-named-tokens-are-listed-as-valid.md)
 - [`db erase` erased other teams' databases](bug-erase-takes-other-teams-databases.md)
 - [An erased database left its hourly counters](bug-erased-database-leaves-its-usage.md)
@@ -789,12 +800,14 @@ Each file says what is left of its bug, if anything.
 - [An export left out a table named like a graph](bug-export-leaves-out-a-table-named-shadow.md)
 - [An export went on after its database had left the token's reach](bug-export-outlasts-a-rename.md)
 - [A failed INSERT in a rebuild kept its rows](bug-failed-insert-in-a-rebuild-keeps-its-rows.md)
+- [A failed listing hid an object's remnants](bug-failed-listing-hides-remnants.md)
 - [A failed push committed half](bug-failed-push-commits-half.md)
 - [Half a transaction committed after a failed `RELEASE`](bug-failed-release-commits-half-a-transaction.md)
+- [A false report of damage stopped a sound database](bug-false-damage-report-stops-a-sound-database.md)
 - [The fault run excused too much of local copies](bug-fault-run-excuses-local-copies.md)
+- [The fault run waited for a paused gateway's applications](bug-fault-run-waits-for-a-paused-gateways-applications.md)
 - [A restarted catalog drops the commits of a silent log node](bug-fence-drops-a-silent-nodes-commits.md)
 - [A restarted catalog passes over log nodes whose drain never ended](bug-fence-passes-over-an-unfinished-drain.md)
-- [A copy's first push needed the catalog and the store](bug-first-push-needs-the-catalog.md)
 - [The first write after a restore past a lost pack got DAMAGED](bug-first-write-after-a-restore-is-refused.md)
 - [A first write waits for a listing of the whole history](bug-first-write-waits-for-a-listing-of-all-history.md)
 - [A flood of management calls through ten gateways slowed other teams](bug-flood-through-many-gateways.md)
@@ -811,11 +824,13 @@ Each file says what is left of its bug, if anything.
 - [Hot writers took a page server far past a small budget](bug-hot-writers-pass-a-small-budget.md)
 - [Hot writers take a page server past a small budget](bug-hot-writers-pass-a-small-memory-budget.md)
 - [Hung log disks kept out the nodes that would replace them](bug-hung-log-disks-keep-new-nodes-out.md)
+- [Hung reads stopped uploads](bug-hung-reads-stop-uploads.md)
 - [A hung store kept four large transactions for 100 s](bug-hung-store-keeps-large-transactions-for-two-turns.md)
 - [Hung uploads lengthened each other's deadline](bug-hung-uploads-lengthen-each-others-deadline.md)
 - [An import changes old rows' values in an added column](bug-import-changes-an-added-column.md)
 - [An import on a full disk dropped a vector index](bug-import-on-a-full-disk-drops-a-vector-index.md)
 - [An imported table of an extension couldn't be dropped](bug-imported-table-of-an-extension-cannot-be-dropped.md)
+- [Keeping tokens twice kept those of a forgotten recovery](bug-keeping-tokens-twice-keeps-a-forgotten-recoverys.md)
 - [A kept token was refused after an upload during a hold](bug-kept-token-is-refused-after-an-upload-in-a-hold.md)
 - [Kept tokens were refused for a minute after a rebuild was accepted](bug-kept-tokens-are-refused-for-a-minute.md)
 - [Kept tokens were called revoked while the catalog was down](bug-kept-tokens-fail-while-the-catalog-is-down.md)
@@ -849,6 +864,7 @@ Each file says what is left of its bug, if anything.
 - [A migration was `done`, and had missed a database of its last round](bug-migration-misses-its-last-round.md)
 - [A migration outlived a rotated token](bug-migration-outlives-a-rotated-token.md)
 - [A migration overwrote a column with its name](bug-migration-overwrites-a-column-with-its-name.md)
+- [A catalog that had moved took itself for a copy](bug-moved-catalog-takes-itself-for-a-copy.md)
 - [Suspends and moves wait behind roll-overs](bug-moves-wait-behind-roll-overs.md)
 - [Near-duplicates were missed together](bug-near-duplicates-are-missed-together.md)
 - [New machines displaced running log nodes of their names](bug-new-machines-displace-running-nodes.md)
@@ -866,6 +882,7 @@ Each file says what is left of its bug, if anything.
 - [An old snapshot fetched each blob many times](bug-old-snapshot-fetches-each-blob-many-times.md)
 - [A `libsql-experimental` replica that fell behind the window failed for good](bug-older-replica-behind-the-window.md)
 - [One machine's bad disk stops reads and commits](bug-one-bad-disk-stops-commits.md)
+- [One hung upload failed a large commit](bug-one-hung-upload-fails-a-large-commit.md)
 - [A backup passed for whole with one note unread and the other gone back](bug-one-old-and-one-unread-note-prove-a-backup.md)
 - [One doubtful roll-over stops the whole catalog](bug-one-roll-over-stops-the-catalog.md)
 - [One doubtful wake stops the whole catalog](bug-one-wake-stops-the-catalog.md)
@@ -889,20 +906,20 @@ Each file says what is left of its bug, if anything.
 - [Pods that came back on retired disks never worked](bug-pods-that-come-back-never-work.md)
 - [Polling for changes overloaded the catalog](bug-polling-for-changes-overloads-the-catalog.md)
 - [A POSIX class stored other text than in sqlean](bug-posix-class-differs-from-sqlean.md)
+- [A power cut ended every embedded replica](bug-power-cut-ends-embedded-replicas.md)
 - [A pulled upsert deleted the children that should follow](bug-pulled-upsert-deletes-the-children-that-should-follow.md)
 - [Pulls filled a gateway's memory](bug-pulls-fill-a-gateways-memory.md)
 - [Pulls passed the page server's budget](bug-pulls-pass-the-page-servers-budget.md)
+- [A push changed a row that had left its trigger's reach](bug-push-changes-a-row-that-left-its-triggers-reach.md)
 - [A push deleted another client's row](bug-push-changes-another-clients-row.md)
 - [A push deleted children that the copy kept](bug-push-deletes-child-rows.md)
 - [A push deletes children that were moved before their parent](bug-push-deletes-children-that-were-moved-first.md)
 - [A push dropped the real table for a temporary one](bug-push-drops-the-real-table-for-a-temporary-one.md)
 - [A push fired triggers twice](bug-push-fires-triggers-twice.md)
 - [A push gave one parent's children to another](bug-push-gives-children-to-another-parent.md)
-- [A push lacked some of its triggers' effects](bug-push-lacks-effects-of-triggers.md)
 - [A push lost the change of a key](bug-push-loses-a-row-whose-key-changed.md)
 - [A push lost a trigger's update of a new row](bug-push-loses-a-triggers-update-of-its-own-row.md)
 - [A push lost effects of a DELETE trigger](bug-push-loses-effects-of-a-delete-trigger.md)
-- [A push reached a namesake after an import or a rename](bug-push-reaches-a-renamed-namesake.md)
 - [Any update of a reference lets a push reuse an id](bug-push-reuses-an-id-beside-any-update.md)
 - [A push skipped triggers that only refuse](bug-push-skips-triggers-that-refuse.md)
 - [A push stored a stale total past the check of triggers](bug-push-stores-a-stale-total.md)
@@ -919,19 +936,21 @@ Each file says what is left of its bug, if anything.
 - [A second recovery put a commit on another history's head](bug-rebuild-from-a-newer-copy-mixes-histories.md)
 - [A rebuild goes on without a late log node](bug-rebuild-goes-on-without-a-late-log-node.md)
 - [A rebuild hid lost commits after log nodes had come and gone](bug-rebuild-hides-commits-of-removed-log-nodes.md)
-- [A rebuild lost the record of a token, an export and a restore](bug-rebuild-loses-the-record-of-a-restore.md)
 - [A rebuild never mentioned a lost import](bug-rebuild-never-mentions-a-lost-import.md)
+- [A rebuild and the notes passed over log nodes whose drain never ended](bug-rebuild-passes-over-an-unfinished-drain.md)
 - [A rebuild read a retired disk in place of its replacement](bug-rebuild-reads-a-retired-disk-for-its-replacement.md)
 - [A rebuild undid renames, and didn't say that it might](bug-rebuild-undoes-renames-unreported.md)
 - [A rebuild upset SQLite's count of violations](bug-rebuild-upsets-the-count-of-violations.md)
 - [A rebuild waited for a log node that had just been retired](bug-rebuild-waits-for-a-log-node-just-retired.md)
 - [Two recoveries in the same second shared a history](bug-recoveries-in-one-second-share-a-history.md)
 - [A refused call took effect in a rebuild](bug-refused-call-takes-effect-beyond-a-gap.md)
+- [A refused push hid its guard's error](bug-refused-push-hides-its-guards-error.md)
 - [A refused undelete hid a deletion from a rebuild](bug-refused-undelete-hides-a-deletion.md)
 - [A pattern stopped a compute](bug-regexp-pattern-stops-a-compute.md)
 - [`regexp_replace` stored other text than sqlean's](bug-regexp-replace-differs-from-sqleans.md)
 - [`regexp_replace` forgot its groups](bug-regexp-replace-forgets-its-groups.md)
 - [What only memory had of a lost object wasn't saved](bug-remnants-in-memory-are-not-saved.md)
+- [Remnants outlived their history](bug-remnants-outlive-their-history.md)
 - [Log disks under new host names counted as lost](bug-renamed-hosts-lose-their-log-disks.md)
 - [A repeated push was applied twice](bug-repeated-push-is-applied-twice.md)
 - [A repeated `RELEASE` was refused, though it had committed](bug-repeated-release-is-refused-though-it-committed.md)
@@ -946,8 +965,10 @@ Each file says what is left of its bug, if anything.
 - [A restart forgot that an erasure had passed a silent node](bug-restart-forgets-a-silent-uploader.md)
 - [A restarted log node keeps a segment that was given up](bug-restarted-node-keeps-a-dropped-segment.md)
 - [A restore brought back a lost pack](bug-restore-brings-back-a-lost-pack.md)
+- [Commits stopped again after a restore past a lost upload](bug-restore-past-a-lost-upload-stays-stopped.md)
 - [A restore to before a reset gave the parent's rows](bug-restore-to-before-a-reset-gives-the-parents-rows.md)
 - [A restore to a time in the future said "Restored"](bug-restore-to-the-future.md)
+- [A restored mark let a push into an import](bug-restored-mark-lets-a-push-into-an-import.md)
 - [Retired log disks that were put back saved no database](bug-retired-disks-that-are-put-back-save-no-database.md)
 - [Retired log disks displaced their replacements](bug-retired-log-disks-displace-their-replacements.md)
 - [A retired member got a vote that no list showed](bug-retired-member-gets-a-hidden-vote.md)
@@ -968,7 +989,9 @@ Each file says what is left of its bug, if anything.
 - [A second restart forgets a damaged commit](bug-second-restart-forgets-damage.md)
 - [A closed segment in one zone gets no repair](bug-segment-in-one-zone-gets-no-repair.md)
 - [A series with a fraction lost its rows](bug-series-with-a-fraction-loses-its-rows.md)
-- [A serverless connection forgot its last rowid, and its wish for foreign keys](bug-serverless-forgets-its-rowid.md)
+- [The serverless client committed half under a tracer](bug-serverless-commits-half-under-a-tracer.md)
+- [The serverless client committed half when its `close` was late](bug-serverless-commits-half-when-its-close-is-late.md)
+- [The serverless client's second straggler committed alone](bug-serverless-second-straggler-commits-alone.md)
 - [A self-signed token got rows deleted just before it](bug-signed-token-gets-rows-deleted-just-before-it.md)
 - [A signing key outlived a rotation that began before `finalize`](bug-signing-key-outlives-a-rotation-before-finalize.md)
 - [A 65th token ended another's guard against cascades](bug-sixty-fifth-token-ends-a-guard.md)
@@ -976,6 +999,7 @@ Each file says what is left of its bug, if anything.
 - [A slow store hid the old audit log](bug-slow-store-hides-the-old-audit-log.md)
 - [Slow writers leave for the same log nodes](bug-slow-writers-leave-for-the-same-nodes.md)
 - [A download of 16 MB was refused as over 200 MB](bug-small-download-is-refused-as-over-200-mb.md)
+- [A very small page server couldn't serve a wake while uploads failed](bug-small-page-server-cannot-replay-without-uploads.md)
 - [A small request filled a compute's memory](bug-small-request-fills-a-computes-memory.md)
 - [A read of one snapshot failed if it had a PRAGMA](bug-snapshot-read-with-a-pragma-fails-at-its-close.md)
 - [Sound pushes were refused](bug-sound-push-is-refused.md)
@@ -986,12 +1010,16 @@ Each file says what is left of its bug, if anything.
 - [Statistics showed deleted rows](bug-statistics-show-deleted-rows.md)
 - [A stopped migration ran again after a rebuild](bug-stopped-migration-runs-after-a-rebuild.md)
 - [Two zones that were stopped in order left commits in the third alone](bug-stopped-zones-leave-commits-in-one.md)
+- [Storing an added column's default converted other columns](bug-stored-default-converts-other-columns.md)
 - [Stored rows could pass a quota, and deletions could not](bug-stored-rows-pass-a-quota.md)
 - [A table with the name of a PRAGMA's function broke a dump](bug-table-named-like-a-pragma-breaks-a-dump.md)
+- [A table named `pragma_…` failed an import](bug-table-named-pragma-fails-an-import.md)
 - [A team crashes computes with one database after another](bug-team-crashes-one-compute-after-another.md)
 - [A temporary table vanished, and writes reached the real one](bug-temporary-table-vanishes.md)
+- [A temporary table that its request used still vanished](bug-temporary-table-with-an-index-still-vanishes.md)
 - [A token outlived its group](bug-token-outlives-its-group.md)
 - [A token outlived its maker after a rotation](bug-token-outlives-its-maker-after-a-rotation.md)
+- [New tokens were refused early in an outage of the store](bug-tokens-are-refused-early-in-a-store-outage.md)
 - [The trash expired during a rebuild's hold](bug-trash-expires-during-a-hold.md)
 - [Turso's sync failed on virtual tables, with no cause named](bug-turso-sync-cannot-follow-virtual-tables.md)
 - [Two old log disks hide a commit from just before a power cut](bug-two-old-disks-in-a-power-cut.md)
@@ -1003,10 +1031,12 @@ Each file says what is left of its bug, if anything.
 - [An upload that was abandoned before the first head stayed](bug-upload-abandoned-before-the-first-head.md)
 - [An upload dropped the expiry](bug-upload-drops-the-expiry.md)
 - [An upload filled a database beyond its token's reach](bug-upload-fills-a-renamed-database.md)
+- [An upload that was put back after a restore stayed damaged](bug-upload-put-back-after-a-restore-stays-damaged.md)
 - [Uploads by age stopped after the clock was set back](bug-uploads-stop-after-the-clock-is-set-back.md)
 - [Usage counted a request twice that Tidewell ran again](bug-usage-counts-a-request-that-ran-again-twice.md)
 - [Usage counted the hour after its end](bug-usage-counts-the-hour-after-its-end.md)
 - [One team's usage was given for another's](bug-usage-of-one-team-is-given-for-another.md)
+- [A VACUUM didn't get past a failed checkpoint](bug-vacuum-does-not-pass-a-failed-checkpoint.md)
 - [A VACUUM made a push delete the wrong row](bug-vacuum-makes-a-push-delete-the-wrong-row.md)
 - [A vacuumed libSQL file was called damaged](bug-vacuumed-libsql-file-is-called-damaged.md)
 - [A revoked token was called valid](bug-validate-passes-a-revoked-token.md)
