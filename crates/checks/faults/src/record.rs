@@ -290,6 +290,11 @@ impl Failure {
     pub fn is_refusal(&self) -> bool {
         ["OVERLOADED", "UNAVAILABLE"].contains(&&*self.code)
     }
+
+    /// The database that it says is stopped until a loss is accepted.
+    pub fn stopped_database(&self) -> Option<&str> {
+        Some(self.message.split_once("`tidewell db accept-loss ")?.1.split_once('`')?.0)
+    }
 }
 
 pub struct Recorder {

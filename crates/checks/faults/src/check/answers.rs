@@ -31,14 +31,25 @@ pub fn check(events: &[Event], report: &mut Report) {
     }
     let old_disks: Vec<&Event> =
         events.iter().filter(|event| matches!(event.what, What::OldLogDisks { .. })).collect();
+    let old_disks_of = |life: Life| {
+        let events = &lives[&life];
+        old_disks.iter().filter(move |cause| events.iter().any(|it| may_be_lacking(cause, it)))
+    };
+    // A branch or a copy is a request to its source too, which is the last database to have got that name.
+    let has_stopped_source = |event: &Event, failure: &Failure| {
+        let is_create = matches!(&event.what, What::Call { call, .. } if call.starts_with("create "));
+        let name = failure.stopped_database().filter(|_| is_create);
+        let sources = names.iter().filter(|(_, other)| Some(**other) == name);
+        let made = sources.map(|(life, _)| (creations[life].1, *life));
+        let source = made.filter(|(at, _)| *at <= event.start).max();
+        source.is_some_and(|(_, life)| old_disks_of(life).any(|cause| explains(cause, event, failure)))
+    };
     // A request for a deleted database runs on whichever has its name now.
     let is_explained = |event: &Event, failure: &Failure| {
         let name = names.get(&event.life).filter(|_| absences.may_meet(event));
         let namesakes = names.iter().filter(|(_, other)| Some(*other) == name).map(|(life, _)| life);
         [&event.life].into_iter().chain(namesakes).any(|life| {
-            let old_disks =
-                old_disks.iter().filter(|cause| lives[life].iter().any(|it| may_be_lacking(cause, it)));
-            lives[life].iter().chain(old_disks).any(|cause| explains(cause, event, failure))
+            lives[life].iter().chain(old_disks_of(*life)).any(|cause| explains(cause, event, failure))
         })
     };
     let of_compute = |event: &&Event| matches!(&event.what, What::FullDisk { role } if role == "compute");
@@ -137,7 +148,9 @@ pub fn check(events: &[Event], report: &mut Report) {
             Some(failure) if is_turned_away(event, failure) => "turned away",
             Some(failure) if is_expired_token(event, failure) => "expired",
             Some(failure) if met_full_disk(event, failure, &full_disks) => "SQLITE_FULL, on a full disk",
-            Some(failure) if is_explained(event, failure) => &failure.code,
+            Some(failure) if is_explained(event, failure) || has_stopped_source(event, failure) => {
+                &failure.code
+            }
             Some(failure) => {
                 if let Err(why) = documented(event, failure) {
                     report.breach(Promise::Errors, event, format!("{why}: {failure:?}"));

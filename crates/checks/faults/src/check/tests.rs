@@ -466,6 +466,22 @@ fn only_a_database_that_was_written_since_their_copies_may_have_a_hole_while_two
 }
 
 #[test]
+fn a_branch_meets_a_hole_only_while_its_source_may_have_one() {
+    let refused = |call: &str, source: &str| {
+        let message = format!("run `tidewell db accept-loss {source}` to go on");
+        What::Call { call: call.into(), failure: Some(Failure { message, ..error(500, "DAMAGED") }) }
+    };
+    let (old, branch) = (|saved| What::OldLogDisks { saved }, || refused("create b", "a"));
+    History::new().add(0, old(0)).add(2, branch()).concurrently().holds();
+    History::new().add(2, branch()).breaks(Promise::Errors);
+    History::new().add(0, old(0)).add(2, branch()).breaks(Promise::Errors);
+    History::new().add(0, old(250_000)).add(2, branch()).concurrently().breaks(Promise::Errors);
+    for other in [refused("create b", "c"), refused("first read b", "a")] {
+        History::new().add(0, old(0)).add(2, other).concurrently().breaks(Promise::Errors);
+    }
+}
+
+#[test]
 fn an_undeleted_database_is_back_whole_and_no_sooner() {
     let delete = || What::Delete { failure: None };
     let undelete = |failure| What::Undelete { failure };

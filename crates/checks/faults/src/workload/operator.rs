@@ -98,6 +98,9 @@ impl Operator {
             if failure.status == 409 && unanswered && !failure.message.contains("window") {
                 break;
             }
+            if failure.stopped_database().is_some_and(|name| source.is_none_or(|it| it.name != name)) {
+                record.broken(life, Promise::Errors, format!("it blames what isn't its source: {failure:?}"));
+            }
             let failure = self.explain(failure, source.zip(point));
             unanswered |= failure.may_have_committed();
             if !self.try_again(name, life, "create", &mut sent, failure).await {
