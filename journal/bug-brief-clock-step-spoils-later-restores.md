@@ -4,7 +4,7 @@ Found by an independent tester. The catalog members' clocks were two days fast f
 
 **Cause.** Nodes followed the members' median at once, however far it jumped, and a database's times never go back.
 
-**Fix.** A node that is sure of the time has a steady clock to compare with. It holds off a jump of over a minute until that has lasted 10 minutes. Deletions that need a date wait meanwhile, since a jump that proves right would cut their time in the trash short.
+**Fix.** A node that is sure of the time has a steady clock to compare with. It holds off a jump of over a minute until that has lasted 10 minutes. Deletions that need a date wait meanwhile, since a jump that proves right would cut their time in the trash short. They [now wait only for a large one](bug-deletions-stop-after-a-members-restart.md).
 The comparison is with the median of the members' *cluster* times. So a machine whose steady clock stood still catches up at once, and so does everyone after the members restart together.
 
 A wrong time that does get through still dates commits. So a time is refused while the commit after it lies in the future, and the refusal says to name a position.

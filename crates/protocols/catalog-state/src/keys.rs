@@ -26,6 +26,7 @@
 //! | `D` team or all, name, database | nothing: it is in the trash |
 //! | `m` team or none, name, database | nothing: it has [had that name](crate::namesakes) |
 //! | `E` team, time, database | nothing: it is in the trash |
+//! | `S` | the time before which no stay in the trash starts to count |
 //! | `Z` team | how many bytes its trash stores |
 //! | `A` team or all, time, number | an entry of the audit log |
 //! | `G` team or all | a count that earlier releases left, and that nothing reads |
@@ -86,6 +87,7 @@ pub const NODES: &[u8] = b"N";
 pub const NODE_CHANGES: &[u8] = b"V";
 pub const BACKUP: &[u8] = b"B";
 pub const FENCE: &[u8] = b"F";
+pub const TRASH_FROM: &[u8] = b"S";
 pub const MUSTS: &[u8] = b"M";
 pub const REBUILD: &[u8] = b"R";
 pub const FIRST_EPOCH: &[u8] = b"Re";

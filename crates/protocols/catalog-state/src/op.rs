@@ -103,6 +103,8 @@ pub enum Op {
     Settle(DatabaseId, Box<Result<Option<Segment>, Unsettled>>),
     /// Records the death of a log node whose drain had ended.
     Left(NodeInfo),
+    /// It may already be this late, so a deletion's time in the trash counts from no sooner.
+    TrashFrom(Timestamp),
 }
 
 impl From<Command> for Op {
@@ -203,6 +205,10 @@ impl<'a, T: TableMut> Machine<'a, T> {
             }),
             Op::Node { info, alive } => {
                 self.record_node(info, alive);
+                Ok(())
+            }
+            Op::TrashFrom(time) => {
+                crate::trash::count_from(self.table, time);
                 Ok(())
             }
             Op::Left(info) => {

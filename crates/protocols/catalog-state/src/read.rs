@@ -30,7 +30,7 @@ pub use crate::siblings::branches;
 pub use crate::spent::is_spent;
 pub use crate::stamps::stamp;
 use crate::table::{collect, collect_from, decode, keys_between, load};
-pub use crate::trash::{list_trash, trashed};
+pub use crate::trash::{OVERSTAY_MS_MAX, list_trash, trashed};
 pub use crate::version::{is_0_3, version};
 use crate::{Backup, Entry, NodeRecord, Table, keys, trash};
 

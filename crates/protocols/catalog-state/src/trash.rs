@@ -17,6 +17,8 @@ use crate::table::collect_from;
 use crate::version::is_0_3;
 use crate::{Entry, Table, TableMut, keys, ledger, names, read};
 
+/// How much longer than its window a database may stay because the time was in doubt.
+pub const OVERSTAY_MS_MAX: u64 = 60 * 60 * 1000;
 /// The most that one `TrashAndEvict` erases.
 const EVICTIONS_MAX: usize = 16;
 /// How much longer a database stays whose time is up while a rebuild holds it.
@@ -52,6 +54,16 @@ pub(crate) fn account(table: &mut impl TableMut, team: &str, before: Option<&Ent
     }
 }
 
+/// When a stay that begins `now` starts to count. The bound is for a time that was noted by a clock that was far ahead.
+fn counts_from(table: &impl Table, now: Timestamp) -> Timestamp {
+    let noted = table.get(keys::TRASH_FROM).and_then(|it| it.try_into().ok()).map_or(0, u64::from_be_bytes);
+    Timestamp(noted.clamp(now.0, now.0 + OVERSTAY_MS_MAX))
+}
+
+pub(crate) fn count_from(table: &mut impl TableMut, time: Timestamp) {
+    table.put(keys::TRASH_FROM, &time.0.to_be_bytes());
+}
+
 impl<T: TableMut> Machine<'_, T> {
     pub fn trash(&mut self, id: DatabaseId, version: u64) -> Verdict {
         self.edit(id, |machine, entry| {
@@ -60,8 +72,8 @@ impl<T: TableMut> Machine<'_, T> {
             }
             require(version >= entry.configured)?;
             entry.require_unprotected()?;
-            let (at, until) =
-                (machine.now, Timestamp(machine.now.0.saturating_add(entry.row.settings.history_ms)));
+            let (at, from) = (machine.now, counts_from(machine.table, machine.now));
+            let until = Timestamp(from.0.saturating_add(entry.row.settings.history_ms));
             entry.grave = Some(Grave::Trashed { at, until, has_name: true });
             entry.row.extras.evicted_at = Some(at);
             entry.row.version += 1;

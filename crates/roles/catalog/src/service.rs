@@ -27,7 +27,7 @@ use tidewell_wire::rebuild::{
 use tidewell_wire::row::Row;
 use tidewell_wire::team::{ListTeams, ReadTeam, ReadTotals, ReadUsage};
 use tidewell_wire::trash::{ListNamesakes, ListTrash, ReadTrashed};
-use tidewell_wire::version::{Finalize, ReadVersion};
+use tidewell_wire::version::{Finalize, ReadVersion, Version};
 
 use crate::backup;
 use crate::disk::Layers;
@@ -229,10 +229,8 @@ async fn command(leader: Arc<Leader>, mut command: Command) -> Answer<Applied> {
         Command::Create { row, .. } | Command::CreateBranch { row, .. } => row.extras.resets.is_some(),
         other => matches!(other, Command::Trash { .. }),
     };
-    // Its time in the trash could be up as soon as the slower clock is put right.
-    if fills_trash && leader.member.node.is_time_disputed().await {
-        let reason = "the clocks of the catalog's members disagree or have just jumped, so a deletion can't be dated. Put them right";
-        return Err(CatalogError::Unavailable(reason.into()));
+    if fills_trash {
+        date_deletion(&leader).await?;
     }
     let deleting = matches!(command.bare(), Command::Delete { .. } | Command::Erase { .. });
     let crashed = matches!(command, Command::Crashed { .. });
@@ -275,6 +273,22 @@ async fn command(leader: Arc<Leader>, mut command: Command) -> Answer<Applied> {
         applied.row = leader.member.state.read(|table| read::row(table, id));
     }
     Ok(applied)
+}
+
+/// A stay in the trash counts from the latest that the time may be. It could otherwise be up as soon as a slow clock is
+/// put right.
+async fn date_deletion(leader: &Leader) -> Answer<()> {
+    let (node, proposer) = (&leader.member.node, &leader.member.proposer);
+    match node.held_jump_ms().await.filter(|ms| ms.unsigned_abs() <= read::OVERSTAY_MS_MAX) {
+        Some(..=0) => Ok(()),
+        Some(ms) if node.versions().may_use(Version::RELEASE_0_3) => {
+            proposer.propose(Op::TrashFrom(Timestamp(Timestamp::now().0 + ms as u64))).await.map(drop)
+        }
+        _ => {
+            let reason = "the clocks of the catalog's members disagree or have just jumped, so a deletion can't be dated. Put them right";
+            Err(CatalogError::Unavailable(reason.into()))
+        }
+    }
 }
 
 /// A log node drops a deleted database's records, so it hears of no deletion that a rebuild could still undo.

@@ -1,7 +1,5 @@
 //! Once every database is deleted, nothing of any may stay in the store, on a page server's disk or in the totals.
 
-use std::sync::atomic::Ordering::Relaxed;
-
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt};
 use object_store::ObjectStore;
@@ -21,7 +19,7 @@ impl Lab {
         self.session.record.note("delete everything, and wait for the store to empty".into());
         if self.machines.skews_clocks() {
             // Work that fell due by a clock which was ahead would otherwise wait for minutes.
-            self.clocks_ahead.store(true, Relaxed);
+            self.start_clocks_ahead(super::SKEW_S_MAX);
             self.stop();
             self.heal().await;
         }

@@ -186,8 +186,8 @@ pub struct Lab {
     /// Changes of its faults that a paused store has yet to apply.
     unanswered_store_faults: Mutex<Vec<JoinHandle<bool>>>,
     store_secret_key: String,
-    /// Wrong clocks are all to be as far ahead as any has been.
-    clocks_ahead: AtomicBool,
+    /// How far ahead the clocks of the next starts are to be, if that isn't left to chance.
+    clocks_ahead_s: Mutex<Option<i32>>,
     /// The first catalog member is to start with `--rebuild`.
     rebuilding: AtomicBool,
 }
@@ -248,7 +248,7 @@ impl Lab {
             http: reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(ANSWER_WAIT).build()?,
             unanswered_store_faults: Mutex::default(),
             store_secret_key,
-            clocks_ahead: false.into(),
+            clocks_ahead_s: Mutex::default(),
             rebuilding: false.into(),
         });
         for id in lab.all() {
@@ -343,9 +343,14 @@ impl Lab {
         words.into_iter().map(OsString::from).chain(paths).collect()
     }
 
+    /// Each node that starts from now on has its clock so far ahead.
+    pub fn start_clocks_ahead(&self, seconds: i32) {
+        *self.clocks_ahead_s.lock() = Some(seconds);
+    }
+
     fn draw_clock_ahead_s(&self) -> i32 {
-        let least = if self.clocks_ahead.load(Relaxed) { SKEW_S_MAX } else { -SKEW_S_MAX };
-        if self.machines.skews_clocks() { fastrand::i32(least..=SKEW_S_MAX) } else { 0 }
+        let drawn = if self.machines.skews_clocks() { fastrand::i32(-SKEW_S_MAX..=SKEW_S_MAX) } else { 0 };
+        self.clocks_ahead_s.lock().unwrap_or(drawn)
     }
 
     fn log_path(&self, node: &Node) -> PathBuf {

@@ -4,6 +4,7 @@ mod balance;
 mod beginnings;
 mod busy_database;
 mod busy_pulls;
+mod clock_jumps;
 mod cold_pages;
 mod copied_disks;
 mod cut_off;

@@ -17,7 +17,7 @@ mod jump;
 mod median;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -49,7 +49,7 @@ pub(crate) struct Clock {
     is_sure: AtomicBool,
     /// By the last reading of a majority.
     is_disputed: AtomicBool,
-    holds_a_jump: AtomicBool,
+    held_jump_ms: AtomicI64,
     bystanders: Mutex<Bystanders>,
 }
 
@@ -60,7 +60,7 @@ impl Clock {
             is_set: SetOnce::new(),
             is_sure: false.into(),
             is_disputed: false.into(),
-            holds_a_jump: false.into(),
+            held_jump_ms: 0.into(),
             bystanders: Mutex::default(),
         };
         clock.correct_by(0);
@@ -100,9 +100,14 @@ impl Node {
 
     /// Whether the members' clocks have jumped, or disagree with nothing to say which is right. The time may then be far behind.
     pub async fn is_time_disputed(&self) -> bool {
+        self.held_jump_ms().await != Some(0)
+    }
+
+    /// How far the time moves if the members' clocks stay as they are. `None` while nothing says which of them is right.
+    pub async fn held_jump_ms(&self) -> Option<i64> {
         self.until_clock_is_set().await;
-        self.clock.holds_a_jump.load(Relaxed)
-            || self.clock.is_disputed.load(Relaxed) && self.clock.sure_time().is_none()
+        let is_unknown = self.clock.is_disputed.load(Relaxed) && self.clock.sure_time().is_none();
+        (!is_unknown).then(|| self.clock.held_jump_ms.load(Relaxed))
     }
 
     /// Waits until [`Timestamp::now`] is the cluster's time. Only for a node that can reach the catalog.
@@ -179,7 +184,7 @@ pub async fn keep(network: Network, node: Arc<Node>) {
             correction_ms =
                 set(if was_sure { jump.judge(Instant::now(), steady_ms, wanted_ms) } else { wanted_ms });
             let by_ms = wanted_ms - correction_ms;
-            if !clock.holds_a_jump.swap(by_ms != 0, Relaxed) && by_ms != 0 {
+            if clock.held_jump_ms.swap(by_ms, Relaxed) == 0 && by_ms != 0 {
                 tracing::warn!(by_ms, after = ?HOLD_TIME, "the catalog members' clocks have jumped, and the cluster's time follows only if that lasts");
             }
             clock.is_disputed.store(is_disputed, Relaxed);

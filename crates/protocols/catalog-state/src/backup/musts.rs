@@ -71,6 +71,7 @@ fn weigh(op: &Op) -> Weight {
         | Op::Evicted { .. }
         | Op::Node { .. }
         | Op::Left(_)
+        | Op::TrashFrom(_)
         | Op::BackedUp(_)
         | Op::Load(_)
         | Op::Identify(_)
