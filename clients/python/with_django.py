@@ -93,6 +93,65 @@ def fails_to_commit():
     saves()
 
 
+def goes_on_after_a_failed_commit():
+    execute(
+        "CREATE TABLE tags (account REFERENCES accounts DEFERRABLE INITIALLY DEFERRED)"
+    )
+    cursor = connection.cursor()
+    transaction.set_autocommit(False)
+    execute("INSERT INTO tags VALUES (9)")
+    with suppress(django.db.IntegrityError):
+        transaction.commit()
+    with suppress(django.db.Error):
+        cursor.execute("INSERT INTO accounts VALUES (9, 100)")
+    with suppress(django.db.Error), transaction.atomic():
+        debit()
+    transaction.rollback()
+    debit()
+    transaction.rollback()
+    cursor.execute("INSERT INTO accounts VALUES (9, 2)")
+    transaction.commit()
+
+
+def time_out(verb):
+    """The next such statement runs, but the driver gives up on its answer."""
+    connection.ensure_connection()
+    driver = connection.connection
+    send = driver._raw_execute
+
+    def late(statement):
+        answer = send(statement)
+        if statement["sql"].startswith(verb):
+            driver._raw_execute = send
+            raise TimeoutError
+        return answer
+
+    driver._raw_execute = late
+
+
+def times_out():
+    """Each round saves 1, and undoes a debit."""
+    for verb in "BEGIN", "SAVEPOINT", "ROLLBACK TO", "RELEASE", "COMMIT":
+        time_out(verb)
+        with suppress(TimeoutError, django.db.Error), transaction.atomic():
+            with suppress(KeyError):
+                raises()
+            if verb != "COMMIT":
+                debit()
+        Account.objects.create(n=1)
+        with suppress(KeyError):
+            raises()
+    for verb in "BEGIN", "ROLLBACK":
+        time_out(verb)
+        transaction.set_autocommit(False)
+        with suppress(TimeoutError):
+            debit()
+        with suppress(TimeoutError):
+            transaction.rollback()
+        transaction.set_autocommit(True)
+        Account.objects.create(n=1)
+
+
 def saves_by_key():
     with transaction.atomic():
         Account(pk=3, n=2).save()
