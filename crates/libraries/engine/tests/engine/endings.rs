@@ -260,12 +260,23 @@ async fn a_pragma_that_describes_a_temporary_view_has_used_it() {
 #[tokio::test]
 async fn a_temporary_table_that_hides_a_real_one_must_be_dropped_before_its_stream_closes() {
     let db = TestDb::new("CREATE TABLE t (x); CREATE VIEW v AS SELECT 1; INSERT INTO t VALUES (1)").await;
+    db.stream().script("CREATE TABLE other (x); CREATE TABLE json_tree (x)").await;
     for (sql, failures) in [
         ("CREATE TEMP TABLE t (x); CREATE INDEX i ON t (x)", 1),
         ("CREATE TEMP TABLE IF NOT EXISTS [T] (x); INSERT INTO t VALUES (2)", 1),
         ("BEGIN; CREATE TABLE temp.t (x); SELECT * FROM t; COMMIT", 1),
         ("CREATE TEMP VIEW v AS SELECT 2; PRAGMA table_info(v)", 1),
-        ("CREATE TEMP TABLE t (x); DROP TABLE main.t", 1),
+        ("CREATE TEMP TABLE t (x); DROP TABLE main.t; CREATE TABLE main.t (x)", 1),
+        ("CREATE TEMP TABLE t (x); DROP TABLE main.t; ALTER TABLE other RENAME TO t", 1),
+        ("CREATE TEMP TABLE t (x); BEGIN; DROP TABLE main.t; ROLLBACK", 1),
+        ("CREATE TEMP TABLE t (x); SAVEPOINT a; DROP TABLE t; ROLLBACK TO a; RELEASE a", 1),
+        ("SAVEPOINT a; CREATE TEMP TABLE t (x); SAVEPOINT a; DELETE FROM t; ROLLBACK TO a; COMMIT", 1),
+        ("CREATE TEMP TABLE json_tree (x); DELETE FROM json_tree", 1),
+        ("SAVEPOINT a; CREATE TEMP TABLE t (x); DELETE FROM t; ROLLBACK TO a; RELEASE a", 0),
+        ("CREATE TEMP TABLE other (x); DROP TABLE main.other", 0),
+        ("CREATE TEMP TABLE json_each (x); DELETE FROM json_each", 0),
+        ("CREATE TEMP TABLE generate_series (x); DELETE FROM generate_series", 0),
+        ("CREATE VIRTUAL TABLE temp.dbstat USING dbstat(main); SELECT count(*) FROM dbstat", 0),
         ("CREATE TEMP TABLE own (x); ALTER TABLE own RENAME TO t", 1),
         ("CREATE TEMP TABLE t (x); ALTER TABLE t RENAME TO own", 0),
         ("CREATE TEMP TABLE t (x); DELETE FROM t; DROP TABLE IF EXISTS temp.T", 0),
