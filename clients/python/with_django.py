@@ -130,7 +130,7 @@ def time_out(verb):
 
 
 def times_out():
-    """Each round saves 1, and undoes a debit."""
+    """Each round saves 2, and undoes a debit."""
     for verb in "BEGIN", "SAVEPOINT", "ROLLBACK TO", "RELEASE", "COMMIT":
         time_out(verb)
         with suppress(TimeoutError, django.db.Error), transaction.atomic():
@@ -138,7 +138,7 @@ def times_out():
                 raises()
             if verb != "COMMIT":
                 debit()
-        Account.objects.create(n=1)
+        Account.objects.create(n=2)
         with suppress(KeyError):
             raises()
     for verb in "BEGIN", "ROLLBACK":
@@ -149,7 +149,7 @@ def times_out():
         with suppress(TimeoutError):
             transaction.rollback()
         transaction.set_autocommit(True)
-        Account.objects.create(n=1)
+        Account.objects.create(n=2)
 
 
 def saves_by_key():

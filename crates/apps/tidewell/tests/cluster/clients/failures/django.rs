@@ -45,7 +45,7 @@ async fn the_manuals_backend_makes_it_work_as_on_a_file() {
         ("by_hand_after_a_block", "", 2),
         ("fails_to_commit", "", 12),
         ("goes_on_after_a_failed_commit", "", 2),
-        ("times_out", "", 7),
+        ("times_out", "", 14),
         ("saves_by_key", "", 2),
         ("text", "NaN", 0),
     ] {
