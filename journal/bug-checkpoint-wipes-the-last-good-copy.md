@@ -6,6 +6,6 @@ An independent tester found it. The store garbled a pack, and a client committed
 
 **Fix.** After a bad answer from the store, the tier forgets only what that answer added. It costs a look at the tier's index for each fetch.
 
-**A wrong guess.** The first scene garbled every pack, and failed with the fix too. It now garbles one, as the tester's script does.
+**Two failed tests.** A scene that garbled every pack failed with the fix too. One that garbled a single pack passed without it, so neither was kept. The tester's script fails before the fix, and passes after it.
 
-**Test.** The scene `a_checkpoint_that_finds_the_damage_leaves_the_tiers_good_blocks`.
+**Test.** The layer reader's `a_bad_answer_of_the_store_costs_the_tier_only_what_it_added`.

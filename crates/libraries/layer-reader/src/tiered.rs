@@ -95,3 +95,35 @@ impl Store {
         tier.keep_in_turn(&Passing { key, offset, pieces: &[bytes], asked, purpose: Purpose::Reads }).await
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Tier, TierOptions};
+
+    #[tokio::test]
+    async fn a_bad_answer_of_the_store_costs_the_tier_only_what_it_added() {
+        let folder = tempfile::tempdir().unwrap();
+        let options = TierOptions {
+            folder: folder.path().into(),
+            limit_bytes: Some(64 << 20),
+            write_bytes_per_s: 1 << 30,
+            queue_bytes: 1 << 20,
+        };
+        let tier = Tier::start(options).unwrap();
+        while !tier.flush().await {}
+        let store = Store::in_memory().with_tier(tier.into());
+        let key = &format!("db/{:032x}/1-{:016x}", 1, 1);
+        store.put(key, vec![0; 30_000].into()).await.unwrap();
+        store.forget(key);
+        for offset in [0, 20_000] {
+            assert!(store.keep_in_turn(key, offset, vec![7; 10_000].into(), Instant::now()).await);
+        }
+        let decode = |_| Err::<(), _>(Error::damaged(key, "a seal fails"));
+        store.kept_or((key, 0..30_000), store.fetch_range(key, 0..30_000), decode).await.unwrap_err();
+        for range in [0..10_000, 20_000..30_000] {
+            assert_eq!(store.kept(key, range).await, Some(vec![7; 10_000].into()));
+        }
+        assert!(!store.has_kept(key, 10_000..10_001));
+    }
+}

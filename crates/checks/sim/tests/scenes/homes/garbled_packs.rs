@@ -1,4 +1,4 @@
-//! What a checkpoint, a restore and the end of history do with a pack that fails its seals.
+//! What a restore, a copy and the end of history do with a pack that fails its seals.
 
 use object_store::ObjectStoreExt;
 use serde_json::json;
@@ -6,45 +6,6 @@ use tidewell_faults::{patiently, sleep_ms};
 
 use super::{NAME, PATIENT, play};
 use crate::keys;
-
-#[test]
-fn a_checkpoint_that_finds_the_damage_leaves_the_tiers_good_blocks() {
-    play(PATIENT, async |shop| {
-        let database = shop.api.database(NAME);
-        let tables = || (0..60).map(|n| format!("t{n}"));
-        let rows = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 160)";
-        let make = |name| format!("CREATE TABLE {name} AS {rows} SELECT 0 v, randomblob(900) pad FROM n;");
-        let drops = ["a", "b", "c", "d", "e", "f", "unused"].map(|name| format!("DROP TABLE {name};"));
-        database.run(&drops.into_iter().chain(tables().map(make)).collect::<String>()).await;
-        database.run("VACUUM").await;
-        shop.api.evict(NAME).await;
-        shop.lose_every_cache().await;
-        // The tier lacks the block between them, which is fetched with them.
-        let used = ["t20", "t22"];
-        for name in used {
-            database.run(&format!("SELECT count(pad) FROM {name}")).await;
-        }
-        sleep_ms(8000).await;
-        shop.restart_page_servers().await;
-        let (pack, mut bytes) = shop.largest_pack().await;
-        bytes.iter_mut().skip(50).step_by(20_000).for_each(|byte| *byte ^= 1);
-        shop.lab.bucket().put(&pack, bytes.into()).await.unwrap();
-        let update = |name| format!("UPDATE {name} SET v = 1, pad = randomblob(900) WHERE rowid % 4;");
-        database.run(&format!("BEGIN; {} COMMIT", used.map(update).concat().repeat(8))).await;
-        shop.api.call("POST", &format!("databases/{NAME}/suspend"), json!({})).await.ok();
-        sleep_ms(3000).await;
-        shop.lose_every_cache().await;
-        for name in used {
-            let sql = format!("SELECT sum(v) FROM {name}");
-            let read = || async {
-                Some(database.script(&sql).await)
-                    .filter(|it| it.as_ref().err().is_none_or(|it| it.code == "DAMAGED"))
-            };
-            patiently(read).await.unwrap().expect("the commit has gone");
-            assert_eq!(database.value(&sql).await, 120);
-        }
-    });
-}
 
 #[test]
 fn a_restore_takes_no_block_of_free_pages_that_is_known_to_be_damaged() {
