@@ -1,18 +1,16 @@
-# Missing effects stopped a lone copy (open in part)
+# Missing effects stop a lone copy (open)
 
-An independent tester found three pushes that 7bae59b3 stored rightly, and that were refused for good:
+An independent tester found three pushes that 7bae59b3 stored rightly, and that are refused for good:
 
 - JavaScript's client left out a deletion's effect, in a push that also had an `updated_at`.
 - The server had got a new trigger beside an old one.
 - A new row's trigger compared with the clock, or used local time, and gave another value by the time of the push.
 
-**Cause.** The server fired its triggers only if no change in the whole push could be an effect.
+**Cause.** The server fires its triggers only if no change in the whole push can be an effect.
 
-**Fix.** It decides that for each cause that has no group. It fires unless an earlier change that no sure cause accounts for, or one that follows at once, may be one of its effects. Notes of the time don't count, nor do earlier changes that did nothing. That replaces the rule for causes that only note the time, and the third case is stored with the server's value.
+**A failed attempt.** b2e14c4e decided that for each cause that had no group. It fired unless a change nearby could be one of its effects. Notes of the time didn't count, nor did changes that found no row. That [stored wrong rows](bug-push-renumbers-a-new-row.md), and was undone. Even where nothing is doubled, the copy's later changes may rest on a key or a value that the server's trigger gives differently.
 
-It doesn't fire and leave the following change to the check of strays, since the next cause could take that for its own. `none_fires_beside_an_effect_that_the_next_cause_could_claim` guards this.
-
-The tester's three fuzzers ran 400 programs for each client, before and after this and the other fixes to its finds. No program got a wrong row that hadn't before.
+The tester's three fuzzers ran 400 programs for each client, before and after that attempt and the other fixes to its finds. They showed no new wrong row, since none of their programs uses a value that a trigger has given.
 
 | programs | refused, before and after | wrong, before and after |
 | --- | --- | --- |
@@ -25,8 +23,6 @@ The tester's three fuzzers ran 400 programs for each client, before and after th
 Twelve runs were newly refused that had passed. Seven have two triggers that write the time to one column in different forms. Three have a time that depends on other rows, and two a JavaScript upsert that changes nothing but a derived column that was out of date.
 The five wrong runs with two copies all have a trigger that rewrites the name which another copies. They and the last lone one were not looked into.
 
-**Cost.** A row that the server's trigger inserts has the server's random key, and not the copy's.
+If a trigger compares with the clock, rehearsing at earlier times [stored stale effects](bug-stale-effects-pass-for-times.md) too.
 
-**Still open.** If an update's trigger compares with the clock, the copy's value overwrites one, and may be a direct write. Rehearsing at earlier times [stored stale effects](bug-stale-effects-pass-for-times.md). `so_may_that_of_an_older_row` is expected to fail.
-
-**Tests.** `a_trigger_whose_effects_are_missing_fires_beside_those_of_others` and `a_new_rows_trigger_may_compare_with_the_clock`, which failed before.
+**Tests.** `a_trigger_whose_effects_are_missing_fires_beside_those_of_others`, `a_new_rows_trigger_may_compare_with_the_clock` and `so_may_that_of_an_older_row` are expected to fail. So are `javascript_copy_is_refused_for_one_deletion.py`, `new_trigger_stops_copies_with_unpushed_writes.py` and `trigger_that_compares_with_the_clock_stops_a_copy.py` in `known-issues/`.

@@ -4,7 +4,7 @@ An independent tester's copy soft-deleted a task that another client had moved, 
 
 **Cause.** No note of the time counted as a stray. But one that replaces NULL is a flag.
 
-**Fix.** A time is a stray if the column has none, and the next cause gives it none on the server. NULL, 0 and the empty text count as none.
+**Fix.** A time is a stray if the column has none, and the next cause gives it none on the server. A value with no digit but 0 counts as none.
 
 **A wrong guess.** That first held beside every cause, and six of 800 random programs were newly refused. A pull replays an upsert as a deletion, an insert and a direct write of its time. So beside an insert it holds only for a trigger that searches for its rows.
 

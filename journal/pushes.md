@@ -28,7 +28,7 @@ Acting on every orphan instead would delete an import's old ones, and silently d
 
 The rule: a change is stored only with the effects that the server's triggers give it. Trusting the copy failed, and so did [counting](bug-push-lacks-effects-of-triggers.md).
 
-A push doesn't label its effects. If it has no change that a trigger could have made, nothing can be doubled, and the server fires its triggers. Otherwise it relies on what both clients were seen to do: a cause and its effects are adjacent, in some order. The cause is rehearsed with triggers on, and changes *n* rows. The next changes are rehearsed with triggers off until they have changed *n* too. That *group* is stored only if it holds the cause and leaves the same rows. A change that begins no group is a direct write, and one that has triggers [fires them or is refused](bug-missing-effects-stop-a-lone-copy.md).
+A push doesn't label its effects. If it has no change that a trigger could have made, nothing can be doubled, and the server fires its triggers. Otherwise it relies on what both clients were seen to do: a cause and its effects are adjacent, in some order. The cause is rehearsed with triggers on, and changes *n* rows. The next changes are rehearsed with triggers off until they have changed *n* too. That *group* is stored only if it holds the cause and leaves the same rows. A change that begins no group is a direct write, and one that has triggers [is refused](bug-missing-effects-stop-a-lone-copy.md), unless they only note the time.
 
 - **Volatile values** are found by experiment. If only values differ, the cause runs again with other random numbers and a later clock, up to 36 times, and the columns that [keep changing](bug-push-overwrites-a-total-of-today.md) are left out. Looking for words in the schema took `current_balance` for a clock, and gave up whole rows.
 - **Unnamed rows.** SQLite's hook misses tables without rowids, and a `DELETE` with no `WHERE`. Its count of changes doesn't, and those rows are read by the group's keys.

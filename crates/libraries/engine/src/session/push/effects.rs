@@ -3,7 +3,7 @@
 //! A push doesn't say which of its changes are effects. If no trigger could have made any, nothing can be doubled, and the
 //! triggers fire here. Otherwise each change that has triggers is a *cause*, and its client has sent its effects right
 //! beside it. That *group* is stored only if it leaves every row as the cause alone does with the server's triggers on.
-//! A cause with no group fires them too, if no change of the push can be one of its effects but for a note of the time.
+//! A cause with no group fires them too, if they can only note the time.
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
@@ -123,10 +123,13 @@ impl<'a> Span<'a> {
             stmts: places.iter().map(|&at| (at, Cow::Borrowed(self.stmts[at]))).collect(),
             effects: Effects::None,
         };
+        if from == 0 {
+            strays.begin_span();
+        }
         let Some(change) = self.changes.get(&from) else { return Ok(as_sent(&[from])) };
         let is_cause = self.causes.contains(&from);
         if !self.has_effects {
-            return self.alone(request, from);
+            return self.ungrouped(request, strays, from);
         }
         let ahead = [&self.causes, &self.sure_causes].map(|it| it.range(from..).take(CAUSES_AHEAD).copied());
         let ahead = BTreeSet::from_iter(ahead.into_iter().flatten());
@@ -139,7 +142,7 @@ impl<'a> Span<'a> {
                 return Ok(as_sent(places));
             }
         }
-        if is_cause && !self.is_replaced(request, from)? && self.may_double(request, strays, from)? {
+        if is_cause && !self.is_replaced(request, from)? && !self.lasting_writes(request, from)?.is_empty() {
             self.require_success(request, from)?;
             return Err(refusal(format_args!(
                 "it lacks some effects that the triggers of {} have on the server. Another client or the clock has \
@@ -149,22 +152,35 @@ impl<'a> Span<'a> {
             )));
         }
         self.note(request, strays, from, None)?;
-        self.alone(request, from)
+        self.ungrouped(request, strays, from)
     }
 
-    /// Whether firing a cause could repeat what other changes write.
-    fn may_double(&self, request: &mut Request<'_>, strays: &Strays, at: usize) -> Result<bool, Error> {
-        let writes = self.lasting_writes(request, at)?;
-        if writes.is_empty() {
-            return Ok(false);
+    /// A row that a trigger inserts here may get another key than it has in the copy, and later changes then miss it.
+    fn ungrouped(
+        &self,
+        request: &mut Request<'_>,
+        strays: &mut Strays,
+        at: usize,
+    ) -> Result<Group<'a>, Error> {
+        let change = &self.changes[&at];
+        if change.action() != SQLITE_INSERT
+            && strays.filled.contains(&change.table)
+            && request.between_steps(|it| change.find(it))? == Found::Nothing
+        {
+            return Err(refusal(format_args!(
+                "it changes a row of {} to which a trigger may have given another key on the server. Don't pull: save \
+                 what only this copy has, delete its files, and write that again in a new copy. Push and pull before \
+                 you change such a row",
+                change.table
+            )));
         }
-        let may_be_effect = |next: &usize| {
-            self.may_belong(*next, at)
-                || self.changes.get(next).is_some_and(|it| it.writes().is_subset(&self.effects))
-        };
-        let mut following = (at + 1..).take_while(may_be_effect);
-        Ok(!strays.unclaimed.is_disjoint(&writes)
-            || following.any(|next| !self.with_reach(next).is_disjoint(&writes)))
+        let group = self.alone(request, at)?;
+        if let Some((_, reach)) =
+            self.cause(at).filter(|_| !self.has_effects && group.effects != Effects::None)
+        {
+            strays.filled.extend(reach.iter().filter(|it| it.0 == SQLITE_INSERT).map(|it| it.1.clone()));
+        }
+        Ok(group)
     }
 
     /// What a change's triggers may have written, but for notes of the time, which do no harm twice.
@@ -199,12 +215,6 @@ impl<'a> Span<'a> {
         )))
     }
 
-    /// What a change and its triggers may write.
-    fn with_reach(&self, at: usize) -> Writes {
-        let reach = self.reaches.get(sql_of(self.stmts[at])).into_iter().flat_map(|it| &it.alone);
-        reach.cloned().chain(self.changes[&at].writes()).collect()
-    }
-
     /// Gives the error of a change that is to be refused, or the one that a trigger raises. Those say more.
     fn require_success(&self, request: &mut Request<'_>, at: usize) -> Result<(), Error> {
         let mut rehearsal = Rehearsal::begin(request, Effects::None, 0)?;
@@ -225,7 +235,7 @@ impl<'a> Span<'a> {
     /// Whether the `columns` in which a change notes the time have one already, or get one from the next cause.
     fn renews_times(&self, request: &mut Request<'_>, at: usize, columns: &[String]) -> Result<bool, Error> {
         let change = &self.changes[&at];
-        let tests = columns.iter().map(|it| format!("coalesce({} NOT IN (0, ''), 0)", quoted(it)));
+        let tests = columns.iter().map(|it| format!("coalesce({} GLOB '*[1-9]*', 0)", quoted(it)));
         let test = Vec::from_iter(tests).join(" AND ");
         let has_times = |it: &Connection| Ok(change.read_before(it, &test)? == Some(vec![1.into()]));
         if request.between_steps(has_times)? {
@@ -271,10 +281,6 @@ impl<'a> Span<'a> {
         let (found, inserts) =
             (request.between_steps(|it| change.find(it))?, change.action() == SQLITE_INSERT);
         let is_idle = found == Found::Same || found == Found::Nothing && !inserts;
-        // One that changes nothing, and fires nothing, might as well not have come.
-        if !is_sure && (!is_idle || found == Found::Same && !unmade.is_empty()) {
-            strays.unclaimed.extend(self.with_reach(at));
-        }
         // Two direct writes that could each have caused the other would refuse each other.
         if !is_sure && !is_idle && !writes.is_subset(&unmade) {
             match &found {
@@ -289,14 +295,18 @@ impl<'a> Span<'a> {
             }
         }
         let effects = group.into_iter().flatten().filter(|it| **it != at).map(|it| &self.changes[it]);
+        let spares_table = match group {
+            Some(group) if is_sure && !strays.is_inherited => self.spares_its_table(request, at, group)?,
+            _ => false,
+        };
         for (action, table, column) in Writes::from_iter(effects.flat_map(Change::writes)) {
             let searches = match &column {
                 Some(column) => request.between_steps(|it| self.triggers.search(it, &table, column))?,
                 None => false,
             };
+            let may_stray = action == SQLITE_UPDATE && !(spares_table && table == change.table);
             unmade.retain(|it| {
-                let is_other_update =
-                    action == SQLITE_UPDATE && it.0 == action && (searches || it.2 != column);
+                let is_other_update = may_stray && it.0 == action && (searches || it.2 != column);
                 it.1 != table || (it.0 == SQLITE_DELETE) != (action == SQLITE_DELETE) || is_other_update
             });
         }
@@ -314,6 +324,21 @@ impl<'a> Span<'a> {
             }
         }
         strays.note_cause(unmade, group.is_none() || is_idle || inserts && found != Found::Nothing, is_sure)
+    }
+
+    /// Whether a sure cause can have no stray in its own table. Its triggers keep to its row there, and of the changes
+    /// beside it only its `group` has that row.
+    fn spares_its_table(&self, request: &mut Request<'_>, at: usize, group: &[usize]) -> Result<bool, Error> {
+        let (change, reach) = (&self.changes[&at], &self.reaches[sql_of(self.stmts[at])]);
+        let may_be_effect =
+            |at: &usize| self.changes.get(at).is_some_and(|it| it.writes().is_subset(&self.effects));
+        let mut beside = (0..at).rev().take_while(may_be_effect).chain((at + 1..).take_while(may_be_effect));
+        let group = BTreeSet::from_iter(group);
+        Ok(change.action() == SQLITE_UPDATE
+            && reach.with_actions == reach.alone
+            && reach.alone.iter().all(|it| it.1 != change.table || it.0 == SQLITE_UPDATE)
+            && beside.all(|it| group.contains(&it) || !self.changes[&it].may_name_row_of(change))
+            && request.between_steps(|it| self.triggers.keep_to_their_row(it, change))?)
     }
 
     /// The places of a cause and all its effects, for each reading by which they begin at `from`.

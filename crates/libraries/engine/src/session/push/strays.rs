@@ -13,8 +13,10 @@ use super::refusal;
 
 #[derive(Default)]
 pub struct Strays {
-    /// All that the push may have written so far as an effect, and that no sure cause accounts for.
-    pub unclaimed: Writes,
+    /// The tables into which the server's triggers may have inserted so far.
+    pub filled: BTreeSet<String>,
+    /// Whether `direct` has writes of an earlier span, whose rows are forgotten.
+    pub is_inherited: bool,
     /// This and the next have what has run since the last change that no trigger could have made.
     ///
     /// What each cause could have written and didn't, and whether the server's row shows that it may be stale.
@@ -32,6 +34,10 @@ pub fn first_time((_, table, column): &Write) -> Write {
 }
 
 impl Strays {
+    pub fn begin_span(&mut self) {
+        self.is_inherited = !self.direct.is_empty();
+    }
+
     pub fn note_direct(&mut self, writes: &Writes, found: &Found) -> Result<(), Error> {
         self.direct.insert((writes.clone(), matches!(found, Found::Differs(_))));
         self.check()
@@ -43,7 +49,7 @@ impl Strays {
         self.unmade.insert(cause.clone());
         self.check()?;
         if is_sure {
-            (self.unmade, self.direct) = ([cause].into(), BTreeSet::new());
+            (self.unmade, self.direct, self.is_inherited) = ([cause].into(), BTreeSet::new(), false);
         }
         Ok(())
     }

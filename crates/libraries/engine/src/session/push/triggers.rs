@@ -43,6 +43,8 @@ struct Assignment {
     is_stamp: Option<bool>,
     /// The columns that its `WHERE` sets equal to something. `None` if it has none.
     filter: Option<Vec<String>>,
+    /// Those that it sets equal to the same column of the trigger's own row.
+    own_columns: Vec<String>,
 }
 
 impl Triggers {
@@ -87,11 +89,18 @@ impl Triggers {
     /// Whether they search for the rows in which to set this column. A copy may then have found more than the server.
     pub fn search(&self, connection: &Connection, table: &str, column: &str) -> Result<bool, Error> {
         let key = primary_key(connection, "main", table)?;
-        let names_one_row = |filter: &Vec<String>| {
-            !key.is_empty() && key.iter().all(|it| filter.contains(it))
-                || filter.iter().any(|it| ["rowid", "_rowid_", "oid"].contains(&&**it))
+        Ok(!self.assignments(table, column).flat_map(|it| &it.filter).all(|it| names_one_row(it, &key)))
+    }
+
+    /// Whether all that update a change's table are its own, and update only the row that fired them, under a fixed key.
+    pub fn keep_to_their_row(&self, connection: &Connection, change: &Change<'_>) -> Result<bool, Error> {
+        let key = primary_key(connection, "main", &change.table)?;
+        let keeps = |trigger: &Trigger| {
+            trigger.assignments.iter().filter(|it| it.table == change.table).all(|it| {
+                trigger.table == it.table && names_one_row(&it.own_columns, &key) && !key.contains(&it.column)
+            })
         };
-        Ok(!self.assignments(table, column).flat_map(|it| &it.filter).all(names_one_row))
+        Ok(!key.is_empty() && !change.gives_any(&key) && self.all.iter().all(keeps))
     }
 
     /// Those of the writes in a change's `reach` that it could have set off in a copy, whatever rows that has.
@@ -155,6 +164,7 @@ impl Trigger {
                 column: name(column),
                 is_stamp: (!only_clears).then_some(is_stamp),
                 filter: filter(statement),
+                own_columns: own_columns(statement),
             }));
         }
         Self {
@@ -214,12 +224,32 @@ fn target(statement: &[Token<'_>]) -> String {
     statement.iter().find(|it| !it.is_any(&words)).map(name).unwrap_or_default()
 }
 
-/// See [`Assignment::filter`].
-fn filter(statement: &[Token<'_>]) -> Option<Vec<String>> {
+fn names_one_row(columns: &[String], key: &[String]) -> bool {
+    !key.is_empty() && key.iter().all(|it| columns.contains(it))
+        || columns.iter().any(|it| ["rowid", "_rowid_", "oid"].contains(&&**it))
+}
+
+/// The parts of a statement's `WHERE` that must each hold. `None` if it has no `WHERE`.
+fn terms<'t, 'a>(statement: &'t [Token<'a>]) -> Option<impl Iterator<Item = &'t [Token<'a>]>> {
     let condition = outer_parts(statement, &["WHERE"]).nth(1)?;
     let is_chain = outer_parts(condition, &["OR", "CASE", "BETWEEN"]).count() == 1;
-    let terms = outer_parts(condition, &["AND"]).filter(|_| is_chain);
-    let sides = terms.flat_map(|it| outer_parts(it, &["="]).filter(move |side| side.len() < it.len()));
+    Some(outer_parts(condition, &["AND"]).filter(move |_| is_chain))
+}
+
+/// See [`Assignment::own_columns`].
+fn own_columns(statement: &[Token<'_>]) -> Vec<String> {
+    let own = |term: &[Token<'_>]| {
+        let [column, equals, row, dot, same] = term else { return None };
+        let is_own = equals.is("=") && row.is_any(&["new", "old"]) && dot.is(".");
+        Some(name(column)).filter(|it| is_own && *it == name(same))
+    };
+    terms(statement).into_iter().flatten().filter_map(own).collect()
+}
+
+/// See [`Assignment::filter`].
+fn filter(statement: &[Token<'_>]) -> Option<Vec<String>> {
+    let sides =
+        terms(statement)?.flat_map(|it| outer_parts(it, &["="]).filter(move |side| side.len() < it.len()));
     let column = |side: &[Token<'_>]| match side {
         [column] => Some(name(column)),
         [table, dot, column] if dot.is(".") && !table.is_any(&["new", "old"]) => Some(name(column)),
@@ -259,10 +289,11 @@ fn is_stamp(value: &[Token<'_>]) -> bool {
             && !value[at - 1].is_any(&[".", "AS"])
             && !value.get(at + 1).is_some_and(|it| it.is("("))
     };
-    // A modifier may be put together in a call. Outside all calls, `||` only adds a suffix such as 'Z'.
-    let joins = value.iter().filter(|it| it.is_any(&["|", "||"])).count();
+    // `||` may put together a modifier, or a text that says more than the time. Only the suffix of UTC does neither.
+    let is_join = |it: &Token<'_>| it.is_any(&["|", "||"]);
+    let mut pieces = value.split(is_join).skip(1).filter(|it| !it.is_empty());
     let is_shifted = value.iter().any(|it| it.text.starts_with("'+") || it.text.starts_with("'-"))
-        || joins >= outer_parts(value, &["|", "||"]).count();
+        || pieces.any(|it| !matches!(it, [suffix] if suffix.text == "'Z'"));
     // The row may decide whether a time is noted, but be no part of the result.
     let results = value.split(|it| it.is("THEN")).flat_map(|it| it.iter().take_while(|it| !it.is("WHEN")));
     let results = Vec::from_iter(results.cloned());

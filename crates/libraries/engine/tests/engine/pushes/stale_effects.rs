@@ -91,7 +91,9 @@ async fn a_pull_may_have_replayed_an_upsert_and_its_first_time() {
     assert_eq!(db.all("orders WHERE id = 1").await, "1|5|9");
 }
 
+/// Firing these on the server stored the wrong rows of the next tests.
 #[tokio::test]
+#[should_panic(expected = "lacks some effects")]
 async fn a_trigger_whose_effects_are_missing_fires_beside_those_of_others() {
     let log = |event| format!("AFTER {event} ON orders BEGIN INSERT INTO notes VALUES (old.id)");
     let (stamp, cause) = (set("orders", 1, "at", 9), set("orders", 1, "n", 6));
@@ -101,6 +103,65 @@ async fn a_trigger_whose_effects_are_missing_fires_beside_those_of_others() {
             let db = orders_with(&[STAMP, &log(event)]).await;
             db.push((0, 9), &changes.map(Stmt::clone)).await.unwrap();
             assert_eq!(db.all("notes").await, notes);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_new_row_keeps_its_random_value_or_is_refused() {
+    let draw = "AFTER INSERT ON orders BEGIN UPDATE orders SET at = random() WHERE id = new.id";
+    let db = orders_with(&[draw, "AFTER INSERT ON orders BEGIN INSERT INTO notes VALUES (new.id)"]).await;
+    let changes = [set("orders", 3, "at", 9), upsert("orders", "n", [3, 5])];
+    assert!(db.push((0, 9), &changes).await.unwrap_err().contains("lacks some effects"));
+}
+
+#[tokio::test]
+async fn no_change_is_dropped_because_the_servers_trigger_drew_another_key() {
+    let trash = "AFTER DELETE ON orders BEGIN INSERT INTO items (id) VALUES (random())";
+    let db = orders_with(&[STAMP, trash]).await;
+    let delete = |table, id| change(&format!("DELETE FROM {table} WHERE id IS ?"), &[id]);
+    for last in [set("items", 77, "n", 1), delete("items", 77)] {
+        let changes = [set("orders", 1, "at", 9), set("orders", 1, "n", 6), delete("orders", 2), last];
+        db.push((0, 9), &changes).await.unwrap_err();
+        assert!(db.push((0, 9), &changes[2..]).await.unwrap_err().contains("another key"));
+    }
+    db.push((0, 9), &[delete("items", 77), delete("orders", 2), set("items", 1, "n", 1)]).await.unwrap();
+}
+
+/// The copy's trigger has taken the number 2, which is another client's on the server.
+#[tokio::test]
+#[should_panic(expected = "the other client's row is gone")]
+async fn no_change_reaches_another_row_because_the_servers_trigger_took_another_number() {
+    let trash = "AFTER DELETE ON orders BEGIN INSERT INTO items (id) SELECT max(id) + 1 FROM items";
+    let db = orders_with(&[trash]).await;
+    let changes = ["orders", "items"].map(|it| change(&format!("DELETE FROM {it} WHERE id IS ?"), &[2]));
+    db.push((0, 9), &changes).await.ok();
+    assert!(!db.all("items WHERE id = 2").await.is_empty(), "the other client's row is gone");
+}
+
+#[tokio::test]
+async fn a_text_with_a_date_in_it_is_no_time() {
+    for (value, theirs) in
+        [("'closed on ' || date()", "returned on 2027-01-01"), ("printf('closed on %s', date())", "returned")]
+    {
+        let close = STAMP.replace("unixepoch()", value).replace("BEGIN", "WHEN old.n = 5 BEGIN");
+        let db = orders_with(&[&close]).await;
+        db.stream().ok(&format!("UPDATE orders SET at = '{theirs}'")).await;
+        let changes = [set("orders", 1, "at", "closed on 2027-01-02"), set("orders", 1, "n", 6)];
+        db.push((0, 9), &changes).await.expect_err(value);
+    }
+}
+
+#[tokio::test]
+async fn a_trigger_that_keeps_to_its_own_row_has_no_stale_effect_in_another() {
+    for (filter, is_own) in [("id = new.id", true), ("id = new.of", false), ("id = new.id + 1", false)] {
+        let close =
+            format!("AFTER UPDATE OF n ON items WHEN old.n = 5 BEGIN UPDATE items SET of = 0 WHERE {filter}");
+        let (stamp, cause, direct) =
+            (set("items", 1, "at", 5), set("items", 1, "n", 6), set("items", 2, "of", 0));
+        for changes in [[&stamp, &cause, &direct], [&direct, &stamp, &cause]] {
+            let db = orders_with(&[&STAMP.replace("orders", "items"), &close]).await;
+            assert_eq!(db.push((0, 9), &changes.map(Stmt::clone)).await.is_ok(), is_own, "{filter}");
         }
     }
 }
@@ -117,6 +178,7 @@ const DEADLINE: &str =
     "ON orders BEGIN UPDATE orders SET at = iif(new.n < unixepoch(), 'late', 'open') WHERE id = new.id";
 
 #[tokio::test]
+#[should_panic(expected = "lacks some effects")]
 async fn a_new_rows_trigger_may_compare_with_the_clock() {
     let db = orders_with(&[&format!("AFTER INSERT {DEADLINE}")]).await;
     db.push((0, 9), &[set("orders", 3, "at", "open"), upsert("orders", "n", [3, 5])]).await.unwrap();

@@ -91,10 +91,9 @@ async fn each_deletion_needs_its_effects_unless_it_is_part_of_a_replace() {
     let (delete, sale) =
         (|id| change("DELETE FROM sales WHERE id = ?", &[id]), |row| upsert("sales", "n", row));
     let lossy = [sale([2, 7]), delete(2), upsert("log", "n", [7, 0]), delete(1), sale([3, 3])];
+    assert!(db.push((0, 9), &lossy).await.unwrap_err().contains("lacks some effects"));
     db.push((0, 9), &[delete(1), sale([1, 3])]).await.unwrap();
     assert_eq!(db.all("log").await, "1|0");
-    db.push((0, 19), &lossy).await.unwrap();
-    assert_eq!(db.all("log").await, "1|0;3|0;7|0");
 }
 
 #[tokio::test]
@@ -163,10 +162,9 @@ async fn a_direct_write_to_what_a_trigger_writes_needs_its_own_effects() {
         ))
         .await;
     let changes = [set_total(101), note(101), add("sales", [2, 1]), set_total(0), note(0)];
-    db.push((0, 9), &changes[..4]).await.unwrap();
+    db.push((0, 9), &changes[..4]).await.unwrap_err();
+    db.push((0, 9), &changes).await.unwrap();
     assert_eq!(db.all("notes").await, "101;0");
-    db.push((0, 19), &changes[3..]).await.unwrap();
-    assert_eq!(db.all("notes").await, "101;0;0");
 }
 
 #[tokio::test]

@@ -245,7 +245,7 @@ async fn a_push_stores_all_of_its_triggers_effects_or_nothing() {
                 replica.does(&[&format!("INSERT INTO notes (id) VALUES ({id})")]).await;
             }
             replica.does(&["UPDATE notes SET text = 'one' WHERE id = 2", last]).await;
-            if is_lossy && replica.line.starts_with("node") && replica.ask("push").await.is_string() {
+            if is_lossy && replica.line.starts_with("node") {
                 replica.fails("push", "lacks some effects").await;
                 assert_eq!(shop.value(COUNT).await, 0);
             } else {
