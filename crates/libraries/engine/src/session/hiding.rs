@@ -120,7 +120,8 @@ impl Left {
 
     /// Returns whether that changes the set.
     fn put(&mut self, set: Set, name: String, is_in: bool) -> bool {
-        let has_changed = if is_in { self.set(set).insert(name.clone()) } else { self.set(set).remove(&name) };
+        let has_changed =
+            if is_in { self.set(set).insert(name.clone()) } else { self.set(set).remove(&name) };
         self.changes.extend(has_changed.then_some((set, name)));
         has_changed
     }
