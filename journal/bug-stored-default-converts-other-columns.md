@@ -13,6 +13,6 @@ The statement, or an import that needs its source's reading, is then refused. An
 
 Blanking the other columns' types for the update was weighed. An index on an expression would then be computed from other values.
 
-**Cost.** The table is read twice more. Such a libSQL file can't be imported until the column has its old type back. An older SQLite keeps an export's note, so a column that it adds later is read by today's rule.
+**Cost.** The table is read twice more. Such a libSQL file can't be imported until the column has its old type back.
 
 **Tests.** The engine's `added_columns::no_change_of_a_column_converts_another`. In those of transfers: `no_other_column_is_converted_to_its_type`, `an_export_that_leaves_them_unstored_imports_with_the_same_values` and `a_long_default_is_not_written_into_every_row`.

@@ -198,7 +198,12 @@ impl Request<'_> {
     pub(super) fn check_setting(&mut self, text: &str) -> Result<(), Error> {
         let mut words = tokens(text);
         let Some(verb) = words.find(|word| !word.is(";")) else { return Ok(()) };
-        if let Some(error) = self.hiding.as_deref().filter(|_| !verb.is("ROLLBACK")) {
+        // A client may end with either, and not expect it to fail.
+        let reaches_no_table = || {
+            verb.is("ROLLBACK")
+                || Assignment::parse(text).is_some_and(|it| pragmas::default(&it.name).is_some())
+        };
+        if let Some(error) = self.hiding.as_deref().filter(|_| !reaches_no_table()) {
             return Err(error.clone());
         }
         if verb.is("CREATE") || verb.is("ALTER") {

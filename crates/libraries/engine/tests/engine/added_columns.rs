@@ -96,17 +96,8 @@ async fn it_is_refused_where_that_would_do_more() {
 /// libSQL's `ALTER COLUMN` converts no row, and an update would.
 #[tokio::test]
 async fn no_change_of_a_column_converts_another() {
-    let source = TestDb::new(
-        "CREATE TABLE t (code CLOB, n TEXT); INSERT INTO t VALUES ('00123', '1'); ALTER TABLE t ADD late DEFAULT 1",
-    )
-    .await;
-    let (plain, file) = source.plain();
-    let respell =
-        "PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = replace(sql, 'CLOB', 'INTEGER')";
-    plain.execute_batch(respell).unwrap();
-    let storage = MemoryStorage::new(PageSize::DEFAULT);
-    storage.load(&std::fs::read(&file).unwrap().into());
-    let mut stream = TestDb::on(storage, |_| {}).stream();
+    let script = "CREATE TABLE t (code CLOB, n TEXT); INSERT INTO t VALUES ('00123', '1'); ALTER TABLE t ADD late DEFAULT 1";
+    let mut stream = respelled(script, "CLOB", "INTEGER").await.stream();
     for change in ["ADD c DEFAULT 0.0", "ALTER COLUMN late TO late DEFAULT 2", "ALTER COLUMN n TO n INTEGER"]
     {
         let outcome = stream.run(tidewell_hrana::Stmt::new(format!("ALTER TABLE t {change}"))).await;
@@ -116,4 +107,47 @@ async fn no_change_of_a_column_converts_another() {
     stream.ok("ALTER TABLE t ALTER COLUMN code TO code TEXT").await;
     stream.ok("ALTER TABLE t ADD c DEFAULT 0.0").await;
     assert_eq!(stream.ok("SELECT quote(code) FROM t").await, "'00123'");
+}
+
+#[tokio::test]
+async fn a_new_type_computes_only_the_stored_columns_that_depend_on_it() {
+    let script =
+        "CREATE TABLE t (code TEXT, price, kind AS (typeof(code)) STORED, total AS (price * 2) STORED);
+        INSERT INTO t VALUES ('1', 10)";
+    let retype = "ALTER TABLE t ALTER COLUMN code TO code INTEGER";
+    let mut stream = respelled(script, "* 2", "* 3").await.stream();
+    let outcome = stream.run(tidewell_hrana::Stmt::new(retype)).await;
+    assert_eq!(stream.ok("SELECT kind || total FROM t").await, "text20");
+    assert!(outcome.unwrap_err().message.contains("would change other values"));
+
+    stream.ok("UPDATE t SET price = price").await;
+    stream.ok(retype).await;
+    assert_eq!(stream.ok("SELECT kind || total FROM t").await, "integer30");
+}
+
+/// An open bug.
+#[tokio::test]
+#[should_panic(expected = "would change other values")]
+async fn two_retyped_columns_get_their_types_back() {
+    let script = "CREATE TABLE t (zip CLOB, phone CLOB); CREATE INDEX i ON t (zip, phone);
+        INSERT INTO t VALUES ('007', '007')";
+    let mut stream = respelled(script, "CLOB", "INTEGER").await.stream();
+    stream.ok("INSERT INTO t VALUES (1, 1)").await;
+    stream.ok("ALTER TABLE t ALTER COLUMN zip TO zip TEXT").await;
+    stream.ok("ALTER TABLE t ALTER COLUMN phone TO phone TEXT").await;
+    let all = "SELECT group_concat(quote(zip) || quote(phone), ' ') FROM t";
+    assert_eq!(stream.ok(all).await, "'007''007' '1''1'");
+    assert_eq!(stream.ok("PRAGMA integrity_check").await, "ok");
+}
+
+/// A database whose schema was edited with no look at its rows, as libSQL's `ALTER COLUMN` does.
+async fn respelled(script: &str, from: &str, to: &str) -> TestDb {
+    let source = TestDb::new(script).await;
+    let (plain, file) = source.plain();
+    let respell =
+        format!("PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = replace(sql, '{from}', '{to}')");
+    plain.execute_batch(&respell).unwrap();
+    let storage = MemoryStorage::new(PageSize::DEFAULT);
+    storage.load(&std::fs::read(&file).unwrap().into());
+    TestDb::on(storage, |_| {})
 }

@@ -223,6 +223,9 @@ async fn a_temporary_object_is_refused_if_its_stream_closes_behind_it() {
     let trigger = "CREATE TEMPORARY TRIGGER kept AFTER DELETE ON t BEGIN SELECT 1; END";
     for (sql, failures) in [
         ("CREATE TEMP TABLE t AS SELECT * FROM main.t", 1),
+        ("CREATE TEMP TABLE own AS SELECT * FROM main.t", 1),
+        ("create view if not exists \"Temp\".own AS SELECT 1", 1),
+        ("BEGIN; CREATE VIRTUAL TABLE temp.own USING fts5 (x); COMMIT", 1),
         ("create view if not exists \"Temp\".t AS SELECT 1", 1),
         ("BEGIN; CREATE VIRTUAL TABLE temp.t USING fts5 (x); COMMIT", 1),
         (&format!("{trigger}; SELECT * FROM t"), 1),
@@ -246,6 +249,16 @@ async fn an_empty_statement_hides_no_temporary_object() {
     for sql in ["; CREATE TEMP TABLE t (x)", ";; CREATE TEMP TRIGGER r AFTER DELETE ON t BEGIN SELECT 1; END"]
     {
         assert_eq!(errors(&mut db.stream(), &[execute(sql), StreamRequest::Close]).await.len(), 1, "{sql}");
+    }
+}
+
+/// `migrate()` of `@libsql/client` ends with one, whose failure would end its program.
+#[tokio::test]
+async fn a_setting_succeeds_after_a_temporary_table_is_refused() {
+    let db = TestDb::new("CREATE TABLE t (x)").await;
+    for (last, failures) in [("PRAGMA foreign_keys=on", 1), ("PRAGMA table_info(t)", 2)] {
+        let requests = [execute("CREATE TEMP TABLE t (x)"), execute(last), StreamRequest::Close];
+        assert_eq!(errors(&mut db.stream(), &requests).await.len(), failures, "{last}");
     }
 }
 

@@ -13,8 +13,8 @@ const MAGIC: &[u8; 16] = b"SQLite format 3\0";
 const USABLE_BYTES_MIN: usize = 480;
 /// SQLite locks bytes at this offset, and never uses the page that holds them.
 const LOCK_OFFSET: usize = 1 << 30;
-/// Among the bytes that SQLite reserves: [`READER_TAG`], and a version.
-const READER_NOTE: Range<usize> = 80..88;
+/// Among the bytes that SQLite reserves: [`READER_TAG`], the file's change counter, and a version.
+const READER_NOTE: Range<usize> = 76..88;
 const READER_TAG: [u8; 4] = *b"TWrv";
 
 #[derive(Clone, Copy)]
@@ -110,17 +110,24 @@ fn writer_version(header: &[u8]) -> u32 {
     u32_at(header, 96).unwrap_or_default()
 }
 
+fn change_counter(header: &[u8]) -> [u8; 4] {
+    u32_at(header, 24).unwrap_or_default().to_be_bytes()
+}
+
 /// Tells an import which SQLite's values an upload's rows have, where its writer's version must stand for its [`Digits`].
 pub fn note_reader(header: &mut [u8], version: u32) {
     if version != writer_version(header) {
-        header[READER_NOTE].copy_from_slice([READER_TAG, version.to_be_bytes()].as_flattened());
+        let note = [READER_TAG, change_counter(header), version.to_be_bytes()];
+        header[READER_NOTE].copy_from_slice(note.as_flattened());
     }
 }
 
-/// Gives that version, and erases the note.
+/// Gives that version, or the writer's if the file has changed since. Erases the note.
 pub fn take_reader(header: &mut [u8]) -> u32 {
-    let noted = header[READER_NOTE].strip_prefix(&READER_TAG).and_then(|version| u32_at(version, 0));
-    noted.inspect(|_| header[READER_NOTE].fill(0)).unwrap_or(writer_version(header))
+    let Some(note) = header[READER_NOTE].strip_prefix(&READER_TAG) else { return writer_version(header) };
+    let noted = note.strip_prefix(&change_counter(header)).and_then(|version| u32_at(version, 0));
+    header[READER_NOTE].fill(0);
+    noted.unwrap_or(writer_version(header))
 }
 
 /// A file with nothing in it, which unlike one of no bytes can be imported again.

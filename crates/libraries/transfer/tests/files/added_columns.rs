@@ -168,6 +168,20 @@ async fn an_export_that_leaves_them_unstored_imports_with_the_same_values() {
 }
 
 #[tokio::test]
+async fn an_exports_note_ends_when_another_sqlite_writes_the_file() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("a.db");
+    let mut file = written_by(3_045_001, "CREATE TABLE t (id); INSERT INTO t VALUES (1)");
+    tidewell_transfer::note_reader(&mut file, 3_055_000);
+    std::fs::write(&path, file).unwrap();
+    Connection::open(&path).unwrap().execute_batch("ALTER TABLE t ADD c TEXT DEFAULT 0.00").unwrap();
+    let mut file = std::fs::read(&path).unwrap();
+    file[96..100].copy_from_slice(&3_045_001_u32.to_be_bytes());
+    let file = round_trip(&file, u64::MAX).await.unwrap();
+    assert_eq!(value_in(&file, "", "SELECT c FROM t"), "0.00");
+}
+
+#[tokio::test]
 async fn a_long_default_is_not_written_into_every_row() {
     let script = format!(
         "CREATE TABLE t AS WITH n (i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n LIMIT 1000) SELECT i FROM n;

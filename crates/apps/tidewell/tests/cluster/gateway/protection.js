@@ -15,8 +15,10 @@ await assert.rejects(keyed.execute("DELETE FROM trip"), /can't be encrypted/);
 
 for (const db of [plain, createClient({ url: url.replace("http", "ws"), authToken })]) {
   await assert.rejects(db.execute("PRAGMA query_only = ON"), /would have no effect/);
+  await assert.rejects(db.migrate(["CREATE TEMP TABLE trip (boat)", "DELETE FROM trip"]), /the real one/);
   // On a socket, the close races with the script.
   for (let round = 0; round < 30; round++) {
+    await assert.rejects(db.execute(`; CREATE TEMP TABLE trip AS SELECT '${"x".repeat(5000)}'`), /the real one/);
     const settings = "PRAGMA query_only = ON; PRAGMA journal_mode = WAL;";
     await assert.rejects(db.executeMultiple(settings), /would have no effect/);
   }

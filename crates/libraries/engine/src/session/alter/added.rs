@@ -58,7 +58,7 @@ impl<'a> DoubtfulDefault<'a> {
         }
         let store = format!("UPDATE OR ABORT main.{} SET {column} = {column}", quoted(&table));
         connection.handle().set_flag(sys::SQLITE_DBCONFIG_ENABLE_TRIGGER, false);
-        let stored = bystanders::update(connection, &table, None, (&store, &[]));
+        let stored = bystanders::update(connection, &table, &[], (&store, &[]));
         connection.handle().set_flag(sys::SQLITE_DBCONFIG_ENABLE_TRIGGER, true);
         stored.map_err(
             |error| if error.code == code::SQL_INPUT_ERROR { refusal(&error.message) } else { error },

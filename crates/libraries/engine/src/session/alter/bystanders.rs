@@ -16,17 +16,16 @@ const ORDINARY: Value = Value::Integer(0);
 const STORED: Value = Value::Integer(3);
 
 /// Runs an update of a table, and fails if any of its values then reads otherwise. Its caller must undo it.
-/// A `converted` column, whose name is in lower case, may change, and so may the generated ones.
+/// Only the `affected` columns, whose names are in lower case, may change.
 pub fn update(
     connection: &Connection,
     table: &str,
-    converted: Option<&str>,
+    affected: &[String],
     (sql, args): (&str, &[Value]),
 ) -> Result<(), Error> {
     let mut columns = inspect(connection, "main", "table_xinfo", table)?;
-    columns.retain(|column| match converted {
-        Some(name) => column[6] == ORDINARY && !text(&column[1]).eq_ignore_ascii_case(name),
-        None => [ORDINARY, STORED].contains(&column[6]),
+    columns.retain(|column| {
+        [ORDINARY, STORED].contains(&column[6]) && !affected.contains(&text(&column[1]).to_ascii_lowercase())
     });
     if columns.is_empty() {
         return connection.run_own(sql, args).map(drop);
@@ -37,7 +36,7 @@ pub fn update(
     connection.run_own(sql, args)?;
     if hash_rows(connection, &read)? != before {
         let message = "rewriting the rows would change other values, which don't fit their column's present type or \
-            expression. Give that column its earlier definition first";
+            expression. Give that column its earlier definition first. If there are several, rebuild the table";
         return Err(Error::new(code::SQL_INPUT_ERROR, message));
     }
     Ok(())

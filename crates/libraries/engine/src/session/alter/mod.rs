@@ -183,7 +183,7 @@ impl<'a> Target<'a> {
 
         self.define(new.text)?;
         if reinterprets {
-            self.rewrite(&was, !affected.is_empty())?;
+            self.rewrite(&was, &affected)?;
         }
         let old_checks = BTreeSet::from_iter(old.expressions("CHECK"));
         let constrains = new.expressions("CHECK").any(|check| !old_checks.contains(check))

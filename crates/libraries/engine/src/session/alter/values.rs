@@ -40,7 +40,7 @@ impl Target<'_> {
         if range[0] != Value::Null {
             let store =
                 format!("UPDATE OR ABORT {table} SET {column} = {column} WHERE {rowid} BETWEEN ? AND ?");
-            bystanders::update(self.connection, &self.table, None, (&store, &range))?;
+            bystanders::update(self.connection, &self.table, &[], (&store, &range))?;
         }
         Ok(())
     }
@@ -57,7 +57,7 @@ impl Target<'_> {
         }
         schema::replace(self.connection, &self.schema_row, &create_table)?;
         let store = format!("UPDATE OR ABORT {table} SET {column} = {column}");
-        bystanders::update(self.connection, &self.table, None, (&store, &[]))?;
+        bystanders::update(self.connection, &self.table, &[], (&store, &[]))?;
         schema::replace(self.connection, &self.schema_row, &self.create_table)
     }
 
@@ -96,13 +96,13 @@ impl Target<'_> {
         Ok(self.value_of(&format!("SELECT 1 {changes} LIMIT 1"))? != Value::Null)
     }
 
-    /// Brings the indexes, and the values if any change, into line with the new definition.
-    pub fn rewrite(&self, was: &Shape, changes_values: bool) -> Result<(), Error> {
+    /// Brings the indexes, and the values of the `affected` columns, into line with the new definition.
+    pub fn rewrite(&self, was: &Shape, affected: &[String]) -> Result<(), Error> {
         let (table, column) = (self.quoted().0, quoted(&was.settable));
         // An update must find each row's entries where the new definition would put them.
         let reindex = format!("REINDEX {table}");
         self.value_of(&reindex)?;
-        if changes_values {
+        if !affected.is_empty() {
             let value = match was.affinity {
                 Affinity::Real if !was.is_generated => {
                     format!("iif(typeof({column}) = 'integer', CAST({column} AS REAL), {column})")
@@ -110,7 +110,7 @@ impl Target<'_> {
                 _ => column.clone(),
             };
             let convert = format!("UPDATE OR ABORT {table} SET {column} = {value}");
-            bystanders::update(self.connection, &self.table, Some(&self.column), (&convert, &[]))?;
+            bystanders::update(self.connection, &self.table, affected, (&convert, &[]))?;
             self.value_of(&reindex)?;
         }
         Ok(())

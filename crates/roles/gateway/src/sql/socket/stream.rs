@@ -57,10 +57,10 @@ impl Work {
 
     fn has_forgettable_setting(&self) -> bool {
         let sql = match self {
-            Self::Run(StreamRequest::Execute { stmt }) => stmt
-                .sql
-                .as_ref()
-                .filter(|sql| sql.len() <= 4096 || tidewell_engine::tokens(sql).accept("CREATE")),
+            Self::Run(StreamRequest::Execute { stmt }) => stmt.sql.as_ref().filter(|sql| {
+                let first = || tidewell_engine::tokens(sql).next();
+                sql.len() <= 4096 || first().is_some_and(|word| word.is_any(&["CREATE", ";"]))
+            }),
             Self::Run(StreamRequest::Sequence { sql, .. }) => sql.as_ref(),
             _ => None,
         };
