@@ -202,7 +202,9 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A copy of a past position takes damage that an export has found (open)](bug-copy-takes-damage-that-an-export-has-found.md)
 - [A copy's cascade deletes a child that had moved (open)](bug-copys-cascade-deletes-a-moved-child.md)
 - [Departed `BEGIN`s passed the lock from one to the next behind HAProxy (open in part)](bug-departed-begins-pass-the-lock-on.md)
+- [A direct write beside a stamped change stopped a copy (open in part)](bug-direct-write-beside-a-stamped-change-stops-a-copy.md)
 - [Django erased blobs and dropped saves over HTTP (open in part)](bug-django-erases-blobs-over-http.md)
+- [Drained log nodes take a creation along (open)](bug-drained-log-nodes-take-a-creation-along.md)
 - [Wrong values that arise inside the drivers (open)](bug-drivers-give-wrong-values.md)
 - [A dump shows the deleted words of a full-text index (open)](bug-dump-shows-deleted-words.md)
 - [An encryption key is ignored on a WebSocket (open)](bug-encryption-key-is-ignored-on-a-socket.md)
@@ -216,12 +218,14 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A late replica erased another's local write](bug-late-replica-erases-anothers-local-write.md)
 - [The only writer was refused for good by its triggers (open in part)](bug-lone-copy-is-refused-for-good-by-its-triggers.md)
 - [Lone settings ended with their stream (open in part)](bug-lone-settings-end-with-their-stream.md)
-- [Missing effects stopped a lone copy (open in part)](bug-missing-effects-stop-a-lone-copy.md)
+- [Missing effects stop a lone copy (open)](bug-missing-effects-stop-a-lone-copy.md)
 - [A move for balance strands a database](bug-move-strands-a-database.md)
+- [A `libsql-experimental` replica fails after a restart at a generation's start (open)](bug-older-replica-fails-after-a-restart-at-a-start.md)
 - [An overload failed a replica's committed write](bug-overload-fails-a-replicas-committed-write.md)
 - [The JavaScript package misses a task that throws unawaited (open)](bug-package-misses-a-task-that-throws.md)
 - [A pull never ended beside a busy writer](bug-pull-never-ends-beside-a-writer.md)
 - [A push beside a slow pull ran twice](bug-push-beside-a-pull-runs-twice.md)
+- [A push dropped a change to a row that a trigger had inserted (open in part)](bug-push-drops-a-change-to-a-triggers-row.md)
 - [A push lacked some of its triggers' effects](bug-push-lacks-effects-of-triggers.md)
 - [A push loses a write to a child that followed its parent](bug-push-loses-a-write-to-a-child-that-followed.md)
 - [A push overwrote a total of today](bug-push-overwrites-a-total-of-today.md)
@@ -229,6 +233,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A push reached a namesake after an import or a rename](bug-push-reaches-a-renamed-namesake.md)
 - [A push stored a stale value where its trigger gives a time](bug-push-stores-a-stale-value-for-a-time.md)
 - [A push stored a time that only its copy's trigger had set](bug-push-stores-a-time-that-only-its-copy-set.md)
+- [A push took a text with a date in it for a time](bug-push-takes-a-dated-text-for-a-time.md)
 - [A pushed upsert fired a trigger for values that it never tried](bug-pushed-upsert-fires-a-trigger-for-untried-values.md)
 - [Python changed a comparison with `NOT` (open in part)](bug-python-changes-a-comparison-with-not.md)
 - [Python's `execute` dropped all but its first statement](bug-python-drops-all-but-the-first-statement.md)
@@ -249,6 +254,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A restart beside a new death stops wakes](bug-restart-beside-a-new-death-stops-wakes.md)
 - [A restart of the catalog during a take-over set off a rebuild](bug-restart-during-a-take-over-sets-off-a-rebuild.md)
 - [Two members that restart together beside a dead one stop wakes](bug-restart-of-two-members-beside-a-dead-one-stops-wakes.md)
+- [A restore takes a damaged block that it shares (open in part)](bug-restore-takes-a-damaged-block-that-it-shares.md)
 - [A deletion that was being retried hit a restored bucket](bug-retried-deletion-hits-a-restored-bucket.md)
 - [The same change was refused for the form of its time (open in part)](bug-same-change-is-refused-for-the-form-of-its-time.md)
 - [The same change on two devices stopped a copy for good](bug-same-change-on-two-devices-stops-a-copy-for-good.md)
@@ -267,6 +273,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A new third zone binds no awake database (fixed, unless its compute can't hear of it)](bug-third-zone-binds-no-awake-database.md)
 - [Writes that had timed out kept the lock behind HAProxy (open in part)](bug-timed-out-writes-keep-the-lock-behind-haproxy.md)
 - [Two log disks that go back lose commits with no report](bug-two-old-log-disks-lose-commits.md)
+- [Two retyped columns can't get their types back (open)](bug-two-retyped-columns-cannot-get-their-types-back.md)
 - [Two workers corrupted their replica](bug-two-workers-corrupt-their-replica.md)
 - [A table that is no copy stops Alembic's rebuild (open in part)](bug-unrelated-table-stops-alembics-rebuild.md)
 - [A rolling upgrade failed a push](bug-upgrade-fails-a-push.md)
@@ -730,6 +737,7 @@ Each file says what is left of its bug, if anything.
 - [An accepted signing key opened nothing](bug-accepted-signing-key-opens-nothing.md)
 - [Keeping an added column changed other values](bug-added-column-changes-other-values.md)
 - [Alembic was refused, and its cure failed](bug-alembic-is-refused-and-its-cure-fails.md)
+- [ALTER COLUMN changed an unrelated stored column](bug-alter-column-changes-an-unrelated-stored-column.md)
 - [ALTER COLUMN outlasted the time limit](bug-alter-column-outlasts-the-time-limit.md)
 - [An anchor outlived the zones that called for it](bug-anchor-outlives-its-zones.md)
 - [Another program's PRAGMA ended the guard against cascades](bug-another-programs-pragma-ends-the-guard.md)
@@ -741,6 +749,7 @@ Each file says what is left of its bug, if anything.
 - [A catalog member ended if its disk filled as it started](bug-catalog-member-ends-if-its-disk-fills-as-it-starts.md)
 - [Changes got `OUTCOME_UNKNOWN` while log nodes had no room for their notes](bug-changes-need-room-for-the-notes.md)
 - [`tidewell check` passed a lost database under a team's token](bug-check-passes-with-a-teams-token.md)
+- [The checker flagged a branch of a stopped database](bug-checker-flags-a-branch-of-a-stopped-database.md)
 - [A checkpoint wiped the last good copy of a pack](bug-checkpoint-wipes-the-last-good-copy.md)
 - [Defects that no answer of the server's can cure](bug-clients-that-no-answer-can-help.md)
 - [A clustered search missed new subjects](bug-clustered-search-misses-new-subjects.md)
@@ -763,11 +772,13 @@ Each file says what is left of its bug, if anything.
 - [A deleted branch lived on after a reset](bug-deleted-branch-lives-on-after-a-reset.md)
 - [A deleted branch stayed on the tier](bug-deleted-branch-stays-on-the-tier.md)
 - [A deleted database stayed on the tier](bug-deleted-database-stays-on-the-tier.md)
+- [Deletions stopped for ten minutes after a member's restart](bug-deletions-stop-after-a-members-restart.md)
 - [A batch that described its temporary view was refused](bug-described-temporary-view-is-refused.md)
 - [A diff or a dump that finds no room gets `OUTCOME_UNKNOWN`](bug-diff-without-room-has-an-unknown-outcome.md)
 - [A disk went back to its retired name, after going back a release](bug-disk-returns-to-a-retired-name-after-going-back.md)
 - [Django's migration stopped half way](bug-django-cannot-migrate-a-model-with-children.md)
 - [Django committed a block past a write that had failed](bug-django-commits-past-a-failed-write.md)
+- [The manual's Django backend went on in a transaction whose state it didn't know](bug-django-goes-on-in-a-doubtful-transaction.md)
 - [The manual's Django backend lost saves after a failed commit](bug-django-loses-saves-after-a-failed-commit.md)
 - [Django lost its saves on a WebSocket](bug-django-loses-saves-on-a-socket.md)
 - [A migration was `done`, and had missed a restore](bug-done-migration-misses-a-restore.md)
@@ -799,6 +810,7 @@ Each file says what is left of its bug, if anything.
 - [An export kept the deleted words of an index whose tokenizer is absent](bug-export-keeps-words-of-an-absent-tokenizer.md)
 - [An export left out a table named like a graph](bug-export-leaves-out-a-table-named-shadow.md)
 - [An export went on after its database had left the token's reach](bug-export-outlasts-a-rename.md)
+- [An export's note outlived a later writer](bug-exports-note-outlives-a-later-writer.md)
 - [A failed INSERT in a rebuild kept its rows](bug-failed-insert-in-a-rebuild-keeps-its-rows.md)
 - [A failed listing hid an object's remnants](bug-failed-listing-hides-remnants.md)
 - [A failed push committed half](bug-failed-push-commits-half.md)
@@ -920,6 +932,7 @@ Each file says what is left of its bug, if anything.
 - [A push lost the change of a key](bug-push-loses-a-row-whose-key-changed.md)
 - [A push lost a trigger's update of a new row](bug-push-loses-a-triggers-update-of-its-own-row.md)
 - [A push lost effects of a DELETE trigger](bug-push-loses-effects-of-a-delete-trigger.md)
+- [A push renumbered a new row, and gave its children away](bug-push-renumbers-a-new-row.md)
 - [Any update of a reference lets a push reuse an id](bug-push-reuses-an-id-beside-any-update.md)
 - [A push skipped triggers that only refuse](bug-push-skips-triggers-that-refuse.md)
 - [A push stored a stale total past the check of triggers](bug-push-stores-a-stale-total.md)
@@ -945,6 +958,7 @@ Each file says what is left of its bug, if anything.
 - [Two recoveries in the same second shared a history](bug-recoveries-in-one-second-share-a-history.md)
 - [A refused call took effect in a rebuild](bug-refused-call-takes-effect-beyond-a-gap.md)
 - [A refused push hid its guard's error](bug-refused-push-hides-its-guards-error.md)
+- [A refused temporary table ended a program in `migrate()`](bug-refused-temporary-table-ends-a-program-in-migrate.md)
 - [A refused undelete hid a deletion from a rebuild](bug-refused-undelete-hides-a-deletion.md)
 - [A pattern stopped a compute](bug-regexp-pattern-stops-a-compute.md)
 - [`regexp_replace` stored other text than sqlean's](bug-regexp-replace-differs-from-sqleans.md)
@@ -1015,6 +1029,7 @@ Each file says what is left of its bug, if anything.
 - [A table with the name of a PRAGMA's function broke a dump](bug-table-named-like-a-pragma-breaks-a-dump.md)
 - [A table named `pragma_…` failed an import](bug-table-named-pragma-fails-an-import.md)
 - [A team crashes computes with one database after another](bug-team-crashes-one-compute-after-another.md)
+- [A temporary table was refused though it hid no real one](bug-temporary-table-is-refused-though-it-hides-nothing.md)
 - [A temporary table vanished, and writes reached the real one](bug-temporary-table-vanishes.md)
 - [A temporary table that its request used still vanished](bug-temporary-table-with-an-index-still-vanishes.md)
 - [A token outlived its group](bug-token-outlives-its-group.md)

@@ -90,4 +90,3 @@ The switches of Django's blobs and its saves on a socket were on together. Most 
 ## Changed since, and not yet checked by anyone else
 
 - A commit's [budget of instructions](third-witness.md#the-budget-of-instructions) rose by 2.6%.
-- One seed of a scene of hung reads is now [expected to fail](bug-hung-reads-stop-uploads.md).
