@@ -4,7 +4,7 @@ An independent tester found it, while trying to break a fix. With a budget of un
 
 **Cause.** [Keeping to a small budget](bug-hot-writers-pass-a-small-budget.md) left a server of 64 MB only 4 MB for records, and counted on checkpoints to make room.
 
-**Fix.** A database that has had no room for 3 s may take up to `--ingest-mb`, for records that a reader waits for. So may an awaited load of a head. The rule asks for no cause, so it covers uploads that hang and checkpoints that meet damage.
+**Fix.** A database that has had no room for 3 s may take up to `--ingest-mb` or [64 MiB](bug-overdraft-passes-a-page-servers-budget.md), for records that a reader waits for. So may an awaited load of a head. The rule asks for no cause, so it covers uploads that hang and checkpoints that meet damage.
 What stuck databases have overdrawn doesn't count against the others.
 
 **Cost.** Such a server can pass its budget while its uploads are failing or very slow, as it could before.

@@ -33,7 +33,8 @@ impl Store {
     ) -> Result<T> {
         let forget = |range: Range<u64>| _ = self.tier().map(|tier| tier.forget_range(key, range));
         if let Some(bytes) = self.kept(key, range.clone()).await
-            && let Ok(decoded) = decode(bytes).inspect_err(|_| forget(range.clone()))
+            && let Ok(decoded) =
+                decode(bytes).inspect_err(|it| forget(bad_piece(it).unwrap_or(range.clone())))
         {
             return Ok(decoded);
         }
@@ -96,13 +97,30 @@ impl Store {
     }
 }
 
+/// A range may hold many pieces, of which the others are sound.
+fn bad_piece(error: &Error) -> Option<Range<u64>> {
+    let (offset, length) = error.suspect()?.piece?;
+    Some(offset.into()..u64::from(offset) + u64::from(length))
+}
+
 #[cfg(test)]
 mod tests {
+    use tidewell_layer_format::ObjectId;
+
     use super::*;
     use crate::{Tier, TierOptions};
 
     #[tokio::test]
     async fn a_bad_answer_of_the_store_costs_the_tier_only_what_it_added() {
+        fail_a_range_of_three_pieces(&[0, 20_000]).await;
+    }
+
+    #[tokio::test]
+    async fn a_bad_piece_in_the_tier_costs_it_no_other() {
+        fail_a_range_of_three_pieces(&[0, 10_000, 20_000]).await;
+    }
+
+    async fn fail_a_range_of_three_pieces(kept: &[u64]) {
         let folder = tempfile::tempdir().unwrap();
         let options = TierOptions {
             folder: folder.path().into(),
@@ -116,10 +134,14 @@ mod tests {
         let key = &format!("db/{:032x}/1-{:016x}", 1, 1);
         store.put(key, vec![0; 30_000].into()).await.unwrap();
         store.forget(key);
-        for offset in [0, 20_000] {
+        for &offset in kept {
             assert!(store.keep_in_turn(key, offset, vec![7; 10_000].into(), Instant::now()).await);
         }
-        let decode = |_| Err::<(), _>(Error::damaged(key, "a seal fails"));
+        let suspect =
+            ObjectId::named(key.rsplit('/').next().unwrap()).unwrap().suspected(Some((10_000, 10_000)));
+        let damage =
+            Error::Damaged { what: key.clone(), cause: "a seal fails".into(), suspect: Some(suspect) };
+        let decode = |_| Err::<(), _>(damage.clone());
         store.kept_or((key, 0..30_000), store.fetch_range(key, 0..30_000), decode).await.unwrap_err();
         for range in [0..10_000, 20_000..30_000] {
             assert_eq!(store.kept(key, range).await, Some(vec![7; 10_000].into()));

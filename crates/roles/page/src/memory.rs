@@ -8,7 +8,7 @@
 //! A database whose uploads fail while the store is well is *stuck*, and frees nothing. All those together get no more than
 //! one database would, and never the last quarter. The others share what is left as if it were the whole.
 //!
-//! A small server's budget is less than `--ingest-mb`. A database whose readers have waited in vain for room may *overdraw* it, up to that.
+//! A small server's budget is less than `--ingest-mb`. A database whose readers have waited in vain for room may *overdraw* it, up to that or 64 MiB.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -26,6 +26,8 @@ const LOAD_BYTES_MIN: usize = 1 << 20;
 const LOAD_PAUSE: Duration = Duration::from_millis(20);
 /// Checkpoints that work make room sooner.
 pub const OVERDRAW_AFTER: Duration = Duration::from_secs(3);
+/// More would leave no room for the checkpoint of those records.
+const OVERDRAWN_BYTES_MAX: usize = 64 << 20;
 const RECLAIM_PAUSE: Duration = Duration::from_millis(250);
 /// How often the cache is told what the records take, while that is under half.
 const SHARE_PAUSE: Duration = Duration::from_secs(1);
@@ -56,7 +58,8 @@ pub struct Share {
 }
 
 impl Memory {
-    pub fn new(budget: usize, limit: usize) -> Self {
+    pub fn new(budget: usize, ingest_bytes: usize) -> Self {
+        let limit = budget.max(ingest_bytes.min(OVERDRAWN_BYTES_MAX));
         Self(Arc::new(Totals { budget, limit, ..Totals::default() }))
     }
 
@@ -207,4 +210,16 @@ pub async fn reclaim(server: &Server) -> ! {
         }
         tokio::time::sleep(RECLAIM_PAUSE).await;
     }
+}
+
+#[test]
+fn only_a_small_budget_can_be_overdrawn() {
+    let admits_more = |budget_mb: usize, ingest_mb: usize| {
+        let memory = Memory::new(budget_mb << 20, ingest_mb << 20);
+        let share = memory.share();
+        share.held.store(budget_mb << 20, Relaxed);
+        memory.0.held.store(budget_mb << 20, Relaxed);
+        memory.admits_overdraft(&share, true)
+    };
+    assert_eq!([admits_more(8, 48), admits_more(112, 336)], [true, false]);
 }
