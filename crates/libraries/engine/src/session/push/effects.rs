@@ -156,12 +156,7 @@ impl<'a> Span<'a> {
     }
 
     /// A row that a trigger inserts here may get another key than it has in the copy, and later changes then miss it.
-    fn ungrouped(
-        &self,
-        request: &mut Request<'_>,
-        strays: &mut Strays,
-        at: usize,
-    ) -> Result<Group<'a>, Error> {
+    fn ungrouped(&self, request: &mut Request<'_>, strays: &Strays, at: usize) -> Result<Group<'a>, Error> {
         let change = &self.changes[&at];
         if change.action() != SQLITE_INSERT
             && strays.filled.contains(&change.table)
@@ -174,13 +169,14 @@ impl<'a> Span<'a> {
                 change.table
             )));
         }
-        let group = self.alone(request, at)?;
-        if let Some((_, reach)) =
-            self.cause(at).filter(|_| !self.has_effects && group.effects != Effects::None)
-        {
+        self.alone(request, at)
+    }
+
+    /// Due once the server's triggers have written for the change at a place.
+    pub fn note_firing(&self, strays: &mut Strays, at: usize) {
+        if let Some((_, reach)) = self.cause(at).filter(|_| !self.has_effects) {
             strays.filled.extend(reach.iter().filter(|it| it.0 == SQLITE_INSERT).map(|it| it.1.clone()));
         }
-        Ok(group)
     }
 
     /// What a change's triggers may have written, but for notes of the time, which do no harm twice.

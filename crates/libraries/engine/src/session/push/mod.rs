@@ -185,6 +185,7 @@ impl<'a> Request<'a> {
                 self.step = step_of(done) as u32;
                 let group = span.group(self, &mut pushing.strays, done - start)?;
                 let fires = group.effects != Effects::None;
+                let changes_before = self.stream.held().handle().counters().total_changes;
                 if fires {
                     self.stream.held().allow(group.effects);
                 }
@@ -202,6 +203,9 @@ impl<'a> Request<'a> {
                 }
                 if fires {
                     self.stream.held().allow(Effects::None);
+                    if self.stream.held().handle().counters().total_changes > changes_before + 1 {
+                        span.note_firing(&mut pushing.strays, done - start);
+                    }
                 }
                 done += group.stmts.len();
             }

@@ -128,6 +128,13 @@ async fn no_change_is_dropped_because_the_servers_trigger_drew_another_key() {
     db.push((0, 9), &[delete("items", 77), delete("orders", 2), set("items", 1, "n", 1)]).await.unwrap();
 }
 
+#[tokio::test]
+async fn a_change_may_miss_its_row_beside_a_trigger_that_has_inserted_nothing() {
+    let repeat = "AFTER UPDATE ON items WHEN new.at BEGIN INSERT INTO items (id) VALUES (random())";
+    let db = orders_with(&[repeat]).await;
+    db.push((0, 9), &[set("items", 1, "n", 1), set("items", 77, "n", 1)]).await.unwrap();
+}
+
 /// The copy's trigger has taken the number 2, which is another client's on the server.
 #[tokio::test]
 #[should_panic(expected = "the other client's row is gone")]
