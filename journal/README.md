@@ -901,6 +901,7 @@ Each file says what is left of its bug, if anything.
 - [One wrong clock deletes unexpired rows](bug-one-wrong-clock-deletes-unexpired-rows.md)
 - [One wrong clock refused large commits and exports](bug-one-wrong-clock-refuses-large-commits.md)
 - [Optimizing two text indexes stopped a compute](bug-optimizing-two-text-indexes-stops-a-compute.md)
+- [A reader's overdraft passed a page server's budget](bug-overdraft-passes-a-page-servers-budget.md)
 - [An oversized pipeline got too few results](bug-oversized-pipeline-gets-too-few-results.md)
 - [The JavaScript package committed half after a wrapped error](bug-package-commits-half-after-a-wrapped-error.md)
 - [The JavaScript package committed half of a task that its block didn't await](bug-package-commits-half-of-an-async-callback.md)
