@@ -219,6 +219,9 @@ async fn command(leader: Arc<Leader>, mut command: Command) -> Answer<Applied> {
         Command::Create { row, .. } | Command::CreateBranch { row, .. } => Some(row.clone()),
         _ => None,
     };
+    if let Command::Drain { node, draining: false, .. } = command.bare() {
+        leader.prepare_undrain(node).await?;
+    }
     let mut retired_log = None;
     if let Command::Retire { node, disk } = &command {
         remove_member(&leader, node, *disk).await?;

@@ -273,42 +273,104 @@ fn a_restarted_catalog_does_not_wait_for_log_nodes_that_went_down_after_their_dr
     });
 }
 
-/// No row names the two, since the backup has the database asleep.
-#[test]
-fn a_rebuild_waits_for_log_nodes_that_went_down_before_their_drain() {
-    play_without_detours(OPTIONS, async |scene| {
-        let (lab, catalog) = (&scene.lab, scene.lab.role("catalog"));
-        let shop = create(lab, "shop").await;
-        api(lab, 0).evict("shop").await;
-        let [first, second, third, spare] = lab.role("log")[..] else { panic!("there are four") };
-        let late = [first, second];
-        lab.network.cut(&late, &catalog);
+async fn undrain(lab: &Lab, node: NodeId) -> bool {
+    let path = format!("nodes/{}/drain", lab.nodes[node].name);
+    api(lab, 1).call("DELETE", &path, Value::Null).await.is_ok()
+}
+
+/// Drains two log nodes and cuts them off, in either order. No row names them, since the database is asleep.
+async fn take_two_away(lab: &Lab, is_drained_first: bool) -> (Database, [NodeId; 2]) {
+    let shop = create(lab, "shop").await;
+    api(lab, 0).evict("shop").await;
+    let late = [lab.role("log")[0], lab.role("log")[1]];
+    if !is_drained_first {
+        lab.network.cut(&late, &lab.role("catalog"));
+        sleep_ms(4000).await;
+    }
+    for node in late {
+        drain(lab, node).await;
+    }
+    if is_drained_first {
+        sleep_ms(30_000).await;
+        lab.network.cut(&late, &lab.except(&late));
+        sleep_ms(10_000).await;
+    }
+    (shop, late)
+}
+
+/// The backup ends while the two are away. The same processes come back, and take commits.
+async fn rebuild_waits_for_undrained_nodes(lab: &Lab, is_drained_first: bool, go_down_again: bool) {
+    let (shop, late) = take_two_away(lab, is_drained_first).await;
+    let (catalog, third, spare) = (lab.role("catalog"), lab.role("log")[2], lab.role("log")[3]);
+    let saved = backup(lab).await;
+    lab.network.heal();
+    for node in late {
+        assert!(undrain(lab, node).await);
+    }
+    lab.kill(spare);
+    sleep_ms(10_000).await;
+    shop.run("SELECT x FROM t").await;
+    lab.pause(third);
+    for _ in 0..ROWS {
+        shop.run(SMALL).await;
+    }
+    if go_down_again {
+        lab.cut_power(&[&late[..], &[third], &lab.role("compute"), &lab.role("page")].concat());
+        lab.start_node(spare).await;
         sleep_ms(4000).await;
         for node in late {
             drain(lab, node).await;
         }
-        let saved = backup(lab).await;
-        lab.network.heal();
-        for node in late {
-            let path = format!("nodes/{}/drain", lab.nodes[node].name);
-            api(lab, 1).call("DELETE", &path, Value::Null).await.unwrap();
+        sleep_ms(4000).await;
+    }
+    lab.cut_power(&lab.except(&lab.role("store")));
+    for key in keys(lab, "catalog/backup").await.iter().filter(|key| !saved.contains(key)) {
+        lab.bucket().delete(key).await.unwrap();
+    }
+    catalog.iter().for_each(|member| lab.wipe(*member));
+    lab.set_rebuilding(true);
+    let shop = come_back_without(lab, &late).await;
+    lab.set_rebuilding(false);
+    has_every_row_once_all_are_back(lab, &shop).await;
+}
+
+#[test]
+fn a_rebuild_waits_for_log_nodes_that_went_down_before_their_drain() {
+    play_without_detours(OPTIONS, async |scene| {
+        rebuild_waits_for_undrained_nodes(&scene.lab, false, false).await
+    });
+}
+
+#[test]
+fn a_rebuild_waits_for_log_nodes_that_had_left_and_were_undrained() {
+    play_without_detours(OPTIONS, async |scene| {
+        rebuild_waits_for_undrained_nodes(&scene.lab, true, false).await
+    });
+}
+
+#[test]
+fn a_rebuild_waits_for_undrained_log_nodes_that_are_down_and_draining_again() {
+    play_without_detours(OPTIONS, async |scene| {
+        rebuild_waits_for_undrained_nodes(&scene.lab, true, true).await
+    });
+}
+
+#[test]
+fn an_undrain_waits_until_the_backup_or_two_log_machines_know_of_the_return() {
+    play_without_detours(OPTIONS, async |scene| {
+        let (lab, catalog) = (&scene.lab, scene.lab.role("catalog"));
+        let (_, late) = take_two_away(lab, true).await;
+        let (others, store) = (&lab.role("log")[2..], lab.role("store"));
+        for (unreached, is_safe, node) in [
+            ([others, &store].concat(), false, late[0]),
+            (store, true, late[0]),
+            (others.to_vec(), true, late[1]),
+        ] {
+            lab.network.heal();
+            lab.network.cut(&catalog, &unreached);
+            sleep_ms(20_000).await;
+            assert_eq!(undrain(lab, node).await, is_safe, "without {unreached:?}");
         }
-        lab.kill(spare);
-        sleep_ms(10_000).await;
-        shop.run("SELECT x FROM t").await;
-        lab.pause(third);
-        for _ in 0..ROWS {
-            shop.run(SMALL).await;
-        }
-        lab.cut_power(&lab.except(&[vec![spare], lab.role("store")].concat()));
-        for key in keys(lab, "catalog/backup").await.iter().filter(|key| !saved.contains(key)) {
-            lab.bucket().delete(key).await.unwrap();
-        }
-        catalog.iter().for_each(|member| lab.wipe(*member));
-        lab.set_rebuilding(true);
-        let shop = come_back_without(lab, &late).await;
-        lab.set_rebuilding(false);
-        has_every_row_once_all_are_back(lab, &shop).await;
     });
 }
 

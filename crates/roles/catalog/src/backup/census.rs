@@ -125,11 +125,14 @@ impl Census {
         census.nodes.extend(backed_up.iter().map(|node| (node.info.name.clone(), node.info.clone())));
         let logs = || backed_up.iter().filter(|node| node.info.role == Role::Log);
         // Such a disk is read too if it answers. It is retired only under the name that retired it.
-        let is_spared = |info: &NodeInfo| {
+        let spares = |info: &NodeInfo, returners: &BTreeSet<NodeName>| {
             logs().filter(|node| node.info.name == info.name).any(|node| {
                 let is_unused = || read::entries_on(table, &info.name, None, 1).is_empty();
                 node.retired_disks.contains(&info.disk)
-                    || node.info == *info && read::has_left(table, node) && is_unused()
+                    || node.info == *info
+                        && read::has_left(table, node)
+                        && is_unused()
+                        && !returners.contains(&info.name)
             })
         };
         let (began, mut complained) = (Instant::now(), Instant::now());
@@ -140,6 +143,8 @@ impl Census {
             census.nodes.extend(callers.into_iter().map(|node| (node.name.clone(), node)));
             let mut silent = census.seal(member, ANSWER_TIME.max(2 * began.elapsed())).await;
             silent.extend(census.adopt_newcomers(table));
+            let returners = census.returners(table);
+            let is_spared = |info: &NodeInfo| spares(info, &returners);
             // A disk may have moved to a node of another name.
             let is_unread =
                 |info: &NodeInfo| !is_spared(info) && census.log_nodes.iter().all(|it| it.disk != info.disk);
@@ -211,7 +216,8 @@ impl Census {
         (census.given_up, census.silent_log_nodes) =
             silent.into_iter().partition(|node| is_given_up(member, &node.name));
         // The first of them stand in for a segment's missing members.
-        census.log_nodes.sort_by_key(is_spared);
+        let returners = census.returners(table);
+        census.log_nodes.sort_by_key(|info| spares(info, &returners));
 
         let page_servers: Vec<_> = census.in_role(Role::Page).cloned().collect();
         let answers = join_all(page_servers.iter().map(|node| rows_of(member, node))).await;

@@ -87,6 +87,8 @@ struct Desk {
     arriving: HashSet<NodeName>,
     /// The nodes that were down when this member began to lead, and so may have been arriving.
     found_down: HashSet<NodeName>,
+    /// The log processes that the backup may still have as left, and that may have come back.
+    returners: HashSet<tidewell_core::Incarnation>,
     /// When each page server may next be asked for a repair's upload.
     next_repair: HashMap<NodeName, tokio::time::Instant>,
     outboxes: HashMap<NodeName, notify::Outbox>,
@@ -153,6 +155,7 @@ async fn lead(member: &Arc<Member>, term: u64) -> anyhow::Result<()> {
             scanning: None,
             probing: HashSet::new(),
             arriving: HashSet::new(),
+            returners: arrivals::drained(table),
             found_down: down.map(|it| it.state.info.name).collect(),
             next_repair: HashMap::new(),
             outboxes: HashMap::new(),

@@ -1,6 +1,9 @@
 //! The log disks that only the log nodes' [rosters](tidewell_wire::roster) show, since they came after the backup.
 
+use std::collections::BTreeSet;
+
 use tidewell_catalog_state::{Table, read};
+use tidewell_core::NodeName;
 use tidewell_wire::fleet::{FleetVersion, NodeInfo, NodeState};
 use tidewell_wire::roster::Enrolment;
 
@@ -16,6 +19,15 @@ impl Census {
             (Some(listed.as_of) > recorded).then(|| (listed.clone(), record.map(|record| record.state)))
         });
         later.collect()
+    }
+
+    /// The nodes whose standing has changed since the backup's end. One that had left may have been in use since, even if
+    /// it is the same process, and is down and draining again.
+    pub(super) fn returners(&self, table: &impl Table) -> BTreeSet<NodeName> {
+        let era = read::backup(table).map_or(0, |backup| backup.era);
+        let changes = read::nodes(table).iter().map(|record| record.changed).max().unwrap_or(0);
+        let later = self.roster.0.iter().filter(|(_, listed)| listed.as_of > FleetVersion { era, changes });
+        later.map(|(name, _)| name.clone()).collect()
     }
 
     /// Whether that process is on a retired disk, and so must not stand in for its replacement.
