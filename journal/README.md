@@ -952,6 +952,7 @@ Each file says what is left of its bug, if anything.
 - [A rebuild hid lost commits after log nodes had come and gone](bug-rebuild-hides-commits-of-removed-log-nodes.md)
 - [A rebuild never mentioned a lost import](bug-rebuild-never-mentions-a-lost-import.md)
 - [A rebuild and the notes passed over log nodes whose drain never ended](bug-rebuild-passes-over-an-unfinished-drain.md)
+- [A rebuild passed over log nodes that had left and were undrained](bug-rebuild-passes-over-undrained-log-nodes.md)
 - [A rebuild read a retired disk in place of its replacement](bug-rebuild-reads-a-retired-disk-for-its-replacement.md)
 - [A rebuild undid renames, and didn't say that it might](bug-rebuild-undoes-renames-unreported.md)
 - [A rebuild upset SQLite's count of violations](bug-rebuild-upsets-the-count-of-violations.md)
