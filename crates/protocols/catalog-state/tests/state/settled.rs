@@ -21,7 +21,7 @@ enum State {
     GivenUp,
     Empty,
     Old,
-    /// It is down too, so the fence doesn't ask it.
+    /// It has left, so the fence doesn't ask it.
     Drained,
 }
 
@@ -114,6 +114,15 @@ fn awake_row() -> Row {
 
 #[test]
 fn a_marked_row_waits_for_drained_nodes_until_they_are_retired() {
+    waits_for_them(Op::Left, Drained);
+}
+
+#[test]
+fn so_it_does_if_they_went_down_before_their_drain() {
+    waits_for_them(|info| Op::Node { info, alive: false }, Silent);
+}
+
+fn waits_for_them(death: fn(NodeInfo) -> Op, state: State) {
     let (mut table, mut row, holders) = (table(), awake_row(), [node(0), node(1)]);
     let awaited = Awaited { nodes: holders.iter().map(|it| it.name.clone()).collect(), can_give_up: false };
     let disks = (0..5).map(node).map(|it| (it.name, it.disk)).collect();
@@ -126,18 +135,18 @@ fn a_marked_row_waits_for_drained_nodes_until_they_are_retired() {
         }
         .into(),
     );
-    let mut after = |ops: [Op; 2]| {
+    let mut after = |ops: [Op; 2], state| {
         for op in ops {
             apply(&mut table, Timestamp(1), op).applied.verdict.unwrap();
         }
-        ruling(&table, &row, PHASES[2], [Drained, Drained, Restarted, Restarted, Restarted])
+        ruling(&table, &row, PHASES[2], [state, state, Restarted, Restarted, Restarted])
     };
-    after(holders.clone().map(|info| Op::Node { info, alive: false }));
+    after(holders.clone().map(death), state);
     let drains =
         holders.clone().map(|it| Command::Drain { node: it.name, seen: u64::MAX, draining: true }.into());
-    assert!(matches!(after(drains), Some(Ruling::Wait(it)) if it == awaited), "it does without them");
+    assert!(matches!(after(drains, state), Some(Ruling::Wait(it)) if it == awaited), "it does without them");
     let retirements = holders.map(|it| Command::Retire { node: it.name, disk: it.disk }.into());
-    assert!(matches!(after(retirements), Some(Ruling::RollOver(_))));
+    assert!(matches!(after(retirements, Drained), Some(Ruling::RollOver(_))));
 }
 
 #[test]
