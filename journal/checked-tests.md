@@ -87,6 +87,20 @@ These fixes' entries didn't say that their tests had been seen to fail. One buil
 
 The switches of Django's blobs and its saves on a socket were on together. Most other entries still don't say whether their test was seen to fail.
 
+## The last changes
+
+Each was read by someone who hadn't written it.
+
+| change | verdict |
+| --- | --- |
+| the fault run's applications beside a paused zone, and its branch of a stopped database | Each excuses only that case |
+| a rebuild's drained nodes, its wait for a backup in flight, `small_pages`' proxy, and the scene of hung reads | As strict. The last has lost its allowance for seed 1 |
+| three tests of pushes, and one of temporary objects | **Weaker,** and since restored |
+| a `BEGIN` on a used stream | **Weaker:** nothing tests that such a stream's departure is noted |
+| late replicas | Two gaps. A clean one with a small WAL is no longer tested, and `nor_does_it_hide_its_own` doesn't check that the row is kept |
+
 ## Changed since, and not yet checked by anyone else
 
 - A commit's [budget of instructions](third-witness.md#the-budget-of-instructions) rose by 2.6%.
+- One case of the engine's `endings` now makes the real table again, since it had expected a wrong refusal.
+- `a_rebuild_waits_for_log_nodes_that_went_down_before_their_drain` moved onto a shared helper.

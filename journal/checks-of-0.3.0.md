@@ -42,5 +42,4 @@ It didn't cover timing, memory, two bad disks at once, `accept-loss`, old bucket
 
 - A warming gets only about 6% of a link beside one other team.
 - `wakes_go_back_to_the_lost_leader` failed once on a debug build, and passed four times on release builds.
-- A table named `pragma_…` fails an import that has defaults to store. A batch of `CREATE TEMP VIEW` and `PRAGMA table_info` is refused.
 - `(?i)\p{L}` differs from sqlean's on U+0345.
