@@ -260,6 +260,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [The same change on two devices stopped a copy for good](bug-same-change-on-two-devices-stops-a-copy-for-good.md)
 - [Children that were put back after a rebuild were doubled](bug-saved-children-are-doubled.md)
 - [A second connection to a replica failed for ever](bug-second-connection-to-a-replica-fails-for-ever.md)
+- [A second push drops an edit of a trigger's row (open)](bug-second-push-drops-an-edit-of-a-triggers-row.md)
 - [A serverless connection can't write after its first rollback (open)](bug-serverless-cannot-write-after-its-first-rollback.md)
 - [The serverless driver cascades in a migration, and writes past a transaction's end (open)](bug-serverless-compat-cascades-and-writes-alone.md)
 - [A serverless connection forgets its last rowid (open in part)](bug-serverless-forgets-its-rowid.md)

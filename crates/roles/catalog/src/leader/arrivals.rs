@@ -75,7 +75,8 @@ impl Leader {
                 sleep(RETRY_PAUSE).await;
             }
         };
-        let reason = "neither the backup nor two other log machines know yet that this node is back. Try again, or restart it";
+        let reason =
+            "neither the backup nor two other log machines know yet that this node is back. Try again later";
         timeout(UNDRAIN_WAIT, Box::pin(witnessed)).await.map_err(|_| CatalogError::Unavailable(reason.into()))
     }
 
