@@ -1,8 +1,8 @@
 # What the fixes of 0.3.0 cost
 
-At 354b12d2, a wake takes 35% more of the catalog's CPU than at 7bae59b3. The medians of cold reads, cold writes, single commits, first pages and 256 clients' rate stay within the old range. That range is wide for the rate, so this doesn't show that the 18% loss measured earlier is gone.
+At bebefb18, 256 clients commit 9% less a second than at 7bae59b3, by the medians, and no median is worse than the old commit's range. But that says little: a busy host disturbed two of 7bae59b3's three runs and one of bebefb18's, so the medians favour bebefb18. In the quiet runs alone, a wake takes about 50% more of the catalog's CPU and the rate of 256 clients is 7% to 13% lower. Earlier measurements showed much the same, so take both costs as still there.
 
-Release builds of 7bae59b3 (0.2.0) and 354b12d2 ("Give a log node no work until its arrival has a witness") ran in turn, three times each with no warm-up run, on one otherwise idle 32-core AMD EPYC virtual machine. Commits after 354b12d2 were not measured. The generator's source differs in one line: at 354b12d2 it sets `journal_mode = DELETE` on the files it makes. Every answer was checked, and none failed.
+Release builds of 7bae59b3 (0.2.0) and bebefb18 ("Index the fix for undrained log nodes") ran in turn, three times each with no warm-up run, on one 32-core AMD EPYC virtual machine that ran nothing else but shared its host. Commits after bebefb18 were not measured. The generator's source differs in one line: at bebefb18 it sets `journal_mode = DELETE` on the files it makes. Every answer was checked, and none failed.
 These are short forms, with cold databases of 128 MiB, so they don't compare with the figures for 1 GiB.
 
 ```sh
@@ -13,30 +13,58 @@ load versus --only tidewell --seconds 4 --cases update1,update256
 load --up "--page-servers 1" sessions --apps tracker,market,accounts --sizes-mb 128 --days 1 --scan-share 0 --cases new --databases 12 --rate 2 --pause 0.3
 ```
 
-Times are in ms. Runs are in order, with the median in bold. The last column places the new median against the old commit's range.
+Times are in ms, except in the last row. Runs are in order, with the median in bold. The change is between the medians. The last column places the new median against the old commit's range.
 
-| | 7bae59b3 | 354b12d2 | new median |
-| --- | --- | --- | --- |
-| cold first read, p50 | 299; **292**; 284 | 286; 290; **289** | inside |
-| its p99 | 493; **505**; 510 | 492; **495**; 507 | inside |
-| cold first write, p50 | 344; **342**; 337 | **337**; 334; 340 | inside |
-| its p99 | 524; **521**; 509 | 520; 522; **521** | inside |
-| one-row commit, p50 | 0.769; **0.554**; 0.494 | 0.607; 0.562; **0.604** | inside |
-| its p99 | 1.35; **0.932**; 0.780 | **1.06**; 0.956; 1.10 | inside |
-| 256 clients, commits a second | 35,691; **39,367**; 44,807 | 38,742; 37,478; **37,795** | inside |
-| a new user's cold first page, p50 | 345; 325; **337** | **333**; 333; 321 | inside |
-| the slowest of 12 | 534; **493**; 352 | 599; **507**; 353 | inside |
-| CPU for each wake of the storm | 15.4; **9.39**; 7.59 | 9.96; **9.17**; 7.55 | inside |
-| the catalog's part | 0.715; **0.657**; 0.523 | 0.932; **0.884**; 0.755 | outside, +35% |
+| | 7bae59b3 | bebefb18 | change | new median |
+| --- | --- | --- | --- | --- |
+| cold first read, p50 | 312; **304**; 286 | **284**; 283; 286 | -7% | outside |
+| its p99 | 519; 489; **504** | 507; 483; **503** | 0% | inside |
+| cold first write, p50 | 364; **353**; 335 | 343; 337; **338** | -4% | inside |
+| its p99 | 559; **541**; 493 | **541**; 511; 546 | 0% | inside |
+| one-row commit, p50 | 1.65; **0.636**; 0.555 | 1.43; 0.555; **0.586** | -8% | inside |
+| its p99 | 4.78; **1.92**; 0.928 | 4.04; 0.956; **1.07** | -44% | inside |
+| 256 clients, commits a second | 19,670; **44,395**; 46,428 | 21,383; 43,118; **40,216** | -9% | inside |
+| a commit during the storm, p50 | **4.14**; 4.71; 1.27 | 4.02; 1.65; **1.69** | -59% | inside |
+| its p99 | **22.0**; 22.4; 3.03 | 15.4; **3.59**; 3.43 | -84% | inside |
+| a new user's cold first page, p50 | 347; **329**; 326 | 329; **321**; 306 | -2% | outside |
+| the slowest of 12 | 453; **452**; 344 | 369; **350**; 338 | -23% | inside |
+| store requests for each such user | 25.7; **25.2**; 25.1 | 25.5; 25.1; **25.3** | 0% | inside |
+| CPU for each wake of the storm | 15.4; **11.0**; 6.80 | 10.4; 7.46; **7.98** | -27% | inside |
+| the catalog's part | **0.845**; 0.856; 0.504 | 1.10; 0.744; **0.761** | -10% | inside |
+| seconds that the cores waited for the host | 125; **59.2**; 0.75 | 117; 0.19; **3.04** | | |
 
-7bae59b3's first run was disturbed: its cores waited 12.7 s for the host, against at most 1.04 s in any other run. It counts in the medians and ranges.
-The catalog's CPU was worse in every run of 354b12d2 than in any of 7bae59b3. In every other row the two ranges meet, so those differences are uncertain. No cause was isolated.
+The first two runs of 7bae59b3 and the first of bebefb18 were disturbed, as the last row shows. They count in the medians and ranges. So the lower times and CPU in the table don't show a gain. In every row the two commits' ranges meet.
 
-For 256 clients' rate (-4%) and the one-row commit (p50 +9%, p99 +14%), the ranges meet only because of the disturbed run. The gap in the rate narrowed because 7bae59b3 ran slower this time, at 39,367 against 47,812. 354b12d2's 37,795 is no higher than 3ef96c47's 39,265.
+The quiet runs are the third of 7bae59b3 and the last two of bebefb18. Against that one old run, both new ones were worse in these rows:
+
+| | bebefb18's second run | its third |
+| --- | --- | --- |
+| the catalog's CPU for each wake | +48% | +51% |
+| all CPU for each wake | +10% | +17% |
+| 256 clients, commits a second | -7% | -13% |
+| a commit during the storm, p50 | +30% | +33% |
+| its p99 | +18% | +13% |
+| one-row commit, p99 | +3% | +15% |
+| cold first write, p50 | +1% | +1% |
+| its p99 | +4% | +11% |
+
+One old run gives no range, so these sizes are uncertain. No cause was isolated.
 
 ## Earlier measurements
 
-Two commits with fewer of the fixes were each compared with 7bae59b3 in the same way, on separate occasions. The later one comes first.
+Three commits with fewer of the fixes were each compared with 7bae59b3 in the same way, on separate occasions. The latest comes first, with its medians only.
+
+| | 7bae59b3 | 354b12d2 | new median |
+| --- | --- | --- | --- |
+| cold first read, p50 | 292 | 289 | inside |
+| cold first write, p50 | 342 | 337 | inside |
+| one-row commit, p50 | 0.554 | 0.604 | inside, +9% |
+| 256 clients, commits a second | 39,367 | 37,795 | inside, -4% |
+| a new user's cold first page, p50 | 337 | 333 | inside |
+| CPU for each wake of the storm | 9.39 | 9.17 | inside |
+| the catalog's part | 0.657 | 0.884 | outside, +35% |
+
+7bae59b3's first run was disturbed: its cores waited 12.7 s for the host. The ranges of the rate and of the one-row commit met only because of that run.
 
 | | 7bae59b3 | 3ef96c47 | new median |
 | --- | --- | --- | --- |
