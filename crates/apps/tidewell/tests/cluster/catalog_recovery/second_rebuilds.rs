@@ -107,6 +107,8 @@ async fn give_up_a_head(cluster: &mut Cluster) -> (Vec<Child>, Key) {
     create(&api, "shop").await;
     api.suspend("shop").await;
     let backup = backup(cluster).await;
+    let (bucket, folder) = (cluster.store().bucket(), format!("db/{}", id_of(&api, "shop").await));
+    let earlier = keys(&bucket, &folder).await;
     for x in 2..=6 {
         add(&api, "shop", x).await;
     }
@@ -119,10 +121,19 @@ async fn give_up_a_head(cluster: &mut Cluster) -> (Vec<Child>, Key) {
     }
     let head = head_of(&api, "shop").await;
     lose_the_catalog(cluster, &backup).await;
-    flip(cluster, &head, 30).await;
+    kill_all(cluster, "page").await;
+    // A head that this one has replaced may have those rows too, until it is deleted.
+    let mut later = keys(&bucket, &folder).await;
+    later.retain(|key| !earlier.contains(key));
+    assert!(later.contains(&head));
+    for key in &later {
+        flip(cluster, key, 30).await;
+    }
     let members = rebuild(cluster, &[]).await;
     reports(cluster, "shop may have lost commits");
-    flip(cluster, &head, 30).await;
+    for key in &later {
+        flip(cluster, key, 30).await;
+    }
     (members, head)
 }
 
@@ -144,6 +155,7 @@ async fn a_head_that_was_given_up_never_replaces_later_commits() {
     let mut cluster = begin(&[]).await;
     let (api, (members, head)) = (cluster.api(), give_up_a_head(&mut cluster).await);
     fail_writes(&cluster, Some("db/")).await;
+    assert_eq!(api.database("shop").rows("SELECT x FROM t").await, json!([[1]]), "no head was given up");
     api.database("shop").run("INSERT INTO t (x) VALUES (7)").await;
     backup(&cluster).await;
     end(&cluster, members).await;
