@@ -266,6 +266,7 @@ Each bug has a file `bug-NAME.md`: who found it, how it showed, its cause, its f
 - [A serverless connection forgets its last rowid (open in part)](bug-serverless-forgets-its-rowid.md)
 - [The serverless drivers forgot their PRAGMAs and temporary tables (open in part)](bug-serverless-forgets-its-settings.md)
 - [A write that waits for cold pages starves the other writers](bug-slow-lock-holder-starves-other-writers.md)
+- [A very small page server can't serve a wake while uploads fail (open)](bug-small-page-server-cannot-replay-without-uploads.md)
 - [SQLAlchemy's pool keeps an aborted stream (open)](bug-sqlalchemy-pool-keeps-an-aborted-stream.md)
 - [Python's threads abort each other (open)](bug-sqlalchemy-threads-abort-each-other.md)
 - [SQLAlchemy's replica stopped after a few writes](bug-sqlalchemys-replica-stops-after-a-few-writes.md)
@@ -1016,7 +1017,6 @@ Each file says what is left of its bug, if anything.
 - [A slow store hid the old audit log](bug-slow-store-hides-the-old-audit-log.md)
 - [Slow writers leave for the same log nodes](bug-slow-writers-leave-for-the-same-nodes.md)
 - [A download of 16 MB was refused as over 200 MB](bug-small-download-is-refused-as-over-200-mb.md)
-- [A very small page server couldn't serve a wake while uploads failed](bug-small-page-server-cannot-replay-without-uploads.md)
 - [A small request filled a compute's memory](bug-small-request-fills-a-computes-memory.md)
 - [A read of one snapshot failed if it had a PRAGMA](bug-snapshot-read-with-a-pragma-fails-at-its-close.md)
 - [Sound pushes were refused](bug-sound-push-is-refused.md)

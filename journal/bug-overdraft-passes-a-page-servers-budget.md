@@ -4,6 +4,8 @@ An independent tester found it, in [the fix for very small servers](bug-small-pa
 
 **Cause.** Records could overdraw to all of `--ingest-mb` at any size, which left no room for their checkpoint.
 
-**Fix.** An overdraft ends at 64 MiB of records. That read is refused again until the store takes uploads.
+**A failed fix.** With overdrafts ending at 64 MiB, the tester's script passed. But on a busy machine a server with a budget of 128 MB then took 215. We infer that a slow checkpoint had set the overdraft off.
 
-**Test.** `only_a_small_budget_can_be_overdrawn`, and the tester's script.
+**Fix.** The overdraft is gone, so that read is refused again until the store takes uploads.
+
+**Test.** `writers_of_random_keys_fit_in_a_very_small_budget` showed the second case, once.

@@ -104,3 +104,4 @@ Each was read by someone who hadn't written it.
 - A commit's [budget of instructions](third-witness.md#the-budget-of-instructions) rose by 2.6%.
 - One case of the engine's `endings` now makes the real table again, since it had expected a wrong refusal.
 - `a_rebuild_waits_for_log_nodes_that_went_down_before_their_drain` moved onto a shared helper.
+- `a_head_that_was_given_up_never_replaces_later_commits` failed twice under load, with all of its rows. It damaged only the newest head, and one run in eight had a second new object, by inference an earlier head with the same rows. It now damages all of them, and checks that the rows were given up.

@@ -178,8 +178,7 @@ impl Database {
             let (row, _loading) = (self.row(), server.metrics.begin_load());
             let store =
                 server.store_for(row.team.as_deref()).in_class(class).relying(self.verdict.reliance());
-            let room =
-                async |bytes| server.memory.reserve(&self.share, bytes, class == ReadClass::Demand).await;
+            let room = async |bytes| server.memory.reserve(&self.share, bytes).await;
             Timeline::open_in_turn(&store, self.id, row.page_size, row.head.as_ref(), room)
                 .await
                 .map(|it| (row, Arc::new(it)))

@@ -13,7 +13,6 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::damage;
 use crate::database::{Database, Loaded};
 use crate::keeper::RETRY_PAUSE;
-use crate::memory::OVERDRAW_AFTER;
 use crate::schedule::{checkpoint_is_due, log_is_due};
 use crate::server::Server;
 
@@ -28,22 +27,12 @@ const MEMORY_PAUSE: Duration = Duration::from_millis(250);
 pub async fn run(server: Arc<Server>, database: Arc<Database>, Loaded { timeline, follower }: Loaded) {
     let (mut last_batch, mut pause) = (Instant::now(), Duration::ZERO);
     let mut unapplied = VecDeque::<Bytes>::new();
-    let mut short_since = None;
     let mut packing = None::<AbortOnDropHandle<_>>;
     loop {
         let awaited = || database.wanted() > timeline.applied().position;
         // The log nodes wait too, when they are short of room.
         let is_urgent = || awaited() || Timestamp::now() < database.demands().pressed_until;
-        loop {
-            let is_outage = server.turns.outage().is_some();
-            if server.memory.admits(&database.share, is_urgent(), is_outage) {
-                short_since = None;
-                break;
-            }
-            let is_overdue = short_since.get_or_insert_with(Instant::now).elapsed() >= OVERDRAW_AFTER;
-            if is_overdue && awaited() && server.memory.admits_overdraft(&database.share, is_outage) {
-                break;
-            }
+        while !server.memory.admits(&database.share, is_urgent(), server.turns.outage().is_some()) {
             if database.share.is_large() {
                 database.demand(|demands| demands.memory_pressure = true);
             }

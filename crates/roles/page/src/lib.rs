@@ -51,7 +51,7 @@ pub struct Options {
     /// The most that is written to that disk in a second
     #[arg(long, value_name = "MB", default_value_t = 500, value_parser = clap::value_parser!(u64).range(1..))]
     pub disk_write_mb_s: u64,
-    /// Memory for records that no checkpoint holds yet, up to about a third of the budget. Large checkpoints borrow from both
+    /// Memory for records that no checkpoint holds yet, up to a third of the budget. Large checkpoints borrow from both
     #[arg(long, value_name = "MB", default_value_t = 640, value_parser = clap::value_parser!(u64).range(INGEST_MB_MIN..))]
     pub ingest_mb: u64,
     /// The most of a database that is fetched ahead of a session, while the link has room for it

@@ -7,8 +7,6 @@
 //!
 //! A database whose uploads fail while the store is well is *stuck*, and frees nothing. All those together get no more than
 //! one database would, and never the last quarter. The others share what is left as if it were the whole.
-//!
-//! A small server's budget is less than `--ingest-mb`. A database whose readers have waited in vain for room may *overdraw* it, up to that or 64 MiB.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -17,17 +15,13 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidewell_layer_writer::Backlog;
 use tokio::sync::Notify;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 use crate::server::Server;
 
 /// Records that take less than this are loaded at once, as those of every settled head are.
 const LOAD_BYTES_MIN: usize = 1 << 20;
 const LOAD_PAUSE: Duration = Duration::from_millis(20);
-/// Checkpoints that work make room sooner.
-pub const OVERDRAW_AFTER: Duration = Duration::from_secs(3);
-/// More would leave no room for the checkpoint of those records.
-const OVERDRAWN_BYTES_MAX: usize = 64 << 20;
 const RECLAIM_PAUSE: Duration = Duration::from_millis(250);
 /// How often the cache is told what the records take, while that is under half.
 const SHARE_PAUSE: Duration = Duration::from_secs(1);
@@ -37,8 +31,6 @@ pub struct Memory(Arc<Totals>);
 #[derive(Default)]
 struct Totals {
     budget: usize,
-    /// The budget with its overdraft.
-    limit: usize,
     held: AtomicUsize,
     unuploaded: AtomicUsize,
     /// The part of `held` that stuck databases have.
@@ -58,9 +50,8 @@ pub struct Share {
 }
 
 impl Memory {
-    pub fn new(budget: usize, ingest_bytes: usize) -> Self {
-        let limit = budget.max(ingest_bytes.min(OVERDRAWN_BYTES_MAX));
-        Self(Arc::new(Totals { budget, limit, ..Totals::default() }))
+    pub fn new(budget: usize) -> Self {
+        Self(Arc::new(Totals { budget, ..Totals::default() }))
     }
 
     pub fn share(&self) -> Share {
@@ -86,23 +77,8 @@ impl Memory {
 
     /// Whether a database may take in more records. In an outage nobody is more stuck than the rest.
     pub fn admits(&self, share: &Share, awaited: bool, is_outage: bool) -> bool {
-        self.admits_within(self.0.budget, share, awaited, is_outage)
-    }
-
-    pub fn admits_overdraft(&self, share: &Share, is_outage: bool) -> bool {
-        self.admits_within(self.0.limit, share, true, is_outage)
-    }
-
-    /// What all databases hold and what the stuck ones do, but for an overdraft of those, which takes nothing from the others.
-    fn held_within(&self, budget: usize) -> (usize, usize) {
-        let stuck = self.0.stuck.load(Relaxed);
-        let overdraft = stuck.saturating_sub(budget * 3 / 4).min(self.0.limit - budget);
-        (self.held_bytes().saturating_sub(overdraft), stuck - overdraft)
-    }
-
-    fn admits_within(&self, budget: usize, share: &Share, awaited: bool, is_outage: bool) -> bool {
-        let (total, stuck) = if is_outage { (self.held_bytes(), 0) } else { self.held_within(budget) };
-        let own = share.held.load(Relaxed);
+        let (total, own, budget) = (self.held_bytes(), share.held.load(Relaxed), self.0.budget);
+        let stuck = if is_outage { 0 } else { self.0.stuck.load(Relaxed) };
         let is_stuck = !is_outage && share.stuck.lock().is_some();
         match (awaited, is_stuck) {
             (true, true) => own == 0 || total < budget && stuck < budget * 3 / 4,
@@ -115,13 +91,10 @@ impl Memory {
     }
 
     /// Waits for room for the records of a head that is being loaded, and counts them.
-    pub async fn reserve(&self, share: &Share, bytes: usize, awaited: bool) {
-        let began = Instant::now();
+    pub async fn reserve(&self, share: &Share, bytes: usize) {
         let is_taken = || {
             let _loading = self.0.loading.lock();
-            let budget =
-                if awaited && began.elapsed() >= OVERDRAW_AFTER { self.0.limit } else { self.0.budget };
-            let (total, stuck) = self.held_within(budget);
+            let (total, stuck, budget) = (self.held_bytes(), self.0.stuck.load(Relaxed), self.0.budget);
             // Below half, nobody is told to make room, so there would never be more.
             let has_room = total + bytes <= budget * 3 / 4
                 || total.saturating_sub(stuck) <= budget.saturating_sub(stuck) / 2;
@@ -210,16 +183,4 @@ pub async fn reclaim(server: &Server) -> ! {
         }
         tokio::time::sleep(RECLAIM_PAUSE).await;
     }
-}
-
-#[test]
-fn only_a_small_budget_can_be_overdrawn() {
-    let admits_more = |budget_mb: usize, ingest_mb: usize| {
-        let memory = Memory::new(budget_mb << 20, ingest_mb << 20);
-        let share = memory.share();
-        share.held.store(budget_mb << 20, Relaxed);
-        memory.0.held.store(budget_mb << 20, Relaxed);
-        memory.admits_overdraft(&share, true)
-    };
-    assert_eq!([admits_more(8, 48), admits_more(112, 336)], [true, false]);
 }

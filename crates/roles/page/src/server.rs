@@ -97,7 +97,7 @@ impl Server {
             lessons: Lessons::default(),
             vouching: Vouching::new(),
             residents: Residents::new(&node.metrics),
-            memory: Memory::new(ingest_bytes as usize, (options.ingest_mb << 20) as usize),
+            memory: Memory::new(ingest_bytes as usize),
             metrics: Metrics::new(&node.metrics),
             turns: Turns::new(),
             absentees: Absentees::default(),

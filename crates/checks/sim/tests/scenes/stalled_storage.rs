@@ -159,31 +159,6 @@ fn a_large_commit_gets_a_second_try_after_one_hung_upload_to_a_quiet_store() {
 }
 
 #[test]
-fn a_small_page_server_serves_a_wake_while_the_store_takes_no_upload() {
-    const SMALL: &[&str] = &["page=--cache-mb=16", "page=--ingest-mb=48", "log=--log-disk-limit-mb=1024"];
-    play_without_detours(SMALL, async |scene| {
-        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
-        for (name, fault) in
-            [("refused", json!({"put_error_rate": 1.0})), ("hung", json!({"put_bytes_per_s": 0}))]
-        {
-            let shop = api.create(name).await;
-            shop.run("CREATE TABLE t (x)").await;
-            lab.store_faults(fault).await;
-            for _ in 0..12 {
-                shop.run("INSERT INTO t VALUES (randomblob(1000000))").await;
-            }
-            for compute in lab.role("compute") {
-                lab.restart(compute).await;
-            }
-            assert!(lab.require_health().await);
-            assert_eq!(shop.value("SELECT sum(length(hex(x))) FROM t").await, 24_000_000);
-            lab.store_faults(json!({"put_error_rate": 0.0, "put_bytes_per_s": null})).await;
-            api.evict(name).await;
-        }
-    });
-}
-
-#[test]
 fn a_large_commit_on_a_hung_store_is_refused_within_a_minute() {
     play_without_detours(
         &["log=--log-disk-limit-mb=16", "compute=--idle-timeout-ms=600000"],
