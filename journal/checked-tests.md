@@ -95,6 +95,7 @@ Each was read by someone who hadn't written it.
 | --- | --- |
 | the fault run's applications beside a paused zone, and its branch of a stopped database | Each excuses only that case |
 | a rebuild's drained nodes, its wait for a backup in flight, `small_pages`' proxy, and the scene of hung reads | As strict. The last has lost its allowance for seed 1 |
+| a marked row's drained nodes | As strict. It had failed, since the fence now asks nodes that went down before their drain. It now has both cases |
 | three tests of pushes, and one of temporary objects | **Weaker,** and since restored |
 | a `BEGIN` on a used stream | **Weaker:** nothing tests that such a stream's departure is noted |
 | late replicas | Two gaps. A clean one with a small WAL is no longer tested, and `nor_does_it_hide_its_own` doesn't check that the row is kept |
