@@ -20,7 +20,9 @@ impl Version {
     pub const COUNTS_REQUESTS: Self = Self(7);
     /// What release 0.3.0 adds to messages, commands and stored types. `docs/formats.md` lists it.
     pub const RELEASE_0_3: Self = Self(8);
-    pub const NEWEST: Self = Self(8);
+    /// What release 0.4.0 adds to messages, commands and stored types. `docs/formats.md` lists it.
+    pub const RELEASE_0_4: Self = Self(9);
+    pub const NEWEST: Self = Self(9);
 }
 
 impl fmt::Display for Version {
