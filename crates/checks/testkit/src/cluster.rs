@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::Read;
+use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -12,6 +13,7 @@ use nix::sys::signal::{Signal, kill, killpg};
 use nix::unistd::Pid;
 use serde::Deserialize;
 use tempfile::TempDir;
+use tidewell_ports::Port;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::{Api, Store, eventually};
@@ -57,6 +59,7 @@ pub struct Cluster {
     up: Option<Child>,
     added: Vec<Node>,
     restarted: HashMap<String, Child>,
+    ports: Vec<Port>,
     _slot: SemaphorePermit<'static>,
 }
 
@@ -84,6 +87,7 @@ impl Cluster {
             up: None,
             added: Vec::new(),
             restarted: HashMap::new(),
+            ports: Vec::new(),
         }
     }
 
@@ -268,6 +272,11 @@ impl Cluster {
         }
     }
 
+    /// An address that nobody else is given while this cluster lasts.
+    pub fn reserve_port(&mut self) -> SocketAddr {
+        self.ports.push_mut(Port::any().unwrap()).address()
+    }
+
     /// Starts one more node, with the options of `like` but a name, addresses and a folder of its own.
     pub async fn add_node(&mut self, name: &str, like: &str) -> Node {
         self.add_node_named(name, like, name).await
@@ -275,8 +284,7 @@ impl Cluster {
 
     /// The same for a node that calls itself `own_name`, while the test calls it `name`.
     pub async fn add_node_named(&mut self, name: &str, like: &str, own_name: &str) -> Node {
-        let free = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
-        let [address, metrics] = free.map(|listener| listener.local_addr().unwrap().to_string());
+        let [address, metrics] = [(); 2].map(|()| self.reserve_port().to_string());
         let (mut node, data_dir) = (self.node(like), self.dir().join(name));
         let own = [
             ("--name", own_name),

@@ -114,7 +114,8 @@ impl Peer {
     }
 
     async fn serve(&mut self, name: &str) -> Result<u16> {
-        let port = std::net::TcpListener::bind("127.0.0.1:0")?.local_addr()?.port();
+        let reserved = tidewell_ports::Port::any()?;
+        let port = reserved.number();
         let log = self.dir.path().join(format!("{name}.log"));
         let child = self
             .command("postgres", &format!("-D {name} -p {port}"))

@@ -1,7 +1,6 @@
 //! A stand-in store from another binary than the nodes', so that two versions can be measured on the same store.
 
 use std::{
-    net::TcpListener,
     path::Path,
     process::{Command, Stdio},
     time::Duration,
@@ -22,7 +21,8 @@ pub async fn start(binary: &Path, nodes: &Path, dir: &Path) -> Result<(Process, 
         let made = made.with_context(|| format!("starting {}", nodes.display()))?;
         ensure!(made.status.success(), "making credentials: {}", String::from_utf8_lossy(&made.stderr));
     }
-    let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
+    let port = tidewell_ports::Port::any()?;
+    let address = port.address();
     let mut command = Command::new(binary);
     command.args(["node", "store", "--name", "store-1", "--listen", &address.to_string()]);
     command.arg("--data-dir").arg(dir.join("store-1")).arg("--credentials").arg(credentials);

@@ -2,7 +2,6 @@
 
 use std::{
     fs,
-    net::TcpListener,
     process::{Command, Stdio},
     sync::Arc,
     time::Duration,
@@ -34,7 +33,8 @@ impl TlsGateway {
             ["certificate", "key", "log", "data"].map(|name| folder.path().join(name));
         fs::write(&certificate, made.cert.pem())?;
         fs::write(&key, made.signing_key.serialize_pem())?;
-        let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
+        let port = tidewell_ports::Port::any()?;
+        let address = port.address();
         node.set_option("--name", format!("gateway-{}", address.port()));
         node.set_option("--listen", address.to_string());
         node.set_option("--metrics-listen", "127.0.0.1:0".into());

@@ -1,29 +1,17 @@
 //! Loopback ports that stay a node's own across its restarts, and across the cluster's where possible.
-//!
-//! Each port is held by a socket that is bound but doesn't listen. With `SO_REUSEADDR` on both, the node can
-//! listen there, while another cluster that looks for a free port finds it taken even when the node is down.
-//! A cluster that comes back to its old port binds as a node does, so each port also has a lock.
 
 use std::collections::BTreeMap;
-use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::ops::Range;
-use std::os::linux::net::SocketAddrExt;
-use std::os::unix::net::{self as unix, UnixDatagram};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use tidewell_ports::Port;
 use tidewell_wire::fleet::Role;
-use tokio::net::TcpSocket;
-
-/// Below the range that Linux gives to outgoing connections, so none takes a port while the cluster is stopped.
-const RANGE: Range<u16> = 10_000..32_000;
-const DRAWS_MAX: usize = 10_000;
 
 pub struct Ports {
     path: PathBuf,
     remembered: BTreeMap<String, u16>,
-    held: Vec<(TcpSocket, UnixDatagram)>,
+    held: Vec<Port>,
 }
 
 impl Ports {
@@ -49,34 +37,21 @@ impl Ports {
     }
 
     pub fn exactly(&mut self, port: u16) -> Result<SocketAddr> {
-        self.hold(port, true).with_context(|| format!("port {port} is not free: choose another with --port"))
+        let held = Port::exactly(port);
+        Ok(self.keep(held.with_context(|| format!("port {port} is not free: choose another with --port"))?))
     }
 
     /// The port that this had before, if it is still free, or else any.
     pub fn any(&mut self, purpose: &str) -> Result<SocketAddr> {
-        let old = self.remembered.get(purpose).copied().and_then(|port| self.hold(port, true).ok());
-        let drawn = || (0..DRAWS_MAX).find_map(|_| self.hold(rand::random_range(RANGE), false).ok());
-        let address = old.or_else(drawn).context("no port is free")?;
-        self.remembered.insert(purpose.into(), address.port());
-        Ok(address)
+        let old = self.remembered.get(purpose).and_then(|port| Port::exactly(*port).ok());
+        let port = old.map_or_else(Port::any, Ok)?;
+        self.remembered.insert(purpose.into(), port.number());
+        Ok(self.keep(port))
     }
 
-    /// With `reuse`, connections that linger from an earlier run don't count as using the port.
-    fn hold(&mut self, port: u16, reuse: bool) -> io::Result<SocketAddr> {
-        let address = SocketAddr::from((Ipv4Addr::LOCALHOST, port));
-        let (lock, socket) = (lock(&format!("tidewell-{address}"))?, TcpSocket::new_v4()?);
-        socket.set_reuseaddr(reuse)?;
-        socket.bind(address)?;
-        socket.set_reuseaddr(true)?;
-        self.held.push((socket, lock));
-        Ok(address)
+    fn keep(&mut self, port: Port) -> SocketAddr {
+        self.held.push_mut(port).address()
     }
-}
-
-/// Fails with `AddrInUse` if it is held. It is a socket's name, so it covers as much as loopback does, holds while its
-/// process is paused, and ends with it.
-pub fn lock(name: &str) -> io::Result<UnixDatagram> {
-    UnixDatagram::bind_addr(&unix::SocketAddr::from_abstract_name(name)?)
 }
 
 #[test]

@@ -13,8 +13,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail};
 use tidewell_core::checksum;
-
-use super::ports::lock;
+use tidewell_ports::lock;
 
 /// Locks that say "a cluster with this secret, or this member's disk, has a node at this address".
 #[derive(Default)]

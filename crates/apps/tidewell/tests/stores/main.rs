@@ -15,6 +15,7 @@ use object_store::aws::{AmazonS3, AmazonS3Builder, AwsAuthorizer, AwsCredential}
 use object_store::client::{HttpRequest, HttpRequestBody};
 use serde_json::{Value, json};
 use tempfile::TempDir;
+use tidewell_ports::Port;
 use tidewell_store::{Faults, Keys, Store};
 use tidewell_testkit::{Api, Cluster, eventually};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -30,12 +31,7 @@ struct Server {
     url: String,
     _process: Child,
     _home: TempDir,
-}
-
-fn free_ports<const N: usize>() -> [u16; N] {
-    [(); N]
-        .map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap())
-        .map(|held| held.local_addr().unwrap().port())
+    _ports: Vec<Port>,
 }
 
 async fn call(method: reqwest::Method, url: &str, body: String) -> reqwest::Result<reqwest::Response> {
@@ -52,10 +48,10 @@ fn signed(method: reqwest::Method, url: &str, body: String) -> reqwest::Result<r
 }
 
 impl Server {
-    /// Starts the program in an empty folder, and makes the bucket.
-    async fn start(command: &mut Command, port: u16) -> Self {
+    /// Starts the program in an empty folder, and makes the bucket. The first port is that of S3.
+    async fn start(command: &mut Command, ports: Vec<Port>) -> Self {
         let (home, url) =
-            (TempDir::with_prefix("tidewell-store-").unwrap(), format!("http://127.0.0.1:{port}"));
+            (TempDir::with_prefix("tidewell-store-").unwrap(), format!("http://{}", ports[0].address()));
         command.current_dir(&home).env("HOME", home.path()).stdout(Stdio::null()).stderr(Stdio::null());
         let mut process =
             command.kill_on_drop(true).spawn().unwrap_or_else(|error| panic!("{command:?}: {error}"));
@@ -65,7 +61,7 @@ impl Server {
             answer.is_ok_and(|answer| matches!(answer.status().as_u16(), 200 | 409))
         })
         .await;
-        Self { url, _process: process, _home: home }
+        Self { url, _process: process, _home: home, _ports: ports }
     }
 
     fn bucket(&self) -> AmazonS3 {
@@ -160,13 +156,13 @@ async fn every_use_works(store: &Server, url: &str, options: &[&str]) {
 }
 
 async fn start_minio() -> Server {
-    let [port] = free_ports();
+    let port = Port::any().unwrap();
     let mut minio = Command::new("minio");
-    minio.args(["server", "--address", &format!("127.0.0.1:{port}"), "data"]);
+    minio.args(["server", "--address", &port.address().to_string(), "data"]);
     minio.envs([("MINIO_ROOT_USER", ACCESS_KEY), ("MINIO_ROOT_PASSWORD", SECRET_KEY)]);
     minio.envs(["MINIO_UPDATE", "MINIO_BROWSER", "MINIO_CALLHOME_ENABLE"].map(|name| (name, "off")));
     minio.env("MINIO_DOMAIN", "localhost").env("MINIO_KMS_SECRET_KEY", format!("pages:{}=", "A".repeat(43)));
-    Server::start(&mut minio, port).await
+    Server::start(&mut minio, vec![port]).await
 }
 
 #[tokio::test]
@@ -231,18 +227,18 @@ async fn minio_keeps_no_version_of_an_erased_database() {
 }
 
 async fn start_seaweedfs() -> Server {
-    let ports: [_; 8] = free_ports();
+    let ports = [(); 8].map(|()| Port::any().unwrap());
     let names = ["s3", "master", "volume", "filer"]
         .into_iter()
         .flat_map(|part| ["", ".grpc"].map(|kind| (part, kind)));
     let mut weed = Command::new("weed");
     weed.args(["-logtostderr=true", "server", "-s3", "-dir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1"]);
-    weed.args(names.zip(ports).map(|((part, kind), port)| format!("-{part}.port{kind}={port}")));
+    weed.args(names.zip(&ports).map(|((part, kind), port)| format!("-{part}.port{kind}={}", port.number())));
     weed.args(["-s3.ip.bind=127.0.0.1", "-s3.port.iceberg=0", "-master.telemetry=false"]);
     weed.args(["-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock"]);
     weed.args(["-master.volumeSizeLimitMB=256", "-volume.max=32"]);
     weed.envs([("AWS_ACCESS_KEY_ID", ACCESS_KEY), ("AWS_SECRET_ACCESS_KEY", SECRET_KEY)]);
-    Server::start(&mut weed, ports[0]).await
+    Server::start(&mut weed, ports.into()).await
 }
 
 #[tokio::test]

@@ -1,6 +1,5 @@
 //! Catalogs that must go on, or say that they can't, with members that are dead or unfit.
 
-use std::net::TcpListener;
 use std::process::Stdio;
 
 use serde_json::{Value, json};
@@ -15,15 +14,14 @@ use crate::start;
 
 #[tokio::test]
 async fn a_new_member_gets_no_vote_until_its_store_has_passed() {
-    let cluster = with_a_row(&[]).await;
+    let mut cluster = with_a_row(&[]).await;
     let (api, [_, follower, _]) = (cluster.api(), members(&cluster).await);
     copy_bucket(&cluster).await;
     fail_writes(&cluster, Some("catalog/probe/")).await;
-    let free = || TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
     let own = [
         "--name=catalog-4".into(),
-        format!("--listen={}", free()),
-        format!("--metrics-listen={}", free()),
+        format!("--listen={}", cluster.reserve_port()),
+        format!("--metrics-listen={}", cluster.reserve_port()),
         format!("--data-dir={}", cluster.dir().join("catalog-4").display()),
         COPY.into(),
     ];
