@@ -4,7 +4,7 @@
 //! fail-over, through which some hold a transaction open. Each ends with six rows in its table `notes`.
 
 mod failures;
-mod install;
+pub mod install;
 mod lost_gateway;
 mod overlapping;
 mod platform;

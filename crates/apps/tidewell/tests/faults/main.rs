@@ -3,6 +3,7 @@
 //! A failure leaves its folder behind. Scenes that need no real process are in the simulator.
 
 mod aimed;
+#[allow(dead_code, reason = "the cluster tests use the rest")]
 #[path = "../cluster/clients/install.rs"]
 mod install;
 

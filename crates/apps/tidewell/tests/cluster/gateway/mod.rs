@@ -20,30 +20,18 @@ mod usage;
 mod wakes;
 
 use std::fmt::Debug;
-use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde_json::{Value, json};
 use tidewell_testkit::{Api, Cluster, Failure, eventually};
 use tokio::process::Command;
-use tokio::sync::OnceCell;
 
+use crate::clients::install::install;
 use crate::{start, succeeds};
 
 /// A command that runs one of this folder's scripts against a cluster.
 async fn script(name: &str, source: &str, cluster: &Cluster) -> Command {
-    static INSTALLED: OnceCell<PathBuf> = OnceCell::const_new();
-    let install = async || {
-        let dir = Path::new(env!("CARGO_TARGET_TMPDIR")).join("gateway");
-        std::fs::create_dir_all(&dir).unwrap();
-        std::fs::write(dir.join("package.json"), include_str!("package.json")).unwrap();
-        std::fs::write(dir.join("sockets.js"), include_str!("sockets.js")).unwrap();
-        std::fs::write(dir.join("browser.js"), include_str!("browser.js")).unwrap();
-        let arguments = ["install", "--no-audit", "--no-fund", "--prefer-offline"];
-        succeeds(Command::new("npm").args(arguments).current_dir(&dir)).await;
-        dir
-    };
-    let (dir, api) = (INSTALLED.get_or_init(install).await, cluster.api());
+    let (dir, api) = (install("gateway").await, cluster.api());
     std::fs::write(dir.join(name), source).unwrap();
     let mut node = Command::new("node");
     node.arg(name).current_dir(dir).env("GATEWAY", api.url).env("TOKEN", api.token).kill_on_drop(true);
