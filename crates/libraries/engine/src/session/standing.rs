@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewell_hrana::{Batch, Condition, Event, Form, StreamRequest, StreamState};
+use tidewell_hrana::{Batch, Condition, Dialect, Event, Form, StreamRequest, StreamState};
 use tidewell_hrana::{Error, Remains, Ruling, Standing, Stmt, StmtResult, Verb, code};
 
 use super::Stream;
@@ -152,6 +152,12 @@ impl Stream {
 impl Request<'_> {
     /// The statement's answer, if it isn't to run.
     pub(super) fn rule_on(&mut self, text: &str, stmt: &Stmt) -> Option<Result<StmtResult, Error>> {
+        if self.is_unseen_rollback(text, stmt) {
+            if self.stream.standing() == Standing::Open {
+                self.stream.abort("a script of several statements failed in it");
+            }
+            return Some(Ok(StmtResult::default()));
+        }
         self.note_drivers_end(text, stmt);
         let stands_alone = self.is_meant_to_stand_alone(text);
         let stream = &mut *self.stream;
@@ -175,6 +181,24 @@ impl Request<'_> {
             stream.stand(next, &stream.reason.clone());
         }
         (ruling != Ruling::Run).then(|| objection.map_or(Ok(StmtResult::default()), Err))
+    }
+
+    /// Whether it is the `ROLLBACK` that Go's driver puts behind a script, to run if that fails. The program isn't told
+    /// of it, and may go on with its transaction. Only a script that holds a whole transaction expects that to end.
+    fn is_unseen_rollback(&self, text: &str, stmt: &Stmt) -> bool {
+        if text != "ROLLBACK" || stmt.want_rows != Some(false) || self.stream.manner.dialect != Dialect::Blind
+        {
+            return false;
+        }
+        let Work::Pipeline(requests) = self.work else { return false };
+        let StreamRequest::Batch { batch } = &requests[self.index as usize] else { return false };
+        let [.., last, rollback] = &batch.steps[..] else { return false };
+        let succeeded = Condition::Ok { step: batch.steps.len() as u32 - 2 };
+        self.step as usize + 1 == batch.steps.len()
+            && matches!(&rollback.condition, Some(Condition::Not { cond }) if **cond == succeeded)
+            && self.stream.standing().in_transaction()
+            && (self.continues_transaction
+                || last.stmt.sql.as_deref().is_some_and(|sql| verb(sql) != Verb::Commit))
     }
 
     /// Whether a statement that follows the end of a transaction of `@libsql/client` is surely not the rest of it. No

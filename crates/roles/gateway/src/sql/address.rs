@@ -4,6 +4,8 @@ use std::sync::OnceLock;
 
 use axum::http::request::Parts;
 use axum::http::{Method, Request, header};
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD_NO_PAD_INDIFFERENT;
 use tidewell_hrana::{Dialect, Manner};
 use tidewell_wire::compute;
 use tidewell_wire::keyring::Reach;
@@ -39,6 +41,16 @@ pub enum Endpoint {
 }
 
 impl Endpoint {
+    /// Whether it would reach a database without heeding a URL's parameters, which may name another, as `db_name` does.
+    pub fn ignores(self, query: &str) -> bool {
+        match self {
+            Self::Health | Self::Version | Self::Probe | Self::MissingSlash | Self::Unknown => false,
+            // A dump always keeps rowids.
+            Self::Dump if matches!(query, "preserve_row_ids=true" | "preserve_row_ids=false") => false,
+            _ => !query.is_empty(),
+        }
+    }
+
     /// What a compute calls it, if computes speak it.
     pub fn forwarded(self) -> Option<compute::Endpoint> {
         match self {
@@ -53,6 +65,10 @@ impl Endpoint {
 pub struct Address {
     /// The name in the path.
     pub name: Option<String>,
+    /// Those that headers give beside it, which must mean the same database.
+    other_names: Vec<String>,
+    /// Its `x-namespace-bin` isn't base64.
+    has_garbled_name: bool,
     /// It came from the host.
     is_host: bool,
     /// What it means to a team's token. A socket stays with the team that it began with.
@@ -126,6 +142,8 @@ impl Address {
         Self {
             name: name.map(str::to_owned),
             spare: spare.map(str::to_owned),
+            other_names: Vec::new(),
+            has_garbled_name: false,
             is_host: false,
             full_name: OnceLock::new(),
             replica,
@@ -137,7 +155,7 @@ impl Address {
         }
     }
 
-    /// Fills in a name that the path left to the `x-namespace` header or the host, the id and the caller. `names`
+    /// Fills in a name that the path left to a header or the host, the id and the caller. `names`
     /// are the headers' names, in their order.
     pub fn complete<'a, 'b>(
         &mut self,
@@ -149,10 +167,16 @@ impl Address {
             (self.manner.dialect, self.caller) = Caller::of(&header, names);
         }
         self.id = header(DATABASE_ID).map(Box::from);
+        let decoded = header("x-namespace-bin").map(|name| STANDARD_NO_PAD_INDIFFERENT.decode(name));
+        self.has_garbled_name = matches!(decoded, Some(Err(_)));
+        let decoded = decoded.and_then(|name| name.ok());
+        let names = header("x-namespace").into_iter().chain(decoded.as_deref());
+        self.other_names = names.map(|name| String::from_utf8_lossy(name).into()).collect();
+        self.name = self.name.take().or_else(|| self.other_names.pop());
+        // A gateway's own name may lie under the domain, so a host gives way to any other name.
         if self.name.is_none() {
-            let text = |name| header(name).map(String::from_utf8_lossy);
-            self.is_host = header("x-namespace").is_none();
-            self.name = text("x-namespace").map(Into::into).or_else(|| name_in_host(&text("host")?, domain));
+            self.is_host = true;
+            self.name = header("host").and_then(|host| name_in_host(&String::from_utf8_lossy(host), domain));
         }
     }
 
@@ -164,7 +188,19 @@ impl Address {
     /// The same for a request that came later, on a socket.
     pub fn destination_as_of<'a>(&'a self, meant: Meant, grant: &'a Grant) -> Result<Destination<'a>> {
         let meant = meant.unless_given(self.id.as_deref())?;
-        Ok(Destination { grant, name: self.database(grant)?, meant, replica: self.replica })
+        if self.has_garbled_name {
+            return Err(Failure::bad_request("x-namespace-bin must be a database's name in base64"));
+        }
+        let name = self.database(grant)?;
+        // To the admin, a name without its team may be another team's database.
+        let is_same = |other: &str| other == name || !matches!(grant, Grant::Admin) && other == split(name).0;
+        if let Some(other) = self.other_names.iter().find(|other| !is_same(other)) {
+            return Err(Failure::bad_request(format_args!(
+                "the request names two databases, `{name}` and {other:?}, so it did not run. Name one, either in \
+                 the URL or in the client's settings"
+            )));
+        }
+        Ok(Destination { grant, name, meant, replica: self.replica })
     }
 
     /// The label of the host that named the database. A `base_url` carries that on in its path, as `LABEL@TEAM`.
@@ -186,7 +222,7 @@ impl Address {
                     return Ok(full);
                 }
                 Err(Failure::forbidden(format_args!(
-                    "the token is for the database `{name}`, but the URL names {asked:?}"
+                    "the token is for the database `{name}`, but the request names {asked:?}"
                 )))
             }
             (Some(name), Grant::Admin) if !self.is_host => parse_name(name).map(|_| name),

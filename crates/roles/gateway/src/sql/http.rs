@@ -58,6 +58,10 @@ pub async fn answer(
     let id = RequestId(rand::random());
     let method = if address.endpoint == Endpoint::Dump { Method::GET } else { Method::POST };
     let outcome = match address.endpoint {
+        endpoint if endpoint.ignores(head.uri.query().unwrap_or_default()) => Err(Failure::bad_request(
+            "a database's URL takes no parameters after `?`, so this request did not run. Name the database in the \
+             path, as in /db/NAME/, and give the client its token as a setting",
+        )),
         Endpoint::Base if head.headers.contains_key(header::UPGRADE) => {
             Box::pin(socket::upgrade(gateway, place.clone(), address, head)).await
         }

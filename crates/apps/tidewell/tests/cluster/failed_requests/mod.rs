@@ -2,6 +2,7 @@
 
 mod cursors;
 mod endings;
+mod go;
 mod lost;
 mod refusals;
 mod repeats;

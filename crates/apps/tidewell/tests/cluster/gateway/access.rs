@@ -164,6 +164,49 @@ async fn a_database_is_named_by_path_header_host_or_token() {
     refused(admin.call("POST", "databases", json!({"name": "v2"})).await, 400, "BAD_REQUEST");
 }
 
+/// The requests are those of DBeaver's JDBC driver, which sends its `db_name` in base64.
+#[tokio::test]
+async fn a_request_runs_only_in_the_database_that_all_its_names_mean() {
+    let cluster = start(&[]).await;
+    let admin = cluster.api();
+    let team = with_new_token(&admin, "teams", json!({"name": "acme"})).await;
+    for name in ["production", "staging"] {
+        team.create(name).await.run(&format!("CREATE VIEW me AS SELECT '{name}'")).await;
+    }
+    let own = with_new_token(&team, "databases/production/tokens", json!({"access": "read_write"})).await;
+    let reached = async |api: &Api, path: &str, headers: &[(&str, &str)]| {
+        let request =
+            headers.iter().fold(api.request("POST", path), |request, it| request.header(it.0, it.1));
+        let statements =
+            json!({"statements": ["SELECT * FROM me"], "requests": [execute("SELECT * FROM me")]});
+        let mut answer: Value = Api::send(request.json(&statements)).await?.json().await.unwrap();
+        Ok::<_, Failure>(answer[0]["results"]["rows"][0][0].take())
+    };
+    let staging = ("x-namespace-bin", "c3RhZ2luZw");
+    for (path, headers) in [
+        ("/", &[staging][..]),
+        ("/", &[("x-namespace-bin", "c3RhZ2luZw==")]),
+        ("/", &[staging, ("x-namespace", "staging")]),
+        ("/db/staging/", &[staging]),
+        ("/db/staging.acme/", &[staging]),
+    ] {
+        assert_eq!(reached(&team, path, headers).await.unwrap(), "staging", "{path} {headers:?}");
+    }
+    refused(reached(&own, "/", &[staging]).await, 403, "FORBIDDEN");
+    for (api, path, headers, why) in [
+        (&own, "/db/production/", &[staging][..], "two databases"),
+        (&team, "/db/production/", &[staging], "two databases"),
+        (&team, "/db/production/v3/pipeline", &[("x-namespace", "staging")], "two databases"),
+        (&team, "/", &[staging, ("x-namespace", "production")], "two databases"),
+        (&admin, "/db/staging.acme/", &[staging], "two databases"),
+        (&own, "/", &[("x-namespace-bin", "staging!")], "base64"),
+        (&own, "/?db_name=staging", &[], "no parameters"),
+        (&own, "/v3/pipeline?namespace=staging", &[], "no parameters"),
+    ] {
+        assert!(refused(reached(api, path, headers).await, 400, "BAD_REQUEST").contains(why), "{path}");
+    }
+}
+
 #[tokio::test]
 async fn a_revoked_team_token_makes_no_tokens_on_any_gateway() {
     let cluster = start(&["--gateways", "2"]).await;
