@@ -8,4 +8,6 @@
 
 **Cost.** Some harmless tables, such as those with lists in their text, can be downloaded only as JSON.
 
+That refusal was [later replaced](console-mistakes-of-use.md).
+
 **Test.** `the_console_browses_and_downloads_rows_exactly`.

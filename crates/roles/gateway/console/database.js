@@ -1,24 +1,18 @@
 // One database. Only browsing, running SQL or restoring wakes it.
 
 import { activityCard } from "./activity.js";
-import { boundTo, call } from "./api.js";
-import { button, card, choice, field, figures, fill, form, h, live, note, save, state } from "./dom.js";
+import { boundTo, call, explain } from "./api.js";
+import { button, card, choice, confirmByName, field, figures, fill, form, h, live, note, save, state } from "./dom.js";
 import { editor } from "./editor.js";
+import { examples } from "./examples.js";
 import { bytes, count, duration } from "./format.js";
 import { link } from "./listing.js";
+import { point } from "./point.js";
 import { connect } from "./sql.js";
 import { tablesCard } from "./tables.js";
 import { usageCard } from "./usage.js";
 
 const DAY_S = 86400;
-
-/** A position, or a time. One without an offset is in the browser's zone. */
-function point(text) {
-  if (/^\d*$/.test(text)) return text ? { position: Number(text) } : {};
-  const time = new Date(text);
-  if (!/^\d{4}-/.test(text) || isNaN(time)) throw new Error("Give a position, or a time such as 2026-01-31 09:30.");
-  return { timestamp: time.toISOString() };
-}
 
 function branchCard(act, database) {
   const fields = [field("Branch's name", { name: "name", required: true }), field("Position or time", { name: "at" })];
@@ -26,9 +20,10 @@ function branchCard(act, database) {
     "Branch",
     h("p.faint", "A new database that shares this one's pages, from now or from an earlier point."),
     form("Branch", fields, async ({ name, at }) => {
+      const { fields, words } = point(at);
       const { team } = await act("GET", `databases/${database}`);
-      const branch = await act("POST", "databases", { name, team, from: { database, ...point(at) } });
-      return ["Created ", link(branch), ` at position ${branch.position}.`];
+      const branch = await act("POST", "databases", { name, team, from: { database, ...fields } });
+      return ["Created ", link(branch), fields.timestamp && ` as of ${words},`, ` at position ${branch.position}.`];
     }),
   );
 }
@@ -38,9 +33,16 @@ function restoreCard(act, path, changed) {
     "Restore",
     h("p.faint", "Puts it back to an earlier point. That is a new commit, so it can be undone."),
     form("Restore", field("Position or time", { name: "at", required: true }), async ({ at }) => {
-      const { position, restored_position } = await act("POST", `${path}/restore`, point(at));
-      changed();
-      return `It is as it was at position ${restored_position}. To undo this, restore position ${position - 1}.`;
+      const { fields, words } = point(at);
+      const before = await act("GET", path);
+      if (!confirm(`Put ${before.name} back to ${words}? Its applications will no longer see any later change.`)) return;
+      const inDoubt = (error) => {
+        if (error.isInDoubt) error.message += ` It was at position ${before.position}, and a restore raises that.`;
+        throw error;
+      };
+      const { position, restored_position } = await act("POST", `${path}/restore`, fields).catch(inDoubt).finally(changed);
+      const time = fields.timestamp ? `${words}, at ` : "";
+      return `It is as it was at ${time}position ${restored_position}. To undo this, restore position ${position - 1}.`;
     }),
   );
 }
@@ -60,7 +62,7 @@ function historyCard(act, path, changed) {
   );
 }
 
-function tokensCard(act, path) {
+function tokensCard(act, path, url) {
   const outcome = note();
   const access = choice("Access", { read_write: "Read and write", read_only: "Read only" }, { name: "access" });
   const life = choice("Expiry", { [DAY_S]: "1 day", [30 * DAY_S]: "30 days", "": "No end" }, { name: "life" });
@@ -71,7 +73,7 @@ function tokensCard(act, path) {
   });
   const issue = async ({ access, life }) => {
     const { token } = await act("POST", `${path}/tokens`, { access, expires_in_s: Number(life) || null });
-    return ["Copy it now: it isn't stored.", h("code.secret", token)];
+    return ["Copy it now: it isn't stored.", h("code.secret", token), examples(url, token)];
   };
   const explanation = h("p.faint", "A token opens this database's SQL and nothing else, until it expires or is revoked.");
   return h("section.card", h("div.row", h("h2", "Tokens"), revoke), explanation, form("Create", [access, life], issue, outcome));
@@ -103,25 +105,27 @@ export function databasePage({ signal, name }) {
     await facts.refresh();
   });
   const remove = button("button.danger", "Delete", outcome, async () => {
-    if (prompt(`It can be undeleted for as long as its history reaches. Type ${name} to delete it.`)?.trim() !== name) return;
+    if (!confirmByName(`It can be undeleted for as long as its history reaches. Type ${name} to delete it.`, name)) return;
     await act("DELETE", path);
     location.hash = "#/databases";
   });
   const download = button("button", "Export", outcome, async () => {
     const file = await send("GET", `/api/v1/${path}/file`);
-    save(`${name}.db`, await file.blob());
+    save(`${name}.db`, await file.blob().catch(explain("GET")));
   });
   const connection = connect(signal, send, name, facts.refresh);
-  const { card: editorCard, draft } = editor(connection, name);
-  const url = h("code.faint", `${location.origin}/db/${name}/`);
+  const { card: editorCard, draft } = editor(connection, name, () => tables.refresh());
+  const tables = tablesCard(signal, connection, draft);
+  const restored = () => void (facts.refresh(), tables.refresh());
+  const url = `${location.origin}/db/${name}/`;
   return [
-    h("div.row", h("h1", name), owner, badge, url, suspend, download, h("label.row", protection, "Protected"), remove),
+    h("div.row", h("h1", name), owner, badge, h("code.faint", url), suspend, download, h("label.row", protection, "Protected"), remove),
     outcome,
     facts,
     editorCard,
-    tablesCard(signal, connection, draft),
+    tables.card,
     activityCard(signal, act, path),
     h("div.split", usageCard(signal, { database: name }, send), historyCard(act, path, facts.refresh)),
-    h("div.thirds", branchCard(act, name), restoreCard(act, path, facts.refresh), tokensCard(act, path)),
+    h("div.thirds", branchCard(act, name), restoreCard(act, path, restored), tokensCard(act, path, url)),
   ];
 }

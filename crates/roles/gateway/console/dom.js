@@ -56,28 +56,54 @@ export function note() {
   return element;
 }
 
-/** Disables a button while its work runs. */
+/** Two presses that are closer together than this are taken for one. */
+const DOUBLE_PRESS_MS = 500;
+
+/** Disables a button while its work runs. An answer can come before the second half of a double click, so it waits for that too. */
 async function press(pressed, outcome, work) {
   if (pressed.disabled) return;
   pressed.disabled = true;
-  await outcome.show(work);
+  await Promise.all([outcome.show(work), new Promise((resolve) => setTimeout(resolve, DOUBLE_PRESS_MS))]);
   pressed.disabled = false;
 }
 
+/** Cancels the repeats of a held Enter, and a double click that is slower than usual. @param {UIEvent} event */
+function once(event) {
+  if (event.detail > 1 || (event.repeat && event.key === "Enter")) event.preventDefault();
+  return !event.defaultPrevented;
+}
+
 export function button(selector, label, outcome, work) {
-  const element = h(selector, { type: "button", onclick: () => press(element, outcome, work) }, label);
+  const onclick = (event) => void (once(event) && press(element, outcome, work));
+  const element = h(selector, { type: "button", onclick, onkeydown: once }, label);
   return element;
 }
 
 /** A row of controls that ends in a button, with the outcome below. `work` gets the named fields. */
 export function form(label, controls, work, outcome = note()) {
-  const submit = h("button.primary", label);
+  const submit = h("button.primary", { onclick: once }, label);
   const onsubmit = (event) => {
     event.preventDefault();
     const values = [...new FormData(event.target)].map(([name, value]) => [name, value.trim()]);
     press(submit, outcome, () => work(Object.fromEntries(values)));
   };
-  return h("form.stack", { onsubmit }, h("div.row", controls, submit), !outcome.parentNode && outcome);
+  return h("form.stack", { onsubmit, onkeydown: once }, h("div.row", controls, submit), !outcome.parentNode && outcome);
+}
+
+/** Asks for a name before a step that is hard to undo. Gives false if the user cancels. @type {(question: string, name: string) => boolean} */
+export function confirmByName(question, name) {
+  const typed = prompt(question)?.trim();
+  if (typed !== undefined && typed !== name) throw new Error(`Nothing was done, since you typed "${typed}" and the name is "${name}".`);
+  return typed === name;
+}
+
+/** Shows a card above the page. `heading` goes before its buttons. @returns {HTMLDialogElement} */
+export function modal(heading, buttons, ...children) {
+  const close = h("button", { onclick: () => dialog.close() }, "Close");
+  const dialog = h("dialog.card", { onclose: () => dialog.remove() }, h("div.row", heading, h("div.row.push", buttons, close)), children);
+  document.querySelector("main").append(dialog);
+  dialog.showModal();
+  return dialog;
 }
 
 /** A part of the page that is drawn again every few seconds while it can be seen, and on `refresh()`. `Infinity` leaves only the latter. */
@@ -104,13 +130,12 @@ export function live(signal, draw, seconds = 3) {
     if (repeats) timer = setTimeout(element.refresh, seconds * 1000);
   };
   signal.addEventListener("abort", () => clearTimeout(timer));
-  element.refresh();
+  element.loaded = element.refresh();
   return element;
 }
 
-/** A list that is read a page at a time. `draw(after)` gives the page's element, its `next`, and perhaps a caption. */
-export function paged(signal, draw, seconds) {
-  const trail = [];
+/** A list that is read a page at a time. `draw(after)` gives the page's element, its `next`, and perhaps a caption. `trail` leads to the open page. */
+export function paged(signal, draw, seconds, trail = []) {
   const turn = (label, enabled, change) =>
     h("button", { disabled: !enabled, onclick: () => (change(), list.refresh()) }, label);
   const list = live(signal, async () => {

@@ -32,7 +32,9 @@ function health({ retired, alive, awaited, draining, healthy, measure }) {
 
 function roleCard(nodes, [title, columns]) {
   const sickFirst = (a, b) => a.healthy - b.healthy || a.name.localeCompare(b.name, "en", { numeric: true });
-  const row = (node) => [node.name, state(health(node)), node.machine, node.address, version(node), node.safe_to_restart ? "yes" : "no", node.cpu_cores.toFixed(1), ...Object.values(columns).map((cell) => cell(node))];
+  // What a node that is down last reported no longer holds.
+  const load = (node) => [node.cpu_cores.toFixed(1), ...Object.values(columns).map((cell) => cell(node))].map((cell) => (node.alive ? cell : "–"));
+  const row = (node) => [node.name, state(health(node)), node.machine, node.address, version(node), node.safe_to_restart ? "yes" : "no", ...load(node)];
   const headings = ["Name", "Health", "Machine", "Address", "Version", "Safe to restart", "Busy cores", ...Object.keys(columns)];
   const section = card(title, table(headings, nodes.toSorted(sickFirst).map(row)));
   section.classList.add("nodes");

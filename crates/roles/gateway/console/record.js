@@ -1,7 +1,7 @@
 // What has been done: deleted databases that can be brought back, and the audit log.
 
 import { call, query } from "./api.js";
-import { button, field, h, note, paged, table } from "./dom.js";
+import { button, confirmByName, field, h, note, paged, table } from "./dom.js";
 import { bytes } from "./format.js";
 import { pageOf } from "./listing.js";
 
@@ -16,7 +16,7 @@ export function deletedPage({ signal }) {
       location.hash = pageOf(await call("POST", `deleted/${id}/undelete`, { name: chosen }));
     });
     const erase = button("button.danger.small", "Erase", outcome, async () => {
-      if (prompt(`This can't be undone. Type ${name} to erase it.`)?.trim() !== name) return;
+      if (!confirmByName(`This can't be undone. Type ${name} to erase it.`, name)) return;
       await call("DELETE", `deleted/${id}`).finally(list.refresh);
     });
     return [name, team, bytes(size_bytes), local(deleted_at), local(erased_at), h("div.row", undelete, erase)];

@@ -1,7 +1,7 @@
 // @ts-check
 // Rows on the page: a grid whose cells open in full, and buttons that download them.
 
-import { button, h, save, table } from "./dom.js";
+import { button, h, modal, save, table } from "./dom.js";
 import { bytes, count } from "./format.js";
 import { FORMATS, plain } from "./values.js";
 
@@ -9,6 +9,7 @@ import { FORMATS, plain } from "./values.js";
  * @typedef {import("./sql.js").Result} Result
  * @typedef {import("./values.js").Value} Value
  * @typedef {(take: (row: Value[]) => void) => Promise<string[]>} Source Hands over every row, and gives the columns.
+ * @typedef {(name: string, source: Source) => Promise<string>} Download Saves a file, whose name lacks its ending.
  */
 
 /** A multiple of four, so that base64 can be cut there. */
@@ -21,7 +22,7 @@ export const rowCount = (number) => `${count(number)} ${number === 1 ? "row" : "
 
 /** @param {Value} it */
 function preview(it) {
-  const text = plain(it.type === "blob" ? { ...it, base64: it.base64.slice(0, CELL_CHARS_MAX) } : it);
+  const text = plain("base64" in it ? { ...it, base64: it.base64.slice(0, CELL_CHARS_MAX) } : it);
   return (text.length > CELL_CHARS_MAX ? `${text.slice(0, CELL_CHARS_MAX)}…` : text).replace(/\r?\n/g, "↵");
 }
 
@@ -31,19 +32,16 @@ function preview(it) {
  * @param {() => void} [edit]
  */
 function showWhole(column, value, edit) {
-  const close = () => dialog.close();
   const draft = () => {
-    close();
+    dialog.close();
     edit?.();
   };
-  const buttons = [
+  const heading = [h("h2", column), h("span.faint", value.type === "garbled" ? "text with invalid bytes" : value.type)];
+  const dialog = modal(
+    heading,
     edit && h("button", { onclick: draft }, "Draft an UPDATE"),
-    h("button", { onclick: close }, "Close"),
-  ];
-  const head = h("div.row", h("h2", column), h("span.faint", value.type), h("div.row.push", buttons));
-  const dialog = h("dialog.card", { onclose: () => dialog.remove() }, head, h("pre.secret", plain(value)));
-  document.querySelector("main")?.append(dialog);
-  dialog.showModal();
+    h("pre.secret", plain(value)),
+  );
 }
 
 /**
@@ -83,17 +81,19 @@ async function write(format, source) {
 }
 
 /**
- * @param {string} name The file's, without its ending.
+ * A button for each format.
  * @param {HTMLElement} outcome
- * @param {Source} source
+ * @param {(download: Download) => Promise<string>} work Gives what to tell the user.
  */
-export function downloads(name, outcome, source) {
-  const buttons = Object.entries(FORMATS).map(([ending, format]) =>
-    button("button", `Download ${ending.toUpperCase()}`, outcome, async () => {
+export function downloads(outcome, work) {
+  const buttons = Object.entries(FORMATS).map(([ending, format]) => {
+    /** @type {Download} */
+    const download = async (name, source) => {
       const { file, rows } = await write(format, source);
       save(`${name}.${ending}`, file);
       return `Downloaded ${rowCount(rows)}.`;
-    }),
-  );
+    };
+    return button("button", `Download ${ending.toUpperCase()}`, outcome, () => work(download));
+  });
   return h("div.row.push", buttons);
 }

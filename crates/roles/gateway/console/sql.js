@@ -12,28 +12,14 @@
 /** This counts rows as they arrive, in JSON. */
 const SHOWN_CHARS_MAX = 20e6;
 
-const TOKEN = /--[^\n]*|\/\*.*?(?:\*\/|$)|'[^']*'?|"[^"]*"?|`[^`]*`?|\[[^\]]*\]?|\s|[\w$\u0080-\uffff]+|./gs;
-const TRIGGER = /^(EXPLAIN (QUERY PLAN )?)?CREATE (TEMP |TEMPORARY )?TRIGGER /i;
-
-/** A script's statements. As in `sqlite3_complete`, a trigger ends only at `; END;`. @param {string} script */
-export function split(script) {
-  const statements = [];
-  let [start, words] = [0, /** @type {string[]} */ ([])];
-  for (const { 0: token, index } of script.matchAll(TOKEN)) {
-    if (/^(\s|--|\/\*)/.test(token)) continue;
-    if (token === ";" && (!TRIGGER.test(words.slice(0, 7).join(" ")) || /^;END$/i.test(words.slice(-2).join("")))) {
-      if (words.length) statements.push({ sql: script.slice(start, index) });
-      words = [];
-    } else if (words.push(token) === 1) start = index;
-  }
-  return words.length ? [...statements, { sql: script.slice(start) }] : statements;
-}
-
 const BROKE_OFF = "The answer broke off, so the SQL may or may not have run.";
 
-/** A browser gives a `TypeError` for any failure of the network. @type {(error: Error) => never} */
+/**
+ * A browser gives a `TypeError` for any failure of the network.
+ * @type {(error: Error & {isInDoubt?: boolean}) => never}
+ */
 const explain = (error) => {
-  throw error instanceof TypeError ? new Error(BROKE_OFF) : error;
+  throw error instanceof TypeError || error.isInDoubt ? new Error(BROKE_OFF) : error;
 };
 
 /** @param {Response} response */
@@ -132,7 +118,7 @@ export function connect(signal, send, name, ran) {
     return { results, isRolledBack };
   }
 
-  let editors = newStream();
+  let [editors, isRunning] = [newStream(), false];
 
   /**
    * Runs the editor's statements. From its first PRAGMA on they share a stream, since a setting ends with that.
@@ -141,15 +127,21 @@ export function connect(signal, send, name, ran) {
    * @param {boolean} endsWithPage
    */
   async function run(statements, rowsMax, endsWithPage) {
+    if (isRunning) throw new Error("Nothing ran, since the editor's last SQL is still running.");
     if (editors.isKept && !editors.baton) {
       editors = newStream();
       throw new Error("Nothing ran, since the editor has lost its connection. Set your PRAGMAs again.");
     }
     editors.isKept ||= statements.some(({ sql }) => /^PRAGMA\b/i.test(sql));
-    return runOn(editors, statements, rowsMax, endsWithPage).catch((error) => {
-      if (error.code === "STREAM_EXPIRED") editors.baton = null;
-      throw error;
-    });
+    isRunning = true;
+    return runOn(editors, statements, rowsMax, endsWithPage)
+      .catch((error) => {
+        if (error.code === "STREAM_EXPIRED") editors.baton = null;
+        throw error;
+      })
+      .finally(() => {
+        isRunning = false;
+      });
   }
 
   /**

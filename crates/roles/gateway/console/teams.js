@@ -39,16 +39,21 @@ export function teamsPage({ signal, name }) {
   if (name) return teamPage(signal, name);
   const list = paged(signal, async (after) => {
     const { teams, next } = await call("GET", `teams?${query({ after })}`);
-    const rows = teams.map(({ name, totals, quota }) => [
+    const rows = teams.map(({ name, totals, quota, charged_bytes }) => [
       h("a", { href: `#/teams/${name}` }, name),
       outOf(count, totals.databases, quota.databases),
       outOf(count, totals.awake, quota.awake),
-      outOf(bytes, totals.stored_bytes, quota.stored_bytes),
+      bytes(totals.stored_bytes),
+      quota.stored_bytes == null ? "–" : outOf(bytes, charged_bytes, quota.stored_bytes),
     ]);
-    return [rows.length ? table(["Name", "Databases", "Awake", "Stored"], rows) : h("p.faint", "There are no teams yet."), next];
+    return [rows.length ? table(["Name", "Databases", "Awake", "Stored", "Storage quota"], rows) : h("p.faint", "There are no teams yet."), next];
   });
-  const create = form("Create", field("New team's name", { name: "name", required: true }), async ({ name }) =>
-    secret(await call("POST", "teams", { name }).finally(list.refresh)),
-  );
+  const newName = field("New team's name", { name: "name", required: true });
+  const create = form("Create", newName, async ({ name }) => {
+    const team = await call("POST", "teams", { name }).finally(list.refresh);
+    // Another Enter would put an error in the token's place.
+    newName.value = "";
+    return secret(team);
+  });
   return [h("h1", "Teams"), h("div.split", h("section.card", list), h("div.stack", h("section.card", create)))];
 }

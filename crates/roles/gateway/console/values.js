@@ -3,7 +3,8 @@
 
 /**
  * @typedef {{type: "null"} | {type: "integer" | "text", value: string} | {type: "float", value: number}
- *   | {type: "blob", base64: string}} Value
+ *   | {type: "blob", base64: string} | {type: "garbled", base64: string}} Value
+ * A garbled value is text whose bytes aren't valid in the database's encoding.
  */
 
 /** @param {number} value */
@@ -16,10 +17,11 @@ function real(value) {
 /** @param {string} byte */
 const hex = (byte) => byte.charCodeAt(0).toString(16).padStart(2, "0");
 
-/** Text as it is, and any other value as SQL writes it. @param {Value} it */
+/** Text as it is, and any other value as SQL writes it. @type {(it: Value) => string} */
 export function plain(it) {
   if (it.type === "null") return "NULL";
   if (it.type === "blob") return `x'${Array.from(atob(it.base64), hex).join("")}'`;
+  if (it.type === "garbled") return `CAST(${plain({ ...it, type: "blob" })} AS TEXT)`;
   return it.type === "float" ? real(it.value) : it.value;
 }
 
@@ -34,30 +36,44 @@ export function literal(it) {
   return `unistr(${text.replaceAll("\\", "\\\\").replaceAll("\0", "\\0000").replaceAll("\r", "\\000d")})`;
 }
 
-/** Where a spreadsheet that splits at semicolons or tabs would start a cell with a formula, in spite of the quotes. */
-const INNER_FORMULA = /[;\t\r\n](?:(?![\t\r\n])[\s\p{Cc}"])*[=+\-@]/u;
-
 /**
- * An apostrophe keeps a spreadsheet from taking text for a formula. Text that starts with one gets another, so that
- * dropping a first apostrophe always gives the text back. For that reason, nothing within the text can be escaped.
- * @param {string} text
- * @param {string} place
+ * Reads a value of which any text was sent in hexadecimal.
+ * @param {Value} it
+ * @param {TextDecoder} decoder It must fail on invalid bytes.
+ * @returns {Value}
  */
-function csvText(text, place) {
-  if (INNER_FORMULA.test(text))
-    throw new Error(`${place} has text that a spreadsheet could split, and run as a formula. Download JSON instead.`);
-  return quoted(/^(['\p{Cc}]|[\s\p{Cc}]*[=+\-@])/u.test(text) ? `'${text}` : text);
+export function fromHex(it, decoder) {
+  if (it.type !== "text") return it;
+  const bytes = Uint8Array.from(it.value.match(/../g) ?? [], (pair) => Number.parseInt(pair, 16));
+  try {
+    return { type: "text", value: decoder.decode(bytes) };
+  } catch {
+    return { type: "garbled", base64: btoa(Array.from(bytes, (byte) => String.fromCharCode(byte)).join("")) };
+  }
 }
 
+const FORMULA = /^(?=['\p{Cc}]|[\s\p{Cc}]*[=+\-@])/u;
 /**
- * @param {Value} it
- * @param {string} place
+ * Where a spreadsheet that splits at semicolons or tabs would start a cell with a formula, in spite of the quotes. A
+ * list's item of plain words can call nothing, so it stays as it is.
  */
-const csvValue = (it, place) => (it.type === "text" ? csvText(it.value, place) : it.type === "null" ? "" : plain(it));
+const INNER_FORMULA =
+  /(?<=[;\t\r\n])(?='|(?:(?![\t\r\n])[\s\p{Cc}"])*(?!- [\p{L}\p{N} ,.]*[\p{L}\p{N}.](?:[\r\n]|$))[=+\-@])/gu;
+
+/**
+ * An apostrophe keeps a spreadsheet from taking text for a formula. One that is in such a place already gets another,
+ * so that dropping one from each place always gives the text back.
+ * @param {string} text
+ */
+const csvText = (text) => quoted(text.replace(INNER_FORMULA, "'").replace(FORMULA, "'"));
+
+/** @param {Value} it */
+const csvValue = (it) => (it.type === "text" ? csvText(it.value) : it.type === "null" ? "" : plain(it));
 
 /** @param {Value} it */
 function jsonValue(it) {
   if (it.type === "blob") return JSON.stringify({ base64: btoa(atob(it.base64)) });
+  if (it.type === "garbled") return JSON.stringify({ text_base64: it.base64 });
   return it.type === "text" ? JSON.stringify(it.value) : it.type === "null" ? "null" : plain(it);
 }
 
@@ -67,8 +83,8 @@ function jsonValue(it) {
 export const FORMATS = {
   csv: {
     // Excel reads UTF-8 only after a byte order mark.
-    head: (columns) => `\ufeff${columns.map((it) => csvText(it, "A column's name")).join()}\r\n`,
-    row: (row, at) => `${row.map((it) => csvValue(it, `Row ${at + 1}`)).join()}\r\n`,
+    head: (columns) => `\ufeff${columns.map(csvText).join()}\r\n`,
+    row: (row) => `${row.map(csvValue).join()}\r\n`,
     tail: "",
   },
   json: {

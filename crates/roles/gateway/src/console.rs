@@ -21,7 +21,7 @@ const FILES: &[(&str, &str, &str)] = files! {
     "image/svg+xml": "icon.svg";
     "text/javascript": "main.js" "api.js" "dom.js" "format.js" "databases.js" "database.js" "editor.js"
         "usage.js" "teams.js" "record.js" "activity.js" "fleet.js" "listing.js" "results.js" "sql.js"
-        "tables.js" "values.js";
+        "tables.js" "values.js" "examples.js" "point.js" "script.js" "table.js";
 };
 
 pub fn router<S: Clone + Send + Sync + 'static>() -> Router<S> {

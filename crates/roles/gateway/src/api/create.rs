@@ -171,13 +171,19 @@ impl Gateway {
     pub(super) async fn new_row(
         &self,
         grant: &Grant,
-        name: String,
+        text: String,
         team: Option<String>,
         settings: SettingsChange,
     ) -> Result<Row> {
-        let (name, team) = parse_name_in(&name, team.as_deref())?;
+        let (name, team) = parse_name_in(&text, team.as_deref())?;
         if let Some(team) = team {
-            self.team(grant, team).await?;
+            self.team(grant, team).await.map_err(|failure| match failure.status {
+                // It is often a file's name, such as `crm.db`.
+                StatusCode::NOT_FOUND if name != text => Failure::not_found(format_args!(
+                    "`{text}` can't be a name, since only a team's name may follow a dot. Try `{name}`"
+                )),
+                _ => failure,
+            })?;
         }
         let team = grant.acting_for(team.map(Into::into))?;
         let row = Row::new(DatabaseId::drawn_at(Timestamp::now()), names::join(name, team.as_deref()));

@@ -13,13 +13,18 @@ export async function call(method, path, body, token = TOKEN) {
 }
 
 const browser = await chromium.launch({ executablePath: CHROMIUM, args: ["--disable-quic"] });
-export const page = await browser.newPage({ viewport: { width: 1240, height: 890 } });
+export const page = await browser.newPage({ viewport: { width: 1240, height: 890 }, timezoneId: "America/New_York" });
 page.setDefaultTimeout(120_000);
 const problems = [];
 page.on("pageerror", (error) => problems.push(error.message));
 page.on("request", (request) => request.url().startsWith(GATEWAY) || problems.push(request.url()));
 page.on("console", (message) => /Content Security|Trusted/.test(message.text()) && problems.push(message.text()));
-page.on("dialog", (dialog) => dialog.accept("trial"));
+/** What the page has asked, and the answer that it gets. Null cancels. */
+export const dialogs = { asked: [], answer: "trial" };
+page.on("dialog", (dialog) => {
+  dialogs.asked.push(dialog.message());
+  return dialogs.answer === null ? dialog.dismiss() : dialog.accept(dialogs.answer);
+});
 
 export const sees = (text) => page.getByText(text).first().waitFor();
 export const press = (name) => page.getByRole("button", { name, exact: true }).click();
@@ -33,6 +38,16 @@ export async function run(sql, expected) {
   await page.getByLabel("SQL", { exact: true }).fill(sql);
   await press("Run");
   await page.locator(".results").getByText(expected).first().waitFor();
+}
+
+export async function runDraft(edit = String) {
+  const [dialog, text] = [page.getByRole("dialog"), page.getByLabel("Draft", { exact: true })];
+  await press("Draft an UPDATE");
+  await text.fill(edit(await text.inputValue()));
+  await dialog.getByRole("button", { name: "Run" }).click();
+  await dialog.getByText(/^1 row changed/).waitFor();
+  await photograph("draft");
+  await press("Close");
 }
 
 export async function downloaded(button) {

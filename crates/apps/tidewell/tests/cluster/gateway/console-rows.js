@@ -11,6 +11,7 @@ import {
   photograph,
   press,
   run,
+  runDraft,
   sees,
   signIn,
   TOKEN,
@@ -99,23 +100,22 @@ for (const width of [390, 1800]) {
 await press("pairs");
 await press("old");
 await press("Draft an UPDATE");
+await press("Close");
 assert.equal((await shop()).position, position);
-await run((await editor.inputValue()).replace("'old'", "'new'"), "1 row changed");
+await press("old");
+await runDraft((sql) => sql.replace("'old'", "'new'"));
 await run("SELECT c FROM pairs", "2 rows");
 assert.deepEqual(await cells(results), ["other", "new"]);
 await press("tags");
 await press("small");
-await press("Draft an UPDATE");
-await run(await editor.inputValue(), "changed");
-assert.match(await results.textContent(), /^1 row changed/);
+await runDraft();
 await press("returns");
 await press("carriage");
 assert.equal(await named(page, "Draft an UPDATE").count(), 0);
 await press("Close");
 await press(odd);
 await browser.getByText("↵").click();
-await press("Draft an UPDATE");
-await run(await editor.inputValue(), "1 row changed");
+await runDraft();
 assert.equal(await file(browser, "CSV"), csv);
 
 // A download has every row, and never repeats a write.
@@ -130,13 +130,16 @@ assert.equal(await file(results, "CSV"), '\ufeff"id","note"\r\n1201,"order 1!"\r
 // No spreadsheet finds a formula, whatever it drops and wherever it splits.
 await run("SELECT char(0) || '=6*7' AS hidden", "hidden");
 assert.equal(await file(results, "CSV"), `\ufeff"hidden"\r\n"'\0=6*7"\r\n`);
-for (const [query, place] of [
-  ["SELECT 'fine' AS body UNION ALL SELECT 'hello;=6*7'", "Row 2"],
-  ['SELECT 1 AS "hello\n=7*8"', "A column's name"],
+for (const [text, written] of [
+  ["hello;=6*7", "hello;'=6*7"],
+  ['a\r\n "@b\t-1&', "a\r\n' \"\"@b\t'-1&"],
+  ["a;'b", "a;''b"],
+  ["Buy\n- milk, eggs\n- 2 épis.", "Buy\n- milk, eggs\n- 2 épis."],
+  ["- a\n- b|c!d\n- SUM(1)\n- 1&", "'- a\n'- b|c!d\n'- SUM(1)\n'- 1&"],
 ]) {
-  await run(query, place === "Row 2" ? "fine" : "7*8");
-  await named(results, "Download CSV").click();
-  await sees(`${place} has text that a spreadsheet`);
+  await run(`SELECT CAST(x'${Buffer.from(text).toString("hex")}' AS TEXT) AS "x;=${text.length}"`, `x;=${text.length}`);
+  assert.equal(await file(results, "CSV"), `\ufeff"x;'=${text.length}"\r\n"${written}"\r\n`);
+  assert.equal(written.replace(/(^|[;\t\r\n])'/g, "$1").replaceAll('""', '"'), text);
 }
 
 // The limit is on the file, in which a NUL takes a sixth of what it takes on its way.

@@ -114,6 +114,16 @@ async fn the_console_sorts_databases_across_pages() {
 }
 
 #[tokio::test]
+async fn the_console_bears_a_new_users_mistakes() {
+    in_a_browser("console-mistakes.js", include_str!("console-mistakes.js")).await;
+}
+
+#[tokio::test]
+async fn the_console_explains_failures_and_keeps_teams_apart() {
+    in_a_browser("console-failures.js", include_str!("console-failures.js")).await;
+}
+
+#[tokio::test]
 async fn the_console_opens_no_namesake() {
     in_a_browser("console-namesakes.js", include_str!("console-namesakes.js")).await;
 }
