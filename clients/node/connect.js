@@ -23,6 +23,16 @@ export const connect = {
     const [db, { transaction }] = [await serverless(), await import("@tidewell/serverless")];
     return { transaction: (work) => transaction(db, (tx) => work(tx.run)), run: (sql) => db.run(sql) };
   },
+  async own() {
+    const { createClient, transaction } = await import("@tidewell/client");
+    const db = createClient({ url, authToken, retryMs: 2000 });
+    return { transaction: (work) => transaction(db, (tx) => work(tx.execute)), run: (sql) => db.execute(sql) };
+  },
+  async "own-knex"() {
+    const [{ default: Knex }, { default: client }] = [await import("knex"), await import("@tidewell/client/knex")];
+    const db = Knex({ client, connection: { url, authToken, retryMs: 2000 }, useNullAsDefault: true });
+    return { transaction: (work) => db.transaction((open) => work((sql) => open.raw(sql))), run: (sql) => db.raw(sql) };
+  },
   async serverless() {
     const db = await serverless();
     return { transaction: (work) => db.transactionAsync((open) => work((sql) => open.run(sql)))(), run: (sql) => db.run(sql) };

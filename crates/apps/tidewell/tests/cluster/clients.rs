@@ -30,6 +30,12 @@ async fn installed() -> &'static (PathBuf, PathBuf, PathBuf) {
     INSTALLED.get_or_init(async || tokio::join!(install("node"), install("python"), install("rust"))).await
 }
 
+/// The folder in which Tidewell's driver stands in for `@libsql/client`.
+async fn driver_js() -> &'static Path {
+    static INSTALLED: OnceCell<PathBuf> = OnceCell::const_new();
+    INSTALLED.get_or_init(|| install("driver-js")).await
+}
+
 struct Application {
     name: &'static str,
     child: Child,
@@ -72,9 +78,14 @@ impl Application {
 #[tokio::test]
 async fn every_client_works_across_a_suspend_and_a_fail_over() {
     let (node, python, rust) = installed().await;
+    let own = driver_js().await;
     let mut cluster = start(&["--idle-timeout-ms", "600000"]).await;
     let api = cluster.api();
     let mut applications = join_all([
+        Application::start(&api, "own", "http", own, "node libsql.js"),
+        Application::start(&api, "own-drizzle", "http", own, "node drizzle.js"),
+        Application::start(&api, "own-prisma", "http", own, "node prisma.js"),
+        Application::start(&api, "own-knex", "http", own, "node knex.js"),
         Application::start(&api, "libsql-http", "http", node, "node libsql.js"),
         Application::start(&api, "libsql-websocket", "ws", node, "node libsql.js"),
         Application::start(&api, "serverless", "http", node, "node serverless.js"),

@@ -21,7 +21,7 @@ async fn real_clients_commit_whole_transactions_while_their_gateways_are_killed(
     let load = workload::Options { clients: node.parent().map(Into::into), ..short_load(1) };
     let report = run_of(Episode::LostGateways, load).await;
     let published = ["Python libsql", "@libsql/client", "@libsql/client on a WebSocket"];
-    for client in published.into_iter().chain(["Python tidewell", "@tidewell/serverless"]) {
+    for client in published.into_iter().chain(["Python tidewell", "@tidewell/client"]) {
         for outcome in ["ok", "NO_ANSWER"] {
             assert!(report.counts.contains_key(&format!("write through {client}: {outcome}")), "{report}");
         }

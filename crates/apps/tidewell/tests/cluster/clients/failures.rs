@@ -8,6 +8,7 @@
 mod defects;
 mod django;
 mod habits;
+mod javascript_driver;
 mod network;
 mod packages;
 mod proxies;
@@ -23,7 +24,7 @@ use serde_json::{Value, json};
 use tidewell_testkit::{Api, Cluster, PATIENCE, eventually};
 use tokio::time::{sleep, timeout};
 
-use super::{Application, installed};
+use super::{Application, driver_js, installed};
 use crate::{sqlite_file, start};
 
 const POINTS: [&str; 4] = ["begin", "statement", "commit", "rollback"];
@@ -56,9 +57,12 @@ enum Fault {
 /// Its name, its URL's scheme, its folder and its command.
 type Client<'a> = (&'static str, &'a str, &'a Path, &'a str);
 
-async fn clients() -> [Client<'static>; 15] {
+async fn clients() -> Vec<Client<'static>> {
     let (node, python, rust) = installed().await;
-    [
+    let own = driver_js().await;
+    vec![
+        ("own", "http", own, "node failures.js own"),
+        ("own-knex", "http", own, "node failures.js own-knex"),
         ("libsql-http", "http", node, "node failures.js libsql"),
         ("libsql-websocket", "ws", node, "node failures.js libsql"),
         ("serverless", "http", node, "node failures.js serverless"),

@@ -62,7 +62,7 @@ impl Workload {
             ("@libsql/client", "http", Path::new(NODE[0]), &NODE[1..]),
             ("@libsql/client on a WebSocket", "ws", Path::new(NODE[0]), &NODE[1..]),
             ("Python tidewell", "http", &*python, &PYTHON_PACKAGE[..]),
-            ("@tidewell/serverless", "http", Path::new(NODE[0]), &NODE_PACKAGE[..]),
+            ("@tidewell/client", "http", Path::new(NODE[0]), &NODE_PACKAGE[..]),
         ];
         let family = Arc::<Mutex<Family>>::default();
         let mut operator = Operator::new(self.session.clone(), 600_000, 1000);
@@ -199,7 +199,10 @@ fn interpret(text: &str) -> Failure {
     ];
     // The serverless driver drops the body of a refusal.
     let bare = ["HTTP error! status: 429", "HTTP error! status: 503"];
-    let code = match codes.into_iter().find(|code| text.contains(code)) {
+    // Tidewell's driver gives codes of its own to a request that it couldn't send, or that got no answer.
+    let is_drivers =
+        ["so nothing was sent", "this request with no answer"].iter().any(|it| text.contains(it));
+    let code = match codes.into_iter().find(|code| text.contains(code)).filter(|_| !is_drivers) {
         Some(code) => code,
         None if network.iter().chain(&bare).any(|words| text.contains(words)) => {
             return Failure::local(Failure::NO_ANSWER, text);

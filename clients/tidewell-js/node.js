@@ -1,0 +1,23 @@
+// In Node.js, a local file or an embedded replica is left to libSQL's own client, which has an engine.
+
+import { createRequire } from "node:module";
+import { createClient as createRemoteClient } from "./index.js";
+import { failure } from "./src/errors.js";
+
+export * from "./index.js";
+
+/** The name under which it is installed beside this driver, once that has taken the name `@libsql/client`. */
+const LOCAL = "libsql-local";
+
+/** @type {typeof createRemoteClient} */
+export function createClient(config) {
+  if (!/^(file:|:memory:$)/i.test(config?.url)) return createRemoteClient(config);
+  let local;
+  try {
+    local = createRequire(import.meta.url)(LOCAL);
+  } catch (error) {
+    const why = `a "file:" URL needs libSQL's engine. Run: npm install ${LOCAL}@npm:@libsql/client`;
+    throw failure("URL_SCHEME_NOT_SUPPORTED", why, error);
+  }
+  return local.createClient(config);
+}

@@ -1,0 +1,54 @@
+// The little that the driver reads in SQL. It never changes any.
+
+import { failure } from "./errors.js";
+
+const COMMENT = /--[^\n]*|\/\*.*?(?:\*\/|$)/gs;
+const QUOTED_OR_COMMENT = new RegExp(`'[^']*'?|"[^"]*"?|\`[^\`]*\`?|\\[[^\\]]*\\]?|${COMMENT.source}`, "gs");
+const TRIGGER = /\bCREATE\s+(?:TEMP\w*\s+)?TRIGGER\b.*?(?:;\s*END\b|$)/gis;
+const ASSIGNMENT = /^[\s;]*PRAGMA\b\s*(?:\S+\s*\.\s*)?["'`[]?(\w+)["'`\]]?\s*[=(]/i;
+
+/** The PRAGMAs that belong to a connection and outlast its transactions. */
+const SETTINGS = new Set([
+  "analysis_limit",
+  "automatic_index",
+  "case_sensitive_like",
+  "cell_size_check",
+  "count_changes",
+  "foreign_keys",
+  "full_column_names",
+  "ignore_check_constraints",
+  "legacy_alter_table",
+  "query_only",
+  "read_uncommitted",
+  "recursive_triggers",
+  "reverse_unordered_selects",
+  "short_column_names",
+  "trusted_schema",
+]);
+
+/**
+ * The name of the setting that a statement assigns, if it does.
+ * @param {string} sql
+ */
+export function settingOf(sql) {
+  if (!/pragma/i.test(sql)) return undefined;
+  const name = ASSIGNMENT.exec(sql.replace(COMMENT, " "))?.[1].toLowerCase();
+  return name && SETTINGS.has(name) ? name : undefined;
+}
+
+/**
+ * An error if these statements or scripts would commit part of their transaction, or go on after its rollback.
+ * The server's answer would show that too late, or never.
+ * @param {string[]} texts
+ */
+export function splitOf(texts) {
+  if (!texts.some((sql) => /commit|end|rollback/i.test(sql))) return undefined;
+  const statements = texts
+    .flatMap((sql) => sql.replace(QUOTED_OR_COMMENT, " ").replace(TRIGGER, "CREATE").split(";"))
+    .filter((sql) => sql.trim());
+  const commits = (/** @type {string} */ sql) => /^\s*(?:COMMIT|END)\b/i.test(sql);
+  const rollsBack = (/** @type {string} */ sql) => /^\s*ROLLBACK\b/i.test(sql) && !/\sTO\s/i.test(sql);
+  if (!statements.some(commits) && !statements.slice(0, -1).some(rollsBack)) return undefined;
+  const why = "this transaction was rolled back, since a statement would have split it. Leave out COMMIT and ROLLBACK";
+  return failure("TRANSACTION_CLOSED", why);
+}

@@ -1,0 +1,214 @@
+// A transaction that is sent a statement at a time.
+//
+// No part of it can commit alone: the server runs each statement only while the transaction is open, one lost answer
+// ends it, and `COMMIT` is sent by itself.
+
+import { sleep } from "./endpoint.js";
+import { failure, hasCode, isSqlError } from "./errors.js";
+import { CLOSE, chain, execute, GET_AUTOCOMMIT, responseOf, resultsOf } from "./protocol.js";
+import { splitOf } from "./sql.js";
+import { ResultSet, statementOf } from "./values.js";
+
+/** @import { InArgs, InStatement, IntMode } from "../types.js" */
+/** @import { Answer, Request, Statement } from "./protocol.js" */
+/** @import { Streams } from "./streams.js" */
+
+/** The pauses before each repeat of a `COMMIT` that got no answer. */
+const REPEAT_AFTER_MS = [50, 250, 1000];
+
+/** @param {Answer} answer */
+function isInTransaction({ results }) {
+  const last = results[results.length - 1];
+  return last.type === "ok" && last.response.is_autocommit === false;
+}
+
+export class Transaction {
+  #streams;
+  #intMode;
+  /** @type {Statement | undefined} It goes with the first statement. */
+  #begin;
+  /** @type {string | null} Present while the server may hold the transaction. */
+  #baton = null;
+  /** @type {{ cause?: unknown } | undefined} */
+  #end;
+  /** The program has called `close`, which takes effect after its earlier calls. */
+  #isClosing = false;
+  /** @type {Promise<unknown>} */
+  #last = Promise.resolve();
+
+  /**
+   * @param {Streams} streams
+   * @param {Statement} begin
+   * @param {IntMode} intMode
+   */
+  constructor(streams, begin, intMode) {
+    this.#streams = streams;
+    this.#begin = begin;
+    this.#intMode = intMode;
+  }
+
+  get closed() {
+    return this.#isClosing || this.#hasEnded();
+  }
+
+  /**
+   * @param {InStatement} statement
+   * @param {InArgs} [args]
+   */
+  async execute(statement, args) {
+    return (await this.#run([statementOf(statement, args)]))[0];
+  }
+
+  /** @param {(InStatement | [string, InArgs?])[]} statements */
+  async batch(statements) {
+    return this.#run(statements.map((it) => statementOf(it)));
+  }
+
+  /** @param {string} sql */
+  executeMultiple(sql) {
+    return this.#inTurn([sql], async () => {
+      // A script has no conditions, so it is sent only into a transaction that is known to be open.
+      if (this.#begin) await this.#open([]);
+      this.#requireOpen();
+      responseOf(await this.#continue({ type: "sequence", sql }));
+    });
+  }
+
+  commit() {
+    return this.#inTurn([], async () => {
+      const baton = this.#baton;
+      [this.#end, this.#baton] = [{}, null];
+      if (baton) await this.#commit(baton);
+    });
+  }
+
+  /** It never fails: the server ends a transaction whose client is silent, and nothing else can commit it. */
+  async rollback() {
+    this.#last = this.#last.then(() => this.#abandon());
+    await this.#last;
+  }
+
+  close() {
+    this.#isClosing = true;
+    void this.rollback();
+  }
+
+  #hasEnded() {
+    return this.#end !== undefined || this.#streams.isClosed;
+  }
+
+  #requireOpen() {
+    if (!this.#hasEnded()) return;
+    const cause = this.#end?.cause;
+    const why = cause instanceof Error ? `, since an earlier statement failed with ${cause.message}` : "";
+    throw failure("TRANSACTION_CLOSED", `the transaction is closed${why}`, cause);
+  }
+
+  /**
+   * Calls run one at a time, in their order.
+   * @template T
+   * @param {string[]} texts
+   * @param {() => Promise<T>} work
+   */
+  #inTurn(texts, work) {
+    const result = this.#last.then(async () => {
+      try {
+        this.#requireOpen();
+        const split = splitOf(texts);
+        if (!split) return await work();
+        this.#end = {};
+        throw split;
+      } catch (error) {
+        // Only after an error of SQL's is the transaction what the program takes it for.
+        if (this.#hasEnded() || !this.#baton || !isSqlError(error)) await this.#abandon(error);
+        throw error;
+      }
+    });
+    this.#last = result.catch(() => {});
+    return result;
+  }
+
+  /** @param {Statement[]} statements */
+  async #run(statements) {
+    const results = await this.#inTurn(
+      statements.map((it) => it.sql),
+      async () =>
+        this.#begin
+          ? this.#open(statements)
+          : resultsOf(await this.#continue(chain([], statements)), 0, statements.length),
+    );
+    return results.map((it) => new ResultSet(it, this.#intMode));
+  }
+
+  /** @param {Statement[]} statements */
+  #open(statements) {
+    const request = chain([/** @type {Statement} */ (this.#begin)], statements);
+    this.#begin = undefined;
+    return this.#streams.start(async (baton) => {
+      // A try that was refused may have left its transaction behind.
+      await this.#release();
+      this.#end = undefined;
+      return resultsOf(await this.#send(baton, request), 1, statements.length);
+    });
+  }
+
+  /** @param {Request} request */
+  #continue(request) {
+    return this.#send(this.#baton, request);
+  }
+
+  /**
+   * @param {string | null} baton
+   * @param {Request} request
+   */
+  async #send(baton, request) {
+    try {
+      const answer = await this.#streams.endpoint.post(baton, [request, GET_AUTOCOMMIT]);
+      this.#baton = answer.baton;
+      if (!isInTransaction(answer) || !answer.baton) this.#end = {};
+      return answer;
+    } catch (error) {
+      if (!hasCode(error, "OUTCOME_UNKNOWN")) throw error;
+      const why = `nothing was committed, since the transaction has lost a request (${error.message.slice(error.code.length + 2)})`;
+      throw failure("TRANSACTION_ABORTED", why, error.cause);
+    }
+  }
+
+  /**
+   * The server runs a repeated request only once, and says `TRANSACTION_ABORTED` only if it knows that nothing committed.
+   * @param {string} baton
+   */
+  async #commit(baton) {
+    const send = () => this.#streams.endpoint.post(baton, [execute({ sql: "COMMIT" }), CLOSE]);
+    let doubt;
+    try {
+      return void responseOf(await send());
+    } catch (error) {
+      if (!hasCode(error, "OUTCOME_UNKNOWN")) throw error;
+      doubt = error;
+    }
+    for (const ms of REPEAT_AFTER_MS) {
+      await sleep(ms);
+      const answer = await send().catch(() => undefined);
+      try {
+        if (answer) return void responseOf(answer);
+      } catch (error) {
+        if (hasCode(error, "TRANSACTION_ABORTED")) throw error;
+        break;
+      }
+    }
+    throw doubt;
+  }
+
+  /** @param {unknown} [cause] */
+  async #abandon(cause) {
+    this.#end = { cause: this.#end?.cause ?? (hasCode(cause, "TRANSACTION_CLOSED") ? undefined : cause) };
+    await this.#release();
+  }
+
+  async #release() {
+    const baton = this.#baton;
+    this.#baton = null;
+    if (baton) await this.#streams.endpoint.post(baton, [execute({ sql: "ROLLBACK" }), CLOSE]).catch(() => {});
+  }
+}

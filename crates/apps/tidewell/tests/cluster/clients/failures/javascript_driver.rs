@@ -1,0 +1,43 @@
+//! Tidewell's driver for JavaScript, by itself and under frameworks. Their programs are in `clients/driver-js/`.
+
+use super::super::install::{ROOT, command, install};
+use super::*;
+use crate::succeeds;
+
+#[tokio::test]
+async fn the_manuals_examples_are_those_that_are_tested() {
+    let manual = std::fs::read_to_string(format!("{ROOT}/docs/javascript.md")).unwrap();
+    for file in ["first.js", "knex.js"] {
+        let source = std::fs::read_to_string(format!("{ROOT}/clients/driver-js/{file}")).unwrap();
+        let (_, rest) = source.split_once("// docs\n").unwrap();
+        assert!(manual.contains(rest.split_once("// end").unwrap().0), "the manual lacks {file}");
+    }
+    let outcome = run(driver_js().await, "node first.js", "SELECT group_concat(n) FROM accounts").await;
+    assert_eq!(outcome, ("ok".into(), "-10,10".into()));
+}
+
+#[tokio::test]
+async fn it_keeps_its_promises_through_refusals_and_lost_requests() {
+    let (mut program, cluster) = (command(driver_js().await, "node driver.js"), start(&[]).await);
+    let api = cluster.api();
+    api.import("shop", sqlite_file(SCHEMA)).await.unwrap();
+    program.env("DATABASE_URL", api.database("shop").url()).env("DATABASE_TOKEN", &api.token);
+    assert!(succeeds(&mut program).await.contains("pass 11"));
+}
+
+#[tokio::test]
+async fn better_auth_runs_on_it_through_kysely() {
+    let outcome =
+        run(driver_js().await, "node frameworks.js better-auth", "SELECT count(*) FROM member").await;
+    assert_eq!(outcome, ("ok".into(), 1.into()));
+}
+
+#[tokio::test]
+async fn payload_runs_on_it() {
+    // Payload needs Node.js 22, as Mastra does. It would ask about tables that it doesn't know, so it starts with none.
+    let line = format!("{}/.node/bin/node frameworks.js payload", install("vectors").await.display());
+    let (mut program, cluster) = (command(driver_js().await, &line), start(&[]).await);
+    let site = cluster.api().create("site").await;
+    succeeds(program.env("DATABASE_URL", site.url()).env("DATABASE_TOKEN", cluster.api().token)).await;
+    assert_eq!(site.rows("SELECT title, word FROM posts, posts_tags").await, json!([["first", "rope"]]));
+}
