@@ -2,7 +2,7 @@
 //!
 //! Every wait, for a page, the write lock or the log, is a future's, so none blocks a thread.
 //!
-//! The modules form layers. Each imports only from the rows below its own, and `tests/layers.rs` checks that by this table.
+//! The modules form layers. Each imports only from the rows below its own, and `checks/layers` checks that by this table.
 //!
 //! | modules | job | shared by all databases |
 //! | --- | --- | --- |
