@@ -39,6 +39,8 @@ pub struct Caller {
     pub is_surely_direct: bool,
     /// The `fetch` of Node, Bun, Deno, a Cloudflare Worker or a browser sent it.
     pub is_fetch: bool,
+    /// It comes straight from a client that keeps its connection for as long as its transaction.
+    pub owns_connection: bool,
 }
 
 /// What a gateway knows of its own addresses.
@@ -69,10 +71,14 @@ impl Caller {
         mut names: impl Iterator<Item = &'b str>,
     ) -> (Dialect, Self) {
         let is_proxied = PROXY_HEADERS.into_iter().any(|name| header(name).is_some());
-        if header("x-libsql-client-version").is_some() {
+        if let Some(client) = header("x-libsql-client-version") {
             let is_rewritten = names.next().is_some_and(|first| first.eq_ignore_ascii_case("host"));
             let is_direct = !is_proxied && !is_rewritten && header("connection").is_none();
-            return (Dialect::Libsql, Self { is_direct, ..Self::default() });
+            let is_ours = client.starts_with(b"tidewell-");
+            // JavaScript's `fetch` shares its connections among streams, and closes them as it likes.
+            let owns_connection = is_direct && (!is_ours || client.starts_with(b"tidewell-py"));
+            let dialect = if is_ours { Dialect::Plain } else { Dialect::Libsql };
+            return (dialect, Self { is_direct, owns_connection, ..Self::default() });
         }
         let [host_at, length_at, type_at, connection_at, encoding_at, agent_at] = places(names);
         // nginx adds no header of a proxy's. It writes those that it is told to set, its own, and then the client's.
@@ -100,7 +106,7 @@ impl Caller {
         let is_fetch = header("sec-fetch-mode").or_else(|| header("cf-worker")).is_some()
             || is_agent(b"Bun/")
             || is_agent(b"Deno");
-        (dialect, Self { host, is_forwarded, is_direct, is_surely_direct, is_fetch })
+        (dialect, Self { host, is_forwarded, is_direct, is_surely_direct, is_fetch, owns_connection: false })
     }
 
     /// The gateway's URL, for this client.
@@ -199,6 +205,19 @@ mod tests {
             |name: &str| headers.iter().find(|it| it.0.eq_ignore_ascii_case(name)).map(|it| it.1.as_bytes());
         let (_, caller) = Caller::of(header, headers.iter().map(|it| it.0));
         caller.root(Whereabouts { port: 7070, has_tls, public_url, domain: Some("apps.example") })
+    }
+
+    #[test]
+    fn tidewells_own_drivers_have_no_habits() {
+        for (client, dialect, owns_connection) in [
+            ("tidewell-py-0.4.0", Dialect::Plain, true),
+            ("tidewell-js-0.4.0", Dialect::Plain, false),
+            ("libsql-remote-0.10.0", Dialect::Libsql, true),
+        ] {
+            let header = |name| (name == "x-libsql-client-version").then_some(client.as_bytes());
+            let (found, caller) = Caller::of(header, ["x-libsql-client-version", "host"].into_iter());
+            assert_eq!((found, caller.owns_connection), (dialect, owns_connection), "{client}");
+        }
     }
 
     #[test]

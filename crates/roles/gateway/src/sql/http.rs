@@ -13,8 +13,8 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use hyper::body::Incoming;
 use tidewell_core::Position;
 use tidewell_core::activity::RequestId;
+use tidewell_hrana::Manner;
 use tidewell_hrana::push::seems_a_push;
-use tidewell_hrana::{Dialect, Manner};
 use tidewell_wire::compute;
 use tidewell_wire::version::Version;
 use tokio::time::timeout;
@@ -253,10 +253,7 @@ pub async fn relay(
     };
     if let Ok(Some(root)) = root {
         mark::direct(gateway, address, (&root, to.name), &mut answer);
-    } else if manner.dialect == Dialect::Libsql
-        && address.caller.is_direct
-        && gateway.options.public_url.is_none()
-    {
+    } else if address.caller.owns_connection && gateway.options.public_url.is_none() {
         caller::watch(gateway, place, to, endpoint, &answer);
     }
     Ok(answer)
