@@ -93,7 +93,6 @@ pub async fn import(
     Ok(Imported { head, page_size, notes })
 }
 
-/// Queries, dumps and local copies get an R-Tree's nodes as they are stored.
 async fn erase_deleted_places(spool: &Arc<Spool>, temp_dir: &Path) -> Result<(), Error> {
     let (spool, temp_dir) = (spool.clone(), temp_dir.to_owned());
     run_sql(async move {

@@ -22,8 +22,8 @@ use tokio::runtime::Handle;
 pub use export::{Export, check, export};
 use file::Doubts;
 pub use file::{
-    LIBSQLS_VECTOR_TABLE, ReadPages, Tables, VECTOR_INDEX_MARK, Verified, content_option, note_reader,
-    take_reader,
+    LIBSQLS_VECTOR_TABLE, ReadPages, Tables, VECTOR_INDEX_MARK, Verified, content_option, misread_column,
+    misread_column_in_spool, note_reader, take_reader,
 };
 pub use import::{Imported, InWalMode, import};
 pub use local_copy::LocalCopy;

@@ -2,14 +2,16 @@
 //!
 //! The copy is in WAL mode. Its free space is zeroed, and so are the samples that `ANALYZE` has taken, which outlive their
 //! rows. A page is sent again only when it must be, so its look depends on nothing but its own bytes and on whether it is
-//! free or holds samples.
+//! free, or holds samples or an R-Tree's nodes.
 
 use bytes::Bytes;
 use roaring::RoaringBitmap;
 use tidewell_core::Position;
 use tidewell_engine::{Digits, VectorIndex};
 
-use crate::file::{Extent, Header, ReadPages, Tables, TreePage, empty_database, normalize};
+use crate::file::{
+    Extent, Header, NodePages, RTrees, ReadPages, SchemaRow, Tables, TreePage, empty_database, normalize,
+};
 
 /// From this many pages on, an overflow page can begin with the same byte as an index's interior page.
 const AMBIGUOUS_FROM_PAGES: u32 = 2 << 24;
@@ -22,6 +24,7 @@ pub struct LocalCopy {
     trunks: RoaringBitmap,
     free: RoaringBitmap,
     samples: Extent,
+    nodes: NodePages,
     /// The pages of `sqlite_stat1`.
     pub statistics: RoaringBitmap,
     /// Something in the schema that only SQLite's own engine can load, in words.
@@ -39,7 +42,8 @@ impl LocalCopy {
     /// Reads the schema, the statistics and the list of free pages.
     pub async fn at<R: ReadPages>(position: Position, tables: Tables<R>) -> Result<Self, R::Error> {
         let (mut samples, mut statistics, mut speciality) = (Vec::new(), Vec::new(), None);
-        let schema = tables.schema(|row| match (&*row.kind, &*row.name) {
+        let mut r_trees = RTrees::default();
+        let mut note = |row: SchemaRow| match (&*row.kind, &*row.name) {
             ("table", "sqlite_stat1") => statistics.push(row.root),
             ("table", "sqlite_stat2" | "sqlite_stat3" | "sqlite_stat4") => samples.push(row.root),
             ("table", name) if row.root == 0 => speciality = Some(format!("the virtual table {name:.100}")),
@@ -47,8 +51,13 @@ impl LocalCopy {
                 speciality = Some(format!("the index {name:.100}, on libsql_vector_idx"));
             }
             _ => {}
+        };
+        let schema = tables.schema(|row| {
+            r_trees.note(&row);
+            note(row);
         });
         schema.await?;
+        let nodes = r_trees.find(&tables).await?;
         let (samples, statistics) =
             (tables.records(samples, |_| {}).await?, tables.records(statistics, |_| {}).await?);
         let (statistics, page_count) = (statistics.tree | statistics.overflow, tables.page_count);
@@ -61,7 +70,7 @@ impl LocalCopy {
             free.extend(words.skip(1));
         }
         let (header, free) = (tables.header, free | &trunks);
-        Ok(Self { header, position, page_count, free, trunks, samples, statistics, speciality })
+        Ok(Self { header, position, page_count, free, trunks, samples, nodes, statistics, speciality })
     }
 
     /// The pages that have come into use or gone out of it since `earlier`, or have become or ceased to be trunks or
@@ -87,6 +96,7 @@ impl LocalCopy {
         if self.samples.tree.contains(number) {
             TreePage::blank(number, page);
         }
+        self.nodes.hide_ends(number, page);
         if number == 1 {
             normalize(page, self.page_count);
             mark_as_wal(page);

@@ -1,5 +1,6 @@
 //! The promises for a local copy, in both protocols. `clients::sync` has the published clients.
 
+mod added_columns;
 mod partial;
 mod rights;
 mod stops;

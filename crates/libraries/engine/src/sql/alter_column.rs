@@ -110,6 +110,11 @@ impl<'a> Definition<'a> {
         words.next().map_or("", |first| &self.text[first.start..words.last().unwrap_or(first).end()])
     }
 
+    /// Whether a row holds its value, which is so unless it is generated on each read.
+    pub fn is_stored(&self) -> bool {
+        !self.terms().any(|term| term.is("AS")) || self.terms().any(|term| term.is("STORED"))
+    }
+
     /// What follows each `keyword` outside parentheses: one term, with its sign or its parentheses.
     pub fn expressions(&self, keyword: &str) -> impl Iterator<Item = &'a str> {
         self.terms().zip(self.terms().skip(1)).filter(|(word, _)| word.is(keyword)).map(|(_, term)| term.text)

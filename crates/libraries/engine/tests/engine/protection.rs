@@ -167,9 +167,8 @@ async fn an_r_trees_node_keeps_no_deleted_place() {
     assert_eq!(db.stream().ok(left).await, "0|1|ok");
 }
 
-/// An open bug. Releases before 0.3.0 left a deleted cell's bytes behind a node's last cell.
+/// Releases before 0.3.0 left a deleted cell's bytes behind a node's last cell.
 #[tokio::test]
-#[should_panic(expected = "the deleted place shows")]
 async fn an_r_trees_node_shows_no_place_that_an_earlier_release_deleted() {
     let db = TestDb::new(
         "CREATE VIRTUAL TABLE places USING rtree (id, low, high); INSERT INTO places VALUES (0x6c6976696e676964, 1, 2)",
@@ -181,6 +180,13 @@ async fn an_r_trees_node_shows_no_place_that_an_earlier_release_deleted() {
     db.storage.load(&file.into());
     let left = db.stream().ok("SELECT instr(data, CAST('secretid' AS BLOB)) FROM places_node").await;
     assert_eq!(left, "0", "the deleted place shows");
+    let mut stream = db.stream();
+    stream.script("CREATE TABLE copy (nodeno INTEGER PRIMARY KEY, data); INSERT INTO copy SELECT * FROM places_node").await;
+    let shown = "SELECT instr(copy.data, CAST('secretid' AS BLOB)), hex(substr(copy.data, 13, 12)),
+        length(copy.data) = length(places_node.data), rtreecheck('places') FROM copy, places_node";
+    assert_eq!(stream.ok(shown).await, "0|3F8000004000000000000000|1|ok");
+    stream.ok("VACUUM").await;
+    assert_eq!(stream.ok(shown).await, "0|3F8000004000000000000000|1|ok");
 }
 
 #[tokio::test]

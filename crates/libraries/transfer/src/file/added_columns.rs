@@ -2,7 +2,7 @@
 //!
 //! A row that is older than an `ADD COLUMN` holds no value for the column, and [versions differ](Implied) in what they make
 //! of a few defaults. So an import writes its source's value into such rows. It then writes ours into the rest, for
-//! replicas, and so does an export.
+//! replicas, and so does an export. Where rows still lack such a value, no replica may start.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -42,6 +42,40 @@ impl ReadPages for &Spool {
     }
 }
 
+/// A table and its column that an embedded replica would read otherwise in some rows, since they hold no value for it.
+pub async fn misread_column<R: ReadPages>(
+    pages: R,
+    page_count: u32,
+) -> Result<Option<[String; 2]>, R::Error> {
+    let (pages, mut doubtful) = (Tables::open(pages, page_count).await?, Vec::new());
+    let note = |row: SchemaRow| {
+        if row.kind == "table"
+            && row.root != 0
+            && let Some(column) = Implied::last_in_doubt(&row.sql)
+        {
+            doubtful.push((row.name, row.root, column));
+        }
+    };
+    pages.schema(note).await?;
+    for (table, root, (column, place)) in doubtful {
+        let mut is_lacking = false;
+        pages.records(vec![root], |record| is_lacking |= fields_in(record) <= place).await?;
+        if is_lacking {
+            return Ok(Some([table, column]));
+        }
+    }
+    Ok(None)
+}
+
+/// The same for a whole database in a spool.
+pub async fn misread_column_in_spool(spool: Arc<Spool>) -> Result<Option<[String; 2]>, Error> {
+    crate::run_sql(async move { misread_column(&*spool, spool.page_count()).await }).await
+}
+
+fn fields_in(record: &[u8]) -> usize {
+    tidewell_engine::fields(record).map_or(usize::MAX, |(_, fields)| fields.count())
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum OwnValues {
     NoneLacking,
@@ -75,7 +109,7 @@ pub async fn store_added_columns(spool: Arc<Spool>, reader: Reader, temp_dir: &P
     for (table, (columns, defaults_bytes)) in tables.iter().zip(columns).filter(|(_, it)| !it.0.is_empty()) {
         let (mut fewest, mut lacking_bytes) = (usize::MAX, 0u64);
         let count = |record: &[u8]| {
-            let held = tidewell_engine::fields(record).map_or(usize::MAX, |(_, fields)| fields.count());
+            let held = fields_in(record);
             fewest = fewest.min(held);
             lacking_bytes = lacking_bytes.saturating_add(defaults_bytes.get(held).copied().unwrap_or(0));
         };
@@ -134,7 +168,7 @@ fn in_doubt(
     table: &SchemaRow,
     reader: Reader,
 ) -> rusqlite::Result<(Vec<Column>, Vec<u64>)> {
-    let is_strict = tokens(&table.sql).fold(false, |so_far, it| !it.is(")") && (so_far || it.is("STRICT")));
+    let is_strict = Implied::is_strict(&table.sql);
     let (mut columns, mut defaults_bytes) = (Vec::new(), Vec::new());
     blank.pragma(None, "table_xinfo", &table.name, |row| {
         let text = |at| row.get_ref(at).map(|it| String::from_utf8_lossy(it.as_bytes().unwrap_or_default()));

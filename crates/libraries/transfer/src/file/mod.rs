@@ -9,6 +9,7 @@ mod evaluate;
 mod header;
 mod index;
 mod leftovers;
+mod r_trees;
 mod record;
 mod remnants;
 mod schema;
@@ -18,10 +19,13 @@ mod tree_page;
 mod vector;
 mod verify;
 
-pub use added_columns::{OwnValues, Reader, store_added_columns, store_own_values};
+pub use added_columns::{
+    OwnValues, Reader, misread_column, misread_column_in_spool, store_added_columns, store_own_values,
+};
 pub use evaluate::{Doubts, evaluate};
 pub use header::{HEADER_BYTES, Header, empty_database, normalize, note_reader, take_reader};
 pub use leftovers::Leftovers;
+pub use r_trees::{NodePages, RTrees};
 pub use remnants::{content_option, is_r_tree, may_have_remnants, remove_remnants};
 pub use schema::{SchemaRow, with_schema};
 pub use tables::{Extent, ReadPages, Tables};

@@ -87,29 +87,10 @@ pub async fn remove_remnants(spool: Arc<Spool>, schema: &[SchemaRow], temp_dir: 
     })
 }
 
-/// Zeroes each node past its last cell. Its third and fourth bytes count the cells, each an id and its coordinates.
+/// The engine reads each node as zeroes past its last cell, and writes no page that would stay the same.
 async fn erase_cells(database: &Database, tree: &SchemaRow) -> Result<(), hrana::Error> {
-    let (nodes, mut columns) = (quoted(&format!("{}_node", tree.name)), [0usize; 2]);
-    for (suffix, count) in ["", "_rowid"].iter().zip(&mut columns) {
-        let list = format!("PRAGMA table_info({})", quoted(&format!("{}{suffix}", tree.name)));
-        spooled::run(database, &[&list], Access::ReadOnly, |_| *count += 1).await?;
-    }
-    // Both have the auxiliary columns: one beside the id and the coordinates, and the other beside two of its own.
-    let cell_bytes = 8 + 4 * (columns[0] + 1).saturating_sub(columns[1]);
-    let (counts, mut updates) = (format!("SELECT DISTINCT hex(substr(data, 3, 2)) FROM {nodes}"), Vec::new());
-    let plan = |row: Vec<Value>| {
-        let count = row[0].as_text().unwrap_or_default();
-        updates.extend(usize::from_str_radix(count, 16).ok().map(|cells| {
-            let used = 4 + cells * cell_bytes;
-            let erased = format!("unhex(hex(substr(data, 1, {used})) || hex(zeroblob(length(data) - {used})))");
-            format!("UPDATE {nodes} SET data = {erased} WHERE substr(data, 3, 2) = x'{count}' AND data != {erased}")
-        }));
-    };
-    spooled::run(database, &[&counts], Access::ReadOnly, plan).await?;
-    for update in updates {
-        spooled::run(database, &[&update], Access::ReadWrite, drop).await?;
-    }
-    Ok(())
+    let update = format!("UPDATE {} SET data = data", quoted(&format!("{}_node", tree.name)));
+    spooled::run(database, &[&update], Access::ReadWrite, drop).await
 }
 
 async fn merge(database: &Database, index: &SchemaRow) -> Result<(), hrana::Error> {

@@ -20,6 +20,15 @@ pub trait ReadPages: Sync {
     fn read(&self, pages: Vec<PageNo>) -> impl Future<Output = Result<Vec<Bytes>, Self::Error>> + Send;
 }
 
+/// All of a database's pages, in order.
+impl ReadPages for &[Bytes] {
+    type Error = Error;
+
+    async fn read(&self, pages: Vec<PageNo>) -> Result<Vec<Bytes>, Error> {
+        Ok(pages.into_iter().map(|page| self[page.0 as usize - 1].clone()).collect())
+    }
+}
+
 pub struct Tables<R> {
     pages: R,
     pub(crate) header: Header,
@@ -62,6 +71,28 @@ impl<R: ReadPages> Tables<R> {
             }
         };
         self.records(roots, parse).await.map(drop)
+    }
+
+    /// The leaves of the tree with this root. All lie at one depth, so only the first is read.
+    pub(crate) async fn leaves(&self, root: u32) -> Result<RoaringBitmap, R::Error> {
+        let (mut level, mut seen, usable) = (vec![root], RoaringBitmap::new(), self.header.usable_bytes);
+        let children = |number, image: &[u8]| {
+            let Ok(page) = TreePage::parse(number, &image[..usable]) else { return Vec::new() };
+            page.cells.iter().filter_map(|cell| cell.child).chain(page.last_child).collect()
+        };
+        loop {
+            level.retain(|page| (1..=self.page_count).contains(page) && seen.insert(*page));
+            let Some((&first, rest)) = level.split_first() else { return Ok(RoaringBitmap::new()) };
+            let mut next = children(first, &self.page(first).await?);
+            if next.is_empty() {
+                return Ok(level.into_iter().collect());
+            }
+            for numbers in rest.chunks(PAGES_AT_ONCE) {
+                let images = self.pages.read(numbers.iter().copied().map(PageNo).collect()).await?;
+                next.extend(numbers.iter().zip(&images).flat_map(|(number, image)| children(*number, image)));
+            }
+            level = next;
+        }
     }
 
     /// Visits each record of the tables with these roots, in the order of their rowids.

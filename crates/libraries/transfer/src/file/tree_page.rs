@@ -91,13 +91,18 @@ impl<'a> TreePage<'a> {
 
     /// Zeroes the values in a table's records, and leaves their types and lengths.
     pub fn blank(number: u32, bytes: &mut [u8]) {
+        Self::cut_records(number, bytes, |record| Some(fields(record)?.0));
+    }
+
+    /// Zeroes each record past the number of bytes that `kept` gives for its part on this page.
+    pub fn cut_records(number: u32, bytes: &mut [u8], kept: impl Fn(&[u8]) -> Option<usize>) {
         let Ok(page) = TreePage::parse(number, bytes) else { return };
-        let values = page.cells.iter().filter_map(|cell| {
+        let ends = page.cells.iter().filter_map(|cell| {
             let local = cell.payload.as_ref()?.local;
             let start = local.as_ptr().addr() - bytes.as_ptr().addr();
-            Some(start + fields(local)?.0..start + local.len())
+            Some(start + kept(local)?.min(local.len())..start + local.len())
         });
-        Vec::from_iter(values).into_iter().for_each(|values| bytes[values].fill(0));
+        Vec::from_iter(ends).into_iter().for_each(|end| bytes[end].fill(0));
     }
 }
 

@@ -229,3 +229,38 @@ async fn an_import_stores_no_place_that_an_r_tree_had_deleted() {
     let has = |file: &[u8], id| file.windows(8).any(|bytes| bytes == id);
     assert!(has(&file, b"secretid") && has(&stored, b"livingid") && !has(&stored, b"secretid"));
 }
+
+/// Plain SQLite leaves the cells, as releases before 0.3.0 did.
+#[tokio::test]
+async fn a_local_copy_gets_no_place_that_an_r_tree_still_stores() {
+    let secret = i64::from_be_bytes(*b"secretid");
+    for (columns, rows) in [
+        ("rtree (id, a, b, c, d)", 3),
+        ("RTREE_I32 (id INT,, a DECIMAL(1, 2), \"b\", +c, +d)", 3000),
+        ("rtree (id, a, b, c, d)", 60_000),
+    ] {
+        let script = format!(
+            "CREATE VIRTUAL TABLE Places USING {columns};
+            WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT {rows})
+            INSERT INTO places SELECT iif(i % 3, i, {secret} + i), i, i + 1, i % 7, 9 FROM n;
+            DELETE FROM places WHERE id > {rows}"
+        );
+        let file = build("", &script);
+        let stored = Vec::from_iter(file.chunks(4096).map(bytes::Bytes::copy_from_slice));
+        let tables = tidewell_transfer::Tables::open(&stored[..], stored.len() as u32).await.unwrap();
+        let (copy, mut sent) =
+            (tidewell_transfer::LocalCopy::at(Position(1), tables).await.unwrap(), file.clone());
+        sent.chunks_mut(4096).zip(1..).for_each(|(page, number)| copy.present(number, page));
+        let dir = tempfile::tempdir().unwrap();
+        let read = |name: &str, file: &[u8]| {
+            std::fs::write(dir.path().join(name), file).unwrap();
+            let query =
+                "SELECT (SELECT count(*) FROM places_node WHERE instr(data, CAST('secre' AS BLOB))) > 0,
+                rtreecheck('Places'), sum(id + a + b + c + d) FROM places";
+            let values = |row: &rusqlite::Row| <(bool, String, f64)>::try_from(row);
+            Connection::open(dir.path().join(name)).unwrap().query_row(query, [], values).unwrap()
+        };
+        let (had_deleted, _, sum) = read("stored", &file);
+        assert_eq!((had_deleted, read("sent", &sent)), (true, (false, "ok".into(), sum)), "{columns}");
+    }
+}

@@ -15,11 +15,8 @@ pub struct DoubtfulDefault<'a>(AlterColumn<'a>);
 impl<'a> DoubtfulDefault<'a> {
     pub fn of(statement: &'a str) -> Option<Self> {
         let added = AlterColumn::parse_added(statement)?;
-        // The table may be strict. A key's `SET DEFAULT` can come before the default, or after it.
-        let declared_type = added.definition.declared_type();
-        let is_doubtful = |it| Implied::by(Implied::REPLICAS, declared_type, true, it) != Implied::AsHere;
-        let is_doubtful = added.definition.expressions("DEFAULT").any(is_doubtful);
-        is_doubtful.then_some(Self(added))
+        // The table may be strict.
+        Implied::differs_in_replicas(&added.definition, true).then_some(Self(added))
     }
 
     /// Whether the table is in the main database.

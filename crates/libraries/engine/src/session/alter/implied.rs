@@ -4,7 +4,7 @@
 //! was an integer beyond 32 bits, and a column without affinity counted as numeric. Before 3.44, `true` got none.
 
 use super::shape::Affinity;
-use crate::sql::tokens;
+use crate::sql::{Definition, tokens};
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Implied {
@@ -17,6 +17,27 @@ pub enum Implied {
 impl Implied {
     /// The oldest version that an embedded replica has.
     pub const REPLICAS: u32 = 3_044_000;
+
+    /// Whether a `CREATE TABLE` has that option.
+    pub fn is_strict(table: &str) -> bool {
+        tokens(table).fold(false, |so_far, it| !it.is(")") && (so_far || it.is("STRICT")))
+    }
+
+    /// Whether a replica would read the column otherwise in a row that lacks it.
+    pub(super) fn differs_in_replicas(column: &Definition, is_strict: bool) -> bool {
+        // A key's `SET DEFAULT` can come before the default, or after it.
+        let differs = |it| Self::by(Self::REPLICAS, column.declared_type(), is_strict, it) != Self::AsHere;
+        column.expressions("DEFAULT").any(differs)
+    }
+
+    /// The last such column of a `CREATE TABLE`, and how many of a record's fields come before it.
+    pub fn last_in_doubt(table: &str) -> Option<(String, usize)> {
+        let (is_strict, stored) =
+            (Self::is_strict(table), Definition::all_in(table).filter(Definition::is_stored));
+        let (column, place) =
+            stored.zip(0..).filter(|(it, _)| Self::differs_in_replicas(it, is_strict)).last()?;
+        Some((column.name(), place))
+    }
 
     /// `version` is as in a file's header.
     pub fn by(version: u32, declared_type: &str, is_strict: bool, default: &str) -> Self {

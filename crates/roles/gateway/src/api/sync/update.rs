@@ -13,11 +13,12 @@ use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use roaring::RoaringBitmap;
 use tidewell_core::{DatabaseId, PageNo, PageSize, Position, TeamId};
+use tidewell_engine::quoted;
 use tidewell_layer_format::Error;
 use tidewell_layer_reader::{Head, blocking};
 use tidewell_layer_writer::{Spool, to_spool};
 use tidewell_shares::{Permit, Shares};
-use tidewell_transfer::LocalCopy;
+use tidewell_transfer::{LocalCopy, misread_column, misread_column_in_spool};
 use tidewell_wire::compute::OUTSIDE_HISTORY;
 use tidewell_wire::row::{History, Row};
 use tokio::sync::OnceCell;
@@ -194,6 +195,17 @@ impl From<OwnFrames> for Bytes {
     }
 }
 
+/// For a replica's first file, which has every page.
+fn refuse_to_misread(found: Option<[String; 2]>) -> Result<()> {
+    let Some([table, column]) = found.map(|names| names.map(|it| quoted(&it))) else { return Ok(()) };
+    let why = format_args!(
+        "older rows of {table:.100} hold no value for its added column {column:.100}, and a replica's SQLite would read \
+         another default there than the server does. Run UPDATE {table:.100} SET {column:.100} = {column:.100} on the \
+         server first. That fires its triggers, and converts any value that doesn't fit its column's type"
+    );
+    Err(Failure::conflict("CONFLICT", why))
+}
+
 impl Gateway {
     async fn room_among(&self, shares: &Shares, row: &Row, pages: usize) -> Result<Permit> {
         let room = timeout(self.hold_time(), shares.of(TeamId::of(row.team.as_deref())).take(pages)).await;
@@ -276,6 +288,9 @@ impl Gateway {
             } else {
                 self.spool_some(&source, position, &pages).await?
             };
+            if layout == Layout::File {
+                refuse_to_misread(misread_column_in_spool(spool.clone()).await?)?;
+            }
             return Ok(Contents {
                 layout,
                 position,
@@ -289,6 +304,9 @@ impl Gateway {
         let room = self.room_among(held_pages, row, pages.len() as usize).await?;
         let numbers = Vec::from_iter(pages.iter().map(PageNo));
         let stored = source.read(position, numbers.clone()).await?;
+        if layout == Layout::File {
+            refuse_to_misread(misread_column(&stored[..], page_count).await?)?;
+        }
         let images = Images::Held(encoder.encode(&numbers, stored.into_iter().map(Ok))?);
         Ok(Contents { layout, position, page_count, pages, speciality, images, _room: Some(room) })
     }
