@@ -2,9 +2,10 @@
 
 use anyhow::Result;
 use rustix::process::{Resource, getrlimit};
-use tidewell_engine::{TREE_SHAPE, follow_route};
+use tidewell_engine::follow_route;
 use tidewell_executor::never_preempt;
 use tidewell_node::{NodeArgs, is_disk_fault, recover_from};
+use tidewell_sqlite_file::TREE_SHAPE;
 use tokio::signal::unix::{SignalKind, signal};
 
 /// A storm's worth of connections.

@@ -105,7 +105,7 @@ fn large_value(rng: &mut StdRng) -> String {
 #[test]
 fn every_function_keeps_to_the_limits_on_large_values() {
     let plain = rusqlite::Connection::open_in_memory().unwrap();
-    tidewell_engine::add_functions(&plain).unwrap();
+    tidewell_sql_functions::add_functions(&plain).unwrap();
     let mut list =
         plain.prepare("SELECT DISTINCT name, narg FROM pragma_function_list WHERE narg != 0").unwrap();
     let functions = list.query_map([], |row| Ok((row.get(0)?, <(String, i64)>::try_from(row)?))).unwrap();

@@ -66,7 +66,7 @@ pub fn check(input: &[u8]) {
 /// SQL may break a constraint or a virtual table, but never a b-tree.
 fn assert_sound_trees(file: &[u8]) {
     let mut plain = rusqlite::Connection::open_in_memory().unwrap();
-    tidewell_engine::add_functions(&plain).unwrap();
+    tidewell_sql_functions::add_functions(&plain).unwrap();
     plain.deserialize_read_exact("main", file, file.len(), true).unwrap();
     plain.prepare("SELECT 1 FROM sqlite_schema").expect("the schema loads");
     // Faults in the trees come first, under this heading.

@@ -5,9 +5,11 @@
 use std::sync::Arc;
 use std::time::Instant;
 
+use tidewell_budget::Config;
 use tidewell_core::PageSize;
-use tidewell_engine::{Access, Config, Database, MemoryStorage, SessionState};
+use tidewell_engine::{Access, Database, MemoryStorage};
 use tidewell_hrana::{Batch, Stmt, StreamRequest};
+use tidewell_sql_text::SessionState;
 
 const ROWS: i64 = 10_000;
 

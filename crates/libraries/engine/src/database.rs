@@ -6,14 +6,17 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewell_allocator::prefetch;
+use tidewell_budget::{Budget, Config, Reservation};
 use tidewell_core::Position;
+use tidewell_sql_text::SessionState;
 
-use crate::budget::{Budget, Reservation};
 use crate::follow::Follower;
-use crate::pool::Pool;
+use crate::monitor::Monitor;
+use crate::pool::{Pool, Spares};
 use crate::rowids::Rowids;
-use crate::session::{LoneCopy, Notes, Pushers};
-use crate::{Config, Counts, Monitor, Session, SessionState, Spares, Storage};
+use crate::session::{LoneCopy, Notes, Pushers, Session};
+use crate::storage::Storage;
+use crate::usage::Counts;
 
 /// One awake database. Cheap to make and to clone. Its `Storage` must not own it.
 #[derive(Clone)]

@@ -1,20 +1,24 @@
 //! The state that SQLite's callbacks reach.
 
 use std::cell::{Cell, RefCell};
+use std::ffi::c_int;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use tidewell_budget::{Config, fiber};
 use tidewell_hrana::{Error, code};
+use tidewell_sqlite::{Charge, File, Handle, Key, Outcome, SqliteError};
+use tidewell_sqlite_file::Digits;
+use tidewell_vector::Vector;
 
-use crate::Config;
-use crate::ffi::fiber;
 use crate::files::DatabaseFile;
 use crate::monitor::cancellation;
+use crate::policy::Policy;
 use crate::random::Random;
 use crate::rowids::Draw;
 use crate::session::Drops;
-use crate::sql::Policy;
+use crate::vector::top_k;
 
 /// A statement that has taken less is no runaway, so a suspend only delays it.
 const RESTART_CPU_MAX: Duration = Duration::from_millis(500);
@@ -85,5 +89,60 @@ impl Hooks {
                 false => Error::refusal(code::UNAVAILABLE, "the database is being suspended or moved", 100),
             }
         })
+    }
+}
+
+impl tidewell_sqlite::Hooks for Hooks {
+    fn with_file(&self, call: &mut dyn FnMut(&mut dyn File) -> Outcome) -> Outcome {
+        call(&mut *self.file.borrow_mut())
+    }
+
+    fn may_go_on(&self) -> bool {
+        self.may_go_on()
+    }
+
+    fn authorize(&self, action: c_int, [first, second, schema]: [Option<&[u8]>; 3]) -> c_int {
+        self.policy.authorize(action, first, second, schema)
+    }
+
+    fn wants_small_cache(&self) -> bool {
+        self.file.borrow().budget.wants_small_caches()
+    }
+
+    fn digits(&self) -> Digits {
+        self.file.borrow().digits
+    }
+
+    fn position(&self) -> i64 {
+        self.file.borrow_mut().observe().0 as i64
+    }
+
+    fn data_version(&self) -> i64 {
+        self.file.borrow_mut().data_version()
+    }
+
+    fn fill_randomly(&self, bytes: &mut [u8]) {
+        self.random.borrow().fill(bytes);
+    }
+
+    fn rowid_for(&self, row: i64) -> Option<i64> {
+        self.draw.borrow_mut().as_mut()?.rowid_for(row)
+    }
+
+    fn note_given_rowid(&self, rowid: &dyn Fn() -> i64) {
+        if let Some(draw) = &mut *self.draw.borrow_mut() {
+            draw.note_given(rowid());
+        }
+    }
+
+    fn nearest(
+        &self,
+        handle: &Handle,
+        index: &str,
+        query: &Vector<'_>,
+        count: usize,
+        charge: &mut Charge,
+    ) -> Result<Vec<Key>, SqliteError> {
+        top_k(handle, index, query, count, charge)
     }
 }

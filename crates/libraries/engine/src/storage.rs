@@ -10,7 +10,7 @@ use futures::future::BoxFuture;
 use tidewell_core::{PageNo, PageSize, Position, ReadClass};
 use tidewell_hrana::Error;
 
-use crate::Commit;
+use crate::files::Commit;
 
 pub trait Storage: Send + Sync {
     fn page_size(&self) -> PageSize;
@@ -92,7 +92,7 @@ pub trait Snapshot: Send + Sync {
     /// should join the fetch that is under way.
     fn prefetch(&self, pages: &[PageNo]);
 
-    /// Starts to fetch one page, with any that [`crate::follow_route`] leads to from it. A `read` in the same class
+    /// Starts to fetch one page, with any that [`crate::prefetch::follow_route`] leads to from it. A `read` in the same class
     /// should join that fetch.
     fn fetch_along(&self, _page: PageNo, _class: ReadClass, _route: Bytes) {}
 
@@ -118,6 +118,6 @@ pub trait WriteLock: Send {
     }
 
     /// Publishes a transaction at the next position, releases the lock and gives the snapshot at that position.
-    /// It need not wait for durability: the host holds back the answer until [`crate::Report::seen`] is durable.
+    /// It need not wait for durability: the host holds back the answer until [`crate::session::Report::seen`] is durable.
     fn commit(self: Box<Self>, commit: Commit) -> BoxFuture<'static, Result<Arc<dyn Snapshot>, Error>>;
 }

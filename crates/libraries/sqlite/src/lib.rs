@@ -1,61 +1,44 @@
-//! [SQLite](https://sqlite.org), which is in the public domain, with the patches in `patches/`.
+//! SQLite, patched, behind a safe interface. No pointer of SQLite's leaves this crate.
 //!
-//! A program that uses this crate gets the patched SQLite in place of the one that `libsqlite3-sys` builds, through
-//! `rusqlite` too. A patch does nothing until one of these calls asks for it, so any other connection is plain SQLite,
-//! and tests can compare the two. Each patch begins with its reason.
+//! A [`Handle`] is a connection whose main file, limits and permissions come from its [`Hooks`]. Its memory is charged to the
+//! budget of the fiber that it runs on. A *local* connection is one of `rusqlite`'s, on an ordinary file.
 //!
-//! Every call needs an open connection, or a live statement, that no other thread is using.
+//! Connections are opened without mutexes and move between threads. That is sound only because a connection, its
+//! statements and its hooks have one owner, and travel together. A caller must never use them from two threads at once.
+//!
+//! Each module imports only from the rows below its own, and a test checks that by this table.
+//!
+//! | modules | job |
+//! | --- | --- |
+//! | `functions` | the SQL functions and tables that need the C interface, and the safe way to write others |
+//! | `connection` | connections, statements and the VFS |
+//! | `allocator`, `digits`, `held`, `memory` | SQLite's memory and its text for reals, and the engine's own memory |
+//! | `codes`, `crash`, `patches`, `reals` | errors, blame for a crash, the patches' calls, and arithmetic for old digits |
+//! | `raw` | reads C's strings and buffers |
 #![allow(unsafe_code)]
 
-use std::ffi::{c_char, c_int, c_void};
+mod allocator;
+mod codes;
+mod connection;
+pub mod crash;
+mod digits;
+mod functions;
+mod held;
+mod memory;
+mod patches;
+mod raw;
+mod reals;
 
-use libsqlite3_sys::{sqlite3, sqlite3_context, sqlite3_stmt};
-
-/// Takes a positive, finite real. Gives its first 18 or 19 digits, and the power of ten by which to multiply them.
-pub type Scale = extern "C" fn(real: f64, power: &mut c_int) -> u64;
-
-/// Takes positive digits, and the power of ten by which to multiply them. Gives the real, which may be infinite.
-pub type Read = extern "C" fn(digits: u64, power: c_int) -> f64;
-
-/// Takes the pattern's bytes times the text's. Gives 0 after it has given the call an error.
-pub type MayMatch = unsafe extern "C" fn(context: *mut sqlite3_context, work: u64) -> c_int;
-
-/// Takes its own argument, 0 for the main schema or 1 for the temporary one, and a table's name.
-pub type IsLeft = unsafe extern "C" fn(argument: *mut c_void, schema: c_int, parent: *const c_char) -> c_int;
-
-unsafe extern "C" {
-    pub fn tidewell_leave_keys(db: *mut sqlite3, is_left: Option<IsLeft>, argument: *mut c_void);
-    /// `why` is null, or lasts as long as the connection.
-    pub fn tidewell_refuse_actions(db: *mut sqlite3, why: *const c_char) -> c_int;
-
-    pub fn tidewell_allow_strings(db: *mut sqlite3, allows: c_int) -> c_int;
-
-    pub fn tidewell_is_stored_call(context: *mut sqlite3_context) -> c_int;
-
-    pub fn tidewell_fifteen_digits(db: *mut sqlite3, scale: Scale, read: Read);
-
-    pub fn tidewell_set_changes(db: *mut sqlite3, changes: i64, total_changes: i64);
-    pub fn tidewell_defers_keys(db: *mut sqlite3) -> c_int;
-    pub fn tidewell_defer_keys(db: *mut sqlite3);
-
-    pub fn tidewell_has_journal(statement: *mut sqlite3_stmt) -> c_int;
-    /// `choice` is 1 for a journal and 0 for none. -1 lets the next preparation decide again.
-    pub fn tidewell_choose_journal(statement: *mut sqlite3_stmt, choice: c_int);
-
-    pub fn tidewell_erase_cells(db: *mut sqlite3);
-
-    pub fn tidewell_spare_page_one(db: *mut sqlite3);
-
-    pub fn tidewell_run_actions(db: *mut sqlite3, runs: c_int);
-
-    pub fn tidewell_hide_samples(db: *mut sqlite3);
-
-    pub fn tidewell_keep_rowids(db: *mut sqlite3);
-
-    pub fn tidewell_guard_like(db: *mut sqlite3, may_match: MayMatch);
-
-    pub fn tidewell_limit_near(db: *mut sqlite3, phrases_max: c_int);
-
-    /// Applies once a transaction has changed this many old pages.
-    pub fn tidewell_split_in_two(db: *mut sqlite3, from_pages: c_int);
-}
+pub use codes::{SqliteError, failure, refusal};
+pub use connection::{
+    File, Handle, Hooks, Key, Nested, Outcome, RowChange, ScratchFile, Size, Statement, bind,
+    statement_unix_ms,
+};
+pub use digits::use_digits;
+pub use functions::{
+    Answer, Call, MoreFunctions, Registry, Scalar, VECTOR_INDEX_FUNCTION, create, has_module, prepare_hooked,
+    prepare_local, vector_of,
+};
+pub use held::Held;
+pub use memory::{CACHE_LINE_BYTES, Charge, preload};
+pub use raw::{lossy, sys};

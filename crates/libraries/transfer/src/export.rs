@@ -7,9 +7,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt};
 use tidewell_core::{DatabaseId, HeadRef, PageNo, Position};
-use tidewell_engine::Digits;
 use tidewell_layer_reader::{Head, Store};
 use tidewell_layer_writer::{Audit, Spool, to_spool};
+use tidewell_sqlite_file::Digits;
 
 use crate::file::{
     Leftovers, OwnValues, Pages, VectorIndexes, Verified, empty_database, may_have_remnants, normalize,

@@ -9,9 +9,9 @@ use std::sync::Arc;
 use bytes::{Bytes, BytesMut};
 use futures::{Stream, StreamExt};
 use tidewell_core::{DatabaseId, HeadRef, PageNo, PageSize};
-use tidewell_engine::{Digits, TREE_SHAPE};
 use tidewell_layer_reader::Store;
 use tidewell_layer_writer::{Import, Spool};
+use tidewell_sqlite_file::{Digits, TREE_SHAPE};
 use tokio::task::JoinSet;
 
 use crate::file::{

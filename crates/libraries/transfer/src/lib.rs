@@ -14,11 +14,6 @@ use std::path::Path;
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
-use tidewell_core::PageNo;
-use tidewell_engine::crash::carry_blame;
-use tidewell_layer_writer::Spool;
-use tokio::runtime::Handle;
-
 pub use export::{Export, check, export};
 use file::Doubts;
 pub use file::{
@@ -28,6 +23,10 @@ pub use file::{
 pub use import::{Imported, InWalMode, import};
 pub use local_copy::LocalCopy;
 pub use survey::survey;
+use tidewell_core::PageNo;
+use tidewell_layer_writer::Spool;
+use tidewell_sqlite::crash::carry_blame;
+use tokio::runtime::Handle;
 
 /// Spools are compressed and checked on this many threads at most, however many transfers are under way.
 const THREADS_MAX: usize = 8;

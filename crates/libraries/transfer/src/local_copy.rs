@@ -7,7 +7,8 @@
 use bytes::Bytes;
 use roaring::RoaringBitmap;
 use tidewell_core::Position;
-use tidewell_engine::{Digits, VectorIndex};
+use tidewell_engine::VectorIndex;
+use tidewell_sqlite_file::Digits;
 
 use crate::file::{
     Extent, Header, NodePages, RTrees, ReadPages, SchemaRow, Tables, TreePage, empty_database, normalize,

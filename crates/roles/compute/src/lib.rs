@@ -46,9 +46,9 @@ mod supervisor;
 
 use std::time::Duration;
 
-use tidewell_engine::crash;
 use tidewell_net::Router;
 use tidewell_node::{Node, NodeArgs};
+use tidewell_sqlite::crash;
 use tidewell_wire::catalog::Command;
 use tidewell_wire::fleet::Role;
 

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use tidewell_core::TeamId;
-use tidewell_engine::crash::blamed;
 use tidewell_net::Router;
+use tidewell_sqlite::crash::blamed;
 use tidewell_wire::Call;
 use tidewell_wire::activity::{KeepSlowRequest, ReadRunning, ReadSlowRequests, ReadStatements};
 use tidewell_wire::balance::{AskHeir, Bequeath, MovePrimary};

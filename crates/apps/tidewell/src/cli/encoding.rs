@@ -7,7 +7,7 @@
 //! That is known only at a dump's end. Its one transaction lets the strings be run until then.
 
 use anyhow::{Result, ensure};
-use tidewell_engine::tokens;
+use tidewell_sql_text::tokens;
 
 /// The first line of what sqlite3's `.recover` writes.
 pub const RECOVERY_OPENING: &str = ".dbconfig defensive off";

@@ -9,7 +9,7 @@ use indicatif::{HumanBytes, ProgressBar, ProgressFinish, ProgressStyle};
 use reqwest::Method;
 use serde_json::{Value, json};
 use tempfile::NamedTempFile;
-use tidewell_engine::Digits;
+use tidewell_sqlite_file::Digits;
 use tokio_util::io::ReaderStream;
 
 use super::db::Point;

@@ -13,7 +13,7 @@ use nix::fcntl::{FcntlArg, fcntl};
 use nix::libc;
 use rusqlite::backup::{Backup, StepResult};
 use rusqlite::{Connection, OpenFlags, ffi};
-use tidewell_engine::Digits;
+use tidewell_sqlite_file::Digits;
 
 pub const STANDARD_STREAM: &str = "-";
 pub const DATABASE_MAGIC: &[u8] = b"SQLite format 3\0";

@@ -9,7 +9,8 @@ use std::ops::Range;
 
 use anyhow::{Context, Result, bail, ensure};
 use encoding_rs_io::{DecodeReaderBytes, DecodeReaderBytesBuilder};
-use tidewell_engine::{Digits, comment_refusal};
+use tidewell_sql_text::comment_refusal;
+use tidewell_sqlite_file::Digits;
 
 use super::encoding::{StoredBytes, is_marked_utf16};
 use super::literal;

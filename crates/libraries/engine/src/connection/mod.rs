@@ -15,16 +15,16 @@ use std::sync::atomic::Ordering::Relaxed;
 use programs::Programs;
 pub(crate) use programs::{Effects, Prepared};
 use settings::Settings;
+use tidewell_budget::{Budget, fiber};
 use tidewell_hrana::{Error, code};
+use tidewell_sqlite::{Handle, SqliteError, Statement, sys};
 
-use crate::budget::Budget;
-use crate::ffi::{Handle, SqliteError, Statement, fiber, sys};
 use crate::files::DatabaseFile;
 use crate::hooks::Hooks;
+use crate::policy::Mode;
 use crate::pool::{Role, Source};
 use crate::rowids::Plans;
 use crate::session::stale;
-use crate::sql::Mode;
 
 /// What an idle connection may keep of SQLite's page cache. The host's shared cache has the pages anyway.
 const IDLE_PAGE_CACHE_BYTES_MAX: usize = 128 << 10;
@@ -78,7 +78,8 @@ impl Connection {
         };
         connection.hooks().start_clock();
         connection.hooks().policy.mode.set(Mode::Trusted);
-        connection.handle().add_functions().map_err(|error| connection.explain(error))?;
+        tidewell_sqlite::prepare_hooked(connection.handle(), tidewell_sql_functions::register)
+            .map_err(|error| connection.explain(error))?;
         connection.hooks().policy.mode.set(Mode::User);
         connection.load_schema()?;
         // This is SQLite's default. An imported file's header can ask for any amount.
@@ -133,7 +134,7 @@ impl Connection {
     }
 
     pub fn hooks(&self) -> &Hooks {
-        &self.handle().hooks
+        self.handle().hooks()
     }
 
     /// It must be dropped before SQLite is called again.

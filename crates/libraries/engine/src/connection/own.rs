@@ -1,13 +1,11 @@
 //! The engine's own statements, which run on a stream's connection and must not show in its answers.
 
 use tidewell_hrana::{Error, Value, code};
+use tidewell_sql_text::{self as sql, Counters};
+use tidewell_sqlite::{Charge, Held, SqliteError, Statement, sys};
 
 use super::Connection;
-use crate::budget::Held;
-use crate::ffi::vector::Charge;
-use crate::ffi::{SqliteError, Statement, sys};
-use crate::sql::{self, Mode};
-use crate::state::Counters;
+use crate::policy::Mode;
 
 /// What merely running a statement can change, even one that fails or only reads.
 #[derive(Clone, Copy)]

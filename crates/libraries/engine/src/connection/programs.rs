@@ -7,12 +7,13 @@
 use std::collections::BTreeSet;
 
 use tidewell_hrana::{Error, Stmt, Value};
+use tidewell_sql_text::optimizers::{self, Reach};
+use tidewell_sql_text::{self as sql, Kind, pragmas};
+use tidewell_sqlite::{SqliteError, Statement};
 
 use super::Connection;
-use crate::ffi::{SqliteError, Statement};
+use crate::policy::Write;
 use crate::prefetch::{Lookups, Routes};
-use crate::sql::optimizers::{self, Reach};
-use crate::sql::{self, Kind, Write, pragmas};
 
 const CACHED_STATEMENTS_MAX: usize = 32;
 const CACHED_SQL_BYTES_MAX: usize = 4096;
@@ -84,7 +85,8 @@ impl Connection {
 
     pub fn allow(&mut self, effects: Effects) {
         self.forget_programs();
-        self.handle().set_flag(crate::ffi::sys::SQLITE_DBCONFIG_ENABLE_TRIGGER, effects != Effects::None);
+        self.handle()
+            .set_flag(tidewell_sqlite::sys::SQLITE_DBCONFIG_ENABLE_TRIGGER, effects != Effects::None);
         self.handle().run_actions(effects == Effects::TriggersAndActions);
     }
 

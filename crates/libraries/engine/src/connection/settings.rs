@@ -4,11 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
 use tidewell_hrana::Error;
+use tidewell_sql_text::{SessionState, pragmas};
+use tidewell_sqlite::sys;
 
 use super::Connection;
-use crate::SessionState;
-use crate::ffi::sys;
-use crate::sql::pragmas;
 
 #[derive(Default)]
 pub(super) struct Settings {

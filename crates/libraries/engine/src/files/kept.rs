@@ -4,17 +4,15 @@
 //! another only if every commit between them has reported its pages, and none has named this one. Any other change, such
 //! as a restore, leaves a gap in those reports. Then the host is asked, as it is if the file fails.
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use roaring::RoaringBitmap;
+use tidewell_budget::{Budget, Changes};
 use tidewell_core::Position;
 
 use super::write_buffer::Spilled;
-use crate::budget::Budget;
-use crate::{Commit, Snapshot};
+use crate::storage::Snapshot;
 
 /// They may take one part in this many of a database's fixed allowance of temporary space.
 const SPILL_SHARE: u64 = 4;
@@ -29,46 +27,11 @@ pub(crate) struct KeptPages {
     changes: Arc<Mutex<Changes>>,
 }
 
-struct Changes {
-    pages: RoaringBitmap,
-    /// Every commit up to here has reported.
-    known_to: Position,
-    /// Reports that came ahead of an earlier one: each commit's position, by its base.
-    early: BTreeMap<Position, Position>,
-}
-
-/// The transactions of one database that keep pages.
-#[derive(Default)]
-pub(crate) struct Keepers(Mutex<Vec<Weak<Mutex<Changes>>>>);
-
-impl Keepers {
-    /// Due under the write lock. The result takes the commit's position, if it gets one.
-    pub(super) fn announce(&self, commit: &Commit) -> impl FnOnce(Position) + use<> {
-        let mut keepers = self.0.lock();
-        keepers.retain(|keeper| keeper.strong_count() > 0);
-        let (told, base) = (Vec::from_iter(keepers.iter().filter_map(Weak::upgrade)), commit.base);
-        let pages = if told.is_empty() { RoaringBitmap::new() } else { commit.numbers().collect() };
-        move |position| {
-            for changes in told {
-                let changes = &mut *changes.lock();
-                changes.pages |= &pages;
-                changes.early.insert(base, position);
-                while let Some(next) = changes.early.remove(&changes.known_to) {
-                    changes.known_to = next;
-                }
-            }
-        }
-    }
-}
-
 impl KeptPages {
     /// Due under the write lock.
     pub(super) fn new(snapshot: &dyn Snapshot, budget: &Arc<Budget>) -> Option<Box<Self>> {
         let (at, epoch) = (snapshot.position(), snapshot.epoch());
-        let changes = Changes { pages: RoaringBitmap::new(), known_to: at, early: BTreeMap::new() };
-        let (changes, bytes_max) =
-            (Arc::new(Mutex::new(changes)), budget.config.spill_bytes_max / SPILL_SHARE);
-        budget.keepers.0.lock().push(Arc::downgrade(&changes));
+        let (changes, bytes_max) = (budget.keepers.join(at), budget.config.spill_bytes_max / SPILL_SHARE);
         Some(
             Self { pages: Spilled::new(budget).ok()?, bytes_max, epoch, oldest: at, newest: at, changes }
                 .into(),

@@ -8,12 +8,12 @@ use std::sync::Arc;
 use std::{io, iter};
 
 use bytes::Bytes;
+use tidewell_budget::spill::SpillFile;
+use tidewell_budget::{Budget, Reservation};
 use tidewell_core::{PageNo, Position};
 
 use super::spare_pages::copy_page;
-use super::spill::SpillFile;
-use crate::Snapshot;
-use crate::budget::{Budget, Reservation};
+use crate::storage::Snapshot;
 
 /// A megabyte of small rows changes 20 MB of pages in indexes of random keys, and only pages in memory are logged as
 /// differences.

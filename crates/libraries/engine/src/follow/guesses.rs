@@ -8,14 +8,14 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use rustc_hash::FxHashMap;
+use tidewell_budget::{Reach, fiber};
 use tidewell_core::{PageNo, ReadClass};
 
 use super::Guess;
-use super::playbook::Reach;
 use super::shape::Lookup;
 use super::trial::Trials;
-use crate::ffi::fiber;
-use crate::{Database, Snapshot};
+use crate::database::Database;
+use crate::storage::Snapshot;
 
 /// A guess that needs more is a scan, which read-ahead will serve.
 const PAGES_A_GUESS_MAX: usize = 160;

@@ -10,7 +10,6 @@
 //! A guess runs on the scout's storage, which can't commit and has no lock. Its rows go nowhere but here. All that comes of
 //! it is prefetches, within an [`allowance`], and its time is no part of the database's. Writes are not foreseen.
 
-mod allowance;
 mod guesses;
 mod next_page;
 mod playbook;
@@ -25,17 +24,16 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
+use tidewell_budget::{QUERIES_A_PERIOD, Reach};
 use tidewell_core::Format;
 use tidewell_hrana::{Stmt, Value};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-pub(crate) use self::allowance::Allowance;
-use self::allowance::QUERIES_A_PERIOD;
-use self::playbook::{Constant, Playbook, Port, Reach, Side, Source};
+use self::playbook::{Constant, Playbook, Port, Side, Source};
 use self::recent::Recent;
 use self::shape::{KEYS_MAX, Lookup, Query, ShapeId, if_short};
-use crate::Database;
+use crate::database::Database;
 
 /// In one period.
 const GUESSES_MAX: usize = 2048;

@@ -6,13 +6,14 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use tidewell_budget::Reach;
 use tidewell_hrana::Value;
 use tokio::time::timeout;
 
-use super::playbook::{Reach, Side};
+use super::playbook::Side;
 use super::shape::{KEYS_MAX, Query};
 use super::{Rank, State, shown};
-use crate::Database;
+use crate::database::Database;
 
 /// Longer than an application takes between two queries of one page.
 const PAUSE: Duration = Duration::from_millis(100);

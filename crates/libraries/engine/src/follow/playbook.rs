@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tidewell_budget::Reach;
 use tidewell_core::{Format, PLAYBOOK_BYTES_MAX};
 use tidewell_hrana::Value;
 
@@ -44,13 +45,6 @@ pub enum Source {
     Constant(Constant),
     /// The key that its rule follows, which an earlier page showed.
     EarlierKey,
-}
-
-/// Which of an application's pages a rule or a guess is for.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Reach {
-    ThisPage,
-    NextPage,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

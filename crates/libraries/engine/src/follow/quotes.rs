@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::sql::tokens;
+use tidewell_sql_text::tokens;
 
 /// Each costs one compilation.
 const DOUBTFUL_MAX: usize = 32;

@@ -10,10 +10,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use tidewell_budget::Reach;
 use tidewell_hrana::Value;
 use tokio::time::Instant;
 
-use super::playbook::{Constant, Port, Reach, Rule, Side, Source};
+use super::playbook::{Constant, Port, Rule, Side, Source};
 use super::shape::{KEYS_MAX, Query, Role, ShapeId, Slot, key_hash};
 
 const QUERIES_MAX: usize = 128;

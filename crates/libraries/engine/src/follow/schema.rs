@@ -1,12 +1,12 @@
 //! Where a query's keys lead by the schema's foreign keys, for a query of which nothing has been learned yet.
 
 use tidewell_hrana::Value;
+use tidewell_sql_text::quoted;
+use tidewell_sqlite::Statement;
 
 use super::playbook::{Port, Rule, Side, Source};
 use super::shape::ShapeId;
 use crate::connection::Connection;
-use crate::ffi::Statement;
-use crate::sql::quoted;
 
 const REFERENCES: &str = r#"
     SELECT m.name, f."from", f."table", coalesce(f."to", (SELECT name FROM pragma_table_info(f."table") WHERE pk = 1)),

@@ -11,8 +11,7 @@ use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 use tidewell_core::{checksum, mix};
 use tidewell_hrana::{Stmt, Value};
-
-use crate::sql::{Token, tokens};
+use tidewell_sql_text::{Token, tokens};
 
 const SQL_BYTES_MAX: usize = 16 << 10;
 const SLOTS_MAX: usize = 32;

@@ -5,19 +5,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use tidewell_budget::Budget;
 use tidewell_core::PageNo;
 use tidewell_hrana::{Stmt, Value};
+use tidewell_sql_text::{Kind, tokens};
+use tidewell_sqlite::{Statement, sys};
 
 use super::playbook::Rule;
 use super::quotes::without_values;
 use super::schema::{self, Reference};
 use super::shape::{KEYS_MAX, Lookup, ShapeId, if_short};
-use crate::budget::Budget;
 use crate::connection::Connection;
-use crate::ffi::{Statement, sys};
+use crate::database::Database;
 use crate::prefetch::{QueryHints, Rig, STATEMENT_TIME, WINDOW_MIN, explain};
-use crate::sql::{Kind, tokens};
-use crate::{Database, Snapshot};
+use crate::storage::Snapshot;
 
 const ROW_BYTES_MAX: usize = 1 << 20;
 

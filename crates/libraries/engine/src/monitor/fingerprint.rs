@@ -1,6 +1,6 @@
 //! A statement without its literals, so that all its runs add up and none of its data is kept.
 
-use crate::sql::tokens;
+use tidewell_sql_text::tokens;
 
 /// No more of a statement than this is looked at.
 pub const READ_BYTES_MAX: usize = 4096;

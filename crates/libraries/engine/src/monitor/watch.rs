@@ -6,12 +6,12 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Instant;
 
 use parking_lot::Mutex;
+use tidewell_budget::fiber;
 use tidewell_core::activity::{Cost, RequestId, Wait};
 use tidewell_hrana::{Error, code};
 use tokio::sync::Notify;
 
 use super::Tally;
-use crate::ffi::fiber;
 
 #[derive(Default)]
 pub(crate) struct Watch {

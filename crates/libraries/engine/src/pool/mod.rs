@@ -18,15 +18,14 @@ pub(crate) use source::Source;
 use spares::Member;
 pub(crate) use spares::Role;
 pub use spares::Spares;
+use tidewell_budget::{Budget, fiber};
 use tidewell_hrana::{Error, code};
 use tokio::sync::{Mutex as Turns, MutexGuard as Turn};
 use tokio::time::{sleep, timeout};
 
-use crate::Storage;
-use crate::budget::Budget;
 use crate::connection::Connection;
-use crate::ffi::fiber;
 use crate::files::DatabaseFile;
+use crate::storage::Storage;
 
 const IDLE_CONNECTIONS_MAX: usize = 512;
 /// Connections beyond the first are closed once they have gone unused for this long.

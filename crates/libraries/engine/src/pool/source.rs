@@ -8,8 +8,9 @@ use std::hash::BuildHasher;
 use bytes::Bytes;
 use rustc_hash::FxBuildHasher;
 use tidewell_hrana::Error;
+use tidewell_sqlite_file::header;
 
-use crate::files::{DatabaseFile, header};
+use crate::files::DatabaseFile;
 
 /// About 1,500 wide tables.
 const BYTES_MAX: usize = 2 << 20;

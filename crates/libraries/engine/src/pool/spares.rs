@@ -10,15 +10,15 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
+use tidewell_budget::{Budget, Config, Teams, fiber};
 use tidewell_core::PageSize;
 use tidewell_hrana::Error;
 
 use super::source::{Source, hash_of_first_page};
-use crate::budget::{Budget, Teams};
 use crate::connection::Connection;
-use crate::ffi::fiber;
 use crate::files::{DatabaseFile, SchemaVersion};
-use crate::{Config, MemoryStorage, Storage};
+use crate::memory::MemoryStorage;
+use crate::storage::Storage;
 
 const BYTES_MAX: usize = 32 << 20;
 

@@ -8,13 +8,13 @@ use std::f64::consts::LN_2;
 
 use tidewell_core::PageNo;
 use tidewell_hrana::{Stmt, Value};
+use tidewell_sqlite::Statement;
+use tidewell_sqlite_file::Interior;
 
 use super::existing;
-use super::interior::Interior;
 use super::scout::WINDOW_MIN;
-use crate::Snapshot;
 use crate::connection::Connection;
-use crate::ffi::Statement;
+use crate::storage::Snapshot;
 
 /// With these, a row of the answer is not one row of the loops.
 const GATHERING: [&str; 4] = ["AggStep", "Sort", "SorterSort", "OpenAutoindex"];

@@ -5,8 +5,8 @@
 
 use tidewell_core::{Clue, mix};
 use tidewell_hrana::{Stmt, Value};
-
-use crate::sql::{Token, tokens};
+use tidewell_sql_text::{Token, tokens};
+use tidewell_sqlite_file::KeyPart;
 
 const STATEMENTS_MAX: usize = 8;
 const SQL_BYTES_MAX: usize = 4096;
@@ -14,26 +14,16 @@ const SQL_BYTES_MAX: usize = 4096;
 const KEY_BYTES_MAX: usize = 256;
 pub const KEY_COLUMNS_MAX: usize = 3;
 
-/// One column of a key. It sorts as SQLite's default collation does.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum KeyPart<'a> {
-    Integer(i64),
-    Text(&'a [u8]),
-    Blob(&'a [u8]),
-}
-
-impl KeyPart<'_> {
-    /// Text is hashed without its case, which serves `NOCASE` indexes too.
-    fn hash(self) -> Option<u64> {
-        let (bytes, fold) = match self {
-            Self::Integer(number) => return Some(mix(number as u64 ^ 0x9e37_79b9_7f4a_7c15)),
-            Self::Text(bytes) => (bytes, 0x20),
-            Self::Blob(bytes) => (bytes, 0),
-        };
-        let word = |chunk: &[u8]| chunk.iter().fold(0, |word, byte| word << 8 | u64::from(byte | fold));
-        (bytes.len() <= KEY_BYTES_MAX)
-            .then(|| bytes.chunks(8).fold(bytes.len() as u64, |hash, chunk| mix(hash ^ word(chunk))))
-    }
+/// Text is hashed without its case, which serves `NOCASE` indexes too.
+fn hash(part: KeyPart<'_>) -> Option<u64> {
+    let (bytes, fold) = match part {
+        KeyPart::Integer(number) => return Some(mix(number as u64 ^ 0x9e37_79b9_7f4a_7c15)),
+        KeyPart::Text(bytes) => (bytes, 0x20),
+        KeyPart::Blob(bytes) => (bytes, 0),
+    };
+    let word = |chunk: &[u8]| chunk.iter().fold(0, |word, byte| word << 8 | u64::from(byte | fold));
+    (bytes.len() <= KEY_BYTES_MAX)
+        .then(|| bytes.chunks(8).fold(bytes.len() as u64, |hash, chunk| mix(hash ^ word(chunk))))
 }
 
 /// The clue for a key, whatever the order of its columns. Stored signposts depend on it.
@@ -44,7 +34,7 @@ pub fn clue(key: &[KeyPart]) -> Option<Clue> {
         _ if (2..=KEY_COLUMNS_MAX).contains(&key.len()) => 2,
         _ => return None,
     };
-    let sum = key.iter().try_fold(0u64, |sum, part| Some(sum.wrapping_add(part.hash()?)))?;
+    let sum = key.iter().try_fold(0u64, |sum, part| Some(sum.wrapping_add(hash(*part)?)))?;
     Some(Clue::new(sum, class))
 }
 

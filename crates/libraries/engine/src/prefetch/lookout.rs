@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 
+use tidewell_sql_text::Place;
 use tokio::sync::Notify;
 
-use super::Place;
 use super::usage::Usage;
 use crate::monitor::Watch;
 use crate::random::Random;

@@ -1,13 +1,13 @@
 //! The keys that a statement looks up, from its bytecode. With its arguments they make [`Routes`].
 
 use tidewell_hrana::{Stmt, Value};
+use tidewell_sql_text as sql;
+use tidewell_sqlite::Statement;
+use tidewell_sqlite_file::KeyPart;
 
-use super::KeyPart;
 use super::bytecode::{Instruction, argument, explain};
 use super::route::{Descent, Key, Order, Routes, RowOfEntry, Ties};
 use crate::connection::Connection;
-use crate::ffi::Statement;
-use crate::sql;
 
 /// A longer statement isn't worth preparing twice.
 const SQL_BYTES_MAX: usize = 4096;

@@ -1,45 +1,38 @@
 //! Asking for pages before SQLite does, so that a cold statement waits for the store a few times and not once a page.
 //!
-//! Nothing here can change an answer: all that comes of it is calls to [`crate::Snapshot::prefetch`] and
-//! [`crate::Snapshot::fetch_along`].
+//! Nothing here can change an answer: all that comes of it is calls to [`crate::storage::Snapshot::prefetch`] and
+//! [`crate::storage::Snapshot::fetch_along`].
 
 mod bytecode;
 mod clues;
-mod interior;
 mod lookout;
 mod lookups;
 mod nearby;
 mod overflow;
 mod pretend;
 mod read_ahead;
-mod record;
 mod rig;
 mod route;
 mod scout;
 mod trail;
 mod usage;
-mod work;
 
 pub(crate) use bytecode::{QueryHints, explain};
-pub use clues::{KEY_COLUMNS_MAX, KeyPart, clue, clues, is_preamble};
-pub use interior::read_varint;
-pub(crate) use interior::{INDEX_LEAF, Interior};
+pub use clues::{KEY_COLUMNS_MAX, clue, clues, is_preamble};
 pub(crate) use lookout::Lookout;
 pub(crate) use lookups::Lookups;
 pub(crate) use nearby::Nearby;
 pub(crate) use read_ahead::ReadAhead;
-pub use record::{fields, key_parts};
 pub(crate) use rig::{Rig, STATEMENT_TIME};
 pub use route::follow_route;
 pub(crate) use route::{Descent, Key, Order, Routes, Ties};
 pub(crate) use scout::{WINDOW_MIN, scout, scout_in_line};
-pub use usage::{Predictor, PrefetchMeter};
-pub(crate) use work::{Place, Text, Work};
 
 use bytes::Bytes;
+use tidewell_budget::Predictor;
 use tidewell_core::PageNo;
 
-use crate::Snapshot;
+use crate::storage::Snapshot;
 
 /// What a statement asks for pages with.
 #[derive(Clone, Copy)]

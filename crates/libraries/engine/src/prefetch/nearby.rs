@@ -8,7 +8,9 @@
 
 use std::collections::VecDeque;
 
-use super::{Predictor, Prefetcher};
+use tidewell_budget::Predictor;
+
+use super::Prefetcher;
 
 /// Regions double after every few that a transaction has asked for.
 const REGION_BYTES_MIN: usize = 256 << 10;

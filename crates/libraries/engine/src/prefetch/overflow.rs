@@ -6,9 +6,10 @@
 //! few times what the statement goes on to read.
 
 use tidewell_core::PageNo;
+use tidewell_sqlite_file::TREE_SHAPE;
 
 use super::{cached, existing};
-use crate::{Snapshot, TREE_SHAPE};
+use crate::storage::Snapshot;
 
 const MISSES_BEFORE_TRUST: usize = 4;
 /// The rest of a longer chain takes few calls for its size.

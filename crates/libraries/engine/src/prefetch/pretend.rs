@@ -19,11 +19,12 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use tidewell_core::{PageNo, PageSize, Position, ReadClass};
 use tidewell_hrana::{Error, code};
+use tidewell_sql_text::Kind;
+use tidewell_sqlite_file::{INDEX_LEAF, Interior, TABLE_INTERIOR, TABLE_LEAF, long_varint, read_varint};
 
-use super::interior::{INDEX_LEAF, Interior, TABLE_INTERIOR, TABLE_LEAF, long_varint, read_varint};
 use super::trail::{Slot, Trail};
-use crate::sql::Kind;
-use crate::{Commit, Snapshot, Storage, WriteLock};
+use crate::files::Commit;
+use crate::storage::{Snapshot, Storage, WriteLock};
 
 /// Made-up pages are this full at most, which fits the smallest page size and leaves room for inserts.
 const CELLS: i128 = 16;

@@ -12,12 +12,13 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tidewell_budget::Predictor;
+use tidewell_sqlite_file::{Interior, TABLE_LEAF};
 use tokio::time::Instant;
 
-use super::interior::{Interior, TABLE_LEAF};
 use super::overflow::Overflow;
-use super::{Predictor, Prefetcher, cached};
-use crate::Snapshot;
+use super::{Prefetcher, cached};
+use crate::storage::Snapshot;
 
 const RECENT_PARENTS_MAX: usize = 24;
 const RUNS_MAX: usize = 8;

@@ -6,15 +6,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewell_budget::{Budget, Config, fiber};
 use tidewell_hrana::Stmt;
+use tidewell_sql_text::Kind;
+use tidewell_sqlite::Statement;
 
 use super::pretend::Pretend;
-use crate::budget::Budget;
 use crate::connection::{Connection, Prepared};
-use crate::ffi::{Statement, fiber};
+use crate::database::Database;
 use crate::files::DatabaseFile;
-use crate::sql::{self, Kind};
-use crate::{Access, Config, Database, Snapshot};
+use crate::session::Access;
+use crate::storage::Snapshot;
 
 pub const STATEMENT_TIME: Duration = Duration::from_millis(10);
 const MEMORY_BYTES_MAX: u64 = 32 << 20;
@@ -75,7 +77,7 @@ impl Rig {
         if prepared.matches_patterns {
             fiber::expect_patterns();
         }
-        if sql::bind(&mut prepared.statement, stmt).is_ok() {
+        if tidewell_sqlite::bind(&mut prepared.statement, stmt).is_ok() {
             while prepared.statement.step().is_ok_and(|has_row| has_row) {
                 self.pretend.count_row();
                 each_row(&mut prepared.statement);

@@ -10,11 +10,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewell_core::format::append_postcard;
 use tidewell_core::{PageNo, ReadClass};
+use tidewell_sqlite_file::{INDEX_LEAF, Interior, KeyPart, fields, key_parts, read_varint};
 
-use super::interior::{INDEX_LEAF, Interior, read_varint};
-use super::record::{fields, key_parts};
-use super::{KeyPart, cached, existing};
-use crate::Snapshot;
+use super::{cached, existing};
+use crate::storage::Snapshot;
 
 /// Through an index and its table, at SQLite's greatest depth.
 const STEPS_MAX: usize = 40;

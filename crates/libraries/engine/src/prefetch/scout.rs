@@ -17,20 +17,22 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use tidewell_budget::{Predictor, fiber};
 use tidewell_core::{PageNo, ReadClass};
 use tidewell_hrana::Stmt;
+use tidewell_sql_text::{self as sql, Kind, Work};
+use tidewell_sqlite::sys;
+use tidewell_sqlite_file::TABLE_LEAF;
 use tokio::time::Instant;
 
 use super::bytecode::QueryHints;
-use super::interior::TABLE_LEAF;
 use super::rig::{Rig, STATEMENT_TIME};
 use super::route::InsertRoutes;
-use super::{Lookout, Predictor, Routes, Work};
+use super::{Lookout, Routes};
 use crate::connection::Connection;
-use crate::ffi::{fiber, sys};
+use crate::database::Database;
 use crate::random::{Random, Seed};
-use crate::sql::{self, Kind};
-use crate::{Database, Snapshot};
+use crate::storage::Snapshot;
 
 /// Each pass starts from a statement's beginning, so one that has been waiting for long gets this part of its wait too.
 const WAIT_A_STATEMENT_TIME: u32 = 2;
@@ -112,7 +114,7 @@ async fn explore(
         scout.rig.connection.hooks().time_base.set(time);
         let earned = lookout.usage.used_pages(predictor) * WINDOW_A_PAGE_USED;
         scout.window = earned.clamp(WINDOW_MIN, WINDOW_MAX);
-        let pass = || scout.pass(&real, &work.rest(lookout, stored));
+        let pass = || scout.pass(&real, &work.rest(lookout.progress(), stored));
         let known = asked.len();
         for page in fiber::run(&budget, &mut cpu, pass).await.ok()? {
             if asked.insert(page) {

@@ -1,8 +1,7 @@
 //! Where one run of a statement has been in the trees: the interior pages that it passed, and how often it went down.
 
 use rustc_hash::FxHashMap;
-
-use super::interior::{Interior, read_varint};
+use tidewell_sqlite_file::{Interior, read_varint};
 
 /// About 12 MB.
 const CHILDREN_KEPT_MAX: usize = 800_000;

@@ -1,53 +1,18 @@
 //! Which predictor asked for each page, and whether the request went on to read it.
 
-use std::fmt::Debug;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use tidewell_budget::{Predictor, PrefetchMeter};
 use tidewell_core::PageNo;
 
 use super::existing;
-use crate::Snapshot;
+use crate::storage::Snapshot;
 
 /// Once this many pages have been asked for and not read, they count as wasted.
 const UNREAD_MAX: usize = 1 << 16;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Predictor {
-    Route,
-    Scout,
-    ScoutInLine,
-    SmallTree,
-    ScanLeaves,
-    ScanInterior,
-    Overflow,
-    Nearby,
-    Vector,
-    Keys,
-}
-
-impl Predictor {
-    pub const ALL: [(Self, &str); 10] = [
-        (Self::Route, "route"),
-        (Self::Scout, "scout"),
-        (Self::ScoutInLine, "scout_in_line"),
-        (Self::SmallTree, "small_tree"),
-        (Self::ScanLeaves, "scan_leaves"),
-        (Self::ScanInterior, "scan_interior"),
-        (Self::Overflow, "overflow"),
-        (Self::Nearby, "nearby"),
-        (Self::Vector, "vector"),
-        (Self::Keys, "keys"),
-    ];
-}
-
-/// The host's counters. They are told at the end of each request that has prefetched anything.
-pub trait PrefetchMeter: Debug + Send + Sync {
-    /// The bytes that were asked for are the sum of the two.
-    fn count(&self, predictor: Predictor, used_bytes: u64, wasted_bytes: u64);
-}
 
 /// One request's prefetches. A page belongs to the first predictor that asked for it.
 #[derive(Default)]

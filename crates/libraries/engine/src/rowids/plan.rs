@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidewell_hrana::{Error, Value};
+use tidewell_sql_text::{self as sql, Columns, Insert, Kind, quoted};
+use tidewell_sqlite::{SqliteError, sys};
 
 use crate::connection::Connection;
-use crate::ffi::{SqliteError, sys};
-use crate::sql::{self, Columns, Insert, Kind, Write, quoted};
+use crate::policy::Write;
 
 /// SQLite holds all of a longer statement's rows at once if they call a function.
 const REWRITTEN_BYTES_MAX: usize = 1 << 20;

@@ -5,10 +5,9 @@
 
 use tidewell_hrana::{Error, Event, Stmt, StmtResult, StreamRequest, StreamResponse, StreamResult};
 use tidewell_hrana::{Verb, code, refuse_to_close};
+use tidewell_sql_text::{Work, verb};
 
 use super::request::Request;
-use super::standing::verb;
-use crate::prefetch::Work;
 
 /// Where a request that closes its stream began the open transaction. No statement has failed since.
 pub(super) struct Opening {

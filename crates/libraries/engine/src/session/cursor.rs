@@ -2,13 +2,13 @@
 
 use std::mem;
 
+use tidewell_budget::fiber;
 use tidewell_core::Position;
 use tidewell_hrana::{Col, CursorEntry, Error, StmtResult, StreamState, Value, code};
+use tidewell_sql_text::SessionState;
 use tokio::sync::mpsc;
 
 use super::room::Room;
-use crate::SessionState;
-use crate::ffi::fiber;
 
 pub(super) const CHUNK_BYTES: usize = 64 << 10;
 

@@ -12,6 +12,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidewell_hrana::Error;
+use tidewell_sql_text::{Kind, Table, TableChange};
+use tidewell_sqlite::{Held, SqliteError, sys};
 
 use super::Access;
 use super::heirs::{Heir, Parents, keys_in_use};
@@ -19,11 +21,8 @@ use super::rebuild::{self, LoneCopy, Rebuilds};
 use super::references::{Action, OldOrphans, referring_to};
 use super::savepoints::Savepoints;
 use super::schema::{self, text};
-use crate::Database;
-use crate::budget::Held;
 use crate::connection::Connection;
-use crate::ffi::{SqliteError, sys};
-use crate::sql::{Kind, Table, TableChange};
+use crate::database::Database;
 
 /// With its maps' first nodes.
 const STATE_BYTES: usize = 1536;

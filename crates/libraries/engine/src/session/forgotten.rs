@@ -12,17 +12,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::CStr;
 
 use parking_lot::Mutex;
+use tidewell_budget::fiber;
 use tidewell_hrana::{Condition, Dialect, Error, Step, StreamRequest, code};
+use tidewell_sql_text::pragmas::{self, Assignment};
+use tidewell_sql_text::{self as sql, Kind, TableChange, Work, tokens};
 
 use super::hiding::{self, Left};
 use super::request::Request;
 use super::{Access, rebuild};
-use crate::Database;
 use crate::connection::Connection;
-use crate::ffi::fiber;
-use crate::prefetch::Work;
-use crate::sql::pragmas::{self, Assignment};
-use crate::sql::{self, Kind, TableChange, tokens};
+use crate::database::Database;
 
 /// The settings that change what statements store or answer, and that outlast a transaction in SQLite.
 const REFUSED: [&str; 9] = [

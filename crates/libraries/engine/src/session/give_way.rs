@@ -8,14 +8,13 @@
 use std::time::Duration;
 
 use tidewell_hrana::{Error, Stmt, StmtResult, StreamState};
+use tidewell_sql_text::{self as sql, Kind, Place, SessionState};
 
 use super::Stream;
 use super::cursor::Cursor;
 use super::replay::{Setback, is_stale, rewind};
 use super::request::Request;
-use crate::prefetch::Place;
-use crate::sql::{self, Kind};
-use crate::{Counts, SessionState};
+use crate::usage::Counts;
 
 /// The first run keeps only the pages that it reads after giving way, and the second keeps all. The third keeps the lock,
 /// or it might never commit.

@@ -7,14 +7,14 @@ use std::collections::BTreeSet;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
+use tidewell_budget::Reservation;
 use tidewell_hrana::Error;
+use tidewell_sql_text::{Table, quoted};
+use tidewell_sqlite::SqliteError;
 
 use super::references::{Reference, referring_to};
 use super::schema;
-use crate::budget::Reservation;
 use crate::connection::Connection;
-use crate::ffi::SqliteError;
-use crate::sql::{Table, quoted};
 
 /// What a parent takes beside its digests, with its share of the set's nodes.
 const ENTRY_BYTES: usize = 64;

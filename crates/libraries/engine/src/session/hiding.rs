@@ -6,10 +6,10 @@
 use std::collections::BTreeSet;
 
 use tidewell_hrana::{Error, code};
+use tidewell_sql_text::{Kind, TableChange, TableName, quoted, tokens};
 
 use super::request::Request;
 use super::savepoints::Savepoints;
-use crate::sql::{Kind, TableChange, TableName, quoted, tokens};
 
 /// The temporary tables and views that some statements create, and leave. Names are in lower case.
 #[derive(Default)]

@@ -1,12 +1,12 @@
 //! What the engine does for scripts of migrations, apart from their [drops](super::drops).
 
 use tidewell_hrana::{Error, code};
+use tidewell_sql_text::pragmas::Assignment;
+use tidewell_sql_text::{Copying, TableChange, Term, quoted};
 
 use super::drops::violation;
 use super::schema;
 use crate::connection::Connection;
-use crate::sql::pragmas::Assignment;
-use crate::sql::{Copying, TableChange, Term, quoted};
 
 pub const MIGRATIONS_TABLE: &str = "_tidewell_migrations";
 /// Sets `foreign_keys`, and unlike that PRAGMA does so inside a transaction too.

@@ -47,24 +47,24 @@ pub use push::claim_marks;
 pub(crate) use rebuild::LoneCopy;
 pub(crate) use replay::stale;
 use request::Request;
-pub use standing::{begins_with_lock, may_begin, may_commit, script_verb, verb};
 use tidewell_allocator::{prefetch, prefetch_to_write};
+use tidewell_budget::fiber::{self, Rank};
 use tidewell_core::Position;
 use tidewell_core::activity::{RequestId, Spent};
 use tidewell_hrana::{
     Batch, CursorEntry, Error, Event, Manner, Standing, StreamRequest, StreamResult, StreamState, code,
 };
+use tidewell_sql_text::{self as sql, Kind, SessionState, Work};
 use tokio::sync::mpsc;
 use transcript::Transcript;
 
 use crate::connection::Connection;
-use crate::ffi::fiber::{self, Rank};
+use crate::database::Database;
 use crate::files::KeptPages;
 use crate::monitor::Tracker;
-use crate::prefetch::{Lookout, Work, scout, scout_in_line};
+use crate::prefetch::{Lookout, scout, scout_in_line};
 use crate::rowids::Lease;
-use crate::sql::{self, Kind};
-use crate::{Counts, Database, SessionState};
+use crate::usage::Counts;
 
 const CANCELLED: &str = "a management call cancelled it";
 

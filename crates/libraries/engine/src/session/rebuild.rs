@@ -13,15 +13,15 @@ use std::mem;
 use std::sync::Arc;
 
 use tidewell_hrana::Error;
+use tidewell_sql_text::{Copying, Table, TableChange, Term, quoted};
+use tidewell_sqlite::sys;
 
 use super::drops::{refusal, violation};
 use super::references::{Action, OldOrphans, Reference, involving, referring_to};
 use super::schema::{self, column_names, inspect};
 use super::{Access, saved_children};
-use crate::Database;
 use crate::connection::Connection;
-use crate::ffi::sys;
-use crate::sql::{Copying, Table, TableChange, Term, quoted};
+use crate::database::Database;
 
 /// drizzle-kit's and Payload's, and Django's.
 const PREFIXES: [&str; 2] = ["__new_", "new__"];

@@ -2,9 +2,9 @@
 //! deletion.
 
 use tidewell_hrana::{Error, Stmt, Value};
+use tidewell_sql_text::{Kind, Table, Token, Tokens, deletes_or_drops, tokens};
 
 use crate::connection::{Connection, Prepared};
-use crate::sql::{Kind, Table, Token, Tokens, deletes_or_drops, tokens};
 
 /// The commands of a full-text index that take entries out, or merge them away.
 const COMMANDS: [&str; 4] = ["delete", "delete-all", "merge", "optimize"];

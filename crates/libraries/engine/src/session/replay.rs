@@ -10,7 +10,10 @@
 
 use std::sync::Arc;
 
+use tidewell_budget::fiber::{self, Time};
 use tidewell_hrana::{DescribeResult, Error, Stmt, StmtResult, code};
+use tidewell_sql_text::{Kind, SessionState, tokens};
+use tidewell_sqlite::{SqliteError, sys};
 
 use super::cursor::Cursor;
 use super::request::Request;
@@ -20,12 +23,9 @@ use super::statement::LIMIT_CODES;
 use super::transcript::{Answer, Entry, Form, Transcript};
 use super::{Access, Stream};
 use crate::connection::Connection;
-use crate::ffi::fiber::{self, Time};
-use crate::ffi::{SqliteError, sys};
 use crate::random::Random;
 use crate::rowids::Reserved;
-use crate::sql::{Kind, tokens};
-use crate::{SessionState, Snapshot, WriteLock};
+use crate::storage::{Snapshot, WriteLock};
 
 /// How much of a statement a conflict's message quotes.
 const QUOTED_BYTES_MAX: usize = 120;

@@ -8,11 +8,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tidewell_allocator::prefetch;
+use tidewell_budget::fiber::{self, Cancelled};
 use tidewell_core::Position;
 use tidewell_hrana::{
     Batch, BatchResult, CursorEntry, Error, Standing, Step, Stmt, StmtResult, StreamRequest, StreamResponse,
     StreamResult, StreamState, Value, code, is_script_in_a_batch,
 };
+use tidewell_sql_text::{self as sql, Kind, SessionState, Work};
 
 use super::closing::Opening;
 use super::cursor::{Cursor, Outcome};
@@ -23,10 +25,8 @@ use super::room::Room;
 use super::standing::is_hosts;
 use super::{Access, CommitMark, Stream, maybe_committed, stale};
 use crate::connection::Connection;
-use crate::ffi::fiber::{self, Cancelled};
-use crate::prefetch::Work;
-use crate::sql::{self, Kind};
-use crate::{Counts, SessionState, Snapshot, WriteLock};
+use crate::storage::{Snapshot, WriteLock};
+use crate::usage::Counts;
 
 /// A request that has run for less may finish on a database that has been stopped.
 const STOPPED_TIME_MAX: Duration = Duration::from_secs(1);

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
+use tidewell_budget::{Budget, Reservation};
 use tidewell_hrana::{Col, Error, code};
-
-use crate::budget::{Budget, Reservation, Size};
+use tidewell_sqlite::Size;
 
 /// What is left of an error's message when the answer has no room for it.
 const SHORT_MESSAGE_BYTES: usize = 80;

@@ -2,7 +2,10 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use tidewell_budget::fiber;
 use tidewell_hrana::{Col, DescribeParam, DescribeResult, Error, Stmt, StmtResult};
+use tidewell_sql_text::{Counters, Kind, only_statement};
+use tidewell_sqlite::{SqliteError, sys};
 
 use super::cursor::{CHUNK_BYTES, Cursor};
 use super::replay::stale;
@@ -10,11 +13,10 @@ use super::room::{Room, too_large};
 use super::transcript::Answer;
 use super::{alter, drops, forgotten, migrations, schema};
 use crate::connection::{Connection, Prepared};
-use crate::ffi::{SqliteError, fiber, sys};
+use crate::database::Database;
+use crate::policy::Mode;
 use crate::rowids::{Draw, Lease, Numbering, Plan, Reserved};
-use crate::sql::{self, Kind, Mode, only_statement};
-use crate::state::Counters;
-use crate::{Database, vector};
+use crate::vector;
 
 /// One try at a statement, on one snapshot.
 pub(super) struct Run<'a, 'b> {
@@ -154,7 +156,7 @@ impl Run<'_, '_> {
             connection.handle().set_flag(sys::SQLITE_DBCONFIG_ENABLE_FKEY, false);
         }
         connection.hooks().policy.mode.set(if kind == Kind::Vacuum { Mode::Vacuum } else { Mode::User });
-        let result = sql::bind(&mut prepared.statement, stmt)
+        let result = tidewell_sqlite::bind(&mut prepared.statement, stmt)
             .and_then(|()| self.step(&mut prepared, stmt.want_rows != Some(false)));
         self.connection.hooks().policy.mode.set(Mode::User);
         if effect.ignores_keys {

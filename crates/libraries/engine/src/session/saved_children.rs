@@ -1,11 +1,11 @@
 //! Finds the children that a program has saved before a [rebuild](super::rebuild), and could only put back as new rows.
 
 use tidewell_hrana::Error;
+use tidewell_sql_text::quoted;
 
 use super::references::involving;
 use super::schema::{self, inspect, text};
 use crate::connection::Connection;
-use crate::sql::quoted;
 
 /// A table that has only rows of `child`, with their parents and without their own keys.
 pub(super) fn table_of(

@@ -1,7 +1,7 @@
 //! Follows a transaction's savepoints: which `RELEASE` commits, which SQLite says only afterwards, and what a
 //! `ROLLBACK TO` brings back.
 
-use crate::sql::SavepointStep;
+use tidewell_sql_text::SavepointStep;
 
 #[derive(Default)]
 pub(super) struct Savepoints<T> {

@@ -1,10 +1,10 @@
 //! What the engine's own statements need in order to read and change the schema.
 
 use tidewell_hrana::{Error, Value, code};
+use tidewell_sql_text::{TableChange, quoted};
+use tidewell_sqlite::sys;
 
 use crate::connection::Connection;
-use crate::ffi::sys;
-use crate::sql::{TableChange, quoted};
 
 pub(super) type Rows = Vec<Vec<Value>>;
 

@@ -2,14 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tidewell_budget::fiber;
 use tidewell_hrana::{Batch, Condition, Dialect, Event, Form, StreamRequest, StreamState};
 use tidewell_hrana::{Error, Remains, Ruling, Standing, Stmt, StmtResult, Verb, code};
+use tidewell_sql_text::{Kind, Work, only_statement, statements, verb};
 
 use super::Stream;
 use super::request::Request;
-use crate::ffi::fiber;
-use crate::prefetch::Work;
-use crate::sql::{Kind, only_statement, statements, tokens};
 
 /// A statement's failure.
 pub(super) struct Failed {
@@ -26,43 +25,6 @@ impl<E: Into<Error>> From<E> for Failed {
 /// Whether it is a failure of the host's, and nothing that the statement did.
 pub(super) fn is_hosts(error: &Error) -> bool {
     [code::OVERLOADED, code::UNAVAILABLE, code::OUTCOME_UNKNOWN, code::DAMAGED].contains(&error.code.as_str())
-}
-
-/// What a text of one statement means to a transaction. Any other text counts as a write.
-pub fn verb(text: &str) -> Verb {
-    match only_statement(text).map(Kind::of) {
-        Ok(Kind::Query | Kind::Pragma { may_write: false }) => Verb::Read,
-        Ok(Kind::Commit) => Verb::Commit,
-        Ok(Kind::Rollback) => Verb::Rollback,
-        Ok(Kind::Savepoint) if tokens(text).accept("SAVEPOINT") => Verb::Savepoint,
-        Ok(kind) if kind != Kind::Savepoint && kind.may_begin() => Verb::Begin,
-        _ => Verb::Write,
-    }
-}
-
-/// The same for a script that has failed, or never ran.
-pub fn script_verb(script: &str) -> Verb {
-    let mut verbs = statements(script).map(verb);
-    match (verbs.next(), verbs.next()) {
-        (Some(only), None) => only,
-        (Some(Verb::Begin), _) => Verb::Begin,
-        _ => Verb::Write,
-    }
-}
-
-/// Whether any statement of a script could begin a transaction.
-pub fn may_begin(script: &str) -> bool {
-    statements(script).any(|sql| Kind::of(sql).may_begin())
-}
-
-/// Whether a text is `BEGIN IMMEDIATE` or `BEGIN EXCLUSIVE`, and nothing else.
-pub fn begins_with_lock(text: &str) -> bool {
-    only_statement(text).is_ok_and(|sql| Kind::of(sql) == Kind::BeginWrite)
-}
-
-/// Whether any statement of a script could commit the transaction that it is sent in.
-pub fn may_commit(script: &str) -> bool {
-    statements(script).any(|sql| Kind::of(sql) == Kind::Commit || tokens(sql).accept("RELEASE"))
 }
 
 impl Stream {

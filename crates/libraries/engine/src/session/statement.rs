@@ -3,17 +3,18 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
+use tidewell_budget::fiber;
 use tidewell_core::activity::Cost;
 use tidewell_hrana::{DescribeResult, Dialect, Error, Remains, Standing, Stmt, StmtResult, code};
+use tidewell_sql_text::{self as sql, Kind, no_statement, only_statement};
 
 use super::cursor::Cursor;
 use super::replay::Setback;
 use super::request::Request;
 use super::standing::{Failed, is_hosts};
 use super::{Access, CANCELLED, Report};
-use crate::ffi::fiber;
-use crate::sql::{self, Kind, no_statement, only_statement};
-use crate::{Counts, WriteLock};
+use crate::storage::WriteLock;
+use crate::usage::Counts;
 
 /// Failures on which SQLite may roll back a whole transaction, though no rule of SQL's says so.
 pub(super) const LIMIT_CODES: [&str; 6] = [

@@ -3,13 +3,12 @@
 use std::sync::Arc;
 
 use sha2::{Digest, Sha256};
+use tidewell_budget::{Budget, Reservation};
 use tidewell_hrana::{Col, DescribeResult, Error, NamedArg, Stmt, StmtResult, Value};
+use tidewell_sql_text::{Kind, SessionState};
 
-use crate::SessionState;
-use crate::budget::{Budget, Reservation};
 use crate::random::Seed;
 use crate::rowids::Reserved;
-use crate::sql::Kind;
 
 /// For statements and their arguments. An answer of any size takes only its digest.
 const BYTES_MAX: usize = 4 << 20;

@@ -4,15 +4,15 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use tidewell_hrana::Error;
+use tidewell_sql_text::{TableName, Token, quoted, tokens};
+use tidewell_sqlite::{
+    Charge, Handle, Nested, SqliteError, VECTOR_INDEX_FUNCTION as FUNCTION, refusal, vector_of,
+};
 use tidewell_vector::{Format, Layout, Sample};
 
-use super::{go_on, refusal};
+use super::go_on;
 use crate::connection::Connection;
-use crate::ffi::vector::{Charge, Nested, vector_of};
-use crate::ffi::{Handle, SqliteError};
-use crate::sql::{TableName, Token, quoted, tokens};
 
-pub const FUNCTION: &str = "libsql_vector_idx";
 const TOKENS_MAX: usize = 4096;
 
 pub struct VectorIndex<'a> {

@@ -5,11 +5,9 @@
 //! cell: | record's length | header's length | code's type | key's type | code, or NULL | key |
 //! ```
 
+use tidewell_sqlite::{CACHE_LINE_BYTES, Key, preload};
+use tidewell_sqlite_file::{INDEX_LEAF, KeyPart, fields, key_parts, read_varint};
 use tidewell_vector::{Entries, Search};
-
-use super::Key;
-use crate::ffi::vector::{CACHE_LINE_BYTES, preload};
-use crate::prefetch::{INDEX_LEAF, KeyPart, fields, key_parts, read_varint};
 
 const REAL: u64 = 7;
 

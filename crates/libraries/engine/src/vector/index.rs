@@ -1,13 +1,12 @@
 //! What a search must know of an index, from the schema that its statement sees.
 
 use rusqlite::types::ValueRef;
+use tidewell_sql_text::quoted;
+use tidewell_sqlite::{Handle, Nested, SqliteError, refusal, sys};
 use tidewell_vector::Format;
 
-use super::{VectorIndex, damage, refusal};
-use crate::ffi::vector::Nested;
-use crate::ffi::{Handle, SqliteError, sys};
+use super::{VectorIndex, damage};
 use crate::prefetch::Order;
-use crate::sql::quoted;
 
 /// Takes the way through the table, and whether to start from a parameter.
 type EntriesSql = dyn Fn(&str, bool) -> String;

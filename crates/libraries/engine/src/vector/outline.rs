@@ -1,14 +1,12 @@
 //! The leaves of an index that one pass of a search reads, found a level at a time.
 
 use bytes::Bytes;
+use tidewell_sqlite::{Charge, Key, SqliteError, preload};
+use tidewell_sqlite_file::Interior;
 use tidewell_vector::Search;
 
-use super::Key;
 use super::entries::cluster_in;
 use super::pages::{DEPTH_MAX, Pages};
-use crate::ffi::SqliteError;
-use crate::ffi::vector::{Charge, preload};
-use crate::prefetch::Interior;
 
 /// Pages are asked for in stretches of this size, one ahead of their reading.
 const STRETCH_BYTES: usize = 8 << 20;

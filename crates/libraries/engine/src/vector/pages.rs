@@ -10,16 +10,16 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tidewell_budget::Predictor;
 use tidewell_core::PageNo;
+use tidewell_sqlite::{Charge, Handle, Key, SqliteError, failure, sys};
+use tidewell_sqlite_file::{KeyPart, TREE_SHAPE};
 use tidewell_vector::Search;
 
 use super::entries::Scan;
 use super::outline::Outline;
-use super::{Key, failure};
-use crate::TREE_SHAPE;
-use crate::ffi::vector::Charge;
-use crate::ffi::{Handle, SqliteError, sys};
-use crate::prefetch::{self, Descent, KeyPart, Lookout, Order, Predictor, Ties};
+use crate::hooks::Hooks;
+use crate::prefetch::{self, Descent, Lookout, Order, Ties};
 
 /// SQLite's own limit.
 pub const DEPTH_MAX: usize = 20;
@@ -36,7 +36,7 @@ pub struct Pages<'a> {
 impl<'a> Pages<'a> {
     /// `None` on a scout's connection.
     pub fn of(handle: &'a Handle) -> Option<Self> {
-        Some(Self { handle, lookout: handle.hooks.file.borrow().lookout.clone()? })
+        Some(Self { handle, lookout: handle.hooks::<Hooks>().file.borrow().lookout.clone()? })
     }
 
     pub fn go_on(&self) -> Result<(), SqliteError> {
@@ -44,17 +44,17 @@ impl<'a> Pages<'a> {
     }
 
     pub fn count(&self) -> usize {
-        self.handle.hooks.file.borrow().snapshot().page_count() as usize
+        self.handle.hooks::<Hooks>().file.borrow().snapshot().page_count() as usize
     }
 
     pub fn read(&self, page: u32) -> Result<Option<Bytes>, SqliteError> {
-        let mut file = self.handle.hooks.file.borrow_mut();
+        let mut file = self.handle.hooks::<Hooks>().file.borrow_mut();
         let image = if page == 0 { Ok(None) } else { file.planned_page(page) };
         image.map_err(|error| failure(sys::SQLITE_IOERR, &file.failure.get_or_insert(error).message))
     }
 
     pub fn ask(&self, pages: impl IntoIterator<Item = u32>) {
-        let file = self.handle.hooks.file.borrow();
+        let file = self.handle.hooks::<Hooks>().file.borrow();
         self.lookout.usage.prefetch(&**file.snapshot(), Predictor::Vector, pages.into_iter());
     }
 
@@ -77,7 +77,7 @@ impl<'a> Pages<'a> {
         let (mut coming, mut asked) = ([read(0)?, read(1)?], outline.stretch);
         for (at, leaf) in leaves.iter().enumerate() {
             // Asking would double a warm scan's looks into the cache.
-            while asked <= at + outline.stretch && self.handle.hooks.file.borrow().is_cold() {
+            while asked <= at + outline.stretch && self.handle.hooks::<Hooks>().file.borrow().is_cold() {
                 asked = asked.max(at);
                 outline.ask(self, asked);
                 asked += outline.stretch;
@@ -88,7 +88,7 @@ impl<'a> Pages<'a> {
                 let soon = Vec::from_iter(
                     leaves.iter().skip(at + coming.len()).take(LEAVES_A_LOOK).map(|leaf| PageNo(leaf.page)),
                 );
-                self.handle.hooks.file.borrow().snapshot().preload(&soon);
+                self.handle.hooks::<Hooks>().file.borrow().snapshot().preload(&soon);
             }
             let [Some(image), next] = coming else { return Ok(false) };
             coming = [next, read(at + 2)?];

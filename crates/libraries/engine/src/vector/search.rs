@@ -4,15 +4,15 @@
 //! from SQLite. Either way they come in the index's order, so the answer is the same.
 
 use rusqlite::types::ValueRef;
+use tidewell_sqlite::{Charge, Handle, Key, Nested, SqliteError, vector_of};
 use tidewell_vector::{Rows, Search, Vector};
 
+use super::damage;
 use super::entries::cluster_of;
 use super::index::{Entries, Index};
 use super::outline::Outline;
 use super::pages::Pages;
-use super::{Key, damage};
-use crate::ffi::vector::{Charge, Nested, vector_of};
-use crate::ffi::{Handle, SqliteError};
+use crate::hooks::Hooks;
 
 /// `charge` is left with the answer's memory.
 pub fn top_k(
@@ -26,7 +26,7 @@ pub fn top_k(
     let mut search = Search::new(&index.format, query, count)?;
     // A scout would find nothing that the search doesn't fetch by itself, and sooner.
     let Some(pages) = Pages::of(handle).filter(|_| count > 0) else { return Ok(Vec::new()) };
-    let mut is_direct = !handle.hooks.file.borrow().is_writing();
+    let mut is_direct = !handle.hooks::<Hooks>().file.borrow().is_writing();
     loop {
         // Within a write this only fetches what SQLite is about to read.
         let outline = index.roots.map_or(Ok(None), |roots| Outline::read(&pages, roots.index, &search))?;

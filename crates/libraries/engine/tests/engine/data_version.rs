@@ -1,7 +1,8 @@
 //! `PRAGMA data_version` moves when another stream commits, and only then.
 
-use tidewell_engine::{Session, SessionState};
+use tidewell_engine::Session;
 use tidewell_hrana::Stmt;
+use tidewell_sql_text::SessionState;
 
 use crate::host::{Client, TestDb};
 

@@ -1,8 +1,10 @@
 //! A database keeps the text of reals that it came with. The expected values are those of libSQL, on SQLite 3.45.1.
 
 use sha2::{Digest, Sha256};
+use tidewell_budget::Config;
 use tidewell_core::PageSize;
-use tidewell_engine::{Config, Digits, MemoryStorage, Spares};
+use tidewell_engine::{MemoryStorage, Spares};
+use tidewell_sqlite_file::Digits;
 
 use crate::host::{Client, TestDb};
 
@@ -73,7 +75,7 @@ fn numbers_in_sql_text_and_json_are_read_as_by_the_source() {
         [(Digits::Fifteen, 0x66f807118c279439), (Digits::FifteenPortable, 0x4ed4fafd49d9148a)]
     {
         let connection = rusqlite::Connection::open_in_memory().unwrap();
-        tidewell_engine::use_digits(&connection, digits);
+        tidewell_sqlite::use_digits(&connection, digits);
         let mut hash = Sha256::new();
         for count in 1..=20_000u64 {
             let (bits, power) = (count.wrapping_mul(0x9e37_79b9_7f4a_7c15), count as i64 % 700 - 370);
@@ -105,7 +107,7 @@ fn reals_of_every_size_are_quoted_and_rounded_as_by_the_source() {
         [(Digits::Fifteen, 0x524a8eaef9bf6396), (Digits::FifteenPortable, 0x7e61ba7c5e2f7c8f)]
     {
         let connection = rusqlite::Connection::open_in_memory().unwrap();
-        tidewell_engine::use_digits(&connection, digits);
+        tidewell_sqlite::use_digits(&connection, digits);
         let mut query =
             connection.prepare("SELECT quote(?1), round(?1), round(?1, 6), round(?1, ?2)").unwrap();
         let spread =
@@ -139,7 +141,7 @@ fn reals_of_every_size_have_libsqls_text() {
         [(Digits::Fifteen, 0x10a697f0e42f1b03), (Digits::FifteenPortable, 0xc35edf37ad6de036)]
     {
         let connection = rusqlite::Connection::open_in_memory().unwrap();
-        tidewell_engine::use_digits(&connection, digits);
+        tidewell_sqlite::use_digits(&connection, digits);
         let mut query =
             connection.prepare("SELECT (?1 || '') || json_array(?1) || printf('%!.20e', ?1)").unwrap();
         let mut hash = Sha256::new();

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidewell_engine::{Predictor, PrefetchMeter, Storage};
+use tidewell_budget::{Predictor, PrefetchMeter};
+use tidewell_engine::Storage;
 use tidewell_hrana::{Stmt, Value};
 use tokio::time::{Instant, sleep};
 

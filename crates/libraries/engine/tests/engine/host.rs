@@ -9,9 +9,12 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
+use tidewell_budget::Config;
 use tidewell_core::{PageNo, PageSize, Position, ReadClass};
 use tidewell_engine::*;
 use tidewell_hrana::*;
+use tidewell_sql_text::SessionState;
+use tidewell_sqlite_file::TREE_SHAPE;
 use tokio::time::Instant;
 
 #[derive(Default)]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewell_engine::{Predictor, PrefetchMeter};
+use tidewell_budget::{Predictor, PrefetchMeter};
 use tidewell_hrana::{Stmt, StreamRequest};
 
 use crate::cold::cold;

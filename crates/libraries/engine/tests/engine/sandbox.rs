@@ -74,7 +74,7 @@ fn a_local_connection_loses_them_too() {
     let ask =
         || local.query_row("SELECT typeof(fts3_tokenizer(?))", ["simple"], |row| row.get::<_, String>(0));
     assert_eq!(ask().unwrap(), "blob");
-    tidewell_engine::add_functions(&local).unwrap();
+    tidewell_sql_functions::add_functions(&local).unwrap();
     assert!(ask().unwrap_err().to_string().contains("not available"));
 }
 

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use futures::poll;
+use tidewell_budget::Config;
 use tidewell_core::PageSize;
-use tidewell_engine::{Access, Config, MemoryStorage, Spares};
+use tidewell_engine::{Access, MemoryStorage, Spares};
 
 use crate::host::*;
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use tidewell_budget::Config;
 use tidewell_engine::*;
 use tidewell_hrana::code;
 

@@ -1,7 +1,8 @@
 //! What a stream keeps, and what it must not leave for the next.
 
-use tidewell_engine::{Access, SessionState};
+use tidewell_engine::Access;
 use tidewell_hrana::{Condition, Stmt, StreamRequest, StreamResponse, code};
+use tidewell_sql_text::SessionState;
 
 use crate::host::{Client, TestDb, batch, execute, numbers};
 

@@ -13,8 +13,9 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rusqlite::Connection;
+use tidewell_budget::Config;
 use tidewell_core::PageSize;
-use tidewell_engine::{Access, Config, MemoryStorage, Session, Spares};
+use tidewell_engine::{Access, MemoryStorage, Session, Spares};
 use tidewell_hrana::{StreamResponse, code};
 
 use crate::differential::{Answer, plain_answer, run_seeds};

@@ -9,8 +9,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewell_core::PageNo;
-use tidewell_engine::{Access, Implied, quoted, tokens};
+use tidewell_engine::{Access, Implied};
 use tidewell_layer_writer::Spool;
+use tidewell_sql_text::{quoted, tokens};
 
 use super::remnants::SHORTAGES;
 use super::{Pages, ReadPages, SchemaRow, Tables, schema_rows, spooled, with_schema};
@@ -73,7 +74,7 @@ pub async fn misread_column_in_spool(spool: Arc<Spool>) -> Result<Option<[String
 }
 
 fn fields_in(record: &[u8]) -> usize {
-    tidewell_engine::fields(record).map_or(usize::MAX, |(_, fields)| fields.count())
+    tidewell_sqlite_file::fields(record).map_or(usize::MAX, |(_, fields)| fields.count())
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -1,6 +1,6 @@
 //! Turns an index's definition into the query that gives its entries.
 
-use tidewell_engine::{Token, quoted, tokens};
+use tidewell_sql_text::{Token, quoted, tokens};
 
 /// One of an entry's fields, as SQLite lists it.
 pub enum Field {

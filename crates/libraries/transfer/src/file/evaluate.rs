@@ -9,9 +9,10 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use tidewell_core::PageNo;
-use tidewell_engine::{Access, Database, quoted, tokens};
+use tidewell_engine::{Access, Database};
 use tidewell_hrana::{self as hrana, code};
 use tidewell_layer_writer::Spool;
+use tidewell_sql_text::{quoted, tokens};
 
 use super::index::hash_entry;
 use super::record::Value;

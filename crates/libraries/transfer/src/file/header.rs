@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use tidewell_core::PageSize;
-use tidewell_engine::Digits;
+use tidewell_sqlite_file::Digits;
 
 use super::{damaged, u16_at, u32_at};
 use crate::Error;

@@ -55,7 +55,7 @@ fn free_trunk(page: &[u8]) -> Option<(u32, impl ExactSizeIterator<Item = u32>)> 
 
 /// Takes one of SQLite's variable-length integers off the front of `bytes`.
 fn take_varint(bytes: &mut &[u8]) -> Option<u64> {
-    let (value, length) = tidewell_engine::read_varint(bytes)?;
+    let (value, length) = tidewell_sqlite_file::read_varint(bytes)?;
     *bytes = &bytes[length..];
     Some(value as u64)
 }

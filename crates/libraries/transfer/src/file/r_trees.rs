@@ -6,7 +6,8 @@
 use std::collections::BTreeMap;
 
 use roaring::RoaringBitmap;
-use tidewell_engine::{fields, tokens};
+use tidewell_sql_text::tokens;
+use tidewell_sqlite_file::fields;
 
 use super::{ReadPages, SchemaRow, Tables, TreePage, is_r_tree, u16_at};
 

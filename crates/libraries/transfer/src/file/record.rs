@@ -8,7 +8,7 @@ use std::cmp::Ordering;
 use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest};
 use tidewell_core::fingerprint;
-use tidewell_engine::fields;
+use tidewell_sqlite_file::fields;
 
 use super::{damaged, take_varint};
 use crate::Error;

@@ -16,9 +16,10 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::path::Path;
 use std::sync::Arc;
 
-use tidewell_engine::{Access, Database, quoted, tokens};
+use tidewell_engine::{Access, Database};
 use tidewell_hrana::{self as hrana, Value, code};
 use tidewell_layer_writer::Spool;
+use tidewell_sql_text::{quoted, tokens};
 
 use super::{SchemaRow, spooled, take_varint};
 use crate::Error;

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rusqlite::{Connection, ErrorCode};
-use tidewell_engine::{Config, fields, tokens};
+use tidewell_budget::Config;
+use tidewell_sql_text::tokens;
+use tidewell_sqlite_file::fields;
 
 use super::index::{Rules, rules};
 use super::{Header, damaged};
@@ -87,7 +89,7 @@ pub fn with_schema<T>(
 ) -> Result<T, Error> {
     let load = || {
         let blank = Connection::open_in_memory()?;
-        tidewell_engine::add_functions(&blank)?;
+        tidewell_sql_functions::add_functions(&blank)?;
         let ((_loading, ended), interrupter) = (mpsc::channel::<()>(), blank.get_interrupt_handle());
         std::thread::spawn(move || {
             while ended.recv_timeout(LOAD_TIME_MAX) == Err(mpsc::RecvTimeoutError::Timeout) {

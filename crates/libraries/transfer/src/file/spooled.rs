@@ -7,10 +7,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, ready};
+use tidewell_budget::Config;
 use tidewell_core::{PageNo, PageSize, Position, ReadClass};
-use tidewell_engine::{Access, Commit, Config, Database, SessionState, Snapshot, Storage, WriteLock};
+use tidewell_engine::{Access, Commit, Database, Snapshot, Storage, WriteLock};
 use tidewell_hrana::{Batch, CursorEntry, Error, Stmt, Value, code};
 use tidewell_layer_writer::Spool;
+use tidewell_sql_text::SessionState;
 
 use super::Pages;
 

@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use roaring::RoaringBitmap;
 use tidewell_core::PageNo;
-use tidewell_engine::{KeyPart, key_parts};
 use tidewell_hrana::push::{MARKS_TABLE, Mark};
+use tidewell_sqlite_file::{KeyPart, key_parts};
 
 use super::{Header, SchemaRow, TreePage, u32_at};
 use crate::Error;

@@ -1,6 +1,6 @@
 //! One page of a b-tree, and the records in its cells.
 
-use tidewell_engine::fields;
+use tidewell_sqlite_file::fields;
 
 use super::{HEADER_BYTES, take_varint, u16_at, u32_at};
 

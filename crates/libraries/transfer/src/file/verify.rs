@@ -140,7 +140,7 @@ fn verify_trees(
     let header = walk.header;
     let mut doubts: Vec<_> = schema.iter().filter_map(Doubts::of_virtual_table).collect();
     let virtuals = schema.iter().filter_map(|row| row.module().map(|module| (row.name.clone(), module)));
-    let unusable = virtuals.filter(|(_, module)| !tidewell_engine::has_module(module)).collect();
+    let unusable = virtuals.filter(|(_, module)| !tidewell_sqlite::has_module(module)).collect();
     schema.retain(|row| row.root != 0);
     schema.sort_by_key(|row| row.root);
 

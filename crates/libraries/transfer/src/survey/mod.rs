@@ -13,9 +13,10 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tidewell_core::{Clue, Generation, PageNo, Signposts};
-use tidewell_engine::crash::{blamed, suspect};
-use tidewell_engine::{KeyPart, clue, key_parts};
+use tidewell_engine::clue;
 use tidewell_layer_writer::{SignpostWriter, Trees};
+use tidewell_sqlite::crash::{blamed, suspect};
+use tidewell_sqlite_file::{KeyPart, key_parts};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::indexes::{Index, Table};
@@ -112,7 +113,7 @@ impl Walker {
     }
 
     fn children(&self, number: u32, bytes: &[u8]) -> Vec<u32> {
-        let children = tidewell_engine::TREE_SHAPE.children(PageNo(number), bytes).unwrap_or_default();
+        let children = tidewell_sqlite_file::TREE_SHAPE.children(PageNo(number), bytes).unwrap_or_default();
         children.iter().map(|child| child.0).collect()
     }
 

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
 
+use tidewell_budget::process_memory_bytes;
 use tidewell_core::DatabaseId;
-use tidewell_engine::process_memory_bytes;
 use tidewell_wire::catalog::Command;
 use tokio::time::sleep;
 

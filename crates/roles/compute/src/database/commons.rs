@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
-use tidewell_engine::{Config, Spares};
+use tidewell_budget::Config;
+use tidewell_engine::Spares;
 use tidewell_node::TeamEpochs;
 
 use crate::context::Context;

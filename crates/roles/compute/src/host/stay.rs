@@ -6,8 +6,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use tidewell_core::TeamId;
-use tidewell_engine::crash::blamed;
 use tidewell_shares::{Permit, Share};
+use tidewell_sqlite::crash::blamed;
 use tidewell_wire::catalog::{Placement, Switch};
 use tidewell_wire::compute::ComputeError;
 use tidewell_wire::names::FindAwake;

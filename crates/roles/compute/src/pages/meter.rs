@@ -1,6 +1,6 @@
 //! What each of the engine's predictors has prefetched.
 
-use tidewell_engine::{Predictor, PrefetchMeter};
+use tidewell_budget::{Predictor, PrefetchMeter};
 use tidewell_node::metrics::{Counter, Family, Metrics};
 
 #[derive(Debug)]

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use tidewell_core::{Body, Content, PageChange, PageNo, Record, UndatedRecord};
-use tidewell_engine::crash::carry_blame;
 use tidewell_engine::{ChangedPage, Commit, Snapshot, WriteLock};
 use tidewell_hrana::Error;
+use tidewell_sqlite::crash::carry_blame;
 use tidewell_wire::compute::ComputeError;
 use tokio::time::timeout;
 

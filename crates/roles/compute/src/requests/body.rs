@@ -4,8 +4,8 @@ use std::fmt::Display;
 
 use bytes::Bytes;
 use tidewell_core::TeamId;
-use tidewell_engine::crash::carry_blame;
 use tidewell_hrana::{Compact, PipelineRequest, baton_of, code, json_parts, push};
+use tidewell_sqlite::crash::carry_blame;
 use tidewell_wire::compute::{ComputeError, Sql};
 
 use super::desk::Desk;

@@ -1,7 +1,7 @@
 //! What a statement's first word says about it, before SQLite has seen it.
 
-use tidewell_engine::verb;
 use tidewell_hrana::{Stmt, StreamRequest, Verb};
+use tidewell_sql_text::verb;
 
 const READS: [&str; 4] = ["select", "with", "pragma", "rollback"];
 

@@ -18,9 +18,9 @@ mod resume;
 use std::sync::Arc;
 
 use tidewell_core::{Position, TeamId};
-use tidewell_engine::crash::blamed;
 use tidewell_executor::Place;
 use tidewell_net::Link;
+use tidewell_sqlite::crash::blamed;
 use tidewell_wire::compute::{ComputeError, Endpoint, Restore, Sql};
 
 pub use self::desk::Desk;

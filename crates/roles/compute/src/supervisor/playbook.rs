@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewell_core::{Habit, TeamId};
-use tidewell_engine::crash::blamed;
+use tidewell_sqlite::crash::blamed;
 use tidewell_wire::page::{Learned, ReadPlaybook};
 use tokio::time::sleep;
 

@@ -7,8 +7,9 @@ use std::collections::VecDeque;
 
 use axum::response::Response;
 use bytes::Bytes;
-use tidewell_engine::{Digits, quoted, tokens};
 use tidewell_hrana::{Batch, CursorEntry, CursorRequest, Stmt, Value};
+use tidewell_sql_text::{quoted, tokens};
+use tidewell_sqlite_file::Digits;
 
 use super::dump_text::DumpText;
 use super::http::{respond, streamed};

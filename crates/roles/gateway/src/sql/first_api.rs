@@ -6,10 +6,10 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD_NO_PAD;
 use serde::{Deserialize, Serialize, Serializer};
 use serde_json::{Value as Json, json};
-use tidewell_engine::verb;
 use tidewell_hrana::{
     Batch, Col, NamedArg, Step, Stmt, StmtResult, Value, Verb, from_json, json_parts, to_json,
 };
+use tidewell_sql_text::verb;
 
 use super::http::{JSON, respond};
 use super::translate::Translator;

@@ -32,7 +32,7 @@ pub fn may_go_unseen(address: &Address, body: &[u8]) -> bool {
         && body.len() <= BEGIN_BYTES_MAX
         && from_json(body).is_ok_and(|PipelineRequest { requests, .. }| {
             matches!(&requests[..], [StreamRequest::Sequence { sql: Some(sql), .. }, StreamRequest::GetAutocommit]
-                if tidewell_engine::begins_with_lock(sql))
+                if tidewell_sql_text::begins_with_lock(sql))
         })
 }
 

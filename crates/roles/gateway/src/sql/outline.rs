@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 
 use serde::de::value::StringDeserializer;
 use serde::{Deserialize, Deserializer};
-use tidewell_engine::{SessionState, may_commit, script_verb, verb};
 use tidewell_hrana::{
     BatchResult, ConditionKind, DescribeResult, Dialect, Error, Event, Manner, Remains, RequestKind as Kind,
     Ruling, StmtResult, StreamRequest, StreamResponse, StreamResult, StreamState, Verb, refuse_to_close,
 };
+use tidewell_sql_text::{SessionState, may_commit, script_verb, verb};
 
 /// As much of a request as its answer depends on. That can often be read when the whole is malformed.
 #[derive(Default, Deserialize)]

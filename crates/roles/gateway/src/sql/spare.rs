@@ -5,8 +5,8 @@
 
 use bytes::Bytes;
 use tidewell_core::Position;
-use tidewell_engine::SessionState;
 use tidewell_hrana::{Dialect, StreamState, to_json};
+use tidewell_sql_text::SessionState;
 use tidewell_wire::baton::Baton;
 use tidewell_wire::version::Version;
 

@@ -9,11 +9,11 @@ use std::sync::Arc;
 use axum::http::StatusCode;
 use serde::Deserialize;
 use tidewell_core::Position;
-use tidewell_engine::SessionState;
 use tidewell_hrana::{
     CursorEntry, CursorResponse, Error, Manner, PipelineResponse, Standing, StmtResult, code, from_json,
     json_parts, to_json, write_json_line,
 };
+use tidewell_sql_text::SessionState;
 use tidewell_wire::baton::{Baton, REPLAYED};
 use tidewell_wire::compute::Endpoint;
 

@@ -21,7 +21,7 @@ pub enum Command {
         /// The digits with which it turns reals into text: 15 as libSQL on x86-64, 15-portable as SQLite 3.47 to 3.51,
         /// or 17 [default: as its source did]
         #[arg(long, value_parser = files::parse_digits)]
-        real_digits: Option<tidewell_engine::Digits>,
+        real_digits: Option<tidewell_sqlite_file::Digits>,
         /// How a dump wrote its reals [default: as the dump shows]
         #[arg(long)]
         real_literals: Option<crate::cli::dump::Printer>,

@@ -15,7 +15,9 @@ use rusqlite::functions::FunctionFlags;
 use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
 use rusqlite::types::Null;
 use rusqlite::{Connection, Row};
-use tidewell_engine::{Digits, pragma_refusal, tokens};
+use tidewell_sql_text::pragmas::pragma_refusal;
+use tidewell_sql_text::tokens;
+use tidewell_sqlite_file::Digits;
 
 use super::encoding::{RECOVERY_OPENING, is_marked_utf16};
 use super::statements::{Piece, Script};
@@ -45,8 +47,8 @@ pub fn load(
     digits: Digits,
     printer: Option<Printer>,
 ) -> Result<Filled> {
-    tidewell_engine::use_digits(database, digits);
-    tidewell_engine::add_functions(database)?;
+    tidewell_sqlite::use_digits(database, digits);
+    tidewell_sql_functions::add_functions(database)?;
     database.collation_needed(collations::stand_in)?;
     // The import builds each vector index afresh, so its entries here needn't take any room.
     let pure = FunctionFlags::SQLITE_DETERMINISTIC | FunctionFlags::SQLITE_INNOCUOUS;
@@ -140,7 +142,7 @@ pub async fn with_own_tables<T: Default>(
 /// In lower case.
 fn inserted_table(sql: &str) -> Option<String> {
     tokens(sql).next().filter(|verb| verb.is_any(&["INSERT", "REPLACE"]))?;
-    tidewell_engine::inserted_table(sql)
+    tidewell_sql_text::inserted_table(sql)
 }
 
 async fn making_own_tables<T: Default>(sql: &str, run: &mut impl AsyncFnMut(&str) -> Result<T>) -> Result<T> {

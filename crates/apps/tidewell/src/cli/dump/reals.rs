@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result, bail};
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, ErrorCode};
-use tidewell_engine::{quoted, tokens};
+use tidewell_sql_text::{quoted, tokens};
 
 use super::rows;
 

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail};
 use rusqlite::{Connection, ErrorCode};
-use tidewell_engine::{Token, quoted, tokens};
+use tidewell_sql_text::{Token, quoted, tokens};
 use tidewell_transfer::content_option;
 
 use super::{inserted_table, rows};

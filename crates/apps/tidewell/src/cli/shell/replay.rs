@@ -6,8 +6,9 @@
 use std::collections::HashSet;
 
 use anyhow::{Result, anyhow, ensure};
-use tidewell_engine::{Digits, Token, tokens};
 use tidewell_hrana::{StmtResult, Value};
+use tidewell_sql_text::{Token, tokens};
+use tidewell_sqlite_file::Digits;
 
 use super::stream::Stream;
 use crate::cli::dump::with_own_tables;

@@ -8,8 +8,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use reqwest::{Method, RequestBuilder};
 use serde_json::json;
-use tidewell_engine::{tokens, verb};
 use tidewell_hrana::{CursorEntry, CursorResponse, Error, Stmt, StmtResult, Value, Verb, code, from_json};
+use tidewell_sql_text::{tokens, verb};
 use tokio_util::sync::CancellationToken;
 
 use crate::cli::Client;

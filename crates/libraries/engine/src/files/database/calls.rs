@@ -2,13 +2,14 @@
 
 use std::ffi::c_int;
 
+use tidewell_budget::fiber;
 use tidewell_hrana::{Error, code};
+use tidewell_sqlite::{File, Outcome, sys};
+use tidewell_sqlite_file::{Digits, header};
 use tokio::io::ReadBuf;
 
 use super::{DatabaseFile, spill_error};
-use crate::Access;
-use crate::ffi::{fiber, sys};
-use crate::files::{Digits, File, Outcome, header};
+use crate::session::Access;
 
 impl File for DatabaseFile {
     fn read(&mut self, offset: u64, into: &mut ReadBuf<'_>) -> Outcome {

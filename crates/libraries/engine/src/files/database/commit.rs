@@ -2,13 +2,14 @@
 
 use std::ffi::c_int;
 
+use tidewell_budget::fiber;
 use tidewell_hrana::{Error, code};
+use tidewell_sqlite::sys;
+use tidewell_sqlite_file::header;
 
 use super::{DatabaseFile, SchemaVersion, spill_error};
-use crate::ffi::{fiber, sys};
-use crate::files::header;
-use crate::files::write_buffer::WriteBuffer;
-use crate::{Access, Commit};
+use crate::files::write_buffer::{Commit, WriteBuffer};
+use crate::session::Access;
 
 const LARGE_COMMIT_BYTES: u64 = 256 << 10;
 
@@ -86,7 +87,10 @@ impl DatabaseFile {
             commit.only_removes = self.adds_nothing;
             self.made_large_commit = commit.bytes() >= LARGE_COMMIT_BYTES;
             // A scout only pretends to commit.
-            let report = self.lookout.as_ref().map(|_| self.budget.keepers.announce(&commit));
+            let report = self
+                .lookout
+                .as_ref()
+                .map(|_| self.budget.keepers.announce(commit.base, &|| commit.numbers().collect()));
             let published = fiber::block_on(lock.commit(commit))??;
             let (position, epoch) = (published.position(), published.epoch());
             report.into_iter().for_each(|report| report(position));

@@ -18,18 +18,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tidewell_budget::Budget;
+use tidewell_budget::fiber::{self};
 use tidewell_core::{PageNo, PageSize, Position};
 use tidewell_hrana::{Error, code};
+use tidewell_sqlite::{File, sys};
+use tidewell_sqlite_file::{Digits, header};
 
+use super::KeptPages;
 use super::write_buffer::WriteBuffer;
-use super::{Digits, File, KeptPages, header};
-use crate::budget::Budget;
-use crate::ffi::fiber::{self, Cancelled};
-use crate::ffi::sys;
 use crate::monitor::cancellation;
 use crate::pool::Source;
 use crate::prefetch::{Lookout, Nearby, ReadAhead, Routes};
-use crate::{Access, Report, Snapshot, Storage, WriteLock};
+use crate::session::{Access, Report};
+use crate::storage::{Snapshot, Storage, WriteLock};
 
 /// A statement that reads this many pages is taken for a scan.
 const SCAN_PAGES: usize = 512;
@@ -58,7 +60,7 @@ pub(crate) struct DatabaseFile {
     nearby: Nearby,
     /// The running statement is an integrity check, so no page that is fetched for it goes unused.
     pub reads_everything: bool,
-    /// What the transaction's [`Commit::only_removes`](crate::Commit::only_removes) will be.
+    /// What the transaction's [`Commit::only_removes`](super::write_buffer::Commit::only_removes) will be.
     pub adds_nothing: bool,
     /// The running statement may begin to write without the lock.
     pub may_write_tentatively: bool,
@@ -330,7 +332,7 @@ impl DatabaseFile {
 }
 
 fn spill_error(error: io::Error) -> Error {
-    if super::spill::is_damage(&error) {
+    if tidewell_budget::spill::is_damage(&error) {
         return Error::new(
             "SQLITE_IOERR",
             format!("disk I/O error: this transaction's pages are lost ({error})"),
@@ -340,10 +342,4 @@ fn spill_error(error: io::Error) -> Error {
         code::SQLITE_FULL,
         format!("database or disk is full: no room for this transaction's pages ({error})"),
     )
-}
-
-impl From<Cancelled> for Error {
-    fn from(_: Cancelled) -> Self {
-        Self::new(code::SQLITE_INTERRUPT, "interrupted: the request was cancelled")
-    }
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use tidewell_budget::{Predictor, fiber};
 use tidewell_core::activity::Wait;
 use tidewell_core::{PageNo, ReadClass};
 use tidewell_executor::sleep_until;
@@ -10,9 +11,8 @@ use tidewell_hrana::{Error, code};
 use tokio::time::Instant;
 
 use super::{DatabaseFile, SCAN_PAGES};
-use crate::ffi::fiber;
 use crate::files::KeptPages;
-use crate::prefetch::{Lookout, Predictor, Prefetcher, Routes};
+use crate::prefetch::{Lookout, Prefetcher, Routes};
 
 /// A connection counts as cold for this many statements after a miss.
 const COLD_STATEMENTS: u8 = 8;

@@ -3,12 +3,12 @@
 //! The statement also stores the value in those rows.
 
 use tidewell_hrana::{Error, Value, code};
+use tidewell_sql_text::{AlterColumn, quoted};
+use tidewell_sqlite::sys;
 
 use super::{Implied, bystanders};
 use crate::connection::{Connection, Prepared};
-use crate::ffi::sys;
 use crate::session::schema::{self, value_of};
-use crate::sql::{AlterColumn, quoted};
 
 pub struct DoubtfulDefault<'a>(AlterColumn<'a>);
 

@@ -6,10 +6,10 @@
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use tidewell_hrana::{Error, Value, code};
+use tidewell_sql_text::quoted;
 
 use crate::connection::Connection;
 use crate::session::schema::{inspect, text};
-use crate::sql::quoted;
 
 /// A column's `hidden` in `table_xinfo`.
 const ORDINARY: Value = Value::Integer(0);

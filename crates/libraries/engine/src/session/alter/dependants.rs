@@ -3,13 +3,13 @@
 use std::collections::BTreeSet;
 
 use tidewell_hrana::{Error, Value};
+use tidewell_sql_text::{Definition, quoted, tokens};
+use tidewell_sqlite::{Statement, sys};
 
 use super::mentions::{Mentions, Words};
 use super::{Target, misfit, refuse};
-use crate::ffi::{Statement, sys};
 use crate::session::references::{self, Orphans, Reference};
 use crate::session::schema::text;
-use crate::sql::{Definition, quoted, tokens};
 
 /// A trigger without any of these only copies values.
 const COMPARING: [&str; 12] =

@@ -3,8 +3,9 @@
 //! Before 3.55, a real default was taken for the string of its digits, and given the column's affinity. Before 3.46, so
 //! was an integer beyond 32 bits, and a column without affinity counted as numeric. Before 3.44, `true` got none.
 
+use tidewell_sql_text::{Definition, tokens};
+
 use super::shape::Affinity;
-use crate::sql::{Definition, tokens};
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Implied {

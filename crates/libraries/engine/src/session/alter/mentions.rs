@@ -3,11 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_hrana::Error;
+use tidewell_sql_text::tokens;
+use tidewell_sqlite::{Charge, SqliteError, sys};
 
 use crate::connection::Connection;
-use crate::ffi::vector::Charge;
-use crate::ffi::{SqliteError, sys};
-use crate::sql::tokens;
 
 /// What a word takes beside its letters, in its set and in [`Mentions::spread`].
 const WORD_BYTES: usize = 64;

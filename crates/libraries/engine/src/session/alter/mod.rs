@@ -19,11 +19,11 @@ use dependants::Keys;
 pub use implied::Implied;
 use shape::Shape;
 use tidewell_hrana::{Error, Value, code};
+use tidewell_sql_text::{AlterColumn, Definition, quoted};
+use tidewell_sqlite::sys;
 
 use super::schema::{self, text, value_of};
 use crate::connection::Connection;
-use crate::ffi::sys;
-use crate::sql::{AlterColumn, Definition, quoted};
 
 pub(super) fn alter_column(connection: &mut Connection, statement: &str) -> Result<(), Error> {
     let alter = AlterColumn::parse(statement).expect("its kind was told by parsing it");

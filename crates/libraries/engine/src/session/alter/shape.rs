@@ -1,10 +1,10 @@
 //! What SQLite makes of a table's present definition.
 
 use tidewell_hrana::{Error, Value};
+use tidewell_sql_text::tokens;
 
 use super::Target;
 use crate::session::schema::{Rows, text};
-use crate::sql::tokens;
 
 /// What a column does to a value that is stored in it. INTEGER does the same as NUMERIC.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -1,11 +1,11 @@
 //! Keeping a column's values through a change of its default or its type.
 
 use tidewell_hrana::{Error, Value};
+use tidewell_sql_text::{Definition, quoted};
 
 use super::shape::{Affinity, Shape};
 use super::{Target, bystanders, misfit, refuse};
 use crate::session::schema;
-use crate::sql::{Definition, quoted};
 
 impl Target<'_> {
     /// Reads the table if a new default will need that, so that writers don't wait while it comes from the store.

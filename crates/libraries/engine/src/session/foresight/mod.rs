@@ -6,16 +6,15 @@
 
 mod writes;
 
+use tidewell_budget::fiber;
 use tidewell_hrana::{Condition, Error};
+use tidewell_sql_text::{self as sql, Kind, Place, Text, tokens};
 
 use self::writes::Judge;
 use super::Access;
 use super::replay::Setback;
 use super::request::Request;
 use super::savepoints::Savepoints;
-use crate::ffi::fiber;
-use crate::prefetch::{Place, Text};
-use crate::sql::{self, Kind, tokens};
 
 /// Reads through a request once, ahead of its run.
 pub(super) struct Foresight<'a> {

@@ -7,11 +7,11 @@
 //! about each statement, in a second reading.
 
 use tidewell_hrana::{Error, Value};
+use tidewell_sql_text::optimizers::{self, Reach};
+use tidewell_sql_text::{Kind, TableName, Token, Tokens, tokens};
 
 use crate::connection::Connection;
 use crate::session::replay::{is_circumstantial, names_no_table};
-use crate::sql::optimizers::{self, Reach};
-use crate::sql::{Kind, TableName, Token, Tokens, tokens};
 
 /// Is shown a transaction's statements in order, up to its first write.
 pub(super) struct Judge<'a> {

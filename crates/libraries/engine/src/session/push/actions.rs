@@ -8,22 +8,22 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+use tidewell_budget::{Reservation, fiber};
 use tidewell_hrana::{Error, Stmt, Value, to_json};
+use tidewell_sql_text::quoted;
+use tidewell_sqlite::SqliteError;
+use tidewell_sqlite::sys::{SQLITE_DELETE, SQLITE_INSERT};
 
 use super::change::{Change, Found, Writes, hash, sql_of};
 use super::forwarding::Forwarding;
 use super::keys::{Key, Keys, list};
 use super::moves::{Moves, wrong_parent};
 use super::{effects, refusal};
-use crate::Database;
-use crate::budget::Reservation;
 use crate::connection::{Connection, Effects};
-use crate::ffi::sys::{SQLITE_DELETE, SQLITE_INSERT};
-use crate::ffi::{SqliteError, fiber};
+use crate::database::Database;
 use crate::session::references::{Action, Reference};
 use crate::session::request::Request;
 use crate::session::schema::{self, inspect, text};
-use crate::sql::quoted;
 
 type Values = Vec<Value>;
 /// The references that the push has set in one row, by their columns.

@@ -6,11 +6,11 @@ use std::ffi::c_int;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use tidewell_hrana::{Error, Stmt, Value, to_json};
+use tidewell_sql_text::{TableName, Tokens, quoted, tokens};
+use tidewell_sqlite::sys;
 
 use crate::connection::Connection;
-use crate::ffi::sys;
 use crate::session::schema::primary_key;
-use crate::sql::{TableName, Tokens, quoted, tokens};
 
 /// Of an upsert's unchanged columns that triggers watch, any beyond these are taken to be set together with the last.
 const WATCHED_MAX: usize = 5;

@@ -8,7 +8,10 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
+use tidewell_budget::fiber::{self, Time};
 use tidewell_hrana::{Error, Stmt};
+use tidewell_sql_text::quoted;
+use tidewell_sqlite::sys::{SQLITE_DELETE, SQLITE_INSERT, SQLITE_UPDATE};
 
 use super::change::{Change, Found, Writes, sql_of};
 use super::refusal;
@@ -16,12 +19,9 @@ use super::rehearsal::{Outcome, Rehearsal, Volatile};
 use super::strays::{Strays, first_time};
 use super::triggers::Triggers;
 use crate::connection::{Connection, Effects};
-use crate::ffi::fiber::{self, Time};
-use crate::ffi::sys::{SQLITE_DELETE, SQLITE_INSERT, SQLITE_UPDATE};
 use crate::session::request::Request;
 use crate::session::schema::text;
 use crate::session::standing::is_hosts;
-use crate::sql::quoted;
 
 /// How often a cause runs again, each time at a clock twice as far ahead, to show which of its values are volatile.
 const RERUNS_MAX: u32 = 32;

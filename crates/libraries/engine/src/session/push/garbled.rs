@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_hrana::push::LOST_INFINITY;
 use tidewell_hrana::{Error, StmtResult, Value};
+use tidewell_sql_text::{TableChange, quoted};
 
 use super::change::{self, Change};
 use super::refusal;
 use crate::connection::Connection;
 use crate::session::schema;
-use crate::sql::{TableChange, quoted};
 
 /// What the push has done to each table.
 #[derive(Default)]

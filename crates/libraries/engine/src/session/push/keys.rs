@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use tidewell_hrana::{Error, Value};
+use tidewell_sql_text::quoted;
 
 use super::change::{Change, hash};
 use crate::connection::Connection;
 use crate::session::references::{Action, Reference, involving};
 use crate::session::schema::{inspect, primary_key};
-use crate::sql::quoted;
 
 pub struct Keys {
     pub referred_to: Vec<Arc<Key>>,

@@ -35,15 +35,14 @@ pub(crate) use repeats::Pushers;
 use repeats::Run;
 use rowids::Rowids;
 use strays::Strays;
+use tidewell_budget::fiber;
 use tidewell_hrana::push::{Mark, Push, READ_MARK, finds_no_mark, reader_of_mark};
 use tidewell_hrana::{BatchResult, Error, Stmt, StmtResult, StreamState, code, to_json};
+use tidewell_sql_text::{Kind, TableChange, Work, only_statement};
+use tidewell_sqlite::Held;
 
 use super::request::Request;
-use crate::budget::Held;
 use crate::connection::{Connection, Effects};
-use crate::ffi::fiber;
-use crate::prefetch::Work;
-use crate::sql::{Kind, TableChange, only_statement};
 
 /// A push whose transaction is open.
 pub(super) struct Pushing {
@@ -246,7 +245,7 @@ impl<'a> Request<'a> {
                 self.between_steps(|it| pushing.actions.forwarding.forward(it, change, stmt))?
         {
             // The copy may have written the row under its new key, or be replacing one that has taken the old.
-            if change.action() == crate::ffi::sys::SQLITE_DELETE {
+            if change.action() == tidewell_sqlite::sys::SQLITE_DELETE {
                 return Err(refusal(format_args!(
                     "it deletes from {} by a key that an earlier push has changed. Pull, delete the row if you still mean to, \
                      and push again",

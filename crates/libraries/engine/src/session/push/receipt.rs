@@ -9,8 +9,8 @@ use tidewell_hrana::{Error, Stmt, to_json};
 
 use super::change::sql_of;
 use super::{notes, refusal};
-use crate::Database;
 use crate::connection::Connection;
+use crate::database::Database;
 
 const TAIL_CHANGES_MAX: usize = 64;
 

@@ -4,14 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
 
 use regex_automata::meta::Regex;
+use tidewell_budget::fiber;
 use tidewell_hrana::{Error, Stmt, Value};
+use tidewell_sql_text::quoted;
+use tidewell_sqlite::{RowChange, sys};
 
 use super::change::{Change, hash};
 use crate::connection::{Connection, Effects};
-use crate::ffi::{RowChange, fiber, sys};
 use crate::session::request::Request;
 use crate::session::standing::is_hosts;
-use crate::sql::quoted;
 
 /// Where some rows were read.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]

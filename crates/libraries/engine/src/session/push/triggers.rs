@@ -4,14 +4,14 @@ use std::collections::BTreeSet;
 use std::ffi::c_int;
 
 use tidewell_hrana::{Error, Value};
+use tidewell_sql_text::{Token, tokens};
+use tidewell_sqlite::sys::{SQLITE_DELETE, SQLITE_INSERT, SQLITE_UPDATE};
 
 use super::change::{Change, Writes};
 use crate::connection::Connection;
-use crate::ffi::sys::{SQLITE_DELETE, SQLITE_INSERT, SQLITE_UPDATE};
 use crate::session::request::Request;
 use crate::session::schema::{primary_key, text};
 use crate::session::standing::is_hosts;
-use crate::sql::{Token, tokens};
 
 const TIME_FUNCTIONS: [&str; 5] = ["date", "time", "datetime", "julianday", "unixepoch"];
 const CLOCKS: [&str; 6] =

@@ -7,11 +7,11 @@ mod orphans;
 
 pub(super) use orphans::{OldOrphans, Orphans};
 use tidewell_hrana::{Error, Value, code};
+use tidewell_sql_text::quoted;
+use tidewell_sqlite::Held;
 
 use super::schema::{self, columns, inspect, primary_key, text};
-use crate::budget::Held;
 use crate::connection::Connection;
-use crate::sql::quoted;
 
 /// One foreign key. Its names are in lower case.
 #[derive(Clone, Debug, PartialEq, Eq)]

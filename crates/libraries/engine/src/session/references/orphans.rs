@@ -6,14 +6,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use sha2::{Digest, Sha256};
+use tidewell_budget::Reservation;
 use tidewell_hrana::Error;
+use tidewell_sql_text::quoted;
+use tidewell_sqlite::SqliteError;
 
 use super::Reference;
-use crate::budget::Reservation;
 use crate::connection::Connection;
-use crate::ffi::SqliteError;
 use crate::session::schema::{self, inspect, text};
-use crate::sql::quoted;
 
 /// With its share of the map's nodes.
 const ENTRY_BYTES: usize = 48;

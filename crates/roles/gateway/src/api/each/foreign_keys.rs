@@ -2,8 +2,9 @@
 //!
 //! Each statement runs with the keys that its script asked for. What it may then do is for the engine to judge.
 
-use tidewell_engine::{Assignment, Copying, TableChange, Term, tokens, verb};
 use tidewell_hrana::Verb;
+use tidewell_sql_text::pragmas::Assignment;
+use tidewell_sql_text::{Copying, TableChange, Term, tokens, verb};
 
 pub struct Statement<'a> {
     pub sql: &'a str,

@@ -58,7 +58,7 @@ impl Work {
     fn has_forgettable_setting(&self) -> bool {
         let sql = match self {
             Self::Run(StreamRequest::Execute { stmt }) => stmt.sql.as_ref().filter(|sql| {
-                let first = || tidewell_engine::tokens(sql).next();
+                let first = || tidewell_sql_text::tokens(sql).next();
                 sql.len() <= 4096 || first().is_some_and(|word| word.is_any(&["CREATE", ";"]))
             }),
             Self::Run(StreamRequest::Sequence { sql, .. }) => sql.as_ref(),
@@ -74,7 +74,7 @@ impl Work {
             Self::Run(StreamRequest::Sequence { sql, .. }) => sql,
             _ => return false,
         };
-        sql.as_ref().is_some_and(|sql| chew(sql.len(), || tidewell_engine::may_begin(sql)))
+        sql.as_ref().is_some_and(|sql| chew(sql.len(), || tidewell_sql_text::may_begin(sql)))
     }
 
     fn outline(self) -> Option<outline::Request> {

@@ -1,0 +1,31 @@
+//! An open connection: its statements, its files, and the hooks by which it reaches its owner.
+
+mod arguments;
+mod columns;
+mod context;
+mod file;
+mod handle;
+mod hooks;
+mod key;
+mod nested;
+mod patched;
+mod scratch;
+mod size;
+mod statement;
+mod value;
+mod vfs;
+mod watch;
+
+pub use arguments::bind;
+pub use context::{Context, HANDLE_KEY, handle_of, may_begin, may_work, own_handle};
+pub use file::{File, Outcome};
+pub use handle::Handle;
+pub use hooks::Hooks;
+pub use key::Key;
+pub use nested::Nested;
+pub use scratch::ScratchFile;
+pub use size::Size;
+pub use statement::Statement;
+pub use value::value_of;
+pub use vfs::statement_unix_ms;
+pub use watch::RowChange;
