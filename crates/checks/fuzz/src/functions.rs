@@ -6,8 +6,8 @@
 use arbitrary::Unstructured;
 use rusqlite::Connection;
 use rusqlite::types::Value as Plain;
-use tidewell_engine::Session;
 use tidewell_hrana::{Stmt, Value};
+use tidewell_streams::Session;
 
 use crate::host::Client;
 use crate::{block_on, open, sample};

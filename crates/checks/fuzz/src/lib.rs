@@ -5,10 +5,10 @@
 #![cfg(any(test, feature = "sanitizer"))]
 
 pub mod functions;
-#[path = "../../../libraries/engine/tests/engine/heap.rs"]
+#[path = "../../../libraries/streams/tests/engine/heap.rs"]
 mod heap;
 #[allow(dead_code)]
-#[path = "../../../libraries/engine/tests/engine/host.rs"]
+#[path = "../../../libraries/streams/tests/engine/host.rs"]
 mod host;
 #[cfg(test)]
 mod inflated;

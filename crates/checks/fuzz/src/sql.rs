@@ -6,8 +6,9 @@
 
 use std::time::Duration;
 
-use tidewell_engine::{Access, clues};
+use tidewell_engine::Access;
 use tidewell_hrana::{Stmt, StreamRequest, Value};
+use tidewell_lookahead::clues;
 
 use crate::heap::{allowed_bytes, peak_bytes};
 use crate::{MEMORY_BYTES_MAX, block_on, cool, open, sample};

@@ -22,7 +22,6 @@ const TANGLED: &[&str] = &[
     "formats/hrana",
     "formats/layer-format",
     "formats/wire",
-    "libraries/engine",
     "libraries/layer-reader",
     "libraries/layer-writer",
     "libraries/node",

@@ -1,6 +1,6 @@
 //! FTS4's `optimize()` and the table `pragma_optimize` write from within a query, so its program shows no write.
 //!
-//! Nothing else that [`tidewell_sqlite::allowed`] lists does. The authorizer sees them through views and triggers.
+//! Nothing else that `tidewell_sqlite` allows does. The authorizer sees them through views and triggers.
 
 use super::tokens;
 

@@ -10,8 +10,7 @@ use tidewell_core::{PageNo, PageSize, Position, ReadClass};
 use tidewell_hrana::{Error, code};
 use tokio::sync::OwnedMutexGuard;
 
-use crate::files::Commit;
-use crate::storage::{Snapshot, Storage, WriteLock};
+use crate::storage::{Commit, Snapshot, Storage, WriteLock};
 
 /// Versions share runs of this many pages, so that a commit copies little.
 const RUN_PAGES: usize = 64;

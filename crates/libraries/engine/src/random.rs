@@ -9,7 +9,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 #[derive(Default)]
-pub(crate) struct Random(Mutex<State>);
+pub struct Random(Mutex<State>);
 
 #[derive(Default)]
 struct State {
@@ -20,7 +20,7 @@ struct State {
 }
 
 #[derive(Clone, Copy)]
-pub(crate) struct Seed {
+pub struct Seed {
     key: [u8; 24],
     statement: u64,
 }

@@ -12,10 +12,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewell_core::{PageNo, Position};
-use tidewell_engine::{Access, claim_marks};
+use tidewell_engine::Access;
 use tidewell_hrana::push::{CREATE_MARKS, MARKS_TABLE, Mark, WRITE_MARK};
 use tidewell_hrana::{Batch, Stmt, StreamRequest, StreamResponse, Value};
 use tidewell_sql_text::SessionState;
+use tidewell_streams::claim_marks;
 use tidewell_transfer::{ReadPages, Tables};
 use tidewell_wire::Call;
 use tidewell_wire::catalog::Command;

@@ -3,28 +3,34 @@
 //! Nothing that ran on it before may change an answer. [`settings`] gives it each stream's state, [`programs`] keeps
 //! only the statements that are still good, and [`own`] hides the engine's own.
 
+mod bytecode;
+mod hooks;
+mod lookups;
 mod own;
 mod programs;
+mod rowids;
 mod settings;
 
-use std::cell::{Cell, RefMut};
+use std::any::Any;
+use std::cell::{Cell, RefCell, RefMut};
 use std::mem;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+pub use bytecode::{Instruction, argument, explain};
+use hooks::Hooks;
 use programs::Programs;
-pub(crate) use programs::{Effects, Prepared};
+pub use programs::{Effects, Prepared};
+use rowids::Plans;
+pub use rowids::{Draw, Lease, Numbering, Plan, Reserved, Rowids};
 use settings::Settings;
 use tidewell_budget::{Budget, fiber};
 use tidewell_hrana::{Error, code};
 use tidewell_sqlite::{Handle, SqliteError, Statement, sys};
 
-use crate::files::DatabaseFile;
-use crate::hooks::Hooks;
+use crate::files::{DatabaseFile, Source};
 use crate::policy::Mode;
-use crate::pool::{Role, Source};
-use crate::rowids::Plans;
-use crate::session::stale;
+use crate::report::stale;
 
 /// What an idle connection may keep of SQLite's page cache. The host's shared cache has the pages anyway.
 const IDLE_PAGE_CACHE_BYTES_MAX: usize = 128 << 10;
@@ -34,13 +40,21 @@ const BUSY_PAGE_CACHE_BYTES_MAX: usize = 9 << 18;
 /// More than one page of an application sends.
 const BUSY_FROM_DEMAND: u8 = 24;
 
-pub(crate) struct Connection {
+/// A scout's connection has run statements past SQLite's checks, so it never serves a stream.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Role {
+    Stream,
+    Scout,
+}
+
+pub struct Connection {
     /// Absent only while dropping.
     handle: Option<Arc<Handle>>,
     budget: Arc<Budget>,
     programs: Programs,
     pub plans: Plans,
     settings: Settings,
+    attached: RefCell<Option<Box<dyn Any + Send>>>,
     /// Rises each time that it is borrowed almost as soon as it was given back, and falls otherwise.
     pub demand: u8,
     /// It was borrowed within a fraction of a second of that.
@@ -69,6 +83,7 @@ impl Connection {
             programs: Programs::default(),
             plans: Plans::default(),
             settings: Settings::default(),
+            attached: RefCell::default(),
             demand: 0,
             is_steady: false,
             follows_large_commit: false,
@@ -140,6 +155,15 @@ impl Connection {
     /// It must be dropped before SQLite is called again.
     pub fn file(&self) -> RefMut<'_, DatabaseFile> {
         self.hooks().file.borrow_mut()
+    }
+
+    /// What a layer above the engine notes about the open transaction. It lasts until the connection goes back to its pool.
+    /// There is room for one type.
+    pub fn attached<T: Any + Send + Default>(&self) -> RefMut<'_, T> {
+        RefMut::map(self.attached.borrow_mut(), |attached| {
+            let attached = attached.get_or_insert_with(|| Box::<T>::default());
+            attached.downcast_mut().expect("only one type is attached to a connection")
+        })
     }
 
     /// Settles which snapshot the next statement is prepared and run on.
@@ -250,7 +274,7 @@ impl Connection {
             self.forget_long_program();
         }
         // It counts against the database's memory.
-        self.hooks().drops.take();
+        self.attached.take();
         self.handle().leave_keys_to([].iter());
         if self.handle().page_cache_bytes() > bytes_max {
             self.handle().empty_page_cache();

@@ -9,7 +9,7 @@ use crate::policy::Mode;
 
 /// What merely running a statement can change, even one that fails or only reads.
 #[derive(Clone, Copy)]
-pub(crate) struct Traces {
+pub struct Traces {
     counters: Counters,
     defers_keys: bool,
 }

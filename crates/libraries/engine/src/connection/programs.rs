@@ -12,8 +12,9 @@ use tidewell_sql_text::{self as sql, Kind, pragmas};
 use tidewell_sqlite::{SqliteError, Statement};
 
 use super::Connection;
+use super::lookups::Lookups;
 use crate::policy::Write;
-use crate::prefetch::{Lookups, Routes};
+use crate::prefetch::Routes;
 
 const CACHED_STATEMENTS_MAX: usize = 32;
 const CACHED_SQL_BYTES_MAX: usize = 4096;
@@ -35,13 +36,13 @@ pub(super) struct Programs {
 
 /// What a change sets off.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Effects {
+pub enum Effects {
     None,
     Triggers,
     TriggersAndActions,
 }
 
-pub(crate) struct Prepared {
+pub struct Prepared {
     pub statement: Statement,
     pub kind: Kind,
     pub checks_integrity: bool,
@@ -202,6 +203,19 @@ impl Connection {
             Ok(false)
         });
         found.map_err(|error| self.explain(error))
+    }
+
+    /// The statement with the format that suits its table's rows, if it creates a vector index that could have clusters.
+    /// SQLite must have accepted it. Nothing is read unless `may_read` allows it.
+    pub fn fit_vector_index(
+        &self,
+        sql: &str,
+        may_read: impl FnOnce() -> Result<bool, Error>,
+    ) -> Result<Option<String>, Error> {
+        match crate::vector::fitting(self.handle(), sql) {
+            Some(fit) if may_read()? => self.aside(fit).map_err(|error| self.explain(error)),
+            _ => Ok(None),
+        }
     }
 
     /// Prepares `sql`, the one statement within `key`.

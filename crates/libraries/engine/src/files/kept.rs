@@ -11,13 +11,12 @@ use parking_lot::Mutex;
 use tidewell_budget::{Budget, Changes};
 use tidewell_core::Position;
 
-use super::write_buffer::Spilled;
-use crate::storage::Snapshot;
+use crate::storage::{Snapshot, Spilled};
 
 /// They may take one part in this many of a database's fixed allowance of temporary space.
 const SPILL_SHARE: u64 = 4;
 
-pub(crate) struct KeptPages {
+pub struct KeptPages {
     pages: Spilled,
     bytes_max: u64,
     epoch: u64,

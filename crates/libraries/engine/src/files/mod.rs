@@ -2,10 +2,8 @@
 
 mod database;
 mod kept;
-mod spare_pages;
-mod write_buffer;
+mod source;
 
-pub(crate) use database::{DatabaseFile, SchemaVersion};
-pub(crate) use kept::KeptPages;
-pub use spare_pages::recycle_page;
-pub use write_buffer::{ChangedPage, Commit};
+pub use database::{DatabaseFile, SchemaVersion};
+pub use kept::KeptPages;
+pub use source::{Source, hash_of_first_page};

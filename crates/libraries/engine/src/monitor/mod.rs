@@ -1,6 +1,7 @@
 //! What an awake database's statements have cost, and what its streams are doing.
 
 mod fingerprint;
+mod lookout;
 mod watch;
 
 use std::hash::BuildHasher;
@@ -14,8 +15,8 @@ use tidewell_core::activity::{Cost, RequestId, Running, STATEMENTS_MAX, Spent, S
 
 use self::fingerprint::{READ_BYTES_MAX, fingerprint};
 use self::watch::{Now, Request};
-pub(crate) use self::watch::{Watch, cancellation};
-use crate::prefetch::Lookout;
+pub use self::watch::{Watch, cancellation};
+pub use lookout::Lookout;
 
 const NOTICEABLE_US: u64 = 10_000;
 
@@ -97,7 +98,7 @@ impl Monitor {
 }
 
 /// Keeps a stream listed, and charges its statements.
-pub(crate) struct Tracker {
+pub struct Tracker {
     pub id: u64,
     monitor: Arc<Monitor>,
     lookout: Arc<Lookout>,

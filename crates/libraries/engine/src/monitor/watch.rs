@@ -14,7 +14,7 @@ use tokio::sync::Notify;
 use super::Tally;
 
 #[derive(Default)]
-pub(crate) struct Watch {
+pub struct Watch {
     pub(super) now: Mutex<Now>,
     pub holds_lock: AtomicBool,
     /// The rows that the running statement has stepped through.

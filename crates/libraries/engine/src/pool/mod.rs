@@ -4,7 +4,6 @@
 //! schema. Where that is large, requests open connections one at a time, and those behind take what comes free
 //! meanwhile. So a burst opens as many as it has time to, and not one for each request.
 
-mod source;
 mod spares;
 
 use std::collections::VecDeque;
@@ -14,16 +13,14 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-pub(crate) use source::Source;
 use spares::Member;
-pub(crate) use spares::Role;
 pub use spares::Spares;
 use tidewell_budget::{Budget, fiber};
 use tidewell_hrana::{Error, code};
 use tokio::sync::{Mutex as Turns, MutexGuard as Turn};
 use tokio::time::{sleep, timeout};
 
-use crate::connection::Connection;
+use crate::connection::{Connection, Role};
 use crate::files::DatabaseFile;
 use crate::storage::Storage;
 
@@ -39,7 +36,7 @@ const TURN_WAIT_MAX: Duration = Duration::from_secs(10);
 /// How often the request whose turn it is looks for an idle connection, while there is no memory for another.
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 
-pub(crate) struct Pool {
+pub struct Pool {
     storage: Arc<dyn Storage>,
     budget: Arc<Budget>,
     /// The most recently used is last, and goes out first, since its caches are the warmest.

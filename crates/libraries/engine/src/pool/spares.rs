@@ -14,9 +14,8 @@ use tidewell_budget::{Budget, Config, Teams, fiber};
 use tidewell_core::PageSize;
 use tidewell_hrana::Error;
 
-use super::source::{Source, hash_of_first_page};
-use crate::connection::Connection;
-use crate::files::{DatabaseFile, SchemaVersion};
+use crate::connection::{Connection, Role};
+use crate::files::{DatabaseFile, SchemaVersion, Source, hash_of_first_page};
 use crate::memory::MemoryStorage;
 use crate::storage::Storage;
 
@@ -37,13 +36,6 @@ struct Kept {
     /// The newest is last.
     spares: VecDeque<Spare>,
     bytes: usize,
-}
-
-/// A scout's connection has run statements past SQLite's checks, so it never serves a stream.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Role {
-    Stream,
-    Scout,
 }
 
 struct Spare {
@@ -75,7 +67,7 @@ impl Spares {
     }
 
     /// For one of a team's databases. One that has no team has a share of its own.
-    pub(crate) fn budget_for(&self, team: Option<&str>) -> Budget {
+    pub fn budget_for(&self, team: Option<&str>) -> Budget {
         Budget::within(self.teams.get(team), self.budget.config.clone())
     }
 
@@ -104,7 +96,7 @@ impl Kept {
 }
 
 /// One database's access to the spares.
-pub(crate) struct Member {
+pub struct Member {
     spares: Arc<Spares>,
     id: u64,
     team: Option<Arc<str>>,

@@ -22,7 +22,7 @@ const SURPRISES_MAX: usize = 24;
 
 /// One transaction's misses while it writes or checks integrity, but for those that a scan foresaw.
 #[derive(Default)]
-pub(crate) struct Nearby {
+pub struct Nearby {
     recent: VecDeque<u32>,
     regions: usize,
     /// The misses of pages that nobody had asked for.

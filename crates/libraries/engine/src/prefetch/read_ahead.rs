@@ -42,7 +42,7 @@ const SKIPS_MAX: usize = 3;
 const CHAIN_BYTES_AHEAD_MAX: usize = 48 << 20;
 
 #[derive(Default)]
-pub(crate) struct ReadAhead {
+pub struct ReadAhead {
     /// Kept between statements, as SQLite keeps the pages themselves. The latest is first, here and below.
     recent_parents: VecDeque<u32>,
     /// The roots of the trees that the running statement is known to read whole.

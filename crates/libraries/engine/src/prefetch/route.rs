@@ -95,7 +95,7 @@ impl Route {
 
 /// One statement's descents, each with the page that it has come to.
 #[derive(Default)]
-pub(crate) struct Routes(pub(super) Vec<(u32, Descent)>);
+pub struct Routes(pub(crate) Vec<(u32, Descent)>);
 
 impl Routes {
     /// Asks for page 1 with the rest of its tree, which a new connection reads whole.
@@ -120,7 +120,7 @@ impl Routes {
 }
 
 /// An insert's descents that have yet to reach their leaves. Each has its parent, and which child of that it has come to.
-pub(crate) struct InsertRoutes(Vec<(u32, Descent, Option<Branch>)>);
+pub struct InsertRoutes(Vec<(u32, Descent, Option<Branch>)>);
 
 type Branch = (Interior, usize);
 

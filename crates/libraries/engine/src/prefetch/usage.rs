@@ -16,7 +16,7 @@ const UNREAD_MAX: usize = 1 << 16;
 
 /// One request's prefetches. A page belongs to the first predictor that asked for it.
 #[derive(Default)]
-pub(crate) struct Usage {
+pub struct Usage {
     pages: Mutex<Pages>,
     /// Spares a warm request the lock.
     has_asked: AtomicBool,

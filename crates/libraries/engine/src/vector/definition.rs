@@ -3,7 +3,6 @@
 use std::borrow::Cow;
 use std::ops::Range;
 
-use tidewell_hrana::Error;
 use tidewell_sql_text::{TableName, Token, quoted, tokens};
 use tidewell_sqlite::{
     Charge, Handle, Nested, SqliteError, VECTOR_INDEX_FUNCTION as FUNCTION, refusal, vector_of,
@@ -11,7 +10,6 @@ use tidewell_sqlite::{
 use tidewell_vector::{Format, Layout, Sample};
 
 use super::go_on;
-use crate::connection::Connection;
 
 const TOKENS_MAX: usize = 4096;
 
@@ -168,19 +166,14 @@ pub fn complete<'a>(handle: &Handle, sql: &'a str) -> Result<Cow<'a, str>, Sqlit
     })
 }
 
-/// The statement with the format that suits its table's rows, if it creates a vector index that could have clusters.
+/// If the statement creates a vector index that could have clusters, the work that reads its table's rows and gives the
+/// statement with the format that suits them.
 ///
-/// SQLite must have accepted the statement, since its condition is run. Nothing is read unless `may_read` allows it.
-pub fn fit_to_rows(
-    connection: &Connection,
-    sql: &str,
-    may_read: impl FnOnce() -> Result<bool, Error>,
-) -> Result<Option<String>, Error> {
-    let Some(Ok(index)) = VectorIndex::parse(sql) else { return Ok(None) };
-    let handle = connection.handle();
-    let sample = layout(handle, &index).ok().and_then(Sample::new).filter(|_| !index.is_own());
-    let Some(mut sample) = sample else { return Ok(None) };
-    let choose = || {
+/// SQLite must have accepted the statement, since its condition is run.
+pub fn fitting(handle: &Handle, sql: &str) -> Option<impl FnOnce() -> Result<Option<String>, SqliteError>> {
+    let index = VectorIndex::parse(sql)?.ok()?;
+    let mut sample = layout(handle, &index).ok().and_then(Sample::new).filter(|_| !index.is_own())?;
+    Some(move || {
         let (column, table, mut charge) = (index.column.text, quoted(&index.table), Charge::default());
         let all = format!(
             "SELECT {column} FROM main.{table} NOT INDEXED WHERE {column} NOTNULL AND {}",
@@ -195,8 +188,7 @@ pub fn fit_to_rows(
             sample.offer(|| vector_of(rows.value(0)?))?;
         }
         Ok(Some(index.in_format(&sample.choose(|| go_on(handle))?)))
-    };
-    if may_read()? { connection.aside(choose).map_err(|error| connection.explain(error)) } else { Ok(None) }
+    })
 }
 
 fn layout(handle: &Handle, index: &VectorIndex<'_>) -> Result<Layout, SqliteError> {

@@ -3,7 +3,7 @@
 //! A vector index is an ordinary index on an expression, whose values are [`tidewell_vector`]'s codes. So SQLite keeps
 //! it, within each transaction, and nothing here writes. `definition` completes a `CREATE INDEX`, `search` answers
 //! `vector_top_k`, and `outline` and `pages` read an index, and fetch rows, in bulk.
-//! SQLite reaches them through [`Hooks`].
+//! SQLite reaches them through a connection's hooks.
 
 mod definition;
 mod entries;
@@ -13,19 +13,13 @@ mod pages;
 mod search;
 
 pub use definition::VectorIndex;
-pub(crate) use definition::{complete, fit_to_rows};
-pub(crate) use search::top_k;
+pub use definition::{complete, fitting};
+pub use search::top_k;
 use tidewell_sqlite::{Handle, SqliteError, failure, sys};
-
-use crate::hooks::Hooks;
 
 /// Shares the thread, and fails if the statement must stop.
 fn go_on(handle: &Handle) -> Result<(), SqliteError> {
-    handle
-        .hooks::<Hooks>()
-        .may_go_on()
-        .then_some(())
-        .ok_or_else(|| failure(sys::SQLITE_INTERRUPT, "interrupted"))
+    handle.may_go_on().then_some(()).ok_or_else(|| failure(sys::SQLITE_INTERRUPT, "interrupted"))
 }
 
 fn damage() -> SqliteError {

@@ -6,6 +6,7 @@
 //!
 //! The pages are untrusted, and within a write they may be out of date. Whatever makes no sense is left to SQLite.
 
+use std::cell::RefCell;
 use std::cmp::Reverse;
 use std::sync::Arc;
 
@@ -18,8 +19,9 @@ use tidewell_vector::Search;
 
 use super::entries::Scan;
 use super::outline::Outline;
-use crate::hooks::Hooks;
-use crate::prefetch::{self, Descent, Lookout, Order, Ties};
+use crate::files::DatabaseFile;
+use crate::monitor::Lookout;
+use crate::prefetch::{self, Descent, Order, Ties};
 
 /// SQLite's own limit.
 pub const DEPTH_MAX: usize = 20;
@@ -30,13 +32,14 @@ const ENCODING_OFFSET: usize = 59;
 
 pub struct Pages<'a> {
     handle: &'a Handle,
+    file: &'a RefCell<DatabaseFile>,
     lookout: Arc<Lookout>,
 }
 
 impl<'a> Pages<'a> {
     /// `None` on a scout's connection.
-    pub fn of(handle: &'a Handle) -> Option<Self> {
-        Some(Self { handle, lookout: handle.hooks::<Hooks>().file.borrow().lookout.clone()? })
+    pub fn of(handle: &'a Handle, file: &'a RefCell<DatabaseFile>) -> Option<Self> {
+        Some(Self { handle, file, lookout: file.borrow().lookout.clone()? })
     }
 
     pub fn go_on(&self) -> Result<(), SqliteError> {
@@ -44,17 +47,17 @@ impl<'a> Pages<'a> {
     }
 
     pub fn count(&self) -> usize {
-        self.handle.hooks::<Hooks>().file.borrow().snapshot().page_count() as usize
+        self.file.borrow().snapshot().page_count() as usize
     }
 
     pub fn read(&self, page: u32) -> Result<Option<Bytes>, SqliteError> {
-        let mut file = self.handle.hooks::<Hooks>().file.borrow_mut();
+        let mut file = self.file.borrow_mut();
         let image = if page == 0 { Ok(None) } else { file.planned_page(page) };
         image.map_err(|error| failure(sys::SQLITE_IOERR, &file.failure.get_or_insert(error).message))
     }
 
     pub fn ask(&self, pages: impl IntoIterator<Item = u32>) {
-        let file = self.handle.hooks::<Hooks>().file.borrow();
+        let file = self.file.borrow();
         self.lookout.usage.prefetch(&**file.snapshot(), Predictor::Vector, pages.into_iter());
     }
 
@@ -77,7 +80,7 @@ impl<'a> Pages<'a> {
         let (mut coming, mut asked) = ([read(0)?, read(1)?], outline.stretch);
         for (at, leaf) in leaves.iter().enumerate() {
             // Asking would double a warm scan's looks into the cache.
-            while asked <= at + outline.stretch && self.handle.hooks::<Hooks>().file.borrow().is_cold() {
+            while asked <= at + outline.stretch && self.file.borrow().is_cold() {
                 asked = asked.max(at);
                 outline.ask(self, asked);
                 asked += outline.stretch;
@@ -88,7 +91,7 @@ impl<'a> Pages<'a> {
                 let soon = Vec::from_iter(
                     leaves.iter().skip(at + coming.len()).take(LEAVES_A_LOOK).map(|leaf| PageNo(leaf.page)),
                 );
-                self.handle.hooks::<Hooks>().file.borrow().snapshot().preload(&soon);
+                self.file.borrow().snapshot().preload(&soon);
             }
             let [Some(image), next] = coming else { return Ok(false) };
             coming = [next, read(at + 2)?];

@@ -3,6 +3,8 @@
 //! Entries come straight from the snapshot's pages where those tell the whole story, which is several times as fast as
 //! from SQLite. Either way they come in the index's order, so the answer is the same.
 
+use std::cell::RefCell;
+
 use rusqlite::types::ValueRef;
 use tidewell_sqlite::{Charge, Handle, Key, Nested, SqliteError, vector_of};
 use tidewell_vector::{Rows, Search, Vector};
@@ -12,11 +14,12 @@ use super::entries::cluster_of;
 use super::index::{Entries, Index};
 use super::outline::Outline;
 use super::pages::Pages;
-use crate::hooks::Hooks;
+use crate::files::DatabaseFile;
 
 /// `charge` is left with the answer's memory.
 pub fn top_k(
     handle: &Handle,
+    file: &RefCell<DatabaseFile>,
     name: &str,
     query: &Vector<'_>,
     count: usize,
@@ -25,8 +28,8 @@ pub fn top_k(
     let index = Index::find(handle, name)?;
     let mut search = Search::new(&index.format, query, count)?;
     // A scout would find nothing that the search doesn't fetch by itself, and sooner.
-    let Some(pages) = Pages::of(handle).filter(|_| count > 0) else { return Ok(Vec::new()) };
-    let mut is_direct = !handle.hooks::<Hooks>().file.borrow().is_writing();
+    let Some(pages) = Pages::of(handle, file).filter(|_| count > 0) else { return Ok(Vec::new()) };
+    let mut is_direct = !file.borrow().is_writing();
     loop {
         // Within a write this only fetches what SQLite is about to read.
         let outline = index.roots.map_or(Ok(None), |roots| Outline::read(&pages, roots.index, &search))?;

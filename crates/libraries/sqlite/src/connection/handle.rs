@@ -98,6 +98,11 @@ impl Handle {
         unsafe { &*ptr::from_ref(&*self.hooks).cast::<H>() }
     }
 
+    /// Asks its hooks, as SQLite does between instructions.
+    pub fn may_go_on(&self) -> bool {
+        self.hooks.may_go_on()
+    }
+
     /// `flag` is one of the `SQLITE_DBCONFIG` options that are on or off.
     pub fn set_flag(&self, flag: c_int, on: bool) {
         assert!(flag >= sys::SQLITE_DBCONFIG_ENABLE_FKEY);

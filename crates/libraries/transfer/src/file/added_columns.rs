@@ -9,8 +9,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewell_core::PageNo;
-use tidewell_engine::{Access, Implied};
+use tidewell_engine::Access;
 use tidewell_layer_writer::Spool;
+use tidewell_schema_changes::alter::Implied;
 use tidewell_sql_text::{quoted, tokens};
 
 use super::remnants::SHORTAGES;

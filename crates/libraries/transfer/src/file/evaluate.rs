@@ -9,10 +9,11 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use tidewell_core::PageNo;
-use tidewell_engine::{Access, Database};
+use tidewell_engine::Access;
 use tidewell_hrana::{self as hrana, code};
 use tidewell_layer_writer::Spool;
 use tidewell_sql_text::{quoted, tokens};
+use tidewell_streams::Database;
 
 use super::index::hash_entry;
 use super::record::Value;

@@ -16,10 +16,11 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::path::Path;
 use std::sync::Arc;
 
-use tidewell_engine::{Access, Database};
+use tidewell_engine::Access;
 use tidewell_hrana::{self as hrana, Value, code};
 use tidewell_layer_writer::Spool;
 use tidewell_sql_text::{quoted, tokens};
+use tidewell_streams::Database;
 
 use super::{SchemaRow, spooled, take_varint};
 use crate::Error;

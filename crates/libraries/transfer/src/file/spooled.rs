@@ -9,10 +9,12 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, ready};
 use tidewell_budget::Config;
 use tidewell_core::{PageNo, PageSize, Position, ReadClass};
-use tidewell_engine::{Access, Commit, Database, Snapshot, Storage, WriteLock};
+use tidewell_engine::{Access, Commit, Snapshot, Storage, WriteLock};
 use tidewell_hrana::{Batch, CursorEntry, Error, Stmt, Value, code};
 use tidewell_layer_writer::Spool;
 use tidewell_sql_text::SessionState;
+use tidewell_streams::Database;
+use tidewell_streams::StreamStorage;
 
 use super::Pages;
 
@@ -97,6 +99,8 @@ impl Storage for File {
         Box::pin(ready(Ok(Box::new(self.clone()) as _)))
     }
 }
+
+impl StreamStorage for File {}
 
 impl WriteLock for File {
     fn commit(self: Box<Self>, commit: Commit) -> BoxFuture<'static, Result<Arc<dyn Snapshot>, Error>> {

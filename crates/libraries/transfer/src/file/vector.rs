@@ -7,10 +7,11 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use tidewell_engine::{Access, Session, VectorIndex};
+use tidewell_engine::{Access, VectorIndex};
 use tidewell_hrana::{Stmt, StreamRequest, StreamResponse, Value};
 use tidewell_layer_writer::Spool;
 use tidewell_sql_text::{SessionState, quoted, tokens};
+use tidewell_streams::Session;
 
 use super::remnants::SHORTAGES;
 use super::{SchemaRow, spooled};

@@ -1,7 +1,7 @@
 //! Which of a schema's indexes find single rows, and how their entries name those rows.
 
 use rusqlite::Connection;
-use tidewell_engine::KEY_COLUMNS_MAX;
+use tidewell_lookahead::KEY_COLUMNS_MAX;
 
 use crate::file::SchemaRow;
 

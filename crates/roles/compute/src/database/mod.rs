@@ -43,7 +43,7 @@ pub struct Database {
     pub commons: Arc<Commons>,
     pub side: Side,
     pub pages: Arc<Pages>,
-    pub engine: tidewell_engine::Database,
+    pub engine: tidewell_streams::Database,
     pub streams: Streams,
     /// Its team's, among the executor's tasks.
     pub group: Option<TeamId>,
@@ -88,7 +88,7 @@ impl Database {
             side,
             pages,
             group,
-            engine: tidewell_engine::Database::sharing(commons.spares.clone(), team, storage),
+            engine: tidewell_streams::Database::sharing(commons.spares.clone(), team, storage),
             streams: Streams::new(commons.streams.clone(), group, position),
             team: KnownTeam::default(),
             heir: Mutex::default(),

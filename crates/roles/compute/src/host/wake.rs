@@ -68,9 +68,10 @@ pub fn send_clues<'a>(context: &Context, target: &Target, statements: impl Itera
     let Some(placement) = &target.placement else { return };
     let Some(head) = &placement.row.head else { return };
     let mut is_preamble = None;
-    let note =
-        |stmt: &&Stmt| is_preamble = Some(is_preamble.unwrap_or(true) && tidewell_engine::is_preamble(stmt));
-    let clues = tidewell_engine::clues(statements.inspect(note));
+    let note = |stmt: &&Stmt| {
+        is_preamble = Some(is_preamble.unwrap_or(true) && tidewell_lookahead::is_preamble(stmt))
+    };
+    let clues = tidewell_lookahead::clues(statements.inspect(note));
     let is_preamble = is_preamble.unwrap_or(false);
     if is_preamble || head.signposts.is_some() && !clues.is_empty() {
         let Row { id: database, page_size, ref team, .. } = placement.row;

@@ -29,6 +29,7 @@ use tidewell_core::{Body, PageNo, PageSize, Position, Record, Term, Timestamp, U
 use tidewell_engine::{Storage, WriteLock};
 use tidewell_hrana::{Error, code};
 use tidewell_log_client::Writer;
+use tidewell_streams::StreamStorage;
 use tidewell_wire::compute::ComputeError;
 use tidewell_wire::row::Usage;
 use tokio::sync::{OwnedMutexGuard, OwnedSemaphorePermit};
@@ -100,7 +101,7 @@ impl Primary {
         })
     }
 
-    pub fn storage<R: Requester>(self: &Arc<Self>) -> Arc<dyn Storage> {
+    pub fn storage<R: Requester>(self: &Arc<Self>) -> Arc<dyn StreamStorage> {
         Arc::new(PrimaryStorage::<R>(self.clone(), PhantomData))
     }
 
@@ -313,7 +314,9 @@ impl<R: Requester> Storage for PrimaryStorage<R> {
             Ok(Box::new(turn.map_err(failure::for_statement)?) as _)
         })
     }
+}
 
+impl<R: Requester> StreamStorage for PrimaryStorage<R> {
     fn client(&self) -> u64 {
         keys_off::digest(R::token())
     }

@@ -15,6 +15,7 @@ use tidewell_core::{Body, FormatError, NodeName, PageSize, Position, Record};
 use tidewell_engine::{Storage, WriteLock};
 use tidewell_hrana::{Error, code};
 use tidewell_log_client::{Followed, Follower};
+use tidewell_streams::StreamStorage;
 use tidewell_wire::catalog::{Command, Refusal};
 use tidewell_wire::compute::ComputeError;
 use tidewell_wire::page::Newest;
@@ -107,7 +108,7 @@ impl Replica {
         }
     }
 
-    pub fn storage(&self) -> Arc<dyn Storage> {
+    pub fn storage(&self) -> Arc<dyn StreamStorage> {
         Arc::new(ReplicaStorage(self.pages.clone()))
     }
 
@@ -245,3 +246,5 @@ impl Storage for ReplicaStorage {
         ))))
     }
 }
+
+impl StreamStorage for ReplicaStorage {}

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewell_engine::{CommitMark, Session};
 use tidewell_executor::{enter_line, leave_line};
 use tidewell_hrana::push::{Push, reader_of_mark};
 use tidewell_hrana::{
     Error, Form, StreamResponse, StreamResult, WriteCompact, is_script_in_a_batch, to_json,
 };
 use tidewell_net::Link;
+use tidewell_streams::{CommitMark, Session};
 use tidewell_wire::compute::{ComputeError, Sql, SqlAnswer};
 use tokio::sync::oneshot;
 

@@ -1,9 +1,9 @@
 //! Finds the session that a request's baton leads to.
 
-use tidewell_engine::Session;
 use tidewell_hrana::{Standing, code};
 use tidewell_net::Link;
 use tidewell_sql_text::SessionState;
+use tidewell_streams::Session;
 use tidewell_wire::baton::{Baton, REPLAYED};
 use tidewell_wire::compute::{ComputeError, Sql};
 

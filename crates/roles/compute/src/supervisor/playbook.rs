@@ -19,18 +19,22 @@ const TELL_EVERY: Duration = Duration::from_secs(3);
 
 pub async fn follow(database: &Database) -> Infallible {
     database.pages.until_session().await;
-    Box::pin(futures::future::join3(guess(database), database.engine.watch_for_pauses(), carry(database)))
-        .await
-        .0
+    Box::pin(futures::future::join3(
+        guess(database),
+        database.engine.follower().watch_for_pauses(),
+        carry(database),
+    ))
+    .await
+    .0
 }
 
 /// Guesses run on the threads for wakes, so no commit queues behind one.
 async fn guess(database: &Database) -> Infallible {
     let (id, team) = (database.claim().database(), database.group.unwrap_or(TeamId::NONE));
     loop {
-        database.engine.has_guesses().await;
+        database.engine.follower().has_guesses().await;
         let engine = database.engine.clone();
-        let guesses = blamed(id, async move { engine.follow_keys().await });
+        let guesses = blamed(id, async move { engine.follower().follow_keys().await });
         database.context().wakes.executor().run_in_group(team, guesses).await;
     }
 }
@@ -45,10 +49,10 @@ async fn carry(database: &Database) -> Option<()> {
         }
         None => Bytes::new(),
     };
-    database.engine.recall(&earlier, database.pages.habit() != Habit::Light);
+    database.engine.follower().recall(&earlier, database.pages.habit() != Habit::Light);
     drop((earlier, row));
     let tell = || {
-        let playbook = database.engine.playbook()?;
+        let playbook = database.engine.follower().playbook()?;
         server().map(|link| link.notify(&Learned { database: claim.database(), playbook }))
     };
     // This comes before the end of the wake, on the same link.
@@ -56,6 +60,6 @@ async fn carry(database: &Database) -> Option<()> {
     loop {
         sleep(TELL_EVERY).await;
         tell();
-        database.engine.has_learned().await;
+        database.engine.follower().has_learned().await;
     }
 }

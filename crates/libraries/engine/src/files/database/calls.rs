@@ -9,7 +9,7 @@ use tidewell_sqlite_file::{Digits, header};
 use tokio::io::ReadBuf;
 
 use super::{DatabaseFile, spill_error};
-use crate::session::Access;
+use crate::report::Access;
 
 impl File for DatabaseFile {
     fn read(&mut self, offset: u64, into: &mut ReadBuf<'_>) -> Outcome {

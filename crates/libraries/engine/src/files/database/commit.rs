@@ -8,8 +8,8 @@ use tidewell_sqlite::sys;
 use tidewell_sqlite_file::header;
 
 use super::{DatabaseFile, SchemaVersion, spill_error};
-use crate::files::write_buffer::{Commit, WriteBuffer};
-use crate::session::Access;
+use crate::report::Access;
+use crate::storage::{Commit, WriteBuffer};
 
 const LARGE_COMMIT_BYTES: u64 = 256 << 10;
 
@@ -76,14 +76,14 @@ impl DatabaseFile {
             self.check()?;
             self.check_not_cancelled()?;
             if self.access == Access::Resent {
-                return Err(crate::session::maybe_committed());
+                return Err(crate::report::maybe_committed());
             }
             let known = self.schema.filter(|(_, at)| first_page.is_none() && *at == base.position());
             let cookie = match known.and_then(|(version, _)| version.cookie) {
                 Some(cookie) => cookie,
                 None => header::schema_cookie(&first_page.map_or_else(|| self.stored_page(1), Ok)?),
             };
-            let lock = self.write_lock.take().ok_or_else(crate::session::stale)?;
+            let lock = self.write_lock.take().ok_or_else(crate::report::stale)?;
             commit.only_removes = self.adds_nothing;
             self.made_large_commit = commit.bytes() >= LARGE_COMMIT_BYTES;
             // A scout only pretends to commit.

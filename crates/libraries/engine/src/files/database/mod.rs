@@ -26,17 +26,16 @@ use tidewell_sqlite::{File, sys};
 use tidewell_sqlite_file::{Digits, header};
 
 use super::KeptPages;
-use super::write_buffer::WriteBuffer;
-use crate::monitor::cancellation;
-use crate::pool::Source;
-use crate::prefetch::{Lookout, Nearby, ReadAhead, Routes};
-use crate::session::{Access, Report};
-use crate::storage::{Snapshot, Storage, WriteLock};
+use super::source::Source;
+use crate::monitor::{Lookout, cancellation};
+use crate::prefetch::{Nearby, ReadAhead, Routes};
+use crate::report::{Access, Report};
+use crate::storage::{Snapshot, Storage, WriteBuffer, WriteLock};
 
 /// A statement that reads this many pages is taken for a scan.
 const SCAN_PAGES: usize = 512;
 
-pub(crate) struct DatabaseFile {
+pub struct DatabaseFile {
     storage: Arc<dyn Storage>,
     pub budget: Arc<Budget>,
     page_size: PageSize,
@@ -60,7 +59,7 @@ pub(crate) struct DatabaseFile {
     nearby: Nearby,
     /// The running statement is an integrity check, so no page that is fetched for it goes unused.
     pub reads_everything: bool,
-    /// What the transaction's [`Commit::only_removes`](super::write_buffer::Commit::only_removes) will be.
+    /// What the transaction's [`Commit::only_removes`](crate::storage::Commit::only_removes) will be.
     pub adds_nothing: bool,
     /// The running statement may begin to write without the lock.
     pub may_write_tentatively: bool,
@@ -69,7 +68,7 @@ pub(crate) struct DatabaseFile {
     /// If the running statement may give way, how long waits for pages have held up other writers.
     pub held_up: Option<Duration>,
     /// The transaction has given up the lock, and runs on only to fetch its pages: its commit fails as
-    /// [stale](crate::session::stale).
+    /// [stale](crate::report::stale).
     pub has_given_way: bool,
     /// Present from then until it commits, or its request ends.
     pub kept: Option<Box<KeptPages>>,
@@ -101,7 +100,7 @@ pub(crate) struct DatabaseFile {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) struct SchemaVersion {
+pub struct SchemaVersion {
     epoch: u64,
     /// Absent while the file is empty.
     cookie: Option<[u8; 4]>,

@@ -12,7 +12,8 @@ use tokio::time::Instant;
 
 use super::{DatabaseFile, SCAN_PAGES};
 use crate::files::KeptPages;
-use crate::prefetch::{Lookout, Prefetcher, Routes};
+use crate::monitor::Lookout;
+use crate::prefetch::{Prefetcher, Routes};
 
 /// A connection counts as cold for this many statements after a miss.
 const COLD_STATEMENTS: u8 = 8;

@@ -4,8 +4,8 @@
 //! the changes through any failure, restore or branch, and the batch can be sent any number of times.
 
 use sha2::{Digest, Sha256};
-use tidewell_engine::{KEYS_PRAGMA, MIGRATIONS_TABLE as TABLE};
 use tidewell_hrana::{Batch, BatchResult, Stmt, Value, Verb};
+use tidewell_schema_changes::migrations::{KEYS_PRAGMA, MIGRATIONS_TABLE as TABLE};
 use tidewell_sql_text::{statements, tokens, verb};
 
 use super::foreign_keys::{Statement, only_rebuilds, settle};

@@ -64,7 +64,7 @@ impl Work {
             Self::Run(StreamRequest::Sequence { sql, .. }) => sql.as_ref(),
             _ => None,
         };
-        sql.is_some_and(|sql| chew(sql.len(), || tidewell_engine::ends_in_forgettable(sql)))
+        sql.is_some_and(|sql| chew(sql.len(), || tidewell_streams::ends_in_forgettable(sql)))
     }
 
     /// Whether it could begin a transaction, and is as `execute` or `executeMultiple` of `@libsql/client` send it.

@@ -1,0 +1,33 @@
+//! Lists a statement's program, for those that guess which pages it will read.
+
+use tidewell_hrana::{Stmt, Value};
+use tidewell_sqlite::Statement;
+
+use crate::connection::Connection;
+
+pub struct Instruction {
+    pub name: String,
+    pub operands: [i64; 3],
+    /// Its fourth operand, as SQLite shows it.
+    pub detail: String,
+}
+
+/// A statement's program, and a statement that has its parameters.
+pub fn explain(connection: &Connection, sql: &str) -> Option<(Statement, Vec<Instruction>)> {
+    let mut explain = Statement::prepare(connection.handle(), &format!("EXPLAIN {sql}")).ok()?;
+    let mut program = Vec::new();
+    while explain.step().ok()? {
+        let (operands, detail) = ([2, 3, 4].map(|column| explain.integer(column)), explain.text(5));
+        program.push(Instruction { name: explain.text(1)?, operands, detail: detail.unwrap_or_default() });
+    }
+    Some((explain, program))
+}
+
+/// The value of a parameter, which counts from one.
+pub fn argument<'a>(statement: &Statement, stmt: &'a Stmt, number: i64) -> Option<&'a Value> {
+    let index = usize::try_from(number - 1).ok()?;
+    stmt.args.get(index).or_else(|| {
+        let name = statement.parameter_name(index)?;
+        Some(&stmt.named_args.iter().find(|arg| arg.name == name || arg.name == name[1..])?.value)
+    })
+}

@@ -1,0 +1,311 @@
+//! Following keys ahead: fetching for the queries that an application is about to send.
+//!
+//! A page of an application is a dozen queries, each of which seeks keys that an earlier one showed. On a cold database
+//! each waits for the store once or twice, though few of them depend on each other. So while a database is cold, its
+//! queries are taken apart into [`shape`]s, their keys are traced among the [`recent`] ones, and what follows from what goes
+//! into a [`playbook`]. When a key next shows, the queries that should follow become [`guesses`], which run at once and show
+//! keys in turn. Where nothing has been learned yet, the [`schema`] says where a key may lead. When the application pauses, the
+//! same is done for its [`next_page`].
+//!
+//! A guess runs on the scout's storage, which can't commit and has no lock. Its rows go nowhere but here. All that comes of
+//! it is prefetches, within an [`allowance`], and its time is no part of the database's. Writes are not foreseen.
+
+mod guesses;
+mod next_page;
+mod playbook;
+mod quotes;
+mod recent;
+mod schema;
+mod shape;
+mod trial;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
+use tidewell_budget::{QUERIES_A_PERIOD, Reach};
+use tidewell_core::Format;
+use tidewell_engine::Engine;
+use tidewell_hrana::{Stmt, Value};
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+use self::playbook::{Constant, Playbook, Port, Side, Source};
+use self::recent::Recent;
+use self::shape::{KEYS_MAX, Lookup, Query, ShapeId, if_short};
+
+/// In one period.
+const GUESSES_MAX: usize = 2048;
+const WAITING_MAX: usize = 512;
+/// How many guesses may lie between a real query and another guess.
+const DEPTH_MAX: u8 = 24;
+
+/// A preamble and a first page.
+const FIRST_QUERIES: u32 = 18;
+
+/// Follows keys for one awake database.
+pub struct Follower {
+    database: Engine,
+    /// Absent until the first query.
+    state: Mutex<Option<Box<State>>>,
+    has_guesses: Notify,
+    has_learned: Notify,
+    has_leads: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    playbook: Playbook,
+    spell: Spell,
+    /// Those of the whole wake that it has seen.
+    queries: u32,
+    may_ask_schema: bool,
+}
+
+/// What is kept only while the database is cold.
+#[derive(Default)]
+struct Spell {
+    recent: Recent,
+    /// At the ports that rules watch.
+    latest: BTreeMap<Port, Value>,
+    /// By [`Reach`].
+    waiting: [VecDeque<Guess>; 2],
+    /// What the next page may begin with.
+    leads: Vec<Lookup>,
+    /// The query that began last has ended, or another has since.
+    is_answered: bool,
+    /// The real queries of this period, and the identities of those and of its guesses.
+    queries: u32,
+    asked: FxHashSet<u64>,
+    guessed: FxHashSet<u64>,
+    /// The lookups of the real query that began last, for a playbook that arrives meanwhile.
+    running: Vec<Lookup>,
+}
+
+struct Guess {
+    lookup: Lookup,
+    rank: Rank,
+    asks_schema: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Rank {
+    /// How many rules lie between it and a real query.
+    depth: u8,
+    /// It stands for the first key of its list. A rule that takes one row takes the first.
+    is_first: bool,
+    reach: Reach,
+}
+
+impl Rank {
+    const REAL: Self = Self { depth: 0, is_first: true, reach: Reach::ThisPage };
+
+    /// That of one of its lookups or rows.
+    fn at(self, index: usize) -> Self {
+        Self { is_first: self.is_first && index == 0, ..self }
+    }
+}
+
+/// The value at each port, among a shape's arguments or in one of its rows.
+fn shown(shape: ShapeId, side: fn(u8) -> Side, values: &[Value]) -> impl Fn(Port) -> Option<Value> {
+    move |port| {
+        let (Side::Slot(at) | Side::Column(at)) = port.side;
+        let value = values.get(usize::from(at)).filter(|_| port == Port { shape, side: side(at) });
+        value.map(if_short).filter(|value| *value != Value::Null)
+    }
+}
+
+impl State {
+    fn is_unknown(&self, shape: ShapeId) -> bool {
+        self.may_ask_schema && self.queries <= FIRST_QUERIES && !self.playbook.has_met(shape)
+    }
+
+    fn guess(&mut self, lookup: Lookup, rank: Rank) {
+        let guessed = &mut self.spell.guessed;
+        let identity = lookup.identity() ^ u64::from(rank.is_first) ^ (rank.reach as u64) << 1;
+        let is_full =
+            guessed.len() >= GUESSES_MAX || self.spell.waiting[rank.reach as usize].len() >= WAITING_MAX;
+        if rank.depth > DEPTH_MAX || is_full || !guessed.insert(identity) {
+            return;
+        }
+        // An index shows some of a real query's keys a round before its rows do.
+        let shows_keys = || {
+            self.playbook
+                .after(lookup.shape, Reach::ThisPage)
+                .any(|it| matches!(it.0.from.side, Side::Column(_)))
+        };
+        let asks_schema = rank.depth == 0 && self.is_unknown(lookup.shape);
+        if rank.depth > 0 || asks_schema || shows_keys() || self.playbook.needs_vetting(lookup.shape) {
+            self.spell.waiting[rank.reach as usize].push_back(Guess {
+                lookup: lookup.clone(),
+                rank,
+                asks_schema,
+            });
+        }
+        self.show(lookup.shape, Side::Slot, &lookup.args, rank);
+    }
+
+    /// Follows the keys in a shape's arguments, or in one of its rows.
+    fn show(&mut self, shape: ShapeId, side: fn(u8) -> Side, values: &[Value], rank: Rank) {
+        let value_at = shown(shape, side, values);
+        if rank.is_first {
+            self.spell
+                .latest
+                .extend(self.playbook.watched().filter_map(|port| Some((port, value_at(port)?))));
+        }
+        self.follow(shape, value_at, rank);
+    }
+
+    fn follow(&mut self, shape: ShapeId, value_at: impl Fn(Port) -> Option<Value>, rank: Rank) {
+        for lookup in self.lookups(shape, value_at, Reach::ThisPage, rank.is_first) {
+            self.guess(lookup, Rank { depth: rank.depth + 1, ..rank });
+        }
+    }
+
+    /// Those that a shape's rules lead to from these values.
+    fn lookups(
+        &self,
+        shape: ShapeId,
+        value_at: impl Fn(Port) -> Option<Value>,
+        reach: Reach,
+        is_first: bool,
+    ) -> Vec<Lookup> {
+        let rules = self.playbook.after(shape, reach).filter(|(rule, _)| is_first || rule.takes_all);
+        let lookups = rules.filter_map(|(rule, sql)| {
+            let key = value_at(rule.from)?;
+            let value = |source: &Source| match source {
+                Source::Key | Source::EarlierKey => Some(key.clone()),
+                Source::Latest(port) => value_at(*port).or_else(|| self.spell.latest.get(port).cloned()),
+                Source::Constant(Constant(value)) => Some(value.clone()),
+            };
+            Some(Lookup {
+                shape: rule.to,
+                sql: sql.clone(),
+                args: rule.sources.iter().map(value).collect::<Option<_>>()?,
+            })
+        });
+        lookups.collect()
+    }
+
+    fn show_rows(&mut self, shape: ShapeId, rows: &[Vec<Value>], rank: Rank) {
+        for (index, row) in rows.iter().take(KEYS_MAX).enumerate() {
+            self.show(shape, Side::Column, row, rank.at(index));
+        }
+    }
+
+    /// Gives whether the query has taught anything.
+    fn begin(&mut self, query: &Query) -> bool {
+        self.queries = self.queries.saturating_add(1);
+        let is_new = self.spell.asked.insert(query.identity());
+        let (rules, key) = self.spell.recent.begin(query, is_new, Instant::now());
+        self.spell.is_answered = false;
+        self.spell.waiting[Reach::NextPage as usize].clear();
+        let chosen = rules.first().map(|rule| rule.from);
+        rules.into_iter().for_each(|rule| self.playbook.confirm(rule, &query.sql));
+        self.spell.running = query.lookups().collect();
+        self.guess_running();
+        if is_new {
+            self.playbook.count_chance(query.shape, |side| matches!(side, Side::Slot(_)));
+        }
+        // The application may have chosen another row than the first, and its next queries will keep to that one.
+        if let Some(from @ Port { side: Side::Column(_), .. }) = chosen
+            && let Some(key) = key
+            && let [key] = &query.slots[key].values[..]
+        {
+            self.spell.latest.entry(from).and_modify(|latest| latest.clone_from(key));
+            self.follow(from.shape, |port| (port == from).then(|| key.clone()), Rank::REAL);
+        }
+        chosen.is_some()
+    }
+
+    fn guess_running(&mut self) {
+        for (index, lookup) in self.spell.running.clone().into_iter().enumerate() {
+            self.guess(lookup, Rank::REAL.at(index));
+        }
+    }
+}
+
+impl Follower {
+    pub fn new(database: Engine) -> Self {
+        let (state, has_guesses, has_learned, has_leads) = Default::default();
+        Self { database, state, has_guesses, has_learned, has_leads }
+    }
+
+    fn following<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+        let mut state = self.state.lock();
+        let state = state.get_or_insert_default();
+        let outcome = change(state);
+        if !state.spell.waiting[Reach::ThisPage as usize].is_empty() {
+            self.has_guesses.notify_one();
+        }
+        outcome
+    }
+
+    /// A client's statement begins. If this gives a query, [`Self::end_query`] wants its rows.
+    pub fn begin_query(&self, text: &str, stmt: &Stmt) -> Option<Query> {
+        let (allowance, config) = (&self.database.budget().guesses, &self.database.budget().config);
+        if allowance.count_statement()? == 0 {
+            allowance.renew(config);
+            self.state.lock().as_mut()?.spell = Spell::default();
+            return None;
+        }
+        let query = Query::of(text, stmt)?;
+        self.following(|state| {
+            let Spell { queries, asked, guessed, .. } = &mut state.spell;
+            *queries += 1;
+            if *queries > QUERIES_A_PERIOD {
+                (*queries, *asked, *guessed) = Default::default();
+                state.spell.waiting = Default::default();
+                allowance.renew(config);
+            }
+            if state.begin(&query) {
+                self.has_learned.notify_one();
+            }
+        });
+        Some(query)
+    }
+
+    pub fn end_query(&self, query: &Query, rows: &[Vec<Value>]) {
+        self.following(|state| {
+            state.show_rows(query.shape, rows, Rank::REAL);
+            let is_new = state.spell.recent.end(query, rows, Instant::now());
+            if is_new && self.database.budget().guesses.has_waited() {
+                state.note_leads(query, rows);
+            }
+            if is_new && !rows.is_empty() {
+                state.playbook.count_chance(query.shape, |side| matches!(side, Side::Column(_)));
+            }
+            state.spell.is_answered = true;
+            if !state.spell.leads.is_empty() {
+                self.has_leads.notify_one();
+            }
+        });
+    }
+
+    /// Returns when [`Self::follow_keys`] may have work.
+    pub async fn has_guesses(&self) {
+        self.has_guesses.notified().await;
+    }
+
+    /// Returns when [`Self::playbook`] may have changed.
+    pub async fn has_learned(&self) {
+        self.has_learned.notified().await;
+    }
+
+    /// What it has learned of its application, for [`Self::recall`] in a later wake. That holds no user's values.
+    pub fn playbook(&self) -> Option<Bytes> {
+        Some(self.state.lock().as_ref()?.playbook.stored().into())
+    }
+
+    /// Takes in an earlier wake's playbook. One that can't be read is done without. With `may_ask_schema`, the wake's first
+    /// queries that the playbook has never met are followed along foreign keys.
+    pub fn recall(&self, playbook: &[u8], may_ask_schema: bool) {
+        self.following(|state| {
+            state.playbook.add_earlier(Playbook::decode(playbook).unwrap_or_default());
+            state.may_ask_schema = may_ask_schema;
+            state.spell.guessed.clear();
+            state.guess_running();
+        });
+    }
+}

@@ -1,0 +1,446 @@
+//! Runs the actions of foreign keys, which a copy has off by default.
+//!
+//! They wait for the push's end, so that each change finds the rows as the copy had them. Then each *departure* of a row
+//! from a key has its action in turn. If the key came back, its children may be meant for either holder: a `REPLACE` is sent
+//! as a deletion and an insert. So the push is refused unless it [shows](Actions::owner) whose each child is.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use tidewell_budget::{Reservation, fiber};
+use tidewell_engine::{Connection, Effects};
+use tidewell_hrana::{Error, Stmt, Value, to_json};
+use tidewell_schema_changes::references::{Action, Reference};
+use tidewell_schema_changes::schema::{self, inspect, text};
+use tidewell_sql_text::quoted;
+use tidewell_sqlite::SqliteError;
+use tidewell_sqlite::sys::{SQLITE_DELETE, SQLITE_INSERT};
+
+use super::change::{Change, Found, Writes, hash, sql_of};
+use super::forwarding::Forwarding;
+use super::keys::{Key, Keys, list};
+use super::moves::{Moves, wrong_parent};
+use super::{effects, refusal};
+use crate::session::Database;
+use crate::session::request::Request;
+
+type Values = Vec<Value>;
+/// The references that the push has set in one row, by their columns.
+type Pointers = Vec<(Vec<String>, Pointer)>;
+
+pub struct Actions {
+    keys: BTreeMap<String, Arc<Keys>>,
+    departures: Vec<Departure>,
+    moves: Moves,
+    pub forwarding: Forwarding,
+    /// The latest in each table.
+    deletions: BTreeMap<String, Deletion>,
+    /// By table, and a hash of the row's identity.
+    pointers: BTreeMap<String, BTreeMap<u64, Pointers>>,
+    bytes: usize,
+    reservation: Reservation,
+}
+
+struct Departure {
+    table: String,
+    columns: Vec<String>,
+    old: Values,
+    /// `None` if the row was deleted.
+    new: Option<Values>,
+    /// The deleted row's primary key was inserted again. A pull turns an upsert into that, so the row may only have changed.
+    may_be_saved: bool,
+}
+
+struct Deletion {
+    key: Vec<(String, Value)>,
+    departures: Range<usize>,
+}
+
+/// How the next holder of a key came by it.
+#[derive(Clone, Copy, PartialEq)]
+enum Heir {
+    Inserted,
+    Moved,
+}
+
+/// The last write of a child's reference.
+#[derive(Clone, Copy)]
+struct Pointer {
+    departures_before: usize,
+    /// Otherwise it wrote the value that was there, while that had no parent, as saving a whole row does.
+    is_meant: bool,
+}
+
+#[derive(PartialEq)]
+enum Owner {
+    Departed,
+    Heir,
+}
+
+impl Actions {
+    pub fn new(database: &Database, forwarding: Forwarding) -> Self {
+        let reservation = Reservation::new(database.budget().clone());
+        Self {
+            keys: BTreeMap::new(),
+            departures: Vec::new(),
+            moves: Moves::default(),
+            forwarding,
+            deletions: BTreeMap::new(),
+            pointers: BTreeMap::new(),
+            bytes: 0,
+            reservation,
+        }
+    }
+
+    fn keys(&mut self, connection: &Connection, table: &str) -> Result<Arc<Keys>, Error> {
+        if !self.keys.contains_key(table) {
+            self.keys.insert(table.to_owned(), Keys::of(connection, table)?.into());
+        }
+        Ok(self.keys[table].clone())
+    }
+
+    fn charge(&mut self, bytes: usize) -> Result<(), Error> {
+        self.bytes += bytes;
+        self.reservation.resize(self.bytes).then_some(()).ok_or_else(|| SqliteError::out_of_memory().into())
+    }
+
+    /// Notes the keys that a change is about to leave. Gives what [`after`](Self::after) needs of its row.
+    pub fn before(&mut self, connection: &Connection, change: &Change<'_>) -> Result<Option<Values>, Error> {
+        let (keys, deletes) = (self.keys(connection, &change.table)?, change.action() == SQLITE_DELETE);
+        let first = self.departures.len();
+        for key in keys.referred_to.iter().filter(|key| deletes || change.gives_any(&key.columns)) {
+            for old in change.read_all(connection, &list(&key.columns, ", ", |name, _| name))? {
+                let new = (!deletes).then(|| change.applied(&key.columns, &old));
+                if !old.contains(&Value::Null)
+                    && new.as_ref().is_none_or(|new| key.hash(new) != key.hash(&old))
+                {
+                    self.charge(
+                        2 * size_of::<Departure>()
+                            + to_json(&(&change.table, &key.columns, &old, &new)).len(),
+                    )?;
+                    new.iter().for_each(|new| self.moves.note(&change.table, key, &old, new));
+                    self.departures.push(Departure {
+                        table: change.table.clone(),
+                        columns: key.columns.clone(),
+                        old,
+                        new,
+                        may_be_saved: false,
+                    });
+                }
+            }
+        }
+        self.pair(connection, change, first..self.departures.len())?;
+        if keys.is_pointed_by(change) {
+            change.read_before(connection, &keys.identity_and_references())
+        } else {
+            Ok(None)
+        }
+    }
+
+    /// Refuses a cause whose triggers may make `writes` to a parent that it has yet to follow.
+    pub fn require_parents(
+        &mut self,
+        connection: &Connection,
+        cause: &Change<'_>,
+        writes: &Writes,
+    ) -> Result<(), Error> {
+        let keys = self.keys(connection, &cause.table)?;
+        let parents = self.moves.parents_ahead(connection, &keys, cause)?;
+        let missed = writes.iter().find(|it| parents.contains(&it.1));
+        missed.map_or(Ok(()), |it| Err(wrong_parent(&cause.table, &it.1)))
+    }
+
+    /// Notes a deletion with its `departures`, or the insert that brings its row back.
+    fn pair(
+        &mut self,
+        connection: &Connection,
+        change: &Change<'_>,
+        departures: Range<usize>,
+    ) -> Result<(), Error> {
+        if change.action() == SQLITE_DELETE && !departures.is_empty() {
+            let key = change.key.iter().map(|it| (it.0.clone(), it.1.clone())).collect();
+            self.deletions.insert(change.table.clone(), Deletion { key, departures });
+        } else if change.action() == SQLITE_INSERT
+            && let Some(Deletion { key, departures }) = self.deletions.get(&change.table)
+            && key.iter().all(|(column, value)| change.given(column) == Some(value))
+            && change.find(connection)? == Found::Nothing
+        {
+            self.departures[departures.clone()].iter_mut().for_each(|it| it.may_be_saved = true);
+        }
+        Ok(())
+    }
+
+    /// Notes the references that a change has set. An insert has given its row this `rowid`.
+    pub fn after(
+        &mut self,
+        connection: &Connection,
+        change: &Change<'_>,
+        old: Option<Values>,
+        rowid: Option<i64>,
+    ) -> Result<(), Error> {
+        let (keys, departures_before) = (self.keys(connection, &change.table)?, self.departures.len());
+        if !keys.is_pointed_by(change) || old.is_none() && departures_before == 0 {
+            return Ok(());
+        }
+        let (columns, inserts) = (keys.identity_and_references(), change.action() == SQLITE_INSERT);
+        let new = match rowid.filter(|_| inserts && old.is_none() && keys.has_rowids) {
+            Some(rowid) => {
+                let find =
+                    format!("SELECT {columns} FROM main.{} WHERE _rowid_ = {rowid}", quoted(&change.table));
+                connection.run_own(&find, &[])?.pop()
+            }
+            None => change.read_after(connection, &columns)?,
+        };
+        let Some(new) = new.filter(|_| inserts || old.is_some()) else { return Ok(()) };
+        let (width, rows) = (keys.identity.len(), self.pointers.entry(change.table.clone()).or_default());
+        let mut pointers = old.as_ref().and_then(|old| rows.remove(&hash(&old[..width]))).unwrap_or_default();
+        let mut start = width;
+        for (reference, key) in &keys.references {
+            let values = start..start + reference.from.len();
+            start = values.end;
+            if change.gives_any(&reference.from) {
+                let has_parent = key.is_there(connection, &reference.parent, &new[values.clone()])?;
+                let is_meant =
+                    has_parent || old.as_ref().is_none_or(|old| old[values.clone()] != new[values]);
+                pointers.retain(|it| it.0 != reference.from);
+                pointers.push((reference.from.clone(), Pointer { departures_before, is_meant }));
+            }
+        }
+        let bytes = 2 * size_of::<Pointers>() + 2 * size_of_val(&pointers[..]) + columns.len();
+        let is_new = rows.insert(hash(&new[..width]), pointers).is_none();
+        self.charge(if is_new { bytes } else { 0 })
+    }
+
+    pub fn forget_schema(&mut self) {
+        self.keys.clear();
+    }
+
+    pub fn rename(&mut self, old: &str, new: &str) {
+        self.departures.iter_mut().filter(|it| it.table == old).for_each(|it| it.table = new.to_owned());
+        super::rename(&mut self.pointers, old, new);
+        self.moves.rename(old, new);
+    }
+
+    /// The copy never made these changes, so they fire triggers, and actions of their own.
+    pub fn run(mut self, request: &mut Request<'_>) -> Result<(), Error> {
+        let departures = std::mem::take(&mut self.departures);
+        let (mut due, mut holders, mut ranks) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
+        for (at, departure) in departures.iter().enumerate().rev() {
+            fiber::share_thread()?;
+            let Departure { table, columns, old, new, .. } = departure;
+            let keys = request.between_steps(|connection| self.keys(connection, table))?;
+            let Some(key) = keys.referred_to.iter().find(|key| key.columns == *columns) else {
+                request.between_steps(|connection| departure.require_columns(connection, &keys))?;
+                continue;
+            };
+            if new.as_ref().is_some_and(|new| key.hash(new) == key.hash(old)) {
+                continue;
+            }
+            let held = request.between_steps(|connection| departure.held(connection, key))?;
+            // A later departure from the key shows that it came back.
+            let heir = holders.insert((table, columns, key.hash(old)), Heir::Inserted);
+            holders.extend(new.iter().map(|new| ((table, columns, key.hash(new)), Heir::Moved)));
+            request.between_steps(|connection| self.rank(connection, table, &mut ranks))?;
+            due.push((at, key.clone(), heir.or(held[0].then_some(Heir::Inserted)), held));
+        }
+        // A row must have its own children back before an action reaches it.
+        due.sort_by_key(|&(at, ..)| (ranks[&departures[at].table], at));
+        for (at, key, heir, held) in due {
+            let departure = &departures[at];
+            let is_unsettled = heir.is_some() || departure.new.is_some();
+            if is_unsettled && request.between_steps(|connection| departure.held(connection, &key))? != held {
+                return Err(refusal(format_args!(
+                    "it changes or reuses a key in {}, in a row that an earlier change's cascade reaches. In the copy, do \
+                     what that cascade would, and push again",
+                    departure.table
+                )));
+            }
+            for reference in key.children.iter().filter(|it| departure.action(it) != Action::None) {
+                self.act(request, (at, departure, heir), &key, reference)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives `table` a higher rank than its children have, but for those that it descends from too.
+    fn rank(
+        &mut self,
+        connection: &Connection,
+        table: &str,
+        ranks: &mut BTreeMap<String, usize>,
+    ) -> Result<(), Error> {
+        let (mut path, mut next) = (vec![(table.to_owned(), false)], ranks.len());
+        while let Some((table, has_ranked_children)) = path.pop() {
+            if has_ranked_children {
+                next += 1;
+                ranks.insert(table, next);
+            } else if !ranks.contains_key(&table) {
+                let keys = self.keys(connection, &table)?;
+                ranks.insert(table.clone(), 0);
+                path.push((table, true));
+                path.extend(
+                    keys.referred_to.iter().flat_map(|key| &key.children).map(|it| (it.child.clone(), false)),
+                );
+            }
+        }
+        Ok(())
+    }
+
+    fn act(
+        &mut self,
+        request: &mut Request<'_>,
+        (at, departure, heir): (usize, &Departure, Option<Heir>),
+        key: &Key,
+        reference: &Reference,
+    ) -> Result<(), Error> {
+        fiber::share_thread()?;
+        let keys = request.between_steps(|connection| self.keys(connection, &reference.child))?;
+        let (identity, of_key) = (list(&keys.identity, ", ", |name, _| name), key.matches(&reference.from));
+        let find = format!("SELECT {identity} FROM main.{} WHERE {of_key}", quoted(&reference.child));
+        let rows = self.pointers.entry(reference.child.clone()).or_default();
+        // If the push has set no reference, one child stands for all.
+        let find = if rows.is_empty() { find + " LIMIT 1" } else { find };
+        let (mut reached, mut spares_any) = (Vec::new(), false);
+        for child in request.between_steps(|connection| connection.run_own(&find, &departure.old))? {
+            let pointer = rows.get(&hash(&child)).and_then(|it| it.iter().find(|it| it.0 == reference.from));
+            let owner = Self::owner((at, departure, heir), pointer.map(|it| it.1));
+            match owner {
+                None => return request.between_steps(|connection| departure.refuse(connection, reference)),
+                Some(Owner::Departed) => reached.push(child),
+                Some(Owner::Heir) => spares_any = true,
+            }
+        }
+        let mut run = |filter: &str, args: &[Value]| {
+            let stmt = request
+                .between_steps(|connection| departure.statement(connection, reference, filter, args))?;
+            if heir.is_some() {
+                let Reference { child, parent, .. } = reference;
+                let writes =
+                    effects::of_triggers(request.stream.held(), sql_of(&stmt), Effects::TriggersAndActions)?;
+                if writes
+                    .iter()
+                    .any(|(action, table, _)| table == parent || table != child && *action != SQLITE_INSERT)
+                {
+                    return Err(wrong_parent(child, parent));
+                }
+            }
+            request.execute(&stmt, None).map(drop)
+        };
+        if spares_any {
+            let of_child = list(&keys.identity, " AND ", |name, at| format!("{name} = ?{}", at + 1));
+            reached.iter().try_for_each(|child| run(&of_child, child))?;
+        } else if !reached.is_empty() {
+            run(&of_key, &departure.old)?;
+        }
+        if let (Action::Cascade, Some(new), [_, ..]) = (reference.on_update, &departure.new, &reached[..]) {
+            let columns = (reference.child.clone(), reference.from.clone());
+            request
+                .between_steps(|connection| self.forwarding.note(connection, columns, &departure.old, new))?;
+        }
+        for mut child in reached {
+            let Some(mut pointers) = rows.remove(&hash(&child)) else { continue };
+            pointers.retain(|it| it.0 != reference.from);
+            // Its identity may hold the reference.
+            for (column, new) in reference.from.iter().zip(departure.new.iter().flatten()) {
+                if let Some(at) = keys.identity.iter().position(|it| it == column) {
+                    child[at] = new.clone();
+                }
+            }
+            rows.insert(hash(&child), pointers);
+        }
+        Ok(())
+    }
+
+    /// Whose child a row is that has the key which the departure numbered `at` has left. `None` if that is in doubt.
+    fn owner(
+        (at, departure, heir): (usize, &Departure, Option<Heir>),
+        pointer: Option<Pointer>,
+    ) -> Option<Owner> {
+        match (heir, pointer) {
+            (None, _) | (_, None) if departure.may_be_saved => None,
+            (None, _) => Some(Owner::Departed),
+            (_, Some(it)) => (it.is_meant && it.departures_before > at).then_some(Owner::Heir),
+            (Some(heir), None) => (departure.new.is_some() || heir == Heir::Moved).then_some(Owner::Departed),
+        }
+    }
+}
+
+impl Departure {
+    fn action(&self, reference: &Reference) -> Action {
+        if self.new.is_some() { reference.on_update } else { reference.on_delete }
+    }
+
+    /// Whether some row has its old key, and its new one.
+    fn held(&self, connection: &Connection, key: &Key) -> Result<Vec<bool>, Error> {
+        [&self.old].into_iter().chain(&self.new).map(|it| key.is_there(connection, &self.table, it)).collect()
+    }
+
+    /// Its action, for the children that `filter` finds by the first parameters.
+    fn statement(
+        &self,
+        connection: &Connection,
+        reference: &Reference,
+        filter: &str,
+        args: &[Value],
+    ) -> Result<Stmt, Error> {
+        let (child, from, mut all) = (quoted(&reference.child), &reference.from, args.to_vec());
+        let update = |value: &dyn Fn(usize) -> String| {
+            format!(
+                "UPDATE main.{child} SET {}",
+                list(from, ", ", |name, at| format!("{name} = {}", value(at)))
+            )
+        };
+        let start = match (self.action(reference), &self.new) {
+            (Action::None, _) => unreachable!("nothing is due"),
+            (Action::SetNull, _) => update(&|_| "NULL".into()),
+            (Action::SetDefault, _) => {
+                let columns = inspect(connection, "main", "table_xinfo", &reference.child)?;
+                let find = |at: usize| columns.iter().find(|it| text(&it[1]).eq_ignore_ascii_case(&from[at]));
+                update(&|at| format!("({})", find(at).and_then(|it| it[4].as_text()).unwrap_or("NULL")))
+            }
+            (Action::Cascade, None) => format!("DELETE FROM main.{child}"),
+            (Action::Cascade, Some(new)) => {
+                all.extend_from_slice(new);
+                update(&|at| format!("?{}", args.len() + at + 1))
+            }
+        };
+        Ok(Stmt::new(format!("{start} WHERE {filter}")).with_args(all))
+    }
+
+    /// Nothing refers to its columns any more. That may be since they have other names.
+    fn require_columns(&self, connection: &Connection, keys: &Keys) -> Result<(), Error> {
+        let present = schema::columns(connection, "main", &self.table)?;
+        if keys.referred_to.is_empty() || self.columns.iter().all(|it| present.contains(it)) {
+            return Ok(());
+        }
+        Err(refusal(format_args!(
+            "it deletes or changes a key of {}, and then renames its column. Save what only this copy has, and delete its files",
+            self.table
+        )))
+    }
+
+    fn refuse(&self, connection: &Connection, reference: &Reference) -> Result<(), Error> {
+        let show = |value: &Value| {
+            value.as_integer().map_or_else(|| value.as_text().unwrap_or("...").into(), |it| it.to_string())
+        };
+        let child = quoted(&reference.child);
+        // A client can't push after any update of an INTEGER PRIMARY KEY.
+        let cure = match reference.from.len() == 1
+            && reference.from == schema::primary_key(connection, "main", &reference.child)?
+        {
+            true => format!("REPLACE INTO {child}"),
+            false => format!(
+                "UPDATE {child} SET {}",
+                list(&reference.from, ", ", |name, _| format!("{name} = ..."))
+            ),
+        };
+        Err(refusal(format_args!(
+            "the key ({}) of {}, or its row, goes and comes back, as in a REPLACE, and has children that may be the old row's or the new \
+             one's. In the copy, delete those that should go, give each of the others its parent by {cure}, even if that \
+             changes nothing, and push again. If the copy lacks some of them, pull first",
+            Vec::from_iter(self.old.iter().map(show)).join(", "),
+            self.table,
+        )))
+    }
+}
