@@ -2,6 +2,8 @@
 
 Turso's sync sends a copy's changes as an ordinary batch, and Tidewell ran it as one. An independent tester found eight bugs in that. The engine's `session/push/` now recognises the form, and stores a push whole and once, or not at all.
 
+Release 0.4.0 [fires triggers only on the server](triggers-fire-only-on-the-server.md). That replaced the section on triggers below, and the actions that followed a changed key.
+
 ## No effects, until the end
 
 Triggers and the actions of foreign keys are off, and keys are deferred. SQLite has a flag for the actions, but a key keeps the trigger that it has once built, and returns it in spite of the flag. So a patch sets the flag and clears those.

@@ -1,7 +1,7 @@
 """A copy's deletion of a parent also deletes a child that another client has moved to another parent.
 
 Another client moves a task to another list. A copy then deletes the first list, and pushes. `keys`: the copy has foreign
-keys on, and the key cascades. `trigger`: a trigger deletes the list's tasks.
+keys on, and the key cascades.
 Right: the moved task stays, or the push is refused. `control` leaves the cascade to the server.
 """
 
@@ -14,13 +14,12 @@ SCHEMA = [
     "INSERT INTO lists VALUES ('old'), ('kept')",
     "INSERT INTO tasks VALUES ('a', 'old'), ('b', 'old')",
 ]
-TRIGGER = "CREATE TRIGGER clear BEFORE DELETE ON lists BEGIN DELETE FROM tasks WHERE list = old.id; END"
-a = arguments(["keys", "trigger", "control"], ["keys", "trigger"])
+a = arguments(["keys", "control"], ["keys"])
 need_pyturso()
 
 
 def case(C, name):
-    copy = copy_of(C, name, *SCHEMA, *[TRIGGER] * (name == "trigger"))
+    copy = copy_of(C, name, *SCHEMA)
     if name == "keys":
         copy.sql("PRAGMA foreign_keys = ON")
     C.must(name, "UPDATE tasks SET list = 'kept' WHERE id = 'b'")

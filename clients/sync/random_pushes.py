@@ -1,78 +1,94 @@
-"""Runs random programs in pyturso's copies, for the seeds from the first argument up to the second.
+"""Runs random programs in copies of Turso's sync, for the seeds from the first argument up to the second.
 
-A lone copy is refused only by an open bug, and each push leaves the server with its rows. With two copies, a refusal changes nothing,
-only a trigger that counts or logs may cause one, and no count is ever wrong. Each seed prints null, or what went wrong.
-A third argument, `direct`, adds writes to what the triggers write, of which some are still refused.
+Even seeds use pyturso, and odd ones @tursodatabase/sync. Stock SQLite runs each push's statements as an ordinary client would.
+A push must leave the server with SQLite's rows, or be refused and change nothing. Only an upsert, a direct write to what a
+trigger writes, or an orphan may be refused. Each seed prints "stored" or "refused", or else what went wrong.
 """
 
 import json
 import os
 import random
 import re
+import sqlite3
+import subprocess
 import sys
 import tempfile
-import time
 import urllib.request
-
-import turso.sync
+from contextlib import ExitStack
+from pathlib import Path
 
 URL, TOKEN = os.environ["DATABASE_URL"].rstrip("/"), os.environ["DATABASE_TOKEN"]
+HERE = Path(__file__).resolve().parent
+CLIENTS = [[sys.executable, HERE / "replica.py"], ["node", HERE / "replica.js"]]
 TABLES = {
-    "tasks": "id TEXT PRIMARY KEY, list REFERENCES lists ON DELETE CASCADE, name, done, cost, at",
-    "lists": "id TEXT PRIMARY KEY, title, at",
-    "log": "id TEXT PRIMARY KEY DEFAULT (hex(randomblob(8))), what",
-    "counts": "id TEXT PRIMARY KEY, n",
-    "stock": "id TEXT PRIMARY KEY, n",
-    "periods": "id TEXT PRIMARY KEY, n",
+    "tasks": "id TEXT PRIMARY KEY, list REFERENCES lists {ON DELETE CASCADE|ON DELETE NO ACTION}, name, done, at, slug, version",
+    "lists": "id TEXT PRIMARY KEY, title, n",
+    "log": "id INTEGER PRIMARY KEY, what",
+    "other": "n",
 }
-ROWS = """INSERT INTO lists VALUES ('a', 0, NULL), ('b', 0, NULL); INSERT INTO stock VALUES ('a', 50);
-    INSERT INTO tasks VALUES ('a', 'a', 0, 0, 1, NULL), ('b', 'b', 0, 0, 1, NULL); INSERT INTO counts VALUES ('a', 2)"""
-NOW = "strftime('%Y-%m-%d %H:%M:%f', 'now')"
+ROWS = """INSERT INTO lists VALUES ('0p', 0, 1), ('0q', 0, 0), ('1p', 0, 1), ('1q', 0, 0);
+    INSERT INTO tasks VALUES ('0a', '0p', 'first', 0, NULL, NULL, 0), ('1a', '1p', 'first', 0, NULL, NULL, 0)"""
+QUERIES = [
+    "SELECT id, list, name, done, at NOTNULL, slug, version FROM tasks ORDER BY id",
+    "SELECT * FROM lists ORDER BY id",
+    "SELECT what FROM log ORDER BY what",
+]
+SEARCH = "SELECT tasks.id FROM search('word*') JOIN tasks ON tasks.rowid = search.rowid ORDER BY 1"
+FORGET = (
+    "INSERT INTO search (search, rowid, name) VALUES ('delete', old.rowid, old.name)"
+)
+INDEX = "INSERT INTO search (rowid, name) VALUES (new.rowid, new.name)"
 # Each item has the triggers that go together.
-STAMPS = [
+TRIGGERS = [
     [
-        f"AFTER UPDATE OF done ON tasks WHEN new.done AND NOT old.done BEGIN UPDATE tasks SET at = {NOW} WHERE id = new.id"
+        "AFTER UPDATE OF name ON tasks BEGIN UPDATE tasks SET at = datetime() WHERE id = new.id"
     ],
-    [f"AFTER DELETE ON tasks BEGIN UPDATE lists SET at = {NOW} WHERE id = old.list"],
     [
-        f"AFTER UPDATE OF title ON lists BEGIN UPDATE lists SET at = {NOW} WHERE id = new.id"
+        "AFTER UPDATE OF name ON tasks BEGIN UPDATE tasks SET version = version + 1 WHERE id = new.id"
+    ],
+    [
+        "AFTER INSERT ON tasks BEGIN UPDATE tasks SET slug = upper(new.name) WHERE id = new.id"
+    ],
+    [
+        "AFTER INSERT ON tasks BEGIN UPDATE lists SET n = n + 1 WHERE id = new.list",
+        "{BEFORE|AFTER} DELETE ON tasks BEGIN UPDATE lists SET n = n - 1 WHERE id = old.list",
+    ],
+    [
+        "AFTER INSERT ON tasks BEGIN INSERT INTO log (what) VALUES ('new ' || new.id)",
+        "{BEFORE|AFTER} UPDATE OF name ON tasks BEGIN INSERT INTO log (what) VALUES (old.name || new.name)",
+    ],
+    [
+        "AFTER UPDATE OF done ON tasks WHEN new.done > old.done BEGIN INSERT INTO log (what) VALUES (new.id)"
+    ],
+    ["AFTER DELETE ON lists BEGIN INSERT INTO log (what) SELECT 'gone ' || old.id"],
+    ["BEFORE DELETE ON lists BEGIN DELETE FROM tasks WHERE list = old.id"],
+    [
+        f"AFTER INSERT ON tasks BEGIN {INDEX}",
+        f"AFTER DELETE ON tasks BEGIN {FORGET}",
+        f"AFTER UPDATE OF name ON tasks BEGIN {FORGET}; {INDEX}",
     ],
 ]
-OTHERS = [
-    [
-        "{BEFORE|AFTER} UPDATE OF name ON tasks BEGIN INSERT INTO log (what) VALUES (new.name)"
-    ],
-    [
-        "AFTER UPDATE {OF cost|} ON tasks BEGIN INSERT INTO log (what) VALUES ({json_array|quote|trim}(new.cost / 7.0))"
-    ],
-    [
-        "AFTER UPDATE OF done ON tasks WHEN new.done = 1 BEGIN UPDATE stock SET n = n - 1"
-    ],
-    [
-        "{BEFORE|AFTER} INSERT ON tasks WHEN new.name = 9 BEGIN INSERT INTO log (what) VALUES ('nine')"
-    ],
-    [
-        "AFTER INSERT ON tasks BEGIN UPDATE counts SET n = n + 1",
-        "{BEFORE|AFTER} DELETE ON tasks BEGIN UPDATE counts SET n = n - 1",
-    ],
-    [
-        "AFTER {INSERT|UPDATE} ON lists BEGIN INSERT INTO periods VALUES (datetime(), 1) ON CONFLICT DO UPDATE SET n = n + 1"
-    ],
-]
-TASK = "INSERT INTO tasks VALUES ('{a|b|c|d}', '{a|b}', {0|1|9}, {0|1}, #, NULL)"
+# `@` stands for the copy's number, so that each has rows of its own, and `#` for a new number.
+INSERT = "INSERT INTO tasks (id, list, name, done, version)"
 WRITES = [
-    TASK + " ON CONFLICT DO NOTHING",
-    TASK
-    + " ON CONFLICT DO UPDATE SET {name = excluded.name|done = excluded.done}{|, cost = #}",
-    "UPDATE tasks SET {done = 1|done = 0|name = 1|cost = # / 3.0} WHERE id {=|=|>} '{a|b|c}'",
-    "DELETE FROM tasks WHERE id = '{a|b|c}'",
-    "INSERT INTO lists VALUES ('{a|b|c}', {0|#}, NULL) ON CONFLICT DO UPDATE SET title = excluded.title",
-    "UPDATE lists SET title = # WHERE id = '{a|b}'",
+    f"{INSERT} SELECT '@#', id, 'word#', 0, 0 FROM lists WHERE id = '@{{p|q}}'",
+    f"{INSERT} SELECT '@#' || id, id, 'word#', 0, 0 FROM lists WHERE id LIKE '@%'",
+    f"{INSERT} SELECT id, list, 'word#', 0, 0 FROM tasks WHERE id = '@a' ON CONFLICT DO UPDATE SET name = excluded.name",
+    "UPDATE tasks SET {name = 'word#'|name = name || 'x'|done = 1|done = 0} WHERE id {= '@a'|LIKE '@%'}",
+    "UPDATE tasks SET name = 'word#' WHERE id = (SELECT min(id) FROM tasks WHERE id LIKE '@%')",
+    "DELETE FROM tasks WHERE id = (SELECT min(id) FROM tasks WHERE id LIKE '@%')",
+    "UPDATE lists SET title = # WHERE id = '@{p|q}'",
 ]
-DIRECT_WRITES = ["INSERT INTO log (what) VALUES ('#')", "UPDATE stock SET n = n + #"]
+RARE_WRITES = [
+    "DELETE FROM lists WHERE id = '@q'",
+    "INSERT INTO lists VALUES ('@p', #, 0) ON CONFLICT DO UPDATE SET title = excluded.title",
+    "UPDATE lists SET n = # WHERE id = '@p'",
+    "INSERT INTO log VALUES (-#, 'mine')",
+]
+MAY_BE_REFUSED = "ON CONFLICT|SET n = |INTO log"
 
 
-def on_server(*requests):
+def on_server(*requests: dict) -> list:
     body = json.dumps({"requests": [*requests, {"type": "close"}]}).encode()
     request = urllib.request.Request(
         f"{URL}/v2/pipeline", body, {"authorization": f"Bearer {TOKEN}"}
@@ -83,104 +99,118 @@ def on_server(*requests):
         ]
 
 
-def stored():
-    def plain(value):
+def stored(queries: list[str]) -> list:
+    def plain(value: dict) -> object:
         return int(value["value"]) if value["type"] == "integer" else value.get("value")
 
-    reads = [
-        {"type": "execute", "stmt": {"sql": f"SELECT * FROM {it} ORDER BY id"}}
-        for it in TABLES
-    ]
-    return {
-        table: [tuple(map(plain, row)) for row in result["rows"]]
-        for table, result in zip(TABLES, on_server(*reads), strict=True)
-    }
+    results = on_server(*({"type": "execute", "stmt": {"sql": it}} for it in queries))
+    return [[list(map(plain, row)) for row in it["rows"]] for it in results]
 
 
-def is_known_refusal(error, triggers, unpushed, began):
-    """Whether an open bug explains it. The copy made these writes from that second on."""
-    if "has children" in error:
-        # A pull turns a parent's upsert into a deletion and an insert.
-        return re.search("INTO lists.*pull", unpushed)
-    has_upserted = re.search("DO UPDATE SET (name|done)", unpushed)
-    has_period_ended = " lists " in unpushed and int(time.time()) != began
-    return ("BEFORE INSERT" in triggers and has_upserted) or (
-        "periods" in triggers and has_period_ended
-    )
+class Copy:
+    def __init__(self, command: list, stack: ExitStack) -> None:
+        folder = stack.enter_context(tempfile.TemporaryDirectory())
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+        self.process = stack.enter_context(
+            subprocess.Popen([*command, "turso"], cwd=folder, **pipes)
+        )
+        self.unpushed: list[str] = []
+
+    def ask(self, line: str) -> list | str:
+        """Gives the rows, or an error's message."""
+        print(line, file=self.process.stdin, flush=True)
+        return json.loads(self.process.stdout.readline())
+
+    def do(self, line: str) -> None:
+        answer = self.ask(line)
+        assert answer == [], f"{line}: {answer}"
 
 
-def run(seed, folder, story):
+def run(seed: int, stack: ExitStack, story: list[str]) -> str:
     rng = random.Random(seed)
 
-    def fill(template):
-        chosen = re.sub(r"{(.*?)}", lambda it: rng.choice(it[1].split("|")), template)
-        return re.sub("#", lambda _: str(rng.randrange(10, 10**6)), chosen)
+    def fill(template: str) -> str:
+        chosen = re.sub(
+            r"{(.*?)}",
+            lambda it: rng.choice(re.split(r"(?<!\|)\|(?!\|)", it[1])),
+            template,
+        )
+        return re.sub("#", lambda _: str(rng.randrange(10**8, 10**9)), chosen)
 
-    others = rng.sample(OTHERS, rng.choice([0, 0, 1, 2, 4]))
     triggers = [
-        fill(it)
-        for item in others + rng.sample(STAMPS, rng.randrange(4))
-        for it in item
+        fill(it) for item in rng.sample(TRIGGERS, rng.randint(1, 4)) for it in item
     ]
-    script = [f"DROP TABLE IF EXISTS {it}" for it in TABLES]
-    script += [f"CREATE TABLE {name} ({columns})" for name, columns in TABLES.items()]
+    story += triggers
+    script = [f"DROP TABLE IF EXISTS {it}" for it in [*TABLES, "search"]]
+    script += [
+        f"CREATE TABLE {name} ({fill(columns)})" for name, columns in TABLES.items()
+    ]
     script += [
         ROWS,
         *(f"CREATE TRIGGER t{at} {it}; END" for at, it in enumerate(triggers)),
     ]
+    queries = QUERIES
+    if any(INDEX in it for it in triggers):
+        script += ["CREATE VIRTUAL TABLE search USING fts5(name, content=tasks)"]
+        script += ["INSERT INTO search (search) VALUES ('rebuild')"]
+        queries = [*QUERIES, SEARCH]
     on_server({"type": "sequence", "sql": ";".join(script)})
-    story += triggers
-    copies = [
-        turso.sync.connect(
-            f"{folder}/{it}.db", URL, auth_token=TOKEN, isolation_level=None
-        )
-        for it in range(rng.choice([1, 1, 2]))
-    ]
-    writes = WRITES + DIRECT_WRITES * ("direct" in sys.argv)
-    for _ in range(6):
+    model = sqlite3.connect(":memory:", isolation_level=None)
+    model.executescript(";".join(["PRAGMA foreign_keys = ON", *script]))
+    copies = [Copy(CLIENTS[seed % 2], stack) for _ in range(rng.choice([1, 2]))]
+
+    def due() -> list:
+        return [list(map(list, model.execute(it))) for it in queries]
+
+    def pull(at: int) -> None:
+        story.append(f"{at}: pull")
+        on_server({"type": "sequence", "sql": "INSERT INTO other VALUES (1)"})
+        copies[at].do("pull")
+
+    for _ in range(5):
         at = rng.randrange(len(copies))
-        copy, start, began = copies[at], len(story), int(time.time())
+        copy, ends_in_a_deletion = copies[at], False
         for _ in range(rng.randrange(1, 5)):
-            story.append(f"{at}: {fill(rng.choice(writes))}")
-            copy.execute(story[-1][3:])
-            # A pull fires the triggers of unpushed writes again, in the copy itself.
-            if not others and rng.random() < 0.2:
-                story.append(f"{at}: pull")
-                copy.pull()
+            sql = fill(
+                rng.choice(RARE_WRITES if rng.random() < 0.1 else WRITES)
+            ).replace("@", str(at))
+            story.append(f"{at}: {sql}")
+            copy.do(sql)
+            copy.unpushed.append(sql)
+            # Until a push and a pull, the copy still has the children, which later statements would reach.
+            ends_in_a_deletion = sql.startswith("DELETE FROM lists")
+            if ends_in_a_deletion:
+                break
+            if rng.random() < 0.15:
+                pull(at)
         story.append(f"{at}: push")
-        before = stored()
-        try:
-            copy.push()
-        except turso.Error as error:
-            if stored() != before:
-                return "a refused push changed rows"
-            is_known = is_known_refusal(
-                str(error), str(triggers), str(story[start:]), began
+        error = copy.ask("push")
+        if error:
+            assert stored(queries) == due(), "a refused push changed rows"
+            if "FOREIGN KEY" in error:
+                assert ends_in_a_deletion and "NO ACTION" in str(script), error
+            else:
+                assert "nothing of this push was stored" in error, error
+                assert re.search(MAY_BE_REFUSED, str(copy.unpushed)), error
+            return "refused"
+        model.executescript(";".join(copy.unpushed))
+        copy.unpushed.clear()
+        assert stored(queries) == due(), (
+            f"the server has {stored(queries)}, and SQLite {due()}"
+        )
+        if ends_in_a_deletion or rng.random() < 0.5:
+            pull(at)
+            assert list(map(copy.ask, QUERIES)) == due()[: len(QUERIES)], (
+                "the copy has other rows"
             )
-            return (
-                None
-                if is_known or (others and len(copies) > 1)
-                else f"refused, with {len(copies)}: {error}"
-            )
-        rows = stored()
-        own = {
-            it: copy.execute(f"SELECT * FROM {it} ORDER BY id").fetchall()
-            for it in TABLES
-        }
-        if len(copies) == 1 and rows != own:
-            return f"the server has {rows}, and the copy {own}"
-        if "counts" in str(triggers) and rows["counts"] != [("a", len(rows["tasks"]))]:
-            return f"the count is wrong in {rows}"
-        if rng.random() < 0.5:
-            story.append(f"{at}: pull")
-            copy.pull()
-    return None
+    return "stored"
 
 
 for seed in range(int(sys.argv[1]), int(sys.argv[2])):
-    with tempfile.TemporaryDirectory() as folder:
-        story = []
-        wrong = run(seed, folder, story)
-    print(
-        json.dumps(wrong and {"seed": seed, "wrong": wrong, "story": story}), flush=True
-    )
+    story: list[str] = []
+    try:
+        with ExitStack() as stack:
+            outcome: object = run(seed, stack, story)
+    except AssertionError as wrong:
+        outcome = {"seed": seed, "wrong": str(wrong), "story": story}
+    print(json.dumps(outcome), flush=True)

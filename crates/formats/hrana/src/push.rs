@@ -6,11 +6,14 @@
 //! | BEGIN IMMEDIATE | CREATE_MARKS | a statement for each change | WRITE_MARK | COMMIT |
 //! ```
 //!
+//! From release 0.9 on, a `ROLLBACK` follows, and a query that probes for a column comes before each `ADD COLUMN`.
+//! A push runs whole or not at all, so those steps are left out, and all conditions too.
+//!
 //! A gateway cuts a large push into pieces of that form, on one stream. They have [`JOINT`] at the ends where they meet.
 
 use memchr::memmem;
 
-use crate::{BatchResult, Step, StreamRequest, Value};
+use crate::{BatchResult, Step, Stmt, StreamRequest, Value};
 
 pub const MARKS_TABLE: &str = "turso_sync_last_change_id";
 pub const CREATE_MARKS: &str = "CREATE TABLE IF NOT EXISTS turso_sync_last_change_id \
@@ -19,6 +22,9 @@ pub const WRITE_MARK: &str = "INSERT INTO turso_sync_last_change_id(client_id, p
     VALUES (?, ?, ?) ON CONFLICT(client_id) DO UPDATE SET pull_gen=excluded.pull_gen, change_id=excluded.change_id";
 pub const READ_MARK: &str = "SELECT pull_gen, change_id FROM turso_sync_last_change_id WHERE client_id = ?";
 pub const JOINT: &str = "CONTINUE PUSH";
+/// While a mark has this name, some copies' marks are lost, and no copy without one may push.
+pub const UNMARKED: &str = "unmarked copies";
+const PROBE_START: &str = "SELECT \"probe\".";
 /// A push's first two steps lie within this much of its JSON.
 pub const OPENING_BYTES: usize = 1024;
 /// Stands for an infinity, which clients send without its sign. No push that leaves one in a row is stored.
@@ -33,6 +39,9 @@ pub struct Mark {
 }
 
 impl Mark {
+    /// No push can pass it.
+    pub const BAR: Self = Self { generation: i64::MAX, change: 0 };
+
     pub fn of(values: &[Value]) -> Option<Self> {
         let [generation, change] = values else { return None };
         Some(Self { generation: generation.as_integer()?, change: change.as_integer()? })
@@ -46,6 +55,8 @@ pub struct Push<'a> {
     pub mark: Mark,
     pub begins: bool,
     pub ends: bool,
+    pub has_rollback: bool,
+    /// Without the `ROLLBACK`.
     pub steps: &'a [Step],
 }
 
@@ -55,12 +66,22 @@ impl<'a> Push<'a> {
     }
 
     pub fn of_steps(steps: &'a [Step]) -> Option<Self> {
+        let has_rollback = is(steps.last()?, "ROLLBACK");
+        let steps = &steps[..steps.len() - usize::from(has_rollback)];
         let [first, create, .., write, last] = steps else { return None };
         (is(create, CREATE_MARKS) && is(write, WRITE_MARK)).then_some(())?;
         let is_own = |step, sql| (is(step, sql) || is(step, JOINT)).then(|| is(step, sql));
         let (begins, ends) = (is_own(first, "BEGIN IMMEDIATE")?, is_own(last, "COMMIT")?);
         let (client, mark) = write.stmt.args.split_first()?;
-        Some(Self { client: client.as_text()?, mark: Mark::of(mark)?, begins, ends, steps })
+        // A reset writes its bars in a batch of the same form.
+        let mark = Mark::of(mark).filter(|it| *it != Mark::BAR)?;
+        Some(Self { client: client.as_text()?, mark, begins, ends, has_rollback, steps })
+    }
+
+    /// Each with the index of its step.
+    pub fn changes(self) -> Vec<(usize, &'a Stmt)> {
+        let all = self.steps.iter().map(|step| &step.stmt).enumerate().take(self.steps.len() - 2).skip(2);
+        all.filter(|(_, stmt)| !stmt.sql.as_ref().is_some_and(|sql| sql.starts_with(PROBE_START))).collect()
     }
 }
 
@@ -82,6 +103,18 @@ pub fn finds_no_mark(result: &BatchResult) -> bool {
 /// Whether a pipeline's JSON begins as a push's does.
 pub fn seems_a_push(json: &[u8]) -> bool {
     memmem::find(&json[..json.len().min(OPENING_BYTES)], CREATE_MARKS.as_bytes()).is_some()
+}
+
+/// Whether it also has a push's mark.
+pub fn seems_a_whole_push(json: &[u8]) -> bool {
+    seems_a_push(json) && memmem::rfind(json, WRITE_MARK.as_bytes()).is_some()
+}
+
+/// Whether it is a push with a `ROLLBACK`, which a compute of release 0.3.0 would run as any batch.
+pub fn seems_to_roll_back(json: &[u8]) -> bool {
+    seems_a_push(json)
+        && memmem::rfind(json, WRITE_MARK.as_bytes())
+            .is_some_and(|at| memmem::find(&json[at..], b"\"ROLLBACK\"").is_some())
 }
 
 /// Puts [`LOST_INFINITY`] in each float whose value is `null`. No text can hold these bytes, since it escapes its quotes.

@@ -85,6 +85,27 @@ impl<'a> Work<'a> {
             .any(|text| statements(text.sql()).any(|sql| is_such(Kind::of(sql))))
     }
 
+    /// Whether it runs such a text, or stores one. Unless it names a stored text, this allocates nothing.
+    pub fn has_text(self, stored: &BTreeMap<i32, Arc<str>>, is_such: impl Fn(&str) -> bool) -> bool {
+        let mut read = BTreeSet::new();
+        let mut test = |sql: Option<&str>, id: Option<i32>| {
+            sql.or_else(|| Some(&**stored.get(&id.filter(|id| read.insert(*id))?)?)).is_some_and(&is_such)
+        };
+        let of_step = |step: &'a Step| (step.stmt.sql.as_deref(), step.stmt.sql_id);
+        match self {
+            Self::Cursor(batch) => batch.steps.iter().map(of_step).any(|(sql, id)| test(sql, id)),
+            Self::Pipeline(requests) => requests.iter().any(|request| match request {
+                StreamRequest::Execute { stmt } => test(stmt.sql.as_deref(), stmt.sql_id),
+                StreamRequest::Batch { batch } => {
+                    batch.steps.iter().map(of_step).any(|(sql, id)| test(sql, id))
+                }
+                StreamRequest::Sequence { sql, sql_id } => test(sql.as_deref(), *sql_id),
+                StreamRequest::StoreSql { sql, .. } => test(Some(sql), None),
+                _ => false,
+            }),
+        }
+    }
+
     /// Its statements and scripts, in order.
     pub fn texts(self, stored: &BTreeMap<i32, Arc<str>>) -> Vec<Text<'a>> {
         let mut stored: BTreeMap<_, _> =

@@ -96,8 +96,6 @@ pub enum Time {
     Unread,
     /// In milliseconds of the Julian calendar.
     Fixed(i64),
-    /// Running, by so many milliseconds ahead of the real one.
-    Ahead(i64),
 }
 
 impl Time {
@@ -499,10 +497,7 @@ pub fn read_time(now: i64) -> i64 {
         if let Time::Unread = turn.time.get() {
             turn.time.set(Time::Fixed(now));
         }
-        match turn.time.get() {
-            Time::Ahead(ms) => Some(now + ms),
-            time => time.reading(),
-        }
+        turn.time.get().reading()
     };
     with_turn(read).flatten().unwrap_or(now)
 }

@@ -31,8 +31,7 @@ mod reals;
 
 pub use codes::{SqliteError, failure, refusal};
 pub use connection::{
-    File, Handle, Hooks, Key, Nested, Outcome, RowChange, ScratchFile, Size, Statement, bind,
-    statement_unix_ms,
+    File, Handle, Hooks, Key, Nested, Outcome, ScratchFile, Size, Statement, bind, statement_unix_ms,
 };
 pub use digits::use_digits;
 pub use functions::{

@@ -47,6 +47,11 @@ pub trait StreamStorage: Storage {
         true
     }
 
+    /// Whether gateways mute the triggers of the copies that they serve. They begin once the upgrade from 0.3.0 is final.
+    fn mutes_copies(&self) -> bool {
+        true
+    }
+
     /// Whether its last primary may have been of release 0.2.0.
     fn is_upgrading(&self) -> bool {
         false

@@ -21,7 +21,7 @@ pub use file::{
     misread_column_in_spool, note_reader, take_reader,
 };
 pub use import::{Imported, InWalMode, import};
-pub use local_copy::LocalCopy;
+pub use local_copy::{Keeper, LocalCopy};
 pub use survey::survey;
 use tidewell_core::PageNo;
 use tidewell_layer_writer::Spool;

@@ -4,7 +4,7 @@
 //! first noted in the catalog's row as *owed*. While they are, no push runs. Whichever request next needs them writes them,
 //! on whichever primary, and then clears the note. Writing them twice does no harm, since no mark is lowered.
 //! If the row has no room for them all, it also names the position before the restore, where the others are.
-//! That position will expire, so a primary then waits for no request.
+//! That position will expire, so a primary then waits for no request. If it has, the mark [`UNMARKED`] stands for them.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -13,7 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewell_core::{PageNo, Position};
 use tidewell_engine::Access;
-use tidewell_hrana::push::{CREATE_MARKS, MARKS_TABLE, Mark, WRITE_MARK};
+use tidewell_hrana::push::{CREATE_MARKS, MARKS_TABLE, Mark, UNMARKED, WRITE_MARK};
 use tidewell_hrana::{Batch, Stmt, StreamRequest, StreamResponse, Value};
 use tidewell_sql_text::SessionState;
 use tidewell_streams::claim_marks;
@@ -128,7 +128,9 @@ impl Database {
             return Ok(());
         }
         for position in Vec::from_iter(marks.iter().filter_map(OwedMark::position)) {
-            marks.extend(Earlier(self, position).marks().await.or_else(unless_lasting)?);
+            let earlier = Earlier(self, position).marks().await.or_else(unless_lasting)?;
+            let lost = || Vec::from_iter(OwedMark::new(UNMARKED, Mark::BAR.generation, Mark::BAR.change));
+            marks.extend(earlier.unwrap_or_else(lost));
         }
         marks.retain(|it| it.position().is_none());
         let raise =
@@ -194,7 +196,7 @@ impl From<tidewell_transfer::Error> for Unread {
 
 impl Earlier<'_> {
     /// None, once that position has left the history.
-    async fn marks(self) -> Result<Vec<OwedMark>, ComputeError> {
+    async fn marks(self) -> Result<Option<Vec<OwedMark>>, ComputeError> {
         let (claim, mut marks) = (self.0.claim(), Vec::new());
         // A rewind may have taken the restore away, and commits before it.
         let this = Self(self.0, self.1.min(self.0.confirmed_tip().await?.position));
@@ -208,7 +210,8 @@ impl Earlier<'_> {
                 .await
         };
         match read.await {
-            Ok(()) | Err(Unread(PageError::TooOld { .. })) => Ok(marks),
+            Ok(()) => Ok(Some(marks)),
+            Err(Unread(PageError::TooOld { .. })) => Ok(None),
             Err(Unread(error)) => Err(server::refusal(error)),
         }
     }

@@ -1,6 +1,6 @@
 //! Copies that push their sales as Turso's sync does, and push again after any failure.
 //!
-//! A trigger enters each sale in a ledger with no key, so a change that runs twice shows. Each sale has a line, and every
+//! The server's trigger enters each sale in a ledger with no key, so a change that runs twice shows. Each sale has a line, and every
 //! second one deletes the sale before it, whose line only the server's cascade removes. Whatever has failed, the database
 //! must hold exactly the sales up to the copy's mark, and that mark must cover every push that succeeded.
 
@@ -15,8 +15,8 @@ use crate::client::{Statement, Stream, Transport};
 use crate::record::Source;
 use crate::sleep_ms;
 
-/// Before it, a compute may be of a release that runs a push as any batch.
-const VERSION_MIN: u64 = 8;
+/// Before it, copies run their own triggers.
+const VERSION_MIN: u64 = 9;
 const COPIES: u64 = 2;
 /// A database is then replaced, so that its audits stay short.
 const PUSHES_MAX: usize = 100;
@@ -26,7 +26,7 @@ const SCHEMA: [&str; 5] = [
     "CREATE TABLE IF NOT EXISTS sales (id INTEGER PRIMARY KEY, sale)",
     "CREATE TABLE IF NOT EXISTS lines (id INTEGER PRIMARY KEY, sale REFERENCES sales ON DELETE CASCADE)",
     "CREATE TABLE IF NOT EXISTS ledger (id)",
-    "CREATE TRIGGER IF NOT EXISTS sold AFTER INSERT ON sales BEGIN INSERT INTO ledger VALUES (new.id); END",
+    "CREATE TRIGGER IF NOT EXISTS sold BEFORE INSERT ON sales BEGIN INSERT INTO ledger VALUES (new.id); END",
     CREATE_MARKS,
 ];
 const CREATE_MARKS: &str = "CREATE TABLE IF NOT EXISTS turso_sync_last_change_id \
@@ -104,7 +104,6 @@ impl Pusher<'_> {
         let mark: u64 = marks["rows"][0][1]["value"].as_str().unwrap_or("0").parse().ok()?;
         let mut steps = vec![json!({"stmt": {"sql": "BEGIN IMMEDIATE"}}), step(CREATE_MARKS, [])];
         for sale in mark / NUMBERS + 1..=sold {
-            steps.push(step("INSERT INTO ledger(id) VALUES (?)", [integer(self.id(sale))]));
             for table in ["sales", "lines"] {
                 let upsert = format!(
                     "INSERT INTO {table}(id, sale) VALUES (?,?) ON CONFLICT(id) DO UPDATE SET id = excluded.id,sale = excluded.sale"

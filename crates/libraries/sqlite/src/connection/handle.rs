@@ -32,7 +32,6 @@ pub struct Handle {
     pub(crate) left_parents: RefCell<Vec<Table>>,
     /// As last given to [`Self::run_actions`].
     pub(crate) runs_actions: Cell<bool>,
-    pub(super) watch: Box<super::watch::Watch>,
     pub(crate) hooks: Box<dyn Hooks>,
     hooks_type: TypeId,
 }
@@ -50,7 +49,6 @@ impl Handle {
             stepping: Cell::new(ptr::null_mut()),
             plain: OnceCell::new(),
             left_parents: RefCell::default(),
-            watch: Box::default(),
             runs_actions: Cell::new(true),
             hooks: Box::new(hooks),
             hooks_type: TypeId::of::<H>(),

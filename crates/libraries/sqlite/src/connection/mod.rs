@@ -14,7 +14,6 @@ mod size;
 mod statement;
 mod value;
 mod vfs;
-mod watch;
 
 pub use arguments::bind;
 pub use context::{Context, HANDLE_KEY, handle_of, may_begin, may_work, own_handle};
@@ -28,4 +27,3 @@ pub use size::Size;
 pub use statement::Statement;
 pub use value::value_of;
 pub use vfs::statement_unix_ms;
-pub use watch::RowChange;

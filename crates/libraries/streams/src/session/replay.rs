@@ -75,7 +75,7 @@ impl Request<'_> {
             let stream = &mut *self.stream;
             let mut answer = (has_room && stream.transcript.is_some()).then(|| Answer::new(form, None));
             let traces = stream.held().traces();
-            fiber::set_time(if answer.is_some() { Time::Unread } else { self.time });
+            fiber::set_time(if answer.is_some() { Time::Unread } else { Time::Running });
             let mut run = stream.run(&mut self.room, answer.as_mut());
             run.cursor = cursor.as_deref_mut();
             let (result, rowids, has_sent_rows) =

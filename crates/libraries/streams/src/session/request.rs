@@ -47,8 +47,6 @@ pub(super) struct Request<'a> {
     pub held_up: Option<Duration>,
     /// It has given way, and its answer so far is of no use.
     pub must_run_again: bool,
-    /// The clock that its statements read.
-    pub time: fiber::Time,
     /// Present if the running transaction can run again, though the whole request can't.
     pub start: Option<Start>,
     /// It arrived in a transaction, which none of its statements has succeeded in ending.
@@ -98,7 +96,6 @@ impl<'a> Request<'a> {
                 held_up: held_up_after(runs),
                 start: None,
                 must_run_again: false,
-                time: fiber::Time::Running,
                 continues_transaction: before.in_transaction,
                 setback: None,
                 opening: None,
@@ -136,6 +133,7 @@ impl<'a> Request<'a> {
         if self.may_have_written() {
             return Err(maybe_committed());
         }
+        self.refuse_other_forms()?;
         let mut results = Vec::with_capacity(requests.len());
         let (mut steps, mut earlier) = (0, None);
         while let Some(request) = requests.get(results.len()) {
@@ -275,6 +273,7 @@ impl<'a> Request<'a> {
         if self.may_have_written() {
             return Err(maybe_committed());
         }
+        self.refuse_other_forms()?;
         let queries_from = self.last_queries(batch)?;
         let mut succeeded = Vec::with_capacity(batch.steps.len());
         loop {

@@ -28,7 +28,7 @@ pub use leftovers::Leftovers;
 pub use r_trees::{NodePages, RTrees};
 pub use remnants::{content_option, is_r_tree, may_have_remnants, remove_remnants};
 pub use schema::{SchemaRow, with_schema};
-pub use tables::{Extent, ReadPages, Tables};
+pub use tables::{Extent, Piece, ReadPages, Tables};
 pub use tree_page::TreePage;
 pub use vector::{LIBSQLS_VECTOR_TABLE, VECTOR_INDEX_MARK, VectorIndexes};
 pub use verify::{Pages, SCHEMA_BYTES_MAX, Verified, schema_rows, verify};

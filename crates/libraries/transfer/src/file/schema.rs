@@ -28,7 +28,7 @@ const CONTRADICTIONS: [&str; 4] = ["invalid rootpage", "orphan index", "already"
 pub struct SchemaRow {
     pub kind: String,
     pub name: String,
-    table: String,
+    pub(crate) table: String,
     /// Zero for a view, a trigger or a virtual table.
     pub root: u32,
     /// Empty for an index that a constraint implies.

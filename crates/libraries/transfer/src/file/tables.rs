@@ -42,6 +42,14 @@ pub struct Extent {
     pub overflow: RoaringBitmap,
 }
 
+/// Where a part of a record lies.
+#[derive(Clone, Copy)]
+pub struct Piece {
+    pub page: u32,
+    pub offset: usize,
+    pub bytes: usize,
+}
+
 impl<R: ReadPages> Tables<R> {
     /// The database must have some pages.
     pub async fn open(pages: R, page_count: u32) -> Result<Self, R::Error> {
@@ -96,10 +104,14 @@ impl<R: ReadPages> Tables<R> {
     }
 
     /// Visits each record of the tables with these roots, in the order of their rowids.
-    pub async fn records(
+    pub async fn records(&self, roots: Vec<u32>, mut each: impl FnMut(&[u8])) -> Result<Extent, R::Error> {
+        self.records_with_pieces(roots, |record, _| each(record)).await
+    }
+
+    pub(crate) async fn records_with_pieces(
         &self,
         mut roots: Vec<u32>,
-        mut each: impl FnMut(&[u8]),
+        mut each: impl FnMut(&[u8], &[Piece]),
     ) -> Result<Extent, R::Error> {
         let (mut extent, usable) = (Extent::default(), self.header.usable_bytes);
         let exists = |page: &u32| (1..=self.page_count).contains(page);
@@ -114,13 +126,16 @@ impl<R: ReadPages> Tables<R> {
                     for cell in &page.cells {
                         let Some(payload) = &cell.payload else { continue };
                         let (mut record, mut next) = (payload.local.to_vec(), payload.first_overflow);
+                        let offset = payload.local.as_ptr().addr() - image.as_ptr().addr();
+                        let mut pieces = vec![Piece { page: *number, offset, bytes: record.len() }];
                         while exists(&next) && extent.overflow.insert(next) {
-                            let image = self.page(next).await?;
+                            let (image, before) = (self.page(next).await?, record.len());
                             record.extend_from_slice(&image[4..usable]);
                             record.truncate(RECORD_BYTES_MAX.min(payload.total_bytes as usize));
+                            pieces.push(Piece { page: next, offset: 4, bytes: record.len() - before });
                             next = u32_at(&image, 0).unwrap_or_default();
                         }
-                        each(&record);
+                        each(&record, &pieces);
                     }
                 }
             }

@@ -248,8 +248,12 @@ async fn a_local_copy_gets_no_place_that_an_r_tree_still_stores() {
         let file = build("", &script);
         let stored = Vec::from_iter(file.chunks(4096).map(bytes::Bytes::copy_from_slice));
         let tables = tidewell_transfer::Tables::open(&stored[..], stored.len() as u32).await.unwrap();
-        let (copy, mut sent) =
-            (tidewell_transfer::LocalCopy::at(Position(1), tables).await.unwrap(), file.clone());
+        let (copy, mut sent) = (
+            tidewell_transfer::LocalCopy::at(Position(1), tables, tidewell_transfer::Keeper::EmbeddedReplica)
+                .await
+                .unwrap(),
+            file.clone(),
+        );
         sent.chunks_mut(4096).zip(1..).for_each(|(page, number)| copy.present(number, page));
         let dir = tempfile::tempdir().unwrap();
         let read = |name: &str, file: &[u8]| {

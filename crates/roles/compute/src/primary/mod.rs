@@ -347,6 +347,10 @@ impl<R: Requester> StreamStorage for PrimaryStorage<R> {
         !self.0.pages.claim.context.node.versions().may_use(tidewell_wire::version::Version::RELEASE_0_3)
     }
 
+    fn mutes_copies(&self) -> bool {
+        self.0.pages.claim.context.node.versions().may_use(tidewell_wire::version::Version::RELEASE_0_4)
+    }
+
     fn owes_marks(&self) -> bool {
         !self.0.pages.claim.row().extras.owed_marks.is_empty()
     }

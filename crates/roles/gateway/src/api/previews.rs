@@ -105,7 +105,7 @@ pub async fn reset(
     gateway.settle_marks(&new).await.ok();
     Box::pin(gateway.bar_the_rest(&row, &new)).await.map_err(|Failure { message, .. }| {
         Failure::outcome_unknown(format_args!(
-            "the branch is reset, but some local copies may still push their old writes: {message}"
+            "the branch is reset, but not all its old local copies are barred, so no new one can push. See docs/sync.md: {message}"
         ))
     })?;
     Ok(DatabaseDetail::new(new.into(), &grant))

@@ -14,7 +14,7 @@ use hyper::body::Incoming;
 use tidewell_core::Position;
 use tidewell_core::activity::RequestId;
 use tidewell_hrana::Manner;
-use tidewell_hrana::push::seems_a_push;
+use tidewell_hrana::push::{seems_a_push, seems_to_roll_back};
 use tidewell_wire::compute;
 use tidewell_wire::version::Version;
 use tokio::time::timeout;
@@ -143,6 +143,11 @@ async fn post(
         Err(Unread { failure, start, .. }) => (start, Err(failure)),
     };
     if let Some(endpoint) = address.endpoint.forwarded() {
+        if !gateway.node.versions().may_use(Version::RELEASE_0_4) && seems_to_roll_back(&body) {
+            return Err(Failure::unavailable(
+                "this release of Turso's sync can push once the cluster's upgrade is final",
+            ));
+        }
         let pusher = first_push::reader(&body).map(|client| (client, grant.clone()));
         let mut answer = relay(gateway, (id, place), address, endpoint, grant, body, reading).await?;
         let Some(((client, grant), whole)) = pusher.and_then(|it| Some((it, answer.take_whole()?))) else {

@@ -2,6 +2,8 @@
 //!
 //! The body goes to a file first, so that a slow client holds no lock. It is then fed to one transaction in pieces.
 
+use std::collections::VecDeque;
+use std::fmt;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom, Write};
 
@@ -23,7 +25,23 @@ use crate::failure::{Failure, Result};
 const BYTES_MAX: u64 = 4 << 30;
 const PIECE_BYTES: usize = 8 << 20;
 
-type RawStep = Box<RawValue>;
+/// It has no condition, which would count steps from the push's start.
+#[derive(Deserialize)]
+struct RawStep {
+    stmt: Box<RawValue>,
+}
+
+impl fmt::Display for RawStep {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, r#"{{"stmt":{}}}"#, self.stmt)
+    }
+}
+
+impl RawStep {
+    fn parse(&self) -> serde_json::Result<Step> {
+        Ok(Step { condition: None, stmt: serde_json::from_str(self.stmt.get())? })
+    }
+}
 
 /// A push's steps, as they were sent.
 struct Steps {
@@ -33,7 +51,7 @@ struct Steps {
     changes_left: usize,
 }
 
-fn malformed(why: impl std::fmt::Display) -> Failure {
+fn malformed(why: impl fmt::Display) -> Failure {
     Failure::too_large(format_args!(
         "the request is over {SQL_BYTES_MAX} bytes, and is not a push of steps within that size: {why}"
     ))
@@ -62,31 +80,34 @@ impl Steps {
             (&mut file).take(OPENING_BYTES as u64).read_until(b'[', &mut envelope)?;
         }
         let opening = [next_step(&mut file)?.0, next_step(&mut file)?.0];
-        let (first_change, mut changes_left) = (file.stream_position()?, 0);
-        let (mut before_last, (mut last, mut has_more)) = (next_step(&mut file)?.0, next_step(&mut file)?);
+        let (first_change, mut last, mut count, mut has_more) =
+            (file.stream_position()?, VecDeque::new(), 0, true);
         while has_more {
-            (before_last, (last, has_more)) = (last, next_step(&mut file)?);
-            changes_left += 1;
+            let step;
+            (step, has_more) = next_step(&mut file)?;
+            last.drain(..last.len().saturating_sub(2));
+            last.push_back(step);
+            count += 1;
         }
         envelope.push(b']');
         (&mut file).take(OPENING_BYTES as u64).read_to_end(&mut envelope)?;
-        let closing = [before_last, last];
-        let ends = opening.iter().chain(&closing).map(|step| serde_json::from_str(step.get()));
-        let ends = ends.collect::<Result<Vec<Step>, _>>()?;
+        let ends = opening.iter().chain(&last).map(RawStep::parse).collect::<Result<Vec<_>, _>>()?;
         let bare =
             PipelineRequest { baton: None, requests: vec![StreamRequest::Batch { batch: Batch::default() }] };
-        if from_json(&envelope).ok() != Some(bare)
-            || !Push::of_steps(&ends).is_some_and(|it| it.begins && it.ends)
-        {
-            return Err(io::Error::other("it has another form"));
-        }
+        let push = Push::of_steps(&ends)
+            .filter(|it| it.begins && it.ends && from_json(&envelope).ok() == Some(bare));
+        let rollbacks =
+            usize::from(push.ok_or_else(|| io::Error::other("it has another form"))?.has_rollback);
+        let mut closing = last.into_iter().rev().skip(rollbacks);
+        let [commit, mark] = [(); 2].map(|()| closing.next().expect("a push has both"));
+        let (closing, changes_left) = ([mark, commit], count - 2 - rollbacks);
         file.seek(SeekFrom::Start(first_change))?;
         Ok(Self { file, opening, closing, changes_left })
     }
 
     /// The first piece has no baton.
     fn next_piece(&mut self, baton: Option<String>) -> io::Result<Vec<u8>> {
-        let joint = serde_json::value::to_raw_value(&Step { condition: None, stmt: Stmt::new(JOINT) })?;
+        let joint = RawStep { stmt: serde_json::value::to_raw_value(&Stmt::new(JOINT))? };
         let ([begin, create], [mark, commit]) = (&self.opening, &self.closing);
         let (first, baton) = (if baton.is_none() { begin } else { &joint }, serde_json::json!(baton));
         let mut json = Vec::new();

@@ -4,6 +4,7 @@ mod defects;
 mod left_behind;
 mod pushes;
 mod shared_files;
+mod triggers;
 
 use std::path::PathBuf;
 
@@ -329,9 +330,8 @@ async fn what_a_local_engine_cannot_run_fails_and_so_does_a_revoked_token() {
     }
     shop.run("INSERT INTO docs (v) VALUES (NULL); DROP INDEX near").await;
     shop.run("CREATE VIRTUAL TABLE words USING fts5(a)").await;
-    join_all(replicas[2..].iter_mut().map(|replica| replica.fails("sync", "the virtual table words"))).await;
-    shop.run("DROP TABLE words").await;
     all_catch_up(&mut replicas, &api, "SELECT count(*) FROM docs").await;
+    join_all(replicas[2..].iter_mut().map(|replica| replica.fails("SELECT * FROM words", "_only"))).await;
     api.call("DELETE", "databases/shop/tokens", Value::Null).await.unwrap();
     for replica in &mut replicas {
         replica.fails("sync", "revoked").await;

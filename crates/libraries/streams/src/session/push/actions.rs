@@ -3,6 +3,10 @@
 //! They wait for the push's end, so that each change finds the rows as the copy had them. Then each *departure* of a row
 //! from a key has its action in turn. If the key came back, its children may be meant for either holder: a `REPLACE` is sent
 //! as a deletion and an insert. So the push is refused unless it [shows](Actions::owner) whose each child is.
+//! No action follows a key that has changed, since the copy would go on naming the children by their old one.
+//!
+//! A trigger may read the children, so where there are triggers, a deletion that [nothing later](Later) bears on has its
+//! actions at once.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -17,11 +21,10 @@ use tidewell_sql_text::quoted;
 use tidewell_sqlite::SqliteError;
 use tidewell_sqlite::sys::{SQLITE_DELETE, SQLITE_INSERT};
 
+use super::apply::rename;
 use super::change::{Change, Found, Writes, hash, sql_of};
-use super::forwarding::Forwarding;
 use super::keys::{Key, Keys, list};
-use super::moves::{Moves, wrong_parent};
-use super::{effects, refusal};
+use super::{refusal, triggers};
 use crate::session::Database;
 use crate::session::request::Request;
 
@@ -32,14 +35,21 @@ type Pointers = Vec<(Vec<String>, Pointer)>;
 pub struct Actions {
     keys: BTreeMap<String, Arc<Keys>>,
     departures: Vec<Departure>,
-    moves: Moves,
-    pub forwarding: Forwarding,
     /// The latest in each table.
     deletions: BTreeMap<String, Deletion>,
     /// By table, and a hash of the row's identity.
     pointers: BTreeMap<String, BTreeMap<u64, Pointers>>,
     bytes: usize,
     reservation: Reservation,
+}
+
+/// What the changes of a push's last piece hold, by the last step that does.
+#[derive(Default)]
+pub struct Later {
+    /// Hashes of the values that they give.
+    values: BTreeMap<u64, usize>,
+    /// An update of a reference, or a statement that isn't a row's change.
+    repointing: usize,
 }
 
 struct Departure {
@@ -79,13 +89,11 @@ enum Owner {
 }
 
 impl Actions {
-    pub fn new(database: &Database, forwarding: Forwarding) -> Self {
+    pub fn new(database: &Database) -> Self {
         let reservation = Reservation::new(database.budget().clone());
         Self {
             keys: BTreeMap::new(),
             departures: Vec::new(),
-            moves: Moves::default(),
-            forwarding,
             deletions: BTreeMap::new(),
             pointers: BTreeMap::new(),
             bytes: 0,
@@ -105,8 +113,43 @@ impl Actions {
         self.reservation.resize(self.bytes).then_some(()).ok_or_else(|| SqliteError::out_of_memory().into())
     }
 
+    pub fn departures(&self) -> usize {
+        self.departures.len()
+    }
+
+    /// Whether deleting one of the table's rows could change another's.
+    pub fn has_dependents(&mut self, connection: &Connection, table: &str) -> Result<bool, Error> {
+        let keys = self.keys(connection, table)?;
+        Ok(keys.referred_to.iter().flat_map(|key| &key.children).any(|it| it.on_delete != Action::None))
+    }
+
+    pub fn survey(&mut self, connection: &Connection, stmts: &[(usize, &Stmt)]) -> Result<Later, Error> {
+        let mut later = Later::default();
+        for &(step, stmt) in stmts {
+            fiber::share_thread()?;
+            let Some(change) = Change::of(stmt) else {
+                later.repointing = step;
+                continue;
+            };
+            let keys = self.keys(connection, &change.table)?;
+            let references = keys.references.iter().map(|it| &it.0.from);
+            if !change.set.is_empty() && references.clone().any(|it| change.gives_any(it)) {
+                later.repointing = step;
+            }
+            let columns = references.chain(keys.referred_to.iter().map(|it| &it.columns)).flatten();
+            later.values.extend(columns.filter_map(|it| change.given(it)).map(|it| (loose_hash(it), step)));
+        }
+        Ok(later)
+    }
+
     /// Notes the keys that a change is about to leave. Gives what [`after`](Self::after) needs of its row.
-    pub fn before(&mut self, connection: &Connection, change: &Change<'_>) -> Result<Option<Values>, Error> {
+    /// It notes none for a deletion that may have its actions at once, by what comes `later` than its step.
+    pub fn before(
+        &mut self,
+        connection: &Connection,
+        change: &Change<'_>,
+        later: Option<(&Later, usize)>,
+    ) -> Result<Option<Values>, Error> {
         let (keys, deletes) = (self.keys(connection, &change.table)?, change.action() == SQLITE_DELETE);
         let first = self.departures.len();
         for key in keys.referred_to.iter().filter(|key| deletes || change.gives_any(&key.columns)) {
@@ -119,7 +162,6 @@ impl Actions {
                         2 * size_of::<Departure>()
                             + to_json(&(&change.table, &key.columns, &old, &new)).len(),
                     )?;
-                    new.iter().for_each(|new| self.moves.note(&change.table, key, &old, new));
                     self.departures.push(Departure {
                         table: change.table.clone(),
                         columns: key.columns.clone(),
@@ -130,25 +172,18 @@ impl Actions {
                 }
             }
         }
+        if let Some((later, step)) =
+            later.filter(|(later, step)| deletes && first == 0 && later.repointing < *step)
+            && self.departures.iter().all(|it| later.values.get(&loose_hash(&it.old[0])) < Some(&step))
+        {
+            self.departures.clear();
+        }
         self.pair(connection, change, first..self.departures.len())?;
         if keys.is_pointed_by(change) {
             change.read_before(connection, &keys.identity_and_references())
         } else {
             Ok(None)
         }
-    }
-
-    /// Refuses a cause whose triggers may make `writes` to a parent that it has yet to follow.
-    pub fn require_parents(
-        &mut self,
-        connection: &Connection,
-        cause: &Change<'_>,
-        writes: &Writes,
-    ) -> Result<(), Error> {
-        let keys = self.keys(connection, &cause.table)?;
-        let parents = self.moves.parents_ahead(connection, &keys, cause)?;
-        let missed = writes.iter().find(|it| parents.contains(&it.1));
-        missed.map_or(Ok(()), |it| Err(wrong_parent(&cause.table, &it.1)))
     }
 
     /// Notes a deletion with its `departures`, or the insert that brings its row back.
@@ -218,8 +253,7 @@ impl Actions {
 
     pub fn rename(&mut self, old: &str, new: &str) {
         self.departures.iter_mut().filter(|it| it.table == old).for_each(|it| it.table = new.to_owned());
-        super::rename(&mut self.pointers, old, new);
-        self.moves.rename(old, new);
+        rename(&mut self.pointers, old, new);
     }
 
     /// The copy never made these changes, so they fire triggers, and actions of their own.
@@ -311,18 +345,29 @@ impl Actions {
                 Some(Owner::Heir) => spares_any = true,
             }
         }
+        if departure.new.is_some() && !reached.is_empty() {
+            return Err(refusal(format_args!(
+                "it changes a key of {} that rows of {} would follow, by ON UPDATE. In the copy, give those rows their new \
+                 reference by UPDATE, and push again. If the copy lacks some of them, pull first",
+                departure.table, reference.child
+            )));
+        }
         let mut run = |filter: &str, args: &[Value]| {
             let stmt = request
                 .between_steps(|connection| departure.statement(connection, reference, filter, args))?;
             if heir.is_some() {
                 let Reference { child, parent, .. } = reference;
-                let writes =
-                    effects::of_triggers(request.stream.held(), sql_of(&stmt), Effects::TriggersAndActions)?;
+                request.stream.held().allow(Effects::Triggers);
+                let writes = triggers::effects(request.stream.held(), sql_of(&stmt), Writes::new())?;
+                request.stream.held().allow(Effects::TriggersAndActions);
                 if writes
                     .iter()
                     .any(|(action, table, _)| table == parent || table != child && *action != SQLITE_INSERT)
                 {
-                    return Err(wrong_parent(child, parent));
+                    return Err(refusal(format_args!(
+                        "it reuses a key of {parent}, so the triggers of {child} may reach the wrong parent. Save what \
+                         only this copy has, and delete its files. Push and pull before you reuse a key"
+                    )));
                 }
             }
             request.execute(&stmt, None).map(drop)
@@ -333,21 +378,8 @@ impl Actions {
         } else if !reached.is_empty() {
             run(&of_key, &departure.old)?;
         }
-        if let (Action::Cascade, Some(new), [_, ..]) = (reference.on_update, &departure.new, &reached[..]) {
-            let columns = (reference.child.clone(), reference.from.clone());
-            request
-                .between_steps(|connection| self.forwarding.note(connection, columns, &departure.old, new))?;
-        }
-        for mut child in reached {
-            let Some(mut pointers) = rows.remove(&hash(&child)) else { continue };
-            pointers.retain(|it| it.0 != reference.from);
-            // Its identity may hold the reference.
-            for (column, new) in reference.from.iter().zip(departure.new.iter().flatten()) {
-                if let Some(at) = keys.identity.iter().position(|it| it == column) {
-                    child[at] = new.clone();
-                }
-            }
-            rows.insert(hash(&child), pointers);
+        for child in reached {
+            rows.entry(hash(&child)).and_modify(|pointers| pointers.retain(|it| it.0 != reference.from));
         }
         Ok(())
     }
@@ -366,6 +398,18 @@ impl Actions {
     }
 }
 
+/// The same for any two values that a key could take for equal.
+fn loose_hash(value: &Value) -> u64 {
+    let number = |real: f64| hash(&[real.into()]);
+    match value {
+        &Value::Integer(integer) => number(integer as f64),
+        Value::Text(text) => {
+            text.trim().parse().map_or_else(|_| hash(&[text.trim_end().to_ascii_lowercase().into()]), number)
+        }
+        other => hash(std::slice::from_ref(other)),
+    }
+}
+
 impl Departure {
     fn action(&self, reference: &Reference) -> Action {
         if self.new.is_some() { reference.on_update } else { reference.on_delete }
@@ -376,7 +420,7 @@ impl Departure {
         [&self.old].into_iter().chain(&self.new).map(|it| key.is_there(connection, &self.table, it)).collect()
     }
 
-    /// Its action, for the children that `filter` finds by the first parameters.
+    /// A deletion's action, for the children that `filter` finds by the first parameters.
     fn statement(
         &self,
         connection: &Connection,
@@ -384,28 +428,24 @@ impl Departure {
         filter: &str,
         args: &[Value],
     ) -> Result<Stmt, Error> {
-        let (child, from, mut all) = (quoted(&reference.child), &reference.from, args.to_vec());
+        let (child, from) = (quoted(&reference.child), &reference.from);
         let update = |value: &dyn Fn(usize) -> String| {
             format!(
                 "UPDATE main.{child} SET {}",
                 list(from, ", ", |name, at| format!("{name} = {}", value(at)))
             )
         };
-        let start = match (self.action(reference), &self.new) {
-            (Action::None, _) => unreachable!("nothing is due"),
-            (Action::SetNull, _) => update(&|_| "NULL".into()),
-            (Action::SetDefault, _) => {
+        let start = match self.action(reference) {
+            Action::None => unreachable!("nothing is due"),
+            Action::SetNull => update(&|_| "NULL".into()),
+            Action::SetDefault => {
                 let columns = inspect(connection, "main", "table_xinfo", &reference.child)?;
                 let find = |at: usize| columns.iter().find(|it| text(&it[1]).eq_ignore_ascii_case(&from[at]));
                 update(&|at| format!("({})", find(at).and_then(|it| it[4].as_text()).unwrap_or("NULL")))
             }
-            (Action::Cascade, None) => format!("DELETE FROM main.{child}"),
-            (Action::Cascade, Some(new)) => {
-                all.extend_from_slice(new);
-                update(&|at| format!("?{}", args.len() + at + 1))
-            }
+            Action::Cascade => format!("DELETE FROM main.{child}"),
         };
-        Ok(Stmt::new(format!("{start} WHERE {filter}")).with_args(all))
+        Ok(Stmt::new(format!("{start} WHERE {filter}")).with_args(args.to_vec()))
     }
 
     /// Nothing refers to its columns any more. That may be since they have other names.

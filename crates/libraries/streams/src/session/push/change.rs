@@ -1,6 +1,5 @@
 //! Takes apart the statements in which a client sends its changes. Names come out in lower case.
 
-use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::ffi::c_int;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -11,8 +10,7 @@ use tidewell_schema_changes::schema::primary_key;
 use tidewell_sql_text::{TableName, Tokens, quoted, tokens};
 use tidewell_sqlite::sys;
 
-/// Of an upsert's unchanged columns that triggers watch, any beyond these are taken to be set together with the last.
-const WATCHED_MAX: usize = 5;
+use super::keys::list;
 
 /// Actions as the authorizer has them, each with its table, and its column if it is an update.
 pub type Writes = BTreeSet<(c_int, String, Option<String>)>;
@@ -78,11 +76,6 @@ impl<'a> Change<'a> {
         rowid.as_integer().filter(|_| ["rowid", "_rowid_", "oid"].contains(&&**column))
     }
 
-    pub fn writes(&self) -> Writes {
-        let columns = self.set.iter().map(|it| Some(it.0.clone())).chain(self.set.is_empty().then_some(None));
-        columns.map(|column| (self.action(), self.table.clone(), column)).collect()
-    }
-
     fn values(&self) -> &[Part<'a>] {
         if self.set.is_empty() { &self.row } else { &self.set }
     }
@@ -100,12 +93,11 @@ impl<'a> Change<'a> {
         columns.iter().any(|column| self.given(column).is_some())
     }
 
-    /// Whether its key may be that of the row which `other` leaves.
-    pub fn may_name_row_of(&self, other: &Self) -> bool {
-        let left = |column| other.given(column).or(other.key.iter().find(|it| it.0 == column).map(|it| it.1));
-        self.table == other.table
-            && other.action() != sys::SQLITE_DELETE
-            && self.key.iter().all(|(column, value)| left(column).is_none_or(|it| it == *value))
+    /// Whether it inserts the key that `deletion` has deleted. A key with a NULL conflicts with none, so it doesn't count.
+    pub fn replaces(&self, deletion: &Self) -> bool {
+        (deletion.action(), self.action()) == (sys::SQLITE_DELETE, sys::SQLITE_INSERT)
+            && self.table == deletion.table
+            && deletion.key.iter().all(|part| *part.1 != Value::Null && self.row.contains(part))
     }
 
     /// The key of the row that it reaches. An insert overwrites the one that has its primary key.
@@ -168,65 +160,16 @@ impl<'a> Change<'a> {
         })
     }
 
-    /// An upsert is sent as if it set every column, which would fire each `UPDATE OF`. The first of these sets only those that
-    /// differ. The others also set some of the `watched` columns to their old values.
-    pub fn narrowed(
-        &self,
-        connection: &Connection,
-        stmt: &'a Stmt,
-        is_watched: impl Fn(&str) -> bool,
-    ) -> Result<Vec<Cow<'a, Stmt>>, Error> {
+    /// A client's upsert, so that it sets only these `columns` of a row that is there. `None` for any other statement.
+    pub fn setting(&self, stmt: &Stmt, columns: &[String]) -> Option<Stmt> {
         // An application's own upsert says what it means.
         let sets_all = |it: &(&str, &str)| tokens(it.1).count() + 1 == 6 * self.row.len();
-        let Some((insert, _)) = sql_of(stmt).rsplit_once(" DO UPDATE SET ").filter(sets_all) else {
-            return Ok(vec![Cow::Borrowed(stmt)]);
-        };
-        let key = self.target(connection)?;
-        let differing = match self.find(connection)? {
-            Found::Nothing | Found::Row => return Ok(vec![Cow::Borrowed(stmt)]),
-            Found::Same => vec![key[0].0.clone()],
-            Found::Differs(columns) => columns,
-        };
-        let same = self.row.iter().map(|it| &it.0).filter(|it| is_watched(it) && !differing.contains(it));
-        let same = Vec::from_iter(same);
-        let setting = |choice: u32| {
-            let chosen = (0..)
-                .zip(&same)
-                .filter(|(at, _)| choice >> (WATCHED_MAX - 1).min(*at) & 1 == 1)
-                .map(|it| *it.1);
-            let columns = Vec::from_iter(differing.iter().chain(chosen));
-            let set = columns.into_iter().map(|it| quoted(it)).map(|it| format!("{it} = excluded.{it}"));
-            let sql = format!("{insert} DO UPDATE SET {}", Vec::from_iter(set).join(", "));
-            Cow::Owned(Stmt::new(sql).with_args(args_of(&self.row)))
-        };
-        Ok((0..1 << same.len().min(WATCHED_MAX)).map(setting).collect())
-    }
-
-    /// Asks whether the values that it gives meet a `condition` on `new`. They have their columns' types and collations.
-    pub fn test(&self, condition: &str) -> Option<Stmt> {
-        let (columns, marks) = (join(self.values(), "", ", "), vec!["?"; self.values().len()].join(", "));
-        let sql = format!(
-            "WITH new AS MATERIALIZED (SELECT {columns} FROM main.{} WHERE 0 UNION ALL SELECT {marks}) \
-             SELECT ({condition}) IS TRUE FROM new",
-            quoted(&self.table)
-        );
-        (!marks.is_empty()).then(|| Stmt::new(sql).with_args(args_of(self.values())))
-    }
-
-    /// An insert, as the `REPLACE` that it may have been.
-    pub fn replacing(&self) -> Option<Stmt> {
-        self.inserting("REPLACE", "")
-    }
-
-    /// An insert that leaves an older row alone, and so fires only what comes before an insert.
-    pub fn attempt(&self) -> Option<Stmt> {
-        self.inserting("INSERT", "ON CONFLICT DO NOTHING")
-    }
-
-    fn inserting(&self, verb: &str, ending: &str) -> Option<Stmt> {
-        let (columns, marks) = (join(&self.row, "", ", "), vec!["?"; self.row.len()].join(", "));
-        let sql = format!("{verb} INTO main.{}({columns}) VALUES ({marks}) {ending}", quoted(&self.table));
-        (!self.row.is_empty()).then(|| Stmt::new(sql).with_args(args_of(&self.row)))
+        let (insert, _) = sql_of(stmt).rsplit_once(" DO UPDATE SET ").filter(sets_all)?;
+        // An update that changes nothing still fires the triggers that name no column.
+        let key = tokens(insert).skip_while(|it| !it.is("CONFLICT")).nth(2).map(|it| [it.name()]);
+        let columns = if columns.is_empty() { &key?[..] } else { columns };
+        let set = list(columns, ", ", |name, _| format!("{name} = excluded.{name}"));
+        Some(Stmt { sql: Some(format!("{insert} DO UPDATE SET {set}")), ..stmt.clone() })
     }
 }
 

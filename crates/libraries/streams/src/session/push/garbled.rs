@@ -2,18 +2,22 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use serde::de::IgnoredAny;
 use tidewell_engine::Connection;
-use tidewell_hrana::push::LOST_INFINITY;
+use tidewell_hrana::push::{LOST_INFINITY, Push};
 use tidewell_hrana::{Error, StmtResult, Value};
 use tidewell_schema_changes::schema;
 use tidewell_sql_text::{TableChange, quoted};
 
 use super::change::{self, Change};
-use super::refusal;
+use super::{notes, refusal};
 
 /// What the push has done to each table.
-#[derive(Default)]
-pub struct Garbled(BTreeMap<String, Table>);
+pub struct Garbled {
+    tables: BTreeMap<String, Table>,
+    /// Release 0.3.0 has changed rows' keys for this copy by a cascade, and the copy hasn't pulled since.
+    has_stale_keys: bool,
+}
 
 #[derive(Default)]
 struct Table {
@@ -25,13 +29,21 @@ struct Table {
 }
 
 impl Garbled {
+    pub fn load(connection: &Connection, push: Push<'_>) -> Result<Self, Error> {
+        let moves = notes::read::<(i64, IgnoredAny)>(connection, &format!("{}/moved/", push.client))?;
+        Ok(Self {
+            tables: BTreeMap::new(),
+            has_stale_keys: moves.is_some_and(|it| it.0 == push.mark.generation),
+        })
+    }
+
     /// Due before any statement that isn't a row's change.
     pub fn before(&mut self, connection: &Connection, sql: &str) -> Result<(), Error> {
         if let Some(table) = change::created_table(sql) {
-            self.0.entry(table.clone()).or_default().has_namesake |=
+            self.tables.entry(table.clone()).or_default().has_namesake |=
                 schema::has_table(connection, "main", &table)?;
         } else if let Some(TableChange::Drop(table)) = TableChange::parse(sql)
-            && self.0.remove(&table.name.to_ascii_lowercase()).is_some_and(|it| it.has_namesake)
+            && self.tables.remove(&table.name.to_ascii_lowercase()).is_some_and(|it| it.has_namesake)
         {
             return Err(refusal(format_args!(
                 "it drops a table {} that isn't the server's, and may be a temporary one. Save what only this copy has, \
@@ -39,7 +51,7 @@ impl Garbled {
                 table.name
             )));
         } else if let Some((table, column)) = change::dropped_column(sql)
-            && let Some(Table { named, .. }) = self.0.get(&table)
+            && let Some(Table { named, .. }) = self.tables.get(&table)
             && schema::columns(connection, "main", &table)?
                 .iter()
                 .skip_while(|it| **it != column)
@@ -57,6 +69,12 @@ impl Garbled {
     /// `@tursodatabase/sync` 0.7 looks for a row whose key has changed under its new key.
     pub fn after(&mut self, change: &Change<'_>, result: &StmtResult) -> Result<(), Error> {
         let Change { table, set, key, filter, .. } = change;
+        if self.has_stale_keys && !key.is_empty() && result.affected_row_count == 0 {
+            return Err(refusal(format_args!(
+                "it names a row of {table} by a key that an earlier push may have changed. Save what only this copy has, \
+                 and delete its files"
+            )));
+        }
         // Later releases compare keys with IS, and send the old one.
         if filter.ends_with("= ?")
             && result.affected_row_count == 0
@@ -67,7 +85,7 @@ impl Garbled {
                  the new key, and push again"
             )));
         }
-        self.0
+        self.tables
             .entry(table.clone())
             .or_default()
             .named
@@ -78,18 +96,18 @@ impl Garbled {
     pub fn note_values(&mut self, connection: &Connection, sql: &str, values: &[Value]) -> Result<(), Error> {
         if values.contains(&LOST_INFINITY.into()) {
             for write in connection.writes_of(sql)? {
-                self.0.entry(write.table.1).or_default().has_infinity = true;
+                self.tables.entry(write.table.1).or_default().has_infinity = true;
             }
         }
         Ok(())
     }
 
     pub fn rename(&mut self, old: &str, new: &str) {
-        super::rename(&mut self.0, old, new);
+        super::apply::rename(&mut self.tables, old, new);
     }
 
     pub fn finish(self, connection: &Connection) -> Result<(), Error> {
-        for (table, _) in self.0.iter().filter(|(_, table)| table.has_infinity) {
+        for (table, _) in self.tables.iter().filter(|(_, table)| table.has_infinity) {
             for column in schema::columns(connection, "main", table)? {
                 let find =
                     format!("SELECT 1 FROM main.{} WHERE {} = ? LIMIT 1", quoted(table), quoted(&column));

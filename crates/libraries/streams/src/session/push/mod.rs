@@ -1,46 +1,41 @@
 //! Stores a [push](tidewell_hrana::push) whole and once, or not at all.
 //!
-//! A push looks like a batch, but it is a list of finished changes, with the effects of the copy's triggers among them.
-//! So it sets off nothing twice, its foreign keys count only at its end, and its first failure rolls it back.
+//! A push looks like a batch, but it is a list of finished changes. So its foreign keys count only at its end, and its first
+//! failure rolls it back. It leaves the rows that an ordinary client would leave by the same changes, or it stores nothing.
 //!
-//! [`repeats`] finds what has run before, [`actions`] deals with children whose parents go or move, [`rowids`] with tables
-//! that have no key, [`effects`] with triggers, and [`garbled`] with clients' mistakes. A refused change comes again with every
-//! later push, so checks wait for the end if they can, where a further write may have cured them. See journal/pushes.md.
+//! [`repeats`] finds what has run before, and [`apply`] runs the rest. [`actions`] deals with children whose parents go,
+//! [`rowids`] with tables that have no key, [`triggers`] with what those write, and [`garbled`] with clients' mistakes.
+//! A refused change comes again with every later push, so checks wait for the end if they can, where a further write may have
+//! cured them. See journal/pushes.md.
 
 mod actions;
+mod apply;
 mod change;
-mod effects;
-mod forwarding;
 mod garbled;
 mod keys;
-mod moves;
 mod notes;
+mod other_forms;
 mod receipt;
-mod rehearsal;
 mod repeats;
 mod rowids;
-mod strays;
 mod triggers;
 
-use std::collections::BTreeMap;
-
 use actions::Actions;
-use change::{Change, sql_of};
-use effects::Span;
-use forwarding::Forwarding;
+use apply::Changes;
+use change::Change;
 use garbled::Garbled;
 use receipt::Receipt;
 pub use receipt::claim_marks;
 pub(crate) use repeats::Pushers;
 use repeats::Run;
 use rowids::Rowids;
-use strays::Strays;
 use tidewell_budget::fiber;
 use tidewell_engine::{Connection, Effects};
-use tidewell_hrana::push::{Mark, Push, READ_MARK, finds_no_mark, reader_of_mark};
+use tidewell_hrana::push::{MARKS_TABLE, Mark, Push, READ_MARK, UNMARKED, finds_no_mark, reader_of_mark};
 use tidewell_hrana::{BatchResult, Error, Stmt, StmtResult, StreamState, code, to_json};
-use tidewell_sql_text::{Kind, TableChange, Work, only_statement};
+use tidewell_sql_text::Work;
 use tidewell_sqlite::Held;
+use tidewell_sqlite::sys;
 
 use super::request::Request;
 
@@ -50,9 +45,12 @@ pub(super) struct Pushing {
     actions: Actions,
     rowids: Rowids,
     garbled: Garbled,
-    strays: Strays,
-    /// Changes that wait for the next piece, which may have their causes or effects.
-    waiting: Option<(Vec<Stmt>, Held)>,
+    /// Otherwise the copy may still run its own triggers.
+    is_muted: bool,
+    /// The copy has pulled since its last push, which turns an unpushed upsert into a deletion and an insert.
+    may_be_replayed: bool,
+    /// A deletion that waits for the next piece, which may insert its key again.
+    waiting: Option<(Stmt, Held)>,
 }
 
 fn refusal(why: impl std::fmt::Display) -> Error {
@@ -101,7 +99,7 @@ impl<'a> Request<'a> {
             if self.refuses(&error) {
                 return Err(error);
             }
-            // A client ignores the errors of some steps, but never that of the last.
+            // A client ignores the errors of some steps, but never that of the `COMMIT`.
             let (failed, error) = (self.step as usize, self.room.fit(error));
             step_results[failed..].fill(None);
             (step_errors[failed], step_errors[count - 1]) = (Some(error.clone()), Some(error));
@@ -109,6 +107,8 @@ impl<'a> Request<'a> {
         if self.stream.push.is_none() {
             self.stream.stand(StreamState::default(), "");
         }
+        step_results.extend(push.has_rollback.then_some(None));
+        step_errors.extend(push.has_rollback.then_some(None));
         Ok(BatchResult { step_results, step_errors })
     }
 
@@ -124,34 +124,36 @@ impl<'a> Request<'a> {
             Some(pushing) => self.require_transaction().map(|()| (pushing, 0))?,
             None => return Err(ended()),
         };
-        let steps = &push.steps[2..write];
-        for step in steps {
+        let mut stmts = push.changes();
+        for (_, stmt) in &stmts {
             fiber::share_thread()?;
-            pushing.run.add(&step.stmt)?;
+            pushing.run.add(stmt)?;
         }
+        // What an earlier piece's change reads and writes counts for this one's second step.
         let waiting = pushing.waiting.take();
-        let earlier = waiting.as_ref().map_or(&[][..], |it| &it.0);
-        let stmts = Vec::from_iter(earlier.iter().chain(steps.iter().skip(repeated).map(|step| &step.stmt)));
-        let must_wait = !push.ends && !self.between_steps(effects::triggered_tables)?.is_empty();
-        let due = if must_wait { earlier.len() } else { stmts.len() };
-        // What an earlier piece's changes read and write counts for this one's second step.
-        let step_of = |at: usize| at.checked_sub(earlier.len()).map_or(1, |at| 2 + repeated + at);
-        let done = self.run_changes(&mut pushing, (&stmts, due), step_of, results)?;
+        stmts.splice(..repeated, waiting.iter().map(|it| (1, &it.0)));
+        let deletes = |stmt| Change::of(stmt).is_some_and(|it| it.action() == sys::SQLITE_DELETE);
+        let last = stmts.pop_if(|it| !push.ends && deletes(it.1)).map(|it| it.1);
+        let mut changes = Changes::begin(self, &mut pushing, push.ends.then_some(&stmts))?;
+        for (at, &(step, stmt)) in stmts.iter().enumerate() {
+            results[step] = Some(changes.run((step, stmt), stmts.get(at + 1).map(|it| it.1))?);
+        }
         if !push.ends {
-            let bytes = stmts[done..].iter().map(|stmt| size_of::<Stmt>() + to_json(stmt).len()).sum();
-            let memory = self.stream.held().hold(bytes)?;
-            pushing.waiting = Some((stmts[done..].iter().copied().cloned().collect(), memory));
+            if let Some(stmt) = last {
+                let memory = self.stream.held().hold(size_of::<Stmt>() + to_json(stmt).len())?;
+                pushing.waiting = Some((stmt.clone(), memory));
+            }
             (self.stream.push, results[commit]) = (Some(pushing), None);
             return Ok(());
         }
         results[write] = Some(self.run_step(push, write)?);
-        let Pushing { run, actions, rowids, garbled, .. } = *pushing;
+        let Pushing { run, actions, rowids, garbled, is_muted, .. } = *pushing;
         self.stream.held().allow(Effects::TriggersAndActions);
         actions.run(self)?;
         let database = self.stream.database.clone();
         self.between_steps(|connection| {
             garbled.finish(connection)?;
-            Receipt::store(connection, &database, push, &run.tail)?;
+            Receipt::store(connection, &database, push, &run.tail, is_muted)?;
             rowids.finish(connection)
         })?;
         // Another push may have the lock before the commit returns.
@@ -163,55 +165,6 @@ impl<'a> Request<'a> {
         Ok(())
     }
 
-    /// Runs the first `due` of `stmts`, and the effects of those. Gives how many that was.
-    fn run_changes(
-        &mut self,
-        pushing: &mut Pushing,
-        (stmts, due): (&[&Stmt], usize),
-        step_of: impl Fn(usize) -> usize,
-        results: &mut [Option<StmtResult>],
-    ) -> Result<usize, Error> {
-        let mut done = 0;
-        self.stream.held().allow(Effects::None);
-        self.stream.held().handle().defer_keys();
-        for stmts in stmts.split_inclusive(|stmt| Kind::of(sql_of(stmt)).may_change_schema()) {
-            if done >= due {
-                break;
-            }
-            let (start, span) = (done, Span::plan(self.stream.held(), stmts)?);
-            self.require_transaction()?;
-            while done < due.min(start + stmts.len()) {
-                self.step = step_of(done) as u32;
-                let group = span.group(self, &mut pushing.strays, done - start)?;
-                let fires = group.effects != Effects::None;
-                let changes_before = self.stream.held().handle().counters().total_changes;
-                if fires {
-                    self.stream.held().allow(group.effects);
-                }
-                for (at, stmt) in &group.stmts {
-                    if let Some((cause, writes)) = span.cause(*at) {
-                        self.between_steps(|it| pushing.actions.require_parents(it, cause, writes))?;
-                    }
-                    let step = step_of(start + at);
-                    let mut result = self.run_change(pushing, stmt, step)?;
-                    if let Some(earlier) = &results[step] {
-                        result.rows_read += earlier.rows_read;
-                        result.rows_written += earlier.rows_written;
-                    }
-                    results[step] = Some(result);
-                }
-                if fires {
-                    self.stream.held().allow(Effects::None);
-                    if self.stream.held().handle().counters().total_changes > changes_before + 1 {
-                        span.note_firing(&mut pushing.strays, done - start);
-                    }
-                }
-                done += group.stmts.len();
-            }
-        }
-        Ok(done)
-    }
-
     /// Also says how many of its first changes have run before. `None` if the push has been stored already.
     fn admit(&mut self, push: Push<'_>) -> Result<Option<(Box<Pushing>, usize)>, Error> {
         let (database, arrival) = (self.stream.database.clone(), self.stream.arrival);
@@ -221,62 +174,30 @@ impl<'a> Request<'a> {
         self.between_steps(|connection| {
             let stored = connection.run_own(READ_MARK, &[push.client.into()])?;
             let stored = stored.first().and_then(|row| Mark::of(row));
-            let stored = (stored, Receipt::load(connection, &database, push.client, stored)?);
-            let is_upgrading = database.storage().is_upgrading();
-            let Some((run, repeated)) = database.pushers().admit(push, stored, arrival, is_upgrading)? else {
-                return Ok(None);
-            };
-            let (garbled, strays, waiting) = Default::default();
-            let rowids = Rowids::load(connection, push, repeated > 0)?;
-            let actions = Actions::new(&database, Forwarding::load(connection, push)?);
-            Ok(Some((Pushing { run, actions, rowids, garbled, strays, waiting }.into(), repeated)))
-        })
-    }
-
-    fn run_change(&mut self, pushing: &mut Pushing, stmt: &Stmt, step: usize) -> Result<StmtResult, Error> {
-        self.step = step as u32;
-        let sql = only_statement(sql_of(stmt))?;
-        let (kind, change) = (Kind::of(sql), Change::parse(sql, &stmt.args));
-        if matches!(kind, Kind::Commit | Kind::Rollback | Kind::Savepoint) {
-            return Err(refusal("one of its changes would end or undo a part of it"));
-        }
-        if let Some(change) = &change
-            && let Some(forwarded) =
-                self.between_steps(|it| pushing.actions.forwarding.forward(it, change, stmt))?
-        {
-            // The copy may have written the row under its new key, or be replacing one that has taken the old.
-            if change.action() == tidewell_sqlite::sys::SQLITE_DELETE {
+            if stored.is_none() && !connection.run_own(READ_MARK, &[UNMARKED.into()])?.is_empty() {
                 return Err(refusal(format_args!(
-                    "it deletes from {} by a key that an earlier push has changed. Pull, delete the row if you still mean to, \
-                     and push again",
-                    change.table
+                    "a restore or a reset could not keep every copy's mark, so this copy's writes may be ones that it has \
+                     discarded. Have every older copy start afresh, and then run DELETE FROM {MARKS_TABLE} WHERE client_id = \
+                     '{UNMARKED}' on the server"
                 )));
             }
-            return self.run_change(pushing, &forwarded, step);
-        }
-        let old_row = self.between_steps(|connection| match &change {
-            Some(change) => pushing.actions.before(connection, change),
-            None => pushing.garbled.before(connection, sql).map(|()| None),
-        })?;
-        let result = match self.execute(stmt, None) {
-            // Another copy has pushed the same column.
-            Err(error) if error.message.contains("duplicate column name") && change::adds_column(sql) => {
-                StmtResult::default()
-            }
-            result => result?,
-        };
-        self.require_transaction()?;
-        self.between_steps(|connection| pushing.garbled.note_values(connection, sql, &stmt.args))?;
-        if let Some(change) = &change {
-            pushing.garbled.after(change, &result)?;
-            self.between_steps(|connection| {
-                pushing.rowids.after(connection, change, &result)?;
-                pushing.actions.after(connection, change, old_row, result.last_insert_rowid)
-            })?;
-        } else if kind.may_change_schema() {
-            pushing.follow_schema(sql);
-        }
-        Ok(result)
+            let (receipt, storage) = (Receipt::load(connection, &database, push.client, stored)?, database.storage());
+            // An older copy whose triggers write is told to start afresh, so without any it has none of its own either.
+            let is_muted = storage.mutes_copies()
+                && (receipt.as_ref().is_none_or(|it| it.is_muted) || !triggers::any_write(connection)?);
+            let admitted = database.pushers().admit(push, (stored, receipt), arrival, storage.is_upgrading())?;
+            let Some((run, repeated)) = admitted else { return Ok(None) };
+            let pushing = Pushing {
+                run,
+                actions: Actions::new(&database),
+                rowids: Rowids::load(connection, push, repeated > 0)?,
+                garbled: Garbled::load(connection, push)?,
+                is_muted,
+                may_be_replayed: push.mark.generation > stored.map_or(0, |it| it.generation),
+                waiting: None,
+            };
+            Ok(Some((pushing.into(), repeated)))
+        })
     }
 
     fn require_transaction(&self) -> Result<(), Error> {
@@ -293,24 +214,5 @@ impl<'a> Request<'a> {
         let connection = self.stream.held();
         connection.hooks().start_clock();
         work(connection)
-    }
-}
-
-impl Pushing {
-    fn follow_schema(&mut self, sql: &str) {
-        self.actions.forget_schema();
-        self.rowids.forget_schema();
-        if let Some(TableChange::Rename(old, new)) = TableChange::parse(sql) {
-            let (old, new) = (old.name.to_ascii_lowercase(), new.to_ascii_lowercase());
-            self.actions.rename(&old, &new);
-            self.rowids.rename(&old, &new);
-            self.garbled.rename(&old, &new);
-        }
-    }
-}
-
-fn rename<T>(tables: &mut BTreeMap<String, T>, old: &str, new: &str) {
-    if let Some(notes) = tables.remove(old) {
-        tables.insert(new.to_owned(), notes);
     }
 }

@@ -21,6 +21,9 @@ pub struct Receipt {
     /// How many of the push's last changes `digest` covers.
     changes: usize,
     digest: u64,
+    /// Whether the copy's triggers are taken to be muted. Release 0.3.0 muted none, and didn't write this.
+    #[serde(default)]
+    pub is_muted: bool,
 }
 
 /// Digests of a push's latest changes.
@@ -58,7 +61,13 @@ fn key(client: &str) -> String {
 /// Notes that the marks which have no receipt are this database's, so that no import or branch takes them for its own.
 /// These receipts describe no push. A mark that bars its copy needs none.
 pub fn claim_marks(database: &Database) -> Stmt {
-    let receipt = Receipt { database: database.storage().identity(), mark: (-1, -1), changes: 0, digest: 0 };
+    let receipt = Receipt {
+        database: database.storage().identity(),
+        mark: (-1, -1),
+        changes: 0,
+        digest: 0,
+        is_muted: true,
+    };
     Stmt::new(format!(
         "INSERT OR IGNORE INTO {MARKS_TABLE} (client_id, change_id) \
          SELECT client_id || ?, ? FROM {MARKS_TABLE} WHERE pull_gen < ?"
@@ -86,12 +95,14 @@ impl Receipt {
         database: &Database,
         push: Push<'_>,
         tail: &Tail,
+        is_muted: bool,
     ) -> Result<(), Error> {
         let receipt = Self {
             database: database.storage().identity(),
             mark: (push.mark.generation, push.mark.change),
             changes: tail.0.len(),
             digest: tail.digest(tail.0.len()),
+            is_muted,
         };
         notes::write(connection, &key(push.client), &receipt)
     }

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
 use tidewell_core::Position;
 use tidewell_hrana::push::{Mark, Push};
-use tidewell_hrana::{Error, Step, Stmt, Value, to_json};
+use tidewell_hrana::{Error, Stmt, Value, to_json};
 
 use super::receipt::{Receipt, Tail};
 use super::refusal;
@@ -142,7 +142,7 @@ impl Pushers {
         } else if push.mark.generation > stored.generation {
             let sent = client.map(|client| client.sent.clone()).unwrap_or_default();
             drop(clients);
-            Ok(Some((Run::default(), self.recorded_again(&sent, &push.steps[2..]).unwrap_or(0))))
+            Ok(Some((Run::default(), self.recorded_again(&sent, &push.changes()).unwrap_or(0))))
         } else {
             let has_read =
                 client.and_then(|it| it.read).is_some_and(|(mark, at)| mark == stored && at <= arrival);
@@ -158,13 +158,13 @@ impl Pushers {
 
     /// A client that pulls pages from before some of its pushes takes those for lost, and sends them first in its next
     /// generation. That is certain only for a push which no pull has been given.
-    fn recorded_again(&self, sent: &[Sent], steps: &[Step]) -> Option<usize> {
+    fn recorded_again(&self, sent: &[Sent], steps: &[(usize, &Stmt)]) -> Option<usize> {
         let first_unseen = sent.iter().position(|it| it.position.0 > self.pulled.load(SeqCst))?;
         (0..=first_unseen).rev().find_map(|first| {
             sent[first..].iter().try_fold(0, |start, it| {
                 let steps = steps.get(start..start + it.changes)?;
                 let digest =
-                    steps.iter().fold(Sha256::new(), |digest, step| digest.chain_update(to_json(&step.stmt)));
+                    steps.iter().fold(Sha256::new(), |digest, step| digest.chain_update(to_json(step.1)));
                 (short(digest) == it.digest).then_some(start + it.changes)
             })
         })

@@ -13,8 +13,9 @@ use tidewell_hrana::push::{MARKS_TABLE, Mark, Push, WRITE_MARK};
 use tidewell_hrana::{Error, StmtResult};
 use tidewell_schema_changes::schema::{self, text};
 
+use super::change::Change;
 use super::notes::{self, WITH_PREFIX};
-use super::{Change, refusal};
+use super::refusal;
 
 pub struct Rowids {
     prefix: String,
@@ -77,7 +78,7 @@ impl Rowids {
     }
 
     pub fn rename(&mut self, old: &str, new: &str) {
-        super::rename(&mut self.inserted, old, new);
+        super::apply::rename(&mut self.inserted, old, new);
     }
 
     /// Refuses the push, or stores the doubts that it leaves.

@@ -1,304 +1,257 @@
-//! What the text of a database's triggers shows, where firing them here can't show it.
+//! Fires the server's triggers for a push's changes. A copy's own triggers are [muted](tidewell_sql_text::Trigger::mute).
+//!
+//! A copy therefore lags in whatever triggers write, so that belongs to the server. A push may not insert into a table that a
+//! trigger inserts into, or set a column that one updates. SQLite's authorizer says which those are.
 
-use std::collections::BTreeSet;
-use std::ffi::c_int;
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_engine::Connection;
-use tidewell_hrana::{Error, Value};
-use tidewell_schema_changes::schema::{primary_key, text};
-use tidewell_sql_text::{Token, tokens};
+use tidewell_hrana::{Error, Stmt};
+use tidewell_schema_changes::schema::{column_names, inspect, text};
+use tidewell_sql_text::{Trigger, quoted, tokens};
 use tidewell_sqlite::sys::{SQLITE_DELETE, SQLITE_INSERT, SQLITE_UPDATE};
 
-use super::change::{Change, Writes};
+use super::change::{Change, Found, Writes};
+use super::keys::list;
+use super::refusal;
 use crate::session::request::Request;
 use crate::session::standing::is_hosts;
 
-const TIME_FUNCTIONS: [&str; 5] = ["date", "time", "datetime", "julianday", "unixepoch"];
-const CLOCKS: [&str; 6] =
-    ["'now'", "'subsec'", "'subsecond'", "CURRENT_DATE", "CURRENT_TIME", "CURRENT_TIMESTAMP"];
+const START_AFRESH: &str = "Save what only this copy has, and delete its files";
 
+/// The triggers of one schema. The connection must have them on, and the actions of foreign keys off.
 #[derive(Default)]
 pub struct Triggers {
-    all: Vec<Trigger>,
+    /// The tables that have triggers, each with all the names in those, in lower case.
+    words: BTreeMap<String, BTreeSet<String>>,
+    /// The same for views. A copy runs their triggers itself.
+    words_of_views: BTreeSet<String>,
+    reaches: BTreeMap<String, Reach>,
+    owned: BTreeMap<String, Writes>,
+    /// By table, and the columns that an update sets.
+    updates: BTreeMap<(String, Vec<String>), Writes>,
 }
 
-struct Trigger {
-    table: String,
-    event: c_int,
-    is_before: bool,
-    has_condition: bool,
-    /// Those after `UPDATE OF`.
-    columns: Vec<String>,
-    /// The parts of its `WHEN` that must each hold, and that read neither a table nor the clock.
-    conditions: Vec<String>,
-    /// All in its body, in lower case.
-    words: BTreeSet<String>,
-    assignments: Vec<Assignment>,
+/// What a table's triggers may write, for each kind of change.
+#[derive(Default)]
+struct Reach {
+    insert: Writes,
+    update: Writes,
+    delete: Writes,
 }
 
-struct Assignment {
-    table: String,
-    column: String,
-    /// Whether it sets the time, whatever other rows hold. `None` if it only clears its own table's column.
-    is_stamp: Option<bool>,
-    /// The columns that its `WHERE` sets equal to something. `None` if it has none.
-    filter: Option<Vec<String>>,
-    /// Those that it sets equal to the same column of the trigger's own row.
-    own_columns: Vec<String>,
+/// How to run a deletion that the insert of the same key follows.
+#[derive(PartialEq)]
+pub enum Replacement {
+    /// As a `REPLACE`, which fires nothing for the row that goes.
+    Quiet,
+    /// The insert alone, which then updates the row.
+    Update,
+}
+
+/// Whether the schema has a trigger that a copy would have muted.
+pub fn any_write(connection: &Connection) -> Result<bool, Error> {
+    let all = connection.run_own("SELECT sql FROM main.sqlite_schema WHERE type = 'trigger'", &[])?;
+    Ok(all.iter().filter_map(|row| Trigger::parse(row[0].as_text()?)).any(|it| it.writes()))
+}
+
+/// What the triggers of a statement may write, beyond its `own` writes.
+pub fn effects(connection: &Connection, sql: &str, mut own: Writes) -> Result<Writes, Error> {
+    // One that doesn't fit the schema fails when it runs.
+    let all = connection.writes_of(sql).or_else(|it| if is_hosts(&it) { Err(it) } else { Ok(Vec::new()) })?;
+    let all = all.into_iter().map(|it| (it.action, it.table.1, it.column.map(|it| it.to_ascii_lowercase())));
+    // A virtual table declares its columns when a connection first uses it.
+    Ok(all.filter(|it| !own.remove(it) && it.1 != "sqlite_master").collect())
+}
+
+fn effects_of_update(connection: &Connection, table: &str, columns: &[String]) -> Result<Writes, Error> {
+    let set = list(columns, ", ", |name, _| name + " = 0");
+    let own = columns.iter().map(|it| (SQLITE_UPDATE, table.to_owned(), Some(it.clone()))).collect();
+    effects(connection, &format!("UPDATE main.{} SET {set}", quoted(table)), own)
+}
+
+impl Reach {
+    fn of(connection: &Connection, table: &str) -> Result<Self, Error> {
+        let columns = column_names(&inspect(connection, "main", "table_info", table)?);
+        let of = |action, sql: String| effects(connection, &sql, [(action, table.to_owned(), None)].into());
+        Ok(Self {
+            update: effects_of_update(connection, table, &columns)?,
+            insert: of(SQLITE_INSERT, format!("INSERT INTO main.{} DEFAULT VALUES", quoted(table)))?,
+            delete: of(SQLITE_DELETE, format!("DELETE FROM main.{}", quoted(table)))?,
+        })
+    }
+
+    fn all(&self) -> impl Iterator<Item = &(i32, String, Option<String>)> {
+        self.insert.iter().chain(&self.update).chain(&self.delete)
+    }
 }
 
 impl Triggers {
     pub fn read(connection: &Connection) -> Result<Self, Error> {
+        let find = "SELECT lower(tbl_name), sql, lower(tbl_name) IN \
+            (SELECT lower(name) FROM main.sqlite_schema WHERE type = 'view') FROM main.sqlite_schema WHERE type = 'trigger'";
         let mut triggers = Self::default();
-        let find = "SELECT lower(tbl_name), sql, type FROM main.sqlite_schema WHERE type != 'index'";
         for row in connection.run_own(find, &[])? {
-            let sql = row[1].as_text().unwrap_or_default();
-            let all = Vec::from_iter(tokens(sql));
-            if row[2].as_text() == Some("trigger") {
-                triggers.all.push(Trigger::parse(text(&row[0]), sql, &all));
-            }
+            let words = match row[2].as_integer() {
+                Some(1) => &mut triggers.words_of_views,
+                _ => triggers.words.entry(text(&row[0])).or_default(),
+            };
+            words.extend(
+                tokens(row[1].as_text().unwrap_or_default()).map(|it| it.name().to_ascii_lowercase()),
+            );
         }
         Ok(triggers)
     }
 
-    /// Whether some trigger fires on an `UPDATE OF` this column.
-    pub fn watch(&self, table: &str, column: &str) -> bool {
-        self.all.iter().any(|it| it.table == table && it.columns.iter().any(|it| it == column))
+    pub fn is_empty(&self) -> bool {
+        self.words.is_empty()
     }
 
-    /// Whether one that fires before an insert has a condition.
-    pub fn judge_before_insert(&self, table: &str) -> bool {
-        self.all
-            .iter()
-            .any(|it| it.table == table && it.event == SQLITE_INSERT && it.is_before && it.has_condition)
+    pub fn are_on(&self, table: &str) -> bool {
+        self.words.contains_key(table)
     }
 
-    fn assignments(&self, table: &str, column: &str) -> impl Iterator<Item = &Assignment> {
-        self.all
-            .iter()
-            .flat_map(|it| &it.assignments)
-            .filter(move |it| it.table == table && it.column == column)
+    /// Whether the table has triggers, or any writes to it.
+    pub fn bear_on(&self, table: &str) -> bool {
+        self.are_on(table) || self.owned.get(table).is_some_and(|it| !it.is_empty())
     }
 
-    /// Whether they only ever note a time in this column, or clear it.
-    pub fn only_stamp(&self, table: &str, column: &str) -> bool {
-        let mut all = self.assignments(table, column).filter_map(|it| it.is_stamp).peekable();
-        all.peek().is_some() && all.all(|it| it)
+    /// Whether [`judge`](Self::judge) and [`replacement`](Self::replacement) have all that they need from the authorizer.
+    pub fn know(&self, table: &str) -> bool {
+        self.is_empty() || self.owned.contains_key(table)
     }
 
-    /// Whether they search for the rows in which to set this column. A copy may then have found more than the server.
-    pub fn search(&self, connection: &Connection, table: &str, column: &str) -> Result<bool, Error> {
-        let key = primary_key(connection, "main", table)?;
-        Ok(!self.assignments(table, column).flat_map(|it| &it.filter).all(|it| names_one_row(it, &key)))
-    }
-
-    /// Whether all that update a change's table are its own, and update only the row that fired them, under a fixed key.
-    pub fn keep_to_their_row(&self, connection: &Connection, change: &Change<'_>) -> Result<bool, Error> {
-        let key = primary_key(connection, "main", &change.table)?;
-        let keeps = |trigger: &Trigger| {
-            trigger.assignments.iter().filter(|it| it.table == change.table).all(|it| {
-                trigger.table == it.table && names_one_row(&it.own_columns, &key) && !key.contains(&it.column)
-            })
-        };
-        Ok(!key.is_empty() && !change.gives_any(&key) && self.all.iter().all(keeps))
-    }
-
-    /// Those of the writes in a change's `reach` that it could have set off in a copy, whatever rows that has.
-    pub fn possible(
-        &self,
-        request: &mut Request<'_>,
-        change: &Change<'_>,
-        reach: &Writes,
-    ) -> Result<Writes, Error> {
-        let upserted = change.row.iter().map(|it| (SQLITE_UPDATE, change.table.clone(), Some(it.0.clone())));
-        let (own, mut possible) = (Writes::from_iter(upserted.chain(change.writes())), Writes::new());
-        for trigger in self.all.iter().filter(|it| it.fires_on(&own) || it.fires_on(reach)) {
-            if !trigger.fires_on(&own) || !trigger.is_ruled_out(request, change, reach)? {
-                let is_named = |name| trigger.words.contains(name);
-                possible
-                    .extend(reach.iter().filter(|it| is_named(&it.1) && it.2.iter().all(is_named)).cloned());
+    /// Finds out what triggers write in a table, and what its own triggers write.
+    pub fn learn(&mut self, connection: &Connection, table: &str) -> Result<(), Error> {
+        let (mut owned, is_behind_a_view) = (Writes::new(), self.words_of_views.contains(table));
+        for (writer, _) in self.words.iter().filter(|it| is_behind_a_view || it.1.contains(table)) {
+            if !self.reaches.contains_key(writer) {
+                self.reaches.insert(writer.clone(), Reach::of(connection, writer)?);
             }
+            owned.extend(self.reaches[writer].all().filter(|it| it.1 == table).cloned());
         }
-        Ok(possible)
-    }
-}
-
-impl Trigger {
-    fn parse(table: String, sql: &str, all: &[Token<'_>]) -> Self {
-        let find = |from: usize, words: &[&str]| {
-            (from..all.len())
-                .find(|&at| all[at].is_any(words) && !all[at - 1].is_any(&[".", "ON"]))
-                .unwrap_or(all.len() - 1)
-        };
-        let event = find(1, &["INSERT", "UPDATE", "DELETE"]);
-        let on = find(event, &["ON"]);
-        let begin = find(on, &["BEGIN"]);
-        let (when, body) = (all.get(find(on, &["WHEN"]) + 1..begin).unwrap_or_default(), &all[begin..]);
-        let is_chain = outer_parts(when, &["OR", "CASE", "BETWEEN"]).count() == 1;
-        let conditions = outer_parts(when, if is_chain { &["AND"] } else { &[] })
-            .filter(|it| !reads_a_table(it) && !reads_the_clock(it))
-            .filter_map(|it| Some(sql[it.first()?.start..it.last()?.end()].to_owned()));
-        let lists = outer_parts(body, &[";"]).flat_map(|statement| {
-            let lists = outer_parts(statement, &["SET"]).skip(1);
-            lists.filter_map(move |it| Some((statement, outer_parts(it, &["WHERE", "ON"]).next()?)))
-        });
-        let updates_only_its_table = body.windows(2).all(|it| !it[0].is("UPDATE") || name(&it[1]) == table);
-        let mut assignments = Vec::new();
-        for (statement, assignment) in
-            lists.flat_map(|it| outer_parts(it.1, &[","]).map(move |part| (it.0, part)))
-        {
-            let (columns, value) =
-                assignment.split_at(assignment.iter().position(|it| it.is("=")).unwrap_or(0));
-            let only_clears =
-                matches!(value, [_, it] if it.is("NULL")) && !reads_a_table(all) && updates_only_its_table;
-            // In another table's row, whatever depends on a condition may overwrite a later client's value.
-            let is_read = |column| {
-                body.windows(2).filter(|it| !it[0].is(".") && name(&it[1]) == name(column)).count() > 1
-            };
-            let is_conditional =
-                value.iter().any(|it| it.is_any(&["new", "CASE"])) || columns.iter().any(is_read);
-            let is_stamp =
-                is_stamp(value) && !reads_a_table(all) && (updates_only_its_table || !is_conditional);
-            assignments.extend(columns.iter().map(|column| Assignment {
-                table: target(statement),
-                column: name(column),
-                is_stamp: (!only_clears).then_some(is_stamp),
-                filter: filter(statement),
-                own_columns: own_columns(statement),
-            }));
-        }
-        Self {
-            table,
-            event: match &*name(&all[event]) {
-                "insert" => SQLITE_INSERT,
-                "update" => SQLITE_UPDATE,
-                _ => SQLITE_DELETE,
-            },
-            is_before: !all[event - 1].is_any(&["AFTER", "OF"]),
-            has_condition: all.iter().any(|it| it.is_any(&["WHEN", "WHERE"])),
-            columns: all[event..on].iter().skip(2).step_by(2).map(name).collect(),
-            conditions: conditions.collect(),
-            words: body.iter().map(name).collect(),
-            assignments,
-        }
+        self.owned.insert(table.to_owned(), owned);
+        Ok(())
     }
 
-    fn fires_on(&self, writes: &Writes) -> bool {
-        writes.iter().any(|(action, table, column)| {
-            (*action, table) == (self.event, &self.table)
-                && (self.columns.is_empty() || column.iter().any(|it| self.columns.contains(it)))
-        })
+    fn own(&self, action: i32, table: &str, column: Option<&str>) -> bool {
+        let is_it = |it: &(i32, String, Option<String>)| (it.0, it.2.as_deref()) == (action, column);
+        self.owned.get(table).is_some_and(|all| all.iter().any(is_it))
     }
 
-    /// Whether one of its conditions fails by the change's own values alone, which no write in `reach` alters.
-    fn is_ruled_out(
+    /// A client sends these two changes for a `REPLACE`, for two statements, and for an upsert that a pull has replayed.
+    pub fn replacement(
         &self,
+        table: &str,
+        may_be_upsert: bool,
+        has_dependents: bool,
+    ) -> Result<Replacement, Error> {
+        let none = Reach::default();
+        let reach = self.reaches.get(table).unwrap_or(&none);
+        // An upsert that ran as an insert would fire other triggers, or bring back stale values that belong to the server.
+        let is_written = self.owned[table].iter().any(|it| it.0 == SQLITE_UPDATE);
+        let may_differ = may_be_upsert && (is_written || reach.all().next().is_some());
+        if !may_differ && reach.delete.is_empty() {
+            Ok(Replacement::Quiet)
+        } else if !has_dependents && reach.all().all(|it| reach.update.contains(it)) {
+            Ok(Replacement::Update)
+        } else {
+            Err(refusal(format_args!(
+                "it deletes a row of {table} and inserts its key again, which may have been an upsert or a REPLACE, and \
+                 triggers would leave other rows for each. {START_AFRESH}. Save such a row by UPDATE"
+            )))
+        }
+    }
+
+    /// Gives the statement to run for a change, or refuses one that writes what belongs to the server.
+    ///
+    /// A copy whose triggers aren't muted sends their deletions too, which would then be made twice.
+    pub fn judge<'a>(
+        &mut self,
         request: &mut Request<'_>,
-        change: &Change<'_>,
-        reach: &Writes,
-    ) -> Result<bool, Error> {
-        let is_altered =
-            |it: Token<'_>| reach.contains(&(SQLITE_UPDATE, self.table.clone(), Some(name(&it))));
-        for condition in self.conditions.iter().filter(|it| !tokens(it).any(is_altered)) {
-            let Some(test) = change.test(condition) else { break };
-            // It fails if it reads anything else.
-            match request.execute(&test, None) {
-                Ok(result) if result.rows == [[Value::Integer(0)]] => return Ok(true),
-                Err(error) if is_hosts(&error) || !request.stream.has_live_transaction() => {
-                    return Err(error);
+        (change, stmt): (&Change<'_>, &'a Stmt),
+        is_muted: bool,
+    ) -> Result<Cow<'a, Stmt>, Error> {
+        let (table, action) = (&change.table, change.action());
+        if self.own(action, table, None) && (action == SQLITE_INSERT || !is_muted) {
+            let verb = if action == SQLITE_INSERT { "inserts into" } else { "deletes from" };
+            return Err(refusal(format_args!(
+                "it {verb} {table}, as a trigger does, and what triggers write belongs to the server. {START_AFRESH}. \
+                 Send such a write through an ordinary client"
+            )));
+        }
+        let columns = match action {
+            SQLITE_UPDATE => change.set.iter().map(|it| it.0.clone()).collect(),
+            SQLITE_INSERT if self.bear_on(table) => {
+                match request.between_steps(|connection| change.find(connection))? {
+                    Found::Differs(columns) => columns,
+                    Found::Same => Vec::new(),
+                    Found::Nothing | Found::Row => return Ok(Cow::Borrowed(stmt)),
                 }
-                _ => {}
+            }
+            _ => return Ok(Cow::Borrowed(stmt)),
+        };
+        let (owned, free): (Vec<_>, Vec<_>) =
+            columns.iter().cloned().partition(|it| self.own(SQLITE_UPDATE, table, Some(it)));
+        for column in &owned {
+            if !request.between_steps(|connection| self.follows(connection, table, &free, column))? {
+                return Err(belongs_to_the_server(table, column));
             }
         }
-        Ok(false)
+        // An upsert is sent as if it set every column, which would fire each `UPDATE OF`, and store the copy's stale values.
+        let Some(narrow) = change.setting(stmt, &free) else { return Ok(Cow::Borrowed(stmt)) };
+        if let Some(wide) = change.setting(stmt, &columns).filter(|_| !owned.is_empty()) {
+            require_no_loss(request, change, [&wide, &narrow], &owned)?;
+        }
+        Ok(Cow::Owned(narrow))
+    }
+
+    /// Whether an update of some columns has a trigger that sets this one, as with `updated_at`.
+    fn follows(
+        &mut self,
+        connection: &Connection,
+        table: &str,
+        others: &[String],
+        column: &str,
+    ) -> Result<bool, Error> {
+        let key = (table.to_owned(), others.to_vec());
+        if !others.is_empty() && !self.updates.contains_key(&key) {
+            self.updates.insert(key.clone(), effects_of_update(connection, table, others)?);
+        }
+        let write = (SQLITE_UPDATE, table.to_owned(), Some(column.to_owned()));
+        Ok(self.updates.get(&key).is_some_and(|it| it.contains(&write)))
     }
 }
 
-fn name(token: &Token<'_>) -> String {
-    token.name().to_ascii_lowercase()
-}
-
-/// The table of an update or an upsert.
-fn target(statement: &[Token<'_>]) -> String {
-    let words = ["BEGIN", "UPDATE", "INSERT", "OR", "ROLLBACK", "ABORT", "FAIL", "IGNORE", "REPLACE", "INTO"];
-    statement.iter().find(|it| !it.is_any(&words)).map(name).unwrap_or_default()
-}
-
-fn names_one_row(columns: &[String], key: &[String]) -> bool {
-    !key.is_empty() && key.iter().all(|it| columns.contains(it))
-        || columns.iter().any(|it| ["rowid", "_rowid_", "oid"].contains(&&**it))
-}
-
-/// The parts of a statement's `WHERE` that must each hold. `None` if it has no `WHERE`.
-fn terms<'t, 'a>(statement: &'t [Token<'a>]) -> Option<impl Iterator<Item = &'t [Token<'a>]>> {
-    let condition = outer_parts(statement, &["WHERE"]).nth(1)?;
-    let is_chain = outer_parts(condition, &["OR", "CASE", "BETWEEN"]).count() == 1;
-    Some(outer_parts(condition, &["AND"]).filter(move |_| is_chain))
-}
-
-/// See [`Assignment::own_columns`].
-fn own_columns(statement: &[Token<'_>]) -> Vec<String> {
-    let own = |term: &[Token<'_>]| {
-        let [column, equals, row, dot, same] = term else { return None };
-        let is_own = equals.is("=") && row.is_any(&["new", "old"]) && dot.is(".");
-        Some(name(column)).filter(|it| is_own && *it == name(same))
+/// An upsert's value in an `owned` column is either stale or the program's own. It may be left out only if the trigger would
+/// overwrite it in this very row, or gives the same value.
+fn require_no_loss(
+    request: &mut Request<'_>,
+    change: &Change<'_>,
+    [wide, narrow]: [&Stmt; 2],
+    owned: &[String],
+) -> Result<(), Error> {
+    let mut keeps_after = |stmt| {
+        request.stream.held().command("SAVEPOINT trial")?;
+        request.execute(stmt, None)?;
+        request.between_steps(|connection| {
+            let row = change.read_after(connection, &list(owned, ", ", |name, _| name))?.unwrap_or_default();
+            connection.command("ROLLBACK TO trial")?;
+            connection.command("RELEASE trial")?;
+            let kept = owned.iter().zip(row).filter(|(column, value)| change.given(column) == Some(value));
+            Ok::<_, Error>(Vec::from_iter(kept.map(|it| it.0)))
+        })
     };
-    terms(statement).into_iter().flatten().filter_map(own).collect()
+    let kept = keeps_after(wide)?;
+    let given_anyway = if kept.is_empty() { Vec::new() } else { keeps_after(narrow)? };
+    let lost = kept.into_iter().find(|it| !given_anyway.contains(it));
+    lost.map_or(Ok(()), |column| Err(belongs_to_the_server(&change.table, column)))
 }
 
-/// See [`Assignment::filter`].
-fn filter(statement: &[Token<'_>]) -> Option<Vec<String>> {
-    let sides =
-        terms(statement)?.flat_map(|it| outer_parts(it, &["="]).filter(move |side| side.len() < it.len()));
-    let column = |side: &[Token<'_>]| match side {
-        [column] => Some(name(column)),
-        [table, dot, column] if dot.is(".") && !table.is_any(&["new", "old"]) => Some(name(column)),
-        _ => None,
-    };
-    let has_inequality = |it: &[Token<'_>]| it.last().is_some_and(|it| it.is_any(&["!", "<", ">"]));
-    let sides = Vec::from_iter(sides);
-    let is_compared = |at: usize| at > 0 && has_inequality(sides[at - 1]);
-    Some((0..sides.len()).filter(|at| !is_compared(*at)).filter_map(|at| column(sides[at])).collect())
-}
-
-/// Splits at each of `words` that is outside all parentheses.
-fn outer_parts<'t, 'a>(all: &'t [Token<'a>], words: &'t [&str]) -> impl Iterator<Item = &'t [Token<'a>]> {
-    let mut depth = 0;
-    all.split(move |token| {
-        depth += token.nesting();
-        depth == 0 && token.is_any(words)
-    })
-}
-
-fn reads_a_table(all: &[Token<'_>]) -> bool {
-    all.windows(2).any(|it| it[0].is("SELECT") || it[0].is("IN") && !it[1].is("("))
-}
-
-fn reads_the_clock(all: &[Token<'_>]) -> bool {
-    all.iter().any(|it| it.is_any(&CLOCKS))
-        || all.windows(3).any(|it| it[0].is_any(&TIME_FUNCTIONS) && it[1].is("(") && it[2].is(")"))
-        || all.windows(4).any(|it| it[0].is("strftime") && it[3].is(")"))
-}
-
-/// Whether `= value` reads the present time, and no column but the new row's.
-fn is_stamp(value: &[Token<'_>]) -> bool {
-    let is_column = |(at, token): (usize, &Token<'_>)| {
-        token.text.starts_with(|it: char| it.is_alphabetic() || "_\"`[".contains(it))
-            && !token.is_any(&CLOCKS)
-            && !token.is_any(&["new", "NULL", "CASE", "WHEN", "THEN", "ELSE", "END", "AS"])
-            && !value[at - 1].is_any(&[".", "AS"])
-            && !value.get(at + 1).is_some_and(|it| it.is("("))
-    };
-    // `||` may put together a modifier, or a text that says more than the time. Only the suffix of UTC does neither.
-    let is_join = |it: &Token<'_>| it.is_any(&["|", "||"]);
-    let mut pieces = value.split(is_join).skip(1).filter(|it| !it.is_empty());
-    let is_shifted = value.iter().any(|it| it.text.starts_with("'+") || it.text.starts_with("'-"))
-        || pieces.any(|it| !matches!(it, [suffix] if suffix.text == "'Z'"));
-    // The row may decide whether a time is noted, but be no part of the result.
-    let results = value.split(|it| it.is("THEN")).flat_map(|it| it.iter().take_while(|it| !it.is("WHEN")));
-    let results = Vec::from_iter(results.cloned());
-    reads_the_clock(&results)
-        && !results.iter().any(|it| it.is("new"))
-        && !is_shifted
-        && !value.iter().enumerate().skip(1).any(is_column)
+fn belongs_to_the_server(table: &str, column: &str) -> Error {
+    refusal(format_args!(
+        "it changes {table}.{column}, which a trigger sets, and what triggers write belongs to the server. {START_AFRESH}. \
+         An upsert sends its whole row, so use an UPDATE of the other columns. Set that one through an ordinary client"
+    ))
 }

@@ -4,15 +4,11 @@ use super::*;
 
 #[tokio::test]
 async fn a_keys_action_reaches_only_children_whose_parent_is_gone_at_the_end_of_a_push() {
-    let rekey = |old, new| change("UPDATE \"users\" SET \"id\" = ? WHERE \"id\" IS ?", &[new, old]);
     let adopt = change("UPDATE \"orders\" SET \"user\" = ? WHERE \"id\" = ?", &[2, 2]);
     let keep = |id| change("UPDATE orders SET user = ? WHERE id IS ?", &[1, id]);
     for (changes, orders, lines) in [
         (vec![delete_user(1), add("users", [1, 7]), keep(1), keep(2)], "1|1;2|1", "1|1"),
         (vec![delete_user(1), adopt], "2|2", "1|Null"),
-        (vec![rekey(1, 5), rekey(5, 6), add("users", [5, 5])], "1|6;2|6", "1|1"),
-        (vec![delete_user(1), add("users", [1, 7]), keep(1), keep(2), rekey(1, 5)], "1|5;2|5", "1|1"),
-        (vec![rekey(1, 5), delete_user(5)], "", "1|Null"),
     ] {
         let db = TestDb::new(FAMILY).await;
         db.push((0, 9), &changes).await.unwrap();
@@ -37,25 +33,23 @@ async fn a_pushed_rebuild_keeps_the_children() {
 }
 
 #[tokio::test]
-async fn children_follow_their_own_parent_when_its_key_is_used_again() {
+async fn a_key_changes_only_if_no_child_would_have_to_follow() {
     let rename = |id, name| change("UPDATE users SET name = ? WHERE id IS ?", &[name, id]);
-    for (changes, pets) in [
-        (vec![rename(1, 5), add("users", [7, 1])], "1|5;2|2"),
-        (vec![rename(2, 5), rename(1, 2)], "1|2;2|5"),
-        (vec![rename(1, 5), rename(2, 1), rename(1, 2)], "1|2;2|1"),
-        (vec![delete_user(2), rename(1, 2)], "1|2"),
-        (
-            vec![delete_user(2), change("UPDATE pets SET of = ? WHERE rowid = ?", &[2, 1]), rename(1, 2)],
-            "1|2",
-        ),
-        (vec![upsert("users", "name", [1, 5])], "1|5;2|2"),
+    let point = |id, of| change("UPDATE pets SET of = ? WHERE id IS ?", &[of, id]);
+    for (changes, cure, pets) in [
+        (vec![rename(1, 5)], vec![point(1, 5)], "1|5;2|2"),
+        (vec![upsert("users", "name", [1, 5])], vec![point(1, 5)], "1|5;2|2"),
+        (vec![rename(1, 5), add("users", [7, 1])], vec![point(1, 5)], "1|5;2|2"),
+        (vec![rename(2, 5), rename(1, 2)], vec![point(2, 5), point(1, 2)], "1|2;2|5"),
+        (vec![delete_user(2), rename(1, 2)], vec![point(1, 2)], "1|2"),
     ] {
         let db = TestDb::new(&format!(
-            "{FAMILY}; CREATE TABLE pets (id, of REFERENCES users (name) ON DELETE CASCADE ON UPDATE CASCADE);
+            "{FAMILY}; CREATE TABLE pets (id PRIMARY KEY, of REFERENCES users (name) ON DELETE CASCADE ON UPDATE CASCADE);
             INSERT INTO pets VALUES (1, 1), (2, 2)"
         ))
         .await;
-        db.push((0, 9), &changes).await.unwrap();
+        assert!(db.push((0, 9), &changes).await.unwrap_err().contains("ON UPDATE"), "{changes:?}");
+        db.push((0, 9), &[&changes[..], &cure].concat()).await.unwrap();
         assert_eq!(db.all("pets").await, pets, "{changes:?}");
     }
 }
@@ -102,25 +96,6 @@ async fn a_row_that_takes_a_deleted_ones_key_gets_none_of_its_children() {
 }
 
 #[tokio::test]
-async fn a_change_reaches_a_child_whose_key_follows_its_parents() {
-    for kind in ["", "WITHOUT ROWID"] {
-        let db = TestDb::new(&format!(
-            "{FAMILY}; CREATE TABLE members (user REFERENCES users ON UPDATE CASCADE, team, role, PRIMARY KEY (user, team)) {kind};
-            INSERT INTO members VALUES (1, 1, 1), (1, 2, 1), (1, 3, 1)"
-        ))
-        .await;
-        let changes = [
-            change("UPDATE users SET id = ? WHERE id IS ?", &[5, 1]),
-            change("UPDATE members SET role = ? WHERE user IS ? AND team IS ?", &[0, 1, 1]),
-            change("DELETE FROM members WHERE user IS ? AND team IS ?", &[1, 2]),
-            change("UPDATE members SET user = ?, role = ? WHERE user IS ? AND team IS ?", &[5, 0, 1, 3]),
-        ];
-        db.push((0, 9), &changes).await.unwrap();
-        assert_eq!(db.all("members").await, "5|1|0;5|3|0");
-    }
-}
-
-#[tokio::test]
 async fn a_reused_id_is_refused_until_the_push_deals_with_its_children() {
     for (cure, orders) in [
         (change("DELETE FROM orders WHERE id IS ?", &[1]), ""),
@@ -139,30 +114,14 @@ async fn a_reused_id_is_refused_until_the_push_deals_with_its_children() {
     }
 }
 
+/// Release 0.3.0 let a cascade change the keys of a copy's rows, and left this note.
 #[tokio::test]
-async fn a_later_push_reaches_a_child_that_a_cascade_has_moved() {
-    let db = TestDb::new(&format!(
-        "{FAMILY}; CREATE TABLE roles (user PRIMARY KEY REFERENCES users ON UPDATE CASCADE, role);
-        CREATE TABLE rights (n, of REFERENCES roles ON UPDATE CASCADE, PRIMARY KEY (n, of));
-        INSERT INTO roles VALUES (1, 1); INSERT INTO rights VALUES (1, 1), (2, 1)"
-    ))
-    .await;
-    let rekey = |old, new| change("UPDATE users SET id = ? WHERE id IS ?", &[new, old]);
-    let set_role = |role| change("UPDATE roles SET role = ? WHERE user IS ?", &[role, 1]);
-    db.push((0, 1), &[rekey(1, 5)]).await.unwrap();
-    db.push((0, 3), &[rekey(5, 6)]).await.unwrap();
-    let db = db.moved();
-    // This may also end a move of that row by hand, or begin a `REPLACE` under a new parent.
-    let delete = change("DELETE FROM rights WHERE n IS ? AND of IS ?", &[2, 1]);
-    assert!(
-        db.push((0, 7), &[set_role(0), delete]).await.unwrap_err().contains("an earlier push has changed")
-    );
-    db.push((0, 6), &[set_role(0)]).await.unwrap();
-    assert_eq!([db.all("roles").await, db.all("rights").await], ["6|0", "1|6;2|6"], "the write is lost");
-    // After a pull, that key is another row's, which some client has deleted.
-    db.push((1, 3), &[set_role(9)]).await.unwrap();
-    assert_eq!(db.all("roles").await, "6|0");
-    assert_eq!(db.all("turso_sync_last_change_id WHERE client_id LIKE '%moved%'").await, "");
+async fn a_write_under_a_key_that_an_older_release_has_changed_is_refused() {
+    let db = TestDb::new(FAMILY).await;
+    db.push((0, 1), &[add("users", [5, 5])]).await.unwrap();
+    db.stream().ok("INSERT INTO turso_sync_last_change_id VALUES ('me/moved/', NULL, '[0,[]]')").await;
+    assert!(db.push((0, 9), &[delete_user(9)]).await.unwrap_err().contains("an earlier push"));
+    db.push((1, 9), &[delete_user(9)]).await.unwrap();
 }
 
 /// A pull turns an upsert into this.
@@ -185,23 +144,17 @@ async fn a_row_that_comes_back_with_another_unique_value_loses_no_children() {
 
 #[tokio::test]
 async fn a_late_cascade_leaves_no_wrong_count() {
-    let delete = |table, id| change(&format!("DELETE FROM {table} WHERE id IS ?"), &[id]);
-    let rekey = |id| change("UPDATE tags SET id = ? WHERE id IS ?", &[id, 1]);
-    let mut outcomes = Vec::new();
-    for changes in
-        [[delete("tags", 2), rekey(2)], [rekey(9), delete("posts", 1)], [delete("tags", 2), rekey(9)]]
-    {
-        let db = TestDb::new(
-            "CREATE TABLE tags (id PRIMARY KEY, n); INSERT INTO tags VALUES (1, 2), (2, 1);
-            CREATE TABLE posts (id PRIMARY KEY, tag REFERENCES tags ON DELETE CASCADE ON UPDATE CASCADE);
-            INSERT INTO posts VALUES (1, 1), (2, 1), (3, 2);
-            CREATE TRIGGER gone AFTER DELETE ON posts BEGIN UPDATE tags SET n = n - 1 WHERE id = old.tag; END",
-        )
-        .await;
-        let pushed = db.push((0, 9), &changes).await.map_err(|it| it.contains("wrong parent"));
-        outcomes.push(pushed.and(Ok(db.all("tags").await)));
-    }
-    assert_eq!(outcomes, [Err(true), Err(true), Ok("9|2".into())]);
+    let db = TestDb::new(
+        "CREATE TABLE tags (id PRIMARY KEY, n); INSERT INTO tags VALUES (1, 0), (2, 1);
+        CREATE TABLE posts (id PRIMARY KEY, tag REFERENCES tags ON DELETE CASCADE); INSERT INTO posts VALUES (3, 2);
+        CREATE TRIGGER gone AFTER DELETE ON posts BEGIN UPDATE tags SET n = n - 1 WHERE id = old.tag; END",
+    )
+    .await;
+    let changes = [
+        change("DELETE FROM tags WHERE id IS ?", &[2]),
+        change("UPDATE tags SET id = ? WHERE id IS ?", &[2, 1]),
+    ];
+    assert!(db.push((0, 9), &changes).await.unwrap_err().contains("wrong parent"));
 }
 
 /// These bytes also come from a copy that has deleted a user and added another, who must get none of those orders.

@@ -1,8 +1,8 @@
 //! Pushes, in the form in which Turso's sync sends them.
 
+mod forms;
 mod keys;
 mod random;
-mod stale_effects;
 mod triggers;
 
 use tidewell_core::Position;

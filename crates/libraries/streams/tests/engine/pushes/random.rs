@@ -1,6 +1,6 @@
 //! A random program's push gives the rows that SQLite gives that program, or a refusal that changes nothing.
 //!
-//! The copy is plain SQLite with foreign keys off, and the model has them on. Programs name rows by `id`, which never
+//! The copy is plain SQLite with foreign keys and triggers off, and the model has them on. Programs name rows by `id`, which never
 //! changes and is no table's key, so they mean the same rows in both.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,6 +9,7 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rusqlite::Connection;
+use rusqlite::config::DbConfig;
 use tidewell_hrana::{Stmt, Value};
 
 use crate::differential::run_seeds;
@@ -121,11 +122,12 @@ async fn run_seed(seed: u64) {
     let db = TestDb::new(&story[0]).await;
     let (copy, _file) = db.plain();
     copy.execute_batch("PRAGMA foreign_keys = OFF; PRAGMA synchronous = OFF").unwrap();
+    copy.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER, false).unwrap();
     let statement = |template: &str, number: u32, rng: &mut StdRng| {
         fill(&template.replace('$', "{1|2|3|1|2|3|10|11}"), rng).replace('#', &number.to_string())
     };
-    let mut is_sound = rng.random_bool(0.8);
-    if !is_sound {
+    let (mut is_sound, mut changes_a_key) = (true, false);
+    if rng.random_bool(0.2) {
         story.push(statement(STATEMENTS[0], 1000, rng));
         db.stream().ok(&story[1]).await;
     }
@@ -144,6 +146,7 @@ async fn run_seed(seed: u64) {
             {
                 changes.push(change(id.0, old.get(id), new.get(id), &sql));
                 let [old, new] = [&old, &new].map(|rows| rows.get(id).map(|row| key(id.0, row)));
+                changes_a_key |= old.is_some() && new.is_some() && old != new;
                 is_sound &= old == new || new.is_none_or(|key| used.insert(key));
             }
             changes[start..].shuffle(rng);
@@ -152,11 +155,12 @@ async fn run_seed(seed: u64) {
     }
     let pushed = db.push((0, 999), &changes).await;
     let story = format!("seed {seed}: {pushed:?} after\n{}", story.join(";\n"));
-    assert!(pushed.is_ok() || !is_sound, "a lone writer that reuses no key is refused, {story}");
+    let moves_children = pushed.as_ref().is_err_and(|it| it.contains("ON UPDATE")) && changes_a_key;
+    assert!(pushed.is_ok() || !is_sound || moves_children, "a writer that reuses no key is refused, {story}");
     assert_eq!(rows(&db.plain().0), if pushed.is_ok() { rows(&model) } else { before }, "{story}");
 }
 
 #[test]
 fn a_random_push_gives_sqlites_rows_or_a_refusal() {
-    run_seeds("0..400", run_seed);
+    run_seeds("0..1000", run_seed);
 }

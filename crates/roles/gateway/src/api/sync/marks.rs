@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewell_hrana::push::{CREATE_MARKS, READ_MARK, WRITE_MARK};
+use tidewell_hrana::push::{CREATE_MARKS, MARKS_TABLE, Mark, READ_MARK, UNMARKED, WRITE_MARK};
 use tidewell_hrana::{Batch, Stmt, code};
 use tidewell_wire::catalog::Command;
 use tidewell_wire::row::Row;
@@ -34,13 +34,15 @@ impl Gateway {
         if !self.node.versions().may_use(Version::RELEASE_0_3) {
             return Ok(Vec::new());
         }
-        let marks = self.clients(branch, &|_| true).await?;
+        let mut marks = self.clients(branch, &|_| true).await?;
         if marks.len() > OwedMark::IN_A_ROW_MAX {
             self.require_room(branch, parent, &marks).await?;
+            // It stands for the others, until they are barred too.
+            marks.extend(OwedMark::new(UNMARKED, 0, 0));
         }
         Ok(OwedMark::for_a_row(&marks)
             .into_iter()
-            .map(|mark| OwedMark { generation: i64::MAX, ..mark })
+            .map(|mark| OwedMark { generation: Mark::BAR.generation, ..mark })
             .collect())
     }
 
@@ -70,14 +72,26 @@ impl Gateway {
         if new.extras.owed_marks.len() < OwedMark::IN_A_ROW_MAX {
             return Ok(());
         }
-        for marks in self.clients(&self.reread(old).await?, &|_| true).await?.chunks(OwedMark::IN_A_ROW_MAX) {
-            let bar = |it: &OwedMark| {
-                Stmt::new(WRITE_MARK).with_args([it.client.as_str().into(), i64::MAX.into(), 0.into()])
-            };
-            let batch = Batch::transaction(
+        let all = self.clients(&self.reread(old).await?, &|_| true).await?;
+        let bar = |it: &OwedMark| {
+            Stmt::new(WRITE_MARK).with_args([
+                it.client.as_str().into(),
+                Mark::BAR.generation.into(),
+                Mark::BAR.change.into(),
+            ])
+        };
+        let bars = all.chunks(OwedMark::IN_A_ROW_MAX).map(|marks| {
+            Batch::transaction(
                 "BEGIN IMMEDIATE",
                 [Stmt::new(CREATE_MARKS)].into_iter().chain(marks.iter().map(bar)),
-            );
+            )
+        });
+        let lift =
+            Stmt::new(format!("DELETE FROM {MARKS_TABLE} WHERE client_id = ?")).with_args([UNMARKED.into()]);
+        let lift = all.iter().all(|it| it.client != UNMARKED).then(|| Batch::chain([lift]));
+        // Marks that were still owed would put that one back.
+        self.settle_marks(&self.reread(new).await?).await?;
+        for batch in bars.chain(lift) {
             let (_, result) =
                 Box::pin(self.run_batch(&Grant::Admin, new, batch, &mut Charge::default())).await?;
             result.whole().map_err(Failure::of_statement)?;

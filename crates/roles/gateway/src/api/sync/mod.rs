@@ -5,6 +5,7 @@
 //! `rights` says what a token may be sent. No node stores where any one copy stands.
 
 mod frames;
+mod hazards;
 mod layout;
 mod marks;
 mod pull;

@@ -8,6 +8,7 @@ use axum::response::Response;
 use bytes::Bytes;
 use prost::Message;
 use roaring::RoaringBitmap;
+use tidewell_wire::keyring::Access;
 use tidewell_wire::version::Version;
 use tokio::time::sleep;
 
@@ -79,7 +80,11 @@ impl Puller<'_> {
         let Request { wanted_revision, held_revision, wait_ms, only, .. } = request;
         let row = self.gateway.routes.row(self.to).await?;
         let (wanted, held) = (Revision::parse(wanted_revision)?, Revision::parse(held_revision)?);
-        let (tip, poll) = match held.filter(|_| wanted.is_none() && *wait_ms > 0) {
+        // A compute of 0.3.0 would store wrong rows for a muted copy. A partial copy fetches pages as they first came.
+        let was_muted = wanted.or(held).is_some_and(|it| it.is_muted);
+        let is_muted =
+            was_muted || wanted.is_none() && self.gateway.node.versions().may_use(Version::RELEASE_0_4);
+        let (tip, poll) = match held.filter(|_| wanted.is_none() && *wait_ms > 0 && was_muted == is_muted) {
             Some(held) => {
                 let patience = Duration::from_millis((*wait_ms).into()).min(POLL_TIME_MAX);
                 self.await_tip(row, patience, |tip| !held.is_at(tip))
@@ -116,21 +121,18 @@ impl Puller<'_> {
         // A partial copy gets every page before its base expires, or the secret that signed that is retired.
         let from = held.map_or(Ok(None), |held| held.within(&tip))?.filter(|from| *from <= to && !must_fill);
         let header = |base, page_count| {
-            let revision = Revision::of(&tip.row, to, base).signed(signer);
+            let revision = Revision::of(&tip.row, to, base, is_muted).signed(signer);
             Header { revision, page_count, is_raw: Some(()) }.encode_length_delimited_to_vec()
         };
-        if from == Some(tip.newest) {
+        if from == Some(tip.newest) && was_muted == is_muted {
             return Ok(respond(to, BYTES, header(base, tip.page_count.max(1)).into()));
         }
+        let (only, layout) = (only.clone(), Layout::Messages);
         let update = self
-            .update(&tip, Wanted { from, to, only: only.clone(), is_first, layout: Layout::Messages })
+            .update(&tip, Wanted { from, to, only, is_first, layout, is_muted: [was_muted, is_muted] })
             .await?;
-        if let Some(what) = update.speciality().filter(|_| wanted.is_none() && !is_first) {
-            let why = format_args!(
-                "Turso's sync can't follow a database with {what}, which its engine can't load. Drop that, or use an \
-                 embedded replica"
-            );
-            return Err(Failure::conflict("CONFLICT", why));
+        if wanted.is_none() && !is_first {
+            update.hazards().check(was_muted, self.grant.access() != Access::ReadOnly)?;
         }
         if let Some(poll) = poll {
             poll.await_turn(update.pages().len() as u32).await;

@@ -1,10 +1,11 @@
 //! What a copy of Turso's sync holds to say where it stands:
 //!
 //! ```text
-//! ID.HISTORY.POSITION.SIGNATURE
-//! ID.HISTORY.POSITION.BASE.TIME.SIGNATURE    for a copy that may lack pages
+//! ID.HISTORY.POSITION.muted.SIGNATURE
+//! ID.HISTORY.POSITION.BASE.TIME.muted.SIGNATURE    for a copy that may lack pages
 //! ```
 //!
+//! `muted` is missing if the copy has its triggers as they are stored, as all do until the upgrade from 0.3.0 is final.
 //! The signature shows that the copy was given that position, so nobody else can ask for its pages once it has passed.
 
 use tidewell_core::{DatabaseId, Position, Timestamp};
@@ -14,12 +15,15 @@ use tidewell_wire::signed::Signer;
 use super::{Tip, foreign_copy};
 use crate::failure::Result;
 
+const MUTED: &str = ".muted";
+
 #[derive(Clone, Copy)]
 pub struct Revision {
     database: DatabaseId,
     history: u64,
     position: Position,
     pub base: Option<Base>,
+    pub is_muted: bool,
 }
 
 /// A partial copy's first download. It asks there for the pages that it lacks, whatever it has pulled since.
@@ -40,13 +44,19 @@ impl Revision {
             let base = number().zip(number());
             let base = base
                 .map(|(position, time)| Base { position: Position(position), current_at: Timestamp(time) });
-            Some(Self { database, history, position, base })
+            Some(Self {
+                database,
+                history,
+                position,
+                base,
+                is_muted: text.rsplit_once('.')?.0.ends_with(MUTED),
+            })
         };
         (!text.is_empty()).then(|| read().ok_or_else(foreign_copy)).transpose()
     }
 
-    pub fn of(row: &Row, position: Position, base: Option<Base>) -> Self {
-        Self { database: row.id, history: row.history().number(), position, base }
+    pub fn of(row: &Row, position: Position, base: Option<Base>, is_muted: bool) -> Self {
+        Self { database: row.id, history: row.history().number(), position, base, is_muted }
     }
 
     pub fn is_at(self, tip: &Tip) -> bool {
@@ -64,11 +74,12 @@ impl Revision {
     pub fn signed(self, signer: &Signer) -> String {
         let base = self.base.map(|base| format!(".{}.{}", base.position, base.current_at.0));
         signer.sign(format!(
-            "{}.{}.{}{}",
+            "{}.{}.{}{}{}",
             self.database,
             self.history,
             self.position,
-            base.unwrap_or_default()
+            base.unwrap_or_default(),
+            if self.is_muted { MUTED } else { "" }
         ))
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewell_core::{DatabaseId, NodeName, PageNo, Position, TeamId, Timestamp};
 use tidewell_layer_reader::{Head, Store, changed_pages};
-use tidewell_transfer::{LocalCopy, ReadPages, Tables};
+use tidewell_transfer::{Keeper, LocalCopy, ReadPages, Tables};
 use tidewell_wire::Call;
 use tidewell_wire::page::{Describe, Description, PageError};
 use tidewell_wire::row::Row;
@@ -106,9 +106,9 @@ impl Source<'_> {
     }
 
     /// Likewise.
-    pub async fn copy(&self, position: Position) -> Result<Option<LocalCopy>> {
+    pub async fn copy(&self, position: Position, keeper: Keeper) -> Result<Option<LocalCopy>> {
         let Some(tables) = self.tables(position).await? else { return Ok(None) };
-        LocalCopy::at(position, tables).await.map(Some)
+        LocalCopy::at(position, tables, keeper).await.map(Some)
     }
 
     pub async fn describe(&self, position: Position) -> Result<Description> {

@@ -18,12 +18,13 @@ use tidewell_layer_reader::{Head, blocking};
 use tidewell_layer_writer::{Spool, to_spool};
 use tidewell_shares::{Permit, Shares};
 use tidewell_sql_text::quoted;
-use tidewell_transfer::{LocalCopy, misread_column, misread_column_in_spool};
+use tidewell_transfer::{Keeper, LocalCopy, misread_column, misread_column_in_spool};
 use tidewell_wire::compute::OUTSIDE_HISTORY;
 use tidewell_wire::row::{History, Row};
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
+use super::hazards::Hazards;
 use super::layout::{FRAME_BYTES, Layout, pad};
 use super::pull::selection;
 use super::sharing::{Shared, Sharing};
@@ -61,11 +62,20 @@ pub struct Wanted {
     /// The copy is new, and takes pages that it hasn't selected.
     pub is_first: bool,
     pub layout: Layout,
+    /// Whether the copy's triggers are muted before the update, and after it.
+    pub is_muted: [bool; 2],
 }
 
 impl Wanted {
+    fn keeper(&self) -> Keeper {
+        match self.layout {
+            Layout::Messages => Keeper::TursosSync { is_muted: self.is_muted[1] },
+            Layout::File | Layout::Frames => Keeper::EmbeddedReplica,
+        }
+    }
+
     pub fn all(from: Option<Position>, to: Position, layout: Layout) -> Self {
-        Self { from, to, only: Bytes::new(), is_first: false, layout }
+        Self { from, to, only: Bytes::new(), is_first: false, layout, is_muted: [false; 2] }
     }
 }
 
@@ -105,7 +115,7 @@ struct Contents {
     position: Position,
     page_count: u32,
     pages: RoaringBitmap,
-    speciality: Option<String>,
+    hazards: Hazards,
     images: Images,
     _room: Option<Permit>,
 }
@@ -150,8 +160,8 @@ impl Update {
         self.contents().page_count
     }
 
-    pub fn speciality(&self) -> Option<&str> {
-        self.contents().speciality.as_deref()
+    pub fn hazards(&self) -> &Hazards {
+        &self.contents().hazards
     }
 
     /// Keeps the update, and so its room, for as long as the chunks are read.
@@ -223,8 +233,9 @@ impl Gateway {
             let _turn =
                 self.turn(self.copies.updates.reads.of(TeamId::of(row.team.as_deref())), "pulls").await?;
             let from = Some(from).filter(|from| *from >= row.floor());
-            let found = differences(&self.source(&row).await?, from, to).await?;
-            Ok(found.map_or((1, 1), |(copy, pages)| (pages.len() as u32, copy.page_count)))
+            let found =
+                differences(&self.source(&row).await?, &Wanted::all(from, to, Layout::Frames)).await?;
+            Ok(found.map_or((1, 1), |(copy, pages, _)| (pages.len() as u32, copy.page_count)))
         };
         self.patiently(row, count).await
     }
@@ -254,14 +265,14 @@ impl Gateway {
         let (layout, position, selection) = (wanted.layout, wanted.to, selection(&wanted.only)?);
         let turn = self.turn(reads.of(team), "pulls").await?;
         let source = self.source(row).await?;
-        let Some((copy, mut pages)) = differences(&source, wanted.from, position).await? else {
+        let Some((copy, mut pages, hazards)) = differences(&source, wanted).await? else {
             let images = Images::Held(wanted.layout.empty_copy().into());
             return Ok(Contents {
                 layout,
                 position,
                 page_count: 1,
                 pages: [1].into(),
-                speciality: None,
+                hazards: Hazards::default(),
                 images,
                 _room: None,
             });
@@ -273,9 +284,8 @@ impl Gateway {
             pages &= if wanted.is_first { selected | &copy.statistics } else { selected };
         }
         if readable > position {
-            require_unchanged(&source, &pages, (&copy, position), readable).await?;
+            require_unchanged(&source, &pages, (&copy, wanted), readable).await?;
         }
-        let speciality = copy.speciality.clone();
         let encoder = Encoder { layout, copy, page_count, last_page: pages.max() };
         if pages.len() > HELD_PAGES_MAX {
             drop(turn);
@@ -296,7 +306,7 @@ impl Gateway {
                 position,
                 page_count,
                 pages,
-                speciality,
+                hazards,
                 images: Images::Spooled(spool, encoder.into()),
                 _room: Some(room),
             });
@@ -308,7 +318,7 @@ impl Gateway {
             refuse_to_misread(misread_column(&stored[..], page_count).await?)?;
         }
         let images = Images::Held(encoder.encode(&numbers, stored.into_iter().map(Ok))?);
-        Ok(Contents { layout, position, page_count, pages, speciality, images, _room: Some(room) })
+        Ok(Contents { layout, position, page_count, pages, hazards, images, _room: Some(room) })
     }
 
     async fn spool_some(
@@ -345,13 +355,16 @@ pub fn overtaken() -> Failure {
 async fn require_unchanged(
     source: &Source<'_>,
     pages: &RoaringBitmap,
-    (copy, position): (&LocalCopy, Position),
+    (copy, wanted): (&LocalCopy, &Wanted),
     later: Position,
 ) -> Result<()> {
     let changed =
         || start_afresh("this partial copy needs a page that was changed before its token was issued");
-    let later_copy =
-        source.copy(later).await?.filter(|it| pages.max() <= Some(it.page_count)).ok_or_else(changed)?;
+    let later_copy = source
+        .copy(later, wanted.keeper())
+        .await?
+        .filter(|it| pages.max() <= Some(it.page_count))
+        .ok_or_else(changed)?;
     let look = |copy: &LocalCopy, PageNo(page), image: Bytes| {
         let mut image = Vec::from(image);
         copy.present(page, &mut image);
@@ -359,7 +372,7 @@ async fn require_unchanged(
     };
     for batch in Vec::from_iter(pages.iter().map(PageNo)).chunks(CHUNK_PAGES) {
         let (old, new) =
-            tokio::try_join!(source.read(position, batch.into()), source.read(later, batch.into()))?;
+            tokio::try_join!(source.read(wanted.to, batch.into()), source.read(later, batch.into()))?;
         let mut pairs = batch.iter().zip(old.into_iter().zip(new));
         if pairs.any(|(&page, (old, new))| look(copy, page, old) != look(&later_copy, page, new)) {
             return Err(changed());
@@ -371,31 +384,35 @@ async fn require_unchanged(
 /// The copy at `to`, and the pages that lead there. Absent if it has none.
 async fn differences(
     source: &Source<'_>,
-    from: Option<Position>,
-    to: Position,
-) -> Result<Option<(LocalCopy, RoaringBitmap)>> {
-    let (Some(copy), earlier) = tokio::try_join!(source.copy(to), changes(source, from, to))? else {
+    wanted: &Wanted,
+) -> Result<Option<(LocalCopy, RoaringBitmap, Hazards)>> {
+    let (Some(copy), earlier) =
+        tokio::try_join!(source.copy(wanted.to, wanted.keeper()), changes(source, wanted))?
+    else {
         return Ok(None);
     };
+    let hazards = Hazards::between(earlier.as_ref().map(|it| &it.0), &copy);
     let mut pages = RoaringBitmap::new();
     pages.insert_range(1..=copy.page_count);
-    if let Some((earlier, written)) = earlier {
+    if let Some((earlier, Some(mut written))) = earlier {
+        if wanted.is_muted == [false, true] {
+            written |= copy.muted_pages();
+            written.insert(1);
+        }
         pages &= written | copy.repurposed_since(&earlier);
         // A commit needs a frame to stand on.
         pages.extend(pages.is_empty().then_some(1));
     }
-    Ok(Some((copy, pages)))
+    Ok(Some((copy, pages, hazards)))
 }
 
-/// The copy that the client has, and the pages that were written since. Absent if it needs them all.
-async fn changes(
-    source: &Source<'_>,
-    from: Option<Position>,
-    to: Position,
-) -> Result<Option<(LocalCopy, RoaringBitmap)>> {
-    let Some(from) = from else { return Ok(None) };
-    match tokio::try_join!(source.copy(from), source.changed(from, to)) {
-        Ok((Some(copy), Some(written))) => Ok(Some((copy, written.iter().map(|page| page.0).collect()))),
+/// The copy that the client has, and the pages that were written since. Either is absent if it can't be known.
+async fn changes(source: &Source<'_>, wanted: &Wanted) -> Result<Option<(LocalCopy, Option<RoaringBitmap>)>> {
+    let Some(from) = wanted.from else { return Ok(None) };
+    match tokio::try_join!(source.copy(from, wanted.keeper()), source.changed(from, wanted.to)) {
+        Ok((Some(copy), written)) => {
+            Ok(Some((copy, written.map(|all| all.iter().map(|page| page.0).collect()))))
+        }
         Err(failure) if failure.code != OUTSIDE_HISTORY => Err(failure),
         _ => Ok(None),
     }

@@ -2,7 +2,8 @@
 
 use std::cell::Cell;
 
-use tidewell_hrana::push::{CREATE_MARKS, MARKS_TABLE};
+use tidewell_hrana::push::{CREATE_MARKS, MARKS_TABLE, UNMARKED, WRITE_MARK};
+use tidewell_hrana::{Batch, Stmt};
 
 use super::*;
 
@@ -106,12 +107,16 @@ async fn the_next_primary_writes_them_before_any_copy_comes() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a mark is lost")]
-async fn it_does_so_even_if_a_size_limit_keeps_them_out_for_the_whole_history_window() {
+async fn no_copy_without_a_mark_pushes_if_a_size_limit_has_kept_them_out_for_the_whole_history_window() {
     let (_cluster, api, shop) = open_shop().await;
     expire(&api, &shop, cut_a_restore_short(&api, &shop).await).await;
     limit_size(&api, Value::Null).await;
-    a_copy_finds_every_mark(&api, &shop).await;
+    let mut replica = Replica::of_python(&api, "turso").await;
+    replica.does(&["INSERT INTO notes VALUES (1, 'mine')"]).await;
+    replica.fails("push", "could not keep every copy's mark").await;
+    shop.run(&format!("DELETE FROM {MARKS_TABLE} WHERE client_id = '{UNMARKED}'")).await;
+    replica.does(&["push"]).await;
+    assert_eq!(shop.value(COUNT).await, 1);
 }
 
 #[tokio::test]
@@ -152,6 +157,59 @@ async fn a_reset_bars_any_number_of_copies() {
         replica.fails("push", "pull_gen").await;
     }
     assert_eq!(shop.rows(ALL).await, json!([[1, 100]]));
+    pushers(&api).await;
+}
+
+#[tokio::test]
+async fn no_copy_without_a_mark_pushes_if_an_outage_has_cut_a_reset_short() {
+    let mut cluster = start(&["--node-option", "gateway=--hold-ms=5000"]).await;
+    let api = cluster.api();
+    api.create("parent").await.run(PRICES).await;
+    api.post("databases", json!({"name": "shop", "from": {"database": "parent"}})).await;
+    let (shop, mut replicas) = (api.database("shop"), pushers(&api).await);
+    add_marks(&shop, 4097).await;
+    let old = api.show("shop").await["id"].clone();
+    for name in ["parent", "shop"] {
+        api.evict(name).await;
+    }
+    for node in cluster.names("compute") {
+        cluster.kill(&node).await;
+    }
+    api.call("POST", "databases/shop/reset", Value::Null).await.unwrap_err();
+    for node in cluster.names("compute") {
+        cluster.restart(&node).await;
+    }
+    api.wait_until_healthy().await;
+    api.call("DELETE", &format!("deleted/{}", old.as_str().unwrap()), Value::Null).await.unwrap();
+    for replica in &mut replicas {
+        replica.fails("push", "could not keep every copy's mark").await;
+    }
+    assert_eq!(shop.rows(ALL).await, json!([[1, 100]]));
+}
+
+/// Each step of that form names the one before it, which a piece may not have.
+#[tokio::test]
+async fn a_large_push_may_end_with_a_rollback_and_no_cursor_writes_a_mark() {
+    let (_cluster, api, shop) = open_shop().await;
+    let send = async |path: &str, count: i64, bytes: usize| {
+        let note = |id: i64| {
+            Stmt::new("INSERT INTO notes(id, text) VALUES (?,?)")
+                .with_args([id.into(), "x".repeat(bytes).into()])
+        };
+        let mark = Stmt::new(WRITE_MARK).with_args(["me".into(), 0.into(), count.into()]);
+        let steps = [Stmt::new(CREATE_MARKS)].into_iter().chain((0..count).map(note)).chain([mark]);
+        let batch = Batch::transaction("BEGIN IMMEDIATE", steps);
+        let body = if path == "cursor" {
+            json!({"batch": batch})
+        } else {
+            json!({"requests": [{"batch": batch, "type": "batch"}]})
+        };
+        let answer = api.request("POST", &format!("/db/shop/v3/{path}")).json(&body).send().await.unwrap();
+        answer.text().await.unwrap()
+    };
+    assert!(send("cursor", 1, 1).await.contains("is not a push"));
+    let answer = send("pipeline", 40, 1 << 20).await;
+    assert_eq!(shop.value(COUNT).await, 40, "{answer}");
 }
 
 #[tokio::test]
@@ -222,41 +280,6 @@ async fn each_change_is_stored_once_while_computes_and_the_gateway_are_killed() 
 }
 
 #[tokio::test]
-async fn a_push_stores_all_of_its_triggers_effects_or_nothing() {
-    let (_cluster, api, shop) = open_shop().await;
-    shop.run("CREATE TABLE ledger (note); ALTER TABLE notes ADD version DEFAULT 0").await;
-    for (verb, effect) in [
-        ("INSERT", "INSERT INTO ledger VALUES (new.id)"),
-        ("UPDATE", "UPDATE notes SET version = version + 1 WHERE id = new.id"),
-        ("DELETE", "INSERT INTO ledger SELECT -old.id WHERE old.id > 1"),
-    ] {
-        shop.run(&format!("CREATE TRIGGER on_{verb} AFTER {verb} ON notes BEGIN {effect}; END")).await;
-    }
-    let state = "SELECT count(*), total(note) || '', (SELECT sum(version) FROM notes) FROM ledger";
-    for (last, is_lossy) in [
-        ("DELETE FROM notes WHERE id = 1", false),
-        ("INSERT INTO notes (id) VALUES (4), (5), (6)", true),
-        ("UPDATE notes SET text = 'all'", true),
-        ("INSERT OR REPLACE INTO notes (id) VALUES (2)", true),
-    ] {
-        for mut replica in Replica::of_kinds(&api, "shop", &["turso"]).await {
-            shop.run("DELETE FROM notes; DELETE FROM ledger").await;
-            for id in 1..4 {
-                replica.does(&[&format!("INSERT INTO notes (id) VALUES ({id})")]).await;
-            }
-            replica.does(&["UPDATE notes SET text = 'one' WHERE id = 2", last]).await;
-            if is_lossy && replica.line.starts_with("node") {
-                replica.fails("push", "lacks some effects").await;
-                assert_eq!(shop.value(COUNT).await, 0);
-            } else {
-                replica.does(&["push"]).await;
-                replica.answers(state, &shop.rows(state).await).await;
-            }
-        }
-    }
-}
-
-#[tokio::test]
 async fn a_replaced_parent_is_stored_once_the_copy_has_said_whose_its_children_are() {
     let (_cluster, api, shop) = open_shop().await;
     shop.run(&format!(
@@ -285,12 +308,16 @@ async fn a_replaced_parent_is_stored_once_the_copy_has_said_whose_its_children_a
     }
 }
 
-/// A copy that has pushed a note, and whose token opens any database of the name.
-async fn teams_copy(api: &Api) -> Replica {
-    let line = format!("env DATABASE_TOKEN={} {}", api.token, Replica::of_python(api, "turso").await.line);
+async fn copy_with(api: &Api, token: &str) -> Replica {
+    let line = format!("env DATABASE_TOKEN={token} {}", Replica::of_python(api, "turso").await.line);
     let folder = TempDir::new().unwrap();
     let application = Application::on_existing(api, "shop", "http", folder.path(), &line).await;
-    let mut replica = Replica { line, application, folder };
+    Replica { line, application, folder }
+}
+
+/// A copy that has pushed a note, and whose token opens any database of the name.
+async fn admins_copy(api: &Api) -> Replica {
+    let mut replica = copy_with(api, &api.token).await;
     replica.does(&["INSERT INTO notes VALUES (1, 'mine')", "push"]).await;
     replica
 }
@@ -298,7 +325,7 @@ async fn teams_copy(api: &Api) -> Replica {
 #[tokio::test]
 async fn a_push_reaches_no_database_that_has_taken_a_renamed_ones_name() {
     let (_cluster, api, shop) = open_shop().await;
-    let mut replica = teams_copy(&api).await;
+    let mut replica = admins_copy(&api).await;
     api.post("databases/shop/rename", json!({"name": "old"})).await;
     api.create("next").await.run(SCHEMA).await;
     api.post("databases/next/rename", json!({"name": "shop"})).await;
@@ -312,7 +339,7 @@ async fn a_push_reaches_no_database_that_has_taken_a_renamed_ones_name() {
 #[tokio::test]
 async fn a_push_reaches_no_database_that_was_made_from_its_own() {
     let (_cluster, api, shop) = open_shop().await;
-    let mut replica = teams_copy(&api).await;
+    let mut replica = admins_copy(&api).await;
     api.post("databases", json!({"name": "earlier", "from": {"database": "shop"}})).await;
     replica.does(&["DELETE FROM notes WHERE id = 1", "push"]).await;
     api.call("DELETE", "databases/shop", Value::Null).await.unwrap();
@@ -325,7 +352,7 @@ async fn a_push_reaches_no_database_that_was_made_from_its_own() {
 async fn nor_one_that_was_made_after_a_restore_to_before_the_copys_first_push() {
     let (_cluster, api, shop) = open_shop().await;
     let before = shop.run(PRICES).await;
-    let mut replica = teams_copy(&api).await;
+    let mut replica = admins_copy(&api).await;
     api.post("databases/shop/restore", json!({"position": before})).await;
     api.post("databases", json!({"name": "earlier", "from": {"database": "shop"}})).await;
     replica.does(&["INSERT INTO notes VALUES (2, 'bad')", "push"]).await;
@@ -341,7 +368,7 @@ async fn nor_one_that_was_made_after_a_restore_to_before_the_copys_first_push() 
 #[should_panic(expected = "the old database's write is back")]
 async fn nor_one_whose_mark_has_no_receipt() {
     let (_cluster, api, shop) = open_shop().await;
-    let mut replica = teams_copy(&api).await;
+    let mut replica = admins_copy(&api).await;
     shop.run(&format!("DELETE FROM {MARKS_TABLE} WHERE pull_gen IS NULL")).await;
     api.post("databases", json!({"name": "earlier", "from": {"database": "shop"}})).await;
     replica.does(&["INSERT INTO notes VALUES (2, 'bad')", "push"]).await;
@@ -356,7 +383,7 @@ async fn nor_one_whose_mark_has_no_receipt() {
 #[should_panic(expected = "503")]
 async fn a_first_push_needs_no_catalog_even_if_a_namesake_has_been_pushed_to() {
     let (cluster, api, _) = open_shop().await;
-    teams_copy(&api).await;
+    admins_copy(&api).await;
     api.call("DELETE", "databases/shop", Value::Null).await.unwrap();
     api.create("shop").await.run(SCHEMA).await;
     let mut replica = Replica::of_python(&api, "turso").await;
@@ -385,21 +412,10 @@ async fn a_first_push_needs_no_catalog_unless_a_namesake_has_been_pushed_to() {
     assert_eq!(shop.value(COUNT).await, 2);
 }
 
-#[tokio::test]
-async fn random_programs_are_stored_as_their_copies_ran_them() {
-    let (_cluster, api, _) = open_shop().await;
-    let Replica { line, folder, .. } = Replica::of_python(&api, "turso").await;
-    let line = line.replace("replica.py turso", "random_pushes.py 0 60");
-    let mut application = Application::on_existing(&api, "shop", "http", folder.path(), &line).await;
-    for seed in 0..60 {
-        assert_eq!(application.hear().await.as_deref(), Some("null"), "seed {seed}");
-    }
-}
-
 /// The new database has no mark to stop the copy.
 async fn push_after_deleting(path: &str) {
     let (_cluster, api, shop) = open_shop().await;
-    let mut replica = teams_copy(&api).await;
+    let mut replica = admins_copy(&api).await;
     api.call("DELETE", path, Value::Null).await.unwrap();
     api.create("shop").await.run(SCHEMA).await;
     replica.ask("push").await;
@@ -420,35 +436,43 @@ async fn a_push_reaches_no_later_database_of_an_erased_ones_name() {
     push_after_deleting("databases/shop?erase=true").await;
 }
 
-/// The client does that to its own file, and its push then holds both rows.
 #[tokio::test]
-#[should_panic(expected = "the trigger fired twice")]
-async fn a_pull_fires_no_trigger_of_an_unpushed_write_again() {
-    let (_cluster, api, shop) = open_shop().await;
-    shop.run("CREATE TABLE ledger (id TEXT PRIMARY KEY)").await;
-    shop.run(
-        "CREATE TRIGGER t AFTER INSERT ON notes BEGIN INSERT INTO ledger VALUES (hex(randomblob(8))); END",
-    )
-    .await;
-    let mut replica = Replica::of_python(&api, "turso").await;
-    replica.does(&["INSERT INTO notes VALUES (1, 'mine')"]).await;
-    shop.run(PRICES).await;
-    replica.does(&["pull", "push"]).await;
-    assert_eq!(shop.value("SELECT count(*) FROM ledger").await, 1, "the trigger fired twice");
+async fn a_teams_token_pulls_and_pushes_nothing() {
+    let cluster = start(&[]).await;
+    let admin = cluster.api();
+    let api =
+        Api::new(&admin.url, admin.post("teams", json!({"name": "red"})).await["token"].as_str().unwrap());
+    let shop = api.create("shop").await;
+    shop.run(SCHEMA).await;
+    let mut replica = copy_with(&api, &api.token).await;
+    replica.does(&["sync", "INSERT INTO notes VALUES (1, 'mine')"]).await;
+    replica.fails("push", "tidewell db token").await;
+    assert_eq!(shop.value(COUNT).await, 0);
 }
 
-/// The client replays the write onto pages in which the row has its new key, so no push ever has it.
 #[tokio::test]
-#[should_panic(expected = "the write is lost")]
-async fn a_pull_keeps_an_unpushed_write_to_a_row_that_a_cascade_has_moved() {
+async fn a_writer_pushes_and_starts_afresh_after_a_migration_that_moves_columns() {
     let (_cluster, api, shop) = open_shop().await;
     shop.run(
-        "CREATE TABLE users (name TEXT PRIMARY KEY); INSERT INTO users VALUES ('a');
-        CREATE TABLE roles (user TEXT PRIMARY KEY REFERENCES users ON UPDATE CASCADE, role);
-        INSERT INTO roles VALUES ('a', 1)",
+        "CREATE TABLE users (id PRIMARY KEY, fax, phone, email); INSERT INTO users VALUES (1, 'f', 'p', 'e')",
     )
     .await;
-    let mut replica = Replica::of_python(&api, "turso").await;
-    replica.does(&["UPDATE users SET name = 'b'", "push", "UPDATE roles SET role = 0", "pull", "push"]).await;
-    assert_eq!(shop.value("SELECT role FROM roles").await, 0, "the write is lost");
+    let token = api.post("databases/shop/tokens", json!({"access": "read_only"})).await;
+    let mut reader = copy_with(&api, token["token"].as_str().unwrap()).await;
+    let mut writers = Replica::of_kinds(&api, "shop", &["turso"]).await;
+    shop.run("ALTER TABLE users ADD age").await;
+    for replica in writers.iter_mut().chain([&mut reader]) {
+        replica.does(&["pull"]).await;
+    }
+    shop.run("ALTER TABLE users RENAME fax TO telex").await;
+    for writer in &mut writers {
+        writer.does(&["pull", "UPDATE users SET phone = '555'"]).await;
+    }
+    shop.run("ALTER TABLE users DROP telex").await;
+    for writer in &mut writers {
+        writer.fails("pull", "moved the columns of users").await;
+        writer.does(&["push"]).await;
+    }
+    reader.does(&["pull"]).await;
+    reader.answers("SELECT * FROM users", &json!([[1, "555", "e", null]])).await;
 }

@@ -2,12 +2,19 @@
 //!
 //! The copy is in WAL mode. Its free space is zeroed, and so are the samples that `ANALYZE` has taken, which outlive their
 //! rows. A page is sent again only when it must be, so its look depends on nothing but its own bytes and on whether it is
-//! free, or holds samples or an R-Tree's nodes.
+//! free, or holds samples or an R-Tree's nodes. The exception is the [muted](muting) schema that Turso's sync gets.
+
+mod columns;
+mod muting;
+
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use muting::{Definition, Muting};
 use roaring::RoaringBitmap;
 use tidewell_core::Position;
 use tidewell_engine::VectorIndex;
+use tidewell_hrana::push::MARKS_TABLE;
 use tidewell_sqlite_file::Digits;
 
 use crate::file::{
@@ -30,6 +37,19 @@ pub struct LocalCopy {
     pub statistics: RoaringBitmap,
     /// Something in the schema that only SQLite's own engine can load, in words.
     pub speciality: Option<String>,
+    muting: Muting,
+    /// Each table's definition, by its name in lower case. Empty for an embedded replica.
+    definitions: BTreeMap<String, String>,
+}
+
+/// Whose copy it is.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Keeper {
+    EmbeddedReplica,
+    /// Until the upgrade from 0.3.0 is final, it gets the schema as it is stored.
+    TursosSync {
+        is_muted: bool,
+    },
 }
 
 impl LocalCopy {
@@ -41,23 +61,37 @@ impl LocalCopy {
     }
 
     /// Reads the schema, the statistics and the list of free pages.
-    pub async fn at<R: ReadPages>(position: Position, tables: Tables<R>) -> Result<Self, R::Error> {
+    pub async fn at<R: ReadPages>(
+        position: Position,
+        tables: Tables<R>,
+        keeper: Keeper,
+    ) -> Result<Self, R::Error> {
         let (mut samples, mut statistics, mut speciality) = (Vec::new(), Vec::new(), None);
         let mut r_trees = RTrees::default();
-        let mut note = |row: SchemaRow| match (&*row.kind, &*row.name) {
-            ("table", "sqlite_stat1") => statistics.push(row.root),
-            ("table", "sqlite_stat2" | "sqlite_stat3" | "sqlite_stat4") => samples.push(row.root),
-            ("table", name) if row.root == 0 => speciality = Some(format!("the virtual table {name:.100}")),
-            ("index", name) if VectorIndex::parse(&row.sql).is_some() => {
-                speciality = Some(format!("the index {name:.100}, on libsql_vector_idx"));
-            }
-            _ => {}
-        };
-        let schema = tables.schema(|row| {
+        let (mut to_mute, mut definitions, encoding) = (Vec::new(), BTreeMap::new(), tables.header.encoding);
+        // Turso's engine reads only UTF-8.
+        let is_muted = keeper == Keeper::TursosSync { is_muted: true } && encoding < 2;
+        let virtual_table = |name: &str| format!("the virtual table {name:.100}");
+        let schema = tables.records_with_pieces(vec![1], |record, pieces| {
+            let Some(row) = SchemaRow::parse(record, encoding) else { return };
             r_trees.note(&row);
-            note(row);
+            match (&*row.kind, &*row.name) {
+                ("table", "sqlite_stat1") => statistics.push(row.root),
+                ("table", "sqlite_stat2" | "sqlite_stat3" | "sqlite_stat4") => samples.push(row.root),
+                ("table", name) if row.root == 0 && !is_muted => speciality = Some(virtual_table(name)),
+                ("index", name) if VectorIndex::parse(&row.sql).is_some() => {
+                    speciality = Some(format!("the index {name:.100}, on libsql_vector_idx"));
+                }
+                _ if is_muted && row.root == 0 => to_mute.extend(Definition::of(&row, record, pieces)),
+                ("table", name) if keeper != Keeper::EmbeddedReplica => {
+                    definitions.insert(name.to_ascii_lowercase(), row.sql);
+                }
+                _ => {}
+            }
         });
         schema.await?;
+        let (muting, unhidden) = Muting::of(&to_mute);
+        let speciality = speciality.or(unhidden.map(virtual_table));
         let nodes = r_trees.find(&tables).await?;
         let (samples, statistics) =
             (tables.records(samples, |_| {}).await?, tables.records(statistics, |_| {}).await?);
@@ -71,16 +105,51 @@ impl LocalCopy {
             free.extend(words.skip(1));
         }
         let (header, free) = (tables.header, free | &trunks);
-        Ok(Self { header, position, page_count, free, trunks, samples, nodes, statistics, speciality })
+        Ok(Self {
+            header,
+            position,
+            page_count,
+            free,
+            trunks,
+            samples,
+            nodes,
+            statistics,
+            speciality,
+            muting,
+            definitions,
+        })
+    }
+
+    /// Whether muting has changed any trigger.
+    pub fn has_writing_triggers(&self) -> bool {
+        self.muting.has_writing_triggers
+    }
+
+    pub fn has_been_pushed_to(&self) -> bool {
+        self.definitions.contains_key(MARKS_TABLE)
+    }
+
+    /// The pages that muting changes.
+    pub fn muted_pages(&self) -> RoaringBitmap {
+        self.muting.differences(&Muting::default())
+    }
+
+    /// A table in which a migration has moved columns since `earlier`.
+    pub fn rearranged_since(&self, earlier: &Self) -> Option<&str> {
+        let has_moved = |name, new| {
+            earlier.definitions.get(name).is_some_and(|old| old != new && columns::have_moved(old, new))
+        };
+        self.definitions.iter().find(|(name, new)| has_moved(*name, *new)).map(|it| &**it.0)
     }
 
     /// The pages that have come into use or gone out of it since `earlier`, or have become or ceased to be trunks or
-    /// those of samples. Their bytes may be the same as before.
+    /// those of samples, or are muted otherwise. Their bytes may be the same as before.
     pub fn repurposed_since(&self, earlier: &Self) -> RoaringBitmap {
         (&self.free ^ &earlier.free)
             | (&self.trunks ^ &earlier.trunks)
             | (&self.samples.tree ^ &earlier.samples.tree)
             | (&self.samples.overflow ^ &earlier.samples.overflow)
+            | self.muting.differences(&earlier.muting)
     }
 
     /// Turns a stored page into the copy's.
@@ -98,6 +167,7 @@ impl LocalCopy {
             TreePage::blank(number, page);
         }
         self.nodes.hide_ends(number, page);
+        self.muting.apply(number, page);
         if number == 1 {
             normalize(page, self.page_count);
             mark_as_wal(page);

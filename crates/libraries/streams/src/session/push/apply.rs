@@ -1,0 +1,152 @@
+//! Runs a push's changes in order, with the server's [triggers](super::triggers) on.
+
+use std::collections::BTreeMap;
+
+use tidewell_engine::Effects;
+use tidewell_hrana::{Error, Stmt, StmtResult};
+use tidewell_sql_text::{Kind, TableChange, only_statement};
+use tidewell_sqlite::sys::SQLITE_DELETE;
+
+use super::actions::Later;
+use super::change::{self, Change, sql_of};
+use super::triggers::{Replacement, Triggers};
+use super::{Pushing, refusal};
+use crate::session::request::Request;
+
+/// One piece's changes, as they run.
+pub struct Changes<'r, 'a> {
+    request: &'r mut Request<'a>,
+    pushing: &'r mut Pushing,
+    triggers: Triggers,
+    /// What the connection allows. Changing that costs it its prepared statements.
+    effects: Effects,
+    /// Present if the schema has triggers, and this is the last piece.
+    later: Option<Later>,
+}
+
+impl<'r, 'a> Changes<'r, 'a> {
+    /// `last` has the changes of the push's last piece, if this is that.
+    pub fn begin(
+        request: &'r mut Request<'a>,
+        pushing: &'r mut Pushing,
+        last: Option<&[(usize, &Stmt)]>,
+    ) -> Result<Self, Error> {
+        request.stream.held().allow(Effects::Triggers);
+        request.stream.held().handle().defer_keys();
+        let triggers = request.between_steps(Triggers::read)?;
+        let later = last
+            .filter(|_| !triggers.is_empty())
+            .map(|stmts| request.between_steps(|connection| pushing.actions.survey(connection, stmts)));
+        Ok(Self { later: later.transpose()?, request, pushing, triggers, effects: Effects::Triggers })
+    }
+
+    fn allow(&mut self, effects: Effects) {
+        if std::mem::replace(&mut self.effects, effects) != effects {
+            self.request.stream.held().allow(effects);
+        }
+    }
+
+    /// Runs the change of a step. The `next` one may insert the key that this deletes.
+    pub fn run(&mut self, (step, stmt): (usize, &Stmt), next: Option<&Stmt>) -> Result<StmtResult, Error> {
+        self.request.step = step as u32;
+        let sql = only_statement(sql_of(stmt))?;
+        let result = match Change::parse(sql, &stmt.args) {
+            Some(change) => self.change_row(step, (&change, stmt), next)?,
+            None => self.run_other(sql, stmt)?,
+        };
+        let garbled = &mut self.pushing.garbled;
+        self.request.between_steps(|connection| garbled.note_values(connection, sql, &stmt.args))?;
+        Ok(result)
+    }
+
+    fn change_row(
+        &mut self,
+        step: usize,
+        (change, stmt): (&Change<'_>, &Stmt),
+        next: Option<&Stmt>,
+    ) -> Result<StmtResult, Error> {
+        let table = &change.table;
+        if !self.triggers.know(table) {
+            self.allow(Effects::Triggers);
+            self.request.between_steps(|connection| self.triggers.learn(connection, table))?;
+        }
+        let has_triggers = self.triggers.are_on(table);
+        let mut is_quiet = false;
+        let next = next.filter(|_| change.action() == SQLITE_DELETE).and_then(Change::of);
+        let is_replaced = next.is_some_and(|next| next.replaces(change));
+        if is_replaced && self.triggers.bear_on(table) {
+            let has_dependents = self
+                .request
+                .between_steps(|connection| self.pushing.actions.has_dependents(connection, table))?;
+            match self.triggers.replacement(table, self.pushing.may_be_replayed, has_dependents)? {
+                Replacement::Update => return Ok(StmtResult::default()),
+                Replacement::Quiet => is_quiet = true,
+            }
+        }
+        let (actions, later) =
+            (&mut self.pushing.actions, self.later.as_ref().filter(|_| !is_replaced).map(|it| (it, step)));
+        let departures = actions.departures();
+        let old_row = self.request.between_steps(|connection| actions.before(connection, change, later))?;
+        // What a trigger deletes or changes has its actions at once, unless the change's own must wait.
+        match (is_quiet, actions.departures() > departures) {
+            (true, _) => self.allow(Effects::None),
+            (_, true) => self.allow(Effects::Triggers),
+            _ if has_triggers || !self.triggers.is_empty() && change.action() == SQLITE_DELETE => {
+                self.allow(Effects::TriggersAndActions);
+            }
+            _ => {}
+        }
+        let Self { request, pushing, triggers, .. } = self;
+        let stmt = triggers.judge(request, (change, stmt), pushing.is_muted)?;
+        let result = request.execute(&stmt, None)?;
+        request.require_transaction()?;
+        pushing.garbled.after(change, &result)?;
+        request.between_steps(|connection| {
+            pushing.rowids.after(connection, change, &result)?;
+            pushing.actions.after(connection, change, old_row, result.last_insert_rowid)
+        })?;
+        Ok(result)
+    }
+
+    /// A change of schema, or SQL that an application has put in a change's place.
+    fn run_other(&mut self, sql: &str, stmt: &Stmt) -> Result<StmtResult, Error> {
+        let kind = Kind::of(sql);
+        if matches!(kind, Kind::Commit | Kind::Rollback | Kind::Savepoint) {
+            return Err(refusal("one of its changes would end or undo a part of it"));
+        }
+        self.allow(Effects::Triggers);
+        self.request.between_steps(|connection| self.pushing.garbled.before(connection, sql))?;
+        let result = match self.request.execute(stmt, None) {
+            // Another copy has pushed the same column.
+            Err(error) if error.message.contains("duplicate column name") && change::adds_column(sql) => {
+                StmtResult::default()
+            }
+            result => result?,
+        };
+        self.request.require_transaction()?;
+        if kind.may_change_schema() {
+            self.follow_schema(sql)?;
+        }
+        Ok(result)
+    }
+
+    fn follow_schema(&mut self, sql: &str) -> Result<(), Error> {
+        let Pushing { actions, rowids, garbled, .. } = self.pushing;
+        actions.forget_schema();
+        rowids.forget_schema();
+        if let Some(TableChange::Rename(old, new)) = TableChange::parse(sql) {
+            let (old, new) = (old.name.to_ascii_lowercase(), new.to_ascii_lowercase());
+            actions.rename(&old, &new);
+            rowids.rename(&old, &new);
+            garbled.rename(&old, &new);
+        }
+        (self.triggers, self.later) = (self.request.between_steps(Triggers::read)?, None);
+        Ok(())
+    }
+}
+
+pub fn rename<T>(tables: &mut BTreeMap<String, T>, old: &str, new: &str) {
+    if let Some(notes) = tables.remove(old) {
+        tables.insert(new.to_owned(), notes);
+    }
+}

@@ -1,0 +1,52 @@
+# Triggers fire only on the server
+
+## The problem
+
+A copy of Turso's sync fired its triggers, and the server [guessed](pushes.md#triggers) which pushed rows were their effects. No such guess can be exact, and each patch brought another wrong row or another sound push that was refused. A pull also fired an unpushed write's triggers a second time, inside the copy.
+
+## Options
+
+A proxy first applied each rule to the real clients, and compared the result with stock SQLite. Each cell has right, refused and wrong runs.
+
+| rule | 40 written programs, in both clients | 47 random, without FTS5 | 53 random, with FTS5 |
+| --- | --- | --- | --- |
+| guessing | 49, 23, 8 | 27, 47, 20 | 0, 106, 0 |
+| store row images, with triggers off | 38, 6, 36 | | |
+| run the push as any batch | 41, 12, 27 | | |
+| mute the copy's triggers | 64, 14, 2 | 78, 16, 0 | 86, 20, 0 |
+
+The two wrong runs read a trigger's effect in the copy before a push and a pull. That is the price, and the manual says so. Refusing every database with triggers is exact, but stops every program that has an `updated_at`.
+
+## The design
+
+**Invariant.** A push leaves the rows that an ordinary client would leave by the same row changes, or it stores nothing.
+
+1. A pull overwrites each writing statement of a trigger with `SELECT 0`, in place and at the same length, on overflow pages too. A `RAISE` stays. `RAISE(IGNORE)` goes from any table that has a writing trigger, or a soft deletion would never reach the server. `INSTEAD OF` triggers stay whole.
+2. A virtual table's row becomes a view of a missing table. The byte that `view` saves over `table` goes to the root page's number, so no length in the record changes its width.
+3. A page's look now depends on other pages, so a pull also sends each page whose edits differ between its two positions.
+4. The server runs the changes with triggers on. The authorizer says what triggers insert and update, and a push may write none of that.
+5. A client sends an upsert with its whole row, so it is narrowed to the columns that differ. If one of those belongs to a trigger of the others, the value is either stale or the program's own. The proxy just dropped it, which loses the program's value under `WHEN new.at = old.at`, or where the trigger updates other rows. So that one case runs in a savepoint first, and the value is dropped only if the trigger overwrites it.
+6. A deletion and an insert of one key may be an upsert that a pull has replayed. The pair runs as an update if the update's triggers write all that the others do, and no child has an action. With no pull since the last push it is no upsert, so it runs as sent if no deletion trigger writes. Otherwise it is refused.
+7. No `ON UPDATE` action runs, so the notes that forwarded later changes to moved children are gone. The refusal comes at the push's end and only if a child would follow, so setting the children's references cures it.
+8. Actions still wait for the push's end, but then a trigger on the parent would count children that SQLite had already deleted. So where there are triggers, a deletion has its actions at once if nothing later in the push gives its key or changes a reference.
+
+What stays inexact has the bytes of a correct program. A real `REPLACE` before a pull fires the triggers of an update. An upsert that sets a column to its old value fires no `UPDATE OF` for it. A trigger sees the children of a deletion whose actions must wait.
+
+A restore or a fail-over changes nothing here, since the edits depend only on the pages at a position. An erasure leaves nothing behind, as nothing is stored. A token sees less than before. The edits take as much of a gateway's memory as the triggers' text.
+
+## The upgrade
+
+| copy | compute of 0.3.0 | compute of 0.4.0 |
+| --- | --- | --- |
+| runs its triggers | as before | effects are refused by step 4 |
+| muted | would fire an insert's triggers for a replayed upsert | the design |
+
+So gateways mute only from version 9 on, when no old compute is left. A revision says whether its copy is muted. An older one gets the rewritten pages, or `START_AFRESH` if its position had writing triggers and the database has marks.
+
+Step 4 lets deletions through, and a trigger that deletes the oldest row would delete two. So a push may not delete what a trigger deletes before version 9, or if its receipt is from before then. An old copy that has never pushed can't be told from a muted one. `nor_does_one_that_has_never_pushed` is expected to fail for that.
+
+## Results
+
+`clients/sync/random_pushes.py` compares each push with stock SQLite, in both clients. Of seeds 0 to 119, 87 programs were stored whole, 33 ended in a refusal of an upsert or a direct write, and none was wrong. It fails on 0.3.0.
+
+Triggers on overflow pages, partial copies, incremental pulls with FTS5 and `ADD COLUMN` in a copy all worked in both clients. Neither can write to a view at all. Their `DROP COLUMN` checks every view, so it fails beside a hidden virtual table. A view of a missing function or column did the same.
