@@ -78,6 +78,17 @@ groups:
         labels: { severity: page }
         annotations:
           summary: Over 1% of requests are refused.
+      - alert: TidewellComputeOverloaded
+        expr: min_over_time(tidewell_compute_demand_permille[2m]) > 1100 or avg_over_time(tidewell_compute_queue_delay_ms[2m]) > 500
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} is asked for more CPU than it has, so requests wait or are refused. Add computes."
+      - alert: TidewellClientsGivingUp
+        expr: sum(rate(tidewell_gateway_abandoned_requests_total[5m])) > 0.01 * sum(rate(tidewell_gateway_sql_seconds_count[5m]))
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: Over 1% of requests lose their client before they are answered.
       - alert: TidewellOutcomesUnknown
         expr: sum(rate(tidewell_gateway_failures_total{code="OUTCOME_UNKNOWN"}[2m])) > 0
         for: 10m

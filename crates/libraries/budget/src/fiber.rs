@@ -9,6 +9,8 @@
 //! A heavy turn also takes one of its team's seats, since it has a thread to itself. In a crowd that is short of memory,
 //! a fiber also needs a [pass](Budget::pass), unless it has asked for the write lock.
 //!
+//! Past its first millisecond, a reader also queues with those of other databases, as `tidewell_admission` describes.
+//!
 //! A fiber is *urgent* while it holds a lock that another writer waits for. It then needs no seat, and its slice grows
 //! with the time that it spends queued. Otherwise every wait for a thread would also be a wait of each writer in line.
 //!
@@ -29,6 +31,7 @@ use corosensei::stack::{DefaultStack, Stack};
 use corosensei::{Coroutine, Yielder};
 
 use parking_lot::Mutex;
+use tidewell_admission::Runner;
 use tidewell_hrana::{Error, code};
 use tidewell_shares::Permit;
 use tokio::sync::SemaphorePermit;
@@ -236,6 +239,11 @@ impl<'a> Fiber<'a> {
         }
     }
 
+    /// Others may be waiting for a writer, and heavy work and crowds have queues of their own.
+    fn may_queue(&self) -> bool {
+        !self.is_writer && self.weight != Weight::Heavy && self.pass.is_none() && !self.budget.needs_passes()
+    }
+
     fn resume(&mut self, waker: Option<&Waker>) -> Stop {
         let Some(coroutine) = &mut self.coroutine else { return Stop::Finished };
         let turn = Turn {
@@ -369,7 +377,9 @@ pub async fn run_as<T: Send>(
             }
         }
     };
+    let mut runner = Runner::default();
     loop {
+        let cpu_before = *fiber.cpu;
         let stop = future::poll_fn(|context| Poll::Ready(fiber.resume(Some(context.waker())))).await;
         drop(seat);
         if stop != Stop::Finished {
@@ -379,10 +389,12 @@ pub async fn run_as<T: Send>(
             Stop::Finished => break,
             Stop::Waits => {
                 fiber.pass = None;
+                runner.pause();
                 futures::pending!();
                 seat = fiber.seat().await;
             }
             Stop::GaveWay => {
+                runner.go_on(*fiber.cpu - cpu_before, fiber.may_queue()).await;
                 seat = fiber.seat().await;
                 let queued = Instant::now();
                 tokio::task::yield_now().await;

@@ -9,6 +9,10 @@ pub fn overloaded(reason: impl Display) -> ComputeError {
     ComputeError::Overloaded { reason: reason.to_string() }
 }
 
+pub fn too_many_writers() -> ComputeError {
+    overloaded("the database has more writers waiting than it can serve in time")
+}
+
 pub fn unavailable(reason: impl Display) -> ComputeError {
     ComputeError::Unavailable { reason: reason.to_string() }
 }

@@ -25,7 +25,7 @@ use crate::control::survey::{self, Surveyor};
 use crate::control::{insight, inspection, news, weighing};
 use crate::failure;
 use crate::permit::team;
-use crate::requests::{self, Desk};
+use crate::requests::{self, Arrival, Desk};
 
 pub fn routes(desk: &Arc<Desk>) -> Router {
     fn on<S, C: Call, F>(part: &Arc<S>, handle: fn(Arc<S>, C) -> F) -> impl Fn(C) -> F + use<S, C, F> {
@@ -38,7 +38,7 @@ pub fn routes(desk: &Arc<Desk>) -> Router {
     Router::new()
         .call_in_line(
             move |sql| requests::place(&placing, sql),
-            move |sql, link| requests::sql(serving.clone(), sql, link.clone()),
+            move |sql, link| requests::sql(serving.clone(), Arrival::of(&sql), sql, link.clone()),
         )
         .call(on(desk, |desk, Abandon(id)| async move { desk.abandoned.note(id) }))
         .call(on(desk, |desk, more| async move { desk.parts.more(more).await }))

@@ -15,6 +15,8 @@ use utoipa::ToSchema;
 pub type Result<T, E = Failure> = std::result::Result<T, E>;
 
 const RETRY_AFTER_MS: u32 = 1000;
+/// An overloaded compute keeps about this much work waiting. Retries that came later would only draw a spike out.
+const COMPUTE_RETRY_AFTER_MS: u32 = 500;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Failure {
@@ -226,7 +228,7 @@ impl From<ComputeError> for Failure {
     fn from(error: ComputeError) -> Self {
         match error {
             ComputeError::NotHere => Self::unavailable("the database is moving between computes"),
-            ComputeError::Overloaded { reason } => Self::overloaded(reason, RETRY_AFTER_MS),
+            ComputeError::Overloaded { reason } => Self::overloaded(reason, COMPUTE_RETRY_AFTER_MS),
             ComputeError::StoreDown => Self::unavailable(error),
             ComputeError::Unavailable { reason } => Self::unavailable(reason),
             ComputeError::OutcomeUnknown => Self::outcome_unknown("the request was cut off by a fail-over"),

@@ -13,6 +13,7 @@ const RECENT: Duration = Duration::from_secs(60);
 pub struct Metrics {
     pub connections: Gauge,
     pub sql_seconds: Histogram,
+    pub abandoned_requests: Counter,
     pub lookups: Counter,
     pub retries: Counter,
     pub calls_overdue: Gauge,
@@ -43,6 +44,8 @@ impl Metrics {
         Self {
             connections: registry.gauge("gateway_connections", "Open client connections"),
             sql_seconds: registry.seconds("gateway_sql_seconds", "Time until a SQL request's answer starts"),
+            abandoned_requests: registry
+                .counter("gateway_abandoned_requests", "SQL requests whose clients left before the answer"),
             lookups: registry.counter("gateway_lookups", "Routes asked of the catalog"),
             retries: registry.counter("gateway_retries", "Requests that were held and tried again"),
             calls_overdue: registry

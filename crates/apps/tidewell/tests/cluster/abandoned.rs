@@ -7,7 +7,7 @@ use tokio::time::timeout;
 
 use crate::start;
 
-fn count(numbers: u64) -> String {
+pub fn count(numbers: u64) -> String {
     format!(
         "WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT {numbers}) SELECT count(*) FROM n"
     )
@@ -30,4 +30,25 @@ async fn a_query_stops_when_its_client_hangs_up_and_a_write_goes_on() {
     eventually("the query is stopped", async || refusals().await > before).await;
     eventually("the write commits", async || shop.value("SELECT count(*) FROM t").await == 1).await;
     assert_eq!(refusals().await, before + 1.0);
+}
+
+#[tokio::test]
+async fn a_write_that_still_waits_for_the_lock_is_dropped_with_its_client() {
+    let cluster = start(&["--gateways", "1"]).await;
+    let api = cluster.api();
+    let shop = api.create("shop").await;
+    shop.run("CREATE TABLE t (a)").await;
+    let mut holder = shop.stream();
+    holder.execute("BEGIN IMMEDIATE", &[]).await.unwrap();
+    tokio::select! {
+        answer = shop.execute("INSERT INTO t VALUES ('gone')", &[]) => panic!("{:?}", answer.err()),
+        () = api.until_statements("shop", "lock", 1) => {}
+    }
+    let abandoned = async || cluster.metric("gateway-1", "tidewell_gateway_abandoned_requests").await;
+    eventually("the gateway sees the hang-up", async || abandoned().await == Some(1.0)).await;
+    // This follows the gateway's notice to the compute, and outlasts the age below which no request looks for one.
+    holder.execute(&format!("INSERT INTO t {}", count(1_000_000)), &[]).await.unwrap();
+    holder.execute("COMMIT", &[]).await.unwrap();
+    shop.run("INSERT INTO t VALUES (1)").await;
+    assert_eq!(shop.value("SELECT sum(a = 'gone') FROM t").await, 0);
 }

@@ -36,6 +36,7 @@ mod log_faults;
 mod main_job;
 mod names;
 mod operations;
+mod overload;
 mod power_cuts;
 mod previews;
 mod rebalancing;

@@ -38,6 +38,12 @@ async fn two_lost_catalog_disks_cost_no_commit() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_write_that_is_refused_for_overload_never_commits_while_computes_are_killed() {
+    let report = run_of(Episode::Overloads, workload::Options { rate: 50.0, ..short_load(7) }).await;
+    assert!(report.counts.contains_key("write: OVERLOADED"), "{report}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_forgotten_wake_costs_no_commit() {
     let report = run_of(Episode::ForgetfulCatalog, short_load(4)).await;
     assert!(report.counts.contains_key("losses of the catalog"), "{report}");

@@ -44,6 +44,8 @@ pub enum Episode {
     BadTiers,
     /// Databases are crowded onto a few nodes, and nodes fail while the catalog spreads them out again
     Moves,
+    /// A database is asked for far more CPU than its compute has, and computes are killed meanwhile
+    Overloads,
     /// Some machines don't return from a power cut, and the cluster goes on without them
     PowerCuts,
     /// Nodes go forward and back between two releases. The upgrade is finalized after two thirds of the run
@@ -70,6 +72,7 @@ pub fn schedule(kinds: &[Episode], mut plan: Plan, seed: u64) -> impl Iterator<I
         Episode::OldBucket => Some(vec![wait(500..3000, &mut rng)]),
         Episode::BadTiers => Some(bad_tiers(&mut rng)),
         Episode::Moves => Some(moves(&mut rng)),
+        Episode::Overloads => Some(overload(&mut rng)),
         Episode::PowerCuts => Some(super::power_cuts::plan(round, &mut rng)),
         Episode::Upgrades => Some(super::upgrades::plan(round, &mut rng)),
         Episode::Zones => Some(super::zones::plan(&mut rng)),
@@ -103,6 +106,14 @@ fn moves(rng: &mut Rng) -> Vec<Step> {
     steps.extend(mishaps(rng));
     steps.push(wait(2000..4000, rng));
     steps
+}
+
+fn overload(rng: &mut Rng) -> Vec<Step> {
+    let mut meanwhile = vec![wait(5000..7000, rng)];
+    for compute in nodes_of(&["compute"]) {
+        meanwhile.extend([Step::Harm(Victims::Nodes(vec![compute]), Harm::Restart), wait(500..2500, rng)]);
+    }
+    vec![Step::Errand { errand: Errand::Overload, seed: rng.u64(..), meanwhile }]
 }
 
 fn lost_gateways(round: usize, rng: &mut Rng) -> Vec<Step> {

@@ -26,6 +26,7 @@ pub enum Errand {
     Cancel,
     DamageObjects,
     EndTokens,
+    Overload,
 }
 
 impl Errand {
@@ -65,6 +66,7 @@ impl Errand {
                     damage_an_object(lab, &database, &mut rng).await;
                 }
             }
+            Self::Overload => session.overload(&database, rng).await,
             Self::EndTokens => {
                 for transport in TRANSPORTS {
                     session.revoke_in_transaction(&database, transport, rng.bool()).await;

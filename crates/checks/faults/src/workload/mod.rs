@@ -13,6 +13,7 @@ mod migrations;
 mod namesakes;
 mod operator;
 mod overlaps;
+mod overloads;
 mod probes;
 mod pushes;
 mod quotas;

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::sync::OwnedRwLockWriteGuard;
 
+use super::overloads;
 use crate::check::Promise;
 use crate::client::{Answer, Client, Dialect, Statement, Stream, Transport, malformed};
 use crate::model::{self, ANOTHER_LIFE, Change, KEYS};
@@ -88,6 +89,8 @@ pub enum Style {
     Undoing,
     /// A batch that also replaces the ballast.
     WithBallast { rows: u64 },
+    /// A batch that uses much CPU between its changes and its commit.
+    Costly,
     /// A batch, but the client hangs up after this long.
     Abandoned { after_us: u64 },
     /// A request for each statement.
@@ -156,6 +159,7 @@ impl Session {
         match style {
             Style::Blind => statements[0].sql = statements[0].sql.split("RETURNING").next().unwrap().into(),
             Style::WithBallast { rows } => _ = statements.splice(1..1, model::ballast(op, rows)),
+            Style::Costly => statements.push(overloads::costly_query()),
             Style::Undoing => {
                 let mut again = model::write(database.life, op, &[changes[0].clone(), changes[0].clone()]);
                 let undone =
@@ -170,7 +174,7 @@ impl Session {
         let mut commit_sent = true;
         let answer = match style {
             Style::Single | Style::Blind => stream.run(&statements, true).await,
-            Style::Batch | Style::Undoing | Style::WithBallast { .. } => {
+            Style::Batch | Style::Undoing | Style::Costly | Style::WithBallast { .. } => {
                 transaction(&mut stream, statements).await
             }
             Style::Abandoned { after_us } => {

@@ -7,6 +7,9 @@
 //! - a move must narrow the gap between its two nodes, so none invites its own reversal;
 //! - a database rests after a move, and twice as long after each further one;
 //! - a node gets work only once it has been steady for some rounds, and twice as many after each lapse.
+//!
+//! A compute that is *full*, as when it refuses requests, can't wait for all that. It is relieved at once and in one step,
+//! by nodes that have been steady for half as long.
 
 mod workers;
 
@@ -29,6 +32,7 @@ const STRAINED_ROUNDS_MIN: u32 = 3;
 const RELIEF_SETTLES_ROUNDS: u64 = 6;
 /// Of a node's load, in one round.
 const SHED_SHARE_MAX: f64 = 0.125;
+const FULL_SHED_SHARE_MAX: f64 = 0.5;
 /// For the whole fleet, since each costs the catalog a command or two.
 const MOVES_MAX: usize = 1024;
 /// Of the gap between the two nodes. A load of half the gap levels them.
@@ -52,13 +56,15 @@ pub struct Move {
 /// A wait that doubles each time that it is needed again.
 #[derive(Clone, Copy, Default)]
 struct Wait {
+    halfway: u64,
     until: u64,
     doublings: u32,
 }
 
 impl Wait {
     fn begin(&mut self, now: u64, rounds: u64) {
-        self.until = now + (rounds << self.doublings);
+        let length = rounds << self.doublings;
+        (self.halfway, self.until) = (now + length / 2, now + length);
         self.doublings = DOUBLINGS_MAX.min(self.doublings + 1);
     }
 
@@ -89,7 +95,9 @@ struct Plan<'a> {
     workers: &'a Workers,
     loads: BTreeMap<&'a NodeName, f64>,
     mean: f64,
-    receivers: BTreeSet<&'a NodeName>,
+    /// The nodes that have room, with their waits since they last changed.
+    receivers: BTreeMap<&'a NodeName, Wait>,
+    round: u64,
 }
 
 impl Balancer {
@@ -108,8 +116,8 @@ impl Balancer {
         self.round += 1;
         self.rests.retain(|_, rest| !rest.is_forgotten(self.round));
         self.relieved.retain(|_, round| self.round <= *round + RELIEF_SETTLES_ROUNDS);
-        let mut receivers = self.steady(workers);
-        receivers.retain(|name| workers.role(name) != Some(Role::Compute) || reports.contains_key(name));
+        let mut receivers = self.with_room(workers);
+        receivers.retain(|name, _| workers.role(name) != Some(Role::Compute) || reports.contains_key(name));
         self.reports.extend(reports);
         self.reports.retain(|compute, _| workers.role(compute).is_some());
         let mut totals = BTreeMap::<NodeName, Total>::new();
@@ -129,10 +137,14 @@ impl Balancer {
             let names = workers.of(role);
             let loads: BTreeMap<_, _> = names.iter().map(|name| (name, total(name).load)).collect();
             let mean = loads.values().sum::<f64>() / names.len() as f64;
-            let mut plan = Plan { role, workers, loads, mean, receivers: receivers.clone() };
+            let mut plan =
+                Plan { role, workers, loads, mean, receivers: receivers.clone(), round: self.round };
             for name in names {
-                let (total, rounds) = (total(name), before.get(name).map_or(1, |rounds| rounds + 1));
-                let limit = if self.relieved.contains_key(name) { RELIEVED_BELOW } else { STRAINED_ABOVE };
+                let (total, is_full) = (total(name), workers.is_full_compute(name));
+                let rounds =
+                    if is_full { STRAINED_ROUNDS_MIN } else { before.get(name).map_or(1, |it| it + 1) };
+                let limit =
+                    if is_full || self.relieved.contains_key(name) { RELIEVED_BELOW } else { STRAINED_ABOVE };
                 if total.load > limit * mean && total.load - total.heaviest > self.light_load {
                     self.strained.insert(name.clone(), rounds.min(STRAINED_ROUNDS_MIN));
                     let offered = candidates.remove(name).filter(|_| rounds >= STRAINED_ROUNDS_MIN);
@@ -143,18 +155,17 @@ impl Balancer {
         moves
     }
 
-    /// The nodes that have room, and haven't changed lately.
-    fn steady<'a>(&mut self, workers: &'a Workers) -> BTreeSet<&'a NodeName> {
-        let mut steady = BTreeSet::new();
+    fn with_room<'a>(&mut self, workers: &'a Workers) -> BTreeMap<&'a NodeName, Wait> {
+        let mut with_room = BTreeMap::new();
         for (name, worker) in workers.all() {
             let (changed, wait) = self.trials.entry(name.clone()).or_default();
             if changed.replace(worker.changed) != Some(worker.changed) {
                 *wait = if wait.is_forgotten(self.round) { Wait::default() } else { *wait };
                 wait.begin(self.round, STEADY_ROUNDS);
             }
-            steady.extend((worker.has_room && wait.until <= self.round).then_some(name));
+            with_room.extend(worker.has_room.then_some((name, *wait)));
         }
-        steady
+        with_room
     }
 
     /// Each candidate comes with its compute.
@@ -174,7 +185,8 @@ impl Balancer {
                 && self.rests.get(&(it.database, role)).is_none_or(|rest| rest.until <= self.round)
         });
         candidates.sort_by(|(_, a), (_, b)| a.cmp_for_leaving(b, from));
-        let floor = (AIM * plan.mean).max((1.0 - SHED_SHARE_MAX) * total.load);
+        let share_max = if plan.workers.is_full_compute(from) { FULL_SHED_SHARE_MAX } else { SHED_SHARE_MAX };
+        let floor = (AIM * plan.mean).max((1.0 - share_max) * total.load);
         let moves_max = moves.len() + moves_max;
         for (compute, candidate) in candidates {
             if plan.loads[from] <= floor || moves.len() == moves_max {
@@ -193,8 +205,10 @@ impl Plan<'_> {
     /// Finds a node for a database's load, and counts it there.
     fn shift(&mut self, from: &NodeName, compute: &NodeName, candidate: &Candidate) -> Option<NodeName> {
         let Candidate { load, ref beside, ref home, reads_from_disk, .. } = *candidate;
+        let is_urgent = self.workers.is_full_compute(from);
+        let is_steady = |wait: &Wait| self.round >= if is_urgent { wait.halfway } else { wait.until };
         let suits = |to: &&NodeName| {
-            self.receivers.contains(to)
+            self.receivers.get(to).is_some_and(is_steady)
                 && self.loads.get(to).is_some_and(|&there| {
                     there < self.mean && load <= GAP_SHARE_MAX * (self.loads[from] - there)
                 })

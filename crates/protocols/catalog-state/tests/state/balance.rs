@@ -135,6 +135,17 @@ fn a_round_moves_only_a_small_share() {
 }
 
 #[test]
+fn a_full_compute_is_relieved_in_one_step_soon_after_another_starts() {
+    let mut model = Model::new(FIRSTS);
+    model.add(400, 1.0, FIRSTS);
+    let info = model.fleet.peer(&"compute-1".into()).unwrap().state.info.clone();
+    model.fleet.heard(info, Vitals { ready: true, pressure: 1000, ..Vitals::default() });
+    assert_eq!(model.run(5), []);
+    model.start("compute-2");
+    assert_eq!([(); 4].map(|()| model.round().len()), [0, 192, 0, 0]);
+}
+
+#[test]
 fn a_relief_that_turns_out_too_small_goes_on() {
     let mut model = Model::new("compute-1 compute-2 page-1 log-1 log-2 log-3");
     model.add(200, 1.2, FIRSTS);

@@ -42,9 +42,11 @@ pub enum Cause {
 
 impl Cause {
     /// The longest that one try waits for what is under way, and then the longest that it holds new requests back.
-    fn patience(&self) -> [Duration; 2] {
+    /// On a crowded compute every request is slow, and those that are held back would be no quicker if they ran.
+    fn patience(&self, is_crowded: bool) -> [Duration; 2] {
         match self {
             Self::Drain => [4000, 5000],
+            Self::Balance(_) if is_crowded => [3000, 2500],
             Self::Balance(_) => [1000, 500],
         }
         .map(Duration::from_millis)
@@ -55,11 +57,13 @@ impl Cause {
 /// if there is no such moment soon.
 pub async fn hand_on(desk: Arc<Desk>, target: Target, cause: Cause) -> Result<(), ComputeError> {
     let Desk { host, cut_gateways, .. } = &*desk;
-    let (database, [wait_max, pause_max]) = (host.find(&target).await?, cause.patience());
+    let database = host.find(&target).await?;
+    let [wait_max, pause_max] = cause.patience(database.tenant.is_crowded());
     let is_optional = matches!(cause, Cause::Balance(_));
     if is_optional && cut_gateways.are_in_use() {
         return Err(failure::unavailable("a gateway that is cut from the catalog couldn't follow it"));
     }
+    let _hurry = database.tenant.hurry();
     let busy = |_| failure::unavailable("the database has a long request or a kept stream");
     // New requests aren't held back for as long as an old one runs, or a stream that must be spared lasts.
     let earlier = database.activity.lock().present_requests();

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
+use tidewell_admission::Gate;
 use tidewell_budget::Config;
 use tidewell_engine::Spares;
 use tidewell_node::TeamEpochs;
@@ -13,6 +14,7 @@ use crate::streams::AllStreams;
 
 pub struct Commons {
     pub spares: Arc<Spares>,
+    pub gate: Arc<Gate>,
     /// Only for requests that outlast what their gateway could vouch for.
     pub teams: TeamEpochs,
     pub(super) streams: Arc<AllStreams>,
@@ -29,6 +31,7 @@ impl Commons {
         };
         Ok(Arc::new(Self {
             spares: Spares::new(engine.with_threads(node.args.thread_count()?).into()),
+            gate: Gate::start(node.args.thread_count()?.get()),
             teams: TeamEpochs::new(node.catalog.clone()),
             streams: AllStreams::new(metrics),
             buffered_bytes: AtomicUsize::new(0),

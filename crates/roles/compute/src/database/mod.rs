@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use parking_lot::Mutex;
+use tidewell_admission::Tenant;
 use tidewell_allocator::prefetch;
 use tidewell_core::TeamId;
 use tidewell_core::Timestamp;
@@ -47,6 +48,7 @@ pub struct Database {
     pub streams: Streams,
     /// Its team's, among the executor's tasks.
     pub group: Option<TeamId>,
+    pub tenant: Arc<Tenant>,
     pub team: KnownTeam,
     pub activity: Mutex<Activity>,
     pub scales: Mutex<Scales>,
@@ -88,6 +90,7 @@ impl Database {
             side,
             pages,
             group,
+            tenant: Tenant::new(commons.gate.clone(), group.unwrap_or_else(|| TeamId::alone(row.id))),
             engine: tidewell_streams::Database::sharing(commons.spares.clone(), team, storage),
             streams: Streams::new(commons.streams.clone(), group, position),
             team: KnownTeam::default(),
@@ -104,6 +107,7 @@ impl Database {
         prefetch(self);
         self.primary().inspect(|primary| prefetch::<Primary>(primary));
         self.pages.prefetch_state();
+        prefetch::<Tenant>(&self.tenant);
         self.engine.prefetch();
         self.primary().inspect(|primary| primary.writer.prefetch());
         prefetch(self.ownership());

@@ -2,6 +2,7 @@
 //!
 //! A database is absent, starting or awake. Whoever asks for one that is starting, or on its way out, waits.
 
+mod demand;
 mod heir;
 mod memory;
 mod pulse;
@@ -14,10 +15,11 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
+use tidewell_admission::Strain;
 use tidewell_core::DatabaseId;
 use tidewell_core::{NodeName, SegmentId, TeamId};
 use tidewell_log_client::Writer;
@@ -31,6 +33,7 @@ use tidewell_wire::row::Row;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use self::demand::{Demand, Reading};
 use self::memory::Memory;
 use self::pulse::Pulse;
 use self::slot::Slot;
@@ -61,6 +64,7 @@ pub struct Host {
     /// Those that are awake, for gateways that can't ask the catalog.
     names: Mutex<HashMap<FindAwake, DatabaseId>>,
     pulse: Pulse,
+    demand: Mutex<Demand>,
     is_leaving: AtomicBool,
     ending: CancellationToken,
 }
@@ -77,6 +81,7 @@ impl Host {
             slots: RwLock::default(),
             names: Mutex::default(),
             pulse: Pulse::default(),
+            demand: Mutex::default(),
             is_leaving: false.into(),
             ending: CancellationToken::new(),
         }))
@@ -273,7 +278,24 @@ impl Host {
         metrics.databases.set(vitals.databases as i64);
         metrics.cache_bytes.set(self.paging.cache.budget().used_bytes() as i64);
         metrics.opened_connections.inner().store(self.commons.spares.opened(), Relaxed);
-        Vitals { ready: !self.ending.is_cancelled(), ..vitals }
+        self.measure_demand();
+        // The catalog then wakes databases elsewhere, and hurries to move some away.
+        let pressure =
+            if self.demand.lock().has_shed_lately(Instant::now()) { 1000 } else { vitals.pressure };
+        Vitals { ready: !self.ending.is_cancelled(), pressure, ..vitals }
+    }
+
+    fn measure_demand(&self) {
+        let Context { metrics, node, .. } = &*self.context;
+        let mut demand = self.demand.lock();
+        let Strain { delay, cpu } = self.commons.gate.take_strain();
+        let (requests, shed) = (metrics.requests.get(), metrics.shed_requests.get());
+        if let Some((cores, delay)) = demand.note(Reading { at: Instant::now(), cpu, requests, shed }, delay)
+        {
+            let threads = node.args.thread_count().map_or(1, usize::from) as f64;
+            metrics.demand_permille.set((1000.0 * cores / threads) as i64);
+            metrics.queue_delay_ms.set(delay.as_millis() as i64);
+        }
     }
 }
 

@@ -50,6 +50,7 @@ impl Requester for Running {
     async fn allow_commit(
         last_check: impl FnOnce() -> Result<(), ComputeError> + Send,
     ) -> Result<(), ComputeError> {
+        tidewell_admission::keep();
         let permit = RUNNING.with(Arc::clone);
         permit.check().await?;
         if let Some(setting) = permit.database.claim().limits().block_on_writes() {

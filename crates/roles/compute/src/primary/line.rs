@@ -1,7 +1,8 @@
 //! The write lock, and the line of writers who wait for it in order.
 //!
 //! A line that gets more writers than it serves would keep each for the full wait, and then fail most. So once it has
-//! shown a slow pace, it turns away at once those whom it couldn't reach in good time.
+//! shown a slow pace, it turns away at once those whom it couldn't reach in good time. A line whose writers are
+//! short of CPU is cut much sooner, by `tidewell_admission`. This rule is for those that wait for clients or pages.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
@@ -55,8 +56,12 @@ impl Line {
         }
     }
 
+    pub fn waiting(&self) -> u32 {
+        self.waiting.load(Relaxed)
+    }
+
     pub fn is_empty(&self) -> bool {
-        self.waiting.load(Relaxed) == 0
+        self.waiting() == 0
     }
 
     pub fn is_held(&self) -> bool {

@@ -171,10 +171,9 @@ impl Primary {
     async fn take_turn<R>(self: &Arc<Self>) -> Result<Turn<R>, ComputeError> {
         let _waiter = self.line.is_held().then(|| self.pages.note_waiter());
         let reach_front = self.pages.outages.join_line();
-        let permit = self.line.lock().await.map_err(|denial| match denial {
-            Denial::TooLong => {
-                failure::overloaded("the database has more writers waiting than it can serve in time")
-            }
+        let permit = tidewell_admission::wait_for_lock(self.line.waiting(), self.line.lock()).await;
+        let permit = permit.map_err(|denial| match denial {
+            Denial::TooLong => failure::too_many_writers(),
             Denial::TimedOut => self.lock_timed_out(),
             Denial::Closed => ComputeError::NotHere,
         })?;

@@ -7,24 +7,28 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
 use tokio::time::sleep;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// A request that is pushed out before it has looked runs to its end.
-const REMEMBERED: usize = 4096;
+const REMEMBERED: usize = 16_384;
 
 #[derive(Default)]
-pub struct Abandoned(Mutex<VecDeque<u64>>);
+pub struct Abandoned(Mutex<(VecDeque<u64>, FxHashSet<u64>)>);
 
 impl Abandoned {
     pub fn note(&self, id: u64) {
-        let mut ids = self.0.lock();
-        ids.truncate(REMEMBERED - 1);
-        ids.push_front(id);
+        let (order, ids) = &mut *self.0.lock();
+        if order.len() == REMEMBERED {
+            order.pop_back().inspect(|oldest| _ = ids.remove(oldest));
+        }
+        order.push_front(id);
+        ids.insert(id);
     }
 
     pub fn has(&self, id: u64) -> bool {
-        self.0.lock().contains(&id)
+        self.0.lock().1.contains(&id)
     }
 
     /// Returns soon after this request has been noted.

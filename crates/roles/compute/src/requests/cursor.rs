@@ -3,22 +3,24 @@
 //! A cursor's baton comes first, yet must describe the stream after the batch. So the engine holds entries back until
 //! only queries are left to run, and then says how the stream will be. Only a large result starts to leave that early.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{Either, select};
+use tidewell_admission::Pass;
 use tidewell_core::Position;
 use tidewell_executor::{enter_line, leave_line};
 use tidewell_hrana::{Batch, CursorEntry, CursorRequest, CursorResponse, Form, write_entry, write_json_line};
 use tidewell_net::Link;
 use tidewell_sqlite::crash::blamed;
 use tidewell_streams::{CursorChunk, Outcome, Session};
-use tidewell_wire::baton::BatonKey;
 use tidewell_wire::compute::{ComputeError, Sql};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::arrival::Arrival;
 use super::body::parse;
 use super::desk::Desk;
 use super::exchange::{Cut, Exchange};
@@ -35,20 +37,26 @@ const GATHERED_BYTES_MAX: usize = 160 << 20;
 const STANDOFF_TIME_MAX: Duration = Duration::from_secs(2);
 const UNREAD: &str = "its cursor was not read to the end";
 
-pub async fn answer(desk: &Arc<Desk>, sql: Sql, gateway: Link, paid: Paid) -> Reply {
+pub async fn answer(desk: &Arc<Desk>, arrival: Arrival, sql: Sql, gateway: Link, paid: Paid) -> Reply {
     let CursorRequest { baton, batch } = parse(&sql.body).await?;
     batch.validate().map_err(failure::for_request)?;
     send_clues(&desk.host.context, &sql.target, batch.steps.iter().map(|step| &step.stmt));
     leave_line_unless(guess::likely_to_write(batch.steps.iter().map(|step| &step.stmt))).await;
     let likely_to_commit = |open| guess::likely_to_commit(open, batch.steps.iter().map(|step| &step.stmt));
-    let (exchange, session) =
-        Exchange::begin(desk, &sql, gateway, (baton.as_deref(), Form::Cursor(&batch)), likely_to_commit)
-            .await?;
+    let (exchange, session, pass) = Exchange::begin(
+        desk,
+        &arrival,
+        &sql,
+        gateway,
+        (baton.as_deref(), Form::Cursor(&batch)),
+        likely_to_commit,
+    )
+    .await?;
     let (kept, (first, reply)) = (desk.clone(), oneshot::channel());
     let responding = Box::pin(async move {
         let response = Response {
             exchange,
-            batons: &kept.batons,
+            desk: &kept,
             outlet: kept.parts.outlet(first),
             outcome: None,
             unsent: Vec::new(),
@@ -57,7 +65,7 @@ pub async fn answer(desk: &Arc<Desk>, sql: Sql, gateway: Link, paid: Paid) -> Re
             step: 0,
             started: false,
         };
-        paid.over(blamed(sql.target.database, response.run(session, batch))).await;
+        paid.over(blamed(sql.target.database, response.run(arrival, pass, session, batch))).await;
     });
     // Until its first part has left it runs in this task, which has its place in the database's line and its team's turns.
     let reply = match select(responding, reply).await {
@@ -72,7 +80,7 @@ pub async fn answer(desk: &Arc<Desk>, sql: Sql, gateway: Link, paid: Paid) -> Re
 
 struct Response<'a> {
     exchange: Exchange,
-    batons: &'a BatonKey,
+    desk: &'a Desk,
     outlet: Outlet<'a>,
     outcome: Option<Box<Outcome>>,
     unsent: Vec<u8>,
@@ -93,15 +101,18 @@ enum Stop {
 }
 
 impl Response<'_> {
-    async fn run(mut self, mut session: Session, batch: Batch) {
+    async fn run(mut self, arrival: Arrival, pass: Pass, mut session: Session, batch: Batch) {
         let (access, (sender, chunks)) = (self.exchange.access, mpsc::channel(1));
         let batch_ends = async {
             let sender = sender;
             session.cursor(&batch, access, &sender).await
         };
-        let permit = self.exchange.permit.clone();
+        let (desk, permit) = (self.desk, self.exchange.permit.clone());
         enter_line().await;
-        let ran = permit.over(async { tokio::join!(biased; batch_ends, self.stream(chunks)) }).await;
+        let ran = {
+            let work = pin!(permit.over(async { tokio::join!(biased; batch_ends, self.stream(chunks)) }));
+            arrival.run(desk, pass, work).await
+        };
         leave_line().await;
         let (last_entries, streamed) = match ran {
             Ok(ran) => ran,
@@ -138,7 +149,7 @@ impl Response<'_> {
             }
         } else {
             concluded.or_else(|cut| self.cut(cut, &batch)).and_then(|position| {
-                let baton = self.exchange.hand_on(self.batons, session, position)?;
+                let baton = self.exchange.hand_on(&self.desk.batons, session, position)?;
                 Ok((position, self.take(baton)))
             })
         };
@@ -166,6 +177,7 @@ impl Response<'_> {
             if self.unsent.len() < PART_BYTES || !self.demanded().await? {
                 continue;
             }
+            tidewell_admission::keep();
             self.exchange.release(seen, false).await.map_err(Stop::Failed)?;
             self.exchange.permit.allow_answer().await.map_err(Stop::Failed)?;
             let baton = (!self.started).then(|| self.early_baton(seen)).transpose().map_err(Stop::Failed)?;
@@ -220,7 +232,7 @@ impl Response<'_> {
             self.exchange.unlist();
         }
         Ok(self.exchange.baton(
-            self.batons,
+            &self.desk.batons,
             &outcome.state,
             outcome.needs_connection,
             outcome.stream_state,

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use tidewell_admission::{Pass, Standing as Entry};
 use tidewell_core::Position;
 use tidewell_engine::Access;
 use tidewell_hrana::{Dialect, Error, Form, Manner, Standing, StreamState, code};
@@ -15,6 +16,7 @@ use tidewell_wire::baton::{Baton, BatonKey};
 use tidewell_wire::compute::{ComputeError, Sql};
 use tokio::time::timeout;
 
+use super::arrival::Arrival;
 use super::desk::Desk;
 use super::resume::{Resumed, resume};
 use crate::database::{Side, Visit};
@@ -60,12 +62,13 @@ pub struct Cut {
 impl Exchange {
     /// `likely_to_commit` is told whether a transaction is open.
     pub async fn begin(
-        Desk { host, batons, .. }: &Desk,
+        desk @ Desk { host, batons, .. }: &Desk,
+        arrival: &Arrival,
         sql: &Sql,
         gateway: Link,
         (baton, form): (Option<&str>, Form<'_>),
         likely_to_commit: impl FnOnce(bool) -> bool,
-    ) -> Result<(Self, Session), ComputeError> {
+    ) -> Result<(Self, Session, Pass), ComputeError> {
         let context = &host.context;
         let baton = baton.map(|text| batons.open(text, sql.target.database)).transpose();
         let baton = baton.map_err(|error| failure::invalid(400, code::STREAM_EXPIRED, error))?;
@@ -99,6 +102,10 @@ impl Exchange {
         if let Some(stream) = manner.mark.filter(|_| is_lost).and_then(|mark| mark.stream) {
             visit.streams.give_up(Ticket { stream, sequence: 0 }, Position::default(), !sql.read_only);
         }
+        // To refuse a second copy would leave the outcome of the first unknown.
+        let continues =
+            sql.resent || baton.as_ref().is_some_and(|it| it.held_by.is_some() || it.in_transaction());
+        let pass = arrival.admit(desk, &visit, if continues { Entry::Continues } else { Entry::Newcomer })?;
         let Resumed { mut session, ticket, listed } = resume(&visit, sql, baton.as_ref(), &gateway).await?;
         if baton.is_none() {
             session.inherit(StreamState::new(manner, form));
@@ -145,7 +152,7 @@ impl Exchange {
             let why = format_args!("the open transaction reads position {at}, and can't move on to {wanted}");
             return Err(failure::unavailable(why));
         }
-        Ok((exchange, session))
+        Ok((exchange, session, pass))
     }
 
     /// Waits until results that saw `seen` may leave. `committed` says that the request made a commit by then.

@@ -5,6 +5,7 @@
 //! request arrived. A commit of the request's own is such a confirmation.
 
 mod abandoned;
+mod arrival;
 mod body;
 mod cursor;
 mod cut_gateways;
@@ -23,6 +24,7 @@ use tidewell_net::Link;
 use tidewell_sqlite::crash::blamed;
 use tidewell_wire::compute::{ComputeError, Endpoint, Restore, Sql};
 
+pub use self::arrival::Arrival;
 pub use self::desk::Desk;
 use self::parts::Reply;
 use crate::host::Host;
@@ -39,28 +41,29 @@ pub fn place(host: &Host, sql: &Sql) -> Place {
     Place { line, may_start_beside: sql.body.len() < EARLY_BYTES_MAX, group: host.group(&sql.target) }
 }
 
-pub async fn sql(desk: Arc<Desk>, sql: Sql, gateway: Link) -> Reply {
+pub async fn sql(desk: Arc<Desk>, arrival: Arrival, sql: Sql, gateway: Link) -> Reply {
     gateway.executor().note_request(sql.target.database.0 as u64);
     let host = &desk.host;
     desk.cut_gateways.note_request(&host.context.node.fleet(), &gateway);
     if !host.may_wake(&sql.target) {
-        return answer(desk, sql, gateway).await;
+        return answer(desk, arrival, sql, gateway).await;
     }
     // Opening a database takes as long as thirty commits, so it has threads of its own, and no commit queues behind it.
     // Teams take turns there too, since one's first requests may be hundreds of long queries.
     let team = sql.target.placement.as_ref().and_then(|placement| placement.row.team.as_deref());
     let (wakes, group) = (host.context.wakes.executor().clone(), TeamId::of(team));
-    Box::pin(wakes.run_in_group(group, answer(desk, sql, gateway))).await
+    Box::pin(wakes.run_in_group(group, answer(desk, arrival, sql, gateway))).await
 }
 
-async fn answer(desk: Arc<Desk>, sql: Sql, gateway: Link) -> Reply {
+async fn answer(desk: Arc<Desk>, mut arrival: Arrival, sql: Sql, gateway: Link) -> Reply {
+    arrival.note_start();
     let database = sql.target.database;
     let reply = match (body::pay(&desk, &sql).await, sql.endpoint) {
         (Ok(paid), Endpoint::Pipeline) => {
-            paid.over(blamed(database, pipeline::answer(&desk, sql, gateway))).await
+            paid.over(blamed(database, pipeline::answer(&desk, arrival, sql, gateway))).await
         }
         (Ok(paid), Endpoint::Cursor) => {
-            blamed(database, Box::pin(cursor::answer(&desk, sql, gateway, paid))).await
+            blamed(database, Box::pin(cursor::answer(&desk, arrival, sql, gateway, paid))).await
         }
         (Err(refusal), _) => Err(refusal),
     };

@@ -1,8 +1,10 @@
 //! Answers a pipeline.
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tidewell_admission::Denial;
 use tidewell_executor::{enter_line, leave_line};
 use tidewell_hrana::push::{Push, reader_of_mark};
 use tidewell_hrana::{
@@ -13,6 +15,7 @@ use tidewell_streams::{CommitMark, Session};
 use tidewell_wire::compute::{ComputeError, Sql, SqlAnswer};
 use tokio::sync::oneshot;
 
+use super::arrival::{Arrival, turn_away};
 use super::body::parse_pipeline;
 use super::desk::Desk;
 use super::exchange::{Cut, Exchange};
@@ -36,15 +39,16 @@ struct Ran {
     is_script: bool,
 }
 
-async fn run(desk: &Desk, sql: Sql, gateway: Link) -> Result<Box<Ran>, ComputeError> {
+async fn run(desk: &Desk, arrival: Arrival, sql: Sql, gateway: Link) -> Result<Box<Ran>, ComputeError> {
     let request = parse_pipeline(&sql).await?;
     request.validate().map_err(failure::for_request)?;
     send_clues(&desk.host.context, &sql.target, guess::statements(&request.requests));
     leave_line_unless(guess::likely_to_write(guess::statements(&request.requests))).await;
     let form = Form::Pipeline(&request.requests);
     let likely_to_commit = |open| guess::likely_to_commit(open, guess::statements(&request.requests));
-    let (exchange, mut session) =
-        Exchange::begin(desk, &sql, gateway, (request.baton.as_deref(), form), likely_to_commit).await?;
+    let (exchange, mut session, pass) =
+        Exchange::begin(desk, &arrival, &sql, gateway, (request.baton.as_deref(), form), likely_to_commit)
+            .await?;
     if request.baton.is_none()
         && (Push::of(&request.requests).is_some() || reader_of_mark(&request.requests).is_some())
     {
@@ -55,10 +59,13 @@ async fn run(desk: &Desk, sql: Sql, gateway: Link) -> Result<Box<Ran>, ComputeEr
         guess::leaves_nothing(&request.requests)
     };
     enter_line().await;
-    let outcome = tokio::select! {
-        biased;
-        outcome = exchange.permit.over(session.pipeline(&request.requests, exchange.access)) => outcome?,
-        true = is_futile, if request.baton.is_none() => return Err(failure::unavailable("the client has gone")),
+    let outcome = {
+        let work = pin!(exchange.permit.over(session.pipeline(&request.requests, exchange.access)));
+        tokio::select! {
+            biased;
+            outcome = arrival.run(desk, pass, work) => outcome?,
+            true = is_futile, if request.baton.is_none() => return Err(turn_away(desk, Denial::ClientGone)),
+        }
     };
     leave_line().await;
     let results = match outcome {
@@ -80,8 +87,8 @@ async fn run(desk: &Desk, sql: Sql, gateway: Link) -> Result<Box<Ran>, ComputeEr
     }))
 }
 
-pub async fn answer(desk: &Arc<Desk>, sql: Sql, gateway: Link) -> Reply {
-    let mut ran = Box::pin(run(desk, sql, gateway)).await?;
+pub async fn answer(desk: &Arc<Desk>, arrival: Arrival, sql: Sql, gateway: Link) -> Reply {
+    let mut ran = Box::pin(run(desk, arrival, sql, gateway)).await?;
     let position = match ran.exchange.conclude(&mut ran.session).await {
         Ok(position) => position,
         Err(Cut { kept: None, failure }) => return Err(failure),

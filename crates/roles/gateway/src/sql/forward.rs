@@ -80,6 +80,7 @@ impl Gateway {
         // The client has gone, and can't know whether this ran. Its next request may be the start of another try.
         let unheard = scopeguard::guard((), |()| {
             errand.baton().inspect(|baton| self.give_up(query.to, baton));
+            self.metrics.abandoned_requests.inc();
             self.note_if_slow((query.id, started), query.to, Err("abandoned"));
         });
         let outcome = self.deliver(query.to, &errand).await;

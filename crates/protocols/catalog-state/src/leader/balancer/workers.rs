@@ -17,6 +17,7 @@ pub(super) struct Worker {
     /// Rises whenever it dies, returns, restarts or is drained.
     pub changed: u64,
     pub has_room: bool,
+    is_full: bool,
 }
 
 /// The computes, page servers and log nodes that take work.
@@ -35,11 +36,12 @@ impl Workers {
         let bad_links = fleet.links_at_both_ends();
         let nodes = ROLES.into_iter().flat_map(|role| fleet.workers(role)).map(|peer| {
             let info = peer.state.info.clone();
+            let is_full = peer.vitals.pressure >= PRESSURE_HIGH;
             let has_room = is_sound(&peer)
-                && peer.vitals.pressure < PRESSURE_HIGH
+                && !is_full
                 && !bad_links.contains_key(&info.name)
                 && (can_wake || info.role != Role::Compute);
-            (info.name.clone(), Worker { info, changed: peer.changed, has_room })
+            (info.name.clone(), Worker { info, changed: peer.changed, has_room, is_full })
         });
         Self { nodes: nodes.collect(), rings: ROLES.map(|role| (role, fleet.ring(role).clone())).into() }
     }
@@ -54,6 +56,10 @@ impl Workers {
 
     pub(super) fn role(&self, name: &NodeName) -> Option<Role> {
         self.nodes.get(name).map(|worker| worker.info.role)
+    }
+
+    pub(super) fn is_full_compute(&self, name: &NodeName) -> bool {
+        self.nodes.get(name).is_some_and(|worker| worker.is_full && worker.info.role == Role::Compute)
     }
 
     /// The nodes of a role around a compute, in ever wider circles.

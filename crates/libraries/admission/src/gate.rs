@@ -1,0 +1,189 @@
+//! One process's schedule with its clocks, and each database's part in it.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::time::{Duration, Instant};
+
+use nix::time::ClockId;
+use parking_lot::Mutex;
+use tidewell_core::TeamId;
+use tokio::sync::{Notify, oneshot};
+use tokio::time::sleep;
+
+use crate::backlog::{Backlog, Moment, Turns, WAIT_GOAL};
+use crate::schedule::{Schedule, Verdict};
+
+/// The process's CPU clock is a system call that visits every thread.
+const READING_AGE_MAX: Duration = Duration::from_millis(1);
+const EXPIRE_EVERY: Duration = Duration::from_millis(50);
+/// While there is a backlog of short requests, one that is late starts at least this often.
+const LATE_GAP_MAX: Duration = Duration::from_millis(100);
+
+pub struct Gate {
+    state: Mutex<State>,
+    /// As the schedule last said, so that a request to an idle compute takes no lock.
+    is_full: AtomicBool,
+    has_queue: Notify,
+    delay_us: AtomicU64,
+}
+
+struct State {
+    schedule: Schedule<oneshot::Sender<()>>,
+    late: Backlog,
+    now: Moment,
+    cpu: Duration,
+}
+
+pub struct Strain {
+    /// The longest that a newcomer has had ahead of it, since this was last taken.
+    pub delay: Duration,
+    /// The process's, since it started.
+    pub cpu: Duration,
+}
+
+/// One database.
+pub struct Tenant {
+    pub(crate) gate: Arc<Gate>,
+    pub(crate) team: TeamId,
+    pub(crate) seems_short: AtomicBool,
+    has_long_writers: AtomicBool,
+    line: Mutex<(Turns, Backlog)>,
+    hurries: AtomicU32,
+    hurried: Notify,
+}
+
+fn process_cpu() -> Duration {
+    ClockId::CLOCK_PROCESS_CPUTIME_ID.now().expect("processes have a CPU clock").into()
+}
+
+impl State {
+    fn read_clocks(&mut self) -> Moment {
+        let wall = Instant::now();
+        if wall - self.now.wall >= READING_AGE_MAX {
+            let cpu = process_cpu();
+            let worked = cpu.saturating_sub(std::mem::replace(&mut self.cpu, cpu)).min(wall - self.now.wall);
+            self.now = Moment { wall, work: self.now.work + worked };
+        }
+        self.now
+    }
+}
+
+impl Gate {
+    /// It keeps a task on the current runtime for good.
+    pub fn start(threads: usize) -> Arc<Self> {
+        let (now, cpu) = (Moment { wall: Instant::now(), work: Duration::ZERO }, process_cpu());
+        let gate = Arc::new(Self {
+            state: Mutex::new(State { schedule: Schedule::new(threads), late: Backlog::default(), now, cpu }),
+            is_full: false.into(),
+            has_queue: Notify::new(),
+            delay_us: 0.into(),
+        });
+        tokio::spawn(gate.clone().expire_seats());
+        gate
+    }
+
+    async fn expire_seats(self: Arc<Self>) {
+        loop {
+            self.has_queue.notified().await;
+            sleep(EXPIRE_EVERY).await;
+            self.change(|schedule, now| schedule.expire(now.wall));
+        }
+    }
+
+    /// Changes the schedule, and then fills its seats.
+    pub(crate) fn change<T>(
+        &self,
+        change: impl FnOnce(&mut Schedule<oneshot::Sender<()>>, Moment) -> T,
+    ) -> T {
+        let mut state = self.state.lock();
+        let now = state.read_clocks();
+        let outcome = change(&mut state.schedule, now);
+        let seated = Vec::from_iter(std::iter::from_fn(|| state.schedule.seat_next(now.wall)));
+        self.is_full.store(state.schedule.is_full(), Relaxed);
+        let has_queue = state.schedule.has_queue();
+        drop(state);
+        // A member that has given up its wait gives the seat back itself.
+        seated.into_iter().for_each(|ticket| _ = ticket.send(()));
+        if has_queue {
+            self.has_queue.notify_one();
+        }
+        outcome
+    }
+
+    fn note_delay(&self, delay: Duration) {
+        self.delay_us.fetch_max(delay.as_micros() as u64, Relaxed);
+    }
+
+    pub fn take_strain(&self) -> Strain {
+        Strain { delay: Duration::from_micros(self.delay_us.swap(0, Relaxed)), cpu: process_cpu() }
+    }
+}
+
+impl Tenant {
+    pub fn new(gate: Arc<Gate>, team: TeamId) -> Arc<Self> {
+        Arc::new(Self {
+            gate,
+            team,
+            seems_short: false.into(),
+            has_long_writers: false.into(),
+            line: Mutex::default(),
+            hurries: 0.into(),
+            hurried: Notify::new(),
+        })
+    }
+
+    /// For a newcomer that has `waited` for a thread.
+    pub(crate) fn judge(&self, waited: Duration) -> Verdict {
+        let gate = &self.gate;
+        if waited <= WAIT_GOAL && !gate.is_full.load(Relaxed) {
+            return Verdict::Admit;
+        }
+        let mut state = gate.state.lock();
+        let now = state.read_clocks();
+        gate.note_delay(waited.max(state.schedule.wait()));
+        if waited > WAIT_GOAL && state.late.is_excessive(now, waited, LATE_GAP_MAX) {
+            return Verdict::Refuse;
+        }
+        state.schedule.judge(now, self.team, self.seems_short.load(Relaxed))
+    }
+
+    /// Whether to refuse a writer that has so many waiting `ahead` of it.
+    pub(crate) fn has_excessive_line(&self, ahead: u32) -> bool {
+        if !self.has_long_writers.load(Relaxed) {
+            return false;
+        }
+        let (turns, backlog) = &mut *self.line.lock();
+        let wait = turns.usual() * ahead;
+        self.gate.note_delay(wait);
+        let now = self.gate.state.lock().read_clocks();
+        backlog.is_excessive(now, wait, wait)
+    }
+
+    pub(crate) fn note_writer(&self, turn: Duration) {
+        if !turn.is_zero() || self.has_long_writers.load(Relaxed) {
+            let turns = &mut self.line.lock().0;
+            turns.note(turn);
+            self.has_long_writers.store(!turns.are_all_short(), Relaxed);
+        }
+    }
+
+    /// Whether the process has more long statements than it runs at once.
+    pub fn is_crowded(&self) -> bool {
+        self.gate.is_full.load(Relaxed)
+    }
+
+    /// Until the result is dropped, this database's statements need no seats.
+    pub fn hurry(&self) -> impl Sized {
+        self.hurries.fetch_add(1, Relaxed);
+        self.hurried.notify_waiters();
+        scopeguard::guard((), |()| _ = self.hurries.fetch_sub(1, Relaxed))
+    }
+
+    pub(crate) async fn until_hurried(&self) {
+        let hurried = self.hurried.notified();
+        if self.hurries.load(Relaxed) == 0 {
+            hurried.await;
+        }
+    }
+}

@@ -1,0 +1,245 @@
+//! One request's way through the gate.
+//!
+//! Its work runs under a [`Pass`], which the engine and the write lock find in the task. They turn the request away by
+//! noting a [`Denial`] and then waiting for ever. The pass sees that as soon as the poll returns, and drops the work.
+
+#[cfg(test)]
+mod tests;
+
+use std::cell::Cell;
+use std::future::{pending, poll_fn};
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::Poll;
+use std::time::Duration;
+
+use tokio::sync::oneshot;
+
+use crate::gate::Tenant;
+use crate::schedule::{FIRST_QUANTUM, Member, QUANTUM, Verdict};
+
+/// The CPU time that needs no seat, at a request's start and after each of its waits.
+const SHORT: Duration = Duration::from_millis(1);
+
+tokio::task_local! {
+    static PASS: Pass;
+}
+
+/// Why a request was turned away. It has committed nothing, and never will.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Denial {
+    NoCpu,
+    TooManyWriters,
+    ClientGone,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Standing {
+    Newcomer,
+    /// It goes on with something that the compute holds, so it may be what frees the rest.
+    Continues,
+}
+
+pub struct Pass {
+    tenant: Arc<Tenant>,
+    may_turn_away: Cell<bool>,
+    is_on_trial: bool,
+    is_long: Cell<bool>,
+    awaits_lock: Cell<bool>,
+    has_locked: Cell<bool>,
+    /// The work that went by while it was a member of the schedule, since it first had the lock.
+    turn: Cell<Duration>,
+    denial: Cell<Option<Denial>>,
+}
+
+impl Pass {
+    /// For a request that has `waited` for a thread since it arrived.
+    pub fn ask(tenant: &Arc<Tenant>, standing: Standing, waited: Duration) -> Result<Self, Denial> {
+        let is_new = standing == Standing::Newcomer;
+        let verdict = if is_new { tenant.judge(waited) } else { Verdict::Admit };
+        if verdict == Verdict::Refuse {
+            return Err(Denial::NoCpu);
+        }
+        Ok(Self {
+            tenant: tenant.clone(),
+            may_turn_away: is_new.into(),
+            is_on_trial: verdict == Verdict::Try,
+            is_long: false.into(),
+            awaits_lock: false.into(),
+            has_locked: false.into(),
+            turn: Cell::default(),
+            denial: Cell::default(),
+        })
+    }
+
+    /// Runs the request's work. `is_abandoned` is asked when a writer that hasn't begun gets to the front of its line.
+    pub async fn over<T>(
+        self,
+        work: impl Future<Output = T>,
+        is_abandoned: impl Fn() -> bool,
+    ) -> Result<T, Denial> {
+        let mut work = pin!(work);
+        let has_not_begun = |pass: &Self| {
+            pass.awaits_lock.get()
+                && pass.may_turn_away.get()
+                && !pass.is_long.get()
+                && !pass.has_locked.get()
+        };
+        let watched = poll_fn(|context| {
+            if PASS.with(has_not_begun) && is_abandoned() {
+                return Poll::Ready(Err(Denial::ClientGone));
+            }
+            match work.as_mut().poll(context) {
+                Poll::Ready(done) => {
+                    PASS.with(Self::note_end);
+                    Poll::Ready(Ok(done))
+                }
+                Poll::Pending => {
+                    PASS.with(|pass| pass.denial.get()).map_or(Poll::Pending, |it| Poll::Ready(Err(it)))
+                }
+            }
+        });
+        PASS.scope(self, watched).await
+    }
+
+    fn note_end(&self) {
+        self.note_length();
+        if self.has_locked.get() {
+            self.tenant.note_writer(self.turn.get());
+        }
+    }
+
+    fn note_length(&self) {
+        let (seems_short, is_short) = (&self.tenant.seems_short, !self.is_long.get());
+        if seems_short.load(Relaxed) != is_short {
+            seems_short.store(is_short, Relaxed);
+        }
+    }
+
+    /// Gives its database, unless that was the end of its trial.
+    fn go_long(&self) -> Option<Arc<Tenant>> {
+        self.is_long.set(true);
+        self.note_length();
+        if self.is_on_trial && self.may_turn_away.get() {
+            self.tenant.gate.change(|schedule, now| schedule.note_failed_trial(now));
+            self.denial.set(Some(Denial::NoCpu));
+            return None;
+        }
+        Some(self.tenant.clone())
+    }
+}
+
+/// The running request is about to commit, or to send part of its answer. From now on it can't be turned away.
+pub fn keep() {
+    _ = PASS.try_with(|pass| pass.may_turn_away.set(false));
+}
+
+/// Has the running request wait for its database's write lock, behind so many `ahead`.
+pub async fn wait_for_lock<T>(ahead: u32, lock: impl Future<Output = T>) -> T {
+    let is_refused = |pass: &Pass| {
+        let is_refused =
+            pass.may_turn_away.get() && !pass.has_locked.get() && pass.tenant.has_excessive_line(ahead);
+        if is_refused {
+            pass.denial.set(Some(Denial::TooManyWriters));
+        }
+        pass.awaits_lock.set(true);
+        is_refused
+    };
+    if PASS.try_with(is_refused) == Ok(true) {
+        return pending().await;
+    }
+    let lock = lock.await;
+    _ = PASS.try_with(|pass| (pass.awaits_lock.set(false), pass.has_locked.set(true)));
+    lock
+}
+
+/// Paces one fiber. Outside a pass it never waits.
+#[derive(Default)]
+pub struct Runner {
+    /// Since its last wait, or its last seat.
+    used: Duration,
+    membership: Option<Box<Membership>>,
+}
+
+struct Membership {
+    tenant: Arc<Tenant>,
+    member: Member,
+    joined: Duration,
+    has_had_seat: bool,
+    is_queued: bool,
+    /// What it may use of its seat. It is zero for one that has none.
+    quantum: Duration,
+}
+
+impl Runner {
+    /// The fiber now waits for something else than the CPU.
+    pub fn pause(&mut self) {
+        *self = Self::default();
+    }
+
+    /// The fiber has `used` a turn, and wants another. One that `may_queue` waits for a seat.
+    pub async fn go_on(&mut self, used: Duration, may_queue: bool) {
+        self.used += used;
+        let membership = match &mut self.membership {
+            Some(membership) => membership,
+            None if self.used < SHORT => return,
+            none => match PASS.try_with(Pass::go_long) {
+                Ok(Some(tenant)) => none.insert(Membership::new(tenant).into()),
+                Ok(None) => return pending().await,
+                Err(_) => return,
+            },
+        };
+        if !may_queue {
+            membership.stand();
+        } else if self.used >= membership.quantum {
+            self.used = Duration::ZERO;
+            Box::pin(membership.sit()).await;
+        }
+    }
+}
+
+impl Membership {
+    fn new(tenant: Arc<Tenant>) -> Self {
+        let (member, joined) =
+            tenant.gate.change(|schedule, now| (schedule.join(now, tenant.team), now.work));
+        Self { tenant, member, joined, has_had_seat: false, is_queued: false, quantum: Duration::ZERO }
+    }
+
+    fn stand(&mut self) {
+        if !std::mem::take(&mut self.quantum).is_zero() {
+            self.tenant.gate.change(|schedule, _| schedule.unseat(self.member));
+        }
+    }
+
+    async fn sit(&mut self) {
+        let ((ticket, seated), member) = (oneshot::channel(), self.member);
+        self.tenant.gate.change(|schedule, _| {
+            schedule.unseat(member);
+            schedule.queue(member, self.has_had_seat, ticket);
+        });
+        self.is_queued = true;
+        tokio::select! {
+            biased;
+            _ = seated => {}
+            () = self.tenant.until_hurried() => self.tenant.gate.change(|schedule, _| schedule.unqueue(member)),
+        }
+        self.quantum = if self.has_had_seat { QUANTUM } else { FIRST_QUANTUM };
+        (self.has_had_seat, self.is_queued) = (true, false);
+    }
+}
+
+impl Drop for Membership {
+    fn drop(&mut self) {
+        let left = self.tenant.gate.change(|schedule, now| {
+            if self.is_queued {
+                schedule.unqueue(self.member);
+            }
+            schedule.unseat(self.member);
+            schedule.leave(now, self.member);
+            now.work
+        });
+        _ = PASS
+            .try_with(|pass| pass.has_locked.get().then(|| pass.turn.update(|it| it + (left - self.joined))));
+    }
+}

@@ -1,0 +1,68 @@
+use futures::{FutureExt, poll};
+use tidewell_core::TeamId;
+
+use super::*;
+use crate::Gate;
+
+fn tenant() -> Arc<Tenant> {
+    Tenant::new(Gate::start(1), TeamId::of(None))
+}
+
+fn pass(tenant: &Arc<Tenant>, standing: Standing) -> Pass {
+    Pass::ask(tenant, standing, Duration::ZERO).unwrap()
+}
+
+#[tokio::test]
+async fn a_trial_ends_when_it_grows_long_unless_it_has_committed() {
+    let trial = async |used, commits| {
+        let work = async {
+            if commits {
+                keep();
+            }
+            Runner::default().go_on(used, true).await;
+        };
+        Pass { is_on_trial: true, ..pass(&tenant(), Standing::Newcomer) }.over(work, || false).await
+    };
+    assert_eq!(trial(SHORT / 2, false).await, Ok(()));
+    assert_eq!(trial(SHORT, false).await, Err(Denial::NoCpu));
+    assert_eq!(trial(SHORT, true).await, Ok(()));
+}
+
+#[tokio::test]
+async fn only_a_new_writer_that_has_not_begun_is_dropped_with_its_client() {
+    let write = async |standing, locks: u32| {
+        let work = async {
+            for earlier in 1..locks {
+                wait_for_lock(earlier, async {}).await;
+            }
+            wait_for_lock(1, tokio::task::yield_now()).await;
+        };
+        pass(&tenant(), standing).over(work, || true).await
+    };
+    assert_eq!(write(Standing::Newcomer, 1).await, Err(Denial::ClientGone));
+    assert_eq!(write(Standing::Newcomer, 2).await, Ok(()));
+    assert_eq!(write(Standing::Continues, 1).await, Ok(()));
+}
+
+#[tokio::test]
+async fn a_queued_statement_goes_on_when_another_ends_or_its_database_is_hurried() {
+    let tenant = tenant();
+    let statement = || {
+        let work = async {
+            let mut runner = Runner::default();
+            runner.go_on(SHORT, true).await;
+            runner
+        };
+        Box::pin(pass(&tenant, Standing::Newcomer).over(work, || false))
+    };
+    let mut seated = Vec::from_iter((0..4).map(|_| statement().now_or_never().unwrap()));
+    let [mut dropped, mut first, mut second] = [statement(), statement(), statement()];
+    assert!(
+        poll!(&mut dropped).is_pending() && poll!(&mut first).is_pending() && poll!(&mut second).is_pending()
+    );
+    drop((dropped, seated.pop()));
+    seated.push(first.now_or_never().unwrap());
+    assert!(poll!(&mut second).is_pending());
+    let _hurry = tenant.hurry();
+    assert!(second.now_or_never().is_some());
+}
