@@ -110,7 +110,7 @@ fn moves(rng: &mut Rng) -> Vec<Step> {
 
 fn overload(rng: &mut Rng) -> Vec<Step> {
     let mut meanwhile = vec![wait(5000..7000, rng)];
-    for compute in nodes_of(&["compute"]) {
+    for compute in nodes_of(&["compute"]).repeat(2) {
         meanwhile.extend([Step::Harm(Victims::Nodes(vec![compute]), Harm::Restart), wait(500..2500, rng)]);
     }
     vec![Step::Errand { errand: Errand::Overload, seed: rng.u64(..), meanwhile }]

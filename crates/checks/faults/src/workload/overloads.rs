@@ -16,7 +16,7 @@ use crate::{PATIENCE, sleep_ms};
 const CLIENTS: u32 = 128;
 /// It goes on for this long, and until so many writes have been refused.
 const TIME_MIN: Duration = Duration::from_secs(14);
-const REFUSALS_MIN: u32 = 50;
+const REFUSALS_MIN: u32 = 20;
 
 /// About a tenth of a second.
 pub(super) fn costly_query() -> Statement {
