@@ -14,6 +14,7 @@ use crate::streams::AllStreams;
 
 pub struct Commons {
     pub spares: Arc<Spares>,
+    pub threads: usize,
     pub gate: Arc<Gate>,
     /// Only for requests that outlast what their gateway could vouch for.
     pub teams: TeamEpochs,
@@ -29,9 +30,11 @@ impl Commons {
             prefetch_meter: Some(Arc::new(Meter::new(&node.metrics))),
             ..Config::new(&node.args.data_dir)
         };
+        let threads = node.args.thread_count()?;
         Ok(Arc::new(Self {
-            spares: Spares::new(engine.with_threads(node.args.thread_count()?).into()),
-            gate: Gate::start(node.args.thread_count()?.get()),
+            threads: threads.get(),
+            spares: Spares::new(engine.with_threads(threads).into()),
+            gate: Gate::start(threads.get()),
             teams: TeamEpochs::new(node.catalog.clone()),
             streams: AllStreams::new(metrics),
             buffered_bytes: AtomicUsize::new(0),

@@ -22,11 +22,14 @@ pub struct Demand {
     delay: Duration,
     /// The count of refusals, and when it last rose.
     shed: Option<(u64, Instant)>,
+    /// In the last window.
+    busy_cores: f64,
 }
 
 impl Demand {
-    pub fn has_shed_lately(&self, now: Instant) -> bool {
-        self.shed.is_some_and(|(_, at)| now - at < WINDOW)
+    /// One database's writers may be refused while most threads have nothing to do.
+    pub fn is_excessive(&self, now: Instant, threads: f64) -> bool {
+        self.shed.is_some_and(|(_, at)| now - at < WINDOW) && self.busy_cores > threads / 2.0
     }
 
     /// At the end of each window, gives the cores that were asked for in it, and its greatest delay. A refused request
@@ -41,8 +44,8 @@ impl Demand {
         self.last = Some(now);
         let shed = now.shed - last.shed;
         let ran = (now.requests - last.requests).saturating_sub(shed).max(1);
-        let busy_cores = (now.cpu - last.cpu).div_duration_f64(now.at - last.at);
-        Some((busy_cores * (1.0 + shed as f64 / ran as f64), std::mem::take(&mut self.delay)))
+        self.busy_cores = (now.cpu - last.cpu).div_duration_f64(now.at - last.at);
+        Some((self.busy_cores * (1.0 + shed as f64 / ran as f64), std::mem::take(&mut self.delay)))
     }
 }
 
@@ -58,5 +61,6 @@ fn refused_requests_count_as_demand() {
     assert_eq!(note(10, 5, 100, 0, 0), Some((0.5, 0)));
     assert_eq!(note(11, 6, 160, 40, 2), None);
     assert_eq!(note(20, 15, 700, 400, 1), Some((3.0, 2)));
-    assert_eq!([24, 25].map(|at| demand.has_shed_lately(start + Duration::from_secs(at))), [true, false]);
+    let is_excessive = |(at, threads)| demand.is_excessive(start + Duration::from_secs(at), threads);
+    assert_eq!([(24, 1.0), (24, 8.0), (25, 1.0)].map(is_excessive), [true, false, false]);
 }

@@ -278,24 +278,23 @@ impl Host {
         metrics.databases.set(vitals.databases as i64);
         metrics.cache_bytes.set(self.paging.cache.budget().used_bytes() as i64);
         metrics.opened_connections.inner().store(self.commons.spares.opened(), Relaxed);
-        self.measure_demand();
-        // The catalog then wakes databases elsewhere, and hurries to move some away.
-        let pressure =
-            if self.demand.lock().has_shed_lately(Instant::now()) { 1000 } else { vitals.pressure };
+        // The catalog wakes databases away from a full compute, and hurries to move some off it.
+        let pressure = if self.measure_demand() { 1000 } else { vitals.pressure };
         Vitals { ready: !self.ending.is_cancelled(), pressure, ..vitals }
     }
 
-    fn measure_demand(&self) {
-        let Context { metrics, node, .. } = &*self.context;
+    /// Gives whether it is more than the compute can meet.
+    fn measure_demand(&self) -> bool {
+        let Context { metrics, .. } = &*self.context;
         let mut demand = self.demand.lock();
-        let Strain { delay, cpu } = self.commons.gate.take_strain();
+        let (at, Strain { delay, cpu }) = (Instant::now(), self.commons.gate.take_strain());
         let (requests, shed) = (metrics.requests.get(), metrics.shed_requests.get());
-        if let Some((cores, delay)) = demand.note(Reading { at: Instant::now(), cpu, requests, shed }, delay)
-        {
-            let threads = node.args.thread_count().map_or(1, usize::from) as f64;
+        let threads = self.commons.threads as f64;
+        if let Some((cores, delay)) = demand.note(Reading { at, cpu, requests, shed }, delay) {
             metrics.demand_permille.set((1000.0 * cores / threads) as i64);
             metrics.queue_delay_ms.set(delay.as_millis() as i64);
         }
+        demand.is_excessive(at, threads)
     }
 }
 

@@ -41,7 +41,8 @@ pub fn place(host: &Host, sql: &Sql) -> Place {
     Place { line, may_start_beside: sql.body.len() < EARLY_BYTES_MAX, group: host.group(&sql.target) }
 }
 
-pub async fn sql(desk: Arc<Desk>, arrival: Arrival, sql: Sql, gateway: Link) -> Reply {
+pub async fn sql(desk: Arc<Desk>, mut arrival: Arrival, sql: Sql, gateway: Link) -> Reply {
+    arrival.note_start();
     gateway.executor().note_request(sql.target.database.0 as u64);
     let host = &desk.host;
     desk.cut_gateways.note_request(&host.context.node.fleet(), &gateway);
@@ -55,8 +56,7 @@ pub async fn sql(desk: Arc<Desk>, arrival: Arrival, sql: Sql, gateway: Link) -> 
     Box::pin(wakes.run_in_group(group, answer(desk, arrival, sql, gateway))).await
 }
 
-async fn answer(desk: Arc<Desk>, mut arrival: Arrival, sql: Sql, gateway: Link) -> Reply {
-    arrival.note_start();
+async fn answer(desk: Arc<Desk>, arrival: Arrival, sql: Sql, gateway: Link) -> Reply {
     let database = sql.target.database;
     let reply = match (body::pay(&desk, &sql).await, sql.endpoint) {
         (Ok(paid), Endpoint::Pipeline) => {
