@@ -22,6 +22,7 @@ CHART = Path(__file__).parent / "chart"
 NET = f"127.{random.randrange(1, 255)}.{random.randrange(1, 255)}"
 STORE = f"{NET}.250:7100"
 PATIENCE_S = 120
+OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
 def helm(verb, *words, public_url):
@@ -40,7 +41,7 @@ def pods(public_url):
 
 def answers(url):
     try:
-        return urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url, timeout=5).status == 200
+        return OPENER.open(url, timeout=5).status == 200
     except OSError:
         return False
 
@@ -113,6 +114,25 @@ def check(cluster):
             cluster.wait_for(name)
         cluster.run("sql", "shop", f"INSERT INTO t VALUES ({1000 + index})")
     assert "2001" in cluster.run("sql", "shop", "SELECT sum(n) FROM t")
+    check_scaling(cluster)
+
+
+def check_scaling(cluster):
+    """The autoscaler's metric exists, and a compute can be scaled away and come back with an empty disk."""
+    manifests = helm("template", "tw", CHART, "--set", "autoscaler.enabled=true", public_url=cluster.url)
+    by_name = {(it["kind"], it["metadata"]["name"]): it["spec"] for it in yaml.safe_load_all(manifests) if it}
+    scaler = by_name["HorizontalPodAutoscaler", "tw-compute"]
+    assert "replicas" not in by_name[scaler["scaleTargetRef"]["kind"], scaler["scaleTargetRef"]["name"]]
+    name = json.loads(cluster.run("db", "show", "shop", "--json"))["compute"]
+    metrics = OPENER.open(f"http://{cluster.addresses[name]}:9100/metrics", timeout=5).read().decode()
+    assert f"\n{scaler['metrics'][0]['pods']['metric']['name']} " in metrics
+    cluster.processes[name].terminate()
+    assert cluster.processes[name].wait(2 * PATIENCE_S) == 0, name
+    shutil.rmtree(cluster.folder / name)
+    cluster.run("sql", "shop", "INSERT INTO t VALUES (1000)")
+    cluster.start(name)
+    cluster.wait_for(name)
+    assert "3001" in cluster.run("sql", "shop", "SELECT sum(n) FROM t")
 
 
 for tls in "", "certificate":
@@ -126,4 +146,4 @@ finally:
         process.wait()
 # A failure keeps the logs.
 shutil.rmtree(cluster.folder)
-print("The chart's pods start, serve and roll.")
+print("The chart's pods start, serve, roll and scale.")

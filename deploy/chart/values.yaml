@@ -19,6 +19,14 @@ store:
   # For every role, such as --store-keys=web-identity or --store-encryption=kms.
   options: []
 
+# Adds and removes computes, down to roles.compute.replicas. It needs an adapter that serves the pods' metric
+# tidewell_compute_demand_permille through Kubernetes' custom metrics API.
+autoscaler:
+  enabled: false
+  computesMax: 12
+  # The mean demand to aim for. At 1000 a compute's threads are just enough.
+  demandPermille: 600
+
 # drainSeconds bounds how long a stopping pod moves its work away. A gateway serves on for all of that time.
 roles:
   catalog:

@@ -15,7 +15,12 @@ metadata:
   labels: {{ toJson $labels }}
 spec:
   serviceName: {{ $.Release.Name }}-nodes
+  {{- if and (eq $role "compute") $.Values.autoscaler.enabled }}
+  # A compute's disk holds nothing that outlasts it.
+  persistentVolumeClaimRetentionPolicy: { whenScaled: Delete }
+  {{- else }}
   replicas: {{ $values.replicas }}
+  {{- end }}
   # The catalog's members must start together. An update still replaces one pod at a time.
   podManagementPolicy: Parallel
   selector:
