@@ -13,7 +13,7 @@ async fn the_manuals_examples_are_those_that_are_tested() {
         assert!(manual.contains(rest.split_once("// end").unwrap().0), "the manual lacks {file}");
     }
     let outcome = run(driver_js().await, "node first.js", "SELECT group_concat(n) FROM accounts").await;
-    assert_eq!(outcome, ("ok".into(), "-10,10".into()));
+    assert_eq!(outcome, ("ok".into(), "-10.0,10.0".into()));
 }
 
 #[tokio::test]
