@@ -107,9 +107,9 @@ impl Cluster {
         .await;
     }
 
-    /// Starts the stopped cluster with other flags for `tidewell up`.
+    /// Starts the stopped cluster with other flags for `tidewell up`. It never takes the default port, which all share.
     pub async fn start_again_with(&mut self, flags: &[&str]) {
-        self.flags = flags.iter().map(|flag| flag.to_string()).collect();
+        self.flags = ["--port=0"].iter().chain(flags).map(|flag| flag.to_string()).collect();
         self.start_again().await;
     }
 

@@ -115,7 +115,10 @@ async fn a_signing_key_ends_though_the_upgrade_is_not_final() {
     assert_eq!(admin.get("keys?team=red").await["keys"], json!([]));
     assert_eq!(add(&admin).await, Err("CONFLICT".into()));
     let finalize = async || admin.call("POST", "upgrade/finalize", json!({})).await.unwrap_or_default();
-    eventually("the upgrade is final", async || finalize().await["cluster_version"] == 8).await;
+    eventually("the upgrade is final", async || {
+        finalize().await["cluster_version"] == tidewell_wire::version::Version::NEWEST.0
+    })
+    .await;
     assert_eq!(admin.get("keys?team=red").await["keys"], json!([]));
     add(&admin).await.unwrap();
 }
