@@ -103,6 +103,11 @@ groups:
         labels: { severity: page }
         annotations:
           summary: A rebuilt catalog suspends tokens or holds deletion. Read `tidewell rebuild show`, and accept it.
+      - alert: TidewellCertificateExpiring
+        expr: (tidewell_gateway_certificate_expiry_timestamp_seconds > 0) - time() < 7 * 86400
+        labels: { severity: ticket }
+        annotations:
+          summary: "The TLS certificate of {{ $labels.instance }} expires within a week. Renew its files, which it reads again by itself."
 
   - name: tidewell-latency
     rules:

@@ -8,6 +8,7 @@ use tidewell_node::{NodeArgs, is_disk_fault, recover_from};
 use tidewell_sqlite_file::TREE_SHAPE;
 use tokio::signal::unix::{SignalKind, signal};
 
+const LAST_WORDS_S_MAX: u32 = 10;
 /// A storm's worth of connections.
 const FILES_EXPECTED: u64 = 32_000;
 /// The allocator keeps about 5 MB for each thread that has worked on a checkpoint, and a burst would start hundreds.
@@ -50,6 +51,7 @@ pub fn run(role: Role) -> Result<()> {
     // A broken invariant ends the process in every kind of build: a restart is safe, and carrying on may not be.
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
+        prepare_to_end();
         report(panic);
         std::process::abort()
     }));
@@ -59,7 +61,17 @@ pub fn run(role: Role) -> Result<()> {
     if let Role::Page(arguments) = &role {
         fit_allocator(arguments.options.budget_bytes());
     }
-    serve(role, async { _ = signal(SignalKind::terminate()).expect("SIGTERM can be caught").recv().await })
+    let ended = serve(role, async {
+        _ = signal(SignalKind::terminate()).expect("SIGTERM can be caught").recv().await
+    });
+    prepare_to_end();
+    ended
+}
+
+/// The process's last words go straight to its standard error. If nobody reads that, the alarm ends it.
+fn prepare_to_end() {
+    nix::unistd::alarm::set(LAST_WORDS_S_MAX);
+    tidewell_node::flush_log();
 }
 
 /// Runs a role, and catches no signal and no panic. One that can hand its work on does so once `terminated`.

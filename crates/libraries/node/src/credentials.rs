@@ -70,11 +70,7 @@ impl Credentials {
     pub fn store_keys(&self) -> KeyProvider {
         let keys = |of: &Self| {
             let token = of.store_session_token.clone().filter(|token| !token.is_empty());
-            Arc::new(Keys {
-                key_id: of.store_access_key.clone(),
-                secret_key: of.store_secret_key.clone(),
-                token,
-            })
+            Keys::new(of.store_access_key.clone(), of.store_secret_key.clone(), token)
         };
         let (path, last) = (self.loaded_from.clone(), Mutex::new((keys(self), Instant::now())));
         Arc::new(move || {

@@ -31,6 +31,7 @@ impl Format for ClusterLabel {
 /// Ends the process as a command that refuses its options does.
 pub fn refuse(reason: impl Display) -> ! {
     tracing::error!("{reason}");
+    crate::logs::flush_log();
     std::process::exit(2);
 }
 

@@ -20,13 +20,13 @@ use tidewell_wire::fleet::{
 use tidewell_wire::row::Process;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::{Notify, watch};
-use tracing_subscriber::EnvFilter;
 
 use crate::atlas::FleetAtlas;
 use crate::clock::Clock;
 use crate::cpu::CpuMeter;
 use crate::identity::Allegiance;
 use crate::links::Links;
+use crate::logs;
 use crate::metrics::Metrics;
 use crate::store_check::StoreCheck;
 use crate::supervision::Supervision;
@@ -75,10 +75,7 @@ impl Node {
     /// Starts logs and metrics, and claims the data folder. Other nodes don't hear of it yet.
     pub async fn start(mut args: NodeArgs, role: Role) -> anyhow::Result<Arc<Self>> {
         args.store.store_plain_http |= args.plaintext;
-        let filter = EnvFilter::try_from_env("TIDEWELL_LOG").unwrap_or_else(|_| "info,openraft=error".into());
-        let logs = tracing_subscriber::fmt().json().flatten_event(true).with_env_filter(filter);
-        // A log line that can't be written, on a full disk or a closed pipe, must not end the node.
-        logs.log_internal_errors(false).with_writer(std::io::stderr).try_init().ok();
+        logs::start()?;
 
         let credentials = Credentials::load(&args.credentials)?;
         let unusable = || format!("can't use the data folder {}", args.data_dir.display());
@@ -129,6 +126,11 @@ impl Node {
             });
         }
         let metrics = Metrics::default();
+        metrics.register(
+            "dropped_log_lines",
+            "Lines of its log that their reader was too slow for",
+            logs::DROPPED.clone(),
+        );
         tracing::info!(name = %info.name, role = role.as_str(), address = info.address, %disk, "starting");
         let members =
             [args.catalog.clone(), joined::remembered(&args.data_dir).with_context(unusable)?].concat();

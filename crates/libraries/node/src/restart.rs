@@ -19,6 +19,7 @@ const EIO: i32 = 5;
 
 /// The process keeps its id, its arguments and its standard files.
 pub fn start_again() -> anyhow::Result<Infallible> {
+    crate::logs::flush_log();
     // Only the first keeps the process's name, and only the second is left once an upgrade has replaced the file.
     let paths = env::current_exe().into_iter().chain(["/proc/self/exe".into()]);
     let name = env::args_os().next().unwrap_or_default();
@@ -58,6 +59,7 @@ impl Node {
         self.era_ended.notified().await;
         if self.supervision.is_stopping.load(Relaxed) {
             // Its work is gone, and a new process would not know of the signal.
+            crate::logs::flush_log();
             std::process::exit(0);
         }
         tracing::warn!("the catalog is rebuilt, so this node is starting again");

@@ -1,12 +1,14 @@
 //! Temporary keys to the store, from the one provider that `--store-keys` names. No other is ever asked.
 //!
-//! A task renews them long before they expire, so only a process's first request waits for the provider.
+//! A task renews them long before they expire, so only a process's first request waits for the provider. It also
+//! renews them when the store refuses them, as after their sessions have been revoked.
 
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Context as _;
 use futures::FutureExt;
+use futures::future::OptionFuture;
 use reqsign_aws_core::{
     AssumeRoleWithWebIdentityCredentialProvider as WebIdentity, Credential, ECSCredentialProvider,
     IMDSv2CredentialProvider, ProcessCredentialProvider,
@@ -18,11 +20,13 @@ use reqsign_http_send_reqwest::ReqwestHttpSend;
 use tidewell_core::Timestamp;
 use tidewell_store_client::{KeyProvider, Keys};
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::sleep;
 
 const ANSWER_TIME: Duration = Duration::from_secs(5);
 const PROCESS_TIME: Duration = Duration::from_secs(30);
 const PAUSE_MIN: Duration = Duration::from_secs(1);
+/// New keys may be refused too, and the provider has limits of its own.
+const REFUSED_PAUSE_MIN: Duration = Duration::from_secs(5);
 const RETRY_AFTER_MAX: Duration = Duration::from_secs(8);
 const RENEW_AFTER_MAX: Duration = Duration::from_secs(15 * 60);
 
@@ -106,8 +110,8 @@ impl KeySource {
                     session_token: token,
                     expires_in: expiry,
                 }) => {
-                    let keys = Keys { key_id: access_key_id, secret_key: secret_access_key, token };
-                    latest.send_replace(Some(Ok(keys.into())));
+                    let keys = Keys::new(access_key_id, secret_access_key, token);
+                    latest.send_replace(Some(Ok(keys)));
                     retry_after = PAUSE_MIN;
                     let now = UNIX_EPOCH + Duration::from_millis(Timestamp::now().0);
                     let left = expiry.map(|at| at.as_system_time().duration_since(now));
@@ -121,8 +125,15 @@ impl KeySource {
                     retry_after / 2
                 }
             };
-            if timeout(pause.clamp(PAUSE_MIN, RENEW_AFTER_MAX), latest.closed()).await.is_ok() {
-                return;
+            let keys = latest.borrow().clone().and_then(Result::ok);
+            let refusal = async {
+                sleep(REFUSED_PAUSE_MIN).await;
+                OptionFuture::from(keys.as_ref().map(|keys| keys.refused.notified())).await
+            };
+            tokio::select! {
+                () = latest.closed() => return,
+                () = sleep(pause.clamp(PAUSE_MIN, RENEW_AFTER_MAX)) => {}
+                Some(()) = refusal => {}
             }
         }
     }

@@ -147,6 +147,7 @@ impl Node {
             let (node, mut signals) = (self.clone(), signal(SignalKind::terminate())?);
             tokio::spawn(async move {
                 node.drained_after(async { _ = signals.recv().await }).await;
+                crate::logs::flush_log();
                 std::process::exit(0);
             });
         }

@@ -3,7 +3,7 @@
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -167,8 +167,8 @@ pub(crate) trait Body: Send {
         None
     }
 
-    /// What arrived before a failure stays in `bytes`.
-    async fn append_to(self: Box<Self>, bytes: &mut Vec<u8>) -> Attempt<()>;
+    /// What arrived before a failure or a cancellation stays in `bytes`. If they take time, `arrived` counts them.
+    async fn append_to(self: Box<Self>, bytes: &mut Vec<u8>, arrived: &AtomicUsize) -> Attempt<()>;
     /// Throws the bytes away, and keeps the connection if that is worth receiving them.
     async fn discard(self: Box<Self>);
 }

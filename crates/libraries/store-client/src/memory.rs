@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -33,7 +34,7 @@ impl Body for GetResult {
         Some(self.meta.size)
     }
 
-    async fn append_to(self: Box<Self>, bytes: &mut Vec<u8>) -> Attempt<()> {
+    async fn append_to(self: Box<Self>, bytes: &mut Vec<u8>, _: &AtomicUsize) -> Attempt<()> {
         bytes.extend_from_slice(&self.bytes().await?);
         Ok(())
     }

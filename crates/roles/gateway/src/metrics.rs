@@ -12,6 +12,7 @@ const RECENT: Duration = Duration::from_secs(60);
 
 pub struct Metrics {
     pub connections: Gauge,
+    pub certificate_expiry: Gauge,
     pub sql_seconds: Histogram,
     pub abandoned_requests: Counter,
     pub lookups: Counter,
@@ -43,6 +44,7 @@ impl Metrics {
     pub fn new(registry: &metrics::Metrics) -> Self {
         Self {
             connections: registry.gauge("gateway_connections", "Open client connections"),
+            certificate_expiry: registry.gauge("gateway_certificate_expiry_timestamp_seconds", "When its TLS certificate expires, or 0 without one"),
             sql_seconds: registry.seconds("gateway_sql_seconds", "Time until a SQL request's answer starts"),
             abandoned_requests: registry
                 .counter("gateway_abandoned_requests", "SQL requests whose clients left before the answer"),

@@ -166,3 +166,23 @@ async fn a_node_renews_its_keys_and_keeps_the_last_while_the_provider_fails() {
     until_signed_by("=second/").await;
     node.kill().await.unwrap();
 }
+
+/// These keys never expire, so no timer renews them while the test runs.
+#[tokio::test]
+async fn a_node_asks_its_provider_again_once_the_store_refuses_its_keys() {
+    let mut cluster = start(&["--page-servers=1"]).await;
+    let shop = cluster.api().create("shop").await;
+    shop.run("CREATE TABLE t AS SELECT 7 AS x").await;
+    cluster.api().evict("shop").await;
+    let file = std::fs::read(cluster.dir().join("credentials.json")).unwrap();
+    let file: Value = serde_json::from_slice(&file).unwrap();
+    let mock = Mock::start(file["store_access_key"].clone(), "revoked".into()).await;
+    let in_folder = |name| mock.folder.path().join(name);
+    cluster.env.extend([("HOME", in_folder("")), ("AWS_CONFIG_FILE", in_folder("config"))]);
+    cluster.restart_with("page-1", &["--store-keys=process"]).await;
+    eventually("it is refused", async || cluster.log("page-1").contains("it answered 403")).await;
+
+    let keys = json!({"Version": 1, "AccessKeyId": file["store_access_key"], "SecretAccessKey": file["store_secret_key"]});
+    std::fs::write(in_folder("the keys"), keys.to_string()).unwrap();
+    eventually("a cold query answers", async || shop.script("SELECT x FROM t").await.is_ok()).await;
+}

@@ -7,6 +7,7 @@ use std::cell::RefCell;
 use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use async_trait::async_trait;
 use futures::FutureExt;
@@ -34,6 +35,7 @@ thread_local! {
 struct Sink<'a> {
     bytes: Option<&'a mut Vec<u8>>,
     room: usize,
+    arrived: &'a AtomicUsize,
 }
 
 impl Sink<'_> {
@@ -41,6 +43,7 @@ impl Sink<'_> {
         let too_long = || Fault::Failed("its answer is too long".into());
         self.room = self.room.checked_sub(piece.len()).ok_or_else(too_long)?;
         self.bytes.iter_mut().for_each(|bytes| bytes.extend_from_slice(piece));
+        self.arrived.fetch_add(piece.len(), Relaxed);
         Ok(())
     }
 
@@ -56,6 +59,7 @@ impl Sink<'_> {
             }
         };
         self.room -= count;
+        self.arrived.fetch_add(count, Relaxed);
         if count == 0 { Err(io::ErrorKind::UnexpectedEof.into()) } else { Ok(()) }
     }
 }
@@ -97,14 +101,16 @@ impl Body for Answer {
         self.range_of
     }
 
-    async fn append_to(self: Box<Self>, bytes: &mut Vec<u8>) -> Attempt<()> {
+    async fn append_to(self: Box<Self>, bytes: &mut Vec<u8>, arrived: &AtomicUsize) -> Attempt<()> {
         bytes.reserve(self.content_length.filter(|&length| length <= BODY_BYTES_MAX).unwrap_or(0));
-        self.receive(Sink { bytes: Some(bytes), room: BODY_BYTES_MAX }).await
+        self.receive(Sink { bytes: Some(bytes), room: BODY_BYTES_MAX, arrived }).await
     }
 
     async fn discard(self: Box<Self>) {
         if self.content_length.is_some_and(|length| length <= DISCARD_BYTES_MAX) {
-            self.receive(Sink { bytes: None, room: DISCARD_BYTES_MAX }).await.ok();
+            self.receive(Sink { bytes: None, room: DISCARD_BYTES_MAX, arrived: &AtomicUsize::new(0) })
+                .await
+                .ok();
         }
     }
 }

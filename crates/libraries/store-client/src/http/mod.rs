@@ -12,7 +12,7 @@ use std::convert::Infallible;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -21,7 +21,7 @@ use futures::{FutureExt, StreamExt};
 use http_body_util::StreamBody;
 use hyper::body::{Frame, Incoming};
 use tokio::sync::Notify;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use self::pool::Connection;
 pub(crate) use self::pool::Pool;
@@ -29,6 +29,8 @@ use crate::backend::{Attempt, Body, Fault, Payload};
 
 /// An upload shows that it is moving each time that it takes this much.
 const PIECE_BYTES_MAX: usize = 256 << 10;
+/// Shorter than any read takes to be overdue, so that its next copy goes down a connection that is known to work.
+const DOUBT_AFTER: Duration = Duration::from_millis(800);
 
 type Outgoing = http_body_util::Either<
     http_body_util::Empty<Bytes>,
@@ -107,7 +109,17 @@ pub(crate) async fn send(
         }
     };
     let answer = connection.sender.send_request(request.map(|()| body));
-    let silence = async { while timeout(patience, moved.notified()).await.is_ok() {} };
+    let silence = async {
+        loop {
+            let since = Instant::now();
+            if timeout(DOUBT_AFTER, moved.notified()).await.is_err() {
+                pool.doubt(since);
+                if timeout_at(since + patience, moved.notified()).await.is_err() {
+                    return;
+                }
+            }
+        }
+    };
     let (head, body) = tokio::select! {
         biased;
         answer = connection.drive(answer) => answer?.into_parts(),
@@ -126,6 +138,7 @@ pub(crate) async fn send(
         range_of: header("content-range").and_then(|range| range.rsplit_once('/')?.1.parse().ok()),
         is_chunked,
         is_reusable: payload.is_none()
+            && !head.status.is_server_error()
             && head.version == http::Version::HTTP_11
             && header("connection").is_none_or(|it| it.eq_ignore_ascii_case("keep-alive")),
         body,
@@ -141,14 +154,17 @@ impl Answer {
         self.is_chunked || self.content_length.is_some()
     }
 
-    /// Gives the connection back, once the body has been read, or if there is none.
+    /// Gives the connection back, once the body has been read, or if there is none. One that has brought a server's
+    /// error is closed, since it may lead to a failing front end, and the retry would be the next to take it.
     pub fn end(self) {
-        self.pool.keep(self.connection);
+        if self.status < 500 {
+            self.pool.keep(self.connection);
+        }
     }
 
     pub async fn bytes(self) -> Attempt<Vec<u8>> {
         let mut bytes = Vec::new();
-        Box::new(self).append_to(&mut bytes).await?;
+        Box::new(self).append_to(&mut bytes, &AtomicUsize::new(0)).await?;
         Ok(bytes)
     }
 }

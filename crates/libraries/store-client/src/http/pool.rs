@@ -121,6 +121,12 @@ impl Pool {
         }
     }
 
+    /// A request that was sent at `since` has had no answer. Whatever has cut its connection may have cut all that
+    /// haven't worked since then, so the next requests dial anew.
+    pub(super) fn doubt(&self, since: Instant) {
+        self.idle.lock().connections.retain(|(_, used)| *used > since);
+    }
+
     async fn close_idle(pool: Weak<Self>) {
         loop {
             sleep(IDLE_TIME).await;

@@ -120,9 +120,46 @@ async fn a_long_body_comes_whole_however_it_is_split_and_a_broken_one_gives_what
         }
         let (cut, mut bytes) =
             (send(&pool, http::Request::default(), None, PATIENCE).await.unwrap(), Vec::new());
-        assert!(matches!(Box::new(cut).append_to(&mut bytes).await, Err(Fault::Failed(_))));
+        assert!(matches!(
+            Box::new(cut).append_to(&mut bytes, &AtomicUsize::new(0)).await,
+            Err(Fault::Failed(_))
+        ));
         assert!(bytes == body[..body.len() - 7]);
         assert!(matches!(fetch(&pool).await, Err(Fault::Silent)));
     };
     tokio::join!(ask, serve);
+}
+
+const WHOLE: &[u8] = b"HTTP/1.1 200 OK\r\ncontent-length: 2\r\n\r\nok";
+
+async fn accept_and_answer(listener: &TcpListener, text: &[u8]) -> TcpStream {
+    let mut socket = listener.accept().await.unwrap().0;
+    answer(&mut socket, [text], Duration::ZERO).await;
+    socket
+}
+
+#[tokio::test]
+async fn a_connection_that_has_brought_a_servers_error_is_not_used_again() {
+    let (listener, pool) = listen().await;
+    let failure = b"HTTP/1.1 500 Oh\r\ncontent-length: 2\r\n\r\nno";
+    let (_, _bad) = tokio::join!(fetch(&pool), accept_and_answer(&listener, failure));
+    let retry = async { assert_eq!(fetch(&pool).await.unwrap(), b"ok") };
+    tokio::join!(retry, accept_and_answer(&listener, WHOLE));
+}
+
+#[tokio::test]
+async fn one_silent_connection_ends_those_that_have_been_idle_as_long() {
+    let (listener, pool) = listen().await;
+    let both = async { [listener.accept().await.unwrap().0, listener.accept().await.unwrap().0] };
+    let serve = async {
+        let mut sockets = both.await;
+        for socket in &mut sockets {
+            answer(socket, [WHOLE], Duration::ZERO).await;
+        }
+        sockets
+    };
+    let (.., _dropped_on_the_way) = tokio::join!(fetch(&pool), fetch(&pool), serve);
+    assert!(matches!(fetch(&pool).await, Err(Fault::Silent)));
+    let retry = async { assert_eq!(fetch(&pool).await.unwrap(), b"ok") };
+    tokio::join!(retry, accept_and_answer(&listener, WHOLE));
 }

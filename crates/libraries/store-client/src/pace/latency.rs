@@ -18,7 +18,7 @@ const GAIN_MIN: Duration = Duration::from_millis(20);
 /// Answers that usually take longer have stood in a queue, which more copies would only lengthen.
 const QUEUEING: Duration = Duration::from_millis(500);
 const STALLED_MIN: Duration = Duration::from_millis(300);
-const OVERDUE_MIN: Duration = Duration::from_secs(2);
+const OVERDUE_MIN: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Timing {

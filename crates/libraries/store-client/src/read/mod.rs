@@ -2,14 +2,14 @@
 //!
 //! The older copy is never given up for being late, only for long silence. The younger is a hedge, or is sent because
 //! the older is overdue, and is replaced when it is overdue itself. So a slow store is waited for, and a dead connection
-//! is not. A range whose answer breaks off goes on from where it broke.
+//! is not. A range whose answer breaks off, or all but stops, goes on from there on another connection.
 
 #[cfg(test)]
 mod tests;
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::{BoxFuture, FutureExt, OptionFuture, TryFutureExt};
@@ -18,6 +18,9 @@ use tokio::time::{Instant, sleep};
 use crate::backend::{Attempt, Body};
 use crate::pace::{Access, Pace, Tries};
 use crate::{Fetched, Urgency};
+
+/// A body that brings less in the time that makes a request overdue has all but stopped.
+const TRICKLE_BYTES_MAX: usize = 16 << 10;
 
 type Begun = Attempt<Box<dyn Body>>;
 
@@ -32,6 +35,8 @@ struct Read<'a, S> {
     range: Option<Range<u64>>,
     urgency: Urgency,
     tries: Tries<'a>,
+    /// How many of its bodies have been left for being late. Each has twice the time of the one before.
+    late_bodies: u32,
 }
 
 /// Gives fewer bytes than `range` has if the object ends within it.
@@ -41,7 +46,8 @@ pub(crate) async fn read(
     range: Option<Range<u64>>,
     urgency: Urgency,
 ) -> Attempt<Fetched> {
-    let mut read = Read { pace, source, range, urgency, tries: Tries::new(pace, Access::Read) };
+    let mut read =
+        Read { pace, source, range, urgency, tries: Tries::new(pace, Access::Read), late_bodies: 0 };
     let (mut bytes, mut body_time) = (Vec::new(), Duration::ZERO);
     let mut object_length;
     loop {
@@ -49,9 +55,11 @@ pub(crate) async fn read(
         let Some(body) = pace.congestion.watch(read.race()).await? else { continue };
         object_length = body.object_length();
         let (began, before) = (Instant::now(), bytes.len());
-        let outcome = body.append_to(&mut bytes).await;
+        let outcome = read.receive(body, &mut bytes).await;
         body_time += began.elapsed();
-        let Err(fault) = outcome else { break };
+        if let Some(Ok(())) = outcome {
+            break;
+        }
         pace.counters.errors.fetch_add(1, Relaxed);
         match &mut read.range {
             Some(range) if bytes.len() > before => {
@@ -65,7 +73,11 @@ pub(crate) async fn read(
         if read.range.as_ref().is_some_and(Range::is_empty) {
             break;
         }
-        read.tries.failed(fault)?;
+        match outcome {
+            Some(Err(fault)) => read.tries.failed(fault)?,
+            // The budget has allowed this repeat already.
+            _ => read.tries.progressed(),
+        }
         // The race's loser may still be in flight.
         read.urgency = Urgency::Background;
     }
@@ -84,6 +96,33 @@ impl<S: Source> Read<'_, S> {
         Box::pin(async move {
             pace.attempt(Access::Read, request).await.inspect(|_| pace.latencies.note(began.elapsed()))
         })
+    }
+
+    /// Gives nothing if the body is so late that the rest should be asked for again. While the node's other bodies are
+    /// slow too, another connection would be no quicker.
+    async fn receive(&mut self, body: Box<dyn Body>, bytes: &mut Vec<u8>) -> Option<Attempt<()>> {
+        let arrived = AtomicUsize::new(0);
+        let trickle = async {
+            let time = self.pace.latencies.timing().overdue * (1 << self.late_bodies);
+            while time < self.tries.patience() {
+                arrived.store(0, Relaxed);
+                sleep(time).await;
+                if arrived.load(Relaxed) < TRICKLE_BYTES_MAX
+                    && !self.pace.is_strained()
+                    && self.tries.may_repeat()
+                {
+                    return;
+                }
+            }
+            std::future::pending().await
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = body.append_to(bytes, &arrived) => Some(outcome),
+            () = trickle => None,
+        };
+        self.late_bodies += u32::from(outcome.is_none());
+        outcome
     }
 
     fn hedge_delay(&self) -> Option<Duration> {

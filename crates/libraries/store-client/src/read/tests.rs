@@ -27,7 +27,7 @@ struct Answer {
 
 #[async_trait]
 impl Body for Answer {
-    async fn append_to(self: Box<Self>, bytes: &mut Vec<u8>) -> Attempt<()> {
+    async fn append_to(self: Box<Self>, bytes: &mut Vec<u8>, _: &AtomicUsize) -> Attempt<()> {
         if !self.takes.is_zero() {
             sleep(self.takes).await;
         }
@@ -50,12 +50,20 @@ struct Store {
     script: Mutex<(Script, StdRng)>,
     breaks_after: u64,
     body_time: Duration,
+    /// So many of the first bodies never arrive.
+    stuck_bodies: AtomicU64,
 }
 
 impl Store {
     fn new(script: impl FnMut(&mut StdRng) -> (Duration, Option<Fault>) + Send + 'static) -> Self {
         let script = Mutex::new((Box::new(script) as Script, StdRng::seed_from_u64(1)));
-        Self { pace: Arc::default(), script, breaks_after: LENGTH, body_time: Duration::ZERO }
+        Self {
+            pace: Arc::default(),
+            script,
+            breaks_after: LENGTH,
+            body_time: Duration::ZERO,
+            stuck_bodies: 0.into(),
+        }
     }
 
     fn change(&self, script: impl FnMut(&mut StdRng) -> (Duration, Option<Fault>) + Send + 'static) {
@@ -77,8 +85,9 @@ impl Store {
                 },
                 copies.clone(),
             );
-            let answer =
-                Answer { range: range.unwrap(), breaks_after: self.breaks_after, takes: self.body_time };
+            let is_stuck = self.stuck_bodies.fetch_update(Relaxed, Relaxed, |it| it.checked_sub(1)).is_ok();
+            let takes = if is_stuck { ms(100_000) } else { self.body_time };
+            let answer = Answer { range: range.unwrap(), breaks_after: self.breaks_after, takes };
             let request = async move {
                 let _copy = copies.try_acquire().expect("at most two copies are in flight");
                 tokio::time::timeout(patience, sleep(latency)).await.or(Err(Fault::Silent))?;
@@ -163,7 +172,7 @@ async fn dead_connections_cost_seconds_and_a_silent_store_ends_the_read() {
     for (urgency, dead) in [(Urgency::Background, 1), (Urgency::Awaited, 2)] {
         let mut latencies = std::iter::repeat_n(never, dead);
         let store = Store::new(move |_| (latencies.next().unwrap_or(ms(30)), None));
-        assert_eq!(store.read(urgency).await.unwrap(), ms(2030));
+        assert_eq!(store.read(urgency).await.unwrap(), ms(1030));
     }
     let (store, began) = (Store::new(move |_| (never, None)), Instant::now());
     assert!(matches!(store.read(Urgency::Awaited).await, Err(Fault::Silent)));
@@ -176,6 +185,16 @@ async fn an_answer_that_keeps_breaking_goes_on_from_where_it_broke() {
     assert_eq!(store.series(1, Urgency::Background).await.0, 20.0);
     let store = Store { breaks_after: 0, ..store };
     assert!(matches!(store.read(Urgency::Awaited).await, Err(Fault::Failed(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stuck_body_is_fetched_again_and_a_store_whose_bodies_are_all_slow_is_waited_for() {
+    let store = Store { stuck_bodies: 1.into(), ..Store::new(|_| (ms(30), None)) };
+    assert_eq!(store.series(1, Urgency::Background).await, (2.0, vec![ms(1060)]));
+    let store = Store { body_time: ms(5000), ..store };
+    assert_eq!(store.series(1, Urgency::Background).await.0, 4.0);
+    store.series(10, Urgency::Awaited).await;
+    assert_eq!(store.series(10, Urgency::Background).await, (1.0, vec![ms(5030); 10]));
 }
 
 #[tokio::test(start_paused = true)]

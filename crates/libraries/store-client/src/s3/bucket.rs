@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, ok};
-pub use object_store::aws::AwsCredential as Keys;
+use tokio::sync::Notify;
 
 pub struct Bucket<'a> {
     /// One endpoint, or several stand-in stores that share the databases out.
@@ -44,11 +44,25 @@ impl Encryption {
     }
 }
 
+pub struct Keys {
+    pub key_id: String,
+    pub secret_key: String,
+    pub token: Option<String>,
+    /// Notified when the store has refused a request that they signed, so that their provider can be asked for others.
+    pub refused: Notify,
+}
+
+impl Keys {
+    pub fn new(key_id: String, secret_key: String, token: Option<String>) -> Arc<Self> {
+        Arc::new(Self { key_id, secret_key, token, refused: Notify::new() })
+    }
+}
+
 /// Asked for each signature, so temporary keys can be replaced at any time. It may wait only for its first keys. An
 /// error says why it has none.
 pub type KeyProvider = Arc<dyn Fn() -> BoxFuture<'static, Result<Arc<Keys>, String>> + Send + Sync>;
 
 pub fn fixed_keys(access_key: &str, secret_key: &str) -> KeyProvider {
-    let keys = Arc::new(Keys { key_id: access_key.into(), secret_key: secret_key.into(), token: None });
+    let keys = Keys::new(access_key.into(), secret_key.into(), None);
     Arc::new(move || ok(keys.clone()).boxed())
 }

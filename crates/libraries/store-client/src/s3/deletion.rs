@@ -19,6 +19,7 @@ use crate::client::DELETE_KEYS_MAX;
 
 /// Versioning can be turned on at any time.
 const TRY_EVERY: Duration = Duration::from_secs(60);
+const KEYS_REST: Duration = Duration::from_millis(1100);
 
 #[derive(Default)]
 pub(super) struct Versioning {
@@ -137,7 +138,12 @@ impl S3 {
         if !self.is_versioned() {
             let key = format!("{prefix}trial");
             self.put(&key, &Payload::new(Vec::new()), patience).await?;
-            self.delete_objects(&[latest(&key)], patience).await?;
+            // Some stores take one change a second to each key. A retry of both steps would never get past that.
+            if let Err(fault) = self.delete_objects(&[latest(&key)], patience).await {
+                let Fault::Throttled = fault else { return Err(fault) };
+                tokio::time::sleep(KEYS_REST).await;
+                self.delete_objects(&[latest(&key)], patience).await?;
+            }
         }
         Ok(self.is_versioned())
     }

@@ -15,6 +15,8 @@ mod xml;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -130,7 +132,11 @@ impl S3 {
         id.map_or(0, |id| checksum(id.as_bytes()) as usize % self.endpoints.len())
     }
 
-    async fn signed(&self, endpoint: &Endpoint, request: &Request<'_>) -> Attempt<::http::Request<()>> {
+    async fn signed(
+        &self,
+        endpoint: &Endpoint,
+        request: &Request<'_>,
+    ) -> Attempt<(::http::Request<()>, Arc<Keys>)> {
         let Request { method, key, query, header, payload, .. } = *request;
         let slash = if key.is_empty() || endpoint.url.ends_with('/') { "" } else { "/" };
         let mut url = format!("{}{slash}{}", endpoint.url, encode(key, IN_PATH));
@@ -165,7 +171,7 @@ impl S3 {
         };
         signature::sign(&mut request, body, &keys, &self.region).map_err(unsendable)?;
         *request.uri_mut() = request.uri().path_and_query().cloned().map(Into::into).unwrap_or_default();
-        Ok(request)
+        Ok((request, keys))
     }
 
     /// Gives an answer whose status says success.
@@ -176,7 +182,7 @@ impl S3 {
         if !is_read {
             self.guard.pass().await?;
         }
-        let signed = self.signed(endpoint, &request).await?;
+        let (signed, keys) = self.signed(endpoint, &request).await?;
         let answer = http::send(&endpoint.pool, signed, payload, patience).await?;
         let status = answer.status;
         if status < 300 {
@@ -186,6 +192,10 @@ impl S3 {
             Some(Document::Error(error)) => error,
             _ => xml::Error::default(),
         };
+        // S3 gives 400 for a token that has expired, and 403 for all else that is wrong with keys.
+        if matches!(status, 401 | 403) || error.code.contains("Token") {
+            keys.refused.notify_one();
+        }
         match error.fault(status) {
             // A missing object means damage, and this doesn't.
             Fault::Missing
@@ -255,7 +265,7 @@ struct Nothing;
 
 #[async_trait]
 impl Body for Nothing {
-    async fn append_to(self: Box<Self>, _: &mut Vec<u8>) -> Attempt<()> {
+    async fn append_to(self: Box<Self>, _: &mut Vec<u8>, _: &AtomicUsize) -> Attempt<()> {
         Ok(())
     }
 
@@ -393,8 +403,6 @@ impl Backend for S3 {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use parking_lot::Mutex;
     use tokio::io::AsyncReadExt;
     use tokio::time::{Instant, pause};
@@ -403,7 +411,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn new_keys_are_signed_with_their_token() {
-        let keys = |id: &str, token| Arc::new(Keys { key_id: id.into(), secret_key: "s".into(), token });
+        let keys = |id: &str, token| Keys::new(id.into(), "s".into(), token);
         let present = Arc::new(Mutex::new(keys("old", None)));
         let (urls, read) = (&["https://s3.example".into()], present.clone());
         let bucket = Bucket {
@@ -417,7 +425,7 @@ mod tests {
         let s3 = S3::new(&bucket, Guard::lifted()).unwrap();
         let sign = async || {
             let request = Request { method: "GET", key: "k", ..Request::default() };
-            let signed = s3.signed(&s3.endpoints[0], &request).await.unwrap();
+            let signed = s3.signed(&s3.endpoints[0], &request).await.unwrap().0;
             signed.headers()["authorization"].to_str().unwrap().to_owned()
         };
         assert!(sign().await.contains("=old/"));

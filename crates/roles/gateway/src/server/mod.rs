@@ -1,5 +1,6 @@
 //! Accepts connections, sorts their requests, and lets them finish when the process is told to stop.
 
+mod certificate;
 mod direct;
 mod origins;
 mod places;
@@ -13,7 +14,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use anyhow::Context;
 use axum::body::{Body, HttpBody};
 use axum::http::{HeaderValue, Method, Request, StatusCode, Version, header};
 use axum::response::{IntoResponse, Response};
@@ -23,8 +23,6 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use nix::sys::resource::{Resource, getrlimit};
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tidewell_wire::baton::SERVING_NOTICE;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
@@ -42,7 +40,7 @@ use crate::body::Lingering;
 use crate::failure::Failure;
 use crate::gateway::Gateway;
 use crate::routing::Meant;
-use crate::{Options, api, sql};
+use crate::{api, sql};
 
 /// Longer than any client's pool keeps a connection, so that a request never races with a close.
 const IDLE_TIME_MAX: Duration = Duration::from_secs(600);
@@ -69,7 +67,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send + 'static> Duplex for S {}
 
 impl Server {
     pub fn bind(gateway: Arc<Gateway>) -> anyhow::Result<Self> {
-        let tls = tls_acceptor(&gateway.options)?;
+        let files = gateway.options.tls_cert.clone().zip(gateway.options.tls_key.clone());
+        let expiry = gateway.metrics.certificate_expiry.clone();
+        let tls = files.map(|(chain, key)| certificate::Files { chain, key }.acceptor(expiry)).transpose()?;
         let management = TowerToHyperService::new(api::router(gateway.clone())?);
         // The gateway's own links and files need descriptors too.
         let files_max = getrlimit(Resource::RLIMIT_NOFILE)?.0;
@@ -221,21 +221,4 @@ fn preflight(request: &Request<Incoming>) -> Response {
         (header::ACCESS_CONTROL_MAX_AGE, HeaderValue::from_static("86400")),
     ];
     (StatusCode::OK, headers).into_response()
-}
-
-fn tls_acceptor(options: &Options) -> anyhow::Result<Option<TlsAcceptor>> {
-    let (Some(cert), Some(key)) = (&options.tls_cert, &options.tls_key) else { return Ok(None) };
-    let chain = CertificateDer::pem_file_iter(cert)
-        .and_then(Iterator::collect)
-        .with_context(|| format!("can't read certificates from {}", cert.display()))?;
-    let key = PrivateKeyDer::from_pem_file(key)
-        .with_context(|| format!("can't read a private key from {}", key.display()))?;
-    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-    let mut config = rustls::ServerConfig::builder_with_provider(provider)
-        .with_safe_default_protocol_versions()?
-        .with_no_client_auth()
-        .with_single_cert(chain, key)
-        .context("can't use the TLS certificate with that key")?;
-    config.alpn_protocols = vec![b"http/1.1".to_vec()];
-    Ok(Some(Arc::new(config).into()))
 }

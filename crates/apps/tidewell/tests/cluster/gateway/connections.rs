@@ -29,7 +29,7 @@ async fn a_page_of_any_origin_can_call_and_read_failures() {
 }
 
 #[tokio::test]
-async fn it_serves_tls_with_a_given_certificate() {
+async fn it_serves_tls_with_a_given_certificate_and_follows_its_renewal() {
     let cluster = start(&["--gateways", "2"]).await;
     let (api, node) = (cluster.api(), cluster.node("gateway-2"));
     api.create("shop").await;
@@ -56,6 +56,18 @@ async fn it_serves_tls_with_a_given_certificate() {
     eventually("it answers", async || query("https").await.is_ok()).await;
     assert!(query("https").await.unwrap().text().await.unwrap().contains(r#""42""#));
     assert_eq!(query("http").await.unwrap_err().status, 0);
+
+    let mut parameters = rcgen::CertificateParams::new(["127.0.0.1".to_owned()]).unwrap();
+    parameters.not_after = rcgen::date_time_ymd(2100, 1, 1);
+    let new_key = rcgen::KeyPair::generate().unwrap();
+    let renewed = parameters.self_signed(&new_key).unwrap();
+    std::fs::write(&cert, renewed.pem()).unwrap();
+    std::fs::write(&key, new_key.serialize_pem()).unwrap();
+    let expiry = async || cluster.metric(&node.name, "tidewell_gateway_certificate_expiry").await;
+    eventually("it has read the files", async || expiry().await == Some(4_102_444_800.0)).await;
+    let trusted = [reqwest::Certificate::from_der(renewed.der()).unwrap()];
+    let client = reqwest::Client::builder().no_proxy().tls_certs_only(trusted).build().unwrap();
+    client.get(format!("https://{}/", node.address)).send().await.unwrap();
 }
 
 #[tokio::test]
