@@ -131,6 +131,7 @@ pub(crate) trait Backend: Send + Sync {
     async fn get(&self, key: &str, range: Option<Range<u64>>, patience: Duration) -> Attempt<Box<dyn Body>>;
     async fn length(&self, key: &str, patience: Duration) -> Attempt<u64>;
     async fn put(&self, key: &str, payload: &Payload, patience: Duration) -> Attempt<()>;
+    async fn put_if_absent(&self, key: &str, payload: &Payload, patience: Duration) -> Attempt<()>;
     async fn create_multipart(&self, key: &str, patience: Duration) -> Attempt<String>;
     async fn put_part(
         &self,

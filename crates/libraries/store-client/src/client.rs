@@ -177,6 +177,20 @@ impl Client {
         .await
     }
 
+    /// Offers an object under `If-None-Match: *`, and gives the one that the key has afterwards.
+    ///
+    /// Some stores refuse that condition and write nothing, and others ignore it. So no caller's safety may rest on this alone.
+    pub async fn put_if_absent(&self, key: &str, bytes: Bytes) -> Result<Option<Bytes>> {
+        self.upload("PutObject", key, vec![bytes], |payload, patience| async move {
+            self.backend.put_if_absent(key, &payload, patience).await
+        })
+        .await?;
+        match self.get(key, Urgency::Background).await {
+            Err(Error::Missing) => Ok(None),
+            found => found.map(Some),
+        }
+    }
+
     async fn upload<T, F: Future<Output = Attempt<T>>>(
         &self,
         name: &str,

@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::multipart::{MultipartStore, PartId};
 use object_store::path::Path;
-use object_store::{GetOptions, GetResult, ObjectStore, ObjectStoreExt, PutPayload};
+use object_store::{GetOptions, GetResult, ObjectStore, ObjectStoreExt, PutMode, PutPayload};
 
 use crate::backend::{Attempt, Backend, Body, Cursor, Fault, Page, Part, Payload};
 
@@ -59,6 +59,13 @@ impl<S: ObjectStore + MultipartStore> Backend for Memory<S> {
 
     async fn put(&self, key: &str, payload: &Payload, _: Duration) -> Attempt<()> {
         Ok(self.0.put(&key.into(), bytes(payload)).await.map(drop)?)
+    }
+
+    async fn put_if_absent(&self, key: &str, payload: &Payload, _: Duration) -> Attempt<()> {
+        match self.0.put_opts(&key.into(), bytes(payload), PutMode::Create.into()).await {
+            Ok(_) | Err(object_store::Error::AlreadyExists { .. }) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
     }
 
     async fn create_multipart(&self, key: &str, _: Duration) -> Attempt<String> {

@@ -300,6 +300,18 @@ impl Backend for S3 {
         tokio::join!(self.put_with_md5(key, payload, patience), self.try_crc_if_due(payload)).0
     }
 
+    async fn put_if_absent(&self, key: &str, payload: &Payload, patience: Duration) -> Attempt<()> {
+        let (header, payload) = (Some(("if-none-match", "*")), Some(payload));
+        match self
+            .write(Request { method: "PUT", key, header, payload, ..Request::default() }, patience)
+            .await
+        {
+            // 412 for a key that exists, 409 for a race, and 501 or 400 from a store that has no such condition.
+            Ok(_) | Err(Fault::Refused(_)) => Ok(()),
+            Err(fault) => Err(fault),
+        }
+    }
+
     async fn create_multipart(&self, key: &str, patience: Duration) -> Attempt<String> {
         let request = Request { method: "POST", key, query: &[("uploads", "")], ..Request::default() };
         match self.document(request, patience).await? {

@@ -2,8 +2,10 @@
 //!
 //! `store` checks that a member's store is the cluster's. `callers` answers nodes' greetings, and keeps a rebuild off
 //! the store of a cluster that may be alive. `moved` keeps copies of its disks off its nodes and its bucket.
+//! `claim` keeps two new clusters off one bucket.
 
 mod callers;
+mod claim;
 mod moved;
 mod store;
 

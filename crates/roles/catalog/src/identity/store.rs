@@ -23,6 +23,7 @@ use tidewell_wire::rebuild::{CheckProbe, NameStore};
 use tokio::sync::SetOnce;
 use tokio::time::{sleep, timeout};
 
+use super::claim;
 use crate::Options;
 use crate::backup::reach::has_taken;
 use crate::backup::{insist, marker};
@@ -202,6 +203,14 @@ pub async fn may_found(gate: &Gate, options: &Options) -> u64 {
         )),
         (false, false) => {
             require(gate, || gate.store.check_calls(CHECK_FOLDER)).await;
+            if !claim::claim(&gate.store, gate.node.info.disk).await {
+                refuse(format_args!(
+                    "another new cluster has claimed {}. Give each cluster a bucket of its own. If that cluster's \
+                     folders are gone for good and it has never served, delete the objects under {}",
+                    gate.node.args.store,
+                    claim::FOLDER
+                ));
+            }
             0
         }
         (true, true) => history::draw(&gate.store).await,

@@ -8,7 +8,7 @@ use tokio::time::sleep;
 
 use super::fail_writes;
 use crate::catalog::{A_WHILE, command_of, members};
-use crate::identity::{COPY, copy_bucket, spawn, with_a_row};
+use crate::identity::{COPY, copy_bucket, is_refused, spawn, with_a_row};
 use crate::rebuilds::{kill_all, restart_all, until_it_serves};
 use crate::start;
 
@@ -59,6 +59,20 @@ async fn without_an_id() -> Cluster {
 #[tokio::test]
 async fn a_first_start_that_was_cut_short_before_its_marker_starts_again() {
     let mut cluster = without_an_id().await;
+    restart_all(&mut cluster, "catalog").await;
+    until_it_serves(&cluster.api()).await;
+}
+
+#[tokio::test]
+async fn a_second_new_cluster_is_refused_before_the_first_has_its_marker() {
+    let (mut cluster, dir) = (without_an_id().await, tempfile::TempDir::new().unwrap());
+    let mut second = cluster.command(&["up", "--port=0", "--no-restart", "--store-bucket=tidewell"]);
+    second
+        .args(["--store-url", &cluster.manifest().store_url, "--dir"])
+        .arg(dir.path())
+        .stdout(Stdio::null());
+    std::fs::copy(cluster.dir().join("credentials.json"), dir.path().join("credentials.json")).unwrap();
+    is_refused(second, "another new cluster has claimed").await;
     restart_all(&mut cluster, "catalog").await;
     until_it_serves(&cluster.api()).await;
 }
