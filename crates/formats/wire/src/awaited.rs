@@ -2,12 +2,13 @@
 //!
 //! A commit may lie on one silent disk and one that has gone back, and the members that answer then look as if it had
 //! never been made. So whoever can't trust a quorum hears all three. Giving one up counts it as the segment's one bad
-//! disk, which is allowed only while the other two seem sound.
+//! disk, which is allowed only while the other two seem sound. An anchor has every commit, so beside one that seems sound,
+//! both of the others may be given up: they are its segment's one bad zone.
 
 use serde::{Deserialize, Serialize};
 use tidewell_core::NodeName;
 
-use crate::row::{Member, Segment};
+use crate::row::{Member, Row};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Presence {
@@ -28,9 +29,16 @@ pub struct Awaited {
 }
 
 impl Awaited {
-    pub fn of_members(segment: &Segment, presence: impl Fn(&Member) -> Presence) -> Option<Self> {
-        let members = segment.members.each_ref().map(|member| (&member.node, presence(member)));
-        Self::among(members, members.iter().filter(|(_, it)| *it == Presence::Sound).count() >= 2)
+    /// For the row's open segment. An anchor counts only where `may_go_by_anchor`, as it does from the cluster's version 9.
+    pub fn of_members(
+        row: &Row,
+        may_go_by_anchor: bool,
+        presence: impl Fn(&Member) -> Presence,
+    ) -> Option<Self> {
+        let members = row.open_segment()?.members.each_ref().map(|member| (&member.node, presence(member)));
+        let can_give_up = members.iter().filter(|(_, it)| *it == Presence::Sound).count() >= 2
+            || may_go_by_anchor && row.anchors().any(|anchor| presence(anchor) == Presence::Sound);
+        Self::among(members, can_give_up)
     }
 
     /// For a segment whose members aren't known.

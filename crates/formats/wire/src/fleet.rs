@@ -234,6 +234,10 @@ pub struct ListNodes;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadNode(pub NodeName);
 
+/// Asks whether every commit that the log holds, or will take, is in two zones.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DoZonesBind;
+
 /// Asks whether a log node is in an open segment whose take-over may be unable to do without it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct IsLogNeeded(pub NodeName);
@@ -340,4 +344,5 @@ crate::calls! {
     0x0182: ListNodes => Answer<Vec<NodeReport>>;
     0x0172: ReadNode => Answer<Option<NodeReport>>;
     0x017b: IsLogNeeded => Answer<bool>;
+    0x017d: DoZonesBind => Answer<bool>;
 }

@@ -80,6 +80,8 @@ stored::extras! {
     37 => change: u64,
     /// The take-over of this open segment may do without this member, which is silent and has been given up.
     40 => given_up: Option<(SegmentId, NodeName)>,
+    /// The same for a second member, beside an anchor.
+    117 => also_given_up: Option<(SegmentId, NodeName)>,
     /// The database that it was branched from, and where.
     42 => parent: Option<(DatabaseId, Position)>,
     /// When it goes to the trash.

@@ -52,6 +52,7 @@
 //! | `W` database, team or all | the first of its hours that the store has |
 //! | `N` node | [`crate::NodeRecord`] |
 //! | `P` node | nothing: that log node went down while it [may have had commits](crate::read::has_left) |
+//! | `Vz` | how far [zones](crate::zones) bind |
 //! | `L` disk | the latest stamp of a log disk |
 //! | `V` | how many times a node's record has changed |
 //! | `B` | [`crate::Backup`] |
@@ -85,6 +86,7 @@ pub const MOVING_USAGE: &[u8] = b"U";
 pub const MIGRATING: &[u8] = b"j\xff";
 pub const NODES: &[u8] = b"N";
 pub const NODE_CHANGES: &[u8] = b"V";
+pub const ZONES: &[u8] = b"Vz";
 pub const BACKUP: &[u8] = b"B";
 pub const FENCE: &[u8] = b"F";
 pub const TRASH_FROM: &[u8] = b"S";

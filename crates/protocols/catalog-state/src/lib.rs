@@ -43,6 +43,7 @@ pub mod stops;
 mod table;
 mod trash;
 mod version;
+pub mod zones;
 
 pub use ahead::likely_keys;
 pub use audit::{AUDIT_QUEUE_LENGTH, archive};

@@ -61,6 +61,11 @@ pub fn has_left(table: &impl Table, node: &NodeState) -> bool {
     node.draining && !node.alive && table.get(&keys::undrained(&node.info.name)).is_none()
 }
 
+/// How many times a node's record has changed. Each fence raises it too.
+pub(crate) fn changes(table: &impl Table) -> u64 {
+    load(table, keys::NODE_CHANGES).map_or(0, |Changes(count)| count)
+}
+
 impl<T: TableMut> Machine<'_, T> {
     pub fn record_leaving(&mut self, info: NodeInfo) {
         let undrained = keys::undrained(&info.name);
@@ -115,7 +120,7 @@ impl<T: TableMut> Machine<'_, T> {
     }
 
     fn next_change(&self) -> u64 {
-        load(self.table, keys::NODE_CHANGES).map_or(0, |Changes(count)| count) + 1
+        changes(self.table) + 1
     }
 
     pub fn edit_node(&mut self, name: &NodeName, change: impl FnOnce(&mut NodeRecord)) -> Verdict {
@@ -127,12 +132,16 @@ impl<T: TableMut> Machine<'_, T> {
 
     fn save_node(&mut self, mut record: NodeRecord) {
         let key = keys::node(&record.state.info.name);
-        if load(self.table, &key).as_ref() == Some(&record) {
+        let before: Option<NodeRecord> = load(self.table, &key);
+        if before.as_ref() == Some(&record) {
             return;
         }
         record.changed = self.next_change();
         self.table.put(keys::NODE_CHANGES, &Changes(record.changed).encode());
         self.table.put(&key, &record.encode());
+        if let Some(before) = before {
+            crate::zones::heed(self.table, &before.state, &record.state);
+        }
         self.node = Some(record);
     }
 }

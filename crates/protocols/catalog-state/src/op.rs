@@ -105,6 +105,14 @@ pub enum Op {
     Left(NodeInfo),
     /// It may already be this late, so a deletion's time in the trash counts from no sooner.
     TrashFrom(Timestamp),
+    /// As `GiveUp`, for both of the members beside an anchor.
+    GiveUpTwo {
+        database: DatabaseId,
+        segment: SegmentId,
+        nodes: [NodeName; 2],
+    },
+    /// Takes the next step towards the promise of two zones.
+    Zones(crate::zones::Step),
 }
 
 impl From<Command> for Op {
@@ -180,11 +188,11 @@ impl<'a, T: TableMut> Machine<'a, T> {
             Op::Fenced(fenced) => self.fence(fenced, Vec::new()),
             Op::FencedInPart(fenced, unsettled) => self.fence(fenced, unsettled),
             Op::Settle(database, ruling) => self.settle_segments(database, *ruling),
-            Op::GiveUp { database, segment, node } => self.edit(database, |_, entry| {
-                require(entry.row.open_segment().is_some_and(|open| open.id == segment))?;
-                entry.row.extras.given_up = Some((segment, node));
-                Ok(())
-            }),
+            Op::GiveUp { database, segment, node } => self.give_up(database, segment, node, None),
+            Op::GiveUpTwo { database, segment, nodes: [one, other] } => {
+                self.give_up(database, segment, one, Some(other))
+            }
+            Op::Zones(step) => crate::zones::take(self.table, step),
             Op::Copied { database, segment, holder } => {
                 self.edit(database, |_, entry| entry.add_copy(segment, holder))
             }

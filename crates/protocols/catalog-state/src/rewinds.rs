@@ -85,6 +85,7 @@ impl Entry {
         let row = &mut self.row;
         row.extras.forsaken.take_if(|segment| Some(*segment) != open);
         row.extras.given_up.take_if(|(segment, _)| Some(*segment) != open);
+        row.extras.also_given_up.take_if(|(segment, _)| Some(*segment) != open);
         row.extras.anchors.take_if(|(segment, _)| Some(*segment) != open);
         if row.segments.is_empty() && row.extras.lost.take().is_some() {
             row.page_count = row.head.as_ref().map_or(0, |head| head.page_count);

@@ -174,12 +174,28 @@ impl<T: TableMut> Machine<'_, T> {
         })
     }
 
+    pub fn give_up(
+        &mut self,
+        database: DatabaseId,
+        segment: SegmentId,
+        one: NodeName,
+        other: Option<NodeName>,
+    ) -> Verdict {
+        self.edit(database, |_, entry| {
+            require(entry.row.open_segment().is_some_and(|open| open.id == segment))?;
+            entry.row.extras.given_up = Some((segment, one));
+            entry.row.extras.also_given_up = other.map(|node| (segment, node));
+            Ok(())
+        })
+    }
+
     pub fn switch_row(
         &mut self,
         Switch { database, term, change }: Switch,
         anchors: Vec<NodeName>,
     ) -> Verdict {
         self.edit(database, |machine, entry| {
+            crate::zones::admit(machine.table, &change, &anchors)?;
             machine.switch(entry, term, change)?;
             if !anchors.is_empty() {
                 entry.row.extras.anchors = entry.row.open_segment().map(|open| (open.id, anchors));

@@ -20,6 +20,7 @@ use tidewell_wire::awaited::{Awaited, Presence};
 use tidewell_wire::catalog::Command;
 use tidewell_wire::log::{ReadFollowed, Reply, Request, SealAnswer, Until};
 use tidewell_wire::row::{Member, Owner, Row, Segment};
+use tidewell_wire::version::Version;
 
 use crate::machine::{Asking, Context, Input, Output, backoff};
 use crate::tail::Tail;
@@ -426,16 +427,16 @@ fn is_gone(member: &Member, answer: Option<&SealAnswer>, cx: &Context<'_>) -> bo
 
 /// The silent members that must still answer. `may_give_up` is false where it is known that none can be spared.
 fn awaited(row: &Row, answers: &Answers, may_give_up: bool, cx: &Context<'_>) -> Option<Awaited> {
-    let segment = open(row);
     let is_given_up = |member: &Member| {
-        row.extras.given_up.as_ref().is_some_and(|(id, node)| *id == segment.id && *node == member.node)
-            && !cx.fleet.nodes.get(&member.node).is_some_and(|node| node.alive)
+        row.has_given_up(member) && !cx.fleet.nodes.get(&member.node).is_some_and(|node| node.alive)
     };
-    Awaited::of_members(segment, |member| match answer_of(row, answers, member) {
-        answer if is_retired(member, cx) || is_gone(member, answer, cx) => Presence::Lost,
-        Some(_) => Presence::Sound,
-        None if may_give_up && is_given_up(member) => Presence::GivenUp,
-        None => Presence::Silent,
+    Awaited::of_members(row, (cx.may_use)(Version::RELEASE_0_4), |member| {
+        match answer_of(row, answers, member) {
+            answer if is_retired(member, cx) || is_gone(member, answer, cx) => Presence::Lost,
+            Some(_) => Presence::Sound,
+            None if may_give_up && is_given_up(member) => Presence::GivenUp,
+            None => Presence::Silent,
+        }
     })
 }
 

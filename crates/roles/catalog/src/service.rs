@@ -15,7 +15,9 @@ use tidewell_wire::catalog::{
     ReadBorrowed, ReadPins, ReadRemains, ReadRows, Route, Spread,
 };
 use tidewell_wire::crashes::ReadCrashes;
-use tidewell_wire::fleet::{FindProbe, Heartbeat, IsLogNeeded, ListNodes, ReadNode, Role, Suspect};
+use tidewell_wire::fleet::{
+    DoZonesBind, FindProbe, Heartbeat, IsLogNeeded, ListNodes, ReadNode, Role, Suspect,
+};
 use tidewell_wire::homes::FindHome;
 use tidewell_wire::keyring::{ReadKeyring, ReadRevocations};
 use tidewell_wire::log::{EndWakes, PollRows, ReadEndings, ReadStamp, RecordEnds, RecordStamp};
@@ -147,6 +149,10 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
         })
         .read(|table, ReadStamp(disk)| read::stamp(table, disk))
         .call(|leader, ListNodes| async move { Ok(leader.list_nodes(None).await) })
+        .call(|leader, DoZonesBind| async move {
+            leader.member.barrier.pass().await?;
+            Ok(leader.member.state.read(tidewell_catalog_state::zones::rule).is_some_and(|rule| rule.binds))
+        })
         .call(|leader, ReadNode(name)| async move { Ok(leader.list_nodes(Some(&name)).await.pop()) })
         .call(|leader, join: Join| async move {
             leader.member.barrier.pass().await?;

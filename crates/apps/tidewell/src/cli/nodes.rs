@@ -27,6 +27,20 @@ pub enum Command {
     },
 }
 
+/// Whether the promise of two zones holds, if log nodes name enough zones for it.
+fn binding(list: &Value) -> Option<&'static str> {
+    let logs =
+        list["nodes"].as_array()?.iter().filter(|node| node["role"] == "log" && node["retired"] == false);
+    let zones = std::collections::BTreeSet::from_iter(logs.filter_map(|node| node["zone"].as_str()));
+    match list["zones_bind"].as_bool()? {
+        true => Some("zones bind: every commit is in two zones"),
+        false => (zones.len() >= 3).then_some(
+            "a commit may still be in one zone. That ends once the upgrade is final, every awake database has heard of \
+             the three zones, and its earlier commits are uploaded",
+        ),
+    }
+}
+
 pub async fn run(command: Command, client: &Client) -> Result<Report> {
     let (method, name, action, outcome) = match command {
         Command::List => {
@@ -48,6 +62,7 @@ pub async fn run(command: Command, client: &Client) -> Result<Report> {
                 nodes.flat_map(|node| [idleness(node), trouble(node)]).flatten().collect();
             let risks = list["zone_risks"].as_array().into_iter().flatten().map(|risk| &risk["message"]);
             notes.extend(risks.chain([&list["waiting"]]).filter_map(Value::as_str).map(String::from));
+            notes.extend(binding(&list).map(String::from));
             return Ok(Report::list(list, "nodes", &columns).with_notes(&notes));
         }
         Command::GoOn => {

@@ -33,6 +33,7 @@ fn lab_options() -> lab::Options {
         faketime: None,
         episodes: vec![Episode::Mixed],
         five_members: false,
+        six_log_nodes: false,
         first_episode: 0,
         detours_everywhere: false,
         node_option: Vec::new(),

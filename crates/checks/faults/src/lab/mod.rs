@@ -46,6 +46,7 @@ use crate::{PATIENCE, patiently, sleep_ms};
 
 /// Plans name nodes by number, so all the labs of one process have the same nodes.
 static HAS_FIVE_MEMBERS: OnceLock<bool> = OnceLock::new();
+static HAS_SIX_LOG_NODES: OnceLock<bool> = OnceLock::new();
 /// About how long a page server keeps a commit before it uploads it.
 pub const UPLOAD_AGE_MS: u64 = 2000;
 const ANSWER_WAIT: Duration = Duration::from_secs(6);
@@ -86,6 +87,9 @@ pub struct Options {
     /// Give the catalog five members. The episodes that lose most of its disks need three
     #[arg(long)]
     pub five_members: bool,
+    /// Run six log nodes instead of four, so that databases can wake without any one zone
+    #[arg(long)]
+    pub six_log_nodes: bool,
     /// Leave out the seed's earlier episodes, to get to a failure sooner
     #[arg(long, value_name = "NUMBER", default_value_t = 0)]
     pub first_episode: usize,
@@ -101,12 +105,14 @@ impl Options {
     /// Due before any node is numbered.
     pub fn fix_shape(&self) {
         assert_eq!(*HAS_FIVE_MEMBERS.get_or_init(|| self.five_members), self.five_members);
+        assert_eq!(*HAS_SIX_LOG_NODES.get_or_init(|| self.six_log_nodes), self.six_log_nodes);
     }
 }
 
 fn shape() -> [(&'static str, usize); 6] {
     let members = if HAS_FIVE_MEMBERS.get() == Some(&true) { 5 } else { 3 };
-    [("store", 1), ("catalog", members), ("log", 4), ("page", 2), ("compute", 3), ("gateway", 2)]
+    let logs = if HAS_SIX_LOG_NODES.get() == Some(&true) { 6 } else { 4 };
+    [("store", 1), ("catalog", members), ("log", logs), ("page", 2), ("compute", 3), ("gateway", 2)]
 }
 
 /// The nodes that have any of the roles.

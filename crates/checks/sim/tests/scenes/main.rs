@@ -36,6 +36,7 @@ mod lost_copies;
 mod lost_decisions;
 mod lost_leaders;
 mod lost_uploads;
+mod lost_zones;
 mod migrations;
 mod misled_rebuilds;
 mod needed_waits;

@@ -115,20 +115,46 @@ fn so_does_one_that_is_named_just_before_the_catalog_stops() {
     });
 }
 
-/// An open bug. Its compute can't tell this from two zones without a catalog, where it must go on.
+async fn zones_bind(lab: &Lab) -> bool {
+    crate::api(lab, 0).get("nodes").await["zones_bind"] == true
+}
+
+pub async fn until_zones_bind(lab: &Lab) {
+    eventually("zones bind", async || zones_bind(lab).await).await;
+}
+
+/// Its compute can't tell this from two zones without a catalog, where it must go on.
 #[test]
-#[should_panic(expected = "it has committed")]
-fn so_does_one_that_no_compute_can_hear_of() {
-    play_with(OPTIONS, async |scene| {
+fn zones_do_not_bind_while_a_compute_that_cannot_hear_of_the_third_may_commit() {
+    crate::play_without_detours(OPTIONS, async |scene| {
         let (lab, [_, _, of_b, late]) = (&scene.lab, logs(&scene.lab));
         let shop = wake_without_naming_zone_c(lab).await;
         lab.network.cut(&lab.role("compute"), &[lab.role("catalog"), vec![late]].concat());
         lab.start_node(late).await;
         await_listing(lab, late).await;
-        sleep_ms(20_000).await;
-        lab.pause(of_b);
-        let write = timeout(Duration::from_millis(500), shop.script(SMALL)).await;
-        assert!(!matches!(write, Ok(Ok(_))), "it has committed");
+        sleep_ms(60_000).await;
+        assert!(!zones_bind(lab).await, "the promise has started");
+        lab.heal().await;
+        until_zones_bind(lab).await;
+        shop.run(SMALL).await;
+        [of_b, late].into_iter().for_each(|node| lab.pause(node));
+        assert!(timeout(Duration::from_millis(500), shop.script(SMALL)).await.is_err(), "it has committed");
+    });
+}
+
+#[test]
+fn nor_until_the_commits_from_before_are_uploaded() {
+    play_with(OPTIONS, async |scene| {
+        let (lab, shop) = (&scene.lab, wake_without_naming_zone_c(&scene.lab).await);
+        stop_uploads(lab).await;
+        shop.run(SMALL).await;
+        lab.start_node(logs(lab)[3]).await;
+        sleep_ms(60_000).await;
+        assert!(!zones_bind(lab).await, "the promise has started");
+        lab.store_faults(json!({"put_error_rate": 0.0})).await;
+        until_zones_bind(lab).await;
+        crate::api(lab, 0).post("nodes/log-3/retire", json!({})).await;
+        assert!(!zones_bind(lab).await, "two zones bind");
     });
 }
 

@@ -22,4 +22,11 @@ impl Row {
     pub fn meets_every_quorum(&self, test: impl Fn(&Member) -> bool) -> bool {
         !self.is_quorum(|member| !test(member))
     }
+
+    /// Whether the take-over of the open segment may do without this member, while that is silent.
+    pub fn has_given_up(&self, member: &Member) -> bool {
+        let open = self.open_segment().map(|open| open.id);
+        let mut marks = self.extras.given_up.iter().chain(&self.extras.also_given_up);
+        marks.any(|(segment, node)| Some(*segment) == open && *node == member.node)
+    }
 }

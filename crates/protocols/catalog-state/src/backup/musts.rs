@@ -89,6 +89,8 @@ fn weigh(op: &Op) -> Weight {
         | Op::UsageMoved(_)
         | Op::ForgetUsage(_)
         | Op::Archive(..)
+        | Op::Zones(_)
+        | Op::GiveUpTwo { .. }
         | Op::GiveUp { .. } => Weight::Dispensable,
     }
 }

@@ -30,18 +30,25 @@ pub fn awaited(row: &Row, fleet: &Liveness) -> Option<Awaited> {
     {
         return None;
     }
-    Awaited::of_members(open, |member| presence(member, fleet))
+    Awaited::of_members(row, fleet.may_go_by_anchor, |member| presence(member, fleet))
 }
 
-/// The op that lets a take-over which has begun do without a member, if that is due.
+/// The op that lets a take-over which has begun do without the members that are given up, if that is due.
 ///
 /// The row carries this, and not the fleet, since a take-over reads its row afresh. A stale fleet could excuse a node
 /// that had come back and taken commits.
 pub fn giving_up(row: &Row, fleet: &Liveness) -> Option<Op> {
     row.owner.as_ref().filter(|owner| owner.taking_over)?;
-    let open =
-        row.open_segment().filter(|open| Awaited::of_members(open, |it| presence(it, fleet)).is_none())?;
-    let node = open.members.iter().find(|member| presence(member, fleet) == Presence::GivenUp)?.node.clone();
-    let is_marked = row.extras.given_up.as_ref().is_some_and(|(_, marked)| *marked == node);
-    (!is_marked).then_some(Op::GiveUp { database: row.id, segment: open.id, node })
+    let is_awaited = Awaited::of_members(row, fleet.may_go_by_anchor, |it| presence(it, fleet)).is_some();
+    let open = row.open_segment().filter(|_| !is_awaited)?;
+    let (database, segment) = (row.id, open.id);
+    let silent = Vec::from_iter(open.members.iter().filter(|it| presence(it, fleet) == Presence::GivenUp));
+    match silent[..] {
+        _ if silent.iter().all(|member| row.has_given_up(member)) => None,
+        [one] => Some(Op::GiveUp { database, segment, node: one.node.clone() }),
+        [one, other] => {
+            Some(Op::GiveUpTwo { database, segment, nodes: [one, other].map(|it| it.node.clone()) })
+        }
+        _ => None,
+    }
 }

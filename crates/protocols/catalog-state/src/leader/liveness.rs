@@ -109,6 +109,8 @@ pub struct Tick {
 }
 
 pub struct Liveness {
+    /// Every compute can take a segment over from its anchor alone, once the other two members are given up.
+    pub may_go_by_anchor: bool,
     peers: BTreeMap<NodeName, Peer>,
     log_nodes: u32,
     era: u64,
@@ -132,6 +134,7 @@ impl Liveness {
     pub fn new(era: u64, records: impl IntoIterator<Item = NodeRecord>) -> Self {
         let (peers, published, age, next_look, lateness, to_review, must_blame, rings) = Default::default();
         let mut liveness = Self {
+            may_go_by_anchor: false,
             peers,
             log_nodes: 0,
             congested_until: Duration::ZERO,

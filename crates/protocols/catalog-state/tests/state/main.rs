@@ -28,6 +28,7 @@ mod spent;
 mod stops;
 mod teams;
 mod versions;
+mod zones;
 
 use tidewell_catalog_state::{MemoryTable, Op, apply, read};
 use tidewell_core::{

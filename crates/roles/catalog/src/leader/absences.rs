@@ -4,11 +4,13 @@ use tidewell_catalog_state::leader::{Probe, awaited};
 use tidewell_wire::catalog::{Answer, CatalogError};
 use tidewell_wire::fleet::Role;
 use tidewell_wire::row::Row;
+use tidewell_wire::version::Version;
 
 use super::{Desk, Leader};
 
 impl Leader {
     pub(super) fn heed_roll(&self, desk: &mut Desk) {
+        desk.fleet.may_go_by_anchor = self.member.node.versions().may_use(Version::RELEASE_0_4);
         let roll = &self.member.gate.roll;
         let doubted = desk.fleet.peers().filter(|peer| !peer.judged || !peer.state.alive);
         for (info, is_judged) in doubted.map(|it| (it.state.info.clone(), it.judged)).collect::<Vec<_>>() {

@@ -23,6 +23,7 @@ mod recent;
 mod set_aside;
 mod unsettled;
 mod upgrade;
+mod zones;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
@@ -187,6 +188,7 @@ async fn lead(member: &Arc<Member>, term: u64) -> anyhow::Result<()> {
     leader.spawn(leader.clone().balance());
     leader.spawn(crate::archive::keep(member.clone()));
     leader.spawn(leader.clone().settle());
+    leader.spawn(leader.clone().bind_zones());
     leader.spawn(crate::hours::keep(member.clone()));
     leader.spawn(crate::hours::sweep(member.clone()));
     tokio::select! {

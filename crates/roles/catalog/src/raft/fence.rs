@@ -216,7 +216,7 @@ async fn canvass(member: &Member, logs: &[Written], silent: &[NodeInfo]) -> Canv
     let unread: Vec<_> = silent.iter().map(|node| (node.clone(), absence(&member.gate, node))).collect();
     member
         .state
-        .read(|table| Canvass::new(table, read, |disk| stamps.get(&disk).copied(), &unread))
+        .read(|table| Canvass::new(table, read, |disk| stamps.get(&disk).copied(), &unread).heed_zones(table))
         .explain_drained(|node| absence(&member.gate, node))
 }
 

@@ -9,9 +9,10 @@ use axum::http::StatusCode;
 use serde::Serialize;
 use tidewell_hrana::code;
 use tidewell_wire::catalog::Command;
-use tidewell_wire::fleet::{ListNodes, NodeInfo, NodeReport, NodeState};
+use tidewell_wire::fleet::{DoZonesBind, ListNodes, NodeInfo, NodeReport, NodeState, log_zones_min};
 use tidewell_wire::links::{Condition, Far, Measure};
 use tidewell_wire::standstill::Word;
+use tidewell_wire::version::Version;
 use utoipa::ToSchema;
 
 use self::zones::ZoneRisk;
@@ -30,6 +31,8 @@ pub struct NodeList {
     waiting: Option<String>,
     /// Why the cluster would stop if a zone were lost now. Empty if it would go on.
     zone_risks: Vec<ZoneRisk>,
+    /// Every commit that isn't uploaded is in two zones, and so will every later one be. Null if the catalog can't say now.
+    zones_bind: Option<bool>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -164,7 +167,15 @@ pub async fn list_nodes(State(gateway): Shared, _: Admin) -> Result<Json<NodeLis
     let roll = gateway.roll().await?;
     let (catalog_serves, waiting) = (roll.standstill.is_none(), roll.waiting());
     let zone_risks = zones::risks(roll.nodes.iter().map(|node| &node.state));
-    Ok(Json(NodeList { nodes: listed(roll.nodes), catalog_serves, waiting, zone_risks }))
+    let has_zones = log_zones_min(roll.nodes.iter().map(|node| &node.state)) > 0;
+    let zones_bind = if !catalog_serves {
+        None
+    } else if has_zones && gateway.node.versions().may_use(Version::RELEASE_0_4) {
+        gateway.node.catalog.call(&DoZonesBind).await.ok()
+    } else {
+        Some(false)
+    };
+    Ok(Json(NodeList { nodes: listed(roll.nodes), catalog_serves, waiting, zone_risks, zones_bind }))
 }
 
 /// Start moving a node's work away

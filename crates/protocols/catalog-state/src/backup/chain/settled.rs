@@ -5,7 +5,8 @@
 //!
 //! - members that still have their handles meet every quorum;
 //! - it is unlisted, one machine is silent, and no other has restarted since the catalog last heard of it; or
-//! - one machine is silent and given up, and every other has the disk that it had.
+//! - one machine is silent and given up, and every other has the disk that it had. Where the catalog
+//!   [requires zones](crate::zones), a whole zone counts as that machine.
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
@@ -17,7 +18,7 @@ use tidewell_wire::row::{DoubtedStep, Member, Row, Segment, Unsettled};
 use tidewell_wire::version::Version;
 
 use super::{Holdings, Logged};
-use crate::{Table, read};
+use crate::{Table, read, zones};
 
 /// How the log nodes have answered the catalog.
 #[derive(Clone)]
@@ -34,6 +35,9 @@ pub struct Canvass {
     has_restarts: bool,
     /// Every writer knows that the catalog may list its next segment from a later position.
     may_start_later: bool,
+    /// Every `Switch` that the table lacks, or that a mark is in doubt about, led to a segment that commits only in two zones.
+    requires_zones: bool,
+    may_go_by_anchor: bool,
 }
 
 /// What an operator has said of a silent log node.
@@ -83,8 +87,20 @@ impl Canvass {
                 .iter()
                 .any(|node| known.iter().all(|old| old.info.incarnation != node.incarnation)),
             may_start_later: read::version(table).is_some_and(|it| it.in_use >= Version::RELEASE_0_3),
+            requires_zones: false,
+            may_go_by_anchor: false,
             read,
             known: known.into_iter().map(|node| node.info).collect(),
+        }
+    }
+
+    /// Lets a whole zone be given up. A rebuild doesn't, since its table may be of any age.
+    #[must_use]
+    pub fn heed_zones(self, table: &impl Table) -> Self {
+        Self {
+            requires_zones: zones::rule(table).is_some(),
+            may_go_by_anchor: read::version(table).is_some_and(|it| it.in_use >= Version::RELEASE_0_4),
+            ..self
         }
     }
 
@@ -122,10 +138,20 @@ impl Canvass {
     }
 
     /// Who takes the seats of a settled segment that no holder has, in order. Those that may have had its records come
-    /// first, so that a take-over misses them.
+    /// first, so that a take-over misses them. It can do without only one, so a zone that is given up gets one seat.
     pub fn stand_ins(&self) -> Vec<NodeInfo> {
         let mut seated = BTreeSet::new();
-        self.nodes().filter(|node| seated.insert(&node.name)).cloned().collect()
+        let mut nodes = Vec::from_iter(self.nodes().filter(|node| seated.insert(&node.name)).cloned());
+        if self.lacks_only_one_zone() {
+            nodes.sort_by_key(|node| self.given_up.iter().skip(1).any(|it| it == node));
+        }
+        nodes
+    }
+
+    /// Whether every commit of an unlisted segment is also on a node that answers from the disk that it had.
+    fn lacks_only_one_zone(&self) -> bool {
+        let zones = BTreeSet::from_iter(self.silent.iter().chain(&self.lost).map(|node| &node.zone));
+        self.requires_zones && zones.len() == 1 && !zones.contains(&None)
     }
 
     fn unsound_machines(&self) -> usize {
@@ -150,16 +176,15 @@ impl Canvass {
         if members >= 3 || is_known && seats_all {
             return None;
         }
-        self.wait_for(self.silent.iter(), is_known || lacks_only_one)
+        self.wait_for(self.silent.iter(), is_known || lacks_only_one || self.lacks_only_one_zone())
     }
 
     fn awaited_by_open(&self, row: &Row, held: &Holdings) -> Option<Awaited> {
-        let open = row.open_segment()?;
         if held.has_trusted_quorum(row) {
             return None;
         }
         let has = |nodes: &[NodeInfo], member: &Member| nodes.iter().any(|node| node.disk == member.disk);
-        Awaited::of_members(open, |member| match member {
+        Awaited::of_members(row, self.may_go_by_anchor, |member| match member {
             _ if has(&self.given_up, member) => Presence::GivenUp,
             _ if has(&self.silent, member) => Presence::Silent,
             _ if has(&self.read, member) && !has(&self.lost, member) => Presence::Sound,
