@@ -35,6 +35,18 @@ pub struct AuditEntry {
     pub status: Option<u16>,
 }
 
+impl AuditEntry {
+    /// What its path does to the thing that it names, such as `restore`.
+    pub fn action(&self) -> Option<&str> {
+        self.path.trim_start_matches("/api/v1/").split('?').next()?.split('/').nth(2)
+    }
+
+    /// Whether it is a suspend, a warm-up or a cancellation, which leave nothing behind and may come in great numbers.
+    pub fn is_fleeting(&self) -> bool {
+        matches!(self.action(), Some("suspend" | "warm" | "running"))
+    }
+}
+
 /// Which calls can push each other out of the log. The order is stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CallKind {

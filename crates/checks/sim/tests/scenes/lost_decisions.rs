@@ -262,9 +262,7 @@ fn the_record_of_a_drain_outlasts_a_stalled_backup() {
     the_record_outlasts_the_catalog("nodes/compute-1/drain");
 }
 
-/// An open bug. Such calls would use up the room that new tokens need in an outage of the store.
 #[test]
-#[should_panic(expected = "the audit log has lost the call")]
 fn so_does_that_of_a_suspend() {
     the_record_outlasts_the_catalog("databases/shop/suspend");
 }

@@ -17,6 +17,7 @@ use tidewell_core::Timestamp;
 use tidewell_wire::audit::{AuditEntry, Author, CallKind, ReadAudit};
 use tidewell_wire::catalog::{Command, Lookup};
 use tidewell_wire::keyring::Access;
+use tidewell_wire::version::Version;
 use tokio::time::timeout;
 use utoipa::{IntoParams, ToSchema};
 
@@ -59,11 +60,10 @@ fn kind_of(method: &Method, route: &str, uri: &Uri, json: &Value) -> CallKind {
 }
 
 /// Whether a call has a lasting effect outside the catalog, and so hasn't waited for a backup that would hold its record.
-fn outlasts_catalog(AuditEntry { method, path, .. }: &AuditEntry, kind: CallKind) -> bool {
-    let action =
-        path.trim_start_matches("/api/v1/").split('?').next().and_then(|path| path.split('/').nth(2));
+fn outlasts_catalog(entry: &AuditEntry, kind: CallKind) -> bool {
     kind == CallKind::Export
-        || method == "POST" && matches!(action, Some("tokens" | "restore" | "accept-loss" | "reinstate"))
+        || entry.method == "POST"
+            && matches!(entry.action(), Some("tokens" | "restore" | "accept-loss" | "reinstate"))
 }
 
 fn in_query(uri: &Uri, field: &str) -> Option<String> {
@@ -157,14 +157,17 @@ impl Gateway {
         }
         let response = call.await;
         begun.iter_mut().for_each(|entry| entry.status = Some(response.status().as_u16()));
-        while let Some(entry) =
-            begun.last().filter(|it| response.status().is_success() && outlasts_catalog(it, kind))
-        {
-            Box::pin(self.record_durably(entry.clone(), kind)).await.map_err(|_| match kind {
-                CallKind::Restore | CallKind::Other => {
+        // An earlier release's log nodes would let fleeting calls use up the room of new tokens.
+        let notes_fleeting = self.node.versions().may_use(Version::RELEASE_0_4);
+        let is_unsaved =
+            |entry: &AuditEntry| outlasts_catalog(entry, kind) || notes_fleeting && entry.is_fleeting();
+        while let Some(entry) = begun.last().filter(|it| response.status().is_success() && is_unsaved(it)) {
+            Box::pin(self.record_durably(entry.clone(), kind)).await.map_err(|_| {
+                if entry.is_fleeting() || matches!(kind, CallKind::Restore | CallKind::Other) {
                     Failure::outcome_unknown("the call has taken effect, but its audit entry isn't saved")
+                } else {
+                    Failure::unavailable("the call's audit entry can't be saved")
                 }
-                _ => Failure::unavailable("the call's audit entry can't be saved"),
             })?;
             begun.pop();
         }

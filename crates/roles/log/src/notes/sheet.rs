@@ -8,7 +8,7 @@
 //! cell for each recent database. A new one takes the oldest cell that the backup has or, while that is stalled, the
 //! oldest of all, and [`Mark::Overwritten`] then says how far a backup must reach to make up for it. A creation may be the
 //! only copy of its row, so it stays until the backup has it, in the first free cells. Decisions on databases share the
-//! uploads' ring, and calls may have half of the creations' cells.
+//! uploads' ring, and calls may have half of the creations' cells. A fleeting call is taken only while calls have a quarter.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
@@ -147,8 +147,12 @@ impl Sheet {
 
     /// Refuses only a creation or a call for which there is no room.
     pub fn add(&mut self, note: Note) -> Result<(), String> {
-        let is_call = matches!(note.fact, Fact::Called(..));
-        let is_in_share = !is_call || 2 * (self.call_cells + cells_of(&note)) <= self.layout.creations.len();
+        let is_within = |parts| parts * (self.call_cells + cells_of(&note)) <= self.layout.creations.len();
+        let is_in_share = match &note.fact {
+            Fact::Called(entry, _) if entry.is_fleeting() => is_within(4),
+            Fact::Called(..) => is_within(2),
+            _ => true,
+        };
         is_in_share
             .then(|| self.place(note))
             .flatten()

@@ -145,6 +145,21 @@ async fn calls_that_the_backup_has_leave_their_room_though_later_ones_always_wai
 }
 
 #[tokio::test]
+async fn suspends_leave_room_for_new_tokens() {
+    let room = fill_with_calls(&*open(&tempfile::tempdir().unwrap(), 64).await);
+    let folder = tempfile::tempdir().unwrap();
+    let notes = open(&folder, 64).await;
+    let suspend = |number| {
+        let mut note = call(number);
+        let Fact::Called(entry, _) = &mut note.fact else { unreachable!() };
+        entry.path = entry.path.replace("/tokens", "/suspend");
+        note
+    };
+    assert!((0..).take_while(|number| notes.put(suspend(*number)).is_ok()).count() > room / 3);
+    assert!(fill_with_calls(&notes) > room / 3);
+}
+
+#[tokio::test]
 async fn calls_leave_room_for_creations_and_stay_under_a_lower_limit() {
     let folder = tempfile::tempdir().unwrap();
     let notes = open(&folder, 64).await;
