@@ -20,7 +20,7 @@ A record that is held back is as one whose acknowledgements are still on their w
 A compute learns of a zone from the catalog. Take one that is cut from the catalog and from zone c before c is named, with b silent. All that it hears is as in a cluster of two zones whose catalog is down, and there it must go on committing with one log node silent.
 So no rule binds it, unless two zones always need an anchor, or commits need the catalog. Word from the log nodes would only move the cut. Nor would it help to list the zone only once every compute has heard: no commit would be safer, and one dead compute would keep the zone unnamed.
 
-A compute that reaches the catalog is now bound from its next heartbeat. So what is left takes a cut, or a catalog that stops within that heartbeat. `zones::so_does_one_that_no_compute_can_hear_of` is expected to fail.
+A compute that reaches the catalog is now bound from its next heartbeat. So what is left takes a cut, or a catalog that stops within that heartbeat. The promise has since come to [start from a status](when-zones-bind.md), which waits for such a compute.
 
 ## Tests
 

@@ -109,7 +109,7 @@ fn they_take_it_over_on_the_operators_word() {
     start_copies_on_the_bucket(true, &["--take-over-store"], |has_written| assert!(has_written));
 }
 
-/// An open bug. Their disks and the bucket are just as if the cluster had moved.
+/// A limit of the promises. Their disks and the bucket are just as if the cluster had moved.
 #[test]
 #[should_panic(expected = "the copies use the bucket")]
 fn they_leave_it_alone_though_the_cluster_has_changed_nothing_since() {

@@ -93,7 +93,7 @@ fn a_writer_that_waits_for_the_only_good_copy_takes_no_commit_and_holds_up_no_dr
     });
 }
 
-/// An open bug. A commit above the missing one would be lost with it, if that node never came back.
+/// A limit of the promises. A commit above the missing one would be lost with it, if that node never came back.
 #[test]
 #[should_panic(expected = "writes wait for the silent node")]
 fn a_database_commits_while_the_only_good_copy_of_an_earlier_commit_is_silent() {

@@ -133,7 +133,7 @@ async fn wake_above_two_copies(lab: &Lab) -> (Database, Vec<NodeId>) {
     (shop, two)
 }
 
-/// An open bug. The disks may as well go just after the answer, so no look before it could help.
+/// A limit of the promises. The disks may as well go just after the answer, so no look before it could help.
 #[test]
 #[should_panic(expected = "it has committed above a hole")]
 fn a_writer_commits_nothing_above_a_hole_that_it_has_yet_to_hear_of() {

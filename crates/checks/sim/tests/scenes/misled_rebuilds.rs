@@ -28,7 +28,7 @@ fn a_deletion_that_is_being_retried_spares_a_bucket_that_is_restored_in_place() 
     restore_beside_deletions(false);
 }
 
-/// An open bug. No page server runs between the restore and the deletion's arrival.
+/// A limit of the promises. No page server runs between the restore and the deletion's arrival.
 #[test]
 #[should_panic(expected = "a late deletion has taken restored heads")]
 fn so_does_one_that_is_already_on_its_way() {

@@ -139,7 +139,7 @@ fn nothing_but_the_silent_member_shows_that_wake() {
     });
 }
 
-/// An open bug. The command can't tell this history from one in which it loses nothing.
+/// A limit of the promises. The command can't tell this history from one in which it loses nothing.
 #[test]
 #[should_panic(expected = "going on has lost a commit")]
 fn going_on_keeps_a_commit_whose_receipt_is_out_of_reach() {

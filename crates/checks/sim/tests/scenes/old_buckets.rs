@@ -313,7 +313,7 @@ fn keeping_tokens_brings_back_no_deleted_databases() {
     keep_tokens_after_a_deletion(true);
 }
 
-/// An open bug. Nothing that is left has heard of the deletion.
+/// A limit of the promises. Nothing that is left has heard of the deletion.
 #[test]
 #[should_panic(expected = "the deleted database's token works again")]
 fn nor_does_it_where_only_the_bucket_is_left() {

@@ -95,7 +95,7 @@ fn the_cluster_waits_and_says_for_whom_until_one_call_has_it_go_on() {
     });
 }
 
-/// An open bug. A restarted node can't prove that its disk is current.
+/// A limit of the promises. A restarted node can't prove that its disk is current.
 #[test]
 #[should_panic(expected = "the take-over waits for")]
 fn a_database_serves_unaided_after_a_power_cut_that_leaves_one_log_node_dead() {

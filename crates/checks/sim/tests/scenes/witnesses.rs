@@ -45,7 +45,7 @@ fn commits_that_two_old_machines_lose_are_reported_though_both_usual_witnesses_r
     });
 }
 
-/// An open bug. No disk that knew of the commits is left, so the cluster is just as if they had never been made.
+/// A limit of the promises. No disk that knew of the commits is left, so the cluster is just as if they had never been made.
 #[test]
 #[should_panic(expected = "commits are lost with no report")]
 fn commits_that_two_old_disks_lose_are_reported_though_their_receipts_are_lost_too() {
