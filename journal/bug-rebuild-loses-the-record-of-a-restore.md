@@ -18,7 +18,7 @@ A call on a node must work without a catalog, and may be what mends the notes. S
 
 ## Suspends, later
 
-The fear was that their notes would crowd out those of new tokens. A log node now takes the note of a suspend, a warm-up or a cancellation only while calls fill less than half of their room, so the other half always stays for tokens, exports and restores. With that, such a call waits for its note as those do. If no note can be left it waits for the backup, and failing that it gets `OUTCOME_UNKNOWN`. It starts at version 9, since older log nodes don't keep the share. Its cost wasn't measured: it is one note's sync for each call, which waits up to 20 ms for others.
+The fear was that their notes would crowd out those of new tokens. A log node now takes the note of a suspend, a warm-up or a cancellation only while calls fill less than half of their room, so the other half always stays for tokens, exports and restores. With that, such a call waits for its note as those do. If no note can be left it waits for the backup, and failing that it gets 503, as a suspend does whose upload fails. It starts at version 9, since older log nodes don't keep the share. Its cost wasn't measured: it is one note's sync for each call, which waits up to 20 ms for others.
 
 A call on a node has no such fix. `go-on` and `retire` are how a stalled catalog is brought back, and a drain or an undrain is how log nodes get room again. Refusing them until they can be recorded would make those stalls permanent. That is now a limit among the promises.
 

@@ -80,10 +80,11 @@ async fn the_list_names_a_zone_whose_loss_would_stop_the_cluster() {
         );
     }
     let cluster = start(&options.iter().map(String::as_str).collect::<Vec<_>>()).await;
+    eventually("zones bind", async || cluster.api().get("nodes").await["zones_bind"] == true).await;
     let list = succeeds(&mut cluster.command(&["nodes", "list"])).await;
     let risks: Vec<_> = list.lines().filter(|line| line.contains("zone")).collect();
     let risk = "the cluster would not survive the loss of zone a: 2 of the 3 log machines that a wake needs would be left";
-    assert_eq!(risks, [risk]);
+    assert_eq!(risks, [risk, "zones bind: every commit is in two zones"]);
 }
 
 #[tokio::test]

@@ -43,6 +43,9 @@ async fn begin_a_wake(lab: &Lab) -> Vec<NodeId> {
     lab.network.cut(&lab.role("compute"), &[&logs[1..], &lab.role("catalog")].concat());
     timeout(Duration::from_millis(800), shop.script(READ)).await.expect_err("its wake has ended");
     assert!(lab.metric(logs[0], "tidewell_log_segments").await >= Some(1.0));
+    // Or the cut's end could hand a second log node the `Open`, and two that are sealed settle the wake.
+    lab.role("compute").into_iter().for_each(|node| lab.kill(node));
+    logs[1..].iter().for_each(|node| lab.network.reset(*node));
     logs[2..].to_vec()
 }
 

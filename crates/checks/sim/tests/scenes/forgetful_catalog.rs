@@ -36,6 +36,23 @@ pub async fn blind_the_witnesses(lab: &Lab) -> NodeId {
     lagging
 }
 
+/// Suspends the shop, and keeps the call's audit entry from the log nodes. Its note would tell them of the catalog's progress.
+pub async fn suspend_unheard(lab: &Lab) {
+    let (gateway, asked) = (lab.role("gateway")[1], api(lab, 1));
+    lab.network.cut(&[gateway], &lab.role("log"));
+    let call = async {
+        loop {
+            asked.call("POST", "databases/shop/suspend", json!({})).await.expect_err("it has left a note");
+        }
+    };
+    tokio::select! {
+        () = call => {}
+        () = eventually("it is idle", async || api(lab, 0).show("shop").await["state"] == "idle") => {}
+    }
+    sleep_ms(20).await;
+    lab.network.reset(gateway);
+}
+
 /// Kills the members, and puts back the disks of the two that have gone on.
 pub fn forget(lab: &Lab, lagging: NodeId) {
     for member in lab.role("catalog") {
@@ -203,7 +220,7 @@ fn a_page_server_shows_a_forgotten_wake_and_suspend() {
         let (lab, shop) = (&scene.lab, shop(&scene.lab).await);
         let lagging = blind_the_witnesses(lab).await;
         shop.run(READ).await;
-        api(lab, 0).suspend("shop").await;
+        suspend_unheard(lab).await;
         sleep_ms(100).await;
         forget(lab, lagging);
         start(lab, "catalog").await;
@@ -220,7 +237,7 @@ fn a_page_server_that_was_away_drops_a_forgotten_wake_and_suspend() {
         let lagging = blind_the_witnesses(lab).await;
         for _ in 0..3 {
             shop.run(READ).await;
-            api(lab, 0).suspend("shop").await;
+            suspend_unheard(lab).await;
         }
         sleep_ms(100).await;
         forget(lab, lagging);
@@ -243,10 +260,10 @@ fn a_page_server_that_was_away_drops_the_forgotten_changes_of_an_awake_row() {
         sleep_ms(4000).await;
         let lagging = blind_the_witnesses(lab).await;
         shop.replica(None).run(READ).await;
-        api(lab, 0).suspend("shop").await;
+        suspend_unheard(lab).await;
         for _ in 0..3 {
             shop.replica(None).run(READ).await;
-            api(lab, 0).suspend("shop").await;
+            suspend_unheard(lab).await;
         }
         shop.replica(None).run(READ).await;
         forget(lab, lagging);
@@ -376,7 +393,7 @@ fn restarted_log_nodes_know_of_a_forgotten_upload() {
         let lagging = blind_the_witnesses(lab).await;
         shop.run("UPDATE t SET x = 7").await;
         let holders = members(lab, "shop").await;
-        api(lab, 0).suspend("shop").await;
+        suspend_unheard(lab).await;
         // The metric lags.
         sleep_ms(1500).await;
         for node in holders {

@@ -162,12 +162,11 @@ impl Gateway {
         let is_unsaved =
             |entry: &AuditEntry| outlasts_catalog(entry, kind) || notes_fleeting && entry.is_fleeting();
         while let Some(entry) = begun.last().filter(|it| response.status().is_success() && is_unsaved(it)) {
-            Box::pin(self.record_durably(entry.clone(), kind)).await.map_err(|_| {
-                if entry.is_fleeting() || matches!(kind, CallKind::Restore | CallKind::Other) {
+            Box::pin(self.record_durably(entry.clone(), kind)).await.map_err(|_| match kind {
+                CallKind::Restore | CallKind::Other => {
                     Failure::outcome_unknown("the call has taken effect, but its audit entry isn't saved")
-                } else {
-                    Failure::unavailable("the call's audit entry can't be saved")
                 }
+                _ => Failure::unavailable("the call's audit entry can't be saved"),
             })?;
             begun.pop();
         }
