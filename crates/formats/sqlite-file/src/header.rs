@@ -9,8 +9,12 @@ pub const FILE_VERSION: Range<usize> = 24..40;
 /// The page size, then the two bytes that are 1 for a rollback journal and 2 for WAL.
 pub const LAYOUT: Range<usize> = 16..20;
 
+/// SQLite locks bytes at this offset, and never uses the page that holds them.
+const LOCK_OFFSET: usize = 1 << 30;
+const RESERVED_BYTES: usize = 20;
 const CHANGE_COUNTER: Range<usize> = 24..28;
 const SCHEMA_COOKIE: Range<usize> = 40..44;
+const ENCODING: Range<usize> = 56..60;
 const USER_VERSION: Range<usize> = 60..64;
 const APPLICATION_ID: Range<usize> = 68..72;
 /// A copy of the change counter, and the version of SQLite that wrote it.
@@ -19,6 +23,20 @@ const WRITER: Range<usize> = 92..100;
 /// The only value of [`LAYOUT`] that SQLite may see or commit.
 pub fn layout(page_size: PageSize) -> [u8; 4] {
     [(page_size.bytes() >> 8) as u8, (page_size.bytes() >> 16) as u8, 1, 1]
+}
+
+/// How many bytes at the end of each page SQLite leaves alone.
+pub fn reserved_bytes(page: &[u8]) -> u8 {
+    page[RESERVED_BYTES]
+}
+
+pub fn is_utf8(page: &[u8]) -> bool {
+    page[ENCODING] == 1u32.to_be_bytes()
+}
+
+/// The page that SQLite never uses.
+pub fn lock_page(page_bytes: usize) -> u32 {
+    (LOCK_OFFSET / page_bytes + 1) as u32
 }
 
 pub fn schema_cookie(page: &[u8]) -> [u8; 4] {

@@ -22,3 +22,10 @@ pub fn long_varint(value: i64) -> [u8; 9] {
         |index| if index == 8 { value as u8 } else { (value >> (57 - 7 * index)) as u8 | 0x80 },
     )
 }
+
+/// Takes one of SQLite's variable-length integers off the front of `bytes`.
+pub fn take_varint(bytes: &mut &[u8]) -> Option<u64> {
+    let (value, length) = read_varint(bytes)?;
+    *bytes = &bytes[length..];
+    Some(value as u64)
+}

@@ -21,7 +21,9 @@ use tidewell_core::{PageNo, PageSize, Position, ReadClass};
 use tidewell_engine::{Commit, Snapshot, Storage, WriteLock};
 use tidewell_hrana::{Error, code};
 use tidewell_sql_text::Kind;
-use tidewell_sqlite_file::{INDEX_LEAF, Interior, TABLE_INTERIOR, TABLE_LEAF, long_varint, read_varint};
+use tidewell_sqlite_file::{
+    INDEX_LEAF, Interior, TABLE_INTERIOR, TABLE_LEAF, build_tree_page, header, long_varint, read_varint,
+};
 
 use super::trail::{Slot, Trail};
 
@@ -29,8 +31,6 @@ use super::trail::{Slot, Trail};
 const CELLS: i128 = 16;
 /// Page numbers set aside for made-up subtrees.
 const SPARE_PAGES: u32 = 1 << 20;
-/// SQLite never uses the page that has this byte.
-const LOCK_BYTE: usize = 1 << 30;
 /// A statement is stopped after this many made-up leaves for each miss that it is allowed, since it is then scanning.
 const MADE_UP_A_MISS: usize = 6;
 /// For each row that a query with a `LIMIT` is known to have dropped, this many more are tried.
@@ -217,7 +217,7 @@ impl Pretence {
 
     /// The first of some new page numbers.
     fn spares(&self, notes: &mut Notes, count: u32) -> u32 {
-        let (start, lock_page) = (self.real.page_count() + 1, (LOCK_BYTE / self.page_bytes) as u32 + 1);
+        let (start, lock_page) = (self.real.page_count() + 1, header::lock_page(self.page_bytes));
         let first = start + notes.spares_used;
         let first = if (first..first + count).contains(&lock_page) { lock_page + 1 } else { first };
         notes.spares_used = first + count - start;
@@ -278,22 +278,7 @@ impl Pretence {
         cells: impl IntoIterator<Item = impl AsRef<[u8]>>,
         last_child: Option<u32>,
     ) -> Bytes {
-        let mut page = vec![0; self.page_bytes];
-        let mut header = Vec::with_capacity(12 + 2 * CELLS as usize);
-        header.extend([kind, 0, 0, 0, 0, 0, 0, 0]);
-        header.extend(last_child.into_iter().flat_map(u32::to_be_bytes));
-        // Cells fill only the first half, so as to keep clear of any reserved bytes at the end.
-        let (mut start, mut count) = (self.page_bytes / 2 + 16, 0u16);
-        for cell in cells {
-            start -= cell.as_ref().len();
-            page[start..][..cell.as_ref().len()].copy_from_slice(cell.as_ref());
-            header.extend((start as u16).to_be_bytes());
-            count += 1;
-        }
-        header[3..5].copy_from_slice(&count.to_be_bytes());
-        header[5..7].copy_from_slice(&(start as u16).to_be_bytes());
-        page[..header.len()].copy_from_slice(&header);
-        page.into()
+        build_tree_page(self.page_bytes, kind, cells, last_child).into()
     }
 }
 

@@ -6,7 +6,7 @@
 //! few times what the statement goes on to read.
 
 use tidewell_core::PageNo;
-use tidewell_sqlite_file::TREE_SHAPE;
+use tidewell_sqlite_file::{TREE_SHAPE, header, next_overflow};
 
 use super::{cached, existing};
 use crate::storage::Snapshot;
@@ -17,7 +17,6 @@ const CHAIN_PAGES_MAX: u32 = 32;
 const ASKED_A_PAGE_READ: usize = 8;
 /// Looking for pages that have arrived is worth it at a miss, and once in this many reads.
 const READS_A_LOOK: usize = 64;
-const RESERVED_BYTES_OFFSET: usize = 20;
 
 #[derive(Default)]
 pub struct Overflow {
@@ -48,7 +47,7 @@ impl Overflow {
     pub fn add(&mut self, snapshot: &dyn Snapshot, leaf: u32) -> Option<usize> {
         let has_earned_it = self.asked < self.reads * ASKED_A_PAGE_READ;
         let image = cached(snapshot, leaf).filter(|_| has_earned_it)?;
-        let shape = TREE_SHAPE.reserving(snapshot.cached(PageNo(1))?[RESERVED_BYTES_OFFSET]);
+        let shape = TREE_SHAPE.reserving(header::reserved_bytes(&snapshot.cached(PageNo(1))?));
         let before = self.asked;
         for chain in shape.chains(PageNo(leaf), &image) {
             self.following.push((chain.first.0, chain.pages.min(CHAIN_PAGES_MAX)));
@@ -63,7 +62,7 @@ impl Overflow {
             while *left > 0
                 && let Some(image) = cached(snapshot, *page)
             {
-                (*page, *left) = (u32::from_be_bytes([image[0], image[1], image[2], image[3]]), *left - 1);
+                (*page, *left) = (next_overflow(&image), *left - 1);
             }
             *left > 0 && existing(snapshot, *page).is_some()
         });

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewell_core::format::append_postcard;
 use tidewell_core::{PageNo, ReadClass};
-use tidewell_sqlite_file::{INDEX_LEAF, Interior, KeyPart, fields, key_parts, read_varint};
+use tidewell_sqlite_file::{IndexLeaf, Interior, KeyPart, fields, key_parts, read_varint};
 
 use super::{cached, existing};
 use crate::storage::Snapshot;
@@ -168,13 +168,12 @@ impl Descent {
     /// False if this is an index's leaf whose free space is too little for an entry with the key.
     fn fits_in(&self, leaf: &[u8]) -> bool {
         const NUMBER_BYTES: usize = 8;
-        let short = |at: usize| usize::from(u16::from_be_bytes([leaf[at], leaf[at + 1]]));
         let bytes = |(key, _): &(Key, Order)| match key {
             Key::Integer(_) => NUMBER_BYTES,
             Key::Text(bytes) | Key::Blob(bytes) => bytes.len() + 1,
         };
         let entry_bytes = self.key.iter().map(bytes).sum::<usize>() + 2 * NUMBER_BYTES;
-        leaf[0] != INDEX_LEAF || 8 + 2 * short(3) + entry_bytes <= short(5)
+        IndexLeaf::new(leaf).is_none_or(|leaf| entry_bytes <= leaf.free_bytes())
     }
 
     /// The page after this one.
@@ -196,11 +195,9 @@ impl Descent {
 
     /// At an index's leaf, becomes the descent to its entry's row, and gives that table's root.
     fn leave_index(&mut self, leaf: &[u8]) -> Option<u32> {
-        let row = self.row.take().filter(|_| leaf.first() == Some(&INDEX_LEAF))?;
-        let short = |at: usize| Some(usize::from(u16::from_be_bytes(*leaf.get(at..)?.first_chunk()?)));
-        let cells = short(3)?;
-        let entry = |cell| record(leaf.get(short(8 + 2 * cell).filter(|_| cell < cells)?..)?, leaf);
-        let after = search(cells, self.ties, |cell| self.compare(entry(cell)?))?;
+        let (row, cells) = (self.row.take()?, IndexLeaf::new(leaf)?);
+        let entry = |cell| record(cells.cell(cell)?, leaf);
+        let after = search(cells.cell_count(), self.ties, |cell| self.compare(entry(cell)?))?;
         let found = entry(after.checked_sub(usize::from(self.ties == Ties::Last))?)?;
         self.compare(found).filter(|order| order.is_eq())?;
         let rowid = [(fields(found)?.1.count().checked_sub(1)?, Order::default())];

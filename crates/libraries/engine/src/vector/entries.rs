@@ -1,12 +1,11 @@
 //! An index's entries as they lie on its pages. The bytes are untrusted, so anything unexpected gives `None`.
 //!
 //! ```text
-//! leaf: | kind: u8 | .. | cells: u16 at 3 | .. | pointers: u16.. at 8 |
 //! cell: | record's length | header's length | code's type | key's type | code, or NULL | key |
 //! ```
 
 use tidewell_sqlite::{CACHE_LINE_BYTES, Key, preload};
-use tidewell_sqlite_file::{INDEX_LEAF, KeyPart, fields, key_parts, read_varint};
+use tidewell_sqlite_file::{IndexLeaf, KeyPart, fields, index_local_bytes_max, key_parts, read_varint};
 use tidewell_vector::{Entries, Search};
 
 const REAL: u64 = 7;
@@ -24,16 +23,14 @@ impl Scan<'_> {
 
     /// Takes a leaf's usable bytes, the cell that follows it in the index, and a leaf that is soon to come.
     pub fn offer_leaf(&mut self, bytes: &[u8], next: Option<&[u8]>, later: &[u8]) -> Option<()> {
-        let count = usize::from(u16::from_be_bytes([bytes[3], bytes[4]]));
         let later = later.as_chunks().0;
         let leaf = Leaf {
-            bytes,
-            pointers: bytes.get(8..8 + 2 * count).filter(|_| bytes[0] == INDEX_LEAF)?.as_chunks().0,
+            cells: IndexLeaf::new(bytes)?,
             next,
-            local_bytes_max: (bytes.len() - 12) * 64 / 255 - 23,
+            local_bytes_max: index_local_bytes_max(bytes.len()),
             later,
         };
-        later.iter().skip(count).for_each(|part| preload(part));
+        later.iter().skip(leaf.cells.cell_count()).for_each(|part| preload(part));
         let key =
             |at| key_of(leaf.record(at)?, self.is_utf8).inspect(|key| self.key_bytes += key.heap_bytes());
         self.search.offer(&leaf, key)
@@ -41,8 +38,7 @@ impl Scan<'_> {
 }
 
 struct Leaf<'a> {
-    bytes: &'a [u8],
-    pointers: &'a [[u8; 2]],
+    cells: IndexLeaf<'a>,
     next: Option<&'a [u8]>,
     local_bytes_max: usize,
     /// Cells lie in no order, so a scan would mostly wait for memory. A part of this leaf is preloaded with each.
@@ -52,10 +48,7 @@ struct Leaf<'a> {
 impl Leaf<'_> {
     #[inline(always)]
     fn record(&self, at: usize) -> Option<&[u8]> {
-        let cell = match self.pointers.get(at) {
-            Some(pointer) => self.bytes.get(usize::from(u16::from_be_bytes(*pointer))..)?,
-            None => self.next?,
-        };
+        let cell = if at < self.cells.cell_count() { self.cells.cell(at)? } else { self.next? };
         let (length, rest) = split_varint(cell)?;
         if length <= self.local_bytes_max { rest.get(..length) } else { None }
     }
@@ -64,7 +57,7 @@ impl Leaf<'_> {
 impl Entries for Leaf<'_> {
     #[inline(always)]
     fn count(&self) -> usize {
-        self.pointers.len() + usize::from(self.next.is_some())
+        self.cells.cell_count() + usize::from(self.next.is_some())
     }
 
     #[inline(always)]

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use tidewell_budget::Predictor;
 use tidewell_core::PageNo;
 use tidewell_sqlite::{Charge, Handle, Key, SqliteError, failure, sys};
-use tidewell_sqlite_file::{KeyPart, TREE_SHAPE};
+use tidewell_sqlite_file::{KeyPart, TREE_SHAPE, header};
 use tidewell_vector::Search;
 
 use super::entries::Scan;
@@ -26,9 +26,6 @@ use crate::prefetch::{self, Descent, Order, Ties};
 /// SQLite's own limit.
 pub const DEPTH_MAX: usize = 20;
 const LEAVES_A_LOOK: usize = 16;
-/// In the file's header.
-const RESERVED_BYTES_OFFSET: usize = 20;
-const ENCODING_OFFSET: usize = 59;
 
 pub struct Pages<'a> {
     handle: &'a Handle,
@@ -61,8 +58,8 @@ impl<'a> Pages<'a> {
         self.lookout.usage.prefetch(&**file.snapshot(), Predictor::Vector, pages.into_iter());
     }
 
-    fn header_byte(&self, offset: usize) -> Result<u8, SqliteError> {
-        Ok(self.read(1)?.map_or(0, |first| first[offset]))
+    fn in_header<T: Default>(&self, field: fn(&[u8]) -> T) -> Result<T, SqliteError> {
+        Ok(self.read(1)?.map(|first| field(&first)).unwrap_or_default())
     }
 
     /// Offers each entry of the outline. False if one overflows its page, or makes no sense.
@@ -74,9 +71,9 @@ impl<'a> Pages<'a> {
     ) -> Result<bool, SqliteError> {
         let leaves = &outline.nodes;
         let read = |at: usize| leaves.get(at).map_or(Ok(None), |leaf| self.read(leaf.page));
-        let reserved_bytes = usize::from(self.header_byte(RESERVED_BYTES_OFFSET)?);
+        let reserved_bytes = usize::from(self.in_header(header::reserved_bytes)?);
         let key_bytes = search.keys().map(Key::heap_bytes).sum();
-        let mut scan = Scan { search, is_utf8: self.header_byte(ENCODING_OFFSET)? == 1, key_bytes };
+        let mut scan = Scan { search, is_utf8: self.in_header(header::is_utf8)?, key_bytes };
         let (mut coming, mut asked) = ([read(0)?, read(1)?], outline.stretch);
         for (at, leaf) in leaves.iter().enumerate() {
             // Asking would double a warm scan's looks into the cache.
@@ -129,7 +126,7 @@ impl<'a> Pages<'a> {
         let mut keys: Vec<_> = keys.collect();
         keys.sort_by_key(|key| Reverse(key.value().as_i64().ok()));
         let mut descents: Vec<_> = keys.into_iter().filter_map(descent).collect();
-        let shape = TREE_SHAPE.reserving(self.header_byte(RESERVED_BYTES_OFFSET)?);
+        let shape = TREE_SHAPE.reserving(self.in_header(header::reserved_bytes)?);
         for _ in 0..DEPTH_MAX {
             self.ask(descents.iter().map(|(page, _)| *page));
             let (mut chains, mut edge) = (Vec::new(), descents.first().map(|(page, _)| *page));

@@ -7,10 +7,10 @@ use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 
 use rayon::prelude::*;
 use tidewell_core::PageNo;
+use tidewell_sqlite_file::{Payload, TreePage};
 
-use super::tree_page::{Payload, TreePage};
 use super::verify::{DEPTH_MAX, Pages, SchemaBytes};
-use super::{Header, SchemaRow, free_trunk, u32_at};
+use super::{Header, SchemaRow, free_trunk, next_overflow};
 use crate::Error;
 
 /// What a page is, unless it is so many bytes that are used, plus [`PREFIX`].
@@ -121,7 +121,7 @@ impl Leftovers {
             }
             let bytes = pages.read(PageNo(page))?;
             record.iter_mut().for_each(|record| record.extend_from_slice(&bytes[4..][..here]));
-            (page, left) = (u32_at(&bytes, 0).unwrap_or_default(), left - here);
+            (page, left) = (next_overflow(&bytes), left - here);
         }
         Ok(record)
     }

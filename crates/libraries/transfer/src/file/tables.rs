@@ -6,7 +6,7 @@ use tidewell_core::PageNo;
 use tidewell_hrana::push::{MARKS_TABLE, Mark};
 use tidewell_sqlite_file::{KeyPart, key_parts};
 
-use super::{Header, SchemaRow, TreePage, u32_at};
+use super::{Header, SchemaRow, TreePage, next_overflow};
 use crate::Error;
 
 const PAGES_AT_ONCE: usize = 64;
@@ -53,7 +53,7 @@ pub struct Piece {
 impl<R: ReadPages> Tables<R> {
     /// The database must have some pages.
     pub async fn open(pages: R, page_count: u32) -> Result<Self, R::Error> {
-        let header = Header::parse(&pages.read(vec![PageNo(1)]).await?[0])?;
+        let header = Header::parse(&pages.read(vec![PageNo(1)]).await?[0]).map_err(Error::from)?;
         Ok(Self { pages, header, page_count })
     }
 
@@ -133,7 +133,7 @@ impl<R: ReadPages> Tables<R> {
                             record.extend_from_slice(&image[4..usable]);
                             record.truncate(RECORD_BYTES_MAX.min(payload.total_bytes as usize));
                             pieces.push(Piece { page: next, offset: 4, bytes: record.len() - before });
-                            next = u32_at(&image, 0).unwrap_or_default();
+                            next = next_overflow(&image);
                         }
                         each(&record, &pieces);
                     }

@@ -11,14 +11,14 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use tidewell_core::{PageNo, mix};
+use tidewell_sqlite_file::{Payload, TreePage};
 
 use super::evaluate::Doubts;
 use super::index::{self, Rules};
 use super::record::{self, Value};
 use super::schema::{self, SchemaRow};
-use super::tree_page::{Payload, TreePage};
 use super::vector::VectorIndexes;
-use super::{Header, damaged, free_trunk, u32_at};
+use super::{Header, damaged, free_trunk, next_overflow, u32_at};
 use crate::{Error, in_parallel};
 
 /// SQLite's own limit.
@@ -281,7 +281,7 @@ impl Walk<'_> {
                 self.stale_ends.lock().push((PageNo(page), end as u32..bytes.len() as u32));
             }
             record.iter_mut().for_each(|record| record.extend_from_slice(&bytes[4..]));
-            (page, link, parent) = (u32_at(&bytes, 0).unwrap_or_default(), Link::NextOverflow, page);
+            (page, link, parent) = (next_overflow(&bytes), Link::NextOverflow, page);
             Ok(bytes.slice(4..))
         });
         let values = match (reads_values, spilled) {

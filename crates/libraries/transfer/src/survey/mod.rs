@@ -143,7 +143,7 @@ impl Walker {
                 let (mut record, mut next) = (payload.local.to_vec(), payload.first_overflow);
                 while (record.len() as u64) < payload.total_bytes {
                     let page = self.read(next).await?;
-                    next = u32::from_be_bytes(*page.first_chunk().expect("a page is longer"));
+                    next = tidewell_sqlite_file::next_overflow(&page);
                     record.extend_from_slice(&page[4..]);
                 }
                 room = left;

@@ -1,21 +1,29 @@
-//! The first 100 bytes of a database file.
+//! The whole header of a file that comes from outside, or leaves for it.
 
 use std::ops::Range;
 
 use tidewell_core::PageSize;
-use tidewell_sqlite_file::Digits;
 
-use super::{damaged, u16_at, u32_at};
-use crate::Error;
+use crate::digits::Digits;
+use crate::header::{lock_page, reserved_bytes};
+use crate::words::{u16_at, u32_at};
 
 pub const HEADER_BYTES: usize = 100;
 const MAGIC: &[u8; 16] = b"SQLite format 3\0";
 const USABLE_BYTES_MIN: usize = 480;
-/// SQLite locks bytes at this offset, and never uses the page that holds them.
-const LOCK_OFFSET: usize = 1 << 30;
 /// Among the bytes that SQLite reserves: [`READER_TAG`], the file's change counter, and a version.
 const READER_NOTE: Range<usize> = 76..88;
 const READER_TAG: [u8; 4] = *b"TWrv";
+
+/// Why a file isn't a sound database, in words for its owner.
+#[derive(Debug)]
+pub struct Invalid(pub String);
+
+impl Invalid {
+    pub fn damaged(cause: impl std::fmt::Display) -> Self {
+        Self(format!("the database file is damaged: {cause}"))
+    }
+}
 
 #[derive(Clone, Copy)]
 pub struct Header {
@@ -38,18 +46,18 @@ pub struct Header {
 
 impl Header {
     /// Parses the start of a file. `start` is shorter than a header only if the file is.
-    pub fn parse(start: &[u8]) -> Result<Self, Error> {
+    pub fn parse(start: &[u8]) -> Result<Self, Invalid> {
         if start.is_empty() || !start.iter().zip(MAGIC).all(|(byte, expected)| byte == expected) {
-            return Err(Error::Invalid(format!("this is not a SQLite database file: {}", guess(start))));
+            return Err(Invalid(format!("this is not a SQLite database file: {}", guess(start))));
         }
         let Some(bytes) = start.first_chunk::<HEADER_BYTES>() else {
-            return Err(Error::Invalid("the database file is cut short within its header".into()));
+            return Err(Invalid("the database file is cut short within its header".into()));
         };
         let word = |at| u32_at(bytes, at).unwrap_or_default();
         let page_bytes = u16_at(bytes, 16).filter(|&bytes| bytes != 1).unwrap_or(65_536);
         let header = Self {
-            page_size: PageSize::try_from(page_bytes as u32).map_err(damaged)?,
-            usable_bytes: page_bytes - usize::from(bytes[20]),
+            page_size: PageSize::try_from(page_bytes as u32).map_err(Invalid::damaged)?,
+            usable_bytes: page_bytes - usize::from(reserved_bytes(bytes)),
             page_count: Some(word(28)).filter(|&count| count > 0 && word(24) == word(92)),
             first_free_trunk: word(32),
             free_pages: word(36),
@@ -60,9 +68,7 @@ impl Header {
         };
         // An embedded replica has the write version 3.
         if bytes[18] > 3 || bytes[19] > 2 || word(44) > 4 {
-            return Err(Error::Invalid(
-                "the database file has a format version that SQLite 3 doesn't write".into(),
-            ));
+            return Err(Invalid("the database file has a format version that SQLite 3 doesn't write".into()));
         }
         let incremental_without_auto_vacuum = header.largest_root == 0 && word(64) != 0;
         if bytes[21..24] != [64, 32, 32]
@@ -70,13 +76,13 @@ impl Header {
             || header.encoding > 3
             || incremental_without_auto_vacuum
         {
-            return Err(damaged("its header is malformed"));
+            return Err(Invalid::damaged("its header is malformed"));
         }
         Ok(header)
     }
 
     pub fn lock_page(&self) -> u32 {
-        (LOCK_OFFSET / self.page_size.bytes() + 1) as u32
+        lock_page(self.page_size.bytes())
     }
 }
 

@@ -1,8 +1,9 @@
 //! One page of a b-tree, and the records in its cells.
 
-use tidewell_sqlite_file::fields;
-
-use super::{HEADER_BYTES, take_varint, u16_at, u32_at};
+use crate::parsed_header::HEADER_BYTES;
+use crate::record::fields;
+use crate::varint::take_varint;
+use crate::words::{u16_at, u32_at};
 
 const PAYLOAD_BYTES_MAX: u64 = i32::MAX as u64;
 
@@ -124,9 +125,15 @@ fn parse_cell(page: &[u8], at: usize, by_rowid: bool, leaf: bool) -> Option<(Cel
     Some((Cell { child, rowid, payload }, (page.len() - at - rest.len()).max(4)))
 }
 
+/// The longest entry that lies whole on an index's page.
+#[inline]
+pub fn index_local_bytes_max(usable_bytes: usize) -> usize {
+    (usable_bytes - 12) * 64 / 255 - 23
+}
+
 /// How much of a payload stays on the tree's page.
 fn local_bytes(total: usize, usable: usize, by_rowid: bool) -> usize {
-    let most = if by_rowid { usable - 35 } else { (usable - 12) * 64 / 255 - 23 };
+    let most = if by_rowid { usable - 35 } else { index_local_bytes_max(usable) };
     let least = (usable - 12) * 32 / 255 - 23;
     if total <= most {
         return total;
