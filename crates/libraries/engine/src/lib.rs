@@ -46,7 +46,7 @@ pub use policy::Mode;
 pub use pool::Spares;
 pub use prefetch::{InsertRoutes, Routes, existing, follow_route};
 pub use random::{Random, Seed};
-pub use report::{Access, Report, busy, maybe_committed, stale};
+pub use report::{Access, Report, busy, is_hosts, maybe_committed, stale};
 pub use storage::{ChangedPage, Commit, recycle_page};
 pub use storage::{Snapshot, Storage, WriteLock};
 pub use usage::Counts;

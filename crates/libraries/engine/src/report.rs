@@ -47,3 +47,8 @@ pub fn busy(why: String) -> Error {
     let message = format!("database is locked: {why}");
     SqliteError { extended_code: sys::SQLITE_BUSY_SNAPSHOT, message, has_offset: false }.into()
 }
+
+/// Whether it is a failure of the host's, and nothing that the statement did.
+pub fn is_hosts(error: &Error) -> bool {
+    [code::OVERLOADED, code::UNAVAILABLE, code::OUTCOME_UNKNOWN, code::DAMAGED].contains(&error.code.as_str())
+}

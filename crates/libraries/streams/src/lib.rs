@@ -1,8 +1,8 @@
 //! Runs the protocol's requests on the engine: pipelines, batches and cursors, with the habits of each client.
 //!
 //! A host implements [`StreamStorage`], makes a [`Database`] of it, and opens a [`Session`] for each stream. A session borrows
-//! the engine's connections, replays concurrent transactions, applies local copies' pushes, and calls the guards of
-//! `tidewell_schema_changes` and the scouts of `tidewell_lookahead`.
+//! the engine's connections, and replays concurrent transactions. It calls the guards of `tidewell_schema_changes`, the
+//! scouts of `tidewell_lookahead`, and `tidewell_push` for a local copy's changes.
 //!
 //! Each module imports only from the rows below its own, and a test checks that by this table.
 //!
@@ -19,5 +19,5 @@ mod storage;
 mod transcript;
 
 pub use cursor::{CursorChunk, Outcome};
-pub use session::{CommitMark, Database, Session, claim_marks, ends_in_forgettable};
+pub use session::{CommitMark, Database, Session, ends_in_forgettable};
 pub use storage::StreamStorage;

@@ -5,16 +5,16 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidewell_allocator::prefetch;
-use tidewell_budget::Config;
+use tidewell_budget::{Budget, Config};
 use tidewell_core::Position;
 use tidewell_engine::{Engine, Spares};
 use tidewell_lookahead::Follower;
+use tidewell_push::{Pushers, Target};
 use tidewell_schema_changes::rebuild::{Guarded, LoneCopy};
 use tidewell_sql_text::SessionState;
 
 use super::Session;
 use super::forgotten::Notes;
-use super::push::Pushers;
 use crate::storage::StreamStorage;
 
 /// An [`Engine`] that serves streams. Cheap to make and to clone. Its storage must not own it.
@@ -87,6 +87,28 @@ impl Deref for Database {
 
     fn deref(&self) -> &Self::Target {
         &self.0.engine
+    }
+}
+
+impl Target for Database {
+    fn budget(&self) -> &Arc<Budget> {
+        self.0.engine.budget()
+    }
+
+    fn identity(&self) -> String {
+        self.0.storage.identity()
+    }
+
+    fn owes_marks(&self) -> bool {
+        self.0.storage.owes_marks()
+    }
+
+    fn mutes_copies(&self) -> bool {
+        self.0.storage.mutes_copies()
+    }
+
+    fn is_upgrading(&self) -> bool {
+        self.0.storage.is_upgrading()
     }
 }
 

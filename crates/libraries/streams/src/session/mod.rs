@@ -25,7 +25,6 @@ use std::time::{Duration, Instant};
 
 pub use database::Database;
 pub use forgotten::ends_in_forgettable;
-pub use push::claim_marks;
 use request::Request;
 use tidewell_allocator::{prefetch, prefetch_to_write};
 use tidewell_budget::fiber::{self, Rank};
@@ -79,7 +78,7 @@ struct Stream {
     /// For the next connection of a request that runs again.
     kept: Option<Box<KeptPages>>,
     /// Present between the pieces of a push.
-    push: Option<Box<push::Pushing>>,
+    push: Option<Box<tidewell_push::Pushing>>,
     /// When the running request came, by the clock of [`Pushers`].
     arrival: u64,
     is_closed: bool,

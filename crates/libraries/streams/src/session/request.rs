@@ -10,7 +10,7 @@ use std::time::Duration;
 use tidewell_allocator::prefetch;
 use tidewell_budget::fiber::{self, Cancelled};
 use tidewell_core::Position;
-use tidewell_engine::{Access, Connection, Counts, Snapshot, WriteLock, maybe_committed, stale};
+use tidewell_engine::{Access, Connection, Counts, Snapshot, WriteLock, is_hosts, maybe_committed, stale};
 use tidewell_hrana::{
     Batch, BatchResult, CursorEntry, Error, Standing, Step, Stmt, StmtResult, StreamRequest, StreamResponse,
     StreamResult, StreamState, Value, code, is_script_in_a_batch,
@@ -21,7 +21,6 @@ use super::closing::Opening;
 use super::foresight::Foresight;
 use super::forgotten::Unused;
 use super::give_way::{Start, held_up_after};
-use super::standing::is_hosts;
 use super::{CommitMark, Stream};
 use crate::cursor::{Cursor, Outcome};
 use crate::room::Room;

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_budget::fiber;
+use tidewell_engine::is_hosts;
 use tidewell_hrana::{Batch, Condition, Dialect, Event, Form, StreamRequest, StreamState};
 use tidewell_hrana::{Error, Remains, Ruling, Standing, Stmt, StmtResult, Verb, code};
 use tidewell_sql_text::{Kind, Work, only_statement, statements, verb};
@@ -20,11 +21,6 @@ impl<E: Into<Error>> From<E> for Failed {
     fn from(error: E) -> Self {
         Self { error: error.into(), remains: Remains::Whole }
     }
-}
-
-/// Whether it is a failure of the host's, and nothing that the statement did.
-pub(super) fn is_hosts(error: &Error) -> bool {
-    [code::OVERLOADED, code::UNAVAILABLE, code::OUTCOME_UNKNOWN, code::DAMAGED].contains(&error.code.as_str())
 }
 
 impl Stream {

@@ -5,14 +5,14 @@ use std::time::Instant;
 
 use tidewell_budget::fiber;
 use tidewell_core::activity::Cost;
-use tidewell_engine::{Access, Counts, Report, WriteLock};
+use tidewell_engine::{Access, Counts, Report, WriteLock, is_hosts};
 use tidewell_hrana::{DescribeResult, Dialect, Error, Remains, Standing, Stmt, StmtResult, code};
 use tidewell_sql_text::{self as sql, Kind, no_statement, only_statement};
 
 use super::CANCELLED;
 use super::replay::Setback;
 use super::request::Request;
-use super::standing::{Failed, is_hosts};
+use super::standing::Failed;
 use crate::cursor::Cursor;
 
 /// Failures on which SQLite may roll back a whole transaction, though no rule of SQL's says so.

@@ -5,9 +5,9 @@
 
 use tidewell_hrana::push::{CREATE_MARKS, MARKS_TABLE};
 use tidewell_hrana::{Error, StreamRequest, code};
+use tidewell_push::sql_of;
 use tidewell_sql_text::{Kind, TableName, Work, statements, tokens};
 
-use super::change::sql_of;
 use crate::session::request::Request;
 
 const REFUSAL: &str = "nothing of this request ran, since it writes to turso_sync_last_change_id and is not a push in a form \

@@ -24,9 +24,9 @@ use tidewell_sqlite::sys::{SQLITE_DELETE, SQLITE_INSERT};
 use super::apply::rename;
 use super::change::{Change, Found, Writes, hash, sql_of};
 use super::keys::{Key, Keys, list};
-use super::{refusal, triggers};
-use crate::session::Database;
-use crate::session::request::Request;
+use super::triggers;
+use crate::refusal::refusal;
+use crate::steps::{Steps, Target};
 
 type Values = Vec<Value>;
 /// The references that the push has set in one row, by their columns.
@@ -89,7 +89,7 @@ enum Owner {
 }
 
 impl Actions {
-    pub fn new(database: &Database) -> Self {
+    pub fn new(database: &dyn Target) -> Self {
         let reservation = Reservation::new(database.budget().clone());
         Self {
             keys: BTreeMap::new(),
@@ -257,7 +257,7 @@ impl Actions {
     }
 
     /// The copy never made these changes, so they fire triggers, and actions of their own.
-    pub fn run(mut self, request: &mut Request<'_>) -> Result<(), Error> {
+    pub fn run(mut self, request: &mut dyn Steps) -> Result<(), Error> {
         let departures = std::mem::take(&mut self.departures);
         let (mut due, mut holders, mut ranks) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
         for (at, departure) in departures.iter().enumerate().rev() {
@@ -323,7 +323,7 @@ impl Actions {
 
     fn act(
         &mut self,
-        request: &mut Request<'_>,
+        request: &mut dyn Steps,
         (at, departure, heir): (usize, &Departure, Option<Heir>),
         key: &Key,
         reference: &Reference,
@@ -357,9 +357,9 @@ impl Actions {
                 .between_steps(|connection| departure.statement(connection, reference, filter, args))?;
             if heir.is_some() {
                 let Reference { child, parent, .. } = reference;
-                request.stream.held().allow(Effects::Triggers);
-                let writes = triggers::effects(request.stream.held(), sql_of(&stmt), Writes::new())?;
-                request.stream.held().allow(Effects::TriggersAndActions);
+                request.connection().allow(Effects::Triggers);
+                let writes = triggers::effects(request.connection(), sql_of(&stmt), Writes::new())?;
+                request.connection().allow(Effects::TriggersAndActions);
                 if writes
                     .iter()
                     .any(|(action, table, _)| table == parent || table != child && *action != SQLITE_INSERT)
@@ -370,7 +370,7 @@ impl Actions {
                     )));
                 }
             }
-            request.execute(&stmt, None).map(drop)
+            request.execute(&stmt).map(drop)
         };
         if spares_any {
             let of_child = list(&keys.identity, " AND ", |name, at| format!("{name} = ?{}", at + 1));

@@ -15,7 +15,7 @@ use tidewell_schema_changes::schema::{self, text};
 
 use super::change::Change;
 use super::notes::{self, WITH_PREFIX};
-use super::refusal;
+use crate::refusal::refusal;
 
 pub struct Rowids {
     prefix: String,

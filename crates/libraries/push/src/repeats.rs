@@ -15,14 +15,14 @@ use tidewell_hrana::push::{Mark, Push};
 use tidewell_hrana::{Error, Stmt, Value, to_json};
 
 use super::receipt::{Receipt, Tail};
-use super::refusal;
+use crate::refusal::refusal;
 
 const CLIENTS_MAX: usize = 4096;
 /// A client may make so many while one pull is on its way.
 const PUSHES_KEPT: usize = 16;
 
 #[derive(Default)]
-pub(crate) struct Pushers {
+pub struct Pushers {
     /// Rises whenever a client reads its mark or pushes.
     clock: AtomicU64,
     /// No pull has been given a later position.
@@ -94,7 +94,7 @@ impl Pushers {
         self.pulled.fetch_max(position.0, SeqCst);
     }
 
-    pub(super) fn note_read(&self, client: &str, mark: Mark) {
+    pub fn note_read(&self, client: &str, mark: Mark) {
         self.note(client, |client| {
             client.read = client.read.filter(|it| it.0 == mark).or(Some((mark, client.seen_at)));
         });

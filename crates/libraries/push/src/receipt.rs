@@ -9,8 +9,9 @@ use tidewell_hrana::push::{MARKS_TABLE, Mark, Push};
 use tidewell_hrana::{Error, Stmt, to_json};
 
 use super::change::sql_of;
-use super::{notes, refusal};
-use crate::session::Database;
+use super::notes;
+use crate::refusal::refusal;
+use crate::steps::Target;
 
 const TAIL_CHANGES_MAX: usize = 64;
 
@@ -60,14 +61,9 @@ fn key(client: &str) -> String {
 
 /// Notes that the marks which have no receipt are this database's, so that no import or branch takes them for its own.
 /// These receipts describe no push. A mark that bars its copy needs none.
-pub fn claim_marks(database: &Database) -> Stmt {
-    let receipt = Receipt {
-        database: database.storage().identity(),
-        mark: (-1, -1),
-        changes: 0,
-        digest: 0,
-        is_muted: true,
-    };
+pub fn claim_marks(database: &dyn Target) -> Stmt {
+    let receipt =
+        Receipt { database: database.identity(), mark: (-1, -1), changes: 0, digest: 0, is_muted: true };
     Stmt::new(format!(
         "INSERT OR IGNORE INTO {MARKS_TABLE} (client_id, change_id) \
          SELECT client_id || ?, ? FROM {MARKS_TABLE} WHERE pull_gen < ?"
@@ -79,12 +75,12 @@ impl Receipt {
     /// That of the push which left the `stored` mark. Fails if the mark came here in an import or a branch.
     pub fn load(
         connection: &Connection,
-        database: &Database,
+        database: &dyn Target,
         client: &str,
         stored: Option<Mark>,
     ) -> Result<Option<Self>, Error> {
         let receipt = notes::read::<Self>(connection, &key(client))?;
-        if receipt.as_ref().is_some_and(|it| it.database != database.storage().identity()) {
+        if receipt.as_ref().is_some_and(|it| it.database != database.identity()) {
             return Err(refusal("its copy is of another database: delete its files, and sync again"));
         }
         Ok(receipt.filter(|it| Some(it.mark) == stored.map(|it| (it.generation, it.change))))
@@ -92,13 +88,13 @@ impl Receipt {
 
     pub fn store(
         connection: &Connection,
-        database: &Database,
+        database: &dyn Target,
         push: Push<'_>,
         tail: &Tail,
         is_muted: bool,
     ) -> Result<(), Error> {
         let receipt = Self {
-            database: database.storage().identity(),
+            database: database.identity(),
             mark: (push.mark.generation, push.mark.change),
             changes: tail.0.len(),
             digest: tail.digest(tail.0.len()),

@@ -10,7 +10,8 @@ use tidewell_schema_changes::schema;
 use tidewell_sql_text::{TableChange, quoted};
 
 use super::change::{self, Change};
-use super::{notes, refusal};
+use super::notes;
+use crate::refusal::refusal;
 
 /// What the push has done to each table.
 pub struct Garbled {

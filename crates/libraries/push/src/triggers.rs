@@ -6,7 +6,7 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewell_engine::Connection;
+use tidewell_engine::{Connection, is_hosts};
 use tidewell_hrana::{Error, Stmt};
 use tidewell_schema_changes::schema::{column_names, inspect, text};
 use tidewell_sql_text::{Trigger, quoted, tokens};
@@ -14,9 +14,8 @@ use tidewell_sqlite::sys::{SQLITE_DELETE, SQLITE_INSERT, SQLITE_UPDATE};
 
 use super::change::{Change, Found, Writes};
 use super::keys::list;
-use super::refusal;
-use crate::session::request::Request;
-use crate::session::standing::is_hosts;
+use crate::refusal::refusal;
+use crate::steps::Steps;
 
 const START_AFRESH: &str = "Save what only this copy has, and delete its files";
 
@@ -169,7 +168,7 @@ impl Triggers {
     /// A copy whose triggers aren't muted sends their deletions too, which would then be made twice.
     pub fn judge<'a>(
         &mut self,
-        request: &mut Request<'_>,
+        request: &mut dyn Steps,
         (change, stmt): (&Change<'_>, &'a Stmt),
         is_muted: bool,
     ) -> Result<Cow<'a, Stmt>, Error> {
@@ -227,14 +226,14 @@ impl Triggers {
 /// An upsert's value in an `owned` column is either stale or the program's own. It may be left out only if the trigger would
 /// overwrite it in this very row, or gives the same value.
 fn require_no_loss(
-    request: &mut Request<'_>,
+    request: &mut dyn Steps,
     change: &Change<'_>,
     [wide, narrow]: [&Stmt; 2],
     owned: &[String],
 ) -> Result<(), Error> {
     let mut keeps_after = |stmt| {
-        request.stream.held().command("SAVEPOINT trial")?;
-        request.execute(stmt, None)?;
+        request.connection().command("SAVEPOINT trial")?;
+        request.execute(stmt)?;
         request.between_steps(|connection| {
             let row = change.read_after(connection, &list(owned, ", ", |name, _| name))?.unwrap_or_default();
             connection.command("ROLLBACK TO trial")?;

@@ -10,12 +10,13 @@ use tidewell_sqlite::sys::SQLITE_DELETE;
 use super::actions::Later;
 use super::change::{self, Change, sql_of};
 use super::triggers::{Replacement, Triggers};
-use super::{Pushing, refusal};
-use crate::session::request::Request;
+use crate::pushing::Pushing;
+use crate::refusal::refusal;
+use crate::steps::Steps;
 
 /// One piece's changes, as they run.
-pub struct Changes<'r, 'a> {
-    request: &'r mut Request<'a>,
+pub struct Changes<'r> {
+    request: &'r mut dyn Steps,
     pushing: &'r mut Pushing,
     triggers: Triggers,
     /// What the connection allows. Changing that costs it its prepared statements.
@@ -24,15 +25,15 @@ pub struct Changes<'r, 'a> {
     later: Option<Later>,
 }
 
-impl<'r, 'a> Changes<'r, 'a> {
+impl<'r> Changes<'r> {
     /// `last` has the changes of the push's last piece, if this is that.
     pub fn begin(
-        request: &'r mut Request<'a>,
+        request: &'r mut dyn Steps,
         pushing: &'r mut Pushing,
         last: Option<&[(usize, &Stmt)]>,
     ) -> Result<Self, Error> {
-        request.stream.held().allow(Effects::Triggers);
-        request.stream.held().handle().defer_keys();
+        request.connection().allow(Effects::Triggers);
+        request.connection().handle().defer_keys();
         let triggers = request.between_steps(Triggers::read)?;
         let later = last
             .filter(|_| !triggers.is_empty())
@@ -42,13 +43,13 @@ impl<'r, 'a> Changes<'r, 'a> {
 
     fn allow(&mut self, effects: Effects) {
         if std::mem::replace(&mut self.effects, effects) != effects {
-            self.request.stream.held().allow(effects);
+            self.request.connection().allow(effects);
         }
     }
 
     /// Runs the change of a step. The `next` one may insert the key that this deletes.
     pub fn run(&mut self, (step, stmt): (usize, &Stmt), next: Option<&Stmt>) -> Result<StmtResult, Error> {
-        self.request.step = step as u32;
+        self.request.reach(step);
         let sql = only_statement(sql_of(stmt))?;
         let result = match Change::parse(sql, &stmt.args) {
             Some(change) => self.change_row(step, (&change, stmt), next)?,
@@ -97,8 +98,8 @@ impl<'r, 'a> Changes<'r, 'a> {
             _ => {}
         }
         let Self { request, pushing, triggers, .. } = self;
-        let stmt = triggers.judge(request, (change, stmt), pushing.is_muted)?;
-        let result = request.execute(&stmt, None)?;
+        let stmt = triggers.judge(*request, (change, stmt), pushing.is_muted)?;
+        let result = request.execute(&stmt)?;
         request.require_transaction()?;
         pushing.garbled.after(change, &result)?;
         request.between_steps(|connection| {
@@ -116,7 +117,7 @@ impl<'r, 'a> Changes<'r, 'a> {
         }
         self.allow(Effects::Triggers);
         self.request.between_steps(|connection| self.pushing.garbled.before(connection, sql))?;
-        let result = match self.request.execute(stmt, None) {
+        let result = match self.request.execute(stmt) {
             // Another copy has pushed the same column.
             Err(error) if error.message.contains("duplicate column name") && change::adds_column(sql) => {
                 StmtResult::default()
