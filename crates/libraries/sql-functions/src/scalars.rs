@@ -14,9 +14,10 @@ use uuid::Uuid;
 const LEVENSHTEIN_WORK_MAX: usize = 1 << 28;
 const URL_ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
 
-static DETERMINISTIC: [(&CStr, c_int, Scalar); 12] = [
+static DETERMINISTIC: [(&CStr, c_int, Scalar); 13] = [
     (c"md5", 1, hash::<md5::Md5>),
     (c"sha1", 1, hash::<sha1::Sha1>),
+    (c"sha224", 1, hash::<sha2::Sha224>),
     (c"sha256", 1, hash::<sha2::Sha256>),
     (c"sha384", 1, hash::<sha2::Sha384>),
     (c"sha512", 1, hash::<sha2::Sha512>),

@@ -35,8 +35,8 @@ pub use connection::{
 };
 pub use digits::use_digits;
 pub use functions::{
-    Answer, Call, MoreFunctions, Registry, Scalar, VECTOR_INDEX_FUNCTION, create, has_module, prepare_hooked,
-    prepare_local, vector_of,
+    Answer, Call, MoreFunctions, Number, Registry, Scalar, VECTOR_INDEX_FUNCTION, create, create_nullable,
+    has_module, prepare_hooked, prepare_local, vector_of,
 };
 pub use held::Held;
 pub use memory::{CACHE_LINE_BYTES, Charge, preload};

@@ -1,4 +1,5 @@
-//! Scalar functions in safe code, within the limits on time, memory and a value's length. A NULL argument gives NULL.
+//! Scalar functions in safe code, within the limits on time, memory and a value's length. A NULL argument gives NULL,
+//! unless the function is made by [`create_nullable`].
 
 use std::borrow::Cow;
 use std::ffi::{CStr, c_int, c_void};
@@ -20,8 +21,24 @@ pub struct Call<'a> {
 pub enum Answer<'a> {
     Null,
     Integer(i64),
+    Real(f64),
     Text(Cow<'a, [u8]>),
     Blob(Vec<u8>),
+}
+
+#[derive(Clone, Copy)]
+pub enum Number {
+    Integer(i64),
+    Real(f64),
+}
+
+impl Number {
+    pub fn real(self) -> f64 {
+        match self {
+            Self::Integer(integer) => integer as f64,
+            Self::Real(real) => real,
+        }
+    }
 }
 
 impl From<String> for Answer<'_> {
@@ -38,10 +55,40 @@ pub fn create(
     function: &'static Scalar,
 ) -> Result<(), c_int> {
     // SAFETY: `call` takes any arguments, and its data for a `Scalar`, which is static.
-    unsafe { to.create(name, arity, flags, function, call) }
+    unsafe { to.create(name, arity, flags, function, call::<false>) }
+}
+
+/// The function is called even if an argument is NULL, so it must ask [`Call::is_null`] before it reads one.
+pub fn create_nullable(
+    to: &Registry,
+    name: &CStr,
+    arity: c_int,
+    flags: c_int,
+    function: &'static Scalar,
+) -> Result<(), c_int> {
+    // SAFETY: as in `create`.
+    unsafe { to.create(name, arity, flags, function, call::<true>) }
 }
 
 impl<'a> Call<'a> {
+    pub fn is_null(&self, at: usize) -> bool {
+        // SAFETY: the value is live.
+        unsafe { sys::sqlite3_value_type(self.arguments[at]) == sys::SQLITE_NULL }
+    }
+
+    /// `None` for a text, even one of digits.
+    pub fn number(&self, at: usize) -> Option<Number> {
+        let value = self.arguments[at];
+        // SAFETY: the value is live, and is read as what it is.
+        unsafe {
+            match sys::sqlite3_value_type(value) {
+                sys::SQLITE_INTEGER => Some(Number::Integer(sys::sqlite3_value_int64(value))),
+                sys::SQLITE_FLOAT => Some(Number::Real(sys::sqlite3_value_double(value))),
+                _ => None,
+            }
+        }
+    }
+
     pub fn is_blob(&self, at: usize) -> bool {
         // SAFETY: the value is live.
         unsafe { sys::sqlite3_value_type(self.arguments[at]) == sys::SQLITE_BLOB }
@@ -145,11 +192,11 @@ pub(super) unsafe fn with_kept<T: Send + 'static, R>(
     }
 }
 
-unsafe extern "C" fn call(context: Context, count: c_int, arguments: Arguments) {
+unsafe extern "C" fn call<const TAKES_NULL: bool>(context: Context, count: c_int, arguments: Arguments) {
     // SAFETY: SQLite passes a live context with the data from `create`, and `count` arguments. It copies each result.
     unsafe {
         let arguments = if count == 0 { &[] } else { std::slice::from_raw_parts(arguments, count as usize) };
-        if arguments.iter().any(|value| sys::sqlite3_value_type(*value) == sys::SQLITE_NULL) {
+        if !TAKES_NULL && arguments.iter().any(|value| sys::sqlite3_value_type(*value) == sys::SQLITE_NULL) {
             return;
         }
         let (function, copy) = (*sys::sqlite3_user_data(context).cast::<Scalar>(), sys::SQLITE_TRANSIENT());
@@ -157,6 +204,7 @@ unsafe extern "C" fn call(context: Context, count: c_int, arguments: Arguments) 
         match function(&mut call) {
             Ok(Answer::Null) => {}
             Ok(Answer::Integer(integer)) => sys::sqlite3_result_int64(context, integer),
+            Ok(Answer::Real(real)) => sys::sqlite3_result_double(context, real),
             Ok(Answer::Text(text)) => {
                 let utf8 = sys::SQLITE_UTF8 as u8;
                 sys::sqlite3_result_text64(context, text.as_ptr().cast(), text.len() as u64, copy, utf8)

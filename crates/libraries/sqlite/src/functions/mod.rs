@@ -18,7 +18,7 @@ use std::ffi::{CStr, c_int};
 use std::ptr;
 
 pub use allowed::has_module;
-pub use call::{Answer, Call, Scalar, create};
+pub use call::{Answer, Call, Number, Scalar, create, create_nullable};
 use tidewell_sql_text::ROWID_FUNCTION;
 pub use vector::{VECTOR_INDEX_FUNCTION, vector_of};
 
