@@ -8,12 +8,13 @@ from importlib import import_module
 url, token = os.environ["DATABASE_URL"], os.environ["DATABASE_TOKEN"]
 
 
-def sqlalchemy_engine():
+def sqlalchemy_engine(is_ours=False):
     from sqlalchemy import create_engine
 
     # It logs each rollback that fails.
     logging.disable()
-    return create_engine(url.replace("http://", "sqlite+libsql://"), connect_args={"auth_token": token})
+    scheme = "sqlite+tidewell://" if is_ours else "sqlite+libsql://"
+    return create_engine(url.replace("http://", scheme), connect_args={"auth_token": token})
 
 
 def connect(name):
@@ -28,8 +29,8 @@ def connect(name):
 
         return whole
 
-    if name in ("libsql", "turso_serverless"):
-        db = import_module(name).connect(url, auth_token=token)
+    if name in ("libsql", "turso_serverless", "tidewell-connect"):
+        db = import_module(name.removesuffix("-connect")).connect(url, auth_token=token)
 
         @contextmanager
         def transaction():
@@ -43,7 +44,7 @@ def connect(name):
 
         return transaction
 
-    engine = sqlalchemy_engine()
+    engine = sqlalchemy_engine(name.startswith("tidewell"))
 
     @contextmanager
     def pooled():
@@ -55,7 +56,7 @@ def connect(name):
         with kept.begin():
             yield kept.exec_driver_sql
 
-    if name == "sqlalchemy":
+    if name.endswith("sqlalchemy"):
         return pooled
     kept = engine.connect()
     return held

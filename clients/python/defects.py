@@ -6,6 +6,7 @@ from contextlib import suppress
 from unittest import TestCase, mock
 
 import libsql
+import libsql_experimental
 import turso_serverless
 from connect import token, url
 
@@ -14,9 +15,18 @@ HIT = "INSERT INTO hits VALUES (1)"
 
 
 def replace():
-    with suppress(KeyError), db:
-        db.execute("REPLACE INTO hits VALUES (1)")
-        raise KeyError("it has changed its mind")
+    for client in db, libsql_experimental.connect(url, auth_token=token):
+        for sql in (
+            "REPLACE INTO hits VALUES (1)",
+            f"WITH c AS (SELECT 1) {HIT}",
+            f"/* why */ {HIT}",
+        ):
+            with TestCase().assertRaisesRegex(ValueError, "Execute BEGIN first"):
+                client.execute(sql)
+            client.execute("BEGIN")
+            client.execute(sql)
+            client.rollback()
+    return "ok"
 
 
 def reprinted():
@@ -92,8 +102,15 @@ def fetchmany():
 
 
 def integer():
+    for client in db, libsql_experimental.connect(url, auth_token=token):
+        with TestCase().assertRaisesRegex(ValueError, "as text"):
+            client.execute("SELECT ?", (2**53 + 1,)).fetchall()
+        with TestCase().assertRaisesRegex(ValueError, "as text"):
+            client.execute("INSERT INTO notes VALUES (?)", (2**53 + 1,))
+        client.rollback()
     with db:
-        db.execute("INSERT INTO notes VALUES (?)", (2**53 + 1,))
+        db.execute("INSERT INTO notes VALUES (CAST(? AS INTEGER))", (str(2**53 + 1),))
+    return "ok"
 
 
 def after_a_network_error(sql):

@@ -1,4 +1,4 @@
-"""Programs for Django. The arguments are one's name and "http", "ws" or "mended", and it prints the error that ends it."""
+"""Programs for Django. The arguments are one's name and "http", "ws" or "tidewell", and it prints the error that ends it."""
 
 import sqlite3
 import sys
@@ -11,9 +11,9 @@ from django.db import connection, models, transaction
 
 program, mode = sys.argv[1:]
 database = {
-    "ENGINE": "mended_libsql" if mode == "mended" else "django_libsql",
-    "NAME": url if mode == "http" else url.replace("http", "ws", 1),
-    "AUTH_TOKEN": token,
+    "ENGINE": "tidewell.django" if mode == "tidewell" else "django_libsql",
+    "NAME": url.replace("http", "ws", 1) if mode == "ws" else url,
+    "PASSWORD" if mode == "tidewell" else "AUTH_TOKEN": token,
 }
 settings.configure(DATABASES={"default": database})
 django.setup()
@@ -116,24 +116,24 @@ def goes_on_after_a_failed_commit():
 def time_out(verb):
     """The next such statement runs, but the driver gives up on its answer."""
     connection.ensure_connection()
-    driver = connection.connection
-    send = driver._raw_execute
+    http = connection.connection._stream.http
+    send = http.post
 
-    def late(statement):
-        answer = send(statement)
-        if statement["sql"].startswith(verb):
-            driver._raw_execute = send
+    def late(body, min_position):
+        answer = send(body, min_position)
+        if f'"sql":"{verb}'.encode() in body:
+            http.post = send
             raise TimeoutError
         return answer
 
-    driver._raw_execute = late
+    http.post = late
 
 
 def times_out():
     """Each round saves 2, and undoes a debit."""
     for verb in "BEGIN", "SAVEPOINT", "ROLLBACK TO", "RELEASE", "COMMIT":
         time_out(verb)
-        with suppress(TimeoutError, django.db.Error), transaction.atomic():
+        with suppress(django.db.Error), transaction.atomic():
             with suppress(KeyError):
                 raises()
             if verb != "COMMIT":
@@ -144,10 +144,9 @@ def times_out():
     for verb in "BEGIN", "ROLLBACK":
         time_out(verb)
         transaction.set_autocommit(False)
-        with suppress(TimeoutError):
+        with suppress(django.db.Error):
             debit()
-        with suppress(TimeoutError):
-            transaction.rollback()
+        transaction.rollback()
         transaction.set_autocommit(True)
         Account.objects.create(n=2)
 

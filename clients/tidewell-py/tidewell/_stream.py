@@ -1,108 +1,180 @@
-"""One stream of the libSQL protocol, on one HTTP connection."""
+"""One stream of the protocol, and what is known of its transaction.
 
-import json
-import math
-import selectors
-from base64 import b64decode, b64encode
-from collections.abc import Mapping, Sequence
-from http.client import HTTPConnection, HTTPException, HTTPSConnection
-from typing import Any
-from urllib.parse import urlsplit
+Three rules keep a transaction whole:
 
-Json = dict[str, Any]
-Parameters = Sequence[Any] | Mapping[str, Any] | None
+- After any failure in it but an ordinary one of SQL's, nothing more is sent until the program has rolled it back.
+- If that `ROLLBACK` is lost, it is sent again before anything else, so that no later statement joins the transaction.
+- Only a refusal is sent again, and only if no earlier request of its transaction would be lost.
+"""
 
-_CONNECTIONS: dict[str, type[HTTPConnection]] = {
-    "http": HTTPConnection,
-    "https": HTTPSConnection,
-    "libsql": HTTPSConnection,
-}
+import random
+import re
+import sqlite3
+import time
+from collections.abc import Sequence
+from contextlib import suppress
+from http.client import HTTPException
 
+from ._errors import CONNECTION_FAILED, OUTCOME_UNKNOWN, TRANSACTION_ABORTED, code_of, error, is_of_sql
+from ._http import Http
+from ._values import Json, parse, statement, text
 
-def _encode(value: Any) -> Json:
-    match value:
-        case None:
-            return {"type": "null"}
-        case int() if -(2**63) <= value < 2**63:
-            return {"type": "integer", "value": str(int(value))}
-        case float() if math.isfinite(value):
-            return {"type": "float", "value": value}
-        case str():
-            return {"type": "text", "value": value}
-        case bytes() | bytearray() | memoryview():
-            return {"type": "blob", "base64": b64encode(value).decode()}
-    raise ValueError(
-        f"a parameter must be None, a 64-bit int, a finite float, a str or bytes, and this {type(value).__name__} isn't"
-    )
+_REFUSALS = ("OVERLOADED", "UNAVAILABLE")
+_RETRY_AFTER = re.compile(r"retry after (\d+) ms")
+_ROLLBACK = b'{"type":"execute","stmt":{"sql":"ROLLBACK"}}'
 
 
-def decode(value: Json) -> Any:
-    match value["type"]:
-        case "integer":
-            return int(value["value"])
-        case "float":
-            return float(value["value"])
-        case "blob":
-            return b64decode(value["base64"] + "==")
-    return value.get("value")
+def _error_of(found: Json) -> sqlite3.Error:
+    return error(found["code"], found["message"], found.get("extended_code"))
 
 
-def execute(sql: str, parameters: Parameters = ()) -> Json:
-    """The request that runs a statement."""
-    if isinstance(parameters, Mapping):
-        arguments = {"named_args": [{"name": name, "value": _encode(value)} for name, value in parameters.items()]}
-    else:
-        arguments = {"args": [_encode(value) for value in (() if parameters is None else parameters)]}
-    return {"type": "execute", "stmt": {"sql": sql, **arguments}}
+def _request(statements: Sequence[bytes]) -> bytes:
+    """Each statement runs only if the one before it has succeeded."""
+    if len(statements) == 1:
+        return b'{"type":"execute","stmt":%b}' % statements[0]
+    later = [b',{"stmt":%b,"condition":{"type":"ok","step":%d}}' % (it, at) for at, it in enumerate(statements[1:])]
+    return b'{"type":"batch","batch":{"steps":[{"stmt":%b}%b]}}' % (statements[0], b"".join(later))
 
 
-def response(result: Json) -> Any:
-    """Raises the result's error, if it has one."""
-    if result["type"] != "ok":
-        raise ValueError("{code}: {message}".format_map(result["error"]))
-    return result["response"]
+def _results(outcome: Json) -> list[Json]:
+    if outcome["type"] != "ok":
+        raise _error_of(outcome["error"])
+    response = outcome["response"]
+    if response["type"] != "batch":
+        return [response.get("result")]
+    for failure in filter(None, response["result"]["step_errors"]):
+        raise _error_of(failure)
+    return list(response["result"]["step_results"])
 
 
 class Stream:
-    def __init__(self, url: str, auth_token: str) -> None:
-        parts = urlsplit(url)
-        if parts.scheme not in _CONNECTIONS or not parts.hostname:
-            raise ValueError("the URL must begin with http://, https:// or libsql://, and name a host")
-        connection = _CONNECTIONS[parts.scheme]
-        self._connection = connection(parts.hostname, parts.port or connection.default_port)
-        self._path = f"{parts.path.rstrip('/')}/v3/pipeline"
-        # With these, in this order, a gateway frees the transaction's lock as soon as the connection is lost.
-        self._headers = {
-            "Authorization": f"Bearer {auth_token.strip()}",
-            "x-libsql-client-version": "tidewell-python",
-            "Host": parts.netloc,
-        }
-        self.baton: str | None = None
+    def __init__(self, http: Http, patience_s: float) -> None:
+        self.http = http
+        self.patience_s = patience_s
+        # As the program sees it. A transaction that has failed lasts until it is rolled back.
+        self.in_transaction = False
+        self.position: int | None = None
+        self.min_position: int | None = None
+        self.failure: str | None = None
+        self._baton: str | None = None
+        # The last baton from outside a transaction. While the other differs, the server may have one open.
+        self._idle_baton: str | None = None
+        self._retry_after_s = 0.0
+        self._is_interrupted = False
 
-    def send(self, *requests: Json) -> list[Json]:
-        body = json.dumps({"baton": self.baton, "requests": requests}, ensure_ascii=False, separators=(",", ":"))
+    def execute(self, statements: Sequence[bytes], *, begin: str | None = None, may_commit: bool) -> list[Json]:
+        """Runs them in one request, after `begin` if that is given."""
+        if begin is None:
+            return self._run(_request(statements), False, may_commit)
+        return self._run(_request([statement(begin), *statements]), True, False)[1:]
+
+    def script(self, sql: str) -> None:
+        self._run(b'{"type":"sequence","sql":%b}' % text(sql), False, True)
+
+    def rollback(self) -> None:
+        """Never fails. If the server can't be told now, it is told before the next statement."""
+        self.in_transaction, self.failure = False, None
+        with suppress(sqlite3.Error):
+            self._settle()
+
+    def fail(self, reason: str) -> None:
+        """Lets the open transaction, if there is one, only be rolled back."""
+        if self.in_transaction:
+            self.failure = self.failure or reason
+
+    def interrupt(self) -> None:
+        """From another thread, makes the running call fail. `end_interruption` must follow that call."""
+        self._is_interrupted = True
+        self.http.interrupt()
+
+    def end_interruption(self) -> None:
+        self._is_interrupted = False
+        self.fail("a statement was cancelled")
+
+    def close(self, has_temporary_objects: bool) -> None:
+        """Most streams cost the server nothing, and closing those would only wake the database."""
+        self.rollback()
+        if has_temporary_objects and self._baton == self._idle_baton:
+            with suppress(sqlite3.Error):
+                self._post(b'{"type":"close"}', False)
+        self.http.close()
+
+    def leave_to_parent(self) -> None:
+        """A child process goes on with the stream's settings, but without its socket and its transaction."""
+        self.http.leave_to_parent()
+        self.fail("it belongs to the process that this one was forked from")
+        self._baton = self._idle_baton
+
+    def _run(self, request: bytes, begins: bool, may_commit: bool) -> list[Json]:
+        if self.failure is not None:
+            raise error(TRANSACTION_ABORTED, f"the transaction has failed, so roll it back: {self.failure}")
+        was_inside, deadline = self.in_transaction, time.monotonic() + self.patience_s
+        while True:
+            is_open = None
+            try:
+                self._settle()
+                outcome, is_open = self._post(request, may_commit)
+                results = _results(outcome)
+                if is_open is None:
+                    raise error(OUTCOME_UNKNOWN, "the server didn't say whether a transaction is open")
+                self.in_transaction = is_open
+                return results
+            except BaseException as failure:
+                code = code_of(failure)
+                if is_of_sql(code) and is_open is not None and (is_open or not (was_inside or begins)):
+                    self.in_transaction = is_open
+                    raise
+                self.in_transaction = was_inside or begins
+                self.fail(str(failure) or type(failure).__name__)
+                delay_s = self._delay_s(failure)
+                if was_inside or code not in _REFUSALS or time.monotonic() + delay_s > deadline:
+                    raise
+            time.sleep(delay_s)
+            self.in_transaction, self.failure = False, None
+
+    def _delay_s(self, refusal: BaseException) -> float:
+        """The message's hint is finer than `Retry-After`, and a statement's refusal has no other."""
+        hint = _RETRY_AFTER.search(str(refusal))
+        least_s = max(int(hint[1]) / 1000 if hint else 0.1, self._retry_after_s)
+        return least_s * random.uniform(1, 1.25)
+
+    def _settle(self) -> None:
+        if self.in_transaction or self._baton == self._idle_baton:
+            return
+        outcome, is_open = self._post(_ROLLBACK, False)
+        if is_open is not False:
+            _results(outcome)
+            raise error(TRANSACTION_ABORTED, "an earlier transaction could not be rolled back")
+
+    def _post(self, request: bytes, may_commit: bool) -> tuple[Json, bool | None]:
+        """Gives the request's outcome, and whether a transaction is then open, if the server says."""
+        baton = b"null" if self._baton is None else text(self._baton)
+        body = b'{"baton":%b,"requests":[%b,{"type":"get_autocommit"}]}' % (baton, request)
+        self._retry_after_s, code = 0, CONNECTION_FAILED
         try:
-            self._notice_hang_up()
-            self._connection.request("POST", self._path, body.encode(), self._headers)
-            reply = self._connection.getresponse()
-            data = reply.read()
-        except (OSError, HTTPException) as error:
-            self.close()
-            raise ValueError(f"http error: {error!r}") from error
-        if reply.status != 200:
-            raise ValueError(f"status {reply.status}: {data.decode(errors='replace')}")
-        answer = json.loads(data)
-        self.baton = answer["baton"]
-        return list(answer["results"])
-
-    def close(self) -> None:
-        """Closes the connection. A later request makes another."""
-        self._connection.close()
-
-    def _notice_hang_up(self) -> None:
-        """A proxy may have closed the connection while it was idle."""
-        if self._connection.sock is not None:
-            with selectors.DefaultSelector() as selector:
-                selector.register(self._connection.sock, selectors.EVENT_READ)
-                if selector.select(0):
-                    self.close()
+            self.http.open()
+            if self._is_interrupted:
+                raise InterruptedError("the call was cancelled")
+            code = OUTCOME_UNKNOWN if may_commit else CONNECTION_FAILED
+            status, headers, data = self.http.post(body, self.min_position)
+        except BaseException as failure:
+            self.http.close()
+            if isinstance(failure, OSError | HTTPException):
+                raise error(code, f"http error: {failure!r}") from failure
+            raise
+        try:
+            answer = parse(data)
+            if status != 200:
+                wait = headers.get("Retry-After", "")
+                self._retry_after_s = int(wait) if wait.isdecimal() else 0
+                raise _error_of(answer)
+            (outcome, state), self._baton = answer["results"], answer["baton"]
+        except (ValueError, KeyError, TypeError):
+            # A proxy has answered, and may have passed the request on.
+            raise error(code, f"http error: status {status}: {data[:200].decode(errors='replace')}") from None
+        if position := headers.get("Tidewell-Position"):
+            self.position = int(position)
+        is_open = not state["response"]["is_autocommit"] if state["type"] == "ok" else None
+        if is_open is False:
+            self._idle_baton = self._baton
+        return outcome, is_open

@@ -93,6 +93,7 @@ async fn every_client_works_across_a_suspend_and_a_fail_over() {
         Application::start(&api, "prisma", "http", node, "node prisma.js"),
         Application::start(&api, "knex-http", "http", node, "node knex.js"),
         Application::start(&api, "knex-websocket", "ws", node, "node knex.js"),
+        Application::start(&api, "python-driver", "http", python, ".venv/bin/python -u with_driver.py"),
         Application::start(&api, "python", "http", python, ".venv/bin/python -u with_libsql.py"),
         Application::start(&api, "sqlalchemy", "http", python, ".venv/bin/python -u with_sqlalchemy.py"),
         Application::start(&api, "rust", "http", rust, "debug/notes"),
@@ -131,7 +132,7 @@ async fn every_client_works_across_a_suspend_and_a_fail_over() {
 fn the_manual_shows_the_code_that_is_tested() {
     let read = |path: &str| std::fs::read_to_string(format!("{ROOT}/{path}")).unwrap();
     let words = |lines: &mut dyn Iterator<Item = &str>| lines.map(str::trim).collect::<Vec<_>>().join("\n");
-    let manual = words(&mut read("docs/clients.md").lines());
+    let manual = words(&mut ["docs/clients.md", "docs/python.md"].map(read).concat().lines());
     for file in [
         "node/tidewell.js",
         "python/with_tidewell.py",
@@ -141,17 +142,14 @@ fn the_manual_shows_the_code_that_is_tested() {
         "node/drizzle/config.js",
         "node/prisma.js",
         "node/knex.js",
+        "python/with_driver.py",
         "python/with_libsql.py",
         "python/with_sqlalchemy.py",
-        "python/mended_libsql/base.py",
         "rust/src/main.rs",
     ] {
         let source = read(&format!("clients/{file}"));
         let marked = source.lines().skip_while(|line| !line.ends_with(" docs")).skip(1);
         let snippet = words(&mut marked.take_while(|line| !line.ends_with(" end")));
-        assert!(
-            !snippet.is_empty() && manual.contains(&snippet),
-            "docs/clients.md lacks the snippet from {file}"
-        );
+        assert!(!snippet.is_empty() && manual.contains(&snippet), "the manual lacks the snippet from {file}");
     }
 }

@@ -41,6 +41,8 @@ pub struct Caller {
     pub is_fetch: bool,
     /// It comes straight from a client that keeps its connection for as long as its transaction.
     pub owns_connection: bool,
+    /// It is Python's `libsql` or `libsql-experimental`, and not one of their replicas.
+    pub is_python_libsql: bool,
 }
 
 /// What a gateway knows of its own addresses.
@@ -78,7 +80,8 @@ impl Caller {
             // JavaScript's `fetch` shares its connections among streams, and closes them as it likes.
             let owns_connection = is_direct && (!is_ours || client.starts_with(b"tidewell-py"));
             let dialect = if is_ours { Dialect::Plain } else { Dialect::Libsql };
-            return (dialect, Self { is_direct, owns_connection, ..Self::default() });
+            let is_python_libsql = client.starts_with(b"libsql-remote-libsql-python-");
+            return (dialect, Self { is_direct, owns_connection, is_python_libsql, ..Self::default() });
         }
         let [host_at, length_at, type_at, connection_at, encoding_at, agent_at] = places(names);
         // nginx adds no header of a proxy's. It writes those that it is told to set, its own, and then the client's.
@@ -106,7 +109,7 @@ impl Caller {
         let is_fetch = header("sec-fetch-mode").or_else(|| header("cf-worker")).is_some()
             || is_agent(b"Bun/")
             || is_agent(b"Deno");
-        (dialect, Self { host, is_forwarded, is_direct, is_surely_direct, is_fetch, owns_connection: false })
+        (dialect, Self { host, is_forwarded, is_direct, is_surely_direct, is_fetch, ..Self::default() })
     }
 
     /// The gateway's URL, for this client.

@@ -2,10 +2,16 @@
 //! a blob's contents.
 
 use memchr::{memchr, memmem};
-use tidewell_hrana::Batch;
+use tidewell_hrana::{Batch, Error, code};
 
-/// Whether this is how it sends an `atomic` block, whose rest would commit without a write that failed.
-pub fn is_block(batch: &Batch) -> bool {
+/// It commits an `atomic` block's writes so far whenever the block reads, and each part looks like a whole block.
+pub fn refuse_block(batch: &Batch) -> Result<(), Error> {
+    let message = "django-libsql-backend can't roll back an atomic() block over HTTP, and loses some of its writes. Use \
+        Tidewell's backend: install the package `tidewell`, and set ENGINE to \"tidewell.django\" and PASSWORD to the token";
+    if is_block(batch) { Err(Error::new(code::SQL_INPUT_ERROR, message)) } else { Ok(()) }
+}
+
+fn is_block(batch: &Batch) -> bool {
     let [begin, keys, .., commit] = &batch.steps[..] else { return false };
     [begin, keys, commit].map(|step| step.stmt.sql.as_deref())
         == ["BEGIN", "PRAGMA foreign_keys = ON", "COMMIT"].map(Some)

@@ -23,10 +23,11 @@ use super::address::{Address, Endpoint};
 use super::forward::{Answer, Query, Sender};
 use super::translate::Translator;
 use super::{
-    caller, departures, dump, first_api, first_push, hang_ups, mark, protobuf, socket, spare, stranded,
+    caller, departures, dump, first_api, first_push, hang_ups, mark, protobuf, python, socket, spare,
+    stranded,
 };
 use crate::auth::{Grant, bearer};
-use crate::body::{Allowance, Lingering, Payer, SMALL_BYTES, SQL_BYTES_MAX, Unread};
+use crate::body::{Allowance, Lingering, Payer, SMALL_BYTES, SQL_BYTES_MAX, Unread, chew};
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
 use crate::routing::Destination;
@@ -228,6 +229,13 @@ pub async fn relay(
         Ok(to) => to,
         Err(failure) => return stranded::answer(gateway, None, (endpoint, manner), &body, failure),
     };
+    let reading = reading.and_then(|min_position| {
+        let is_in_transaction = || stranded::baton_in(gateway, &body).is_some_and(|it| it.in_transaction());
+        if address.caller.is_python_libsql {
+            chew(body.len(), || python::check(&body, is_in_transaction)).map_err(Failure::of_statement)?;
+        }
+        Ok(min_position)
+    });
     // From here on, the connection's end says something only about this request. One that is cut short before its baton
     // may be the watched transaction's.
     if reading.is_ok() || stranded::starts_a_stream(&body) {

@@ -20,6 +20,7 @@ mod outline;
 mod own;
 mod plain_rows;
 mod protobuf;
+mod python;
 mod slow;
 mod socket;
 mod spare;

@@ -217,15 +217,15 @@ impl Translator<'_> {
             batch: Batch,
         }
         let (Request { batch }, mut charge) = self.parse(body, json_parts, from_json)?;
-        let is_many = django::is_many(&batch, user_agent);
-        if !is_many && !django::is_block(&batch) {
+        django::refuse_block(&batch).map_err(Failure::of_statement)?;
+        if !django::is_many(&batch, user_agent) {
             return self.v1(StreamRequest::Batch { batch }, charge).await;
         }
         let chain = Batch::chain(batch.steps.into_iter().map(|step| step.stmt));
         let (position, result) = self.batch(chain, &mut charge).await?;
         let mut errors = result.step_errors.iter().zip(1..);
         if let Some((error, number)) = errors.find_map(|(error, number)| Some((error.clone()?, number))) {
-            let error = if is_many && number > 1 { error.after_a_commit(number) } else { error };
+            let error = if number > 1 { error.after_a_commit(number) } else { error };
             return Err(Failure::of_statement(error));
         }
         self.v1_answer(position, to_json(&Outcome { result }), charge)

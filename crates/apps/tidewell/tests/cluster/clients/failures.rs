@@ -74,6 +74,8 @@ async fn clients() -> Vec<Client<'static>> {
         ("prisma", "http", node, "node failures.js prisma"),
         ("python", "http", python, ".venv/bin/python -u failures.py libsql"),
         ("python-tidewell", "http", python, ".venv/bin/python -u failures.py tidewell"),
+        ("python-driver", "http", python, ".venv/bin/python -u failures.py tidewell-connect"),
+        ("python-dialect", "http", python, ".venv/bin/python -u failures.py tidewell-sqlalchemy"),
         ("turso-python", "http", python, ".venv/bin/python -u failures.py turso_serverless"),
         ("python-sqlalchemy", "http", python, ".venv/bin/python -u failures.py sqlalchemy"),
         ("python-sqlalchemy-held", "http", python, ".venv/bin/python -u failures.py sqlalchemy-held"),

@@ -1,9 +1,13 @@
-"""Runs transaction after transaction, each through Tidewell's package. mod.rs has the protocol."""
+"""Runs transaction after transaction on one connection of Tidewell's driver. mod.rs has the protocol."""
 
 import json
 import os
 
 import tidewell
+
+db = tidewell.connect(
+    os.environ["DATABASE_URL"], os.environ["DATABASE_TOKEN"], timeout=5
+)
 
 
 def answer(**fields):
@@ -12,15 +16,11 @@ def answer(**fields):
 
 while statement := json.loads(input()):
     try:
-        with tidewell.transaction(
-            os.environ["DATABASE_URL"], os.environ["DATABASE_TOKEN"]
-        ) as tx:
+        with db:
             while statement:
-                rows = tx.execute(
-                    statement["sql"], tuple(statement["arguments"])
-                ).fetchall()
+                rows = db.execute(statement["sql"], statement["arguments"]).fetchall()
                 answer(Ok=rows[0][0] if rows else "")
                 statement = json.loads(input())
         answer(Ok="")
-    except ValueError as error:
-        answer(Err=str(error))
+    except tidewell.Error as error:
+        answer(Err=f"{error.code}: {error}")

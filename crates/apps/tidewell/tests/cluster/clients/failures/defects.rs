@@ -13,13 +13,6 @@ async fn sqlalchemys_pool_works_after_a_failed_commit() {
     assert_eq!(said, "ok");
 }
 
-/// The driver sends no `BEGIN` before such a write.
-#[tokio::test]
-#[should_panic(expected = "it has committed alone")]
-async fn pythons_first_write_can_be_rolled_back_however_it_begins() {
-    assert_eq!(in_python("replace", HITS).await.1, 0, "it has committed alone");
-}
-
 /// The client queues its `ROLLBACK` at the first failure, and other tasks' statements behind it. Its deprecated
 /// `transaction()` shares its stream with whatever comes next.
 #[tokio::test]
@@ -102,13 +95,6 @@ async fn pythons_rowcount_is_that_of_the_last_statement() {
 #[should_panic(expected = "rows are missing")]
 async fn pythons_fetchmany_reads_a_second_query() {
     assert_eq!(in_python("fetchmany", HITS).await.0, "2", "rows are missing");
-}
-
-/// The driver sends it as a float.
-#[tokio::test]
-#[should_panic(expected = "it was rounded")]
-async fn python_stores_a_large_integer_whole() {
-    assert_eq!(in_python("integer", "SELECT id % 2 FROM notes").await.1, 1, "it was rounded");
 }
 
 /// After a network error, the driver knows of no transaction, and sends nothing.

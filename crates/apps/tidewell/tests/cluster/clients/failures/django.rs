@@ -1,4 +1,4 @@
-//! django-libsql-backend, over HTTP and over a WebSocket.
+//! Django, with Tidewell's backend, and with django-libsql-backend over HTTP and over a WebSocket.
 
 use super::*;
 
@@ -7,11 +7,12 @@ async fn in_django(arguments: &str) -> (String, Value) {
     run(&installed().await.1, &format!(".venv/bin/python with_django.py {arguments}"), TOTAL).await
 }
 
+/// The backend would commit a block's writes before each query, and claim that an `UPDATE` has matched a row.
 #[tokio::test]
-async fn it_commits_nothing_of_a_block_whose_write_has_failed() {
-    let query = "SELECT sum(n) || ' ' || (SELECT count(*) FROM hits) FROM accounts";
-    let outcome = run(&installed().await.1, ".venv/bin/python with_django.py conflicts http", query).await;
-    assert_eq!(outcome, ("IntegrityError".into(), "0 1".into()));
+async fn a_block_is_refused_over_http() {
+    for program in ["raises", "conflicts", "saves_by_key"] {
+        assert_eq!(in_django(&format!("{program} http")).await, ("DataError".into(), 0.into()), "{program}");
+    }
 }
 
 #[tokio::test]
@@ -35,7 +36,7 @@ async fn a_block_whose_commit_its_driver_would_skip_is_refused() {
 }
 
 #[tokio::test]
-async fn the_manuals_backend_makes_it_work_as_on_a_file() {
+async fn tidewells_backend_makes_it_work_as_on_a_file() {
     for (program, said, total) in [
         ("saves", "", 12),
         ("nests", "", 2),
@@ -49,23 +50,8 @@ async fn the_manuals_backend_makes_it_work_as_on_a_file() {
         ("saves_by_key", "", 2),
         ("text", "NaN", 0),
     ] {
-        assert_eq!(in_django(&format!("{program} mended")).await, (said.into(), total.into()), "{program}");
+        assert_eq!(in_django(&format!("{program} tidewell")).await, (said.into(), total.into()), "{program}");
     }
-}
-
-/// Before a query, the backend commits the block's writes just as it does at a block's end.
-#[tokio::test]
-#[should_panic(expected = "the debit has committed alone")]
-async fn it_rolls_back_a_block_that_has_read_over_http() {
-    assert_eq!(in_django("raises http").await.1, 0, "the debit has committed alone");
-}
-
-/// The backend tells Django that its `UPDATE` has matched a row before it sends that, so no `INSERT` follows.
-#[tokio::test]
-#[should_panic(expected = "the save has stored nothing")]
-async fn a_block_saves_a_new_object_that_has_a_key_over_http() {
-    let (said, total) = in_django("saves_by_key http").await;
-    assert_eq!(said.is_empty(), total == 2, "the save has stored nothing");
 }
 
 /// The backend is given the text.

@@ -77,6 +77,17 @@ async fn a_lone_begin_fails_on_a_socket_however_late_its_close_arrives() {
 }
 
 #[tokio::test]
+async fn python_makes_no_write_that_its_driver_would_commit_at_once() {
+    assert_eq!(in_python("replace", HITS).await, ("ok".into(), 0.into()));
+}
+
+#[tokio::test]
+async fn python_stores_no_integer_that_its_driver_has_rounded() {
+    let stored = "SELECT group_concat(id) FROM notes";
+    assert_eq!(in_python("integer", stored).await, ("ok".into(), "9007199254740993".into()));
+}
+
+#[tokio::test]
 async fn python_runs_no_statement_that_its_driver_would_change() {
     let outcome = in_python("reprinted", "SELECT count(*) FROM accounts").await;
     assert_eq!(outcome, ("ok".into(), 2.into()));

@@ -1,0 +1,142 @@
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+import pytest
+
+import tidewell
+
+ADD = "INSERT INTO t VALUES (?)"
+
+
+@pytest.mark.parametrize(
+    "sql",
+    ["REPLACE INTO t VALUES (1)", "WITH c AS (SELECT 1) INSERT INTO t SELECT * FROM c", "--\nINSERT INTO t VALUES (1)"],
+)
+def test_a_write_begins_a_transaction_however_it_starts(db, stored, sql):
+    assert db.execute(sql).rowcount == 1
+    db.rollback()
+    assert stored() == []
+
+
+def test_a_block_holds_all_its_statements(db, stored):
+    with suppress(KeyError), db:
+        db.execute("SELECT 1")
+        assert db.in_transaction
+        db.executescript("INSERT INTO t VALUES (1); DROP TABLE t")
+        raise KeyError
+    with db:
+        db.execute(ADD, [2])
+        with suppress(KeyError), db:
+            db.execute(ADD, [3])
+            raise KeyError
+        with db:
+            db.execute(ADD, [4])
+        assert stored() == []
+    assert stored() == [2, 4]
+
+
+def test_a_programs_own_begin_may_follow_queries_but_no_write(place, stored):
+    db = tidewell.connect(*place, autocommit=False)
+    db.execute("SELECT * FROM t")
+    db.execute("BEGIN IMMEDIATE")
+    db.executemany(ADD, [[1]])
+    db.execute("SELECT * FROM t")
+    with pytest.raises(tidewell.OperationalError, match="within a transaction"):
+        db.execute("BEGIN")
+    db.commit()
+    assert stored() == [1]
+
+
+def test_nothing_follows_a_rollback_that_sqlite_made(db, stored, code):
+    db.execute(ADD, [1])
+    assert code(db.execute, "INSERT OR ROLLBACK INTO t VALUES (1)") == "SQLITE_CONSTRAINT"
+    assert code(db.execute, ADD, [2]) == code(db.commit) == "TRANSACTION_ABORTED"
+    db.rollback()
+    assert stored() == []
+
+
+@pytest.mark.parametrize("fault", ["lost request", "lost answer", "bad gateway", "refused"])
+@pytest.mark.parametrize("loses_rollback", [False, True])
+def test_a_transaction_that_loses_a_statement_can_only_be_rolled_back(relay, stored, code, fault, loses_rollback):
+    db = tidewell.connect(*relay.place)
+    db.execute("PRAGMA recursive_triggers = ON")
+    db.execute(ADD, [1])
+    relay.faults = [fault] + ["lost request"] * loses_rollback
+    assert code(db.execute, ADD, [2]) == ("OVERLOADED" if fault == "refused" else "CONNECTION_FAILED")
+    assert code(db.execute, ADD, [3]) == code(db.commit) == "TRANSACTION_ABORTED"
+    db.rollback()
+    with db:
+        db.execute(ADD, [4])
+    assert stored() == [4]
+    assert db.execute("PRAGMA recursive_triggers").fetchone() == (1,)
+
+
+def test_the_next_try_doesnt_join_a_transaction_whose_rollback_was_lost(relay, stored):
+    db = tidewell.connect(*relay.place)
+    db.execute(ADD, [1])
+    relay.faults = ["lost request"]
+    db.rollback()
+    with db:
+        db.execute(ADD, [2])
+    assert stored() == [2]
+
+
+@pytest.mark.parametrize(("fault", "rows"), [("lost request", []), ("lost answer", [1]), ("bad gateway", [1])])
+def test_a_lost_commit_is_reported_and_not_repeated(relay, stored, code, fault, rows):
+    db = tidewell.connect(*relay.place)
+    db.execute(ADD, [1])
+    relay.faults = [fault]
+    assert code(db.commit) == "OUTCOME_UNKNOWN"
+    with pytest.raises(tidewell.OperationalError):
+        db.commit()
+    db.rollback()
+    assert sum("COMMIT" in body for body in relay.seen) == 1
+    assert stored() == rows == [n for (n,) in db.execute("SELECT n FROM t")]
+
+
+def test_a_lost_write_that_commits_by_itself_is_not_repeated(relay, stored, code):
+    relay.faults = ["lost answer"]
+    assert code(tidewell.connect(*relay.place, autocommit=True).execute, ADD, [1]) == "OUTCOME_UNKNOWN"
+    assert (len(relay.seen), stored()) == (1, [1])
+
+
+def test_a_refusal_is_sent_again_after_its_delay(relay, stored, code):
+    relay.faults, began = ["refused"], time.monotonic()
+    with tidewell.connect(*relay.place) as db:
+        db.execute(ADD, [1])
+    assert time.monotonic() - began >= 1
+    assert stored() == [1]
+    relay.faults = ["refused"]
+    assert code(tidewell.connect(*relay.place, timeout=0.5).execute, "SELECT 1") == "OVERLOADED"
+
+
+def test_threads_that_share_a_connection_keep_their_transactions_apart(db, stored):
+    def work(n):
+        db.execute(ADD, [n])
+        db.execute(ADD, [n + 100])
+        db.rollback() if n % 2 else db.commit()
+
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(work, range(40)))
+    assert stored() == [*range(0, 40, 2), *range(100, 140, 2)]
+
+
+def test_a_child_has_its_parents_settings_but_not_its_transaction(db, stored, code):
+    db.execute("PRAGMA recursive_triggers = ON")
+    db.execute(ADD, [1])
+    if (child := os.fork()) == 0:
+        try:
+            assert code(db.commit) == "TRANSACTION_ABORTED"
+            db.rollback()
+            assert db.execute("SELECT count(*) FROM t").fetchone()[0] == 0
+            assert db.execute("PRAGMA recursive_triggers").fetchone() == (1,)
+            db.close()
+            os._exit(0)
+        finally:
+            os._exit(1)
+    assert os.waitpid(child, 0)[1] == 0
+    db.execute(ADD, [2])
+    db.commit()
+    assert stored() == [1, 2]
