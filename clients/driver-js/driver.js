@@ -111,11 +111,12 @@ test("a lost statement ends its transaction, though the program catches that", a
 test("a lost COMMIT is repeated, and commits once", async () => {
   await transfer(faulty("COMMIT", [lose, lose]));
   assert.equal(await balances(), "-10,10");
-  await assert.rejects(transfer(faulty("COMMIT", [(send) => send().then(lose)])), { code: "OUTCOME_UNKNOWN" });
-  await assert.rejects(transfer(faulty("COMMIT", [(send) => send().then(lose), () => refusal()])), {
-    code: "OUTCOME_UNKNOWN",
-  });
+  const unheard = (send) => send().then(lose);
+  await transfer(faulty("COMMIT", [unheard]));
+  await transfer(faulty("COMMIT", [lose, unheard, () => refusal()]));
   assert.equal(await balances(), "-30,30");
+  await assert.rejects(transfer(faulty("COMMIT", [unheard, lose, lose, () => refusal()])), { code: "OUTCOME_UNKNOWN" });
+  assert.equal(await balances(), "-40,40");
 });
 
 test("a setting holds for later calls, side by side, and past the end of its baton", async () => {

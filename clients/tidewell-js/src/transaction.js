@@ -15,6 +15,8 @@ import { ResultSet, statementOf } from "./values.js";
 
 /** The pauses before each repeat of a `COMMIT` that got no answer. */
 const REPEAT_AFTER_MS = [50, 250, 1000];
+/** No repeat is begun after the earlier ones have taken this long. */
+const REPEATS_MS_MAX = 5000;
 
 /** @param {Answer} answer */
 function isInTransaction({ results }) {
@@ -175,26 +177,28 @@ export class Transaction {
   }
 
   /**
-   * The server runs a repeated request only once, and says `TRANSACTION_ABORTED` only if it knows that nothing committed.
+   * The server commits at most once. It answers a repeat with success only if it knows that the transaction committed,
+   * and with `TRANSACTION_ABORTED` only if it knows that it didn't. Any other answer settles nothing.
    * @param {string} baton
    */
   async #commit(baton) {
-    const send = () => this.#streams.endpoint.post(baton, [execute({ sql: "COMMIT" }), CLOSE]);
+    /** @param {string} sql */
+    const send = async (sql) => void responseOf(await this.#streams.endpoint.post(baton, [execute({ sql }), CLOSE]));
     let doubt;
     try {
-      return void responseOf(await send());
+      return await send("COMMIT");
     } catch (error) {
       if (!hasCode(error, "OUTCOME_UNKNOWN")) throw error;
       doubt = error;
     }
+    const end = Date.now() + REPEATS_MS_MAX;
     for (const ms of REPEAT_AFTER_MS) {
+      if (Date.now() + ms > end) break;
       await sleep(ms);
-      const answer = await send().catch(() => undefined);
       try {
-        if (answer) return void responseOf(answer);
+        return await send("COMMIT /* repeated */");
       } catch (error) {
         if (hasCode(error, "TRANSACTION_ABORTED")) throw error;
-        break;
       }
     }
     throw doubt;

@@ -18,6 +18,7 @@ use tokio::time::timeout;
 
 use super::arrival::Arrival;
 use super::desk::Desk;
+use super::lone_commit::LoneCommit;
 use super::resume::{Resumed, resume};
 use crate::database::{Side, Visit};
 use crate::failure;
@@ -49,6 +50,10 @@ pub struct Exchange {
     listed: bool,
     /// What the transaction that was open when the request arrived had seen, if one was.
     transaction_at: Option<Position>,
+    /// The request is a lone `COMMIT` of the live transaction that this ticket led to.
+    commits_alone: Option<Ticket>,
+    /// The request repeats a lone `COMMIT` that is durable, so its first statement succeeds without running.
+    pub has_committed: bool,
     confirmation: Confirmation,
     gateway: Link,
 }
@@ -106,7 +111,15 @@ impl Exchange {
         let continues =
             sql.resent || baton.as_ref().is_some_and(|it| it.held_by.is_some() || it.in_transaction());
         let pass = arrival.admit(desk, &visit, if continues { Entry::Continues } else { Entry::Newcomer })?;
-        let Resumed { mut session, ticket, listed } = resume(&visit, sql, baton.as_ref(), &gateway).await?;
+        let open = baton.as_ref().filter(|baton| can_write && baton.state.standing == Standing::Open);
+        let lone_commit = match form {
+            Form::Pipeline(requests) if open.is_some() => LoneCommit::of(requests),
+            _ => None,
+        };
+        let Resumed { mut session, ticket, listed, committed_at } =
+            resume(&visit, sql, baton.as_ref(), lone_commit, &gateway).await?;
+        let commits_alone =
+            (listed && lone_commit.is_some()).then(|| Ticket { sequence: ticket.sequence - 1, ..ticket });
         if baton.is_none() {
             session.inherit(StreamState::new(manner, form));
         }
@@ -117,7 +130,8 @@ impl Exchange {
             let ticket = Ticket { stream: baton.stream, sequence: baton.sequence };
             permit.commits_for(Lineage { ticket, lost_at: (!listed).then_some(baton.position) });
         }
-        let transaction_at = baton.filter(|_| was_in_transaction).map(|baton| baton.position);
+        let transaction_at =
+            committed_at.or(baton.filter(|_| was_in_transaction).map(|baton| baton.position));
         let snapshot = session.snapshot_position().filter(|_| sql.target.replica);
         let confirmation = match visit.primary() {
             Some(_) if visit.is_confirmed => Confirmation::Given,
@@ -135,7 +149,7 @@ impl Exchange {
             (false, false) => Access::ReadWrite,
         };
         let writable = !sql.read_only;
-        let exchange = Self {
+        let mut exchange = Self {
             visit,
             permit,
             access,
@@ -145,6 +159,8 @@ impl Exchange {
             ticket,
             listed,
             transaction_at,
+            commits_alone,
+            has_committed: committed_at.is_some(),
             confirmation,
             gateway,
         };
@@ -152,7 +168,18 @@ impl Exchange {
             let why = format_args!("the open transaction reads position {at}, and can't move on to {wanted}");
             return Err(failure::unavailable(why));
         }
+        if let Some(position) = committed_at {
+            Box::pin(exchange.release(position, false)).await?;
+        }
         Ok((exchange, session, pass))
+    }
+
+    /// Call it once the request's first statement has succeeded. A repeat of a lone `COMMIT` then succeeds too.
+    pub fn note_success(&self, session: &Session) {
+        if let Some(ticket) = self.commits_alone {
+            let seen = session.report().seen.max(self.transaction_at.unwrap_or_default());
+            self.visit.streams.note_lone_commit(ticket, seen);
+        }
     }
 
     /// Waits until results that saw `seen` may leave. `committed` says that the request made a commit by then.

@@ -12,6 +12,7 @@ mod cut_gateways;
 mod desk;
 mod exchange;
 mod guess;
+mod lone_commit;
 mod parts;
 mod pipeline;
 mod resume;

@@ -49,6 +49,7 @@ async fn run(desk: &Desk, arrival: Arrival, sql: Sql, gateway: Link) -> Result<B
     let (exchange, mut session, pass) =
         Exchange::begin(desk, &arrival, &sql, gateway, (request.baton.as_deref(), form), likely_to_commit)
             .await?;
+    let to_run = &request.requests[usize::from(exchange.has_committed)..];
     if request.baton.is_none()
         && (Push::of(&request.requests).is_some() || reader_of_mark(&request.requests).is_some())
     {
@@ -60,7 +61,7 @@ async fn run(desk: &Desk, arrival: Arrival, sql: Sql, gateway: Link) -> Result<B
     };
     enter_line().await;
     let outcome = {
-        let work = pin!(exchange.permit.over(session.pipeline(&request.requests, exchange.access)));
+        let work = pin!(exchange.permit.over(session.pipeline(to_run, exchange.access)));
         tokio::select! {
             biased;
             outcome = arrival.run(desk, pass, work) => outcome?,
@@ -68,10 +69,15 @@ async fn run(desk: &Desk, arrival: Arrival, sql: Sql, gateway: Link) -> Result<B
         }
     };
     leave_line().await;
-    let results = match outcome {
+    let mut results = match outcome {
         Ok(results) => results,
         Err(error) => return Err(exchange.refuse(session, error)),
     };
+    if exchange.has_committed {
+        results.insert(0, Ok(StreamResponse::Execute { result: Default::default() }).into());
+    } else if let [StreamResult::Ok { .. }, ..] = results[..] {
+        exchange.note_success(&session);
+    }
     let is_divisible =
         session.commit_marks().first().is_some_and(|first| first.position < session.report().seen);
     let encoded = results.to_compact(SMALL_ANSWER_BYTES);

@@ -1,12 +1,14 @@
 //! Finds the session that a request's baton leads to.
 
-use tidewell_hrana::{Standing, code};
+use tidewell_core::Position;
+use tidewell_hrana::{Event, Standing, Verb, code};
 use tidewell_net::Link;
 use tidewell_sql_text::SessionState;
 use tidewell_streams::Session;
 use tidewell_wire::baton::{Baton, REPLAYED};
 use tidewell_wire::compute::{ComputeError, Sql};
 
+use super::lone_commit::LoneCommit;
 use crate::database::Database;
 use crate::streams::{Fate, Replayed, Ticket};
 use crate::{failure, permit};
@@ -17,20 +19,32 @@ pub struct Resumed {
     pub ticket: Ticket,
     /// The session came from the database's table, which now lists its stream as running.
     pub listed: bool,
+    /// The request repeats a lone `COMMIT` that has succeeded, and stands once this position is durable. The session is
+    /// as that left it.
+    pub committed_at: Option<Position>,
 }
 
 pub async fn resume(
     database: &Database,
     sql: &Sql,
     baton: Option<&Baton>,
+    lone_commit: Option<LoneCommit>,
     gateway: &Link,
 ) -> Result<Resumed, ComputeError> {
     // A stream that carries on from its baton gets a new id, so that no older baton can reach its connection.
-    let fresh =
-        |session| Resumed { session, ticket: Ticket { stream: rand::random(), sequence: 1 }, listed: false };
+    let fresh = |session| Resumed {
+        session,
+        ticket: Ticket { stream: rand::random(), sequence: 1 },
+        listed: false,
+        committed_at: None,
+    };
     let Some(baton) = baton else { return Ok(fresh(database.engine.session(SessionState::default()))) };
     let ticket = Ticket { stream: baton.stream, sequence: baton.sequence };
-    if baton.held_by.as_ref() == Some(database.context().node.process()) {
+    let committed_at = match lone_commit {
+        Some(LoneCommit::Repeat) => Box::pin(database.streams.lone_commit(ticket)).await,
+        _ => None,
+    };
+    if committed_at.is_none() && baton.held_by.as_ref() == Some(database.context().node.process()) {
         let held = database.streams.resume(ticket, sql, gateway).await.map_err(|Replayed| replayed(baton))?;
         if let Some((mut session, token)) = held {
             session.recall(SessionState::decode(&baton.session).expect("this process wrote it"));
@@ -43,6 +57,7 @@ pub async fn resume(
                 session,
                 ticket: Ticket { sequence: ticket.sequence + 1, ..ticket },
                 listed: true,
+                committed_at: None,
             });
         }
     }
@@ -51,7 +66,7 @@ pub async fn resume(
         if baton.has_untagged_session { SessionState::decode_untagged } else { SessionState::decode };
     let state = decode(&baton.session)
         .ok_or_else(|| failure::invalid(400, code::STREAM_EXPIRED, "the baton's session can't be read"))?;
-    if baton.in_transaction() || baton.temporary {
+    if committed_at.is_none() && (baton.in_transaction() || baton.temporary) {
         // A gateway may have given up on this stream's connection, and then nothing else will end its transaction.
         let fate = database.streams.give_up(ticket, baton.position, !sql.read_only);
         // The session would say that the transaction was rolled back, and should be run again. That must not be said of
@@ -70,8 +85,12 @@ pub async fn resume(
         }
     }
     let mut session = database.engine.session(state);
-    session.inherit(baton.state);
-    Ok(fresh(session))
+    let commit = Event::Ran { verb: Verb::Commit, is_open: false };
+    session.inherit(match committed_at {
+        Some(_) => baton.state.step(baton.dialect.unwrap_or_default(), commit).0,
+        None => baton.state,
+    });
+    Ok(Resumed { committed_at, ..fresh(session) })
 }
 
 fn replayed(baton: &Baton) -> ComputeError {

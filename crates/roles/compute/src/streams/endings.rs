@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use tidewell_core::Position;
 
-/// Of each kind. A busy database spends 8 KiB on them, and one that holds no streams nothing.
+/// Of each kind. A busy database spends 14 KiB on them, and one that holds no streams nothing.
 const REMEMBERED_MAX: usize = 256;
 
 /// Names a held stream, and the one baton that may continue it.
@@ -34,6 +34,8 @@ pub struct Endings {
     complete_after: Position,
     /// Batons that were still unused when their transactions were rolled back.
     rollbacks: VecDeque<Ticket>,
+    /// Batons under which a lone `COMMIT` has succeeded. Each stands once its position is durable.
+    lone_commits: VecDeque<(Ticket, Position)>,
 }
 
 fn push<T>(list: &mut VecDeque<T>, item: T) -> Option<T> {
@@ -45,7 +47,8 @@ fn push<T>(list: &mut VecDeque<T>, item: T) -> Option<T> {
 impl Endings {
     /// For a database that woke at `position`.
     pub fn new(position: Position) -> Self {
-        Self { commits: VecDeque::new(), complete_after: position, rollbacks: VecDeque::new() }
+        let (commits, rollbacks, lone_commits) = Default::default();
+        Self { commits, complete_after: position, rollbacks, lone_commits }
     }
 
     pub fn note_commit(&mut self, stream: u64, position: Position) {
@@ -57,6 +60,14 @@ impl Endings {
 
     pub fn note_rollback(&mut self, unused: Ticket) {
         push(&mut self.rollbacks, unused);
+    }
+
+    pub fn note_lone_commit(&mut self, ticket: Ticket, position: Position) {
+        push(&mut self.lone_commits, (ticket, position));
+    }
+
+    pub fn lone_commit(&self, ticket: Ticket) -> Option<Position> {
+        self.lone_commits.iter().find(|(noted, _)| *noted == ticket).map(|&(_, position)| position)
     }
 
     /// `seen` is the position in the baton, which any later commit of its stream is above.

@@ -60,7 +60,7 @@ struct Held {
     sequence: u64,
     /// Absent while a request is running on it.
     parked: Option<(Session, Instant)>,
-    /// The next request waits for the running one, which can only be a cursor.
+    /// Another request waits for the running one, which is a cursor or a lone `COMMIT`.
     awaited: bool,
     /// Its transaction has been rolled back since the last request.
     aborted: bool,
@@ -286,6 +286,33 @@ impl Streams {
         }
         table.endings.note_commit(ticket.stream, position);
         Ok(())
+    }
+
+    /// A lone `COMMIT` has succeeded under `ticket`, and stands once `position` is durable. Call it while the stream runs.
+    pub fn note_lone_commit(&self, ticket: Ticket, position: Position) {
+        self.table.lock().endings.note_lone_commit(ticket, position);
+    }
+
+    /// What was noted for `ticket`, once any request that runs under it has ended. If anything was, the stream is dropped
+    /// if it still waits for the baton of that request's answer.
+    pub async fn lone_commit(&self, ticket: Ticket) -> Option<Position> {
+        loop {
+            let changed = {
+                let mut table = self.table.lock();
+                let noted = table.endings.lone_commit(ticket);
+                match table.held.get_mut(&ticket.stream).filter(|held| held.sequence == ticket.sequence + 1) {
+                    Some(running) if running.parked.is_none() => running.awaited = true,
+                    Some(_) if noted.is_some() => {
+                        let _held = self.remove(&mut table, ticket.stream);
+                        drop(table);
+                        return noted;
+                    }
+                    _ => return noted,
+                }
+                self.changed.notified()
+            };
+            changed.await;
+        }
     }
 
     /// `None` if the stream is gone. Otherwise the ticket and the token of its transaction, if it is parked in one.

@@ -3,6 +3,7 @@
 mod cursors;
 mod endings;
 mod go;
+mod lone_commits;
 mod lost;
 mod refusals;
 mod repeats;
