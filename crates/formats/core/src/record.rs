@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::format::append_postcard;
-use crate::{DatabaseId, Format, FormatError, ObjectRef, PageNo, PinId, Position, Term, Timestamp};
+use crate::{DatabaseId, Format, FormatError, ObjectRef, Origin, PageNo, PinId, Position, Term, Timestamp};
 use crate::{checksum, compression, diff};
 
 /// Bodies shorter than this gain too little from compression.
@@ -24,6 +24,8 @@ pub struct Record {
     /// Pages above this no longer exist. A record that raises it has a change for every page that it adds.
     pub page_count: u32,
     pub body: Body,
+    /// Absent until the cluster's version is 9. It is then encoded as before that.
+    pub origin: Option<Origin>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -119,6 +121,16 @@ impl Format for Encoded {
     const VERSION: u16 = 2;
 }
 
+/// Version 3 adds the origin.
+#[derive(Serialize, Deserialize)]
+struct EncodedV3(Encoded, Origin);
+
+impl Format for EncodedV3 {
+    const NAME: &'static str = Encoded::NAME;
+    const MAGIC: [u8; 4] = Encoded::MAGIC;
+    const VERSION: u16 = 3;
+}
+
 /// Version 1 was compressed with LZ4, and its differences were [ranges](diff::from_ranges).
 #[derive(Serialize, Deserialize)]
 struct EncodedV1;
@@ -129,8 +141,19 @@ impl Format for EncodedV1 {
     const VERSION: u16 = 1;
 }
 
+/// What is inside a sound record of any version, and that version.
+fn payload(bytes: &[u8]) -> Result<(&[u8], u16), FormatError> {
+    match EncodedV3::payload(bytes) {
+        Err(FormatError::Version(_, Encoded::VERSION)) => Ok((Encoded::payload(bytes)?, Encoded::VERSION)),
+        Err(FormatError::Version(_, EncodedV1::VERSION)) => {
+            Ok((EncodedV1::payload(bytes)?, EncodedV1::VERSION))
+        }
+        payload => Ok((payload?, EncodedV3::VERSION)),
+    }
+}
+
 /// A record that is encoded but for its time, which is known only when it goes to the log.
-pub struct UndatedRecord(Encoded);
+pub struct UndatedRecord(Encoded, Option<Origin>);
 
 impl UndatedRecord {
     pub fn position(&self) -> Position {
@@ -143,12 +166,16 @@ impl UndatedRecord {
 
     /// It will be no longer than this.
     pub fn bytes_max(&self) -> usize {
-        Bytes::len(&self.0.body) + 80
+        Bytes::len(&self.0.body) + 104
     }
 
     pub fn dated(self, timestamp: Timestamp) -> Bytes {
         let capacity = self.bytes_max();
-        Encoded { timestamp, ..self.0 }.encode_in(capacity).into()
+        let encoded = Encoded { timestamp, ..self.0 };
+        match self.1 {
+            Some(origin) => EncodedV3(encoded, origin).encode_in(capacity).into(),
+            None => encoded.encode_in(capacity).into(),
+        }
     }
 }
 
@@ -170,13 +197,16 @@ impl Record {
             Some(packed) => (Some(plain.len() as u32), packed),
             None => (None, plain.into()),
         };
-        UndatedRecord(Encoded { database, term, position, timestamp, page_count, expanded_bytes, body })
+        UndatedRecord(
+            Encoded { database, term, position, timestamp, page_count, expanded_bytes, body },
+            self.origin,
+        )
     }
 
     /// About how much memory an encoded record takes once it is decoded. One that can't be decoded takes none.
     pub fn expanded_bytes(bytes: &[u8]) -> usize {
         type Header = (DatabaseId, Term, Position, Timestamp, u32, Option<u32>);
-        let payload = Encoded::payload(bytes).or_else(|_| EncodedV1::payload(bytes)).unwrap_or_default();
+        let (payload, _) = payload(bytes).unwrap_or_default();
         postcard::from_bytes::<Header>(payload)
             .map_or(0, |header| header.5.map_or(bytes.len(), |it| it as usize))
     }
@@ -196,12 +226,12 @@ impl Record {
         // Postcard stores a struct as the tuple of its fields, and a variant as its number and then its fields.
         type Fields<'a> = (DatabaseId, Term, Position, Timestamp, u32, Option<u32>, &'a [u8]);
         type Change<'a> = (PageNo, u32, u32, &'a [u8]);
-        let (payload, is_v1) = match Encoded::payload(bytes) {
-            Err(FormatError::Version(_, EncodedV1::VERSION)) => (EncodedV1::payload(bytes)?, true),
-            payload => (payload?, false),
-        };
-        let (author, term, at, timestamp, page_count, expanded_bytes, body): Fields<'_> =
-            postcard::from_bytes(payload).map_err(|_| MALFORMED)?;
+        let (payload, version) = payload(bytes)?;
+        let is_v1 = version == EncodedV1::VERSION;
+        let ((author, term, at, timestamp, page_count, expanded_bytes, body), rest): (Fields<'_>, _) =
+            postcard::take_from_bytes(payload).map_err(|_| MALFORMED)?;
+        let origin = (version == EncodedV3::VERSION).then(|| postcard::from_bytes(rest));
+        let origin = origin.transpose().map_err(|_| MALFORMED)?;
         if (author, at) != (database, position) {
             return Err(FormatError::Magic("record of this database and position"));
         }
@@ -226,6 +256,6 @@ impl Record {
             }
             other => postcard::from_bytes(other).map_err(|_| MALFORMED)?,
         };
-        Ok((Self { database, term, position, timestamp, page_count, body }, expanded_bytes.is_none()))
+        Ok((Self { database, term, position, timestamp, page_count, body, origin }, expanded_bytes.is_none()))
     }
 }

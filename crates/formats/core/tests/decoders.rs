@@ -47,13 +47,20 @@ fn record() -> impl Strategy<Value = Record> {
         1 => stored,
         1 => any::<(u64, u128)>().prop_map(|(target, pin)| Body::Restore { target: Position(target), pin: PinId(pin) }),
     ];
-    (body, any::<(u64, u64, u32)>()).prop_map(|(body, (term, time, page_count))| Record {
+    let origin = prop_oneof![
+        Just(None),
+        Just(Some(Origin::Request)),
+        any::<u64>().prop_map(|stream| Some(Origin::Stream(stream))),
+        any::<(u64, u64)>().prop_map(|(stream, sequence)| Some(Origin::LoneCommit { stream, sequence })),
+    ];
+    (body, origin, any::<(u64, u64, u32)>()).prop_map(|(body, origin, (term, time, page_count))| Record {
         database: DATABASE,
         term: Term(term),
         position: POSITION,
         timestamp: Timestamp(time),
         page_count,
         body,
+        origin,
     })
 }
 
@@ -83,6 +90,7 @@ proptest! {
     #[test]
     fn a_record_reads_back_only_as_itself(record in record()) {
         let bytes = record.encode();
+        prop_assert!(bytes.len() <= record.undated().bytes_max());
         prop_assert!(Record::decode(&bytes, DatabaseId(8), POSITION).is_err());
         prop_assert!(Record::decode(&bytes, DATABASE, POSITION.next()).is_err());
         prop_assert_eq!(Record::decode(&bytes, DATABASE, POSITION), Ok(record));
@@ -104,5 +112,24 @@ proptest! {
         if let Ok(Record { body: Body::Pages(changes), .. }) = Record::decode(&forged, DATABASE, POSITION) {
             changes.iter().for_each(|change| _ = change.apply(4096, |_| Some(&[0; 4096])));
         }
+    }
+}
+
+#[test]
+fn versions_2_and_3_of_a_record_keep_their_bytes() {
+    let (term, timestamp, body) = (Term(2), Timestamp(3), Body::Pages(Vec::new()));
+    let old =
+        Record { database: DATABASE, term, position: POSITION, timestamp, page_count: 4, body, origin: None };
+    let new = Record { origin: Some(Origin::LoneCommit { stream: 5, sequence: 6 }), ..old.clone() };
+    for (record, start) in [
+        (old, &b"TWrc\x02\0\x18\0\0\0\x07\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\x02\x09\x03\x04\0\x02\0\0"[..]),
+        (
+            new,
+            b"TWrc\x03\0\x1b\0\0\0\x07\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\x02\x09\x03\x04\0\x02\0\0\x02\x05\x06",
+        ),
+    ] {
+        let bytes = [start, &checksum(start).to_le_bytes()].concat();
+        assert_eq!(record.encode(), bytes);
+        assert_eq!(Record::decode(&bytes, DATABASE, POSITION), Ok(record));
     }
 }

@@ -12,7 +12,9 @@ use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use tidewell_core::{Body, DatabaseId, Format, FormatError, PageChange, PageNo, PageSize, Position, Record};
+use tidewell_core::{
+    Body, DatabaseId, Format, FormatError, Origin, PageChange, PageNo, PageSize, Position, Record, Trace,
+};
 
 use crate::{Block, Entry, Kind, Point, Result, fold};
 
@@ -60,6 +62,10 @@ struct Index {
     points: Vec<Point>,
     /// One for each point.
     records: Vec<Held>,
+    /// The records whose origins name a stream.
+    of_streams: Vec<(Position, Origin)>,
+    /// The last record that tells no origin.
+    last_untold: Position,
     /// Each page's versions, oldest first.
     pages: FxHashMap<PageNo, SmallVec<[Version; 2]>>,
     /// As if all were loose.
@@ -111,13 +117,21 @@ impl Records {
     }
 
     /// `was_compressed` says that the record is worth packing.
-    pub fn push(&self, point: Point, changes: Vec<PageChange>, was_compressed: bool) {
+    pub fn push(&self, point: Point, origin: Option<Origin>, changes: Vec<PageChange>, was_compressed: bool) {
         let entries: Arc<[_]> =
             changes.into_iter().map(|change| (change.page, Entry::from(change))).collect();
         let index = &mut *self.index.write();
         let end = index.points.last().unwrap_or(&self.after);
         assert_eq!(point.position, end.position.next(), "records are applied in order");
         index.points.push(point);
+        match origin {
+            None => index.last_untold = point.position,
+            Some(Origin::Request) => {}
+            Some(origin) => {
+                index.of_streams.push((point.position, origin));
+                index.bytes += size_of::<(Position, Origin)>();
+            }
+        }
         let (record, bytes) = (index.records.len(), loose_bytes(&entries));
         index.bytes += size_of::<Point>() + RECORD_OVERHEAD_BYTES + bytes;
         for (slot, (page, entry)) in (0..).zip(&*entries) {
@@ -164,7 +178,7 @@ impl Records {
                 Record::decode_in_place(bytes, chunk.author, self.end().position.next())?;
             let point = self.end().then(&record);
             let Body::Pages(changes) = record.body else { return Err(FormatError::Malformed(Chunk::NAME)) };
-            self.push(point, changes, !is_in_place);
+            self.push(point, record.origin, changes, !is_in_place);
         }
         Ok(())
     }
@@ -204,6 +218,19 @@ impl Records {
                 Held::Loose(entries) => pages.extend(entries.iter().map(|(page, _)| *page)),
                 Held::Packed(block) => pages.extend(block.entries().map(|(page, _)| page)),
             }
+        }
+    }
+
+    /// What the records after `after`, up to `last`, show of a stream.
+    pub fn trace(&self, stream: u64, after: Position, last: Position) -> Trace {
+        let index = self.index.read();
+        let is_wanted = |(at, origin): &&(Position, Origin)| {
+            after < *at && *at <= last && origin.stream() == Some(stream)
+        };
+        match index.of_streams.iter().find(is_wanted) {
+            Some(&(position, origin)) => Trace::Found(position, origin),
+            None if index.last_untold > after => Trace::Unknown,
+            None => Trace::Absent,
         }
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewell_core::{
-    Clue, DatabaseId, HeadRef, Loans, PageNo, PageSize, PinId, Position, ReadClass, Reads, Timestamp,
+    Clue, DatabaseId, HeadRef, Loans, PageNo, PageSize, PinId, Position, ReadClass, Reads, Timestamp, Trace,
 };
 
 use crate::Notice;
@@ -195,6 +195,16 @@ pub struct Flush {
     pub position: Position,
 }
 
+/// Asks what the commits after `from`, up to the committed position `to`, show of a client's stream.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TraceStream {
+    pub database: DatabaseId,
+    pub history: History,
+    pub stream: u64,
+    pub from: Position,
+    pub to: Position,
+}
+
 /// Has the log nodes asked afresh whether all lack the commit at `position`, which follows the head.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct IsLost {
@@ -262,6 +272,7 @@ crate::calls! {
     0x0306: Newest => Result<(Position, Description), PageError>;
     0x0309: IsWorking => bool;
     0x0313: IsLost => Result<bool, PageError>;
+    0x0367: TraceStream => Result<Trace, PageError>;
     0x0310: FindTime => Result<Option<Position>, PageError>;
     0x0311: Branch => Result<(HeadRef, Loans), PageError>;
     0x0004: Evict => ();

@@ -1,11 +1,11 @@
-//! Finds the pages that some commits wrote, from their records, and reads them.
+//! Finds what some commits did, from their records: the pages that they wrote, and the streams that they came from.
 
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
-use tidewell_core::{PageNo, Position};
-use tidewell_layer_format::{Error, Result};
+use tidewell_core::{PageNo, Position, Trace};
+use tidewell_layer_format::{Error, Records, Result};
 
 use crate::{Span, View};
 
@@ -19,13 +19,40 @@ pub async fn changed_pages<F: Future<Output = Result<View>>>(
     from: Position,
     to: Position,
 ) -> Result<Option<Vec<PageNo>>> {
-    let (mut pages, mut next) = (BTreeSet::new(), to);
+    let mut pages = BTreeSet::new();
+    let note = |records: &Records, after, last| records.written_between(after, last, &mut pages);
+    let is_whole = walk_back(view_at, from, to, note).await?;
+    Ok(is_whole.then(|| pages.into_iter().collect()))
+}
+
+/// What the commits after `from`, up to `to`, show of a stream. The search goes back only as far as they have records.
+pub async fn trace_stream<F: Future<Output = Result<View>>>(
+    view_at: impl Fn(Position) -> F,
+    stream: u64,
+    from: Position,
+    to: Position,
+) -> Result<Trace> {
+    let mut trace = Trace::Absent;
+    let note = |records: &Records, after, last| trace = records.trace(stream, after, last).followed_by(trace);
+    let is_whole = walk_back(view_at, from, to, note).await?;
+    Ok(if is_whole { trace } else { Trace::Unknown.followed_by(trace) })
+}
+
+/// Visits the records after `from`, up to `to`, a stretch at a time and the latest first. `visit` is given the position
+/// before the stretch, and its last. It stops at a commit that has no record, and then gives false.
+async fn walk_back<F: Future<Output = Result<View>>>(
+    view_at: impl Fn(Position) -> F,
+    from: Position,
+    to: Position,
+    mut visit: impl FnMut(&Records, Position, Position),
+) -> Result<bool> {
+    let mut next = to;
     while next > from {
         // The commit that a snapshot ends with is among the records of the epoch before.
         let mut found = None;
         for position in [next, next.previous()] {
             let spans = match view_at(position).await {
-                Err(Error::OutsideHistory { .. }) => return Ok(None),
+                Err(Error::OutsideHistory { .. }) => return Ok(false),
                 view => view?.spans,
             };
             if let Some(span @ Span::Records(records)) = spans.last()
@@ -35,12 +62,12 @@ pub async fn changed_pages<F: Future<Output = Result<View>>>(
                 break;
             }
         }
-        let Some(records) = found else { return Ok(None) };
+        let Some(records) = found else { return Ok(false) };
         let after = from.max(records.after.position);
-        records.written_between(after, next, &mut pages);
+        visit(&records, after, next);
         next = after;
     }
-    Ok(Some(pages.into_iter().collect()))
+    Ok(true)
 }
 
 impl View {

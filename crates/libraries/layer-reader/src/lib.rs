@@ -30,7 +30,7 @@ mod warm;
 
 pub use budget::Share;
 pub use cache::{Cache, Cached, Key};
-pub use changes::changed_pages;
+pub use changes::{changed_pages, trace_stream};
 pub use head::{Head, Shelf, StoredChunk};
 pub use holdings::Holdings;
 pub use pieces::{CacheKey, fetch_many};

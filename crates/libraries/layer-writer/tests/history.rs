@@ -45,6 +45,7 @@ impl Story {
             timestamp: self.now,
             page_count: PAGES,
             body,
+            origin: None,
         };
         self.timeline.apply(&record.encode()).await.unwrap();
         position

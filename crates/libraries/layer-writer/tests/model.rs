@@ -185,8 +185,15 @@ impl World {
     async fn append(&mut self, at: usize, body: Body, pages: Arc<Vec<Bytes>>) {
         let database = &mut self.databases[at];
         let (position, page_count) = (database.newest().0.next(), pages.len() as u32);
-        let record =
-            Record { database: database.id, term: Term(1), position, timestamp: self.now, page_count, body };
+        let record = Record {
+            database: database.id,
+            term: Term(1),
+            position,
+            timestamp: self.now,
+            page_count,
+            body,
+            origin: None,
+        };
         database.timeline.apply(&record.encode()).await.unwrap();
         if position.0 % 3 == 0 {
             _ = database.timeline.pack(SHAPE).await;

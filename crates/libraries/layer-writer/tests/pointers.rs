@@ -37,8 +37,15 @@ impl Story {
 
     async fn commit(&self, body: Body) {
         let (position, page_count) = (self.timeline.applied().position.next(), self.pages.len() as u32);
-        let record =
-            Record { database: DATABASE, term: Term(1), position, timestamp: Timestamp(1), page_count, body };
+        let record = Record {
+            database: DATABASE,
+            term: Term(1),
+            position,
+            timestamp: Timestamp(1),
+            page_count,
+            body,
+            origin: None,
+        };
         self.timeline.apply(&record.encode()).await.unwrap();
     }
 

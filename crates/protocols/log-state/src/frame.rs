@@ -275,8 +275,15 @@ mod tests {
     fn a_write_that_is_torn_after_its_header_does_not_adopt_a_recycled_files_record() {
         let [old, new] = [1, 2].map(|at| {
             let (position, timestamp, body) = (Position(at), Timestamp(1), Body::Pages(Vec::new()));
-            let record =
-                Record { database: DatabaseId(1), term: Term(3), position, timestamp, page_count: 0, body };
+            let record = Record {
+                database: DatabaseId(1),
+                term: Term(3),
+                position,
+                timestamp,
+                page_count: 0,
+                body,
+                origin: None,
+            };
             frame(at, record.encode().into())
         });
         assert_eq!(old.bytes(), new.bytes());

@@ -1,11 +1,11 @@
-//! Serves the pages that bring a client's local copy up to date.
+//! Tells what past commits did: the pages that bring a client's local copy up to date, and whether one was a stream's.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewell_core::{PageNo, ReadClass};
-use tidewell_layer_reader::{View, changed_pages};
-use tidewell_wire::page::PageError;
+use tidewell_core::{PageNo, ReadClass, Trace};
+use tidewell_layer_reader::{View, changed_pages, trace_stream};
+use tidewell_wire::page::{PageError, TraceStream};
 use tidewell_wire::sync::{ChangedPages, CopyPages};
 
 use crate::reads::{PATIENCE, with_view, within};
@@ -18,6 +18,17 @@ pub async fn list(server: Arc<Server>, request: ChangedPages) -> Result<Option<V
         let timeline = &database.applied(to).await?;
         let list = |_| changed_pages(|position| timeline.view(position..=position), from, to);
         with_view(&server, &database, to..=to, list).await
+    };
+    within(PATIENCE, &server, work).await
+}
+
+pub async fn trace(server: Arc<Server>, request: TraceStream) -> Result<Trace, PageError> {
+    let TraceStream { database, history, stream, from, to } = request;
+    let work = async {
+        let database = server.find_in(database, history).await?;
+        let timeline = &database.applied(to).await?;
+        let trace = |_| trace_stream(|position| timeline.view(position..=position), stream, from, to);
+        with_view(&server, &database, to..=to, trace).await
     };
     within(PATIENCE, &server, work).await
 }

@@ -120,6 +120,7 @@ impl Server {
             .call(self.handler(reads::describe))
             .call(self.handler(crate::changes::list))
             .call(self.handler(crate::changes::copy))
+            .call(self.handler(crate::changes::trace))
             .call(self.handler(reads::newest))
             .call(self.handler(reads::flush))
             .call(self.handler(reads::is_lost))

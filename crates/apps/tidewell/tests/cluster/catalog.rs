@@ -367,8 +367,15 @@ pub async fn upload_a_forgetful_head(cluster: &Cluster, after: &str, with_a_comm
     let page_size = Head::open(&store, database, &head).await.unwrap().page_size();
     let timeline = Timeline::open(&store, database, page_size, Some(&head)).await.unwrap();
     let (now, position, page_count) = (Timestamp::now(), head.position.next(), head.page_count);
-    let record =
-        Record { database, term: Term(2), position, timestamp: now, page_count, body: Body::Pages(vec![]) };
+    let record = Record {
+        database,
+        term: Term(2),
+        position,
+        timestamp: now,
+        page_count,
+        body: Body::Pages(vec![]),
+        origin: None,
+    };
     if with_a_commit {
         timeline.apply(&record.encode()).await.unwrap();
     }

@@ -140,7 +140,15 @@ impl Primary {
         io.env.rng.fill(&mut page[..]);
         let body = Body::Pages(PageChange::between([(PageNo(1), None, &page.into())]));
         let (term, position, timestamp) = (writer.term(), writer.appended().next(), io.env.timestamp());
-        let record = Record { database: self.cell.database, term, position, timestamp, page_count: 1, body };
+        let record = Record {
+            database: self.cell.database,
+            term,
+            position,
+            timestamp,
+            page_count: 1,
+            body,
+            origin: None,
+        };
         let (serial, bytes) = io.env.oracle.make(&record);
         let record_bytes = bytes.len() as u64;
         // As on a compute, one that follows others may leave with the next input.

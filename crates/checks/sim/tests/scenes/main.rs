@@ -31,6 +31,7 @@ mod lagging_survivor;
 mod large_catalogs;
 mod links;
 mod local_copies;
+mod lone_commits;
 mod long_waits;
 mod lost_copies;
 mod lost_decisions;

@@ -130,6 +130,7 @@ impl Shop {
             timestamp: Timestamp::now(),
             page_count: (self.file.len() / bytes) as u32,
             body: Body::Pages(PageChange::between(pages.iter().enumerate().map(with_old))),
+            origin: None,
         };
         timeline.apply(&record.encode()).await.unwrap();
         if let Some(shape) = self.shape {

@@ -13,7 +13,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewell_core::{Position, Timestamp};
+use tidewell_core::{Origin, Position, Timestamp};
 use tidewell_hrana::code;
 use tidewell_wire::compute::{ComputeError, Token};
 use tidewell_wire::names::READ_LEASE;
@@ -72,6 +72,10 @@ impl Requester for Running {
 
     fn token() -> Token {
         RUNNING.with(|permit| permit.token.clone())
+    }
+
+    fn origin() -> Origin {
+        RUNNING.with(|permit| permit.lineage.get().map_or(Origin::Request, Lineage::origin))
     }
 }
 

@@ -217,7 +217,8 @@ impl<R: Requester> Turn<R> {
     fn blank_record(&self, page_count: u32) -> Record {
         let primary = &self.primary;
         let position = primary.pages.versions().tip().position.next();
-        let database = primary.pages.claim.database();
+        let (database, versions) =
+            (primary.pages.claim.database(), primary.pages.claim.context.node.versions());
         Record {
             database,
             term: primary.term,
@@ -225,6 +226,7 @@ impl<R: Requester> Turn<R> {
             timestamp: Timestamp(0),
             page_count,
             body: Body::Pages(Vec::new()),
+            origin: versions.may_use(tidewell_wire::version::Version::RELEASE_0_4).then(R::origin),
         }
     }
 

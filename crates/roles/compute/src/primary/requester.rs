@@ -1,10 +1,13 @@
 //! What a primary asks of the request that it works for.
 
+use tidewell_core::Origin;
 use tidewell_wire::compute::{ComputeError, Token};
 
 /// The engine calls its storage in the request's own task, so the request needn't be passed along.
 pub trait Requester: Send + Sync + 'static {
     fn token() -> Token;
+
+    fn origin() -> Origin;
 
     /// The last check before a record goes to the log.
     /// `last_check` is made after the last wait.

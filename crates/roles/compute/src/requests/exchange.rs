@@ -128,7 +128,8 @@ impl Exchange {
         let was_in_transaction = session.state().in_transaction();
         if let Some(baton) = baton.as_ref().filter(|_| listed || was_in_transaction) {
             let ticket = Ticket { stream: baton.stream, sequence: baton.sequence };
-            permit.commits_for(Lineage { ticket, lost_at: (!listed).then_some(baton.position) });
+            let lost_at = (!listed).then_some(baton.position);
+            permit.commits_for(Lineage { ticket, lost_at, commits_alone: commits_alone.is_some() });
         }
         let transaction_at =
             committed_at.or(baton.filter(|_| was_in_transaction).map(|baton| baton.position));

@@ -1,6 +1,6 @@
 //! Finds the session that a request's baton leads to.
 
-use tidewell_core::Position;
+use tidewell_core::{Origin, Position, Trace};
 use tidewell_hrana::{Event, Standing, Verb, code};
 use tidewell_net::Link;
 use tidewell_sql_text::SessionState;
@@ -8,7 +8,7 @@ use tidewell_streams::Session;
 use tidewell_wire::baton::{Baton, REPLAYED};
 use tidewell_wire::compute::{ComputeError, Sql};
 
-use super::lone_commit::LoneCommit;
+use super::lone_commit::{LoneCommit, trace};
 use crate::database::Database;
 use crate::streams::{Fate, Replayed, Ticket};
 use crate::{failure, permit};
@@ -40,7 +40,7 @@ pub async fn resume(
     };
     let Some(baton) = baton else { return Ok(fresh(database.engine.session(SessionState::default()))) };
     let ticket = Ticket { stream: baton.stream, sequence: baton.sequence };
-    let committed_at = match lone_commit {
+    let mut committed_at = match lone_commit {
         Some(LoneCommit::Repeat) => Box::pin(database.streams.lone_commit(ticket)).await,
         _ => None,
     };
@@ -68,11 +68,20 @@ pub async fn resume(
         .ok_or_else(|| failure::invalid(400, code::STREAM_EXPIRED, "the baton's session can't be read"))?;
     if committed_at.is_none() && (baton.in_transaction() || baton.temporary) {
         // A gateway may have given up on this stream's connection, and then nothing else will end its transaction.
-        let fate = database.streams.give_up(ticket, baton.position, !sql.read_only);
+        let mut fate = database.streams.give_up(ticket, baton.position, !sql.read_only);
+        if fate != Fate::RolledBack && lone_commit == Some(LoneCommit::Repeat) {
+            let own = Origin::LoneCommit { stream: ticket.stream, sequence: ticket.sequence };
+            match Box::pin(trace(database, ticket.stream, baton.position)).await? {
+                Trace::Found(position, origin) if origin == own => committed_at = Some(position),
+                // Under any other fate, a request may still be about to commit.
+                Trace::Absent if fate == Fate::Forgotten => fate = Fate::RolledBack,
+                _ => {}
+            }
+        }
         // The session would say that the transaction was rolled back, and should be run again. That must not be said of
         // one that may have committed, and a second copy of the request that committed must not run.
         let may_have_committed = match baton.state.standing {
-            _ if sql.target.replica => false,
+            _ if sql.target.replica || committed_at.is_some() => false,
             // The lost request may have come under another token than its baton was issued to.
             _ if !baton.writable && sql.read_only => fate == Fate::Committing,
             Standing::Open => fate != Fate::RolledBack,

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tidewell_core::Position;
+use tidewell_core::{Origin, Position};
 use tidewell_hrana::Standing;
 use tidewell_net::Link;
 use tidewell_node::metrics::{Counter, Gauge};
@@ -54,6 +54,15 @@ pub struct Lineage {
     pub ticket: Ticket,
     /// That baton's position, if it led to no connection. Nothing then kept a second copy of the request from running.
     pub lost_at: Option<Position>,
+    /// The request is a lone `COMMIT`, and has found its connection.
+    pub commits_alone: bool,
+}
+
+impl Lineage {
+    pub fn origin(&self) -> Origin {
+        let Ticket { stream, sequence } = self.ticket;
+        if self.commits_alone { Origin::LoneCommit { stream, sequence } } else { Origin::Stream(stream) }
+    }
 }
 
 struct Held {
@@ -280,7 +289,7 @@ impl Streams {
         position: Position,
         is_first: bool,
     ) -> Result<(), ComputeError> {
-        let (Lineage { ticket, lost_at }, mut table) = (lineage, self.table.lock());
+        let (Lineage { ticket, lost_at, .. }, mut table) = (lineage, self.table.lock());
         if is_first && lost_at.is_some_and(|seen| table.endings.fate(ticket, seen) == Fate::Committing) {
             return Err(ComputeError::OutcomeUnknown);
         }
