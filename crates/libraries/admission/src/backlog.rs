@@ -85,6 +85,10 @@ impl Pace {
         self.last = work;
     }
 
+    pub fn since_departure(&self, work: Duration) -> Duration {
+        work - self.last
+    }
+
     /// It is unknown until there has been a departure.
     pub fn get(&self) -> Option<Duration> {
         (self.departures > 0.0).then(|| Duration::from_secs_f64(self.seconds / self.departures))

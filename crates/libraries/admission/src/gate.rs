@@ -141,7 +141,7 @@ impl Tenant {
         }
         let mut state = gate.state.lock();
         let now = state.read_clocks();
-        gate.note_delay(waited.max(state.schedule.wait()));
+        gate.note_delay(waited.max(state.schedule.wait(now)));
         if waited > WAIT_GOAL && state.late.is_excessive(now, waited, LATE_GAP_MAX) {
             return Verdict::Refuse;
         }
@@ -158,6 +158,14 @@ impl Tenant {
         self.gate.note_delay(wait);
         let now = self.gate.state.lock().read_clocks();
         backlog.is_excessive(now, wait, wait)
+    }
+
+    /// Counts a writer as a follower until the result is dropped, if those ahead of it may be long.
+    pub(crate) fn follow(self: &Arc<Self>) -> Option<impl Sized + Send + use<>> {
+        self.has_long_writers.load(Relaxed).then(|| {
+            self.gate.state.lock().schedule.add_follower(self.team);
+            scopeguard::guard(self.clone(), |it| it.gate.state.lock().schedule.remove_follower(it.team))
+        })
     }
 
     pub(crate) fn note_writer(&self, turn: Duration) {

@@ -386,7 +386,7 @@ pub async fn run_as<T: Send>(
             count_stack();
         }
         match stop {
-            Stop::Finished => break,
+            Stop::Finished => break runner.pause(),
             Stop::Waits => {
                 fiber.pass = None;
                 runner.pause();

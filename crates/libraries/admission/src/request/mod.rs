@@ -149,6 +149,7 @@ pub async fn wait_for_lock<T>(ahead: u32, lock: impl Future<Output = T>) -> T {
     if PASS.try_with(is_refused) == Ok(true) {
         return pending().await;
     }
+    let _follower = PASS.try_with(|pass| pass.tenant.follow());
     let lock = lock.await;
     _ = PASS.try_with(|pass| (pass.awaits_lock.set(false), pass.has_locked.set(true)));
     lock
@@ -168,14 +169,18 @@ struct Membership {
     joined: Duration,
     has_had_seat: bool,
     is_queued: bool,
+    is_served: bool,
     /// What it may use of its seat. It is zero for one that has none.
     quantum: Duration,
 }
 
 impl Runner {
-    /// The fiber now waits for something else than the CPU.
+    /// The fiber has finished, or waits for something else than the CPU.
     pub fn pause(&mut self) {
-        *self = Self::default();
+        self.used = Duration::ZERO;
+        if let Some(mut membership) = self.membership.take() {
+            membership.is_served = true;
+        }
     }
 
     /// The fiber has `used` a turn, and wants another. One that `may_queue` waits for a seat.
@@ -203,7 +208,15 @@ impl Membership {
     fn new(tenant: Arc<Tenant>) -> Self {
         let (member, joined) =
             tenant.gate.change(|schedule, now| (schedule.join(now, tenant.team), now.work));
-        Self { tenant, member, joined, has_had_seat: false, is_queued: false, quantum: Duration::ZERO }
+        Self {
+            tenant,
+            member,
+            joined,
+            has_had_seat: false,
+            is_queued: false,
+            is_served: false,
+            quantum: Duration::ZERO,
+        }
     }
 
     fn stand(&mut self) {
@@ -236,7 +249,7 @@ impl Drop for Membership {
                 schedule.unqueue(self.member);
             }
             schedule.unseat(self.member);
-            schedule.leave(now, self.member);
+            schedule.leave(now, self.member, self.is_served);
             now.work
         });
         _ = PASS

@@ -2,6 +2,9 @@
 //!
 //! A *member* is a statement from the end of its first millisecond until it finishes, or waits for anything but the CPU.
 //! It is seated, queued, or loose: running with no seat, though still counted.
+//!
+//! A *follower* is a writer in line for a lock whose holders have been long. Only the head of each line is a member, so on a
+//! full compute the followers count as its backlog too.
 
 #[cfg(test)]
 mod tests;
@@ -19,6 +22,8 @@ pub const FIRST_QUANTUM: Duration = Duration::from_millis(20);
 pub const QUANTUM: Duration = Duration::from_millis(5);
 /// A holder that has kept its seat for longer is stuck in one call, or behind one.
 const SEAT_TIME_MAX: Duration = Duration::from_millis(250);
+/// With no departure in so much work, each member is taken to need its whole first quantum.
+const STANDSTILL: Duration = Duration::from_millis(100);
 /// A trial that fails wastes a millisecond, so these may waste 2.5% of a thread.
 const WORK_A_TRIAL: Duration = Duration::from_millis(40);
 const TRIALS_AT_ONCE: u32 = 16;
@@ -52,6 +57,8 @@ pub struct Schedule<T> {
     last_number: u64,
     members: usize,
     teams: FxHashMap<TeamId, Team<T>>,
+    followers: usize,
+    followers_by_team: FxHashMap<TeamId, usize>,
     /// The teams that have a member queued, in the order of their turns.
     rota: VecDeque<TeamId>,
     seated: Vec<(Member, Instant)>,
@@ -81,6 +88,8 @@ impl<T> Schedule<T> {
             last_number: 0,
             members: 0,
             teams: FxHashMap::default(),
+            followers: 0,
+            followers_by_team: FxHashMap::default(),
             rota: VecDeque::new(),
             seated: Vec::new(),
             pace: Pace::default(),
@@ -103,6 +112,20 @@ impl<T> Schedule<T> {
         self.members += 1;
         self.last_number += 1;
         Member { number: self.last_number, team }
+    }
+
+    pub fn add_follower(&mut self, team: TeamId) {
+        self.followers += 1;
+        *self.followers_by_team.entry(team).or_default() += 1;
+    }
+
+    pub fn remove_follower(&mut self, team: TeamId) {
+        self.followers -= 1;
+        let count = self.followers_by_team.get_mut(&team).expect("it was added");
+        *count -= 1;
+        if *count == 0 {
+            self.followers_by_team.remove(&team);
+        }
     }
 
     /// Queues a loose member.
@@ -131,16 +154,18 @@ impl<T> Schedule<T> {
         }
     }
 
-    /// The member must be loose.
-    pub fn leave(&mut self, now: Moment, member: Member) {
+    /// The member must be loose. One that was cancelled, and not served, says nothing of the queue's pace.
+    pub fn leave(&mut self, now: Moment, member: Member, is_served: bool) {
         let team = self.teams.get_mut(&member.team).expect("a member's team is listed");
         team.members -= 1;
-        team.pace.note_departure(now.work);
+        if is_served {
+            team.pace.note_departure(now.work);
+            self.pace.note_departure(now.work);
+        }
         if team.members == 0 {
             self.teams.remove(&member.team);
         }
         self.members -= 1;
-        self.pace.note_departure(now.work);
         if !self.is_full() {
             self.backlog.clear();
         }
@@ -176,9 +201,17 @@ impl<T> Schedule<T> {
         self.members >= self.seats
     }
 
-    /// For a newcomer behind all the members.
-    pub fn wait(&self) -> Duration {
-        self.pace.get().unwrap_or_default() * self.ahead(self.members)
+    /// For a newcomer behind everyone.
+    pub fn wait(&self, now: Moment) -> Duration {
+        let followers = if self.is_full() { self.followers } else { 0 };
+        self.pace(now) * self.ahead(self.members + followers)
+    }
+
+    /// In a flood, newcomers' first milliseconds can take all the time, so that no member gets to leave.
+    fn pace(&self, now: Moment) -> Duration {
+        let least =
+            if self.pace.since_departure(now.work) > STANDSTILL { FIRST_QUANTUM } else { Duration::ZERO };
+        self.pace.get().unwrap_or_default().max(least)
     }
 
     fn ahead(&self, members: usize) -> u32 {
@@ -186,17 +219,18 @@ impl<T> Schedule<T> {
     }
 
     /// A newcomer waits behind its own team, and for as many turns of each other team.
-    fn wait_in(&self, team: TeamId) -> Duration {
+    fn wait_in(&self, now: Moment, team: TeamId) -> Duration {
         let (own, own_pace) = self.teams.get(&team).map_or((0, None), |it| (it.members, it.pace.get()));
-        let pace = self.pace.get().unwrap_or_default();
+        let own = own + self.followers_by_team.get(&team).unwrap_or(&0);
+        let pace = self.pace(now);
         let turns = self.teams.values().map(|other| other.members.min(own + 1)).sum();
         (own_pace.unwrap_or(pace) * self.ahead(own)).max(pace.min(FIRST_QUANTUM) * self.ahead(turns))
     }
 
     /// `seems_short` says that the last request of the newcomer's database was.
     pub fn judge(&mut self, now: Moment, team: TeamId, seems_short: bool) -> Verdict {
-        let wait = self.wait();
-        if !self.backlog.is_excessive(now, wait, wait) || self.wait_in(team) <= WAIT_GOAL {
+        let wait = self.wait(now);
+        if !self.backlog.is_excessive(now, wait, wait) || self.wait_in(now, team) <= WAIT_GOAL {
             Verdict::Admit
         } else if seems_short || self.trials_paid < now.work + TRIALS_AT_ONCE * WORK_A_TRIAL {
             Verdict::Try

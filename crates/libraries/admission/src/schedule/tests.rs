@@ -50,7 +50,7 @@ fn run(length: u32, arrivals: impl Fn(u32) -> Vec<(usize, u32)>) -> Vec<Outcome>
         (job.spent, job.quantum) = (job.spent + 1, job.quantum.saturating_sub(MS));
         if job.spent == job.cost {
             job.member.inspect(|member| schedule.unseat(*member));
-            job.member.inspect(|member| schedule.leave(now, *member));
+            job.member.inspect(|member| schedule.leave(now, *member, true));
             outcomes.push((job.team, job.arrived, Some(ms - job.arrived)));
         } else if job.is_on_trial {
             schedule.note_failed_trial(now);
@@ -130,4 +130,27 @@ fn a_stuck_holder_loses_its_seat() {
     assert_eq!(Vec::from_iter(std::iter::from_fn(|| schedule.seat_next(now.wall))), [0, 1, 2, 3]);
     schedule.expire(now.wall + 2 * SEAT_TIME_MAX);
     assert_eq!(schedule.seat_next(now.wall), Some(4));
+}
+
+#[test]
+fn writers_in_line_are_a_backlog_only_on_a_full_compute() {
+    let (wall, team, mut schedule) = (Instant::now(), TeamId::of(None), Schedule::<()>::new(1));
+    let at = |ms| Moment { wall: wall + ms * MS, work: ms * MS };
+    let members = Vec::from_iter((0..5).map(|_| schedule.join(at(0), team)));
+    (0..299).for_each(|_| schedule.add_follower(team));
+    schedule.leave(at(10), members[0], true);
+    assert_eq!(schedule.wait(at(10)), 3000 * MS);
+    assert_eq!([10, 1010].map(|ms| schedule.judge(at(ms), team, true)), [Verdict::Admit, Verdict::Try]);
+    schedule.leave(at(1020), members[1], true);
+    assert_eq!(schedule.judge(at(1020), team, true), Verdict::Admit);
+}
+
+#[test]
+fn a_flood_is_refused_though_none_of_it_has_finished_and_some_is_cancelled() {
+    let (wall, team, mut schedule) = (Instant::now(), TeamId::of(None), Schedule::<()>::new(1));
+    let at = |ms| Moment { wall: wall + ms * MS, work: ms * MS };
+    let members = Vec::from_iter((0..400).map(|_| schedule.join(at(0), team)));
+    assert_eq!([200, 1200].map(|ms| schedule.judge(at(ms), team, true)), [Verdict::Admit, Verdict::Try]);
+    members[..300].iter().for_each(|member| schedule.leave(at(1200), *member, false));
+    assert_eq!(schedule.judge(at(1200), team, true), Verdict::Try);
 }
