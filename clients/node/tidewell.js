@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { authToken, url } from "./script.js";
 
 // docs
-import { transaction } from "@tidewell/serverless";
+import { transaction } from "@tidewell/client";
 import { connect } from "@tursodatabase/serverless";
 
 const db = connect({ url, authToken });
