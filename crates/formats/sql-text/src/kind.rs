@@ -59,14 +59,15 @@ fn ends_a_begin(mut tokens: Tokens<'_>) -> bool {
     tokens.all(|token| token.is(";"))
 }
 
-fn skip_explain(tokens: &mut Tokens<'_>) -> bool {
-    let explains = tokens.accept("EXPLAIN");
-    _ = explains && tokens.accept("QUERY") && tokens.accept("PLAN");
-    explains
+/// Due after `EXPLAIN`.
+fn skip_query_plan(tokens: &mut Tokens<'_>) {
+    _ = tokens.accept("QUERY") && tokens.accept("PLAN");
 }
 
 fn is_trigger(tokens: &mut Tokens<'_>) -> bool {
-    skip_explain(tokens);
+    if tokens.accept("EXPLAIN") {
+        skip_query_plan(tokens);
+    }
     tokens.accept("CREATE") && {
         _ = tokens.accept("TEMP") || tokens.accept("TEMPORARY");
         tokens.accept("TRIGGER")
@@ -99,35 +100,38 @@ pub enum Kind {
     Other,
 }
 
-/// Takes the tokens up to a statement's verb, which may follow a `WITH` clause.
-fn verb<'a>(tokens: &mut Tokens<'a>) -> Option<Token<'a>> {
-    let mut verb = tokens.next()?;
+/// Takes the tokens after a statement's first up to its verb, which may follow a `WITH` clause.
+fn verb<'a>(first: Token<'a>, tokens: &mut Tokens<'a>) -> Token<'a> {
+    let mut verb = first;
     if verb.is("WITH") {
         let mut depth = 0;
         for token in tokens {
             if depth == 0 && verb.is(")") && !token.is_any(&["AS", ","]) {
-                return Some(token);
+                return token;
             }
             depth += token.nesting();
             verb = token;
         }
     }
-    Some(verb)
+    verb
 }
 
 pub fn deletes_or_drops(statement: &str) -> bool {
-    verb(&mut tokens(statement)).is_some_and(|verb| verb.is_any(&["DELETE", "DROP"]))
+    let mut tokens = tokens(statement);
+    tokens.next().is_some_and(|first| verb(first, &mut tokens).is_any(&["DELETE", "DROP"]))
 }
 
 impl Kind {
     /// `statement` comes from [`statements`].
     pub fn of(statement: &str) -> Self {
         let mut tokens = tokens(statement);
-        if skip_explain(&mut tokens) {
+        let Some(first) = tokens.next() else { return Self::Other };
+        if first.is("EXPLAIN") {
+            skip_query_plan(&mut tokens);
             // SQLite applies some PRAGMAs while preparing them, explained or not.
             return if tokens.accept("PRAGMA") { Self::Pragma { may_write: false } } else { Self::Query };
         }
-        let Some(verb) = verb(&mut tokens) else { return Self::Other };
+        let verb = verb(first, &mut tokens);
         match () {
             () if verb.is_any(&["SELECT", "VALUES"]) => Self::Query,
             () if verb.is_any(&["INSERT", "REPLACE"]) => Self::Insert,
@@ -168,11 +172,13 @@ impl Kind {
     }
 
     /// Whether a statement of this kind is sure to need the write lock, temporary tables aside.
+    #[inline]
     pub fn needs_lock(self) -> bool {
         matches!(self, Self::Insert | Self::UpdateOrDelete | Self::BeginWrite)
     }
 
     /// Whether it may open a transaction.
+    #[inline]
     pub fn may_begin(self) -> bool {
         matches!(
             self,
@@ -189,11 +195,13 @@ impl Kind {
     }
 
     /// Whether it may change what SQLite has parsed, the planner's statistics included.
+    #[inline]
     pub fn may_change_schema(self) -> bool {
         self.may_write() && !matches!(self, Self::Insert | Self::UpdateOrDelete)
     }
 
     /// Whether a statement of this kind could have changed a database, whatever its schema was.
+    #[inline]
     pub fn may_write(self) -> bool {
         match self {
             Self::Query

@@ -529,6 +529,7 @@ pub fn expect_patterns() {
 
 /// Whether a block may grow to `bytes`. A cancelled fiber has no seat, so it mustn't begin heavy work.
 /// SQLite makes no heavy allocation under a global mutex.
+#[inline]
 pub fn may_allocate(bytes: i64) -> bool {
     let matches_patterns = |turn: &Turn<'_>| turn.weight.get() == Weight::MatchesPatterns;
     bytes < HEAVY_PATTERN_BYTES

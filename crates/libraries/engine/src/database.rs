@@ -42,6 +42,7 @@ impl Engine {
     }
 
     /// Starts to bring what every request needs into the processor's cache.
+    #[inline]
     pub fn prefetch(&self) {
         prefetch(&*self.0);
         prefetch(&*self.0.budget);
@@ -92,18 +93,22 @@ impl Engine {
         *self.0.counts.lock() += more;
     }
 
+    #[inline]
     pub fn storage(&self) -> &Arc<dyn Storage> {
         &self.0.storage
     }
 
+    #[inline]
     pub fn budget(&self) -> &Arc<Budget> {
         &self.0.budget
     }
 
+    #[inline]
     pub fn rowids(&self) -> &Rowids {
         &self.0.rowids
     }
 
+    #[inline]
     pub fn pool(&self) -> &Pool {
         &self.0.pool
     }

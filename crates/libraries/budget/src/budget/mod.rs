@@ -212,6 +212,7 @@ impl Reservation {
     }
 
     /// False is a refusal, and nothing changed.
+    #[inline]
     pub fn resize(&mut self, bytes: usize) -> bool {
         let bytes = bytes - bytes % Self::STEP_BYTES;
         let growth = bytes as i64 - self.bytes as i64;

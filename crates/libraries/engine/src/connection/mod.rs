@@ -144,15 +144,18 @@ impl Connection {
         self.hooks().file.replace(file);
     }
 
+    #[inline]
     pub fn handle(&self) -> &Arc<Handle> {
         self.handle.as_ref().expect("the connection is open")
     }
 
+    #[inline]
     pub fn hooks(&self) -> &Hooks {
         self.handle().hooks()
     }
 
     /// It must be dropped before SQLite is called again.
+    #[inline]
     pub fn file(&self) -> RefMut<'_, DatabaseFile> {
         self.hooks().file.borrow_mut()
     }

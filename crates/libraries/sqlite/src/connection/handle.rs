@@ -108,12 +108,14 @@ impl Handle {
         unsafe { sys::sqlite3_db_config(self.db, flag, c_int::from(on), ptr::null_mut::<c_int>()) };
     }
 
+    #[inline]
     pub fn is_autocommit(&self) -> bool {
         // SAFETY: the connection is open.
         unsafe { sys::sqlite3_get_autocommit(self.db) != 0 }
     }
 
     /// Whether a transaction has begun to write, if only to temporary tables.
+    #[inline]
     pub fn is_writing(&self) -> bool {
         // SAFETY: the connection is open, and a null name stands for all of its databases.
         unsafe { sys::sqlite3_txn_state(self.db, std::ptr::null()) == sys::SQLITE_TXN_WRITE }

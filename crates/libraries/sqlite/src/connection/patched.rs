@@ -80,6 +80,7 @@ impl Handle {
         self.runs_actions.get()
     }
 
+    #[inline]
     pub fn counters(&self) -> Counters {
         // SAFETY: the connection is open.
         unsafe {
@@ -100,6 +101,7 @@ impl Handle {
     }
 
     /// The value of `PRAGMA defer_foreign_keys`, which SQLite turns off at the end of any transaction, however small.
+    #[inline]
     pub fn defers_keys(&self) -> bool {
         // SAFETY: as in `set_counters`.
         unsafe { patches::tidewell_defers_keys(self.db) != 0 }
