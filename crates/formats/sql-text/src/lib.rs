@@ -6,6 +6,7 @@
 mod alter_column;
 mod copying;
 mod ddl;
+pub mod guess;
 mod insert;
 mod kind;
 mod muting;

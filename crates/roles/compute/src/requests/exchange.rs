@@ -368,3 +368,10 @@ impl Drop for Exchange {
         self.unlist();
     }
 }
+
+/// So that one database's readers can use many threads.
+pub async fn leave_line_unless(is_writing: bool) {
+    if !is_writing {
+        tokio::task::yield_now().await;
+    }
+}

@@ -11,7 +11,6 @@ mod cursor;
 mod cut_gateways;
 mod desk;
 mod exchange;
-mod guess;
 mod lone_commit;
 mod parts;
 mod pipeline;

@@ -11,6 +11,7 @@ use tidewell_hrana::{
     Error, Form, StreamResponse, StreamResult, WriteCompact, is_script_in_a_batch, to_json,
 };
 use tidewell_net::Link;
+use tidewell_sql_text::guess;
 use tidewell_streams::{CommitMark, Session};
 use tidewell_wire::compute::{ComputeError, Sql, SqlAnswer};
 use tokio::sync::oneshot;
@@ -18,8 +19,7 @@ use tokio::sync::oneshot;
 use super::arrival::{Arrival, turn_away};
 use super::body::parse_pipeline;
 use super::desk::Desk;
-use super::exchange::{Cut, Exchange};
-use super::guess::{self, leave_line_unless};
+use super::exchange::{Cut, Exchange, leave_line_unless};
 use super::parts::{PART_BYTES, Reply};
 use crate::failure;
 use crate::host::send_clues;

@@ -1,25 +1,28 @@
-//! What a statement's first word says about it, before SQLite has seen it.
+//! What a request will probably do, going by the starts of its statements. A stored text counts as a write.
 
 use tidewell_hrana::{Stmt, StreamRequest, Verb};
-use tidewell_sql_text::verb;
 
-const READS: [&str; 4] = ["select", "with", "pragma", "rollback"];
+use crate::kind::Kind;
+use crate::verbs::verb;
 
-fn starts_with_any(stmt: &Stmt, words: &[&str]) -> bool {
-    let sql = stmt.sql.as_deref().unwrap_or_default().as_bytes().trim_ascii_start();
-    words.iter().any(|word| sql.get(..word.len()).is_some_and(|it| it.eq_ignore_ascii_case(word.as_bytes())))
+/// No more of a statement is read, so that a guess takes little time however long its request is.
+const START_BYTES: usize = 512;
+
+fn kind_of(stmt: &Stmt) -> Kind {
+    let sql = stmt.sql.as_deref().unwrap_or_default();
+    Kind::of(&sql[..sql.floor_char_boundary(START_BYTES)])
 }
 
 /// Whether the statements will probably commit something. A wrong guess costs a round trip or a few messages.
 pub fn likely_to_commit<'a>(in_transaction: bool, stmts: impl IntoIterator<Item = &'a Stmt>) -> bool {
     let (mut open, mut wrote) = (in_transaction, in_transaction);
-    stmts.into_iter().any(|stmt| {
-        if starts_with_any(stmt, &["begin"]) {
-            open = true;
-        } else if starts_with_any(stmt, &["commit", "end"]) {
-            open = false;
-        } else {
-            wrote |= !starts_with_any(stmt, &READS);
+    stmts.into_iter().map(kind_of).any(|kind| {
+        match kind {
+            Kind::Commit => open = false,
+            // It may be the `RELEASE` of a transaction that is open in no other way.
+            Kind::Savepoint => wrote = true,
+            kind if kind.may_begin() => open = true,
+            kind => wrote |= kind.may_write(),
         }
         wrote && !open
     })
@@ -27,18 +30,7 @@ pub fn likely_to_commit<'a>(in_transaction: bool, stmts: impl IntoIterator<Item 
 
 /// Whether any statement will probably want the write lock. A wrong guess costs a little time.
 pub fn likely_to_write<'a>(stmts: impl IntoIterator<Item = &'a Stmt>) -> bool {
-    let begins_writing = |stmt: &Stmt| stmt.sql.as_deref().is_some_and(|sql| sql.contains("IMMEDIATE"));
-    stmts.into_iter().any(|stmt| {
-        starts_with_any(stmt, &["insert", "update", "delete", "replace"])
-            || starts_with_any(stmt, &["begin"]) && begins_writing(stmt)
-    })
-}
-
-/// So that one database's readers can use many threads.
-pub async fn leave_line_unless(is_writing: bool) {
-    if !is_writing {
-        tokio::task::yield_now().await;
-    }
+    stmts.into_iter().map(kind_of).any(Kind::needs_lock)
 }
 
 pub fn statements(requests: &[StreamRequest]) -> impl Iterator<Item = &Stmt> {
@@ -73,6 +65,20 @@ mod tests {
         assert!(!guess(false, "BEGIN;SELECT 1;COMMIT;ROLLBACK"));
         assert!(!guess(false, "BEGIN;DELETE FROM t"));
         assert!(!guess(true, "DELETE FROM t"));
+    }
+
+    #[test]
+    fn guesses_writes_however_they_are_spelt() {
+        let writes = |sql| likely_to_write([&Stmt::new(sql)]);
+        for sql in [
+            "begin immediate",
+            "BEGIN EXCLUSIVE",
+            "/* app */ UPDATE t SET v = 1",
+            "WITH c AS (SELECT 1) DELETE FROM t",
+        ] {
+            assert!(writes(sql), "{sql}");
+        }
+        assert!(!writes("BEGIN") && !writes("SELECT 'IMMEDIATE'"));
     }
 
     #[test]
