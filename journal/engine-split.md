@@ -24,6 +24,14 @@ docs/architecture.md has the table of crates.
 
 The moves were made by a script that resolved each import in the old tree, and named its item in the new one.
 
+## Nothing else changed
+
+After the first two moves, which made every crate but `push`, seeds 0 to 3 of the simulator gave the same fingerprints as before.
+The later steps weren't compared that way, since other changes had landed between them.
+
+Those two moves added about 1,900 instructions to a commit, or 1%, in the tests' build. That build has no link-time optimization, so small calls that now crossed crates were no longer inlined. The busiest are marked `#[inline]`.
+With every step done, a commit takes 195,400 instructions of its budget of 198,000, and a hot writer's MB takes 490 million of 520. Neither budget was raised. A release build wasn't measured.
+
 ## Where later work fits
 
 - A feed of changed rows, or claims on rows, needs one of SQLite's update hooks. That is a method of `Hooks`, with its state in `engine/src/connection/hooks.rs`.
