@@ -44,3 +44,4 @@ With every step done, a commit takes 195,400 instructions of its budget of 198,0
 - **`Handle` is `Send` and `Sync` on a promise:** a connection and its statements have one owner. The types don't enforce that.
 - **`TreeShape`, in `core`, also reads tree pages.** It serves the roles that must not know SQLite, by offsets that they are given.
 - **Two small accounts in `budget` belong to features above it:** `Allowance` and `Keepers`. A connection's file can reach nothing else that a database shares.
+- **The gateway still links the engine,** through `streams` for one check of a script's settings, and through `transfer`.
