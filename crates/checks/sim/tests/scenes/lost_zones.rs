@@ -103,6 +103,26 @@ fn so_does_one_that_was_leaving_the_zone() {
     });
 }
 
+/// The segment that no row lists has a member in the lost zone, so the fence can't tell which of its two nodes that is.
+#[test]
+fn so_does_one_that_was_rolling_over_within_all_three_zones() {
+    play(0..3, async |lab| {
+        let shop = create(lab, "shop").await;
+        let old = members(lab, "shop").await;
+        lab.role("catalog").into_iter().for_each(|member| lab.kill(member));
+        lab.restart(old[0]).await;
+        for _ in 0..4 {
+            shop.run(SMALL).await;
+            sleep_ms(3000).await;
+        }
+        lab.cut_power(&lab.all());
+        let shop = come_back_without(lab, &zone_of(lab, old[seed() % 3])).await;
+        go_on(lab).await.unwrap();
+        assert_eq!(rows(&shop).await, 4);
+        shop.run(SMALL).await;
+    });
+}
+
 /// The catalog has forgotten the wake, and of the second row's two log nodes one is in the lost zone.
 #[test]
 fn going_on_drops_no_commit_of_a_forgotten_wake() {
