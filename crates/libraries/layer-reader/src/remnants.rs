@@ -1,7 +1,8 @@
 //! What a tier or memory had of an object that the store has lost or damaged, saved in the store as *remnants*.
 //!
 //! A remnant is a range of the object's bytes, at `KEY.saved/START_END`. It never changes, so any number of servers may save
-//! theirs. The object's own key is left alone, so checks still show the loss, and the object can be put back.
+//! theirs. For the same reason a piece is saved only if its seal holds: garbled bytes would take the place of a sound copy.
+//! The object's own key is left alone, so checks still show the loss, and the object can be put back.
 
 use std::ops::Range;
 
@@ -9,13 +10,15 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewell_core::DatabaseId;
-use tidewell_layer_format::{Block, Error, Extent, Result, Sheet};
+use tidewell_layer_format::{Block, Error, Extent, ObjectId, Result, SEAL_BYTES, Sheet};
 
 use crate::{CacheKey, Head, Object, Store, StoredChunk};
 
 const FOLDER: &str = ".saved/";
 const REMNANT_BYTES_MAX: u64 = 4 << 20;
 const UPLOADS_AT_ONCE: usize = 8;
+
+type Ranges = Vec<Range<u64>>;
 
 /// The key of the object that a remnant is of. Any other key comes back as it is.
 pub fn remnant_of(key: &str) -> &str {
@@ -31,26 +34,68 @@ fn range_of(name: &str) -> Option<Range<u64>> {
     Some(start.parse().ok()?..end.parse().ok()?)
 }
 
+/// Cuts a range into ones that a remnant can hold.
+fn steps(range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    let end = range.end;
+    range.step_by(REMNANT_BYTES_MAX as usize).map(move |start| start..end.min(start + REMNANT_BYTES_MAX))
+}
+
+/// The parts of a range that no gap covers.
+fn without(range: Range<u64>, mut gaps: Ranges) -> Ranges {
+    gaps.push(range.end..range.end);
+    gaps.sort_unstable_by_key(|gap| gap.start);
+    let (mut parts, mut reached) = (Vec::new(), range.start);
+    for gap in gaps {
+        parts.extend(Some(reached..gap.start).filter(|part| !part.is_empty()));
+        reached = gap.end.max(reached);
+    }
+    parts
+}
+
 impl Store {
     async fn remnants(&self, key: &str) -> Result<Vec<Range<u64>>> {
         Ok(self.list(&format!("{key}{FOLDER}")).await?.iter().filter_map(|name| range_of(name)).collect())
     }
 
-    /// Uploads all that the tier has of an object, unless that has been done.
-    pub async fn save_remnants(&self, key: &str) -> Result<()> {
-        let Some(tier) = self.tier() else { return Ok(()) };
-        let (mut gaps, mut kept, mut reached) = (self.remnants(key).await?, Vec::new(), 0);
+    /// Uploads what the tier has of an object, unless that has been done. A head has bytes that no seal covers.
+    pub async fn save_remnants(&self, object: Object, is_head: bool) -> Result<()> {
+        let (Some(tier), key) = (self.tier(), &object.key()) else { return Ok(()) };
+        let mut gaps = self.remnants(key).await?;
         gaps.extend(tier.missing(key, 0..u32::MAX.into()));
-        gaps.sort_unstable_by_key(|gap| gap.start);
-        for gap in gaps {
-            let starts = (reached..gap.start).step_by(REMNANT_BYTES_MAX as usize);
-            kept.extend(starts.map(|start| start..gap.start.min(start + REMNANT_BYTES_MAX)));
-            reached = gap.end.max(reached);
+        let mut kept: Vec<Range<u64>> = Vec::new();
+        for stretch in without(0..u32::MAX.into(), gaps) {
+            let (sound, garbled) = self.check_kept(key, object.id, stretch.clone()).await?;
+            for range in if is_head { without(stretch, garbled) } else { sound } {
+                match kept.last_mut() {
+                    Some(last) if last.end == range.start => last.end = range.end,
+                    _ => kept.push(range),
+                }
+            }
         }
         let save = |range: Range<u64>| async move {
             self.put(&name(key, &range), self.last_copy(key, range).await?).await
         };
-        stream::iter(kept).map(Ok).try_for_each_concurrent(UPLOADS_AT_ONCE, save).await
+        let remnants: Vec<_> = kept.into_iter().flat_map(steps).collect();
+        stream::iter(remnants).map(Ok).try_for_each_concurrent(UPLOADS_AT_ONCE, save).await
+    }
+
+    /// The pieces that end in this stretch of the tier's copy, and that the tier has whole: the sound ones, and the garbled.
+    async fn check_kept(&self, key: &str, object: ObjectId, stretch: Range<u64>) -> Result<(Ranges, Ranges)> {
+        let (mut sound, mut garbled) = (Vec::new(), Vec::new());
+        for step in steps(stretch.clone()) {
+            let bytes =
+                self.last_copy(key, step.start..stretch.end.min(step.end + SEAL_BYTES as u64 - 1)).await?;
+            let mut at = step.start;
+            while let Some(piece) = Extent::first_sealed_in(&bytes[(at - step.start) as usize..], at, object)
+            {
+                at = piece.range().end;
+                if self.has_kept(key, piece.range()) {
+                    let is_sound = piece.unseal(self.last_copy(key, piece.range()).await?).is_ok();
+                    if is_sound { &mut sound } else { &mut garbled }.push(piece.range());
+                }
+            }
+        }
+        Ok((sound, garbled))
     }
 
     /// Memory holds pieces decoded. Any encoding that fills a piece's place stands for it.
@@ -135,7 +180,45 @@ impl Store {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Instant;
+
     use super::*;
+    use crate::{Tier, TierOptions};
+
+    #[tokio::test]
+    async fn a_garbled_copy_in_one_tier_does_not_keep_a_sound_one_from_being_saved() {
+        let object = Object::at(&format!("db/{:032x}/1-{:016x}", 1, 0x1234_5678_9abc_def0_u64)).unwrap();
+        let (key, mut whole, mut pieces) = (object.key(), Vec::new(), Vec::new());
+        for length in [3000, 5 << 20, 3000] {
+            let (piece, sealed) = Extent::seal(vec![7; length], object.id, whole.len() as u32);
+            whole.extend(sealed);
+            pieces.push(piece.range());
+        }
+        let seal = pieces[1].end as usize - SEAL_BYTES;
+        for (flipped, is_head) in [(10_000, false), (10_000, true), (seal, false), (seal + 8, false)] {
+            let (store, mut garbled) = (Store::in_memory(), whole.clone());
+            garbled[flipped] ^= 1;
+            for (copy, is_sound) in [(garbled, false), (whole.clone(), true)] {
+                let folder = tempfile::tempdir().unwrap();
+                let options = TierOptions {
+                    folder: folder.path().into(),
+                    limit_bytes: Some(256 << 20),
+                    write_bytes_per_s: 1 << 30,
+                    queue_bytes: 64 << 20,
+                };
+                let tier = Tier::start(options).unwrap();
+                while !tier.flush().await {}
+                let store = store.clone().with_tier(tier.into());
+                assert!(store.keep_in_turn(&key, 0, copy.into(), Instant::now()).await);
+                store.save_remnants(object, is_head).await.unwrap();
+                for (at, piece) in pieces.iter().enumerate() {
+                    let expected = &whole[piece.start as usize..piece.end as usize];
+                    let saved = store.read_remnants(&key, piece.clone()).await.unwrap();
+                    assert!(saved.as_deref() == (is_sound || at != 1).then_some(expected), "{flipped}: {at}");
+                }
+            }
+        }
+    }
 
     #[tokio::test]
     async fn a_range_is_put_together_from_several_servers_remnants_unless_it_has_a_gap() {

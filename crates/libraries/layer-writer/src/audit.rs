@@ -7,10 +7,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tidewell_core::{PageNo, Suspect};
+use tidewell_core::PageNo;
 use tidewell_layer_format::signposts::{self, BUCKET_BYTES};
 use tidewell_layer_format::{Directory, Error, Extent, Manifest, Result};
-use tidewell_layer_reader::{Head, Reader, Shelf, View, fetch_many, large};
+use tidewell_layer_reader::{Head, Shelf, View, fetch_many, large};
 
 use crate::Spool;
 use crate::scan::scan;
@@ -39,21 +39,6 @@ impl Audit {
         }
         self.sound.extend(pieces(snapshot));
         Ok(spool)
-    }
-
-    /// Reads the pieces of an earlier snapshot that a head's own lacks, or that lie in a suspected object.
-    pub(crate) async fn what_returns(
-        head: &Head,
-        earlier: &Reader,
-        suspects: &BTreeSet<Suspect>,
-    ) -> Result<()> {
-        let mut sound = match head.pieces().await {
-            Err(error) if error.is_damage() => Vec::new(),
-            pieces => pieces?,
-        };
-        sound.retain(|piece| suspects.iter().all(|&suspect| piece.object != suspect.into()));
-        earlier.load_parts().await?;
-        Self { sound: sound.into_iter().collect() }.read(&head.shelf, pieces(&earlier.snapshot)).await
     }
 
     /// Reads the ledger, the history that it lists, and the signposts.
@@ -89,7 +74,11 @@ impl Audit {
         }
     }
 
-    async fn read(&mut self, shelf: &Shelf, pieces: impl IntoIterator<Item = Extent>) -> Result<()> {
+    pub(crate) async fn read(
+        &mut self,
+        shelf: &Shelf,
+        pieces: impl IntoIterator<Item = Extent>,
+    ) -> Result<()> {
         let mut unread: Vec<_> = pieces.into_iter().filter(|piece| !self.sound.contains(piece)).collect();
         unread.sort_unstable();
         let fetch = |batch| fetch_many(&shelf.store, batch, |piece| piece.key(shelf.database), |_| Ok(()));
@@ -103,7 +92,7 @@ impl Audit {
 }
 
 /// Its blocks and sheets. All its parts must be loaded.
-fn pieces(snapshot: &Manifest) -> Vec<Extent> {
+pub(crate) fn pieces(snapshot: &Manifest) -> Vec<Extent> {
     let blocks = snapshot.table.rows().map(|row| snapshot.layer(row).extent);
     blocks.chain(snapshot.sheet_extents().into_values()).collect()
 }

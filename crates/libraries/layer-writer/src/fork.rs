@@ -259,7 +259,7 @@ pub async fn confirm_pieces(head: &Head, position: Position, suspects: &[Suspect
 }
 
 /// Fails unless the store has each pack of a snapshot of this database.
-pub(crate) async fn confirm_packs(
+async fn confirm_packs(
     store: &Store,
     database: DatabaseId,
     outline: &Outline,

@@ -17,6 +17,7 @@ mod loans;
 mod merge;
 mod multipart;
 mod pack;
+mod returning;
 mod scan;
 mod scratch;
 mod signposts;

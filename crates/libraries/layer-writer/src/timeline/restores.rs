@@ -7,16 +7,14 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
-use std::time::Duration;
 
 use tidewell_core::{Position, Suspect};
 use tidewell_layer_format::{Ledger, Point, Result};
 use tidewell_layer_reader::{Reader, Snapshot, Span, Target};
 
 use super::{Timeline, Upload};
-use crate::Audit;
 use crate::draft::Draft;
-use crate::fork::confirm_packs;
+use crate::returning;
 
 /// These bound what the head holds for history alone, which the next wake reads too.
 const RECORD_BYTES_MAX: usize = 1 << 20;
@@ -47,7 +45,7 @@ impl Timeline {
     }
 
     /// Reads all that the upload of a restore to this uploaded position will need, and each block that
-    /// it brings back. It stores nothing. `reads` shows how it is getting on.
+    /// it [brings back](returning). It stores nothing. `reads` shows how it is getting on.
     pub async fn rehearse_restore(
         &self,
         target: Position,
@@ -60,11 +58,18 @@ impl Timeline {
         let ledger = async { head.shelf.unbind_own(&mut Ledger::clone(&*head.ledger().await?)).await };
         let (view, ()) = tokio::try_join!(head.view(target), ledger)?;
         let (point, base) = (view.point, view.reader.clone());
-        let restore = Span::Restore(point, Arc::new(Target { position: target, view: Ok(view) }));
-        let confirmed =
-            confirm_packs(&self.shelf.store, base.database, &base.snapshot.outline, Duration::ZERO);
-        let returning = Box::pin(Audit::what_returns(&head, &base, suspects));
-        tokio::try_join!(self.fold(base.clone(), &restore, &upload), confirmed, returning).map(|_| point)
+        let restore = Span::Restore(point, Arc::new(Target { position: target, view: Ok(view.clone()) }));
+        let returning = async {
+            let applied = self.applied().position;
+            let present = self.view(applied..=applied).await;
+            returning::read(&head.shelf, present, &view, suspects).await
+        };
+        let (folded, excused) = tokio::join!(self.fold(base, &restore, &upload), Box::pin(returning));
+        match (folded, excused?) {
+            // The restore then goes up as a pointer.
+            (Err(error), excused) if excused.covers(&error) => Ok(point),
+            (folded, _) => folded.map(|_| point),
+        }
     }
 
     pub(super) async fn add_restores(

@@ -41,7 +41,8 @@ impl Questions<'_> {
             tracing::error!(database = %database.id, key, %loss, "the store has lost an object, so commits are refused");
         }
         // Other pieces may be garbled too, and no read meets them while a cache serves them.
-        server.store.save_remnants(&key).await.map_err(page_error)?;
+        let is_head = self.head.iter().flat_map(heads_of).any(|head| head == object);
+        server.store.save_remnants(object, is_head).await.map_err(page_error)?;
         match self.save_remnants_in_memory(object).await {
             Err(error) if !error.is_damage() => Err(page_error(error)),
             _ => Err(loss),

@@ -4,8 +4,37 @@ use object_store::ObjectStoreExt;
 use serde_json::json;
 use tidewell_faults::{patiently, sleep_ms};
 
-use super::{NAME, PATIENT, play};
+use super::known_damage::NO_TIER;
+use super::{NAME, PATIENT, Shop, play};
 use crate::keys;
+
+impl Shop<'_> {
+    async fn part_of_a_row(&self, table: &str) -> Vec<u8> {
+        let hex =
+            self.api.database(NAME).value(&format!("SELECT hex(pad) FROM {table} WHERE id = 700")).await;
+        (50..70).map(|at| u8::from_str_radix(&hex.as_str().unwrap()[2 * at..][..2], 16).unwrap()).collect()
+    }
+
+    /// Flips a bit of these bytes wherever the store has them, and empties the caches.
+    async fn garble(&self, part: &[u8]) {
+        let mut is_found = false;
+        for (key, mut bytes) in self.objects().await {
+            if let Some(at) = bytes.windows(part.len()).position(|it| it == part) {
+                bytes[at] ^= 1;
+                self.lab.bucket().put(&key, bytes.into()).await.unwrap();
+                is_found = true;
+            }
+        }
+        assert!(is_found, "the row is in no object");
+        self.lose_every_cache().await;
+    }
+
+    /// Gives the code of its refusal.
+    async fn restore(&self, position: u64) -> Option<String> {
+        let path = format!("databases/{NAME}/restore");
+        self.api.call("POST", &path, json!({"position": position})).await.err().map(|it| it.code)
+    }
+}
 
 #[test]
 fn a_restore_takes_no_block_of_free_pages_that_is_known_to_be_damaged() {
@@ -13,33 +42,93 @@ fn a_restore_takes_no_block_of_free_pages_that_is_known_to_be_damaged() {
 }
 
 #[test]
-#[should_panic(expected = "the restore has taken the damage")]
 fn nor_one_whose_damage_nobody_has_found() {
     restore_a_garbled_table(false);
 }
 
 fn restore_a_garbled_table(is_known: bool) {
-    play(&["page=--warm-mb=0", "page=--disk-cache-mb=0"], async move |shop| {
-        let database = shop.api.database(NAME);
-        let hex = database.value("SELECT hex(pad) FROM unused WHERE id = 700").await;
-        let part: Vec<_> = (50..70)
-            .map(|at| u8::from_str_radix(&hex.as_str().unwrap()[2 * at..][..2], 16).unwrap())
-            .collect();
+    play(NO_TIER, async move |shop| {
+        let (database, row) = (shop.api.database(NAME), shop.part_of_a_row("unused").await);
         let before = database.run("DROP TABLE unused").await - 1;
         shop.api.evict(NAME).await;
-        for (key, mut bytes) in shop.objects().await {
-            if let Some(at) = bytes.windows(part.len()).position(|it| it == part) {
-                bytes[at] ^= 1;
-                shop.lab.bucket().put(&key, bytes.into()).await.unwrap();
-            }
-        }
-        shop.lose_every_cache().await;
+        shop.garble(&row).await;
         if is_known {
             shop.fail_an_export().await;
         }
-        let restore =
-            shop.api.call("POST", &format!("databases/{NAME}/restore"), json!({"position": before})).await;
-        assert_eq!(restore.expect_err("the restore has taken the damage").code, "DAMAGED");
+        assert_eq!(
+            shop.restore(before).await.as_deref(),
+            Some("DAMAGED"),
+            "the restore has taken the damage"
+        );
+        if !is_known {
+            sleep_ms(3000).await;
+            shop.commit_to_that_part().await;
+        }
+    });
+}
+
+#[test]
+fn a_restore_whose_rows_are_then_found_damaged_can_be_undone() {
+    for unused in ["DROP TABLE unused", "DELETE FROM unused WHERE id > 100"] {
+        play(NO_TIER, async move |shop| {
+            let (database, row) = (shop.api.database(NAME), shop.part_of_a_row("unused").await);
+            let before = database.run(unused).await - 1;
+            shop.api.evict(NAME).await;
+            let sound = database.run("UPDATE c SET twice = 401 WHERE id = 200").await;
+            assert_eq!(shop.restore(before).await, None);
+            shop.api.evict(NAME).await;
+            shop.garble(&row).await;
+            let read = database.script("SELECT count(hex(pad)) FROM unused").await;
+            assert_eq!(read.unwrap_err().code, "DAMAGED");
+            sleep_ms(3000).await;
+            assert_eq!(shop.restore(sound).await, None);
+            shop.require_that_commit().await;
+            database.run("VACUUM").await;
+            patiently(|| async { database.script("DELETE FROM a").await.ok() })
+                .await
+                .expect("it stays stopped");
+            shop.api.evict(NAME).await;
+            shop.lose_every_cache().await;
+            shop.require_that_commit().await;
+            assert_eq!(database.value("PRAGMA integrity_check").await, "ok");
+        });
+    }
+}
+
+#[test]
+fn so_can_one_that_leaves_a_garbled_block_of_free_pages_behind() {
+    play(NO_TIER, async |shop| {
+        let database = shop.api.database(NAME);
+        let early = database.run("CREATE TABLE late (id INTEGER PRIMARY KEY, pad)").await;
+        database.run("INSERT INTO late SELECT id, randomblob(length(pad)) FROM unused").await;
+        shop.api.evict(NAME).await;
+        let row = shop.part_of_a_row("late").await;
+        database.run("DROP TABLE late").await;
+        shop.api.evict(NAME).await;
+        shop.garble(&row).await;
+        let sound = database.run("UPDATE c SET twice = 401 WHERE id = 200").await;
+        for position in [early, sound] {
+            assert_eq!(shop.restore(position).await, None);
+            shop.api.evict(NAME).await;
+        }
+        shop.require_that_commit().await;
+        database.run("DELETE FROM a WHERE id = 1").await;
+    });
+}
+
+#[test]
+fn a_stopped_database_is_restored_to_a_position_that_has_the_same_damage() {
+    play(NO_TIER, async |shop| {
+        let (database, row) = (shop.api.database(NAME), shop.part_of_a_row("unused").await);
+        let later = database.run("UPDATE c SET twice = 401 WHERE id = 200").await;
+        shop.api.evict(NAME).await;
+        shop.garble(&row).await;
+        assert_eq!(shop.restore(later - 1).await, None);
+        let read = database.script("SELECT count(hex(pad)) FROM unused").await;
+        assert_eq!(read.unwrap_err().code, "DAMAGED");
+        sleep_ms(3000).await;
+        assert_eq!(shop.restore(later).await, None);
+        shop.require_that_commit().await;
     });
 }
 

@@ -7,7 +7,7 @@ use tidewell_faults::{patiently, sleep_ms};
 
 use super::{NAME, PATIENT, Shop, play};
 
-const NO_TIER: &[&str] = &["page=--warm-mb=0", "page=--disk-cache-mb=0"];
+pub(super) const NO_TIER: &[&str] = &["page=--warm-mb=0", "page=--disk-cache-mb=0"];
 
 impl Shop<'_> {
     async fn keep_that_part(&self) {

@@ -1,0 +1,139 @@
+//! Finds the pieces that a restore makes a database depend on anew, and reads them before the restore commits.
+//!
+//! A snapshot goes on listing the blocks of pages that are free, or that later records have replaced. So a listed block may be
+//! garbled while every row can be read. Two rules follow, and together they let a restore be undone:
+//!
+//! - A restore reads each block that the present state doesn't wholly use, since that may be where its rows come back from.
+//! - Damage refuses it only if the target has a page in use there, and the present state isn't known to have the same damage.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::future::try_join_all;
+use tidewell_core::{PageNo, Suspect};
+use tidewell_layer_format::{Error, Extent, GroupKey, Result, Sheet};
+use tidewell_layer_reader::{Reader, Shelf, View};
+
+use crate::audit::{Audit, pieces};
+
+/// How many of its group's pages a state reads from a block.
+#[derive(Clone, Copy, PartialEq)]
+enum Use {
+    All,
+    Some,
+    None,
+}
+
+/// The pieces of a target whose damage doesn't refuse a restore.
+pub(crate) struct Excused(BTreeSet<Extent>);
+
+impl Excused {
+    pub fn covers(&self, error: &Error) -> bool {
+        error.suspect().filter(|_| error.is_damage()).is_some_and(|suspect| {
+            let is_there = |piece: &Extent| suspect.piece.is_none_or(|(offset, _)| offset == piece.offset);
+            self.0.iter().any(|piece| piece.object == suspect.into() && is_there(piece))
+        })
+    }
+}
+
+/// `present` is the state that the restore would replace, unless damage keeps that from being loaded.
+pub(crate) async fn read(
+    shelf: &Shelf,
+    present: Result<View>,
+    target: &View,
+    suspects: &BTreeSet<Suspect>,
+) -> Result<Excused> {
+    let uses_of_present = async {
+        let present = present?;
+        let (reader, changed) =
+            unless_damaged(present.differences().await)?.unwrap_or((present.reader.clone(), BTreeSet::new()));
+        // A rehearsal shows that it is getting on by its handle's reads.
+        let present = View { reader: Reader { store: shelf.store.clone(), ..present.reader }, ..present };
+        uses(&reader, &free_pages(&present, &reader).await?, &changed).await
+    };
+    let present = unless_damaged(uses_of_present.await)?.unwrap_or_default();
+    let (reader, _) = target.differences().await?;
+    reader.load_parts().await?;
+    let is_no_worse = |piece: &Extent| match present.get(piece) {
+        Some(Use::All) => true,
+        Some(Use::Some) => suspects.iter().any(|&suspect| piece.object == suspect.into()),
+        Some(Use::None) | None => false,
+    };
+    let (mut excused, mut returning): (BTreeSet<_>, BTreeSet<_>) =
+        pieces(&reader.snapshot).into_iter().partition(is_no_worse);
+    let mut audit = Audit::default();
+    if unless_damaged(audit.read(shelf, returning.iter().copied()).await)?.is_some() {
+        return Ok(Excused(excused));
+    }
+    let uses = uses(&reader, &free_pages(target, &reader).await?, &BTreeSet::new()).await?;
+    excused.extend(returning.extract_if(.., |piece| uses[piece] == Use::None));
+    let mut outcome = audit.read(shelf, returning).await;
+    // A suspect would stop the database, which a refused restore must leave as it was.
+    let unused = Excused(present.into_iter().filter(|it| it.1 == Use::None).map(|it| it.0).collect());
+    if outcome.as_ref().is_err_and(|error| unused.covers(error))
+        && let Err(Error::Damaged { suspect, .. }) = &mut outcome
+    {
+        *suspect = None;
+    }
+    outcome.map(|()| Excused(excused))
+}
+
+fn unless_damaged<T>(outcome: Result<T>) -> Result<Option<T>> {
+    match outcome {
+        Err(error) if error.is_damage() => Ok(None),
+        outcome => outcome.map(Some),
+    }
+}
+
+/// The pages of the snapshot under a view that lie past the view's end or on its free list, as far as that can be read.
+async fn free_pages(view: &View, under: &Reader) -> Result<BTreeSet<PageNo>> {
+    let outline = &under.snapshot.outline;
+    let mut free: BTreeSet<_> = (view.page_count() + 1..=outline.page_count).map(PageNo).collect();
+    let read = async |page: PageNo| match (1..=view.page_count()).contains(&page.0) {
+        true => unless_damaged(view.read(page).await),
+        false => Ok(None),
+    };
+    let mut next =
+        outline.shape.zip(read(PageNo(1)).await?).and_then(|(shape, first)| shape.free_list(&first));
+    while let Some(page) = next.filter(|&page| free.insert(page))
+        && let Some(list) = read(page).await?
+    {
+        // A page of the list has the next one's number, a count, and so many free pages' numbers.
+        let mut numbers = list.as_chunks().0.iter().map(|&bytes| u32::from_be_bytes(bytes));
+        next = numbers.next().map(PageNo);
+        let count = numbers.next().unwrap_or(0);
+        free.extend(numbers.take(count as usize).map(PageNo));
+    }
+    Ok(free)
+}
+
+/// Each piece of a snapshot, with its use by a state that has freed some pages, and has changed others.
+async fn uses(
+    reader: &Reader,
+    free: &BTreeSet<PageNo>,
+    changed: &BTreeSet<PageNo>,
+) -> Result<BTreeMap<Extent, Use>> {
+    reader.load_parts().await?;
+    let snapshot = &reader.snapshot;
+    let unused =
+        || free.union(changed).copied().filter(|page| (1..=snapshot.outline.page_count).contains(&page.0));
+    let sheet = async |number| match snapshot.sheet_extent(number) {
+        Some(extent) => unless_damaged(reader.sheet(extent).await).map(|sheet| (number, sheet)),
+        None => Ok((number, Some(Sheet::blank().into()))),
+    };
+    let numbers: BTreeSet<_> = unused().map(Sheet::number).collect();
+    let sheets = BTreeMap::from_iter(try_join_all(numbers.into_iter().map(sheet)).await?);
+    // A change may be stored as a difference from the block's page, so only free pages count.
+    let mut counts = BTreeMap::<GroupKey, usize>::new();
+    for page in unused() {
+        if let Some(sheet) = &sheets[&Sheet::number(page)] {
+            *counts.entry(sheet.home(page, reader.size())).or_default() += usize::from(free.contains(&page));
+        }
+    }
+    let use_of = |group| match counts.get(&group) {
+        None => Use::All,
+        Some(&count) if count < snapshot.table.members(group) => Use::Some,
+        Some(_) => Use::None,
+    };
+    let blocks = snapshot.table.rows().map(|row| (snapshot.layer(row).extent, use_of(row.group)));
+    Ok(blocks.chain(snapshot.sheet_extents().into_values().map(|sheet| (sheet, Use::All))).collect())
+}

@@ -1,0 +1,45 @@
+# A restore can be undone, whatever its free pages hold
+
+**Problem.** A table was dropped, and the store then flipped a bit in one of its blocks. The database was still sound. A restore to before the drop succeeded, and a read of the table stopped the database. The restore that would have undone it was refused, so the later rows were out of reach.
+
+**Cause.** A snapshot goes on listing the blocks of free pages, and the restore's rehearsal took "listed" for "in use". That was wrong both ways:
+
+- The first restore skipped the block, because the present state listed it too.
+- The undo read the block, because its object was suspected by then, and was refused for it, though its target had no row there.
+
+A second route needs no suspect. A restore goes to before the table was made. The undo then brings back the block of free pages, and was refused for it.
+
+## Options
+
+| option | outcome |
+| --- | --- |
+| Never refuse a stopped database's restore for a block that its present state lists | Not enough. The first restore still stops a sound database, and the second route stays open. |
+| Read all of the target | Not built. Every restore would take as long as an export. |
+| Never refuse a restore to a position that a restore has left | Not built. The history doesn't tell a restore from a large transaction, so it would take a new format. |
+| Judge each block by the pages that are in use | Chosen. |
+
+## The rule
+
+`layer-writer/src/returning.rs` walks a state's free list, and counts the free pages of each group by the directory.
+
+| the present state | the rehearsal |
+| --- | --- |
+| uses all of the block's group, unchanged | skips it. The restore makes nothing worse |
+| uses some of it, and its object is suspected | skips it. The database is stopped for that object already |
+| anything else | reads it. Damage refuses the restore, unless all of the group is free at the target |
+
+A refusal for a block that is wholly free in the present state notes no suspect, since that would stop the database that the refusal has just protected.
+The rehearsal no longer asks for each of the target's packs: it reads from every pack that returns with rows, and the others are no worse than before.
+If only an excused block keeps the restore's checkpoint from being made, the restore goes up as a pointer, as it does after any late damage.
+
+**Cost.** A restore reads the present free list, a page for each thousand free ones, and the blocks of the groups that have free or lately changed pages. So undoing the drop of a table now reads that table once. The target's free list is read only after damage has been met.
+
+**Left.** An undo is refused if its target has rows in a damaged block that the present state does without. That position is damaged itself, and a branch of it reaches the other rows.
+
+## Remnants held garbled bytes
+
+The tier keeps bytes unchecked, and all that it had of a damaged object was saved. A saved range is never saved again. So one tier's garbled copy kept out the sound copy in another tier, or in memory.
+A piece is now saved only if its seal holds. Of a pack nothing else is saved. Of a head, so are the bytes that no whole piece covers, since its root has no seal and a wake fetches its snapshot in parts.
+Remnants that an earlier release has saved are not checked again.
+
+**Tests.** The scenes in `homes::garbled_packs`, and `a_garbled_copy_in_one_tier_does_not_keep_a_sound_one_from_being_saved`.
