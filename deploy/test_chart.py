@@ -27,8 +27,30 @@ OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 def helm(verb, *words, public_url):
     values = f"image=tidewell,credentialsSecret=keys,publicUrl={public_url},store.url=http://{STORE}"
-    command = ["helm", verb, *words, "--set", values, "--set", "roles.gateway.drainSeconds=1"]
-    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+    values += ",store.bucket=pages,roles.gateway.drainSeconds=1"
+    command = ["helm", verb, "--set", values, *words]
+    return subprocess.run(command, check=True, capture_output=True, text=True).stdout
+
+
+def refusal(setting):
+    try:
+        helm("template", "tw", CHART, "--set", setting, public_url="https://db.example.com")
+    except subprocess.CalledProcessError as error:
+        return error.stderr
+    return ""
+
+
+def check_refusals():
+    assert "set store.bucket" in refusal("store.bucket=")
+    for unsafe in "serviceType=LoadBalancer", "serviceType=NodePort":
+        assert "plain HTTP" in refusal(unsafe), unsafe
+        assert not refusal(f"{unsafe},tlsSecret=certificate"), unsafe
+    for host in "db.example.com", "8.8.8.8:80", "10.0.0.1.example.com":
+        assert "plain HTTP" in refusal(f"publicUrl=http://{host}"), host
+    for host in "tw", "tw.default.svc", "tw.default.svc.cluster.local:80/", "10.0.0.1:80":
+        assert not refusal(f"publicUrl=http://{host}"), host
+    assert all("--zone-required" in container["args"] for _, _, container in pods("http://tw"))
+    assert "--zone" not in helm("template", "tw", CHART, "--set", "zones=false", public_url="http://tw")
 
 
 def pods(public_url):
@@ -135,6 +157,7 @@ def check_scaling(cluster):
     assert "3001" in cluster.run("sql", "shop", "SELECT sum(n) FROM t")
 
 
+check_refusals()
 for tls in "", "certificate":
     helm("lint", "--strict", CHART, "--set", f"tlsSecret={tls}", public_url="https://db.example.com")
 cluster = Cluster(Path(tempfile.mkdtemp(prefix="tidewell-chart-")))

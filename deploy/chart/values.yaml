@@ -5,16 +5,21 @@ credentialsSecret: ""
 # The URL by which clients reach the gateways. Required.
 publicUrl: ""
 # A Secret of type kubernetes.io/tls. Without one the gateways serve plain HTTP, for an ingress that ends TLS.
+# The chart then refuses a serviceType other than ClusterIP, and an http:// publicUrl on a public address.
 tlsSecret: ""
 # The pods' ServiceAccount, for keys to the store that come from a role.
 serviceAccountName: default
 serviceType: ClusterIP
 storageClassName: ""
+# Each pod takes its zone from its label topology.kubernetes.io/zone, and refuses to start without one.
+# With false, no pod has a zone, so the loss of one zone can lose commits.
+zones: true
 
 store:
   # The S3 endpoint. Required.
   url: ""
-  bucket: tidewell
+  # The bucket, which must serve only this cluster. Required.
+  bucket: ""
   region: us-east-1
   # For every role, such as --store-keys=web-identity or --store-encryption=kms.
   options: []

@@ -69,7 +69,10 @@ spec:
             - {{ $role }}
             - --name=$(POD)
             - --machine=$(MACHINE)
+            {{- if $.Values.zones }}
             - --zone=$(ZONE)
+            - --zone-required
+            {{- end }}
             - --listen=0.0.0.0:7100
             - --advertise=$(POD).{{ $domain }}:7100
             - --metrics-listen=0.0.0.0:9100
@@ -77,7 +80,7 @@ spec:
             - --credentials=/credentials/credentials.json
             - --catalog={{ join "," $members }}
             - {{ printf "--store-url=%s" (required "set store.url" $.Values.store.url) | quote }}
-            - {{ printf "--store-bucket=%v" $.Values.store.bucket | quote }}
+            - {{ printf "--store-bucket=%v" (required "set store.bucket. A release that has run without it has the bucket tidewell" $.Values.store.bucket) | quote }}
             - {{ printf "--store-region=%s" $.Values.store.region | quote }}
             {{- range $.Values.store.options }}
             - {{ quote . }}

@@ -27,6 +27,6 @@ pub use kind::{Kind, deletes_or_drops, is_plain_begin, no_statement, only_statem
 pub use muting::{Trigger, hide_virtual_table};
 pub use reprinted::{check_reprinted, check_reprinting};
 pub use state::{Counters, SessionState};
-pub use tokens::{Token, Tokens, comment_refusal, tokens};
+pub use tokens::{Token, Tokens, comment_refusal, failed_dump_refusal, tokens};
 pub use verbs::{begins_with_lock, may_begin, may_commit, script_verb, verb};
 pub use work::{Place, Text, Work};

@@ -102,21 +102,42 @@ impl<'a> Iterator for Tokens<'a> {
 
 /// Why a script must not run, if a comment in it seems to end at a carriage return. SQLite reads on to a line feed.
 pub fn comment_refusal(script: &str) -> Option<&'static str> {
+    let has_return = |comment: &str| comment.starts_with('-') && comment.trim_ascii_end().contains('\r');
+    has_comment(script, |_, comment| has_return(comment)).then_some(
+        "a carriage return alone doesn't end a -- comment, so what follows it wouldn't run: save the script with LF or CRLF line ends",
+    )
+}
+
+/// Why a script must not run, if it is a dump in which sqlite3 reports that it couldn't read everything.
+pub fn failed_dump_refusal(script: &str) -> Option<&'static str> {
+    const ENDING: &str = "-- due to errors";
+    const REPORTS: [&str; 3] = ["/****** CORRUPTION ERROR *", "/****** ERROR: ", "/**** ERROR: ("];
+    let is_report = |before: &str, comment: &str| match before.strip_suffix("ROLLBACK; ") {
+        Some(_) => comment.trim_ascii_end() == ENDING,
+        None => REPORTS.iter().any(|it| comment.starts_with(it)),
+    };
+    ((script.contains(ENDING) || script.contains("/****")) && has_comment(script, is_report)).then_some(
+        "the dump says that sqlite3 couldn't read all of its database, so rows or tables are missing from it. \
+         Make it again with `sqlite3 FILE .recover`, which saves what can be read",
+    )
+}
+
+/// The test gets the text before each comment, and the comment without what closes it.
+fn has_comment(script: &str, test: impl Fn(&str, &str) -> bool) -> bool {
     let (mut all, mut start) = (tokens(script), 0);
     loop {
         let token = all.next();
-        let mut gap = &script[start..token.map_or(script.len(), |token| token.start)];
-        while let Some(at) = gap.find(['-', '/']) {
-            let closer = if gap[at..].starts_with('-') { "\n" } else { "*/" };
-            let (comment, rest) = gap[at + 2..].split_once(closer).unwrap_or((&gap[at + 2..], ""));
-            if closer == "\n" && comment.trim_ascii_end().contains('\r') {
-                return Some(
-                    "a carriage return alone doesn't end a -- comment, so what follows it wouldn't run: save the script with LF or CRLF line ends",
-                );
+        let end = token.map_or(script.len(), |token| token.start);
+        while let Some(at) = script[start..end].find(['-', '/']).map(|at| start + at) {
+            let closer = if script[at..].starts_with('-') { "\n" } else { "*/" };
+            let closed = script[at + 2..end].find(closer).map(|length| at + 2 + length);
+            if test(&script[..at], &script[at..closed.unwrap_or(end)]) {
+                return true;
             }
-            gap = rest;
+            start = closed.map_or(end, |closed| closed + closer.len());
         }
-        start = token?.end();
+        let Some(token) = token else { return false };
+        start = token.end();
     }
 }
 

@@ -36,6 +36,9 @@ pub struct NodeArgs {
     /// Log segments spread over zones where they can
     #[arg(long)]
     pub zone: Option<String>,
+    /// Refuse to start if --zone is missing or empty, as when a supervisor fills it from a label that isn't there
+    #[arg(long)]
+    pub zone_required: bool,
     /// Skip encryption between machines, on a network that you trust. Nodes still authenticate each other
     #[arg(long)]
     pub plaintext: bool,

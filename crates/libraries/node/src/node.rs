@@ -77,6 +77,16 @@ impl Node {
         args.store.store_plain_http |= args.plaintext;
         logs::start()?;
 
+        // Amazon's bucket names are global, so a default could be a stranger's bucket.
+        anyhow::ensure!(
+            role == Role::Store || args.store.store_url.is_empty() || args.store.store_bucket.is_some(),
+            "name the cluster's bucket with --store-bucket. If the cluster has run without that option, its bucket is `tidewell`"
+        );
+        anyhow::ensure!(
+            !args.zone_required || args.zone.as_ref().is_some_and(|zone| !zone.is_empty()),
+            "this node has no zone, and --zone-required says that the others have one. Give it --zone, which the Helm chart \
+             takes from the pod's label topology.kubernetes.io/zone. For a cluster without zones, set the chart's zones=false"
+        );
         let credentials = Credentials::load(&args.credentials)?;
         let unusable = || format!("can't use the data folder {}", args.data_dir.display());
         let (disk, folder_lock) = disk::claim(&args.data_dir).with_context(unusable)?;

@@ -12,9 +12,9 @@ pub struct StoreArgs {
     /// The S3 endpoint. Several stand-in stores, in the same order on every node, share the databases out
     #[arg(long, value_name = "URL,...", value_delimiter = ',')]
     pub store_url: Vec<String>,
-    /// The bucket, which must exist and serve only this cluster
-    #[arg(long, value_name = "NAME", default_value = "tidewell")]
-    pub store_bucket: String,
+    /// The bucket, which must exist and serve only this cluster. A node must name it [default for other commands: tidewell]
+    #[arg(long, value_name = "NAME", value_parser = NonEmptyStringValueParser::new())]
+    pub store_bucket: Option<String>,
     /// The region that requests are signed for
     #[arg(long, value_name = "NAME", default_value = "us-east-1")]
     pub store_region: String,
@@ -47,11 +47,15 @@ pub enum EncryptionKind {
 
 impl std::fmt::Display for StoreArgs {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "--store-url {} --store-bucket {}", self.store_url.join(","), self.store_bucket)
+        write!(f, "--store-url {} --store-bucket {}", self.store_url.join(","), self.bucket_name())
     }
 }
 
 impl StoreArgs {
+    pub fn bucket_name(&self) -> &str {
+        self.store_bucket.as_deref().unwrap_or("tidewell")
+    }
+
     pub fn connect(&self, credentials: &Credentials) -> anyhow::Result<Client> {
         Client::connect(&self.bucket(credentials)?)
     }
@@ -93,7 +97,7 @@ impl StoreArgs {
         };
         Ok(Bucket {
             urls: &self.store_url,
-            name: &self.store_bucket,
+            name: self.bucket_name(),
             region: &self.store_region,
             keys,
             allows_plain_http: self.store_plain_http,

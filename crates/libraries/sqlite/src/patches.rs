@@ -1,7 +1,8 @@
 //! [SQLite](https://sqlite.org), which is in the public domain, with the patches in `patches/`.
 //!
 //! A program that uses this crate gets the patched SQLite in place of the one that `libsqlite3-sys` builds, through
-//! `rusqlite` too. A patch does nothing until one of these calls asks for it, so any other connection is plain SQLite,
+//! `rusqlite` too. Local time is UTC on every connection.
+//! Any other patch does nothing until one of these calls asks for it, so other connections are plain SQLite,
 //! and tests can compare the two. Each patch begins with its reason.
 //!
 //! Every call needs an open connection, or a live statement, that no other thread is using.

@@ -16,7 +16,7 @@ async fn copies_reach_every_store_and_each_fetches_the_source_once() {
     let urls: Vec<_> = listeners.iter().map(|l| format!("http://{}", l.local_addr().unwrap())).collect();
     let args = StoreArgs {
         store_url: urls.clone(),
-        store_bucket: "b".into(),
+        store_bucket: Some("b".into()),
         store_region: "r".into(),
         ..StoreArgs::default()
     };

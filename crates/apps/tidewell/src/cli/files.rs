@@ -35,7 +35,12 @@ pub async fn import(
     ensure!(client.get(&["databases", name]).await.is_err(), "a database named {name} already exists");
     let mut source = Source::open(path).with_context(|| format!("can't read {}", path.display()))?;
     if !source.start.starts_with(DATABASE_MAGIC) && dump::is_text(&source.start) {
-        source = load(source, digits, printer).with_context(|| format!("can't load {}", path.display()))?;
+        let is_csv = dump::is_csv(path, &source.start);
+        source = load(source, digits, printer)
+            .map_err(
+                |error| if is_csv { anyhow::anyhow!("it is a CSV file. {}", dump::FROM_CSV) } else { error },
+            )
+            .with_context(|| format!("can't load {}", path.display()))?;
     }
     digits.into_iter().for_each(|digits| source.set_digits(digits));
 

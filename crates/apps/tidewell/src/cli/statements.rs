@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use anyhow::{Context, Result, bail, ensure};
 use encoding_rs_io::{DecodeReaderBytes, DecodeReaderBytesBuilder};
-use tidewell_sql_text::comment_refusal;
+use tidewell_sql_text::{comment_refusal, failed_dump_refusal};
 use tidewell_sqlite_file::Digits;
 
 use super::encoding::{StoredBytes, is_marked_utf16};
@@ -69,6 +69,12 @@ impl Splitter {
             self.check(line, false)?;
             self.ready.push_back((self.lines, Piece::Command(str::from_utf8(line)?.trim().into())));
             return Ok(());
+        }
+        if self.is_between_statements()
+            && matches!(line.trim_ascii_start(), [b'/' | b'R', ..])
+            && let Some(why) = failed_dump_refusal(&String::from_utf8_lossy(line))
+        {
+            bail!("line {}: {why}", self.lines);
         }
         let mut rest = line;
         while !rest.is_empty() {

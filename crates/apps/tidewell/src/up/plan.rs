@@ -66,7 +66,7 @@ pub fn plan(options: &Options, dir: &Path, ports: &mut Ports, admin_token: Strin
             ("--credentials", credentials.clone()),
             ("--catalog", catalog.clone()),
             ("--store-url", store_url.clone()),
-            ("--store-bucket", options.s3.store_bucket.clone()),
+            ("--store-bucket", options.s3.bucket_name().into()),
             ("--store-region", options.s3.store_region.clone()),
             ("--machine", format!("machine-{name}")),
             ("--threads", threads(*role, addresses(*role).count()).to_string()),

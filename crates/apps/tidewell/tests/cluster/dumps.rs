@@ -194,6 +194,50 @@ async fn a_dump_carries_what_an_export_does() {
 }
 
 #[tokio::test]
+async fn a_dump_that_says_it_failed_is_refused_by_every_way_in() {
+    const CAUSE: &str = "couldn't read all of its database";
+    let cluster = start(&[]).await;
+    let api = cluster.api();
+    let shop = api.create("shop").await;
+    let failed = "BEGIN TRANSACTION;\nCREATE TABLE b (x);\nROLLBACK; -- due to errors\n";
+    let mut dumps = vec![wrapped("CREATE TABLE a (x);\n") + failed, failed.replace('\n', "\r\n")];
+    for report in [
+        "/****** CORRUPTION ERROR *******/",
+        "/**** ERROR: (11) malformed *****/",
+        "/****** ERROR: I/O ******/",
+    ] {
+        dumps.push(format!("CREATE TABLE IF NOT EXISTS a (x);\nINSERT INTO a VALUES(1);\n{report}\n"));
+    }
+    for dump in &dumps {
+        assert!(shop.script(dump).await.unwrap_err().message.contains(CAUSE), "{dump}");
+        let refusal = api.call("POST", "migrations", json!({"name": "one", "prefix": "", "sql": dump})).await;
+        assert!(refusal.unwrap_err().message.contains(CAUSE), "{dump}");
+        fails(&mut fed(&cluster, &["db", "import", "other", "-"], dump), CAUSE).await;
+        fails(&mut fed(&cluster, &["each", "migrate", "-", "--name", "one", "--prefix="], dump), CAUSE).await;
+    }
+    assert_eq!(shop.value("SELECT count(*) FROM sqlite_schema").await, 0);
+    for dump in &dumps {
+        fails(&mut fed(&cluster, &["sql", "shop"], dump), CAUSE).await;
+    }
+
+    // The same words in a row are only text.
+    let sound = "CREATE TABLE c (x);\nINSERT INTO c VALUES('\nROLLBACK; -- due to errors\n/****** CORRUPTION ERROR *******/\n'); -- due to errors\n";
+    succeeds(&mut fed(&cluster, &["db", "import", "other", "-"], sound)).await;
+    shop.script(sound).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_csv_file_is_told_the_way_to_an_import() {
+    let cluster = start(&[]).await;
+    let import = |text: &[u8]| fed(&cluster, &["db", "import", "shop", "-"], text);
+    let utf16: Vec<_> = "\u{feff}id\tname\r\n1\tAda\r\n".encode_utf16().flat_map(u16::to_le_bytes).collect();
+    for csv in [&b"id,name\n1,O'Neil\n"[..], "\u{feff}\"id\";\"name\"\r\n1;Ada\r\n".as_bytes(), &utf16] {
+        fails(&mut import(csv), ".import --csv").await;
+    }
+    fails(&mut import(b"CREATE TABLE t (a, b) oops\n"), "line 1").await;
+}
+
+#[tokio::test]
 async fn a_comment_hides_no_lines_that_end_in_a_bare_carriage_return() {
     let cluster = start(&[]).await;
     let (api, script) = (cluster.api(), "CREATE TABLE a (x);\r-- And another.\rCREATE TABLE b (x);\r");

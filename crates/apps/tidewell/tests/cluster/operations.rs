@@ -44,6 +44,39 @@ async fn a_rolling_restart_of_every_role_fails_no_request() {
 }
 
 #[tokio::test]
+async fn a_node_that_lacks_its_buckets_name_or_a_required_zone_is_refused() {
+    let cluster = start(&[]).await;
+    for name in ["catalog-1", "page-1"] {
+        let mut words = cluster.node(name).command.clone();
+        let command = |words: &[String]| {
+            let mut command = tokio::process::Command::new(&words[0]);
+            command.args(&words[1..]).kill_on_drop(true);
+            command
+        };
+        fails(command(&words).args(["--zone=", "--zone-required"]), "this node has no zone").await;
+        let at = words.iter().position(|word| word == "--store-bucket").unwrap();
+        words.drain(at..at + 2);
+        fails(&mut command(&words), "name the cluster's bucket").await;
+    }
+}
+
+#[tokio::test]
+async fn local_time_is_utc_whatever_the_computes_zone() {
+    let cluster = start(&["--no-restart", "--computes", "1"]).await;
+    let compute = cluster.node("compute-1");
+    cluster.kill(&compute.name).await;
+    let mut node = tokio::process::Command::new(&compute.command[0]);
+    node.args(&compute.command[1..]).env("TZ", "JST-9").stderr(Stdio::null()).kill_on_drop(true);
+    let _node = node.spawn().unwrap();
+    let api = cluster.api();
+    let database = api.create("shop").await;
+    for modifier in ["localtime", "utc"] {
+        let sql = format!("SELECT datetime('2027-01-05 20:00', '{modifier}')");
+        assert_eq!(database.value(&sql).await, "2027-01-05 20:00:00");
+    }
+}
+
+#[tokio::test]
 async fn a_node_or_a_run_that_names_another_bucket_is_refused() {
     let cluster = start(&[]).await;
     let page = cluster.node("page-1");

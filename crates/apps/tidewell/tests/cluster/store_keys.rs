@@ -149,6 +149,7 @@ async fn a_node_renews_its_keys_and_keeps_the_last_while_the_provider_fails() {
         "--name=c",
         "--listen=127.0.0.1:0",
         "--data-dir=c",
+        "--store-bucket=tidewell",
         "--credentials=other.json",
     ]);
     node.args(["--catalog", mock.url.trim_start_matches("http://")]);

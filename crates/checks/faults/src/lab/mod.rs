@@ -298,6 +298,7 @@ impl Lab {
         words.push(format!("--metrics-listen={}", node.address(METRICS_PORT)));
         words.push(format!("--catalog={}", members.collect::<Vec<_>>().join(",")));
         words.push(format!("--store-url=http://{}", machines.store_for(id)));
+        words.push("--store-bucket=tidewell".into());
         words.push("--store-plain-http".into());
         words.extend(node.is_dialed().then(|| format!("--advertise={}", machines.advertised(id))));
         if self.options.episodes.contains(&Episode::Zones) {

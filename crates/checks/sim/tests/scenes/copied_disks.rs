@@ -41,6 +41,7 @@ fn start_copy_on(lab: &Lab, node: NodeId, catalog: &[String], store: &str, optio
         format!("--listen={}", address(node)),
         format!("--catalog={}", catalog.join(",")),
         format!("--store-url=http://{store}"),
+        "--store-bucket=tidewell".into(),
         "--store-plain-http".into(),
         "--threads=2".into(),
         format!("--data-dir={dir}/{name}.old"),

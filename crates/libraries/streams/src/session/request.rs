@@ -209,6 +209,9 @@ impl<'a> Request<'a> {
                 return Err(refusal);
             }
         }
+        if let Some(why) = sql::failed_dump_refusal(script) {
+            return Err(Error::new(code::SQL_INPUT_ERROR, why));
+        }
         let discard = Stmt { want_rows: Some(false), ..Stmt::default() };
         let result = (0..).zip(sql::statements(script)).skip(skipped).try_for_each(|(place, sql)| {
             self.stream.lookout.reach(self.index, place);

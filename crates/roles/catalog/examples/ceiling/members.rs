@@ -55,6 +55,7 @@ impl Members {
             }
             command
                 .args(["node", role, "--name", &name, "--listen", &all[number], "--metrics-listen", &metrics])
+                .arg("--store-bucket=tidewell")
                 .args(["--catalog", &all[1..4].join(","), "--store-url", &format!("http://{}", all[0])])
                 .args(["--threads", &threads.to_string(), "--data-dir"])
                 .arg(&data)

@@ -5,6 +5,7 @@ mod reals;
 mod rowids;
 
 use std::io::Read;
+use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use futures::FutureExt;
@@ -30,6 +31,23 @@ pub fn is_text(start: &[u8]) -> bool {
     let is_plain = |byte: &u8| !byte.is_ascii_control() || byte.is_ascii_whitespace() || *byte == 0;
     let nuls = start.iter().filter(|byte| **byte == 0).count();
     marked || !start.is_empty() && nuls <= start.len() / 2 && (is_utf8 || start.iter().all(is_plain))
+}
+
+pub const FROM_CSV: &str = "Tidewell imports SQLite files and SQL dumps, so make a SQLite file of the rows first, with \
+    `sqlite3 rows.db '.import --csv FILE TABLE'`, and then run `tidewell db import NAME rows.db`";
+
+/// Whether a text that doesn't load is a table of values, by its name or by a first line that has several and is no SQL.
+pub fn is_csv(path: &Path, start: &[u8]) -> bool {
+    const OPENINGS: [&str; 12] = [
+        "pragma ", "begin;", "begin ", "create ", "insert ", "drop ", "delete ", "set ", "select ", "--",
+        "/*", ".",
+    ];
+    let text = encoding_rs::UTF_8.decode(start).0.to_lowercase();
+    let line = text.trim_start().lines().next().unwrap_or_default();
+    path.extension().is_some_and(|it| it.eq_ignore_ascii_case("csv") || it.eq_ignore_ascii_case("tsv"))
+        || !OPENINGS.iter().any(|opening| line.starts_with(opening))
+            && !line.ends_with([';', '('])
+            && line.contains([',', ';', '\t'])
 }
 
 /// The digits that one of Tidewell's own dumps names among its first statements.

@@ -239,7 +239,8 @@ impl Shell {
             (".dump" | ".backup", _) => {
                 bail!("`tidewell db export` saves a database, as a file that sqlite3 can dump")
             }
-            (".read" | ".restore" | ".import", _) => {
+            (".import", _) => bail!("there is no command `.import`. {}", crate::cli::dump::FROM_CSV),
+            (".read" | ".restore", _) => {
                 return Err(to_import(
                     anyhow!("there is no command `{word}`"),
                     "A script comes on standard input. ",

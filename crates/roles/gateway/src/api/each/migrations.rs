@@ -132,7 +132,9 @@ impl Gateway {
         wanted: Migration,
     ) -> Result<(StatusCode, Json<MigrationStatus>)> {
         let Migration { name, selection, sql, failures_max, .. } = wanted;
-        if let Some(why) = tidewell_sql_text::comment_refusal(&sql) {
+        if let Some(why) =
+            tidewell_sql_text::comment_refusal(&sql).or(tidewell_sql_text::failed_dump_refusal(&sql))
+        {
             return Err(Failure::bad_request(why));
         }
         let grant = if is_0_3(&self.node).await? { secret.store(caller) } else { caller.encode().to_vec() };
