@@ -28,6 +28,8 @@ A second route needs no suspect. A restore goes to before the table was made. Th
 | uses some of it, and its object is suspected | skips it. The database is stopped for that object already |
 | anything else | reads it. Damage refuses the restore, unless all of the group is free at the target |
 
+The first scenes of this rule failed, because the free list's own page lay in the garbled block, as it often does after a drop. The free pages that can't be learned then count for that page's group.
+
 A refusal for a block that is wholly free in the present state notes no suspect, since that would stop the database that the refusal has just protected.
 The rehearsal no longer asks for each of the target's packs: it reads from every pack that returns with rows, and the others are no worse than before.
 If only an excused block keeps the restore's checkpoint from being made, the restore goes up as a pointer, as it does after any late damage.

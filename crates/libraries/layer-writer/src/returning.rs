@@ -84,38 +84,49 @@ fn unless_damaged<T>(outcome: Result<T>) -> Result<Option<T>> {
     }
 }
 
-/// The pages of the snapshot under a view that lie past the view's end or on its free list, as far as that can be read.
-async fn free_pages(view: &View, under: &Reader) -> Result<BTreeSet<PageNo>> {
+/// The pages that a state does without.
+#[derive(Default)]
+struct Free {
+    pages: BTreeSet<PageNo>,
+    /// The page at which damage has cut the free list short, and how many free pages are unknown for that.
+    cut: Option<(PageNo, usize)>,
+}
+
+/// The pages of the snapshot under a view that lie past the view's end or on its free list.
+async fn free_pages(view: &View, under: &Reader) -> Result<Free> {
     let outline = &under.snapshot.outline;
-    let mut free: BTreeSet<_> = (view.page_count() + 1..=outline.page_count).map(PageNo).collect();
+    let mut free = Free::default();
     let read = async |page: PageNo| match (1..=view.page_count()).contains(&page.0) {
         true => unless_damaged(view.read(page).await),
         false => Ok(None),
     };
-    let mut next =
-        outline.shape.zip(read(PageNo(1)).await?).and_then(|(shape, first)| shape.free_list(&first));
-    while let Some(page) = next.filter(|&page| free.insert(page))
-        && let Some(list) = read(page).await?
+    let numbers = |bytes: &[u8]| Vec::from_iter(bytes.as_chunks().0.iter().map(|&it| u32::from_be_bytes(it)));
+    // Page 1 has the number of the list's first page, and then the count of all free pages.
+    if let Some((shape, first)) = outline.shape.and_then(|shape| shape.overflow).zip(read(PageNo(1)).await?)
+        && let [mut next, all, ..] = numbers(&first[shape.free_list_offset.into()..])[..]
     {
-        // A page of the list has the next one's number, a count, and so many free pages' numbers.
-        let mut numbers = list.as_chunks().0.iter().map(|&bytes| u32::from_be_bytes(bytes));
-        next = numbers.next().map(PageNo);
-        let count = numbers.next().unwrap_or(0);
-        free.extend(numbers.take(count as usize).map(PageNo));
+        while next != 0 && free.pages.insert(PageNo(next)) {
+            let Some(list) = read(PageNo(next)).await? else {
+                free.cut = Some((PageNo(next), (all as usize).saturating_sub(free.pages.len())));
+                break;
+            };
+            // Each page of the list has the next one's number, a count, and so many free pages' numbers.
+            let list = numbers(&list);
+            free.pages.extend(list[2..].iter().take(list[1] as usize).copied().map(PageNo));
+            next = list[0];
+        }
     }
+    free.pages.extend((view.page_count() + 1..=outline.page_count).map(PageNo));
     Ok(free)
 }
 
 /// Each piece of a snapshot, with its use by a state that has freed some pages, and has changed others.
-async fn uses(
-    reader: &Reader,
-    free: &BTreeSet<PageNo>,
-    changed: &BTreeSet<PageNo>,
-) -> Result<BTreeMap<Extent, Use>> {
+async fn uses(reader: &Reader, free: &Free, changed: &BTreeSet<PageNo>) -> Result<BTreeMap<Extent, Use>> {
     reader.load_parts().await?;
     let snapshot = &reader.snapshot;
-    let unused =
-        || free.union(changed).copied().filter(|page| (1..=snapshot.outline.page_count).contains(&page.0));
+    let unused = || {
+        free.pages.union(changed).copied().filter(|page| (1..=snapshot.outline.page_count).contains(&page.0))
+    };
     let sheet = async |number| match snapshot.sheet_extent(number) {
         Some(extent) => unless_damaged(reader.sheet(extent).await).map(|sheet| (number, sheet)),
         None => Ok((number, Some(Sheet::blank().into()))),
@@ -126,7 +137,10 @@ async fn uses(
     let mut counts = BTreeMap::<GroupKey, usize>::new();
     for page in unused() {
         if let Some(sheet) = &sheets[&Sheet::number(page)] {
-            *counts.entry(sheet.home(page, reader.size())).or_default() += usize::from(free.contains(&page));
+            // The unknown pages were probably freed along with the one that lists them, so they count for its group.
+            let unknown = free.cut.filter(|cut| cut.0 == page).map_or(0, |cut| cut.1);
+            *counts.entry(sheet.home(page, reader.size())).or_default() +=
+                usize::from(free.pages.contains(&page)) + unknown;
         }
     }
     let use_of = |group| match counts.get(&group) {
