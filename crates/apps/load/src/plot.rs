@@ -2,8 +2,6 @@
 
 use std::fmt::Write;
 
-use crate::report::short;
-
 const LEFT: f64 = 60.0;
 const WIDTH: f64 = 800.0;
 const HEIGHT: f64 = 100.0;
@@ -60,4 +58,15 @@ pub fn time_series(
         writeln!(svg, r#""/>"#)?;
     }
     Ok(svg + "</svg>\n")
+}
+
+/// Three significant digits, or all that stand before the point.
+pub fn short(value: f64) -> String {
+    let decimals = match value.abs() {
+        size if size >= 100.0 || size.fract() == 0.0 => 0,
+        10.0.. => 1,
+        1.0.. => 2,
+        _ => 3,
+    };
+    format!("{value:.decimals$}")
 }

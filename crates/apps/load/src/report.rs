@@ -7,7 +7,10 @@ use hdrhistogram::Histogram;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::{plot, timeline::Timeline};
+use crate::{
+    plot::{self, short},
+    timeline::Timeline,
+};
 
 const FILE_VERSION: u32 = 2;
 const FAILURES_SHOWN: usize = 3;
@@ -211,17 +214,6 @@ impl Report {
         findings.first_failures.truncate(FAILURES_SHOWN);
         Ok(())
     }
-}
-
-/// Three significant digits, or all that stand before the point.
-pub fn short(value: f64) -> String {
-    let decimals = match value.abs() {
-        size if size >= 100.0 || size.fract() == 0.0 => 0,
-        10.0.. => 1,
-        1.0.. => 2,
-        _ => 3,
-    };
-    format!("{value:.decimals$}")
 }
 
 impl fmt::Display for Report {

@@ -25,9 +25,8 @@ mod hot;
 mod large;
 mod ledger;
 mod manifest;
-mod manifest_v3;
+mod names;
 mod object;
-mod parts;
 mod pointer;
 mod records;
 pub mod signposts;
@@ -44,10 +43,8 @@ pub use hot::{BlockId, Clipping, HotPage, HotPart, Playbook};
 pub use large::LargeManifest;
 pub use ledger::{Ledger, Retention, Volume};
 pub use manifest::{Crown, Manifest, Outline, Pack, WakeSet};
-pub use object::{
-    Extent, ObjectId, ROOT, SEAL_BYTES, database_of, in_object, prefix, upload_pin, upload_prefix,
-    uploaded_under, written_by,
-};
+pub use names::{ObjectId, ROOT, database_of, prefix, upload_pin, upload_prefix, uploaded_under, written_by};
+pub use object::{Extent, SEAL_BYTES, in_object};
 pub use pointer::{LogPart, Pointer};
 pub use records::{Chunk, Records};
 pub use table::{GroupKey, Layer, Row, Table};

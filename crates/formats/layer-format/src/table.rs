@@ -17,7 +17,6 @@ use serde::{Deserialize, Serialize};
 use tidewell_core::format::append_postcard;
 use tidewell_core::{FormatError, PageNo, PageSize};
 
-use crate::manifest_v3::PlainRows;
 use crate::{Extent, Result, word};
 
 /// A slice ends with the stack that takes it to this many rows. A search decodes one slice.
@@ -231,5 +230,33 @@ impl Table {
     /// Whether any stack has more blocks than this.
     pub fn deeper_than(&self, blocks: usize) -> bool {
         self.rows().zip(self.rows().skip(blocks)).any(|(low, high)| low.group == high.group)
+    }
+}
+
+const PLAIN_ROW_BYTES: usize = 16;
+
+/// The table of a manifest of version 3, which has `| group: u32 | offset: u32 | length: u32 | object: u16 | members: u16 |` for each block.
+#[derive(Clone, Debug)]
+pub(crate) struct PlainRows {
+    bytes: Bytes,
+    objects: usize,
+}
+
+impl PlainRows {
+    /// Rows are checked only as they are read, and end at one that is malformed.
+    pub fn decode(bytes: Bytes, objects: usize) -> Result<Self, FormatError> {
+        let is_whole = bytes.len().is_multiple_of(PLAIN_ROW_BYTES);
+        is_whole.then_some(Self { bytes, objects }).ok_or(FormatError::Length("table of groups"))
+    }
+
+    /// The rows from where this group's would be.
+    pub fn rows_near(&self, group: GroupKey) -> impl Iterator<Item = Row> {
+        let rows = self.bytes.as_chunks::<PLAIN_ROW_BYTES>().0;
+        let row = |bytes: &[u8; PLAIN_ROW_BYTES]| {
+            let [group, offset, length, rest] = [0, 4, 8, 12].map(|at| word(bytes, at));
+            Row { group: GroupKey(group), offset, length, object: rest as u16, members: (rest >> 16) as u16 }
+        };
+        let rest = rows[rows.partition_point(|bytes| word(bytes, 0) < group.0)..].iter().map(row);
+        rest.take_while(|row| usize::from(row.object) < self.objects)
     }
 }

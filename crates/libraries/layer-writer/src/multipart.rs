@@ -10,7 +10,8 @@ use tidewell_layer_format::{Error, Result};
 use tidewell_layer_reader::Store;
 use tidewell_store_client::Part;
 
-use crate::pack::PART_BYTES;
+/// One request's worth. A small object is about this long. Each part of a large one but the last is exactly so, as R2 demands.
+pub(crate) const PART_BYTES: usize = 8 << 20;
 
 const SUFFIX: &str = ".parts";
 

@@ -12,10 +12,8 @@ use tidewell_store_client::Part;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use crate::multipart::{begin_parts, end_parts, put_part};
+use crate::multipart::{PART_BYTES, begin_parts, end_parts, put_part};
 
-/// One request's worth. A small object is about this long. Each part of a large one but the last is exactly so, as R2 demands.
-pub(crate) const PART_BYTES: usize = 8 << 20;
 /// Bulk loads make objects this large, so that a copy of the database takes few calls.
 const LARGE_OBJECT_BYTES: u32 = 1 << 30;
 

@@ -12,6 +12,8 @@ use tokio::sync::OnceCell;
 
 use crate::Error;
 
+pub(crate) const DELETE_KEYS_MAX: usize = 1000;
+
 pub(crate) type Attempt<T> = Result<T, Fault>;
 
 /// Its text is for the operator alone.

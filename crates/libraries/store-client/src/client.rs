@@ -13,36 +13,16 @@ use object_store::multipart::MultipartStore;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::backend::{Attempt, Backend, Cursor, Fault, Payload};
+use crate::backend::{Attempt, Backend, Cursor, DELETE_KEYS_MAX, Fault, Payload};
 use crate::memory::Memory;
 use crate::pace::{Access, Pace, TELLING_BYTES};
 use crate::read::read;
 use crate::s3::S3;
-use crate::{Bucket, Counters, Error, Guard, Line, Part, Result, Stall};
+use crate::{Bucket, Counters, Error, Fetched, Guard, Line, Part, Result, Stall, Urgency};
 
-pub(crate) const DELETE_KEYS_MAX: usize = 1000;
 /// In an outage thousands of calls fail for one cause.
 const LOG_EVERY: Duration = Duration::from_secs(1);
 const TRIAL_TIME_MAX: Duration = Duration::from_secs(4);
-
-/// Whether somebody waits for a read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Urgency {
-    /// It may be hedged.
-    Awaited,
-    /// Somebody may come to wait for it. It is sent again only if it seems to have stalled.
-    Expected,
-    Background,
-}
-
-#[derive(Clone, Debug)]
-pub struct Fetched {
-    pub bytes: Bytes,
-    /// From the answer's first byte to its last.
-    pub body_time: Duration,
-    /// That of the whole object, if the store gave it.
-    pub object_length: Option<u64>,
-}
 
 /// Clones share connections, counters and what has been seen of the store.
 #[derive(Clone)]

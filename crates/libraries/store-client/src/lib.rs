@@ -10,6 +10,7 @@ mod backend;
 mod check;
 mod client;
 mod error;
+mod fetched;
 mod guard;
 mod http;
 mod memory;
@@ -19,8 +20,9 @@ mod s3;
 
 pub use backend::Part;
 pub use check::CheckError;
-pub use client::{Client, Fetched, Urgency};
+pub use client::Client;
 pub use error::{Error, Result};
+pub use fetched::{Fetched, Urgency};
 pub use guard::Guard;
 pub use pace::{Counters, Line, Stall};
 pub use s3::{Bucket, Encryption, KeyProvider, Keys, Style, fixed_keys};

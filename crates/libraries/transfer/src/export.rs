@@ -11,11 +11,13 @@ use tidewell_layer_reader::{Head, Store};
 use tidewell_layer_writer::{Audit, Spool, to_spool};
 use tidewell_sqlite_file::Digits;
 
+use crate::Error;
 use crate::file::{
     Leftovers, OwnValues, Pages, VectorIndexes, Verified, empty_database, may_have_remnants, normalize,
     note_reader, remove_remnants, schema_rows, store_own_values,
 };
-use crate::{Error, in_parallel, resolve, run_sql, walk, work, work_alone};
+use crate::spooled::{resolve, walk};
+use crate::threads::{in_parallel, run_sql, work, work_alone};
 
 const CHUNK_BYTES: usize = 1 << 20;
 const CHUNKS_AHEAD: usize = 4;

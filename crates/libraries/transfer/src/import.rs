@@ -18,7 +18,9 @@ use crate::file::{
     HEADER_BYTES, Header, OwnValues, Pages, Reader, is_r_tree, normalize, remove_remnants, schema_rows,
     store_added_columns, store_own_values, take_reader,
 };
-use crate::{Error, THREADS_MAX, resolve, run_sql, survey, walk, work};
+use crate::spooled::{resolve, walk};
+use crate::threads::{THREADS_MAX, run_sql, work};
+use crate::{Error, survey};
 
 /// A whole number of pages of any size.
 const CHUNK_BYTES: usize = 1 << 20;

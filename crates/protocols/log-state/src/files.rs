@@ -8,13 +8,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
 use std::str::FromStr;
 
+use bytes::Bytes;
 use rand::RngExt;
 use rand::rngs::StdRng;
-use tidewell_core::{Position, SegmentId};
+use tidewell_core::{Handle, Position, SegmentId};
 
 use crate::Config;
 use crate::frame::Frame;
-use crate::index::Stored;
 
 /// Emptied files kept for reuse: writing over written blocks needs no change to the file system's metadata.
 const SPARES_MAX: usize = 16;
@@ -40,6 +40,21 @@ impl FromStr for FileId {
         let (number, salt) = name.strip_suffix(".frames").and_then(|stem| stem.split_once('-')).ok_or(())?;
         Ok(Self { number: number.parse().map_err(drop)?, salt: u64::from_str_radix(salt, 16).map_err(drop)? })
     }
+}
+
+pub(crate) struct Stored {
+    pub extent: Extent,
+    /// Always there until it is synced.
+    pub cached: Option<Bytes>,
+}
+
+/// An acknowledgement that a batch's sync releases.
+#[derive(Debug)]
+pub(crate) struct Ack {
+    pub segment: SegmentId,
+    pub handle: Handle,
+    pub position: Position,
+    pub bytes: u64,
 }
 
 /// The bytes of a file that one frame takes.
@@ -86,7 +101,7 @@ pub enum DiskOp {
 #[must_use]
 pub struct Batch {
     pub ops: Vec<DiskOp>,
-    pub(crate) acks: Vec<crate::segment::Ack>,
+    pub(crate) acks: Vec<Ack>,
 }
 
 impl Batch {

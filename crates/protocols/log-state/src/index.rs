@@ -5,19 +5,12 @@
 
 use std::ops::RangeInclusive;
 
-use bytes::Bytes;
 use tidewell_core::Position;
 
-use crate::files::Extent;
+use crate::files::{Extent, Stored};
 
 /// A run that grows is copied, while commits wait.
 const RUN_RECORDS_MAX: usize = 4096;
-
-pub(crate) struct Stored {
-    pub extent: Extent,
-    /// Always there until it is synced.
-    pub cached: Option<Bytes>,
-}
 
 struct Run {
     first: Position,

@@ -26,9 +26,9 @@ use tidewell_wire::rebuild::Uploaded;
 pub use self::read::{Damage, DiskRead};
 pub use self::reclaim::{Concern, Full};
 use crate::admission::{Credit, SLOW_FROM};
-use crate::files::{Claim, Extent, FileId, Files};
+use crate::files::{Claim, Extent, FileId, Files, Stored};
 use crate::frame::{Frame, Scan};
-use crate::index::{Index, Stored};
+use crate::index::Index;
 use crate::segment::{Address, Database, Grant, Segment};
 use crate::{Config, Stamps};
 

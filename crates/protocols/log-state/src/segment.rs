@@ -71,15 +71,6 @@ pub(crate) struct Waiter<P> {
     pub deadline: Duration,
 }
 
-/// An acknowledgement that a batch's sync releases.
-#[derive(Debug)]
-pub(crate) struct Ack {
-    pub segment: SegmentId,
-    pub handle: Handle,
-    pub position: Position,
-    pub bytes: u64,
-}
-
 impl<P> Segment<P> {
     pub fn is_open(&self) -> bool {
         self.grant.as_ref().is_some_and(|grant| !grant.sealed)

@@ -8,6 +8,7 @@
 
 mod audit;
 mod dropped;
+mod end;
 mod follower;
 mod machine;
 mod opening;
@@ -22,6 +23,7 @@ mod witnessing;
 mod writer;
 mod zones;
 
+pub use end::End;
 pub use follower::{Followed, Follower};
 pub use machine::{Context, Input, Machine, Output, Parties, Turn};
-pub use writer::{End, Start, Status, Writer};
+pub use writer::{Start, Status, Writer};

@@ -22,9 +22,9 @@ use tidewell_wire::log::{ReadFollowed, Reply, Request, SealAnswer, Until};
 use tidewell_wire::row::{Member, Owner, Row, Segment};
 use tidewell_wire::version::Version;
 
+use crate::end::End;
 use crate::machine::{Asking, Context, Input, Output, backoff};
 use crate::tail::Tail;
-use crate::writer::End;
 use crate::zones;
 
 const RESEAL_AFTER: Duration = Duration::from_millis(50);

@@ -12,13 +12,14 @@ use bytes::Bytes;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use tidewell_core::{NodeName, Position, SegmentId, Term};
-use tidewell_wire::catalog::{Refusal, Switch};
+use tidewell_wire::catalog::Switch;
 use tidewell_wire::fleet::FleetVersion;
 use tidewell_wire::log::Reply;
 use tidewell_wire::row::{Member, Owner, Process, Row, Segment, Usage};
 
 use crate::audit::Audit;
 use crate::dropped::Dropped;
+use crate::end::End;
 use crate::machine::{Asking, Context, Input, Machine, Turn, earliest};
 use crate::opening::Opening;
 use crate::patience::{PATIENCE_LASTS, Patience};
@@ -49,22 +50,6 @@ pub enum Status {
     Serving,
     Suspending,
     Ended(End),
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum End {
-    /// Everything appended was committed.
-    #[error("the database is suspended")]
-    Suspended,
-    /// Whatever was uncommitted may yet be committed by the successor. The row is absent if it is gone.
-    #[error("another writer has the database")]
-    Fenced(Option<Box<Row>>),
-    /// The catalog turned the wake down for now.
-    #[error("{0}")]
-    Overloaded(String),
-    /// The catalog turned the wake down, on a quota or for a lost commit.
-    #[error("{0}")]
-    Refused(Refusal),
 }
 
 pub struct Writer {

@@ -23,7 +23,8 @@ use super::{
 use crate::{
     data::ledger::Work,
     pace::{open_loop, steady, surge},
-    report::{Waits, short},
+    plot::short,
+    report::Waits,
 };
 
 const LIMIT: Duration = Duration::from_secs(1);

@@ -162,7 +162,7 @@ fn summarize(options: &Options, bench: &Bench, series: &[[f64; 5]], lengths: [us
     let mut csv = format!("second,phase,{}\n", COLUMNS.join(","));
     let phase_of_each = phases.iter().flat_map(|&(phase, length)| std::iter::repeat_n(phase, length));
     for (second, (row, phase)) in series.iter().zip(phase_of_each).enumerate() {
-        writeln!(csv, "{},{phase},{}", second + 1, row.map(crate::report::short).join(","))?;
+        writeln!(csv, "{},{phase},{}", second + 1, row.map(crate::plot::short).join(","))?;
     }
     std::fs::write(options.out.with_extension("csv"), csv)?;
     let panel =

@@ -27,6 +27,9 @@ use self::pool::Connection;
 pub(crate) use self::pool::Pool;
 use crate::backend::{Attempt, Body, Fault, Payload};
 
+/// Not CRC-32C: what is uploaded is made of pieces that end in their own, so many objects would have the same.
+pub(crate) const CRC_HEADER: &str = "x-amz-checksum-crc64nvme";
+
 /// An upload shows that it is moving each time that it takes this much.
 const PIECE_BYTES_MAX: usize = 256 << 10;
 /// Shorter than any read takes to be overdue, so that its next copy goes down a connection that is known to work.
@@ -130,7 +133,7 @@ pub(crate) async fn send(
     Ok(Answer {
         status: head.status.as_u16(),
         etag: header("etag").map(String::from),
-        crc: header(crate::s3::CRC_HEADER).map(String::from),
+        crc: header(CRC_HEADER).map(String::from),
         version_id: header("x-amz-version-id").map(String::from),
         content_length: header("content-length").filter(|_| !is_chunked).and_then(|it| it.parse().ok()),
         range_start: header("content-range")

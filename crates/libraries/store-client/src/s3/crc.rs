@@ -12,9 +12,8 @@ use parking_lot::Mutex;
 
 use super::{HASH_IN_PLACE_BYTES_MAX, Request, S3};
 use crate::backend::{Attempt, Fault, Payload};
+use crate::http::CRC_HEADER;
 
-/// Not CRC-32C: what is uploaded is made of pieces that end in their own, so many objects would have the same.
-pub(crate) const CRC_HEADER: &str = "x-amz-checksum-crc64nvme";
 const TRIAL_KEY: &str = "probes/checksum";
 /// A trial comes after each so many bytes, until one gives a verdict.
 const TRIAL_AFTER_BYTES: u64 = 32 << 20;

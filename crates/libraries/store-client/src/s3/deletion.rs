@@ -14,8 +14,7 @@ use tokio::time::Instant;
 
 use super::xml::{self, Document, Entry, Version};
 use super::{Request, S3, lacks};
-use crate::backend::{Attempt, Backend, Body, Fault, Payload};
-use crate::client::DELETE_KEYS_MAX;
+use crate::backend::{Attempt, Backend, Body, DELETE_KEYS_MAX, Fault, Payload};
 
 /// Versioning can be turned on at any time.
 const TRY_EVERY: Duration = Duration::from_secs(60);

@@ -31,14 +31,13 @@ use tidewell_core::{DatabaseId, checksum};
 use tokio::sync::OnceCell;
 
 pub use self::bucket::{Bucket, Encryption, KeyProvider, Keys, Style, fixed_keys};
-pub(crate) use self::crc::CRC_HEADER;
 use self::crc::Trust;
 use self::deletion::Versioning;
 use self::endpoint::Endpoint;
 use self::xml::Document;
 use crate::Guard;
 use crate::backend::{Attempt, Backend, Body, Cursor, Fault, Page, Part, Payload};
-use crate::http::{self, Answer};
+use crate::http::{self, Answer, CRC_HEADER};
 
 const IN_QUERY: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
 const IN_PATH: &AsciiSet = &IN_QUERY.remove(b'/');

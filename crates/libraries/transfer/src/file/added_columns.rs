@@ -71,7 +71,7 @@ pub async fn misread_column<R: ReadPages>(
 
 /// The same for a whole database in a spool.
 pub async fn misread_column_in_spool(spool: Arc<Spool>) -> Result<Option<[String; 2]>, Error> {
-    crate::run_sql(async move { misread_column(&*spool, spool.page_count()).await }).await
+    crate::threads::run_sql(async move { misread_column(&*spool, spool.page_count()).await }).await
 }
 
 fn fields_in(record: &[u8]) -> usize {

@@ -19,7 +19,8 @@ use super::record::{self, Value};
 use super::schema::{self, SchemaRow};
 use super::vector::VectorIndexes;
 use super::{Header, damaged, free_trunk, next_overflow, u32_at};
-use crate::{Error, in_parallel};
+use crate::Error;
+use crate::threads::in_parallel;
 
 /// SQLite's own limit.
 pub const DEPTH_MAX: u32 = 20;

@@ -20,8 +20,9 @@ use tidewell_sqlite_file::{KeyPart, key_parts};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::indexes::{Index, Table};
+use crate::Error;
 use crate::file::{Header, SCHEMA_BYTES_MAX, SchemaRow, TreePage, with_schema};
-use crate::{Error, work};
+use crate::threads::{work, work_alone};
 
 const GROUPS_IN_FLIGHT: usize = 48;
 const READS_IN_FLIGHT: usize = 16;
@@ -44,7 +45,7 @@ pub async fn survey(
     let header = Header::parse(&trees.read(PageNo(1)).await?)?;
     let walker = Walker { trees, header };
     let rows = walker.schema().await?;
-    let tables = crate::work_alone(move || {
+    let tables = work_alone(move || {
         with_schema(&rows, |schema| {
             let tables = rows.iter().filter(|row| row.kind == "table" && row.root != 0);
             Ok(tables.filter_map(|table| indexes::of_table(schema, &rows, table).ok()?).collect::<Vec<_>>())

@@ -7,9 +7,10 @@ use tidewell_core::{Position, SegmentId};
 use tidewell_wire::log::Reply;
 
 use super::LogNode;
+use crate::files::Ack;
 use crate::files::{Batch, Claim, DiskOp};
 use crate::frame::Frame;
-use crate::segment::{Ack, Grant, Segment};
+use crate::segment::{Grant, Segment};
 
 impl<P: Clone + PartialEq> LogNode<P> {
     /// It stops at the first record that is dropped.

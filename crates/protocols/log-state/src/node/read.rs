@@ -7,9 +7,9 @@ use tidewell_core::{Position, SegmentId};
 use tidewell_wire::log::{FromLog, Reply, Until};
 
 use super::{LogNode, Output};
+use crate::files::Stored;
 use crate::files::{Extent, FileId};
 use crate::frame::Frame;
-use crate::index::Stored;
 use crate::segment::{Address, Grant, Waiter};
 
 const REPLY_BYTES_MAX: u32 = 8 << 20;

@@ -5,7 +5,10 @@
 //! ```
 //!
 //! Each page lives in exactly one group. The wake set holds copies. A large manifest has its table and its
-//! broad levels of upper pages in [`crate::parts`], so that what every wake must read stays small.
+//! broad levels of upper pages in [`parts`], so that what every wake must read stays small.
+
+mod parts;
+mod v3;
 
 use std::collections::BTreeMap;
 
@@ -14,9 +17,9 @@ use serde::{Deserialize, Serialize};
 use tidewell_core::format::append_postcard;
 use tidewell_core::{DatabaseId, Format, FormatError, PageNo, PageSize, TreeShape};
 
-use crate::manifest_v3::{OutlineV3, PlainRows};
-use crate::parts::{self, Part};
-use crate::table::{PackedRows, Section};
+use self::parts::Part;
+use self::v3::OutlineV3;
+use crate::table::{PackedRows, PlainRows, Section};
 use crate::{Block, Entry, Extent, GroupKey, Layer, ObjectId, Result, Row, Table, word};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,7 +83,7 @@ pub struct Manifest {
     pub table: Table,
     /// Without the pages that are in parts.
     pub wake_set: Block,
-    pub(crate) parts: Vec<Part>,
+    parts: Vec<Part>,
     /// The stored form, but for the parts. `table` and `wake_set` point into it.
     pub encoded: Bytes,
 }

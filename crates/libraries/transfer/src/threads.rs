@@ -1,0 +1,46 @@
+//! The threads on which transfers do their long work.
+
+use std::sync::LazyLock;
+use tidewell_sqlite::crash::carry_blame;
+use tokio::runtime::Handle;
+
+use crate::Error;
+
+/// Spools are compressed and checked on this many threads at most, however many transfers are under way.
+pub(crate) const THREADS_MAX: usize = 8;
+
+static POOL: LazyLock<rayon::ThreadPool> = LazyLock::new(|| {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(THREADS_MAX);
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).thread_name(|_| "transfer".into());
+    // A thread that waits for a subtree takes on others meanwhile, so stacks go deeper than trees do.
+    pool.stack_size(64 << 20).build().expect("threads can be started")
+});
+
+/// Starts the transfers' threads, which otherwise start with the first. The simulator's nodes all share them.
+pub fn start_threads() {
+    LazyLock::force(&POOL);
+}
+
+/// Runs CPU-bound work on the transfers' own threads, so that it holds up no request.
+pub(crate) async fn work<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static) -> T {
+    let (reply, result) = tokio::sync::oneshot::channel();
+    POOL.spawn(carry_blame(move || _ = reply.send(job())));
+    result.await.expect("a job doesn't panic")
+}
+
+/// Runs work whose length a tenant decides on a thread of its own, so that it holds up no other transfer.
+pub(crate) async fn work_alone<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static) -> T {
+    tokio::task::spawn_blocking(carry_blame(job)).await.expect("a job doesn't panic")
+}
+
+/// For the parts of such work that the transfers' threads can share.
+pub(crate) fn in_parallel<T: Send>(job: impl FnOnce() -> T + Send) -> T {
+    POOL.install(carry_blame(job))
+}
+
+/// On a thread of its own, since one tenant's SQL must not hold up the others' transfers.
+pub(crate) async fn run_sql<T: Send + 'static>(
+    sql: impl Future<Output = Result<T, Error>> + Send + 'static,
+) -> Result<T, Error> {
+    work_alone(move || Handle::current().block_on(sql)).await
+}
