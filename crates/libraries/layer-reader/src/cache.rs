@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::future::Future;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewell_core::DatabaseId;
 use tidewell_layer_format::{Block, Ledger, ObjectId, Records, Result, Sheet};
@@ -185,6 +186,15 @@ impl Cache {
     pub(crate) fn evict_where(&self, goes: impl Fn(&Key) -> bool) {
         self.outsized.lock().retain(|((key, _), _)| !goes(key));
         self.entries.retain(|(key, _), _| !goes(key));
+    }
+}
+
+/// A chunk of records, still encoded.
+pub struct StoredChunk(pub Bytes);
+
+impl Cached for StoredChunk {
+    fn bytes(&self) -> usize {
+        self.0.len()
     }
 }
 

@@ -14,9 +14,9 @@ use tidewell_layer_format::{
 };
 
 use crate::head_bytes::HeadBytes;
-use crate::pieces::load_piece;
-use crate::transfers::Transfer;
-use crate::{CacheKey, Cached, Key, Reader, Snapshot, Span, Store, View, blocking};
+use crate::store::pieces::load_piece;
+use crate::store::transfers::Transfer;
+use crate::{CacheKey, Cached, Key, Reader, Snapshot, Span, Store, StoredChunk, View, blocking};
 
 /// Records up to this size are indexed without leaving the task.
 const INLINE_DECODE_BYTES: u64 = 256 << 10;
@@ -25,15 +25,6 @@ const OTHER_HEAD: FormatError = FormatError::Magic("head that the catalog record
 impl Cached for Root {
     fn bytes(&self) -> usize {
         self.epoch.log.len() * size_of::<(Point, Extent)>()
-    }
-}
-
-/// A chunk of records, still encoded.
-pub struct StoredChunk(pub Bytes);
-
-impl Cached for StoredChunk {
-    fn bytes(&self) -> usize {
-        self.0.len()
     }
 }
 
@@ -212,11 +203,6 @@ impl Head {
         Ok(Self { shelf, root, reference: reference.clone(), is_deep: false })
     }
 
-    pub fn is_cached(store: &Store, database: DatabaseId, reference: &HeadRef) -> bool {
-        ObjectId::parse(database, &reference.object.key)
-            .is_some_and(|object| store.cache().has::<Root>(Key { database, object, offset: 0 }))
-    }
-
     pub fn reference(&self) -> &HeadRef {
         &self.reference
     }
@@ -228,6 +214,13 @@ impl Head {
 
     pub fn page_size(&self) -> PageSize {
         self.root.page_size
+    }
+
+    /// The blocks, sheets and records of its epoch.
+    pub async fn pieces(&self) -> Result<Vec<Extent>> {
+        let snapshot = self.shelf.reader(self.root.epoch.snapshot).await?.snapshot;
+        let blocks = snapshot.table.rows().map(|row| snapshot.layer(row).extent);
+        Ok(blocks.chain(snapshot.sheet_extents().into_values()).chain(self.root.epoch.extents()).collect())
     }
 
     pub fn is_settled(&self) -> bool {

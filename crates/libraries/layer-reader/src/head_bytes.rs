@@ -12,7 +12,7 @@ use futures::future::{BoxFuture, Shared};
 use tidewell_core::{ObjectRef, ReadClass};
 use tidewell_layer_format::Result;
 
-use crate::transfers::Transfer;
+use crate::store::transfers::Transfer;
 
 pub(crate) struct HeadBytes {
     /// The bytes from `cut` on.

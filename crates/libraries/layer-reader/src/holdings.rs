@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use tidewell_layer_format::{HotPart, Result};
 
-use crate::pieces::fetch_piece;
+use crate::store::pieces::fetch_piece;
 use crate::{Forest, Head, Tier, blocking};
 
 /// A request costs about as much CPU as this many bytes, so a smaller gap is copied too.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidewell_core::{DatabaseId, Format, FormatError, ObjectRef, PageNo};
 use tidewell_layer_format::{Block, Entry, Extent, LargeManifest, Result, in_object, upload_pin};
 
-use crate::pieces::transfer_piece;
+use crate::store::pieces::transfer_piece;
 use crate::{CacheKey, Store};
 
 pub async fn load(store: &Store, database: DatabaseId, reference: &ObjectRef) -> Result<LargeManifest> {

@@ -9,7 +9,7 @@ use tidewell_layer_format::{
     Epoch, Error, Extent, LargeManifest, LogPart, Point, Pointer, Result, in_object,
 };
 
-use crate::pieces::load_piece;
+use crate::store::pieces::load_piece;
 use crate::{Head, Reader, Shelf, Span, StoredChunk, StoredCommits, Target, View, large};
 
 impl Shelf {

@@ -5,7 +5,7 @@ use tidewell_core::{Clue, DatabaseId, HeadRef};
 use tidewell_layer_format::signposts::{BUCKET_BYTES, bucket_of, object, search};
 use tidewell_layer_format::{Extent, Result};
 
-use crate::pieces::fetch_piece;
+use crate::store::pieces::fetch_piece;
 use crate::{Head, Store};
 
 const CLUES_MAX: usize = 4;
@@ -22,7 +22,7 @@ impl Head {
     ) -> Option<impl Future<Output = ()> + use<>> {
         let is_kept =
             || store.has_kept(&head.object.key, head.object.length.saturating_sub(1)..head.object.length);
-        let signposts = head.signposts.filter(|_| !Self::is_cached(store, database, &head) && !is_kept())?;
+        let signposts = head.signposts.filter(|_| !store.has_cached_head(database, &head) && !is_kept())?;
         let known = clues.iter().filter(|clue| signposts.classes & clue.class_bit() != 0);
         let (store, clues): (_, Vec<_>) = (store.clone(), known.take(CLUES_MAX).copied().collect());
         Some(async move {

@@ -7,24 +7,22 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewell_core::{Habit, HeadRef, HotObject, PageNo, ReadClass};
-use tidewell_layer_format::{Block, Clipping, Entry, Extent, GroupKey, Heat, HotPart, Result, Sheet};
+use tidewell_layer_format::{Clipping, Extent, GroupKey, Heat, HotPart};
 use tokio::sync::watch;
 
 use super::WarmUp;
-use crate::pieces::fetch_piece;
+use crate::Store;
+use crate::store::pieces::fetch_piece;
 use crate::usage::Predictor;
-use crate::{CacheKey, Reader, Store};
 
-/// How many pages' groups are remembered for those who learn from a wake.
-const FOUND_MAX: usize = 4096;
 /// The parts that a statement is likely to wait for, which don't count as speculation.
 const URGENT_PARTS: usize = 8;
 
 #[derive(Default)]
-pub(super) struct Clippings {
+pub struct Clippings {
     landed: watch::Sender<Landed>,
     /// The group of each page that was lately read from one.
-    found: Mutex<HashMap<PageNo, GroupKey>>,
+    pub found: Mutex<HashMap<PageNo, GroupKey>>,
 }
 
 /// Filled once its part has come, or has failed to.
@@ -38,14 +36,6 @@ struct Landed {
     bytes: u64,
     /// It outlasts the pages, since a later plan needs it.
     heat: Heat,
-}
-
-/// What is known of a page that was lately read.
-pub struct Recalled {
-    pub group: GroupKey,
-    /// If that took no request.
-    pub clipping: Option<Clipping>,
-    pub was_hot: bool,
 }
 
 impl Landed {
@@ -71,13 +61,18 @@ impl Clippings {
         self.landed.borrow().heat.clone()
     }
 
+    /// The page, if its part has come.
+    pub fn landed(&self, page: PageNo) -> Option<Clipping> {
+        self.landed.borrow().get(page).cloned()
+    }
+
     async fn first_part(&self) -> Option<Arc<HotPart>> {
         let is_ready = |landed: &Landed| landed.parts.first().is_none_or(Option::is_some);
         self.landed.subscribe().wait_for(is_ready).await.ok()?.parts.first()?.clone()?
     }
 
     /// Waits until a part has the page, or none is left to come.
-    async fn get(&self, page: PageNo) -> Option<Clipping> {
+    pub async fn get(&self, page: PageNo) -> Option<Clipping> {
         let is_known = |it: &Landed| it.places.contains_key(&page) || it.parts.iter().all(Option::is_some);
         self.landed.subscribe().wait_for(is_known).await.ok()?.get(page).cloned()
     }
@@ -143,92 +138,6 @@ impl Store {
         };
         let parts: Vec<_> = HotPart::extents(object).enumerate().map(part).collect();
         futures::future::join_all(parts).await.into_iter().flatten().collect()
-    }
-}
-
-impl Reader {
-    /// Whether a copy is known to be the page in this snapshot.
-    pub fn is_current(&self, clipping: &Clipping) -> bool {
-        let group = GroupKey(clipping.group);
-        self.snapshot.missing_part_for_group(group).is_none()
-            && self.extents(group).last().is_some_and(|top| clipping.top == top.into())
-    }
-
-    /// A page from the hot set, or from its group if that comes first.
-    pub(crate) async fn clipped_or(
-        &self,
-        page: PageNo,
-        from_group: impl Future<Output = Result<Entry>>,
-    ) -> Result<Entry> {
-        let Some(warm_up) = self.store.warm_ups().get(self.database) else { return from_group.await };
-        let clipped = async {
-            let clipping = warm_up.clippings.get(page).await?;
-            self.load_rows(GroupKey(clipping.group)).await.ok()?;
-            self.is_current(&clipping).then_some(clipping)
-        };
-        tokio::select! {
-            biased;
-            Some(clipping) = clipped => {
-                self.rely_on(self.extents(GroupKey(clipping.group)));
-                let image = clipping.image();
-                self.store.prefetched()[Predictor::HotPages as usize].used.fetch_add(image.bytes.len() as u64, Relaxed);
-                Ok(image)
-            }
-            image = from_group => image,
-        }
-    }
-
-    pub(crate) fn note_found(&self, page: PageNo, group: GroupKey) {
-        self.rely_on(self.extents(group));
-        if let Some(warm_up) = self.store.warm_ups().get(self.database) {
-            let mut found = warm_up.clippings.found.lock();
-            if found.len() >= FOUND_MAX {
-                found.clear();
-            }
-            found.insert(page, group);
-        }
-    }
-
-    pub fn recall(&self, page: PageNo) -> Option<Recalled> {
-        let warm_up = self.store.warm_ups().get(self.database);
-        let known = warm_up.as_ref().and_then(|it| it.clippings.landed.borrow().get(page).cloned());
-        if let Some(clipping) = known.filter(|clipping| self.is_current(clipping)) {
-            return Some(Recalled {
-                group: GroupKey(clipping.group),
-                clipping: Some(clipping),
-                was_hot: true,
-            });
-        }
-        let found = warm_up.and_then(|it| it.clippings.found.lock().get(&page).copied());
-        let group =
-            found.or_else(|| self.snapshot.habits.parents_group(page)).or_else(|| self.group_led_by(page))?;
-        self.snapshot.missing_part_for_group(group).is_none().then_some(())?;
-        let cached = |extent: Extent| {
-            self.store.cache().get(extent.cache_key(self.database)).or_else(|| self.picked(extent, page))
-        };
-        Some(Recalled { group, clipping: self.clip(page, group, cached), was_hot: false })
-    }
-
-    /// Copies a page out of its group's blocks.
-    pub fn clip(
-        &self,
-        page: PageNo,
-        group: GroupKey,
-        block: impl Fn(Extent) -> Option<Arc<Block>>,
-    ) -> Option<Clipping> {
-        let extents: Vec<_> = self.extents(group).collect();
-        let stack: Vec<_> = extents.iter().copied().map(block).collect::<Option<_>>()?;
-        let source = extents[stack.iter().rposition(|block| block.get(page).is_some())?];
-        let image = self.find_in(&stack, page).ok()??;
-        image.page(self.size()).ok()?;
-        Some(Clipping::new(group.0, source.into(), (*extents.last()?).into(), image))
-    }
-
-    pub(crate) fn has_cached(&self, extent: Extent) -> bool {
-        let (cache, key) = (self.store.cache(), extent.cache_key(self.database));
-        cache.has::<Block>(key)
-            || cache.has::<Sheet>(key)
-            || self.store.has_kept(&extent.key(self.database), extent.range())
     }
 }
 

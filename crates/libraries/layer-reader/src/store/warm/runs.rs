@@ -25,11 +25,11 @@ const KEPT_BYTES_MAX: u64 = 256 << 10;
 /// A run that left later would land after the statements had fetched for themselves, and would hold up newer wakes.
 const QUEUE_TIME_MAX: Duration = Duration::from_millis(450);
 
-pub(super) type Place = (ObjectId, u64);
+pub type Place = (ObjectId, u64);
 
 /// They don't overlap.
 #[derive(Default)]
-pub(super) struct Runs(Mutex<BTreeMap<Place, Run>>);
+pub struct Runs(Mutex<BTreeMap<Place, Run>>);
 
 struct Run {
     end: u64,
@@ -164,7 +164,7 @@ impl Runs {
 
 impl WarmUp {
     /// Sends for whatever of these ranges it lacks, in their order, and each from its end.
-    pub(super) fn fetch_runs(
+    pub fn fetch_runs(
         self: &Arc<Self>,
         store: &Store,
         ranges: impl Iterator<Item = (HotObject, Range<u64>)>,

@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tidewell_core::DatabaseId;
 use tidewell_layer_format::{Block, Error, Extent, ObjectId, Result, SEAL_BYTES, Sheet};
 
-use crate::{CacheKey, Head, Object, Store, StoredChunk};
+use crate::{CacheKey, Object, Store, StoredChunk};
 
 const FOLDER: &str = ".saved/";
 const REMNANT_BYTES_MAX: u64 = 4 << 20;
@@ -144,18 +144,7 @@ impl Store {
         }
         Ok(Some(bytes.into()))
     }
-}
 
-impl Head {
-    /// The blocks, sheets and records of its epoch.
-    pub async fn pieces(&self) -> Result<Vec<Extent>> {
-        let snapshot = self.shelf.reader(self.root.epoch.snapshot).await?.snapshot;
-        let blocks = snapshot.table.rows().map(|row| snapshot.layer(row).extent);
-        Ok(blocks.chain(snapshot.sheet_extents().into_values()).chain(self.root.epoch.extents()).collect())
-    }
-}
-
-impl Store {
     /// Uploads those of a database's pieces that lie in an object, and that only memory still has.
     pub async fn save_remnants_in_memory(
         &self,

@@ -4,6 +4,12 @@
 //! directory is asked. A leader's group is in the table, a leaf's is that of the leader just read, and an overflow
 //! page's is that of the leaf or the overflow page before it.
 
+mod clippings;
+mod habits;
+mod parts;
+mod picks;
+mod warming;
+
 use std::ops::Deref;
 use std::sync::Arc;
 
@@ -11,11 +17,12 @@ use futures::future::try_join_all;
 use tidewell_core::{DatabaseId, PageNo, PageSize, ReadClass};
 use tidewell_layer_format::{Block, Entry, Error, Extent, GroupKey, Manifest, Result, Sheet, find_in};
 
-use crate::habits::Habits;
-use crate::parts::PartSource;
-use crate::pieces::load_piece;
+pub use self::clippings::Recalled;
+use self::habits::Habits;
+use self::parts::PartSource;
+use crate::store::pieces::load_piece;
 use crate::usage::{Predictor, Usage};
-use crate::{CacheKey, Cached, Store};
+use crate::{CacheKey, Cached, Object, Store};
 
 /// How many groups of a long chain are fetched ahead of its reader. SQLite reads as many in about one round.
 const SEQUELS_AHEAD: usize = 48;
@@ -23,7 +30,7 @@ const SEQUELS_AHEAD: usize = 48;
 /// A manifest in memory.
 pub struct Snapshot {
     manifest: Manifest,
-    pub(crate) parts: PartSource,
+    parts: PartSource,
     pub habits: Habits,
 }
 
@@ -67,6 +74,12 @@ pub struct Reader {
 impl Reader {
     pub fn size(&self) -> PageSize {
         self.snapshot.outline.page_size
+    }
+
+    pub(crate) fn rely_on(&self, extents: impl IntoIterator<Item = Extent>) {
+        if let Some(reliance) = self.store.reliance() {
+            reliance.add(extents.into_iter().map(|extent| Object::holding(extent, self.database)));
+        }
     }
 
     /// A page's image, perhaps still compressed.

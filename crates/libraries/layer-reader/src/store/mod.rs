@@ -2,6 +2,14 @@
 //!
 //! A [`Store`] is a handle on those, and says for whom and how urgently its reads are made.
 
+pub(crate) mod pieces;
+mod recent;
+pub(crate) mod reliance;
+pub(crate) mod remnants;
+mod tiered;
+pub(crate) mod transfers;
+pub(crate) mod warm;
+
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -17,12 +25,12 @@ use tidewell_store_client::{self as client, Client, Counters, Urgency};
 use tokio::sync::Semaphore;
 
 use crate::budget::Budget;
-use crate::recent::{Read, RecentReads};
-use crate::reliance::{Reliance, Words};
 use crate::scheduler::{Request, Scheduler, Ticket};
-use crate::transfers::Transfers;
+use crate::store::recent::{Read, RecentReads};
+use crate::store::reliance::{Reliance, Words};
+use crate::store::transfers::Transfers;
+use crate::store::warm::WarmUps;
 use crate::usage::Totals;
-use crate::warm::WarmUps;
 use crate::{Cache, Load, Object, Share, Tier};
 
 /// Uploads, listings and deletions that nobody waits for.

@@ -8,7 +8,7 @@ use tidewell_core::FormatError;
 use tidewell_layer_format::{Extent, GroupKey, Manifest, Result, in_object};
 
 use crate::head_bytes::HeadBytes;
-use crate::pieces::load_piece;
+use crate::store::pieces::load_piece;
 use crate::usage::Predictor;
 use crate::{CacheKey, Reader, Snapshot, StoredChunk, fetch_many};
 

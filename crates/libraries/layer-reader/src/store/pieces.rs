@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use tidewell_core::{DatabaseId, FormatError};
 use tidewell_layer_format::{Extent, Result, in_object};
 
-use crate::transfers::Transfer;
+use crate::store::transfers::Transfer;
 use crate::{Cached, Key, Store};
 
 /// Pieces this close together are fetched in one request, up to `RUN_BYTES_MAX`.

@@ -1,15 +1,14 @@
 //! Fetches what a session will probably need before it asks: a database's *warm-up*.
 //!
 //! - [`clippings`] are copies of the pages that earlier sessions read. They serve a returning user.
-//! - [`runs`] are ranges of the packs themselves, which hold the groups that a [`plan`] ranks best. They serve a new one.
+//! - [`runs`] are ranges of the packs themselves, which hold the groups that a [`Plan`](crate::Plan) ranks best. They serve a new one.
 //!
 //! Most of those bytes are never read, so they wait unchecked, and a block enters the cache only when a read needs it.
 //! Runs go on to the tier. Until then, or if it can't take them, they have the memory that nothing else wants. Nothing
 //! here can fail a read: whatever isn't found is fetched as ever.
 
+mod backlog;
 mod clippings;
-mod plan;
-mod rest;
 mod runs;
 
 use std::cmp::Reverse;
@@ -20,14 +19,13 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use tidewell_core::{DatabaseId, HeadRef};
+use tidewell_layer_format::{ObjectId, Root};
 use tokio::time::{Instant, sleep_until};
 
+use self::backlog::Backlog;
 use self::clippings::Clippings;
-pub use self::clippings::Recalled;
-pub use self::plan::{Forest, Plan};
-use self::rest::Backlog;
 use self::runs::Runs;
-use crate::{Head, Reader, Share, Store, blocking};
+use crate::{Key, Share, Store};
 
 /// Unread bytes are dropped after this long, even if nothing needs their memory.
 const KEEP_TIME: Duration = Duration::from_secs(600);
@@ -42,21 +40,21 @@ const PICKS_A_WAKE: u64 = 1024;
 pub(crate) struct WarmUps {
     databases: RwLock<HashMap<DatabaseId, Arc<WarmUp>>>,
     memory: Mutex<Share>,
-    backlog: Backlog,
+    pub backlog: Backlog,
 }
 
-struct WarmUp {
+pub struct WarmUp {
     database: DatabaseId,
-    began: Instant,
-    clippings: Clippings,
-    runs: Runs,
+    pub began: Instant,
+    pub clippings: Clippings,
+    pub runs: Runs,
     /// It has sent for groups, and not just for the pages.
     is_speculating: AtomicBool,
     /// All of its plan has been sent for.
-    is_planned: AtomicBool,
+    pub is_planned: AtomicBool,
     /// A piece has been needed that neither the cache nor the tier had.
-    was_cold: AtomicBool,
-    is_copying: AtomicBool,
+    pub was_cold: AtomicBool,
+    pub is_copying: AtomicBool,
     picks: AtomicU64,
 }
 
@@ -65,7 +63,7 @@ impl WarmUps {
         Self { databases: RwLock::default(), memory: memory.into(), backlog: Backlog::default() }
     }
 
-    fn get(&self, database: DatabaseId) -> Option<Arc<WarmUp>> {
+    pub fn get(&self, database: DatabaseId) -> Option<Arc<WarmUp>> {
         self.databases.read().get(&database).cloned()
     }
 
@@ -146,7 +144,7 @@ impl Store {
         }
         let Some(hot_set) = &head.hot_set else { return true };
         // With the head at hand, a plan can leave out what is cached.
-        if Head::is_cached(self, database, head) {
+        if self.has_cached_head(database, head) {
             return true;
         }
         // Ranges take in small gaps, so they come to a little more than their plan.
@@ -159,6 +157,11 @@ impl Store {
         warm_up.fetch_runs(self, within_room);
         warm_up.is_planned.store(!hot_set.is_abridged, Relaxed);
         true
+    }
+
+    pub(crate) fn has_cached_head(&self, database: DatabaseId, reference: &HeadRef) -> bool {
+        ObjectId::parse(database, &reference.object.key)
+            .is_some_and(|object| self.cache().has::<Root>(Key { database, object, offset: 0 }))
     }
 
     pub(crate) async fn until_warm_up_is_late(&self, database: DatabaseId) -> Option<()> {
@@ -204,24 +207,5 @@ impl Store {
 
     pub fn warm_up_bytes(&self) -> u64 {
         self.warm_ups().memory.lock().bytes()
-    }
-}
-
-impl Reader {
-    /// Sends for the rest of the plan, which takes the head.
-    pub async fn finish_warm_up(self) {
-        let Some(warm_up) = self.store.warm_ups().get(self.database) else { return };
-        if !warm_up.is_planned.swap(true, Relaxed)
-            && let Some(plan) = self.plan(&warm_up, self.store.warm_bytes()).await
-        {
-            warm_up.fetch_runs(&self.store, plan.ranges());
-        }
-    }
-
-    async fn plan(&self, warm_up: &WarmUp, bytes: u64) -> Option<Plan> {
-        self.load_parts().await.ok()?;
-        let (heat, reader) = (warm_up.clippings.heat().await, self.clone());
-        let plan = move || Ok(Forest::of(&reader.snapshot).plan(&heat, bytes, |it| !reader.has_cached(it)));
-        blocking(plan).await.ok()
     }
 }

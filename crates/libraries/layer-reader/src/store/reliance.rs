@@ -14,8 +14,8 @@ use quick_cache::sync::Cache;
 use tidewell_core::{DatabaseId, PinId};
 use tidewell_layer_format::{Error, Extent, ObjectId, Result, SEAL_BYTES, database_of, upload_pin};
 
-use crate::pieces::fetch_many;
-use crate::{Reader, Store};
+use crate::Store;
+use crate::store::pieces::fetch_many;
 
 const WORDS_KEPT: usize = 1 << 16;
 const SEARCH_STEP_BYTES: u64 = 1 << 20;
@@ -208,13 +208,5 @@ impl Reliance {
         let unconfirmed = &mut self.0.lock().unconfirmed;
         unconfirmed.retain(|&object| !store.has_word_on(object, age_max));
         unconfirmed.clone()
-    }
-}
-
-impl Reader {
-    pub(crate) fn rely_on(&self, extents: impl IntoIterator<Item = Extent>) {
-        if let Some(reliance) = self.store.reliance() {
-            reliance.add(extents.into_iter().map(|extent| Object::holding(extent, self.database)));
-        }
     }
 }

@@ -178,7 +178,7 @@ impl<'a> Forest<'a> {
 }
 
 impl Plan {
-    pub(super) fn ranges(self) -> impl Iterator<Item = (HotObject, Range<u64>)> {
+    pub(crate) fn ranges(self) -> impl Iterator<Item = (HotObject, Range<u64>)> {
         self.0.into_iter()
     }
 

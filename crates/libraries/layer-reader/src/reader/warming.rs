@@ -1,15 +1,14 @@
-//! Copies the rest of what sessions read to the tier, for a wake that lasts and still waits for the store.
-
-use std::ops::Range;
-use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+//! The steps of a warm-up that take its snapshot: the rest of its plan and, for a wake that lasts and still waits for the
+//! store, a copy to the tier of the rest of what sessions read.
 
 use futures::{StreamExt, TryStreamExt, stream};
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 use tidewell_core::ReadClass;
 use tidewell_layer_format::{Error, ObjectId};
-use tokio::sync::{Mutex, watch};
 
-use crate::Reader;
+use crate::store::warm::WarmUp;
+use crate::{Forest, Plan, Reader, blocking};
 
 /// By then the first page has ended.
 const AWAKE_TIME_MIN: Duration = Duration::from_millis(1500);
@@ -17,34 +16,25 @@ const AWAKE_TIME_MIN: Duration = Duration::from_millis(1500);
 const WARM_UPS_MAX: u64 = 4;
 const REQUEST_BYTES: u64 = 8 << 20;
 const REQUESTS_AT_ONCE: usize = 16;
-/// With the store's latency, this fills a disk of 500 MB/s.
-const BACKLOG_BYTES_MAX: u64 = 128 << 20;
-
-/// The bytes of all databases' runs and copies that have been asked for, and that the tier hasn't taken yet.
-///
-/// A copy waits while there are many. So it leaves the link, the memory and the disk to first pages.
-#[derive(Default)]
-pub(super) struct Backlog {
-    bytes: watch::Sender<u64>,
-    turn: Mutex<()>,
-}
-
-impl Backlog {
-    /// Counts a range until the result is dropped.
-    pub fn count<'a>(&'a self, range: &Range<u64>) -> impl Sized + use<'a> {
-        let bytes = range.end - range.start;
-        self.bytes.send_modify(|all| *all += bytes);
-        scopeguard::guard((), move |()| self.bytes.send_modify(|all| *all -= bytes))
-    }
-
-    async fn count_in_turn<'a>(&'a self, range: &Range<u64>) -> impl Sized + use<'a> {
-        let _turn = self.turn.lock().await;
-        drop(self.bytes.subscribe().wait_for(|&all| all < BACKLOG_BYTES_MAX).await);
-        self.count(range)
-    }
-}
 
 impl Reader {
+    /// Sends for the rest of the plan, which takes the head.
+    pub async fn finish_warm_up(self) {
+        let Some(warm_up) = self.store.warm_ups().get(self.database) else { return };
+        if !warm_up.is_planned.swap(true, Relaxed)
+            && let Some(plan) = self.plan(&warm_up, self.store.warm_bytes()).await
+        {
+            warm_up.fetch_runs(&self.store, plan.ranges());
+        }
+    }
+
+    async fn plan(&self, warm_up: &WarmUp, bytes: u64) -> Option<Plan> {
+        self.load_parts().await.ok()?;
+        let (heat, reader) = (warm_up.clippings.heat().await, self.clone());
+        let plan = move || Ok(Forest::of(&reader.snapshot).plan(&heat, bytes, |it| !reader.has_cached(it)));
+        blocking(plan).await.ok()
+    }
+
     /// Does nothing the second time in a wake. It ends with the wake, or at the first failure.
     pub async fn copy_rest(self) -> Option<()> {
         let (store, warm_up) =
@@ -69,26 +59,5 @@ impl Reader {
             store.copy_to_tier(&key, range).await
         };
         stream::iter(requests).map(Ok).try_for_each_concurrent(REQUESTS_AT_ONCE, copy).await.ok()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use futures::FutureExt;
-
-    use super::*;
-
-    #[tokio::test]
-    async fn a_copy_waits_for_the_runs_and_copies_that_the_tier_has_yet_to_take() {
-        let (backlog, half) = (Backlog::default(), 0..BACKLOG_BYTES_MAX / 2);
-        let [first, second, _third] = [(); 3].map(|()| backlog.count(&half));
-        let [mut copy, mut next] = [(); 2].map(|()| Box::pin(backlog.count_in_turn(&half)));
-        drop(first);
-        assert!((&mut copy).now_or_never().is_none());
-        drop(second);
-        let under_way = copy.now_or_never().unwrap();
-        assert!((&mut next).now_or_never().is_none());
-        drop(under_way);
-        assert!(next.now_or_never().is_some());
     }
 }
