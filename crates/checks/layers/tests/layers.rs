@@ -17,22 +17,12 @@ const LARGE_LINES: usize = 3000;
 
 /// The large crates that still have a circle.
 const TANGLED: &[&str] = &[
-    "apps/load",
     "checks/faults",
-    "formats/hrana",
-    "formats/layer-format",
     "formats/wire",
-    "libraries/layer-reader",
-    "libraries/layer-writer",
     "libraries/node",
-    "libraries/store-client",
-    "libraries/transfer",
     "protocols/catalog-state",
-    "protocols/log-state",
-    "protocols/writer",
     "roles/catalog",
     "roles/gateway",
-    "roles/page",
 ];
 
 const ROOT: &str = "the crate's root";
@@ -72,7 +62,10 @@ impl Crate {
             }
             let imports = read.imports.entry(path[0].to_owned()).or_default();
             for name in names(&code(&source), path.len()) {
-                imports.insert(home(&root, name), file.to_owned());
+                // In an inline module, `super` is the file's own module and not the root.
+                if root.contains(name) {
+                    imports.insert(home(&root, name), file.to_owned());
+                }
             }
             imports.remove(path[0]);
         }

@@ -15,8 +15,7 @@ use tidewell_wire::version::Version;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
-use crate::keeper::RETRY_PAUSE;
-use crate::server::Server;
+use crate::failure::RETRY_PAUSE;
 
 /// In case a server dies just after it has noted a node that is back.
 const LOOK_EVERY: Duration = Duration::from_secs(3600);
@@ -37,26 +36,26 @@ fn are_noted(node: &Node) -> bool {
     node.versions().may_use(Version::RELEASE_0_3)
 }
 
-/// An erased database is about to be listed, perhaps for the last time.
-pub async fn note(server: &Arc<Server>, database: DatabaseId) {
-    let (nodes, own) = (Vec::from_iter(silent(&server.node.fleet())), server.clone());
-    if nodes.is_empty() {
-        return;
-    }
-    let noted = tokio::spawn(async move {
-        let note = Command::NoteAbsentees { database, nodes };
-        while !are_noted(&own.node) || own.node.catalog.call(&note).await.is_err() {
-            sleep(RETRY_PAUSE).await;
-        }
-        own.absentees.has_more.notify_one();
-    });
-    // No erasure waits for an upgrade to be final.
-    if are_noted(&server.node) {
-        noted.await.ok();
-    }
-}
-
 impl Absentees {
+    /// An erased database is about to be listed, perhaps for the last time.
+    pub async fn note(self: &Arc<Self>, node: &Arc<Node>, database: DatabaseId) {
+        let (nodes, absentees, own) = (Vec::from_iter(silent(&node.fleet())), self.clone(), node.clone());
+        if nodes.is_empty() {
+            return;
+        }
+        let noted = tokio::spawn(async move {
+            let note = Command::NoteAbsentees { database, nodes };
+            while !are_noted(&own) || own.catalog.call(&note).await.is_err() {
+                sleep(RETRY_PAUSE).await;
+            }
+            absentees.has_more.notify_one();
+        });
+        // No erasure waits for an upgrade to be final.
+        if are_noted(node) {
+            noted.await.ok();
+        }
+    }
+
     /// Runs for as long as the process does. The next listing is `again_ms` away, and notes whoever is silent then.
     pub async fn watch(&self, node: &Node, again_ms: u64) -> ! {
         let mut fleet = node.watch_fleet();

@@ -8,7 +8,9 @@ use tidewell_layer_reader::{View, changed_pages, trace_stream};
 use tidewell_wire::page::{PageError, TraceStream};
 use tidewell_wire::sync::{ChangedPages, CopyPages};
 
-use crate::reads::{PATIENCE, with_view, within};
+use crate::context::within;
+use crate::failure::PATIENCE;
+use crate::reads::with_view;
 use crate::server::Server;
 
 pub async fn list(server: Arc<Server>, request: ChangedPages) -> Result<Option<Vec<PageNo>>, PageError> {

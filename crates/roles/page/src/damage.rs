@@ -9,11 +9,9 @@ use tidewell_core::ObjectRef;
 use tidewell_layer_format::Error;
 use tidewell_layer_reader::Head;
 use tidewell_wire::page::PageError;
-use tidewell_wire::row::Row;
 
 use crate::database::Database;
-use crate::keeper::chore_error;
-use crate::reads::page_error;
+use crate::failure::{page_error, replaced};
 use crate::server::Server;
 
 pub fn object_of(head: Option<Head>) -> Option<ObjectRef> {
@@ -61,20 +59,4 @@ pub async fn confirm(
         Ok(()) if database.row().head.as_ref().map(|head| &head.object) == head.as_ref() => damage,
         Ok(()) => replaced(),
     }
-}
-
-/// What to report after work on this row's head has failed, on a server that needn't have the database.
-pub async fn judge_by_row(server: &Server, row: &Row, error: anyhow::Error) -> PageError {
-    let error = chore_error(error);
-    let PageError::Damaged(_) = error else { return error };
-    let head = |row: &Row| row.head.as_ref().map(|head| head.object.clone());
-    match server.node.catalog.row(row.id).await {
-        Err(unanswered) => PageError::Unavailable(unanswered.to_string()),
-        Ok(Some(now)) if !now.deleted && head(&now) == head(row) => error,
-        Ok(_) => replaced(),
-    }
-}
-
-fn replaced() -> PageError {
-    PageError::Unavailable("the database's head has just been replaced".to_owned())
 }

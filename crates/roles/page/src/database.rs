@@ -2,30 +2,25 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewell_core::{DatabaseId, PinId, Position, ReadClass};
-use tidewell_layer_format::Error;
+use tidewell_core::{DatabaseId, PinId, Position};
+use tidewell_layer_format::Point;
 use tidewell_layer_writer::Timeline;
 use tidewell_log_client::Follower;
 use tidewell_wire::page::PageError;
 use tidewell_wire::row::{History, Row};
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::damage;
-use crate::history::Rehearsal;
-use crate::keeper::{self, Keeper};
-use crate::lessons::Pupil;
 use crate::memory::Share;
+use crate::pupil::Pupil;
 use crate::schedule::Demands;
-use crate::server::Server;
-use crate::station::Station;
-use crate::vouching::{self, Verdict};
-use crate::{ingest, keeper::RETRY_PAUSE};
+use crate::verdict::Verdict;
 
 /// A read of an old position holds it for at least this long, and at most twice as long.
 const HOLD_TIME: Duration = Duration::from_secs(60);
@@ -45,6 +40,12 @@ pub struct Progress {
     pub failure: Option<PageError>,
 }
 
+/// The rehearsal of a restore. It has a task of its own, so that one which outlasts its call goes on until the caller asks again.
+pub struct Rehearsal {
+    pub task: AbortOnDropHandle<Result<Point, PageError>>,
+    pub reads: Arc<AtomicU64>,
+}
+
 pub struct Database {
     pub id: DatabaseId,
     /// That of its pages. Its last row, which takes it away, may have another.
@@ -54,7 +55,7 @@ pub struct Database {
     pub detached: CancellationToken,
     pub keeper_has_news: Notify,
     pub ingest_is_awaited: Notify,
-    load_is_awaited: Notify,
+    pub load_is_awaited: Notify,
     pub share: Share,
     pub pupil: Pupil,
     pub verdict: Verdict,
@@ -84,10 +85,9 @@ impl Notes {
 }
 
 impl Database {
-    pub fn attach(server: &Arc<Server>, row: Row) -> Arc<Self> {
+    pub fn new(row: Row, share: Share, pupil: Pupil, verdict: Verdict) -> Arc<Self> {
         let (demands, wanted, holds, upload_failure) = Default::default();
-        let verdict = server.vouching.first_verdict(row.id);
-        let database = Arc::new(Self {
+        Arc::new(Self {
             id: row.id,
             history: row.history(),
             row: watch::Sender::new(Arc::new(row)),
@@ -96,118 +96,17 @@ impl Database {
             keeper_has_news: Notify::new(),
             ingest_is_awaited: Notify::new(),
             load_is_awaited: Notify::new(),
-            share: server.memory.share(),
-            pupil: server.lessons.pupil(),
+            share,
+            pupil,
             verdict,
             rehearsals: Default::default(),
             notes: Mutex::new(Notes { demands, wanted, holds, period_began: Instant::now(), upload_failure }),
-        });
-        tokio::spawn(
-            database.detached.clone().run_until_cancelled_owned(database.clone().run(server.clone())),
-        );
-        database
+        })
     }
 
     /// Stops its tasks wherever they are. Whatever they leave half done is as harmless as after a crash.
     pub fn detach(&self) {
         self.detached.cancel();
-    }
-
-    async fn run(self: Arc<Self>, server: Arc<Server>) {
-        let station = Station {
-            server: server.clone(),
-            database: self.clone(),
-            surveying: Default::default(),
-            loans_due: Default::default(),
-            has_shown_deletion: Default::default(),
-        };
-        if self.row().deleted {
-            Box::pin(crate::loans::trim(&station)).await;
-            crate::absentees::note(&server, self.id).await;
-            return Box::pin(keeper::purge(&station)).await;
-        }
-        loop {
-            let head = self.row().head.as_ref().map(|head| head.object.clone());
-            let mut is_awaited = false;
-            match Box::pin(self.load(&server, &mut is_awaited)).await {
-                Ok(loaded) => {
-                    let ingest = ingest::run(server.clone(), self.clone(), loaded.clone());
-                    let mut ingest = AbortOnDropHandle::new(tokio::spawn(ingest));
-                    let keep = async {
-                        server.node.until_clock_is_set().await;
-                        Keeper::new(&station, &loaded.timeline).run().await;
-                    };
-                    // Each of these ends only if the row has a head that this copy wasn't made from.
-                    tokio::select! {
-                        _ = &mut ingest => {}
-                        never = vouching::watch(&server, &self, &loaded.timeline) => never,
-                        () = keep => {
-                            ingest.abort();
-                            ingest.await.ok();
-                        }
-                    }
-                    self.progress.send_replace(Progress::default());
-                }
-                Err(error) => {
-                    tracing::warn!(database = %self.id, %error, "can't load the head");
-                    self.share.set(&Default::default());
-                    let failure = damage::judge(&server, &self, head.clone(), error.clone()).await;
-                    let found = match error {
-                        Error::Unsure(loss) => damage::weigh(&server, &self, head, *loss).await,
-                        _ => failure.clone(),
-                    };
-                    if let PageError::Damaged(_) = found {
-                        vouching::note_unloadable(&server, &self).await;
-                    }
-                    // The head may be put back before anyone asks, and a client that hears of damage doesn't try again.
-                    let is_told = is_awaited || !matches!(failure, PageError::Damaged(_));
-                    self.progress.send_modify(|progress| progress.failure = is_told.then_some(failure));
-                    tokio::select! {
-                        biased;
-                        () = self.load_is_awaited.notified(), if !is_told => self.hurry_load(),
-                        () = sleep(RETRY_PAUSE.mul_f64(rand::random_range(0.5..1.5))) => {}
-                    }
-                    server.reread(self.id).await.ok();
-                }
-            }
-        }
-    }
-
-    async fn load(&self, server: &Server, is_awaited: &mut bool) -> tidewell_layer_format::Result<Loaded> {
-        let open = async |class| {
-            let (row, _loading) = (self.row(), server.metrics.begin_load());
-            let store =
-                server.store_for(row.team.as_deref()).in_class(class).relying(self.verdict.reliance());
-            let room = async |bytes| server.memory.reserve(&self.share, bytes).await;
-            Timeline::open_in_turn(&store, self.id, row.page_size, row.head.as_ref(), room)
-                .await
-                .map(|it| (row, Arc::new(it)))
-        };
-        let unawaited = async {
-            let _turn = server.unawaited_loads.acquire().await;
-            Box::pin(open(ReadClass::Background)).await
-        };
-        // Whatever the first has begun to fetch, the second joins or finds in the cache.
-        let (row, timeline) = tokio::select! {
-            biased;
-            () = self.load_is_awaited.notified() => {
-                *is_awaited = true;
-                open(ReadClass::Demand).await
-            }
-            opened = unawaited => opened,
-        }?;
-        if row.history() != self.history {
-            // It is being detached.
-            return std::future::pending().await;
-        }
-        timeline.head().inspect(|head| self.verdict.rely_on(head));
-        let applied = timeline.applied().position;
-        let loaded = Loaded { follower: server.log.follow(Row::clone(&row), applied), timeline };
-        self.share.set(&loaded.timeline.backlog());
-        self.progress.send_replace(Progress { loaded: Some(loaded.clone()), applied, failure: None });
-        // The row may have changed before there was a follower to tell.
-        loaded.follower.row_changed(Row::clone(&self.row()));
-        Ok(loaded)
     }
 
     pub fn row(&self) -> Arc<Row> {

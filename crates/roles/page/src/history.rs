@@ -1,51 +1,27 @@
 //! Work on a database's history for other nodes, which saves them fetching a head that this server has just written.
 
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
-use quick_cache::sync::Cache;
 use tidewell_core::{HeadRef, Loans, Position, Timestamp};
 use tidewell_layer_format::{Point, Retention};
-use tidewell_layer_reader::{Head, Store};
+use tidewell_layer_reader::Head;
 use tidewell_layer_writer::{Depth, Upload};
 use tidewell_wire::page::{Branch, FindTime, PageError, RehearseRestore, Rehearsed};
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::damage;
-use crate::database::Database;
-use crate::reads::{PATIENCE, description, page_error};
+use crate::database::{Database, Rehearsal};
+use crate::failure::{PATIENCE, page_error};
+use crate::reads::description;
 use crate::server::Server;
 use crate::vouching::suspects;
-
-/// A template's branches share one look at the store for this long.
-const LOOK_LASTS: Duration = Duration::from_secs(1);
-const LOOKS_REMEMBERED: usize = 4096;
 
 pub async fn find_time(server: Arc<Server>, request: FindTime) -> Result<Option<Position>, PageError> {
     let head = Head::open(&server.store, request.database, &request.head).await.map_err(page_error)?;
     head.find_time(request.time).await.map_err(page_error)
-}
-
-/// When the store was last asked for each template's head, and whether it had it.
-pub struct Templates(Cache<String, (Instant, bool)>);
-
-impl Default for Templates {
-    fn default() -> Self {
-        Self(Cache::new(LOOKS_REMEMBERED))
-    }
-}
-
-impl Templates {
-    async fn is_stored(&self, store: &Store, key: &str) -> bool {
-        self.0.remove_if(key, |(asked, _)| asked.elapsed() > LOOK_LASTS);
-        let look = async { Ok::<_, Infallible>((Instant::now(), store.length(key).await.is_ok())) };
-        let Ok((_, is_stored)) = self.0.get_or_insert_async(key, look).await;
-        is_stored
-    }
 }
 
 /// A cache can outlast the store's copy of a template by days, so the store is asked for it beside the write.
@@ -65,12 +41,6 @@ pub async fn branch(server: Arc<Server>, request: Branch) -> Result<(HeadRef, Lo
         }
     }
     made.map_err(page_error)
-}
-
-/// It has a task of its own, so that one which outlasts its call goes on until the caller asks again.
-pub struct Rehearsal {
-    task: AbortOnDropHandle<Result<Point, PageError>>,
-    reads: Arc<AtomicU64>,
 }
 
 pub async fn rehearse_restore(

@@ -12,7 +12,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::damage;
 use crate::database::{Database, Loaded};
-use crate::keeper::RETRY_PAUSE;
+use crate::failure::RETRY_PAUSE;
 use crate::schedule::{checkpoint_is_due, log_is_due};
 use crate::server::Server;
 

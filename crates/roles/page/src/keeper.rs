@@ -4,27 +4,26 @@
 //! A failure delays only this database, unless the store itself is down. Nothing is trimmed or deleted on the word of a head that the catalog
 //! hasn't recorded.
 
-use std::path::Path;
 use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
 use futures::future::{Either, select};
-use tidewell_core::{Generation, HeadRef, NodeName, Position, Signposts, Timestamp, TreeShape};
+use tidewell_core::{Generation, HeadRef, Position, Signposts, Timestamp};
 use tidewell_layer_format::{Error, Retention};
-use tidewell_layer_reader::{Head, Store};
+use tidewell_layer_reader::Head;
 use tidewell_layer_writer::{
-    Backlog, Depth, Lesson, Listing, Timeline, Upload, delete_database, wants_survey, with_signposts,
+    Depth, Lesson, Listing, Timeline, Upload, delete_database, wants_survey, with_signposts,
 };
 use tidewell_wire::catalog::{Applied, Command, Premises};
 use tidewell_wire::page::PageError;
 use tidewell_wire::row::{Pin, PinPurpose, Row};
 
+use crate::failure::{RETRY_PAUSE, chore_error};
 use crate::schedule::{self, Chore, Standing};
-use crate::station::Station;
+use crate::station::{Event, Station, Terms};
 
-pub const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// How long an upload's reads may keep records waiting.
 const READS_TIME_MAX: Duration = Duration::from_secs(3);
 const RETRY_PAUSES_MAX: u32 = 6;
@@ -32,34 +31,6 @@ const RETRY_PAUSES_MAX: u32 = 6;
 const DAMAGE_PAUSE_MAX: Duration = Duration::from_secs(120);
 /// A deleted database's objects are listed after this long, and again after a failure.
 const PURGE_PAUSE: Duration = Duration::from_secs(2);
-
-/// What is the same for all of a server's databases.
-#[derive(Clone, Copy)]
-pub struct Terms<'a> {
-    pub node: &'a NodeName,
-    pub store: &'a Store,
-    pub scratch: &'a Path,
-    pub shape: Option<TreeShape>,
-    pub grace_ms: u64,
-    pub upload_age_ms: u64,
-    /// While a database is awake its history is at least this long.
-    pub awake_history_ms: u64,
-    /// How long after a deleted database's objects are gone its keys are listed for the last time.
-    pub last_look_ms: u64,
-}
-
-pub enum Event {
-    /// A chore has ended, and failed for this reason if any. `failures` counts those in a row.
-    ChoreEnded { failure: Option<PageError>, failures: u32 },
-    /// The catalog has recorded an upload that began at this time.
-    Uploaded { began: Timestamp, backlog: Backlog },
-    /// A lesson that was due has been recorded, or given up.
-    Learned,
-    /// So many objects.
-    Deleted(usize),
-    /// History has expired, so a branch may use less of its ancestors.
-    Expired,
-}
 
 pub struct Keeper<'a> {
     station: &'a Station,
@@ -441,13 +412,6 @@ impl<'a> Keeper<'a> {
             None => self.upload(row, Depth::Settle, None).await?,
         }
         Ok(())
-    }
-}
-
-pub fn chore_error(error: anyhow::Error) -> PageError {
-    match error.downcast_ref::<Error>() {
-        Some(cause) if cause.is_damage() => PageError::Damaged(format!("{error:#}")),
-        _ => PageError::Unavailable(format!("{error:#}")),
     }
 }
 

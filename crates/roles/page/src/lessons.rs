@@ -4,19 +4,16 @@
 //! eight. They are gathered into a *lesson*, which is uploaded when the session pauses, or with the head that settles it.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
+use std::sync::atomic::Ordering::Relaxed;
 
-use parking_lot::Mutex;
 use tidewell_core::{DatabaseId, Habit, HeadRef, PageSize, Reads, Timestamp};
 use tidewell_layer_reader::Head;
 use tidewell_layer_writer::Lesson;
 use tidewell_wire::page::{EndWake, Trail};
 use tidewell_wire::row::Row;
-use tokio::sync::watch;
-use tokio::time::Instant;
 
 use crate::database::Database;
+use crate::pupil::{Notes, Pupil};
 use crate::server::Server;
 
 /// A lesson ends when its database has read nothing new for this long, and at the latest after a few times as long.
@@ -24,73 +21,10 @@ const PAUSE_MS: u64 = 8000;
 const LESSON_MS_MAX: u64 = 60_000;
 /// For the copies of pages in all lessons. Past it, a lesson notes only which pages it lacks.
 const MEMORY_BYTES_MAX: usize = 96 << 20;
-/// A server's allowance for uploading lessons, which takes about a twentieth of a core. One past it is dropped, and a
-/// later wake teaches the same.
-const BYTES_PER_S: f64 = 48e6;
-const ADVANCE_MAX: Duration = Duration::from_secs(10);
-/// What the requests and the catalog's entry for the smallest are worth.
-const LESSON_BYTES_MIN: u64 = 750_000;
 /// Pages that take no more than this are fetched by every wake, since they cost about what one group does.
 const FEW_PAGES_BYTES_MAX: u32 = 256 << 10;
 /// A hot set serves cold wakes. So of the wakes that the tier serves alone, only one in this many rewrites it.
 const WARM_WAKES_A_LESSON: u64 = 16;
-
-/// What all of a server's lessons share.
-#[derive(Default)]
-pub struct Lessons {
-    spent_until: Mutex<Option<Instant>>,
-    memory_bytes: Arc<AtomicUsize>,
-}
-
-/// One database's lesson so far.
-pub struct Pupil {
-    notes: Mutex<Notes>,
-    all_memory_bytes: Arc<AtomicUsize>,
-    /// Changes whenever the keeper has dealt with a lesson.
-    pub taught: watch::Sender<()>,
-}
-
-#[derive(Default)]
-struct Notes {
-    lesson: Lesson,
-    began: Option<Timestamp>,
-    was_session: bool,
-    has_ended: bool,
-}
-
-impl Lessons {
-    /// One may overdraw the allowance, so that no size is shut out.
-    fn admit(&self, bytes: u64) -> bool {
-        let (now, mut spent_until) = (Instant::now(), self.spent_until.lock());
-        let from = spent_until.map_or(now, |until| until.max(now));
-        let is_left = from < now + ADVANCE_MAX;
-        if is_left {
-            *spent_until =
-                Some(from + Duration::from_secs_f64(bytes.max(LESSON_BYTES_MIN) as f64 / BYTES_PER_S));
-        }
-        is_left
-    }
-
-    pub fn pupil(&self) -> Pupil {
-        Pupil {
-            notes: Mutex::default(),
-            all_memory_bytes: self.memory_bytes.clone(),
-            taught: watch::Sender::new(()),
-        }
-    }
-}
-
-impl Pupil {
-    pub fn note_playbook(&self, playbook: bytes::Bytes) {
-        self.notes.lock().lesson.playbook = Some(tidewell_layer_format::Playbook(playbook));
-    }
-}
-
-impl Drop for Pupil {
-    fn drop(&mut self) {
-        self.all_memory_bytes.fetch_sub(self.notes.get_mut().lesson.memory_bytes(), Relaxed);
-    }
-}
 
 /// Begins a database's warm-up, unless it has begun, or the head or the disk holds what it would fetch.
 pub fn warm_up(
@@ -201,25 +135,4 @@ pub fn take(server: &Server, database: &Database) -> Option<Lesson> {
     let is_stale = has_ended && head.hot_set.as_ref().is_some_and(|hot_set| hot_set.position != checkpointed);
     let bytes = head.object.length + u64::from(old_bytes) + lesson.memory_bytes() as u64;
     ((is_worthwhile || is_stale) && server.lessons.admit(bytes)).then_some(lesson)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn a_storm_gives_no_more_lessons_than_its_allowance_however_long_the_quiet_before_it() {
-        let lessons = Lessons::default();
-        for (quiet_ms, bytes, count) in [
-            (0, 48_000_000, 10),
-            (2000, 48_000_000, 2),
-            (60_000, 100, 640),
-            (1000, 480_000_000, 1),
-            (2000, 100, 0),
-        ] {
-            tokio::time::sleep(Duration::from_millis(quiet_ms)).await;
-            let admitted = (0..5000).filter(|_| lessons.admit(bytes)).count();
-            assert_eq!(admitted, count, "{bytes} bytes after {quiet_ms} ms");
-        }
-    }
 }

@@ -15,16 +15,10 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidewell_layer_writer::Backlog;
 use tokio::sync::Notify;
-use tokio::time::timeout;
-
-use crate::server::Server;
 
 /// Records that take less than this are loaded at once, as those of every settled head are.
 const LOAD_BYTES_MIN: usize = 1 << 20;
 const LOAD_PAUSE: Duration = Duration::from_millis(20);
-const RECLAIM_PAUSE: Duration = Duration::from_millis(250);
-/// How often the cache is told what the records take, while that is under half.
-const SHARE_PAUSE: Duration = Duration::from_secs(1);
 
 pub struct Memory(Arc<Totals>);
 
@@ -71,6 +65,15 @@ impl Memory {
         self.0.unuploaded.load(Relaxed)
     }
 
+    /// What is held beyond half the budget.
+    pub fn excess_bytes(&self) -> usize {
+        self.held_bytes().saturating_sub(self.0.budget / 2)
+    }
+
+    pub async fn until_over_half(&self) {
+        self.0.over_half.notified().await;
+    }
+
     pub fn permille(&self) -> u16 {
         (self.held_bytes().saturating_mul(1000) / self.0.budget).min(1000) as u16
     }
@@ -79,7 +82,7 @@ impl Memory {
     pub fn admits(&self, share: &Share, awaited: bool, is_outage: bool) -> bool {
         let (total, own, budget) = (self.held_bytes(), share.held.load(Relaxed), self.0.budget);
         let stuck = if is_outage { 0 } else { self.0.stuck.load(Relaxed) };
-        let is_stuck = !is_outage && share.stuck.lock().is_some();
+        let is_stuck = !is_outage && share.is_stuck();
         match (awaited, is_stuck) {
             (true, true) => own == 0 || total < budget && stuck < budget * 3 / 4,
             (true, false) => own == 0 || total < budget,
@@ -136,6 +139,10 @@ impl Share {
         self.count_stuck(|is_stuck| is_stuck);
     }
 
+    pub fn is_stuck(&self) -> bool {
+        self.stuck.lock().is_some()
+    }
+
     pub fn set_stuck(&self, is_stuck: bool) {
         self.count_stuck(|_| is_stuck);
     }
@@ -153,34 +160,5 @@ impl Share {
 impl Drop for Share {
     fn drop(&mut self) {
         self.set(&Backlog::default());
-    }
-}
-
-/// Keeps the total near half the budget, for as long as the process runs.
-pub async fn reclaim(server: &Server) -> ! {
-    let totals = &server.memory.0;
-    let mut share = server.store.share();
-    loop {
-        let mut excess = server.memory.held_bytes().saturating_sub(totals.budget / 2);
-        share.set(server.memory.held_bytes() as u64);
-        server.store.tidy_warm_ups(|database| server.attached(database).is_some());
-        if excess == 0 {
-            timeout(SHARE_PAUSE, totals.over_half.notified()).await.ok();
-            continue;
-        }
-        let mut databases = server.all_attached();
-        databases.sort_by_cached_key(|database| std::cmp::Reverse(database.share.held.load(Relaxed)));
-        let outage = server.turns.outage().is_some();
-        for database in databases {
-            if excess == 0 {
-                break;
-            }
-            // One whose uploads fail will free nothing, so others have to, unless theirs would fail too.
-            if outage || database.share.stuck.lock().is_none() {
-                excess = excess.saturating_sub(database.share.held.load(Relaxed));
-            }
-            database.demand(|demands| demands.memory_pressure = true);
-        }
-        tokio::time::sleep(RECLAIM_PAUSE).await;
     }
 }

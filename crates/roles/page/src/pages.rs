@@ -16,8 +16,9 @@ use tidewell_node::metrics::Gauge;
 use tidewell_wire::page::{PageError, Pages, ReadPages};
 use tokio::time::{Instant, sleep};
 
+use crate::context::within;
 use crate::database::Database;
-use crate::reads::{with_view, within};
+use crate::reads::with_view;
 use crate::server::Server;
 
 /// One reply's worth. Other requests get the thread between two.
@@ -59,7 +60,7 @@ async fn serve(
     let database =
         within(request.patience, server, server.find_in(request.database, request.history)).await?;
     if let (Some(route), &[page]) = (&request.route, &request.pages[..]) {
-        return crate::routes::serve(server, &database, request, page, route.clone(), replies).await;
+        return crate::onward::serve(server, &database, request, page, route.clone(), replies).await;
     }
 
     let all_under_way = server.metrics.pages_under_way.inner();
@@ -99,7 +100,7 @@ async fn serve(
             continue;
         }
         unsent -= pages.len();
-        let doubt = database.verdict.doubt(server);
+        let doubt = database.verdict.doubt(&server.store);
         replies.send(&Ok(Pages { database: database.id, pages, onward: Vec::new(), doubt }));
         if unsent > 0 {
             tokio::task::yield_now().await;

@@ -17,7 +17,7 @@ use tidewell_wire::row::Row;
 use tidewell_wire::trash::ReadTrashed;
 use tokio::time::sleep;
 
-use crate::keeper::RETRY_PAUSE;
+use crate::failure::RETRY_PAUSE;
 use crate::server::Server;
 
 const ROWS_AT_ONCE: usize = 256;

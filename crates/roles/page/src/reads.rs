@@ -4,46 +4,23 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewell_core::Position;
+use tidewell_core::{Position, Timestamp};
 use tidewell_layer_format::{Error, Point};
 use tidewell_layer_reader::View;
 use tidewell_layer_writer::wants_survey;
+use tidewell_wire::log::ReadFollowed;
 use tidewell_wire::page::{Describe, Description, Flush, IsLost, IsWorking, Newest, PageError};
 use tidewell_wire::row::Row;
 use tokio::time::{sleep, timeout};
 
+use crate::context::within;
 use crate::damage;
 use crate::database::{Database, Loaded};
-use crate::keeper::RETRY_PAUSE;
+use crate::failure::{PATIENCE, RETRY_PAUSE};
 use crate::server::Server;
 
-/// A caller that is still interested after this long asks again.
-pub const PATIENCE: Duration = Duration::from_secs(10);
 /// A checkpoint is stuck if no bytes go to or from the store for this long.
 const STILL_TIME_MAX: Duration = Duration::from_secs(3);
-
-pub fn page_error(error: Error) -> PageError {
-    match error {
-        Error::Unavailable(_) | Error::Unsure(_) | Error::Scratch(_) => {
-            PageError::Unavailable(error.to_string())
-        }
-        Error::OutsideHistory { floor, .. } | Error::BeforeHistory { floor, .. } => {
-            PageError::TooOld { floor }
-        }
-        Error::Missing(_) | Error::Damaged { .. } | Error::NoSuchPage { .. } => {
-            PageError::Damaged(error.to_string())
-        }
-    }
-}
-
-pub async fn within<T>(
-    patience: Duration,
-    server: &Server,
-    work: impl Future<Output = Result<T, PageError>>,
-) -> Result<T, PageError> {
-    let late = |_| format!("{} is still waiting for the log or the store", server.node.info.name);
-    timeout(patience, work).await.map_err(late).map_err(PageError::Unavailable)?
-}
 
 /// Runs a read on the database at some position in a range.
 pub async fn with_view<T, F: Future<Output = Result<T, Error>>>(
@@ -149,4 +126,16 @@ pub async fn is_working(server: Arc<Server>, IsWorking(id): IsWorking) -> bool {
         }
     };
     timeout(STILL_TIME_MAX, moving).await.is_ok()
+}
+
+pub async fn followed(server: Arc<Server>, asked: ReadFollowed) -> Option<Position> {
+    let database = server.attached(asked.database)?;
+    // Before the row, since it follows a later term's records only once it has that term's row.
+    let applied = database.progress.borrow().applied;
+    let row = database.row();
+    let followed = (row.generation == asked.generation && row.term <= asked.term).then_some(applied)?;
+    if followed > asked.end {
+        database.demand(|demands| demands.press(Timestamp::now()));
+    }
+    Some(followed)
 }

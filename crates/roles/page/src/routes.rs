@@ -1,75 +1,80 @@
-//! Serves one page with those that its reader will need next, which saves a call for each: the rest of a descent, of a
-//! chain of overflow pages, or of a small database.
+//! Hands each call to the part that answers it.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
-use std::task::Poll;
+use tidewell_core::Timestamp;
+use tidewell_net::Router;
+use tidewell_wire::Call;
+use tidewell_wire::activity::ReadStoreReads;
+use tidewell_wire::catalog::RowsChanged;
+use tidewell_wire::homes::Dismiss;
+use tidewell_wire::page::UploadSoon;
+use tidewell_wire::rebuild::{ListRows, ListVersions};
+use tidewell_wire::row::Row;
 
-use bytes::Bytes;
-use tidewell_core::{HeadRef, PageNo, Position};
-use tidewell_layer_reader::View;
-use tidewell_net::Replies;
-use tidewell_wire::page::{PageError, Pages, ReadPages};
-use tokio::time::timeout;
-
-use crate::database::Database;
-use crate::reads::{with_view, within};
 use crate::server::Server;
+use crate::{changes, history, lessons, pages, playbooks, purges, reads, residency, vouching, wakes};
 
-/// Enough for a schema of a thousand tables.
-const ONWARD_PAGES_MAX: usize = 256;
-const ONWARD_BYTES_MAX: usize = 1 << 20;
+pub fn router(server: &Arc<Server>) -> Router {
+    let [read, prepared, told, trailed, pressed, dismissed] = [(); 6].map(|()| server.clone());
+    server
+        .log
+        .routes(Router::new())
+        .stream(move |request, replies| pages::read_pages(read.clone(), request, replies))
+        .call(handler(server, reads::describe))
+        .call(handler(server, changes::list))
+        .call(handler(server, changes::copy))
+        .call(handler(server, changes::trace))
+        .call(handler(server, reads::newest))
+        .call(handler(server, reads::flush))
+        .call(handler(server, reads::is_lost))
+        .call(handler(server, reads::is_working))
+        .call(handler(server, history::find_time))
+        .call(handler(server, history::branch))
+        .call(handler(server, history::rehearse_restore))
+        .call(handler(server, lessons::end_wake))
+        .call(handler(server, purges::evict))
+        .call(handler(server, vouching::vouch))
+        .call(handler(server, vouching::vouch_for_heads))
+        .call(handler(server, playbooks::read))
+        .notice({
+            let server = server.clone();
+            move |learned, _| playbooks::learn(&server, learned)
+        })
+        .call(handler(&server.residents, residency::warm::warm))
+        .call(handler(&server.residents, residency::warm::read))
+        .call(handler(&server.residents, residency::moves::consider))
+        .call(handler(server, wakes::room))
+        .call(handler(server, reads::followed))
+        .call(handler(server, |server, ReadStoreReads { database, span }| async move {
+            server.store.recent_reads(database, span)
+        }))
+        .call(handler(server, |server, ListRows| async move {
+            server.all_attached().iter().map(|database| Row::clone(&database.row())).collect()
+        }))
+        .call(handler(server, |server, ListVersions| async move { server.versions() }))
+        .call(handler(server, |server, RowsChanged(rows)| async move {
+            rows.into_iter().for_each(|row| server.learn(row));
+        }))
+        .stream(move |request, replies| wakes::prepare(prepared.clone(), request, replies))
+        .notice(move |clues, _| wakes::follow(&told, clues))
+        .notice(move |trail, _| drop(tokio::spawn(lessons::follow_trail(trailed.clone(), trail))))
+        .notice(move |Dismiss(id), _| {
+            let server = dismissed.clone();
+            tokio::spawn(async move { purges::dismiss(&server, id).await });
+        })
+        .notice(move |UploadSoon(databases), _| {
+            for database in databases.into_iter().filter_map(|id| pressed.attached(id)) {
+                database.demand(|demands| demands.press(Timestamp::now()));
+                database.hurry_load();
+                database.hurry_ingest();
+            }
+        })
+}
 
-/// Follows the route as far as it can without waiting. The reader asks again from there, and joins that page's transfer.
-pub async fn serve(
-    server: &Arc<Server>,
-    database: &Database,
-    request: &ReadPages,
-    (page, position): (PageNo, Position),
-    mut route: Bytes,
-    replies: &Replies<ReadPages>,
-) -> Result<(), PageError> {
-    let read = |view: View| async move {
-        let view = view.in_class(request.class);
-        Ok((view.read(page).await?, view))
-    };
-    let positions = position..=request.unchanged_until.max(position);
-    let (image, view) =
-        within(request.patience, server, with_view(server, database, positions, read)).await?;
-
-    // The start of the file came with the head, and one call for all of it costs less than one for each page.
-    let is_small = view.page_count() as usize * image.len() <= HeadRef::SMALL_BYTES_MAX;
-    let sends_start = is_small && page == PageNo(1) && !route.is_empty();
-    let mut after = |page, image: &Bytes| {
-        (server.guide)(&mut route, page, image).into_iter().chain(view.next_in_chain(page, image))
-    };
-    let mut next: VecDeque<_> = match sends_start {
-        true => (2..=view.page_count().min((HeadRef::FILE_START_BYTES / image.len()) as u32))
-            .map(PageNo)
-            .collect(),
-        false => after(page, &image).collect(),
-    };
-    let (mut onward, mut unfinished) = (Vec::new(), None);
-    while let Some(page) = next.pop_front()
-        && onward.len() < ONWARD_PAGES_MAX.min(ONWARD_BYTES_MAX / image.len())
-    {
-        let mut read = Box::pin(view.read(page));
-        let Poll::Ready(image) = futures::poll!(&mut read) else {
-            unfinished = Some(read);
-            break;
-        };
-        // If the reader does need this page, it will hear of the failure when it asks.
-        let Ok(image) = image else { break };
-        if !sends_start {
-            next.extend(after(page, &image));
-        }
-        onward.push((page, view.point().position, image));
-    }
-    server.metrics.pages.inc_by(onward.len() as u64);
-    let (pages, doubt) = (vec![(page, position, image)], database.verdict.doubt(server));
-    replies.send(&Ok(Pages { database: database.id, pages, onward, doubt }));
-    if let Some(read) = unfinished {
-        timeout(request.patience, read).await.ok();
-    }
-    Ok(())
+fn handler<S, C: Call, F, H: Fn(Arc<S>, C) -> F>(
+    state: &Arc<S>,
+    handle: H,
+) -> impl Fn(C) -> F + use<S, C, F, H> {
+    let state = state.clone();
+    move |request| handle(state.clone(), request)
 }

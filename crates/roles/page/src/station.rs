@@ -1,23 +1,26 @@
 //! What a database's keeper asks of the rest of its server, and of the catalog.
 
 use std::ops::RangeInclusive;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
-use tidewell_core::{Generation, PinId, Position, Signposts, Timestamp};
-use tidewell_layer_reader::Head;
-use tidewell_layer_writer::Lesson;
+use tidewell_core::{Generation, NodeName, PinId, Position, Signposts, Timestamp, TreeShape};
+use tidewell_layer_reader::{Head, Store};
+use tidewell_layer_writer::{Backlog, Lesson};
 use tidewell_wire::catalog::{Answer, Applied, Command, ReadBorrowed, ReadPins};
 use tidewell_wire::compute::ReadOldestSnapshot;
+use tidewell_wire::page::PageError;
 use tidewell_wire::rebuild::{AwaitBackup, ReadEra};
 use tidewell_wire::row::{Pin, Row};
 use tidewell_wire::version::Version;
 use tokio::time::{sleep, timeout};
 
+use crate::context::Context;
 use crate::database::Database;
-use crate::keeper::{Event, Terms};
+use crate::failure::RETRY_PAUSE;
 use crate::lessons;
 use crate::loans;
 use crate::schedule::{self, Demands};
@@ -28,6 +31,34 @@ use crate::survey::{self, Surveying};
 const SNAPSHOTS_TIME: Duration = Duration::from_millis(250);
 /// A transaction may sit idle for a minute, and its snapshot must last.
 const AWAKE_HISTORY_MS: u64 = 75_000;
+
+/// What is the same for all of a server's databases.
+#[derive(Clone, Copy)]
+pub struct Terms<'a> {
+    pub node: &'a NodeName,
+    pub store: &'a Store,
+    pub scratch: &'a Path,
+    pub shape: Option<TreeShape>,
+    pub grace_ms: u64,
+    pub upload_age_ms: u64,
+    /// While a database is awake its history is at least this long.
+    pub awake_history_ms: u64,
+    /// How long after a deleted database's objects are gone its keys are listed for the last time.
+    pub last_look_ms: u64,
+}
+
+pub enum Event {
+    /// A chore has ended, and failed for this reason if any. `failures` counts those in a row.
+    ChoreEnded { failure: Option<PageError>, failures: u32 },
+    /// The catalog has recorded an upload that began at this time.
+    Uploaded { began: Timestamp, backlog: Backlog },
+    /// A lesson that was due has been recorded, or given up.
+    Learned,
+    /// So many objects.
+    Deleted(usize),
+    /// History has expired, so a branch may use less of its ancestors.
+    Expired,
+}
 
 pub struct Station {
     pub server: Arc<Server>,
@@ -75,7 +106,7 @@ impl Station {
     }
 
     pub fn terms(&self) -> Terms<'_> {
-        let Server { node, store, shape, options, .. } = &*self.server;
+        let Context { node, store, shape, options, .. } = &**self.server;
         Terms {
             node: &node.info.name,
             store,
@@ -196,7 +227,7 @@ impl Station {
             .get(&node.info.name)
             .is_some_and(|it| it.info.disk != node.present_info().disk)
         {
-            sleep(crate::keeper::RETRY_PAUSE).await;
+            sleep(RETRY_PAUSE).await;
         }
     }
 

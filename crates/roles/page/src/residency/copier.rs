@@ -15,10 +15,10 @@ use tidewell_wire::row::Row;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use super::Residents;
 use super::{Copying, moves};
-use crate::damage::judge_by_row;
-use crate::keeper::RETRY_PAUSE;
-use crate::server::Server;
+use crate::context::judge_by_row;
+use crate::failure::RETRY_PAUSE;
 
 const HELPING_BYTES: u64 = 512 << 20;
 /// With requests of 8 MiB, that is about 200 MB/s from a slow store.
@@ -35,27 +35,27 @@ enum Task {
     Copying,
 }
 
-pub async fn look_at_news(server: &Server) -> ! {
+pub async fn look_at_news(residents: &Residents) -> ! {
     let mut last = DatabaseId(0);
     loop {
         let next = {
-            let news = &mut server.residents.state.lock().news;
+            let news = &mut residents.state.lock().news;
             news.range(last..).find(|id| **id != last).or(news.first()).copied().and_then(|id| news.take(&id))
         };
         let Some(id) = next else {
-            server.residents.has_news.notified().await;
+            residents.has_news.notified().await;
             continue;
         };
         last = id;
-        attend(server, id, Task::Looking).await;
+        attend(residents, id, Task::Looking).await;
     }
 }
 
-pub async fn fill_gaps(server: &Server) -> ! {
+pub async fn fill_gaps(residents: &Residents) -> ! {
     let mut served_at = BTreeMap::new();
     loop {
         let next = {
-            let state = server.residents.state.lock();
+            let state = residents.state.lock();
             let due = state.copies.iter().filter(|(_, copy)| copy.is_due());
             let due: Vec<_> = due.map(|(id, copy)| (*id, &state.ranking.databases[id], copy)).collect();
             served_at =
@@ -70,9 +70,9 @@ pub async fn fill_gaps(server: &Server) -> ! {
         match next {
             Some((id, team)) => {
                 served_at.insert(team, Instant::now());
-                attend(server, id, Task::Copying).await;
+                attend(residents, id, Task::Copying).await;
             }
-            None => _ = timeout(RETRY_PAUSE, server.residents.has_gaps.notified()).await,
+            None => _ = timeout(RETRY_PAUSE, residents.has_gaps.notified()).await,
         }
     }
 }
@@ -94,13 +94,13 @@ impl Copying {
 }
 
 /// Makes a visit, unless the database is forgotten meanwhile. If a resident's fails, the copying task tries again.
-async fn attend(server: &Server, id: DatabaseId, task: Task) {
-    let (residents, forgotten) = (&server.residents, CancellationToken::new());
+async fn attend(residents: &Residents, id: DatabaseId, task: Task) {
+    let forgotten = CancellationToken::new();
     residents.state.lock().in_hand[task as usize] = Some((id, forgotten.clone()));
     let outcome = tokio::select! {
         biased;
         () = forgotten.cancelled() => return,
-        outcome = Box::pin(visit(server, id, task)) => outcome,
+        outcome = Box::pin(visit(residents, id, task)) => outcome,
     };
     let state = &mut *residents.state.lock();
     let standing = state.ranking.databases.get(&id).filter(|it| it.is_resident());
@@ -116,38 +116,38 @@ async fn attend(server: &Server, id: DatabaseId, task: Task) {
     }
 }
 
-async fn visit(server: &Server, id: DatabaseId, task: Task) -> Result<(), PageError> {
-    let row = server.node.catalog.row(id).await;
+async fn visit(residents: &Residents, id: DatabaseId, task: Task) -> Result<(), PageError> {
+    let row = residents.context.node.catalog.row(id).await;
     let Some(row) = row.map_err(|error| PageError::Unavailable(error.to_string()))? else {
-        server.residents.forget(&server.tier, id);
+        residents.forget(&residents.context.tier, id);
         return Ok(());
     };
-    match visit_row(server, &row, task).await {
+    match visit_row(residents, &row, task).await {
         Ok(()) => Ok(()),
-        Err(error) => Err(judge_by_row(server, &row, error).await),
+        Err(error) => Err(judge_by_row(&residents.context, &row, error).await),
     }
 }
 
-async fn visit_row(server: &Server, row: &Row, task: Task) -> anyhow::Result<()> {
-    let (Server { residents, tier, .. }, id) = (server, row.id);
+async fn visit_row(residents: &Residents, row: &Row, task: Task) -> anyhow::Result<()> {
+    let (tier, id) = (&residents.context.tier, row.id);
     let (is_candidate, is_arriving) = {
         let state = &mut *residents.state.lock();
-        state.check(server, row);
+        state.check(residents, row);
         let Some(standing) = state.ranking.databases.get(&id) else { return Ok(()) };
         (standing.is_candidate() && tier.capacity() > 0, state.arriving.contains_key(&id))
     };
     if !is_arriving {
-        moves::become_home(server, row).await?;
+        moves::become_home(residents, row).await?;
     }
     let mut lacking = Vec::new();
     if is_candidate {
-        let holdings = survey(server, row).await?;
-        lacking = reckon(server, id, &holdings);
+        let holdings = survey(residents, row).await?;
+        lacking = reckon(residents, id, &holdings);
         if task == Task::Copying {
             let before = bytes_of(&lacking);
-            copy(server, server.store_for(row.team.as_deref()), lacking).await?;
+            copy(residents, residents.context.store_for(row.team.as_deref()), lacking).await?;
             tier.until_synced(id).await;
-            lacking = reckon(server, id, &holdings);
+            lacking = reckon(residents, id, &holdings);
             anyhow::ensure!(
                 bytes_of(&lacking) < before.max(1),
                 "the page server's disk loses what it is given"
@@ -157,14 +157,14 @@ async fn visit_row(server: &Server, row: &Row, task: Task) -> anyhow::Result<()>
     }
     if is_arriving && lacking.is_empty() {
         tier.until_synced(id).await;
-        moves::become_home(server, row).await?;
+        moves::become_home(residents, row).await?;
     }
     Ok(())
 }
 
-pub(super) async fn survey(server: &Server, row: &Row) -> anyhow::Result<Holdings> {
+pub(super) async fn survey(residents: &Residents, row: &Row) -> anyhow::Result<Holdings> {
     let Some(head) = &row.head else { return Ok(Holdings::default()) };
-    let store = server.store_for(row.team.as_deref()).background();
+    let store = residents.context.store_for(row.team.as_deref()).background();
     Ok(Holdings::of(&Head::open(&store, row.id, head).await?).await?)
 }
 
@@ -173,15 +173,19 @@ pub(super) fn bytes_of(requests: &[(String, Range<u64>)]) -> u64 {
 }
 
 /// Notes a database's size. If it is a resident, this protects what the tier has of it, and gives the requests for the rest.
-pub(super) fn reckon(server: &Server, id: DatabaseId, holdings: &Holdings) -> Vec<(String, Range<u64>)> {
-    let (Server { residents, tier, .. }, sizes) = (server, Some(holdings.sizes()));
+pub(super) fn reckon(
+    residents: &Residents,
+    id: DatabaseId,
+    holdings: &Holdings,
+) -> Vec<(String, Range<u64>)> {
+    let (tier, sizes) = (&residents.context.tier, Some(holdings.sizes()));
     let levels = residents.state.lock().ranking.databases.get(&id).map_or(0, |it| it.levels);
     let (lacking, ranges) = (holdings.lacking(tier, levels), holdings.ranges(levels));
     let mut state = residents.state.lock();
     let Some(standing) = state.ranking.databases.get_mut(&id) else { return Vec::new() };
     if standing.levels != levels {
         drop(state);
-        return reckon(server, id, holdings);
+        return reckon(residents, id, holdings);
     }
     state.changes += u64::from(std::mem::replace(&mut standing.sizes, sizes) != sizes);
     if levels == 0 {
@@ -198,7 +202,11 @@ pub(super) fn reckon(server: &Server, id: DatabaseId, holdings: &Holdings) -> Ve
     lacking
 }
 
-async fn copy(server: &Server, store: Store, mut requests: Vec<(String, Range<u64>)>) -> anyhow::Result<()> {
+async fn copy(
+    residents: &Residents,
+    store: Store,
+    mut requests: Vec<(String, Range<u64>)>,
+) -> anyhow::Result<()> {
     let (store, mut before) = (&store.background(), 0);
     requests.retain(|(_, range)| {
         before += range.end - range.start;
@@ -210,7 +218,7 @@ async fn copy(server: &Server, store: Store, mut requests: Vec<(String, Range<u6
             sleep(YIELD_PAUSE).await;
         }
         store.copy_to_tier(&key, range).await?;
-        server.residents.metrics.copied_bytes.inc_by(bytes);
+        residents.metrics.copied_bytes.inc_by(bytes);
         Ok(())
     };
     futures::stream::iter(requests).map(Ok).try_for_each_concurrent(REQUESTS_AT_ONCE, fetch).await

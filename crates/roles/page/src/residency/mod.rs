@@ -11,12 +11,13 @@ mod ranking;
 pub mod warm;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewell_core::{DatabaseId, Format, NodeName, Timestamp};
 use tidewell_layer_reader::Tier;
-use tidewell_node::metrics::{self, Counter, Gauge};
+use tidewell_node::metrics::{Counter, Gauge};
 use tidewell_node::{read_label, write_atomically};
 use tidewell_wire::page::PageError;
 use tidewell_wire::row::Row;
@@ -26,7 +27,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use self::ranking::{FIRST_PAGE_LEVELS, Ranking, Standing};
-use crate::server::Server;
+use crate::context::Context;
 
 const CHOOSE_EVERY: Duration = Duration::from_secs(1);
 /// Wakes fade and the disk's room changes even while no row does.
@@ -37,6 +38,7 @@ const SAVE_PAUSE_A_DATABASE: Duration = Duration::from_millis(1);
 const LOOK_AT_AWAKE_EVERY: Duration = Duration::from_secs(300);
 
 pub struct Residents {
+    context: Arc<Context>,
     state: Mutex<State>,
     has_news: Notify,
     has_gaps: Notify,
@@ -80,7 +82,8 @@ struct Metrics {
 }
 
 impl Residents {
-    pub fn new(registry: &metrics::Metrics) -> Self {
+    pub fn new(context: Arc<Context>) -> Self {
+        let registry = &context.node.metrics;
         let metrics = Metrics {
             homes: registry
                 .gauge("page_homes", "Databases that are at home here, and whose wakes are counted"),
@@ -92,7 +95,7 @@ impl Residents {
             homes_taken: registry
                 .counter("page_homes_taken", "Homes that have moved here from other servers"),
         };
-        Self { state: Mutex::default(), has_news: Notify::new(), has_gaps: Notify::new(), metrics }
+        Self { context, state: Mutex::default(), has_news: Notify::new(), has_gaps: Notify::new(), metrics }
     }
 
     /// Its wakes so far no longer count, and its bytes may be evicted like any others.
@@ -159,29 +162,29 @@ impl State {
     }
 
     /// Gives whether the row's database belongs in the ranking, and forgets it if it doesn't.
-    fn check(&mut self, server: &Server, row: &Row) -> bool {
-        self.heed_eviction(&server.tier, row);
+    fn check(&mut self, residents: &Residents, row: &Row) -> bool {
+        self.heed_eviction(&residents.context.tier, row);
         let is_ours = |home: &NodeName| {
-            *home == server.node.info.name
+            *home == residents.context.node.info.name
                 || self.arriving.get(&row.id) == Some(home)
-                || self.absences.has_left(server, home)
+                || self.absences.has_left(residents, home)
         };
         let belongs = !row.deleted && row.extras.home.as_ref().is_none_or(is_ours);
         if !belongs {
-            self.forget(&server.tier, row.id);
+            self.forget(&residents.context.tier, row.id);
         }
         belongs
     }
 }
 
 /// Takes in a copy of a row, which may be an old one.
-pub fn note(server: &Server, row: &Row) {
+pub fn note(residents: &Residents, row: &Row) {
     let has_sessions = row.head.as_ref().is_some_and(|head| head.habit().is_eager());
     if !has_sessions && row.extras.home.is_none() {
         return;
     }
-    let state = &mut *server.residents.state.lock();
-    if !state.check(server, row) || !(has_sessions || state.ranking.databases.contains_key(&row.id)) {
+    let state = &mut *residents.state.lock();
+    if !state.check(residents, row) || !(has_sessions || state.ranking.databases.contains_key(&row.id)) {
         return;
     }
     // A wake shows in the row by its end.
@@ -193,25 +196,28 @@ pub fn note(server: &Server, row: &Row) {
         Some(copy) => is_awake && copy.looked_at.elapsed() > LOOK_AT_AWAKE_EVERY,
         None => standing.sizes.is_none(),
     };
-    if is_due && standing.is_candidate() || row.extras.home.as_ref() != Some(&server.node.info.name) {
+    if is_due && standing.is_candidate()
+        || row.extras.home.as_ref() != Some(&residents.context.node.info.name)
+    {
         state.news.insert(row.id);
-        server.residents.has_news.notify_one();
+        residents.has_news.notify_one();
     }
     state.changes += 1;
 }
 
 /// Runs for as long as the process does.
-pub async fn run(server: &Server) -> ! {
+pub async fn run(residents: &Residents) -> ! {
     tokio::select! {
-        never = keep_file(server) => never,
-        never = keep_choosing(server) => never,
-        never = copier::look_at_news(server) => never,
-        never = copier::fill_gaps(server) => never,
-        never = moves::make_offers(server) => never,
+        never = keep_file(residents) => never,
+        never = keep_choosing(residents) => never,
+        never = copier::look_at_news(residents) => never,
+        never = copier::fill_gaps(residents) => never,
+        never = moves::make_offers(residents) => never,
     }
 }
 
-async fn keep_choosing(Server { residents, tier, .. }: &Server) -> ! {
+async fn keep_choosing(residents: &Residents) -> ! {
+    let tier = &residents.context.tier;
     let (mut round, mut chosen_at) = (0, 0);
     loop {
         sleep(CHOOSE_EVERY).await;
@@ -226,7 +232,8 @@ async fn keep_choosing(Server { residents, tier, .. }: &Server) -> ! {
 }
 
 /// Reads the ranking back, and then saves it as it changes. Nothing waits for either.
-async fn keep_file(Server { residents, node, .. }: &Server) -> ! {
+async fn keep_file(residents: &Residents) -> ! {
+    let node = &residents.context.node;
     let path = node.args.data_dir.join("residents");
     let read = path.clone();
     if let Ok(Ok(Some(stored))) = spawn_blocking(move || read_label::<Ranking>(&read)).await {

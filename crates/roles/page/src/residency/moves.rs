@@ -17,8 +17,9 @@ use tidewell_wire::ring::Ring;
 use tidewell_wire::row::Row;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::Residents;
 use super::ranking::{FIRST_PAGE_LEVELS, LEVELS, Ranking, Standing};
-use crate::server::Server;
+use crate::context::Context;
 
 /// How many offers a server makes in each `--rehome-after-ms`. One that is leaving makes several at a time.
 const OFFERS: u32 = 60;
@@ -41,13 +42,19 @@ impl Absences {
             .collect();
     }
 
-    pub(super) fn has_left(&self, server: &Server, name: &NodeName) -> bool {
-        let (fleet, patience) = (server.node.fleet(), Duration::from_millis(server.options.rehome_after_ms));
+    pub(super) fn has_left(&self, residents: &Residents, name: &NodeName) -> bool {
+        let (fleet, patience) = (
+            residents.context.node.fleet(),
+            Duration::from_millis(residents.context.options.rehome_after_ms),
+        );
         let is_long = self.0.get(name).is_some_and(|since| since.elapsed() >= patience);
         match fleet.nodes.get(name) {
             Some(node) => node.is_retired() || !node.takes_work() && is_long,
             // The row may be from another cluster's backup.
-            None => fleet.nodes.get(&server.node.info.name).is_some_and(|own| own.info == server.node.info),
+            None => fleet
+                .nodes
+                .get(&residents.context.node.info.name)
+                .is_some_and(|own| own.info == residents.context.node.info),
         }
     }
 }
@@ -57,41 +64,42 @@ fn page_servers(fleet: &Fleet) -> impl Iterator<Item = &NodeState> {
 }
 
 /// Forgets the database if it has been deleted, or another server has come first.
-pub(super) async fn become_home(server: &Server, row: &Row) -> anyhow::Result<()> {
-    let (from, to) = (row.extras.home.clone(), server.node.info.name.clone());
+pub(super) async fn become_home(residents: &Residents, row: &Row) -> anyhow::Result<()> {
+    let (from, to) = (row.extras.home.clone(), residents.context.node.info.name.clone());
     if from.as_ref() != Some(&to) {
-        let applied = server.node.catalog.call(&Command::MoveHome { database: row.id, from, to }).await?;
-        applied.verdict.inspect_err(|_| server.residents.forget(&server.tier, row.id))?;
-        server.residents.metrics.homes_taken.inc_by(row.extras.home.is_some().into());
+        let applied =
+            residents.context.node.catalog.call(&Command::MoveHome { database: row.id, from, to }).await?;
+        applied.verdict.inspect_err(|_| residents.forget(&residents.context.tier, row.id))?;
+        residents.metrics.homes_taken.inc_by(row.extras.home.is_some().into());
     }
-    server.residents.state.lock().arriving.remove(&row.id);
+    residents.state.lock().arriving.remove(&row.id);
     Ok(())
 }
 
-pub(super) async fn make_offers(server: &Server) -> ! {
-    let patience = Duration::from_millis(server.options.rehome_after_ms);
+pub(super) async fn make_offers(residents: &Residents) -> ! {
+    let patience = Duration::from_millis(residents.context.options.rehome_after_ms);
     let mut offered = BTreeMap::<DatabaseId, Instant>::new();
     loop {
         sleep(patience / OFFERS).await;
         offered.retain(|_, until| *until > Instant::now());
         let is_leaving = {
-            let absences = &mut server.residents.state.lock().absences;
-            absences.update(&server.node.fleet());
-            absences.has_left(server, &server.node.info.name)
+            let absences = &mut residents.state.lock().absences;
+            absences.update(&residents.context.node.fleet());
+            absences.has_left(residents, &residents.context.node.info.name)
         };
-        for neighbour in neighbours(server, if is_leaving { NEIGHBOURS } else { 1 }) {
-            let chosen =
-                choose(&server.residents.state.lock().ranking, is_leaving, |id| !offered.contains_key(id));
+        for neighbour in neighbours(residents, if is_leaving { NEIGHBOURS } else { 1 }) {
+            let chosen = choose(&residents.state.lock().ranking, is_leaving, |id| !offered.contains_key(id));
             let Some((id, terms)) = chosen else { break };
-            let is_taken = timeout(CALL_TIME, offer(server, id, terms, &neighbour)).await == Ok(Some(true));
+            let is_taken =
+                timeout(CALL_TIME, offer(residents, id, terms, &neighbour)).await == Ok(Some(true));
             offered.insert(id, Instant::now() + if is_taken { patience } else { patience / 8 });
         }
     }
 }
 
 /// Some of the nearest on the ring, so that a database's compute stays near its home.
-fn neighbours(server: &Server, count: usize) -> Vec<NodeName> {
-    let (fleet, own) = (server.node.fleet(), &server.node.info.name);
+fn neighbours(residents: &Residents, count: usize) -> Vec<NodeName> {
+    let (fleet, own) = (residents.context.node.fleet(), &residents.context.node.info.name);
     let members = page_servers(&fleet).filter(|node| node.takes_work() || node.info.name == *own);
     let ring = Ring::new(members.map(|node| &node.info)).names();
     let around =
@@ -131,17 +139,17 @@ fn choose(
     ))
 }
 
-async fn offer(server: &Server, id: DatabaseId, terms: Terms, to: &NodeName) -> Option<bool> {
-    let Some(row) = server.node.catalog.row(id).await.ok()? else {
-        server.residents.forget(&server.tier, id);
+async fn offer(residents: &Residents, id: DatabaseId, terms: Terms, to: &NodeName) -> Option<bool> {
+    let Some(row) = residents.context.node.catalog.row(id).await.ok()? else {
+        residents.forget(&residents.context.tier, id);
         return None;
     };
     let is_ranked = {
-        let state = &mut *server.residents.state.lock();
-        state.check(server, &row) && state.ranking.databases.contains_key(&id)
+        let state = &mut *residents.state.lock();
+        state.check(residents, &row) && state.ranking.databases.contains_key(&id)
     };
-    (is_ranked && row.extras.home.as_ref() == Some(&server.node.info.name)).then_some(())?;
-    server.node.link(to).call(&Offer { row, terms }).await.ok()
+    (is_ranked && row.extras.home.as_ref() == Some(&residents.context.node.info.name)).then_some(())?;
+    residents.context.node.link(to).call(&Offer { row, terms }).await.ok()
 }
 
 /// Whether the balance of wakes allows a move. No move that it allows invites one back.
@@ -154,8 +162,8 @@ fn is_fair(Terms { motive, wakes, all_wakes, .. }: Terms, own_wakes: f64) -> boo
     }
 }
 
-pub async fn consider(server: Arc<Server>, Offer { row, terms }: Offer) -> bool {
-    let (Server { residents, tier, node, .. }, id) = (&*server, row.id);
+pub async fn consider(residents: Arc<Residents>, Offer { row, terms }: Offer) -> bool {
+    let (Context { tier, node, .. }, id) = (&*residents.context, row.id);
     let Some(home) = row.extras.home.clone() else { return false };
     let mut standing = Standing::new(&row, terms.wakes);
     (standing.sizes, standing.warmed_at) = (Some([terms.bytes; LEVELS]), terms.warmed_at);

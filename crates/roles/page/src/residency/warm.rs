@@ -9,12 +9,13 @@ use tidewell_wire::homes::{ReadResidency, Residency, Warm, WarmError};
 use tidewell_wire::page::PageError;
 use tokio::time::Instant;
 
+use super::Residents;
 use super::copier::{bytes_of, reckon, survey};
 use super::moves::become_home;
 use super::ranking::{LEVELS, Standing};
-use crate::damage::judge_by_row;
-use crate::keeper::chore_error;
-use crate::server::Server;
+use crate::context::Context;
+use crate::context::judge_by_row;
+use crate::failure::chore_error;
 
 /// In this time a team may have a server copy as much as its disk holds, or this much if that is more.
 const ALLOWANCE_TIME: Duration = Duration::from_secs(24 * 60 * 60);
@@ -40,9 +41,9 @@ impl Allowances {
     }
 }
 
-pub async fn warm(server: Arc<Server>, Warm(id): Warm) -> Result<(), WarmError> {
-    let Server { residents, tier, node, .. } = &*server;
-    let _turn = server.unawaited_loads.acquire().await;
+pub async fn warm(residents: Arc<Residents>, Warm(id): Warm) -> Result<(), WarmError> {
+    let Context { tier, node, .. } = &*residents.context;
+    let _turn = residents.context.unawaited_loads.acquire().await;
     let read_row = || async {
         let row = node.catalog.row(id).await.map_err(|error| PageError::Unavailable(error.to_string()));
         row.map(|row| row.filter(|row| !row.deleted))
@@ -51,16 +52,16 @@ pub async fn warm(server: Arc<Server>, Warm(id): Warm) -> Result<(), WarmError> 
     let team = TeamId::of(row.team.as_deref());
     residents.state.lock().allowances.check(team)?;
     // First, so that an eviction reaches whatever the survey leaves here.
-    become_home(&server, &row).await.map_err(chore_error)?;
-    let holdings = survey(&server, &row).await;
+    become_home(&residents, &row).await.map_err(chore_error)?;
+    let holdings = survey(&residents, &row).await;
     // The survey's reads go on after a purge.
     if read_row().await?.is_none_or(|now| now.extras.evicted_at > row.extras.evicted_at) {
-        server.store.evict_unless_used(id);
+        residents.context.store.evict_unless_used(id);
         return Err(PageError::NotHere.into());
     }
     let holdings = match holdings {
         Ok(holdings) => holdings,
-        Err(error) => return Err(judge_by_row(&server, &row, error).await.into()),
+        Err(error) => return Err(judge_by_row(&residents.context, &row, error).await.into()),
     };
     let (sizes, lacking_bytes) = (holdings.sizes(), bytes_of(&holdings.lacking(tier, LEVELS)));
     {
@@ -82,19 +83,20 @@ pub async fn warm(server: Arc<Server>, Warm(id): Warm) -> Result<(), WarmError> 
         // An earlier failure mustn't hold up this copy.
         state.copies.remove(&id);
     }
-    reckon(&server, id, &holdings);
+    reckon(&residents, id, &holdings);
     Ok(())
 }
 
-pub async fn read(server: Arc<Server>, ReadResidency(id): ReadResidency) -> Option<Residency> {
-    let state = server.residents.state.lock();
+pub async fn read(residents: Arc<Residents>, ReadResidency(id): ReadResidency) -> Option<Residency> {
+    let state = residents.state.lock();
     // A warmed one that has lost some of its room is no longer what was asked for.
     let is_resident =
         |it: &&Standing| if it.warmed_at.is_some() { it.levels == LEVELS } else { it.is_resident() };
     let bytes = state.ranking.databases.get(&id).filter(is_resident).and_then(|it| it.bytes(it.levels))?;
     let copy = state.copies.get(&id);
     let failure = copy.and_then(|it| it.failure.clone());
-    let lacking_bytes = copy.map_or(bytes, |it| bytes.min(it.lacking_bytes + server.tier.unsynced_bytes(id)));
+    let lacking_bytes =
+        copy.map_or(bytes, |it| bytes.min(it.lacking_bytes + residents.context.tier.unsynced_bytes(id)));
     Some(Residency { bytes, lacking_bytes, failure })
 }
 

@@ -2,41 +2,27 @@
 //!
 //! A listing grows with the history, so nothing waits for one but a database that is already stopped.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::TryStreamExt;
 use futures::future::join_all;
-use quick_cache::sync::Cache;
 use tidewell_core::DatabaseId;
 use tidewell_layer_format::{Error, Result, prefix};
 use tidewell_layer_reader::Object;
 use tidewell_layer_writer::Timeline;
 use tidewell_wire::page::PageError;
-use tokio::sync::Mutex;
 use tokio::time::timeout;
 
-use super::{FRESH_TIME, WORD_TIME, check, present_objects};
+use super::{FRESH_TIME, check, present_objects};
 use crate::database::Database;
-use crate::reads::page_error;
+use crate::failure::page_error;
 use crate::server::Server;
+use crate::verdict::{Listing, WORD_TIME};
 
 /// After a failure, or a loss.
 const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(30);
-const LISTINGS_KEPT: usize = 256;
-
-/// Objects and their lengths, with the time at which it was asked for.
-type Listing = (Instant, Arc<BTreeMap<Object, Option<u64>>>);
-
-/// The latest listings, by the database that owns the keys. A template's branches share its one.
-pub struct Listings(Cache<DatabaseId, Arc<Mutex<Option<Listing>>>>);
-
-impl Listings {
-    pub fn new() -> Self {
-        Self(Cache::new(LISTINGS_KEPT))
-    }
-}
 
 pub async fn keep_looking(server: &Arc<Server>, database: &Database, timeline: &Timeline) -> ! {
     let (verdict, mut pause) = (&database.verdict, WORD_TIME);

@@ -15,113 +15,32 @@ mod rescue;
 pub mod suspects;
 mod unread;
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use quick_cache::sync::Cache;
-use tidewell_core::{DatabaseId, Position, Suspect, Timestamp};
-use tidewell_layer_reader::{Head, Object, Reliance};
+use tidewell_core::{Position, Timestamp};
+use tidewell_layer_reader::Head;
 use tidewell_layer_writer::Timeline;
 use tidewell_wire::catalog::Command;
-use tidewell_wire::page::{Doubt, PageError, Vouch, VouchForHeads};
+use tidewell_wire::page::{PageError, Vouch, VouchForHeads};
 use tidewell_wire::version::Version;
-use tokio::sync::{Notify, watch};
 use tokio::time::sleep;
 
-use self::look::Listings;
 use self::questions::{Questions, check, heads_of, present_objects};
+use crate::context::within;
 use crate::database::Database;
-use crate::keeper::RETRY_PAUSE;
-use crate::reads::within;
+use crate::failure::{self, RETRY_PAUSE};
 use crate::server::Server;
+use crate::verdict::WORD_TIME;
 
 /// The store's word counts for so long as an answer to a question. It covers a wake's own fetches.
 const FRESH_TIME: Duration = Duration::from_secs(5);
-/// Commits build on an object for so long after the store's word, even if their database sleeps meanwhile.
-const WORD_TIME: Duration = Vouch::WORD_TIME;
 /// Short, so that a compute soon looks into whether the store is down.
 const PATIENCE: Duration = Duration::from_millis(2500);
-const STAYS_KEPT: usize = 16_384;
 
-/// What a server's databases share.
-pub struct Vouching {
-    listings: Listings,
-    /// What some databases relied on when they were last here. A compute may have kept those pages.
-    earlier: Cache<DatabaseId, Stay>,
-    /// Many branches may miss one pack, and an upload in parts must have its key to itself.
-    rescue_turn: tokio::sync::Mutex<()>,
-}
-
-#[derive(Clone, Default)]
-struct Stay {
-    reliance: Arc<Reliance>,
-    before: Arc<BTreeMap<Object, Instant>>,
-}
-
-/// What is known of one database's objects.
-pub struct Verdict {
-    stay: Stay,
-    /// With the refusal that names each.
-    lost: watch::Sender<BTreeMap<Object, PageError>>,
-    /// Why some commits that the present state needs can't be loaded.
-    unread: watch::Sender<Option<PageError>>,
-    suspects: watch::Sender<BTreeSet<Suspect>>,
-    /// Whether a look has had the store's word on every object.
-    has_looked: watch::Sender<bool>,
-    look_is_wanted: Notify,
-}
-
-impl Stay {
-    fn objects(&self) -> impl Iterator<Item = (Object, Instant)> {
-        BTreeMap::clone(&self.before).into_iter().chain(self.reliance.all())
-    }
-}
-
-impl Vouching {
-    pub fn new() -> Self {
-        Self { listings: Listings::new(), earlier: Cache::new(STAYS_KEPT), rescue_turn: Default::default() }
-    }
-
-    pub fn first_verdict(&self, id: DatabaseId) -> Verdict {
-        let earlier = self.earlier.get(&id);
-        let before = earlier.iter().flat_map(Stay::objects).filter(|(_, since)| since.elapsed() < WORD_TIME);
-        let stay = Stay { reliance: Arc::default(), before: Arc::new(before.collect()) };
-        self.earlier.insert(id, stay.clone());
-        let (lost, unread, suspects, has_looked, look_is_wanted) = Default::default();
-        Verdict { stay, lost, unread, suspects, has_looked, look_is_wanted }
-    }
-}
-
-impl Verdict {
-    pub fn reliance(&self) -> &Arc<Reliance> {
-        &self.stay.reliance
-    }
-
-    /// Every page is found through the head that was loaded.
-    pub fn rely_on(&self, head: &Head) {
-        self.reliance().add(heads_of(head));
-    }
-
-    pub fn doubt(&self, server: &Server) -> Doubt {
-        if self.loss().is_some() {
-            Doubt::Loss
-        } else if self.reliance().unconfirmed(&server.store, WORD_TIME).is_empty() {
-            Doubt::None
-        } else {
-            Doubt::Unchecked
-        }
-    }
-
-    fn loss(&self) -> Option<PageError> {
-        self.lost.borrow().values().next().cloned().or_else(|| self.unread.borrow().clone())
-    }
-
-    fn want_first_look(&self) {
-        if !*self.has_looked.borrow() {
-            self.look_is_wanted.notify_one();
-        }
-    }
+/// Every page is found through the head that was loaded.
+pub fn rely_on(database: &Database, head: &Head) {
+    database.verdict.reliance().add(heads_of(head));
 }
 
 /// Whether a lost object stops the database's commits.
@@ -181,7 +100,7 @@ pub async fn vouch_for_heads(server: Arc<Server>, VouchForHeads(id): VouchForHea
         let heads = heads_of(&head).collect();
         Questions::about(&server, &database, &timeline, Some(head)).await?.ask_all(heads, FRESH_TIME).await
     };
-    within(crate::reads::PATIENCE, &server, Box::pin(work)).await
+    within(failure::PATIENCE, &server, Box::pin(work)).await
 }
 
 /// Asks again for the objects that the commits up to this time may rest on, unless the store's word came about then or later.

@@ -8,7 +8,7 @@ use tidewell_layer_writer::put_back;
 use tidewell_wire::page::PageError;
 
 use super::{Questions, heads_of};
-use crate::reads::page_error;
+use crate::failure::page_error;
 
 impl Questions<'_> {
     /// For an object that the store has just failed to confirm. Succeeds if it is whole again.

@@ -7,31 +7,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_core::Suspect;
-use tidewell_layer_format::Error;
 use tidewell_layer_reader::Object;
 use tidewell_layer_writer::Timeline;
 use tidewell_wire::catalog::Command;
 use tidewell_wire::page::PageError;
 use tokio::time::sleep;
 
-use super::{Questions, Verdict, marks_rows, note};
+use super::{Questions, marks_rows, note};
 use crate::database::Database;
-use crate::keeper::RETRY_PAUSE;
+use crate::failure::RETRY_PAUSE;
 use crate::server::Server;
-
-impl Verdict {
-    pub fn hear_of(&self, error: &Error) {
-        error.suspect().inspect(|&suspect| self.suspect(suspect));
-    }
-
-    fn suspect(&self, suspect: Suspect) {
-        self.suspects.send_if_modified(|all| all.len() < Suspect::KEPT_MAX && all.insert(suspect));
-    }
-
-    fn is_confirmed(&self, suspect: Suspect) -> bool {
-        self.lost.borrow().keys().any(|object| object.id == suspect.into())
-    }
-}
 
 /// This server's own, and the row's.
 pub fn all(database: &Database) -> BTreeSet<Suspect> {

@@ -9,7 +9,7 @@ use tokio::time::sleep;
 use super::questions::hurry_fresh_start;
 use crate::damage;
 use crate::database::Database;
-use crate::keeper::RETRY_PAUSE;
+use crate::failure::RETRY_PAUSE;
 use crate::server::Server;
 
 /// Tries them again, and fails unless none is left.
