@@ -15,7 +15,7 @@ A second route needs no suspect. A restore goes to before the table was made. Th
 | --- | --- |
 | Never refuse a stopped database's restore for a block that its present state lists | Not enough. The first restore still stops a sound database, and the second route stays open. |
 | Read all of the target | Not built. Every restore would take as long as an export. |
-| Never refuse a restore to a position that a restore has left | Not built. The history doesn't tell a restore from a large transaction, so it would take a new format. |
+| Never refuse a restore to a position that a restore has left | Built as a second rule. By itself it lets the first restore stop a sound database. Nor is it complete, since the history doesn't mark a restore once that has its checkpoint. |
 | Judge each block by the pages that are in use | Chosen. |
 
 ## The rule
@@ -36,7 +36,10 @@ If only an excused block keeps the restore's checkpoint from being made, the res
 
 **Cost.** A restore reads the present free list, a page for each thousand free ones, and the blocks of the groups that have free or lately changed pages. So undoing the drop of a table now reads that table once. The target's free list is read only after damage has been met.
 
-**Left.** An undo is refused if its target has rows in a damaged block that the present state does without. That position is damaged itself, and a branch of it reaches the other rows.
+**The second rule.** On real processes, a lost pack that also had live pages still barred the undo of a restore that had left it behind. So no damage to its blocks refuses a restore to the position just before another. That other is known by its span, or by a fall in the snapshot's count of images, which nothing else lowers.
+
+**Left.** If no page was added between the first restore's target and the state that it left, the count doesn't fall, and only the first rule applies. A mark in the head would close that, and would take a new format. No restore reaches a position whose own records or manifest are damaged.
+After an undo onto a lost pack and a `VACUUM`, commits were sometimes refused for 8 s more. The cause wasn't looked for.
 
 ## Remnants held garbled bytes
 

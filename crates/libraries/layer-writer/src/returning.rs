@@ -77,7 +77,7 @@ pub(crate) async fn read(
     outcome.map(|()| Excused(excused))
 }
 
-fn unless_damaged<T>(outcome: Result<T>) -> Result<Option<T>> {
+pub(crate) fn unless_damaged<T>(outcome: Result<T>) -> Result<Option<T>> {
     match outcome {
         Err(error) if error.is_damage() => Ok(None),
         outcome => outcome.map(Some),

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use std::path::Path;
 use std::sync::Arc;
+
 use tidewell_core::PageNo;
 use tidewell_layer_writer::Spool;
 

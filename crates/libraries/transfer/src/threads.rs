@@ -1,6 +1,7 @@
 //! The threads on which transfers do their long work.
 
 use std::sync::LazyLock;
+
 use tidewell_sqlite::crash::carry_blame;
 use tokio::runtime::Handle;
 

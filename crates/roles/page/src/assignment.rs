@@ -1,6 +1,7 @@
 //! The task of one attached database: loads its head, and then runs its ingest, its keeper and its checks of objects.
 
 use std::sync::Arc;
+
 use tidewell_core::ReadClass;
 use tidewell_layer_format::Error;
 use tidewell_layer_writer::Timeline;

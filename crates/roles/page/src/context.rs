@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::time::Duration;
+
 use tidewell_core::{Guide, TeamId, TreeShape};
 use tidewell_layer_reader::{Store, StoreOptions, Tier, TierOptions};
 use tidewell_log_client::LogClient;

@@ -1,6 +1,7 @@
 //! Turns the layers' errors into the ones that callers hear, and says how long to wait after one.
 
 use std::time::Duration;
+
 use tidewell_layer_format::Error;
 use tidewell_wire::page::PageError;
 

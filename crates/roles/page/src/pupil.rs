@@ -4,6 +4,7 @@ use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
+
 use tidewell_core::Timestamp;
 use tidewell_layer_writer::Lesson;
 use tokio::sync::watch;

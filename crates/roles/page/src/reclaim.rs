@@ -1,6 +1,7 @@
 //! Tells the databases that hold the most records to make checkpoints, when memory is short.
 
 use std::time::Duration;
+
 use tokio::time::timeout;
 
 use crate::server::Server;

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::time::Duration;
+
 use tidewell_wire::fleet::Vitals;
 use tidewell_wire::page::PageError;
 

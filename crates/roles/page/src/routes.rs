@@ -1,6 +1,7 @@
 //! Hands each call to the part that answers it.
 
 use std::sync::Arc;
+
 use tidewell_core::Timestamp;
 use tidewell_net::Router;
 use tidewell_wire::Call;

@@ -3,6 +3,7 @@
 use quick_cache::sync::Cache;
 use std::convert::Infallible;
 use std::time::Duration;
+
 use tidewell_layer_reader::Store;
 use tokio::time::Instant;
 

@@ -4,6 +4,7 @@ use quick_cache::sync::Cache;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+
 use tidewell_core::{DatabaseId, Suspect};
 use tidewell_layer_format::Error;
 use tidewell_layer_reader::{Object, Reliance, Store};

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::time::Instant;
+
 use tidewell_core::{Habit, TeamId};
 use tidewell_layer_reader::Head;
 use tidewell_net::Replies;

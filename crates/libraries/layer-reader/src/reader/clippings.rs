@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+
 use tidewell_core::PageNo;
 use tidewell_layer_format::{Block, Clipping, Entry, Extent, GroupKey, Result, Sheet};
 

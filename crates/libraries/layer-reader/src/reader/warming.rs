@@ -4,6 +4,7 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
+
 use tidewell_core::ReadClass;
 use tidewell_layer_format::{Error, ObjectId};
 

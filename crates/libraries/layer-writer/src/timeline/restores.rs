@@ -10,7 +10,7 @@ use std::sync::atomic::AtomicU64;
 
 use tidewell_core::{Position, Suspect};
 use tidewell_layer_format::{Ledger, Point, Result};
-use tidewell_layer_reader::{Reader, Snapshot, Span, Target};
+use tidewell_layer_reader::{Reader, Snapshot, Span, Target, View};
 
 use super::{Timeline, Upload};
 use crate::draft::Draft;
@@ -65,11 +65,29 @@ impl Timeline {
             returning::read(&head.shelf, present, &view, suspects).await
         };
         let (folded, excused) = tokio::join!(self.fold(base, &restore, &upload), Box::pin(returning));
-        match (folded, excused?) {
+        let outcome = excused.and_then(|excused| match folded {
             // The restore then goes up as a pointer.
-            (Err(error), excused) if excused.covers(&error) => Ok(point),
-            (folded, _) => folded.map(|_| point),
+            Err(error) if excused.covers(&error) => Ok(()),
+            folded => folded.map(drop),
+        });
+        match outcome {
+            Err(error) if error.is_damage() && Box::pin(self.was_left_by_a_restore(&view)).await? => {
+                Ok(point)
+            }
+            outcome => outcome.map(|()| point),
         }
+    }
+
+    /// Whether the next commit is known to be a restore. Its undo gives back the state as it was, with any damage.
+    async fn was_left_by_a_restore(&self, state: &View) -> Result<bool> {
+        let next = state.point.position.next();
+        if self.applied().position < next {
+            return Ok(false);
+        }
+        let Some(after) = returning::unless_damaged(self.view(next..=next).await)? else { return Ok(false) };
+        // A restore that has had its checkpoint shows only by the count of images, which nothing else lowers.
+        Ok(after.spans.iter().any(|span| matches!(span, Span::Restore(point, _) if point.position == next))
+            || after.reader.snapshot.outline.images < state.reader.snapshot.outline.images)
     }
 
     pub(super) async fn add_restores(

@@ -109,6 +109,8 @@ fn so_can_one_that_leaves_a_garbled_block_of_free_pages_behind() {
     play(NO_TIER, async |shop| {
         let database = shop.api.database(NAME);
         let early = database.run("CREATE TABLE late (id INTEGER PRIMARY KEY, pad)").await;
+        // Otherwise that position would share a chunk of records with the rows.
+        shop.api.evict(NAME).await;
         database.run("INSERT INTO late SELECT id, randomblob(length(pad)) FROM unused").await;
         shop.api.evict(NAME).await;
         let row = shop.part_of_a_row("late").await;
@@ -122,6 +124,26 @@ fn so_can_one_that_leaves_a_garbled_block_of_free_pages_behind() {
         shop.require_that_commit().await;
         database.run("VACUUM").await;
         patiently(|| async { database.script("DELETE FROM a").await.ok() }).await.expect("it is stopped");
+    });
+}
+
+#[test]
+fn and_one_that_leaves_damaged_rows_behind() {
+    play(NO_TIER, async |shop| {
+        let database = shop.api.database(NAME);
+        let early = database.run("CREATE TABLE late (id INTEGER PRIMARY KEY, pad)").await;
+        shop.api.evict(NAME).await;
+        database.run("INSERT INTO late SELECT id, randomblob(length(pad)) FROM unused").await;
+        shop.api.evict(NAME).await;
+        let row = shop.part_of_a_row("late").await;
+        let last = database.run("UPDATE c SET twice = 401 WHERE id = 200").await;
+        shop.api.evict(NAME).await;
+        shop.garble(&row).await;
+        assert_eq!(shop.restore(early).await, None);
+        shop.api.evict(NAME).await;
+        assert_eq!(shop.restore(last - 1).await.as_deref(), Some("DAMAGED"));
+        assert_eq!(shop.restore(last).await, None);
+        shop.require_that_commit().await;
     });
 }
 

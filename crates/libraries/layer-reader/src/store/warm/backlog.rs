@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 
-use futures::StreamExt;
 use tokio::sync::{Mutex, watch};
 
 /// With the store's latency, this fills a disk of 500 MB/s.
