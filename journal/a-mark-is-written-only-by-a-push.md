@@ -16,6 +16,6 @@ A large push loses its conditions in the gateway, since they count steps from it
 
 **A team's token** opens any database of a name, and nothing tells an erased database's copy from a new one. So it can't push. The admin's token and tokens that a team signs for one name have the same flaw. They still push, under the [search of namesakes](bug-push-reaches-a-later-namesake.md), since an application's users have no other token.
 
-**A writer's pull across moved columns.** The gateway already reads the schema at both ends of a pull, so it compares each changed table's columns by place. A column with another name is taken for the same one if its type is, and neither name is elsewhere in the other table. Refusing renames too would restart every copy for a harmless change. A position behind the history window can't be compared. A digest of the columns in the revision could, but it would refuse added columns too.
+**A writer's pull across moved columns.** The gateway already reads the schema at both ends of a pull, so it compares each changed table's columns by place. A column with another name is taken for the same one if its type is, and neither name is elsewhere in the other table. Refusing renames too would restart every copy for a harmless change. A position behind the history window can't be read, and that is where a device returns after weeks offline. So a revision also has 15 characters for each of up to 1,000 tables, with hashes of its name and its columns, and their count. One digest of the whole schema would be shorter, but would refuse added columns too.
 
-**Lost marks.** A restore or a reset that can't keep over 4,096 marks now leaves one named `unmarked copies`, and no copy without a mark pushes beside it. It travels as any other mark, so no message changed. A reset's row has it from the start, and the gateway deletes it after the last bar. A copy beyond the 4,096 whose older mark a restore has brought back can still push its discarded writes.
+**Lost marks.** A restore or a reset that can't keep over 4,096 marks now leaves one named `unmarked copies`, and no copy without a mark pushes beside it. It travels as any other mark, so no message changed. A reset's row has it from the start, and the gateway deletes it after the last bar. Any older mark that the restore has brought back may be too low, so those copies are barred.

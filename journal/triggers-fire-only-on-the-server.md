@@ -47,6 +47,8 @@ Step 4 lets deletions through, and a trigger that deletes the oldest row would d
 
 ## Results
 
-`clients/sync/random_pushes.py` compares each push with stock SQLite, in both clients. Of seeds 0 to 119, 87 programs were stored whole, 33 ended in a refusal of an upsert or a direct write, and none was wrong. It fails on 0.3.0.
+`clients/sync/random_pushes.py` compares each push with stock SQLite, in both clients. Of seeds 0 to 399, 254 programs were stored whole, 146 ended in a refusal of an upsert, a direct write or an orphan, and none was wrong. It fails on 0.3.0. The programs of the table above gave the proxy's very figures: 64, 14 and 2 for the written ones, and 164, 36 and 0 for the random ones.
+
+A cluster of 0.3.0 was upgraded twice under copies of both clients, once with its gateways first and once with its computes first. Their triggers logged, counted or deleted the oldest row. No push stored a wrong row.
 
 Triggers on overflow pages, partial copies, incremental pulls with FTS5 and `ADD COLUMN` in a copy all worked in both clients. Neither can write to a view at all. Their `DROP COLUMN` checks every view, so it fails beside a hidden virtual table. A view of a missing function or column did the same.

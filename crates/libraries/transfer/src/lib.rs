@@ -20,6 +20,6 @@ pub use file::{
     misread_column_in_spool, note_reader, take_reader,
 };
 pub use import::{Imported, InWalMode, import};
-pub use local_copy::{Keeper, LocalCopy};
+pub use local_copy::{Keeper, LocalCopy, Places};
 pub use survey::survey;
 pub use threads::start_threads;

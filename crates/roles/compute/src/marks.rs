@@ -14,7 +14,7 @@ use bytes::Bytes;
 use tidewell_core::{PageNo, Position};
 use tidewell_engine::Access;
 use tidewell_hrana::push::{CREATE_MARKS, MARKS_TABLE, Mark, UNMARKED, WRITE_MARK};
-use tidewell_hrana::{Batch, Stmt, StreamRequest, StreamResponse, Value};
+use tidewell_hrana::{Batch, Stmt, StreamRequest, StreamResponse, Value, to_json};
 use tidewell_push::claim_marks;
 use tidewell_sql_text::SessionState;
 use tidewell_transfer::{ReadPages, Tables};
@@ -127,18 +127,21 @@ impl Database {
         if marks.is_empty() {
             return Ok(());
         }
+        let mut are_lost = false;
         for position in Vec::from_iter(marks.iter().filter_map(OwedMark::position)) {
             let earlier = Earlier(self, position).marks().await.or_else(unless_lasting)?;
-            let lost = || Vec::from_iter(OwedMark::new(UNMARKED, Mark::BAR.generation, Mark::BAR.change));
-            marks.extend(earlier.unwrap_or_else(lost));
+            are_lost |= earlier.is_none();
+            marks.extend(earlier.into_iter().flatten());
         }
+        marks.extend(OwedMark::new(UNMARKED, Mark::BAR.generation, Mark::BAR.change).filter(|_| are_lost));
         marks.retain(|it| it.position().is_none());
         let raise =
             format!("{WRITE_MARK} WHERE (pull_gen, change_id) < (excluded.pull_gen, excluded.change_id)");
         let write = |OwedMark { client, generation, change }| {
             Stmt::new(&raise).with_args([client.into(), generation.into(), change.into()])
         };
-        let stmts = [Stmt::new(CREATE_MARKS)].into_iter().chain(marks.into_iter().map(write));
+        let bars = are_lost.then(|| bar_all_but(&marks));
+        let stmts = [Stmt::new(CREATE_MARKS)].into_iter().chain(bars).chain(marks.into_iter().map(write));
         let stmts = stmts.chain([claim_marks(&self.engine)]);
         self.run_own(Batch::transaction("BEGIN IMMEDIATE", stmts), Access::ReadWrite).await?;
         self.confirmed_tip().await?;
@@ -179,6 +182,17 @@ impl Database {
         });
         Ok(steps.map_err(failure::for_request)?.into_iter().flat_map(|step| step.rows).collect())
     }
+}
+
+/// Once marks are lost, any that a restore has brought back may be too low. A name with a slash is no copy's.
+fn bar_all_but(kept: &[OwedMark]) -> Stmt {
+    let kept = to_json(&Vec::from_iter(kept.iter().map(|it| &it.client)));
+    Stmt::new(format!(
+        "INSERT INTO {MARKS_TABLE} SELECT client_id, ?, 0 FROM {MARKS_TABLE} \
+         WHERE client_id NOT LIKE '%/%' AND client_id NOT IN (SELECT value FROM json_each(?)) \
+         ON CONFLICT DO UPDATE SET pull_gen = excluded.pull_gen"
+    ))
+    .with_args([Mark::BAR.generation.into(), String::from_utf8(kept).expect("JSON is text").into()])
 }
 
 /// A database as it was before a restore.

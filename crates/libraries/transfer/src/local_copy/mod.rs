@@ -10,6 +10,7 @@ mod muting;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+pub use columns::Places;
 use muting::{Definition, Muting};
 use roaring::RoaringBitmap;
 use tidewell_core::Position;
@@ -132,6 +133,10 @@ impl LocalCopy {
     /// The pages that muting changes.
     pub fn muted_pages(&self) -> RoaringBitmap {
         self.muting.differences(&Muting::default())
+    }
+
+    pub fn places(&self) -> Places {
+        Places::of(&self.definitions)
     }
 
     /// A table in which a migration has moved columns since `earlier`.

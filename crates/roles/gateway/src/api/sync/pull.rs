@@ -81,7 +81,8 @@ impl Puller<'_> {
         let row = self.gateway.routes.row(self.to).await?;
         let (wanted, held) = (Revision::parse(wanted_revision)?, Revision::parse(held_revision)?);
         // A compute of 0.3.0 would store wrong rows for a muted copy. A partial copy fetches pages as they first came.
-        let was_muted = wanted.or(held).is_some_and(|it| it.is_muted);
+        let held_places = wanted.or(held).and_then(|it| it.muted);
+        let was_muted = held_places.is_some();
         let is_muted =
             was_muted || wanted.is_none() && self.gateway.node.versions().may_use(Version::RELEASE_0_4);
         let (tip, poll) = match held.filter(|_| wanted.is_none() && *wait_ms > 0 && was_muted == is_muted) {
@@ -120,25 +121,26 @@ impl Puller<'_> {
         };
         // A partial copy gets every page before its base expires, or the secret that signed that is retired.
         let from = held.map_or(Ok(None), |held| held.within(&tip))?.filter(|from| *from <= to && !must_fill);
-        let header = |base, page_count| {
-            let revision = Revision::of(&tip.row, to, base, is_muted).signed(signer);
+        let header = |base, page_count, places: Option<&str>| {
+            let revision = Revision::of(&tip.row, to, base, places).signed(signer);
             Header { revision, page_count, is_raw: Some(()) }.encode_length_delimited_to_vec()
         };
         if from == Some(tip.newest) && was_muted == is_muted {
-            return Ok(respond(to, BYTES, header(base, tip.page_count.max(1)).into()));
+            return Ok(respond(to, BYTES, header(base, tip.page_count.max(1), held_places).into()));
         }
         let (only, layout) = (only.clone(), Layout::Messages);
         let update = self
             .update(&tip, Wanted { from, to, only, is_first, layout, is_muted: [was_muted, is_muted] })
             .await?;
-        if wanted.is_none() && !is_first {
-            update.hazards().check(was_muted, self.grant.access() != Access::ReadOnly)?;
+        if let Some(held) = held.filter(|_| wanted.is_none()) {
+            update.hazards().check(held, self.grant.access() != Access::ReadOnly)?;
         }
         if let Some(poll) = poll {
             poll.await_turn(update.pages().len() as u32).await;
         }
         let lacks_pages = update.pages().len() < update.page_count().into();
-        let header = header(base.filter(|_| lacks_pages), update.page_count());
+        let places = is_muted.then(|| update.hazards().places.summary());
+        let header = header(base.filter(|_| lacks_pages), update.page_count(), places.as_deref());
         self.send(&tip.row, update, Opening::Header(header)).await
     }
 }

@@ -1,11 +1,12 @@
 //! What a copy of Turso's sync holds to say where it stands:
 //!
 //! ```text
-//! ID.HISTORY.POSITION.muted.SIGNATURE
-//! ID.HISTORY.POSITION.BASE.TIME.muted.SIGNATURE    for a copy that may lack pages
+//! ID.HISTORY.POSITION.mPLACES.SIGNATURE
+//! ID.HISTORY.POSITION.BASE.TIME.mPLACES.SIGNATURE    for a copy that may lack pages
 //! ```
 //!
-//! `muted` is missing if the copy has its triggers as they are stored, as all do until the upgrade from 0.3.0 is final.
+//! `PLACES` is a [summary](tidewell_transfer::Places::summary) of the copy's columns. That part is missing if the copy's
+//! triggers aren't muted, as none are until the upgrade from 0.3.0 is final.
 //! The signature shows that the copy was given that position, so nobody else can ask for its pages once it has passed.
 
 use tidewell_core::{DatabaseId, Position, Timestamp};
@@ -15,15 +16,14 @@ use tidewell_wire::signed::Signer;
 use super::{Tip, foreign_copy};
 use crate::failure::Result;
 
-const MUTED: &str = ".muted";
-
 #[derive(Clone, Copy)]
-pub struct Revision {
+pub struct Revision<'a> {
     database: DatabaseId,
     history: u64,
     position: Position,
     pub base: Option<Base>,
-    pub is_muted: bool,
+    /// If the copy is muted, the summary of its columns.
+    pub muted: Option<&'a str>,
 }
 
 /// A partial copy's first download. It asks there for the pages that it lacks, whatever it has pulled since.
@@ -34,8 +34,8 @@ pub struct Base {
     pub current_at: Timestamp,
 }
 
-impl Revision {
-    pub fn parse(text: &str) -> Result<Option<Self>> {
+impl<'a> Revision<'a> {
+    pub fn parse(text: &'a str) -> Result<Option<Self>> {
         let mut parts = text.split('.');
         let mut read = || {
             let database = parts.next()?.parse().ok()?;
@@ -49,14 +49,14 @@ impl Revision {
                 history,
                 position,
                 base,
-                is_muted: text.rsplit_once('.')?.0.ends_with(MUTED),
+                muted: text.rsplit('.').nth(1)?.strip_prefix('m'),
             })
         };
         (!text.is_empty()).then(|| read().ok_or_else(foreign_copy)).transpose()
     }
 
-    pub fn of(row: &Row, position: Position, base: Option<Base>, is_muted: bool) -> Self {
-        Self { database: row.id, history: row.history().number(), position, base, is_muted }
+    pub fn of(row: &Row, position: Position, base: Option<Base>, muted: Option<&'a str>) -> Self {
+        Self { database: row.id, history: row.history().number(), position, base, muted }
     }
 
     pub fn is_at(self, tip: &Tip) -> bool {
@@ -79,7 +79,7 @@ impl Revision {
             self.history,
             self.position,
             base.unwrap_or_default(),
-            if self.is_muted { MUTED } else { "" }
+            self.muted.map(|places| format!(".m{places}")).unwrap_or_default()
         ))
     }
 

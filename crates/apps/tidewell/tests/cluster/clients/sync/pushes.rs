@@ -109,8 +109,13 @@ async fn the_next_primary_writes_them_before_any_copy_comes() {
 #[tokio::test]
 async fn no_copy_without_a_mark_pushes_if_a_size_limit_has_kept_them_out_for_the_whole_history_window() {
     let (_cluster, api, shop) = open_shop().await;
+    let mut early = Replica::of_python(&api, "turso").await;
+    early.does(&["CREATE TABLE early (n)", "push"]).await;
     expire(&api, &shop, cut_a_restore_short(&api, &shop).await).await;
     limit_size(&api, Value::Null).await;
+    // The restore has brought its mark back, and its later one may be among those lost.
+    early.does(&["INSERT INTO notes VALUES (2, 'early')"]).await;
+    early.fails("push", "pull_gen").await;
     let mut replica = Replica::of_python(&api, "turso").await;
     replica.does(&["INSERT INTO notes VALUES (1, 'mine')"]).await;
     replica.fails("push", "could not keep every copy's mark").await;
@@ -475,4 +480,16 @@ async fn a_writer_pushes_and_starts_afresh_after_a_migration_that_moves_columns(
     }
     reader.does(&["pull"]).await;
     reader.answers("SELECT * FROM users", &json!([[1, "555", "e", null]])).await;
+}
+
+#[tokio::test]
+async fn so_does_one_that_returns_from_behind_the_history_window() {
+    let (_cluster, api, shop) = open_shop().await;
+    shop.run(&format!("{PRICES}; CREATE TABLE users (id PRIMARY KEY, fax, phone)")).await;
+    let mut replica = Replica::of_python(&api, "turso").await;
+    replica.does(&["pull"]).await;
+    expire(&api, &shop, Some(shop.run("ALTER TABLE users ADD age; CREATE TABLE more (n)").await)).await;
+    replica.does(&["pull"]).await;
+    expire(&api, &shop, Some(shop.run("ALTER TABLE users DROP fax").await)).await;
+    replica.fails("pull", "moved the columns of users").await;
 }
