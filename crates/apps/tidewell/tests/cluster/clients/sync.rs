@@ -301,8 +301,8 @@ async fn an_open_connection_sees_a_schema_whose_version_has_come_again() {
     let mut replicas = Replica::all(&api, "shop").await;
     all_catch_up(&mut replicas, &api, "SELECT a, b FROM pair").await;
     api.post("databases/shop/restore", json!({"position": before})).await;
-    shop.run("CREATE TABLE pair (b, a); INSERT INTO pair (a, b) VALUES (1, 2)").await;
-    all_catch_up(&mut replicas, &api, "SELECT a, b FROM pair").await;
+    shop.run("CREATE TABLE pair (a, b, c); INSERT INTO pair VALUES (1, 2, 3)").await;
+    all_catch_up(&mut replicas, &api, "SELECT * FROM pair").await;
 }
 
 #[tokio::test]

@@ -76,6 +76,8 @@ impl<'a> Request<'a> {
         }
         if self.stream.push.is_none() {
             self.stream.stand(StreamState::default(), "");
+            // A `close` that follows didn't end its transaction, and must not hide why it failed.
+            self.opening = None;
         }
         step_results.extend(push.has_rollback.then_some(None));
         step_errors.extend(push.has_rollback.then_some(None));

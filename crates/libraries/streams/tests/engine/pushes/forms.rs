@@ -93,3 +93,10 @@ async fn a_dump_with_marks_loads_and_a_text_may_name_their_table() {
     .await;
     assert_eq!(db.all("notes").await, "UPDATE turso_sync_last_change_id");
 }
+
+#[tokio::test]
+async fn a_push_that_closes_its_stream_says_why_it_was_refused() {
+    let requests = [push_of((0, 1), &[add("users", [6, 1])]), StreamRequest::Close];
+    let answer = TestDb::new(FAMILY).await.stream().pipeline(&requests, Access::ReadWrite).await;
+    assert!(format!("{answer:?}").contains("UNIQUE"), "{answer:?}");
+}
