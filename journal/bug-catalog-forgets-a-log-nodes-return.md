@@ -1,4 +1,4 @@
-# A restarted catalog forgets that a log node has come back (open)
+# A restarted catalog forgets that a log node has come back
 
 A developer found it, while looking for other routes to [an unfinished drain](bug-fence-passes-over-an-unfinished-drain.md).
 
@@ -16,6 +16,6 @@ A change of leader once ended that wait. A new leader now holds back, in the sam
 
 **Cost.** Such a node takes work one sync later, or 4 s later beside stalled log disks.
 
-**Tests.** The scenes `doubtful_wakes::a_log_node_takes_no_commit_while_the_catalog_could_forget_that_it_is_back` and `nor_does_it_once_the_leader_that_held_it_back_is_gone`. `nor_do_two_that_come_back_beside_a_single_log_machine` is expected to fail.
+**Tests.** The scenes `doubtful_wakes::a_log_node_takes_no_commit_while_the_catalog_could_forget_that_it_is_back` and `nor_does_it_once_the_leader_that_held_it_back_is_gone`. `nor_do_two_that_come_back_beside_a_single_log_machine` was expected to fail.
 
-**On a real cluster.** An independent tester showed that gap in a rebuild. Two drained log nodes restarted while the store refused uploads and only one other log machine ran. All 12 commits that they then took were lost. A refused undrain had advised such a restart, and no longer does. No further fix was tried.
+**On a real cluster.** An independent tester showed that gap in a rebuild. Two drained log nodes restarted while the store refused uploads and only one other log machine ran. All 12 commits that they then took were lost. A refused undrain had advised such a restart, and no longer does. From the cluster's version 9 on, such a node [waits for the backup](log-nodes-change-through-the-backup.md).

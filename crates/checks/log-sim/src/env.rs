@@ -46,6 +46,8 @@ pub enum Event {
         compute: NodeId,
         holders: [NodeId; 2],
     },
+    /// The catalog has forgotten a wake. These log nodes have its segment, and restart, which seals it and leaves no trace.
+    Fence([NodeId; 3]),
     Heal,
     /// Looks whether everything has converged.
     Inspect,

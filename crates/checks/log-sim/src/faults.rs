@@ -139,6 +139,10 @@ impl World {
         }
     }
 
+    pub fn fence(&mut self, members: [NodeId; 3]) {
+        members.into_iter().for_each(|member| self.inject(Fault::CrashLog, member));
+    }
+
     /// Each gets a copy from before a stamp that the catalog has, since a more recent one can't be told from the disk.
     fn put_back_both(&mut self, compute: NodeId, holders: [NodeId; 2]) {
         let copy_of = |id: NodeId| {

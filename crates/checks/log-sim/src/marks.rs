@@ -62,4 +62,6 @@ marks! {
     DeleteWhileAwake,
     SoundMemberReplaced,
     HandOver,
+    /// A writer made a record in a term that the catalog had forgotten.
+    ForgottenWriter,
 }

@@ -31,6 +31,10 @@ pub struct History {
     spans: BTreeMap<Term, (Position, Position)>,
     /// Each term that has served: its writer's claim, and the position that it found.
     served: BTreeMap<Term, (u64, Position)>,
+    /// The claim of the writer that has made each term's records.
+    makers: BTreeMap<Term, u64>,
+    /// The terms of wakes that the catalog has answered and forgotten.
+    pub forgotten: BTreeSet<Term>,
     /// The keys of the heads that are in the store, by who wrote them.
     pub heads: BTreeSet<(Generation, String)>,
     /// Its deletion has been reported done.
@@ -69,9 +73,12 @@ impl Oracle {
         self.histories.entry(database).or_default()
     }
 
-    pub fn make(&mut self, record: &Record) -> (Serial, Bytes) {
+    pub fn make(&mut self, record: &Record, claim: u64) -> (Serial, Bytes) {
         let (serial, bytes) = (self.made.len() as Serial, record.encode());
         let Record { database, term, position, .. } = *record;
+        // Even uncommitted ones count, since a restarted catalog takes one term's records for one history.
+        let maker = *self.history(database).makers.entry(term).or_insert(claim);
+        assert_eq!(maker, claim, "two writers made records in one term: {term} of {database}");
         self.serials.insert(bytes.clone(), serial);
         self.made.push(Made { database, term, position, synced_on: 0 });
         (serial, bytes)

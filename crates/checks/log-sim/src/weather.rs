@@ -28,6 +28,9 @@ pub const HAND_OVER_SEEDS_FROM: u64 = 5_000_000_000;
 /// Seeds from here on are as those with zones, but the log nodes of one zone or two start late.
 pub const LATE_ZONES_SEEDS_FROM: u64 = 6_000_000_000;
 
+/// Seeds from here on have a catalog that forgets wakes, and fences their writers.
+pub const FORGETFUL_SEEDS_FROM: u64 = 7_000_000_000;
+
 #[derive(Debug)]
 pub struct Weather {
     pub log_nodes: usize,
@@ -55,6 +58,8 @@ pub struct Weather {
     pub stranding: f64,
     /// Both then go back.
     pub has_two_old_disks: bool,
+    /// The chance that the catalog forgets a wake which it has answered.
+    pub forgetting: f64,
 
     /// The least that a sync takes. Healing doesn't end this, nor the next.
     pub sync_time_min: Duration,
@@ -95,7 +100,8 @@ impl Weather {
             MOVES_SEEDS_FROM..ZONES_SEEDS_FROM => Self { replace_member: 0.3, ..usual },
             ZONES_SEEDS_FROM..HAND_OVER_SEEDS_FROM => usual.in_zones(rng),
             HAND_OVER_SEEDS_FROM..LATE_ZONES_SEEDS_FROM => Self { hand_over: 0.1, ..usual },
-            LATE_ZONES_SEEDS_FROM.. => {
+            FORGETFUL_SEEDS_FROM.. => Self { forgetting: 0.4, suspend: 0.1, ..usual },
+            LATE_ZONES_SEEDS_FROM..FORGETFUL_SEEDS_FROM => {
                 let (weather, late_zones) = (usual.in_zones(rng), rng.random_range(1..=2));
                 Self { late_zones, log_nodes: weather.log_nodes.max(3 + late_zones), ..weather }
             }
@@ -154,6 +160,7 @@ impl Weather {
             ambush: pick(&[0.0, 0.1, 0.4]),
             stranding: 0.0,
             has_two_old_disks: false,
+            forgetting: 0.0,
             sync_time_min: Duration::ZERO,
             record_byte_time: Duration::ZERO,
             latency: ms(pick(&[0.2, 2.0, 10.0])),

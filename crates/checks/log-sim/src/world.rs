@@ -146,6 +146,7 @@ impl World {
                 Event::Fault => self.inject_any(),
                 Event::Ambush(node) => self.ambush(node),
                 Event::Strand { compute, holders } => self.strand(compute, holders),
+                Event::Fence(members) => self.fence(members),
                 Event::Heal => {
                     self.heal();
                     self.env.schedule(self.env.now, Event::Inspect);

@@ -1,8 +1,8 @@
 //! The simulator's share of CI.
 
 use tidewell_log_sim::{
-    HAND_OVER_SEEDS_FROM, HARSH_SEEDS_FROM, LATE_ZONES_SEEDS_FROM, MOVES_SEEDS_FROM, Mark,
-    OLD_DISKS_SEEDS_FROM, ZONES_SEEDS_FROM, run, run_all,
+    FORGETFUL_SEEDS_FROM, HAND_OVER_SEEDS_FROM, HARSH_SEEDS_FROM, LATE_ZONES_SEEDS_FROM, MOVES_SEEDS_FROM,
+    Mark, OLD_DISKS_SEEDS_FROM, ZONES_SEEDS_FROM, run, run_all,
 };
 
 #[test]
@@ -12,6 +12,7 @@ fn thousands_of_seeds_keep_the_promises_and_reach_every_rare_branch() {
         .merge(run_all(OLD_DISKS_SEEDS_FROM..OLD_DISKS_SEEDS_FROM + 500, threads))
         .merge(run_all(MOVES_SEEDS_FROM..MOVES_SEEDS_FROM + 500, threads))
         .merge(run_all(HAND_OVER_SEEDS_FROM..HAND_OVER_SEEDS_FROM + 500, threads))
+        .merge(run_all(FORGETFUL_SEEDS_FROM..FORGETFUL_SEEDS_FROM + 500, threads))
         .merge(run_all(ZONES_SEEDS_FROM..ZONES_SEEDS_FROM + 1000, threads));
     let missed: Vec<_> = Mark::ALL.iter().zip(&report.marks).filter(|(_, runs)| **runs == 0).collect();
     assert!(missed.is_empty(), "never reached: {missed:?}");

@@ -115,6 +115,10 @@ stored::extras! {
     91 => has_namesakes: bool,
     /// The marks of local copies that a restore or a reset has taken from it, until they are written again.
     63 => owed_marks: Vec<crate::sync::OwedMark>,
+    /// So many terms after its own are given to nobody, since a restarted catalog may have forgotten that it gave them out.
+    111 => skipped_terms: u64,
+    /// How many of the catalog's fences its term and that number allow for.
+    112 => fences: u64,
 }
 
 /// A position names one state within a history. Each rewind and each rebuild begins a greater one.
@@ -176,6 +180,11 @@ impl Row {
     /// Stands for a row that has been dropped. The time is its version, and so is above any that the row had.
     pub fn tombstone(id: DatabaseId, now: Timestamp) -> Self {
         Self { version: now.0, deleted: true, ..Self::new(id, String::new()) }
+    }
+
+    /// The term that the next wake or take-over gets.
+    pub fn next_term(&self) -> Term {
+        Term(self.term.0 + self.extras.skipped_terms).next()
     }
 
     pub fn open_segment(&self) -> Option<&Segment> {

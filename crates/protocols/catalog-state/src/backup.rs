@@ -50,9 +50,8 @@ pub fn is_news(op: &Op) -> bool {
     match op {
         // A rebuild must know which log disks to read, and which have left.
         Op::Node { info, .. } => info.role == Role::Log,
-        Op::Fenced(databases) => databases.iter().any(|(_, next)| next.is_some()),
         Op::BackedUp(_) | Op::Saved(..) | Op::Stamp { .. } | Op::Command(Command::Meter { .. }) => false,
-        Op::UsageMoved(_) => false,
+        Op::UsageMoved(_) | Op::Admit(..) => false,
         // Making a token, or an export, changes no row.
         Op::Command(Command::RecordCall { entry, .. }) => matches!(entry.status, Some(200..300)),
         _ => true,

@@ -6,7 +6,7 @@ use tidewell_wire::row::{DoubtedStep, Member, Owner, Process, Row, Segment, Unse
 
 use crate::op::{Machine, Verdict, require};
 use crate::version::is_0_3;
-use crate::{Entry, TableMut};
+use crate::{Entry, TableMut, terms};
 
 /// Far more changes than a row can have between two heartbeats, by which the log nodes hear of them.
 const FORGOTTEN_CHANGES_MAX: u64 = 1 << 10;
@@ -27,6 +27,8 @@ impl<T: TableMut> Machine<'_, T> {
         for (database, mark) in unsettled {
             self.edit(database, |_, entry| entry.leave_unsettled(mark)).ok();
         }
+        // Last, since a wake that a mark supposes had its term before this fence.
+        terms::skip_terms(self.table);
         Ok(())
     }
 
@@ -78,9 +80,10 @@ impl Entry {
             let (node, disk) = mark.disks[seat % mark.disks.len()].clone();
             Member { node, disk, handle: Handle(0), incarnation: Incarnation(0) }
         });
-        let (id, term, first) = (SegmentId(!seen.0), row.term.next(), row.position.next());
+        terms::begin_next(row);
+        let (id, term, first) = (SegmentId(!seen.0), row.term, row.position.next());
         row.segments.push(Segment { id, term, first, end: None, members, copies: Vec::new() });
-        (row.term, row.owner) = (term, Some(unknown_owner(true)));
+        row.owner = Some(unknown_owner(true));
         Ok(())
     }
 

@@ -11,6 +11,7 @@
 //! | `f` database | its list of [stops](crate::stops) |
 //! | `f` database, generation, frames | a stop |
 //! | `F` | the time of the latest fence |
+//! | `Fc` | how many fences there have been, for each of which rows [skip terms](crate::terms) |
 //! | `w` database | when an undelete last gave it a name |
 //! | `x` database | nothing: the id is [spent](crate::spent) |
 //! | `X` | the spans of time whose ids are spent without such a key |
@@ -53,6 +54,7 @@
 //! | `N` node | [`crate::NodeRecord`] |
 //! | `P` node | nothing: that log node went down while it [may have had commits](crate::read::has_left) |
 //! | `Vz` | how far [zones](crate::zones) bind |
+//! | `q` node | the number of that log node's [arrival](crate::read::arrival), until the backup has it |
 //! | `L` disk | the latest stamp of a log disk |
 //! | `V` | how many times a node's record has changed |
 //! | `B` | [`crate::Backup`] |
@@ -89,6 +91,7 @@ pub const NODE_CHANGES: &[u8] = b"V";
 pub const ZONES: &[u8] = b"Vz";
 pub const BACKUP: &[u8] = b"B";
 pub const FENCE: &[u8] = b"F";
+pub const FENCES: &[u8] = b"Fc";
 pub const TRASH_FROM: &[u8] = b"S";
 pub const MUSTS: &[u8] = b"M";
 pub const REBUILD: &[u8] = b"R";
@@ -359,6 +362,10 @@ pub fn stamp(disk: DiskId) -> Vec<u8> {
 
 pub fn node(name: &NodeName) -> Vec<u8> {
     [NODES, name.as_str().as_bytes()].concat()
+}
+
+pub fn arrival(name: &NodeName) -> Vec<u8> {
+    [b"q", name.as_str().as_bytes()].concat()
 }
 
 pub fn undrained(name: &NodeName) -> Vec<u8> {

@@ -41,6 +41,7 @@ mod spent;
 mod stamps;
 pub mod stops;
 mod table;
+pub mod terms;
 mod trash;
 mod version;
 pub mod zones;

@@ -7,7 +7,7 @@ use tidewell_wire::fleet::{NodeInfo, NodeState, Role};
 
 use crate::op::{Machine, Verdict, require};
 use crate::table::load;
-use crate::version::is_0_3;
+use crate::version::{is_0_3, is_0_4};
 use crate::{Table, TableMut, keys};
 
 const EARLIER_DISKS_MAX: usize = 16;
@@ -66,7 +66,33 @@ pub(crate) fn changes(table: &impl Table) -> u64 {
     load(table, keys::NODE_CHANGES).map_or(0, |Changes(count)| count)
 }
 
+/// Whether a catalog that restarts on this table, or is rebuilt from it, doesn't wait for that node.
+pub fn is_passed_over(table: &impl Table, name: &NodeName) -> bool {
+    crate::read::node(table, name).is_none_or(|it| it.state.is_retired() || has_left(table, &it.state))
+}
+
+/// The number of the change by which a log node has ceased to be passed over, if the backup may lack that. Until it has it,
+/// the node is recorded as down, so no writer uses it.
+pub fn arrival(table: &impl Table, name: &NodeName) -> Option<u64> {
+    table.get(&keys::arrival(name)).map(|bytes| u64::from_be_bytes(bytes.try_into().expect("it is a u64")))
+}
+
 impl<T: TableMut> Machine<'_, T> {
+    /// Call it before the change that makes `state` the node's record.
+    fn note_arrival(&mut self, state: &NodeState) {
+        let (name, is_log) = (&state.info.name, state.info.role == Role::Log);
+        if is_log && !state.is_retired() && is_0_4(self.table) && is_passed_over(self.table, name) {
+            let number = self.next_change();
+            self.table.put(&keys::arrival(name), &number.to_be_bytes());
+        }
+    }
+
+    pub fn admit(&mut self, name: &NodeName, number: u64) -> Verdict {
+        require(arrival(self.table, name) == Some(number))?;
+        self.table.delete(&keys::arrival(name));
+        Ok(())
+    }
+
     pub fn record_leaving(&mut self, info: NodeInfo) {
         let undrained = keys::undrained(&info.name);
         self.record_node(info, false);
@@ -74,12 +100,6 @@ impl<T: TableMut> Machine<'_, T> {
     }
 
     pub fn record_node(&mut self, info: NodeInfo, alive: bool) {
-        if info.role == Role::Log && is_0_3(self.table) {
-            match alive {
-                true => self.table.delete(&keys::undrained(&info.name)),
-                false => self.table.put(&keys::undrained(&info.name), &[]),
-            }
-        }
         let mut record = load(self.table, &keys::node(&info.name)).unwrap_or_else(|| NodeRecord {
             state: NodeState { info: info.clone(), alive, draining: false, retired_disks: Vec::new() },
             changed: 0,
@@ -94,7 +114,15 @@ impl<T: TableMut> Machine<'_, T> {
         if state.info.incarnation != info.incarnation {
             (state.draining, *ordered) = (false, self.next_change());
         }
-        (state.info, state.alive) = (info, alive);
+        state.info = info;
+        self.note_arrival(state);
+        state.alive = alive && arrival(self.table, &state.info.name).is_none();
+        if state.info.role == Role::Log && is_0_3(self.table) {
+            match state.alive {
+                true => self.table.delete(&keys::undrained(&state.info.name)),
+                false => self.table.put(&keys::undrained(&state.info.name), &[]),
+            }
+        }
         self.save_node(record);
     }
 
@@ -102,6 +130,9 @@ impl<T: TableMut> Machine<'_, T> {
         let mut record: NodeRecord = load(self.table, &keys::node(name)).ok_or(Refusal::NotFound)?;
         if seen < record.ordered {
             return require(record.state.draining == draining);
+        }
+        if !draining {
+            self.note_arrival(&record.state);
         }
         (record.state.draining, record.ordered) = (draining, self.next_change());
         self.save_node(record);

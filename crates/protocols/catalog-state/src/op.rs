@@ -113,6 +113,8 @@ pub enum Op {
     },
     /// Takes the next step towards the promise of two zones.
     Zones(crate::zones::Step),
+    /// The backup has this [arrival](read::arrival) of a log node, which may now take work.
+    Admit(NodeName, u64),
 }
 
 impl From<Command> for Op {
@@ -223,6 +225,7 @@ impl<'a, T: TableMut> Machine<'a, T> {
                 self.record_leaving(info);
                 Ok(())
             }
+            Op::Admit(node, arrival) => self.admit(&node, arrival),
             Op::Stamp { disk, stamp } => {
                 crate::stamps::record(self.table, disk, stamp);
                 Ok(())

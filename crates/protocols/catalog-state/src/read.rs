@@ -22,7 +22,7 @@ pub use crate::ledger::admit_wake_beside;
 pub use crate::loans::{borrowed, remains};
 pub use crate::migrations::{migrations, newcomers, round, running_migrations};
 pub use crate::namesakes::list_namesakes;
-pub use crate::nodes::has_left;
+pub use crate::nodes::{arrival, has_left, is_passed_over};
 use crate::pins::StoredPin;
 pub use crate::quota::{counts_sizes, storage_room};
 pub use crate::secrets::{keyring_under, lacks_first_secrets};
@@ -31,14 +31,16 @@ pub use crate::spent::is_spent;
 pub use crate::stamps::stamp;
 use crate::table::{collect, collect_from, decode, keys_between, load};
 pub use crate::trash::{OVERSTAY_MS_MAX, list_trash, trashed};
-pub use crate::version::{is_0_3, version};
+pub use crate::version::{is_0_3, is_0_4, version};
 use crate::{Backup, Entry, NodeRecord, Table, keys, trash};
 
 /// The most that one page of a list holds.
 pub const PAGE_MAX: usize = 10_000;
 
 pub fn entry(table: &impl Table, id: DatabaseId) -> Option<Entry> {
-    load(table, &keys::row(id))
+    let mut entry: Entry = load(table, &keys::row(id))?;
+    crate::terms::allow_for_fences(table, &mut entry.row);
+    Some(entry)
 }
 
 pub fn row(table: &impl Table, id: DatabaseId) -> Option<Row> {

@@ -69,7 +69,8 @@ impl Entry {
                 require(row.term == term && row.owner.is_none())?;
                 require(row.extras.lost == Some(position) && end.next() == position)?;
                 // Log nodes drop the segments of an earlier term that the row doesn't list.
-                (row.term, row.position) = (term.next(), end);
+                crate::terms::begin_next(row);
+                row.position = end;
                 row.segments.clear();
                 self.rewind(end);
                 // The old generation may have left objects, or have been about to settle the head.

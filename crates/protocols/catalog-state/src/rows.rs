@@ -12,7 +12,7 @@ use tidewell_wire::row::{Owner, Process, Replica, Row, Segment, Settings, Usage}
 use crate::entry::Grave;
 use crate::op::{Machine, Verdict, require};
 use crate::version::is_0_3;
-use crate::{Entry, TableMut, keyring, ledger, names, read, spent};
+use crate::{Entry, TableMut, keyring, ledger, names, read, spent, terms};
 
 /// How soon a head falls due again when its page server's clock is behind the leader's.
 const REVISIT_MS: u64 = 2000;
@@ -45,6 +45,7 @@ impl<T: TableMut> Machine<'_, T> {
         let mut row = Row { version, team, settings, page_size, page_count, head, ..Row::new(id, name) };
         // A term and a generation are always of one lineage.
         (row.generation, row.term) = (generation, Term(lineage(generation.0) * LEAP));
+        terms::allow_for_fences(self.table, &mut row);
         row.extras.group = extras.group.filter(|group| group != DEFAULT_GROUP);
         (row.extras.awaits_upload, row.extras.replaces) = (extras.awaits_upload, extras.replaces);
         (row.extras.parent, row.extras.expires_at) = (extras.parent, extras.expires_at);
@@ -221,7 +222,7 @@ impl<T: TableMut> Machine<'_, T> {
                 entry.require_untrashed()?;
                 entry.require_whole()?;
                 ledger::admit_wake(self.table, entry)?;
-                entry.row.term = term.next();
+                terms::begin_next(&mut entry.row);
                 entry.row.owner = Some(owner);
                 entry.open(segment)?;
                 entry.serve_pages_from(page_server);
@@ -360,15 +361,15 @@ impl Entry {
     pub(crate) fn end_wake(&mut self, term: Term) -> Verdict {
         self.require_live()?;
         self.require_whole()?;
-        require(self.row.owner.is_none() && self.row.term.next() == term)?;
-        self.row.term = term;
+        require(self.row.owner.is_none() && self.row.next_term() == term)?;
+        terms::begin_next(&mut self.row);
         Ok(())
     }
 
     pub(crate) fn raise_term(&mut self, term: Term, owner: Owner) -> Verdict {
         self.require_live()?;
         require(self.row.term == term && self.row.open_segment().is_some())?;
-        self.row.term = term.next();
+        terms::begin_next(&mut self.row);
         self.row.owner = Some(Owner { taking_over: true, ..owner });
         Ok(())
     }
@@ -438,7 +439,7 @@ impl Entry {
     fn delete(&mut self) {
         // A trashed row's name may be another's by now, so this must not take it back while it waits for its seal.
         self.grave.take_if(|grave| !matches!(grave, Grave::Trashed { has_name: false, .. }));
-        self.row.term = self.row.term.next();
+        terms::begin_next(&mut self.row);
         match &mut self.row.owner {
             None => self.bury(),
             Some(owner) => {

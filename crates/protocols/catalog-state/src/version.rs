@@ -17,6 +17,11 @@ pub fn is_0_3(table: &impl Table) -> bool {
     version(table).is_some_and(|it| it.in_use >= Version::RELEASE_0_3)
 }
 
+/// Whether commands do what release 0.4.0 has them do.
+pub fn is_0_4(table: &impl Table) -> bool {
+    version(table).is_some_and(|it| it.in_use >= Version::RELEASE_0_4)
+}
+
 pub(crate) fn raise(table: &mut impl TableMut, to: ClusterVersion) {
     let raised = version(table).map_or(to, |present| present.merged(to));
     table.put(keys::VERSION, &raised.encode());

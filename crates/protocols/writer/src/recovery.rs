@@ -117,7 +117,7 @@ impl Recovery {
         let command = Command::RaiseTerm { database: row.id, term: row.term, owner: owner.clone() };
         let stage = Stage::Raising(Asking::start(first_ticket, Some(command), cx).into());
         let (late_fetches, followed, has_awaited_upload, has_reported_loss) = Default::default();
-        let (term, round) = (row.term.next(), first_ticket);
+        let (term, round) = (row.next_term(), first_ticket);
         Self {
             term,
             row,

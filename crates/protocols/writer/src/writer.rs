@@ -125,7 +125,7 @@ impl Writer {
         let mut rng = Xoshiro256PlusPlus::from_seed(seed);
         let claim = rng.random();
         Self {
-            term: row.term.next(),
+            term: row.next_term(),
             owner: Owner { process, claim, taking_over: row.open_segment().is_some() },
             page_server,
             rng,

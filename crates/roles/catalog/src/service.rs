@@ -141,7 +141,10 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
             leader.member.proposer.propose(Op::BlindEnds(ends)).await.map(drop)
         })
         .call(|leader, EndWakes(wakes)| async move {
-            let end = |(database, term)| leader.member.proposer.propose(Op::EndWake(database, term));
+            let end = async |(database, term)| {
+                leader.prepare_term(term).await?;
+                leader.member.proposer.propose(Op::EndWake(database, term)).await
+            };
             futures::future::try_join_all(wakes.into_iter().map(end)).await.map(drop)
         })
         .read(|table, ReadEndings(segments)| {
@@ -228,6 +231,8 @@ async fn command(leader: Arc<Leader>, mut command: Command) -> Answer<Applied> {
     if let Command::Drain { node, draining: false, .. } = command.bare() {
         leader.prepare_undrain(node).await?;
     }
+    leader.prepare_wake(&command).await?;
+    let takes_over = matches!(command, Command::RaiseTerm { .. });
     let mut retired_log = None;
     if let Command::Retire { node, disk } = &command {
         remove_member(&leader, node, *disk).await?;
@@ -248,6 +253,9 @@ async fn command(leader: Arc<Leader>, mut command: Command) -> Answer<Applied> {
         true => proposer.propose_at_leisure(command.into()).await?,
         false => proposer.propose(command.into()).await?,
     };
+    if takes_over {
+        leader.confirm_take_over().await?;
+    }
     // A rebuild has found its objects while the sender was still at work.
     let is_nameless = |row: &Row| row.name == recovered_name(row.id);
     if let Some(row) = created.filter(|_| applied.row.as_ref().is_some_and(is_nameless)) {

@@ -33,7 +33,7 @@ impl Inventory {
             .call(move |AddNotes(notes)| {
                 let heard = notes.iter().filter(|note| note.progress != Note::UNSAVED);
                 heard.for_each(|note| server.node.witness.recall(note.progress));
-                server.notes.clone().add_for_good(notes)
+                server.notes.clone().take(server.node.clone(), notes)
             })
             .call(move |SealAll| sealed.clone().seal_all())
             .call(move |request: ListWritten| listed.clone().written(request))

@@ -49,7 +49,7 @@ pub async fn report(server: Arc<Server>, roster: Arc<RosterFile>) -> anyhow::Res
     let gauges = GAUGES.map(|(name, help, value)| (metrics.gauge(name, help), value));
     let counters = COUNTERS.map(|(name, help, value)| (metrics.counter(name, help), value));
     let latest = Arc::new(Mutex::new(server.apply(|state, _| state.stats())));
-    let source = latest.clone();
+    let (source, notes, node) = (latest.clone(), server.notes.clone(), server.node.clone());
     server.node.report(move || {
         let stats = *source.lock();
         let (databases, pressure) = (stats.databases - stats.shelved_databases, permille(&stats) as u16);
@@ -57,7 +57,7 @@ pub async fn report(server: Arc<Server>, roster: Arc<RosterFile>) -> anyhow::Res
         Vitals {
             ready: roster.is_enrolled(),
             is_unsound,
-            databases,
+            databases: databases.max(notes.hold_up_drain(&node).into()),
             pressure,
             backlog_bytes: stats.live_bytes,
             ..Vitals::default()

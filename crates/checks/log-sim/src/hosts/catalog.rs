@@ -10,17 +10,18 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 use tidewell_catalog_state::leader::{self, Chore, Liveness, Placer, Standing, Want};
-use tidewell_catalog_state::{Duty, Entry, MemoryTable, Op, apply, duties, read};
+use tidewell_catalog_state::{Backup, Duty, Entry, MemoryTable, Op, apply, duties, read};
 use tidewell_core::{DatabaseId, NodeName, Position, SegmentId};
 use tidewell_log_state::StampTask;
 use tidewell_wire::catalog::{Applied, Change, Command};
 use tidewell_wire::fleet::{Role, Vitals};
 use tidewell_wire::log::{CopySegment, Ending, FromLog, Reply, Request, ToLog};
 use tidewell_wire::row::{Process, Row};
+use tidewell_wire::version::{ClusterVersion, Version};
 
 use super::Host;
 use super::pages::head_key;
-use crate::env::{Io, NodeId};
+use crate::env::{Event, Io, NodeId};
 use crate::marks::Mark;
 use crate::message::{Message, Question};
 
@@ -85,6 +86,29 @@ impl CatalogHost {
         outcome.applied
     }
 
+    /// Now and then answers a wake from a table that is then lost, and goes on as a restarted catalog does.
+    fn apply_or_forget(&mut self, io: &mut Io<'_>, op: Op) -> Applied {
+        if let Op::Command(Command::Switch(switch) | Command::AnchoredSwitch(switch, _)) = &op
+            && let Change::Wake { segment, .. } = &switch.change
+            && io.env.weather.forgetting > 0.0
+            && io.env.mishap(io.env.weather.forgetting)
+            && let applied = apply(&mut self.table.clone(), io.env.timestamp(), op.clone()).applied
+            && applied.verdict.is_ok()
+        {
+            io.env.note(format_args!("fault: the wake of term {} is forgotten", segment.term));
+            io.env.oracle.history(switch.database).forgotten.insert(segment.term);
+            let members = segment.members.each_ref().map(|member| io.env.id_of(&member.node));
+            io.env.schedule(io.env.now, Event::Fence(members));
+            self.apply(io, Op::Fenced(Vec::new()));
+            for (id, entry) in &mut self.entries {
+                *entry = read::entry(&self.table, *id).expect("a fence drops no row");
+            }
+            self.liveness = Liveness::new(0, read::nodes(&self.table));
+            return applied;
+        }
+        self.apply(io, op)
+    }
+
     fn announce(&mut self, io: &mut Io<'_>, before: Option<&Row>, row: &Row) {
         io.env.oracle.history(row.id).deleted |= row.deleted;
         io.env.oracle.witnesses.listed(row);
@@ -111,7 +135,13 @@ impl CatalogHost {
 
     fn record(&mut self, io: &mut Io<'_>, name: &NodeName) {
         let state = &self.liveness.peer(name).expect("the node is known").state;
-        self.apply(io, Op::Node { info: state.info.clone(), alive: state.alive });
+        let record = Op::Node { info: state.info.clone(), alive: state.alive };
+        self.apply(io, record.clone());
+        // There is no backup to wait for.
+        if let Some(arrival) = read::arrival(&self.table, name) {
+            self.apply(io, Op::Admit(name.clone(), arrival));
+            self.apply(io, record);
+        }
     }
 
     fn tick(&mut self, io: &mut Io<'_>) {
@@ -245,6 +275,10 @@ fn note(io: &mut Io<'_>, before: &Row, after: &Row) {
 
 impl Host for CatalogHost {
     fn start(&mut self, io: &mut Io<'_>) {
+        if io.env.weather.forgetting > 0.0 {
+            self.apply(io, Op::BackedUp(Backup::default()));
+            self.apply(io, Op::RaiseVersion(ClusterVersion::at(Version::NEWEST)));
+        }
         self.liveness = Liveness::new(0, read::nodes(&self.table));
         self.placer = Placer::new(read::duty_counts(&self.table));
         self.sealed.clear();
@@ -255,7 +289,7 @@ impl Host for CatalogHost {
         match message {
             Message::Ask(call, question) => {
                 let applied = match question {
-                    Question::Apply(op) => self.apply(io, *op),
+                    Question::Apply(op) => self.apply_or_forget(io, *op),
                     Question::ReadRow => Applied {
                         verdict: Ok(()),
                         row: self.entries.get(&call.database).map(|entry| entry.row.clone()),

@@ -149,7 +149,9 @@ impl Primary {
             body,
             origin: None,
         };
-        let (serial, bytes) = io.env.oracle.make(&record);
+        let (serial, bytes) = io.env.oracle.make(&record, writer.claim());
+        let is_forgotten = io.env.oracle.history(record.database).forgotten.contains(&term);
+        io.env.mark(Mark::ForgottenWriter, is_forgotten);
         let record_bytes = bytes.len() as u64;
         // As on a compute, one that follows others may leave with the next input.
         let is_held = writer.appended() > writer.committed() && noise_bytes.is_multiple_of(2);

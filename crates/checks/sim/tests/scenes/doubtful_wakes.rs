@@ -183,9 +183,8 @@ fn nor_does_it_once_the_leader_that_held_it_back_is_gone() {
     });
 }
 
-/// An open bug. The one machine that has a note of their return is the one that a restarted catalog may do without.
+/// The one machine that could note their return is the one that a restarted catalog may do without.
 #[test]
-#[should_panic(expected = "a commit is lost")]
 fn nor_do_two_that_come_back_beside_a_single_log_machine() {
     play_without_detours(OPTIONS, async |scene| {
         let lab = &scene.lab;

@@ -1,5 +1,6 @@
 //! Faults that are lined up by hand, on simulated machines. So waiting is cheap, and a failure repeats.
 
+mod arrivals;
 mod balance;
 mod beginnings;
 mod busy_database;
@@ -17,6 +18,7 @@ mod expired_rewinds;
 mod five_members;
 mod forgetful_catalog;
 mod forgotten_rewinds;
+mod forgotten_terms;
 mod full_databases;
 mod full_disks;
 mod half_roll_overs;

@@ -71,6 +71,7 @@ fn weigh(op: &Op) -> Weight {
         | Op::Evicted { .. }
         | Op::Node { .. }
         | Op::Left(_)
+        | Op::Admit(..)
         | Op::TrashFrom(_)
         | Op::BackedUp(_)
         | Op::Load(_)

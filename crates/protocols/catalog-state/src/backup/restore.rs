@@ -258,7 +258,7 @@ pub fn revive(
         let highest = lineage(last_term.0.max(row.generation.max(found.generation).0));
         let first = next_lineage(highest.max(2 * era), at, drawn) * LEAP;
         (row.term.0, row.generation.0, row.extras.salt) = (first + u64::from(salt), first, salt);
-        row.extras.unsettled = None;
+        (row.extras.unsettled, row.extras.skipped_terms) = (None, 0);
         row.replicas.clear();
         // Its process may be of the lost era.
         row.page_server = None;

@@ -1,5 +1,6 @@
 //! The state machine and the leader's decisions, on a table in memory.
 
+mod arrivals;
 mod audit;
 mod balance;
 mod chain;
@@ -27,6 +28,7 @@ mod siblings;
 mod spent;
 mod stops;
 mod teams;
+mod terms;
 mod versions;
 mod zones;
 
@@ -124,7 +126,7 @@ impl Catalog {
     fn wake(&self, id: DatabaseId) -> Command {
         self.switch(id, |row, _| Change::Wake {
             owner: owner(row.version),
-            segment: segment(row.version.into(), row.term.next(), row.position.next()),
+            segment: segment(row.version.into(), row.next_term(), row.position.next()),
             page_server: "page-1".into(),
         })
     }

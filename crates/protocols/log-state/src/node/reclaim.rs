@@ -190,12 +190,13 @@ impl<P: Clone + PartialEq> LogNode<P> {
                 || row.is_none_or(is_over);
             let is_superseded =
                 |row: &Row| row.deleted || (1..LEAP).contains(&row.term.0.saturating_sub(segment.term.0));
-            if row.is_some_and(|row| row.owner.is_none() && row.term.next() == segment.term)
+            if let Some(row) = row.filter(|row| row.owner.is_none())
+                && (row.term.next()..=row.next_term()).contains(&segment.term)
                 && segment.records.is_empty()
                 && segment.unreadable.is_empty()
                 && now >= segment.heard_at + self.config.stale_after * DEAD_WAKE_FACTOR
             {
-                concern.dead_wake = Some(segment.term);
+                concern.dead_wake = Some(row.next_term());
             }
             // Upload cures a lost copy, and frees the node of a segment whose upload is overdue.
             match listed {

@@ -248,7 +248,7 @@ impl Writer {
         let segment = next.segment.clone();
         let (term, change) = if self.is_waking() {
             let (owner, page_server) = (self.owner.clone(), self.page_server.clone());
-            (self.term.previous(), Change::Wake { owner, segment, page_server })
+            (self.row.term, Change::Wake { owner, segment, page_server })
         } else if let Some(end) = self.blind_end {
             (self.term, Change::Rewind { replaces: self.replaces(), segment, end })
         } else {

@@ -15,7 +15,7 @@ use tidewell_catalog_state::backup::{
     is_about_a_team, pin_settled, recovered_name, renew_window, replay, revive, revoke_all, stop_migrations,
     unfound, unspend_the_present,
 };
-use tidewell_catalog_state::{Op, apply, read};
+use tidewell_catalog_state::{Op, apply, read, terms};
 use tidewell_core::{DatabaseId, Generation, Position, Term, Timestamp};
 use tidewell_wire::catalog::Command;
 use tidewell_wire::fleet::{NodeState, Progress, Role};
@@ -186,6 +186,7 @@ impl Rebuild<'_> {
         let salt = if is_final { rand::random_range(1..=SALT_MAX) } else { 0 };
         let occasion = Occasion { era: self.era, at: Timestamp::now(), drawn: rand::random(), salt };
         hold::time_first_epoch(&mut self.table, occasion.at, is_final, rand::random());
+        terms::skip_terms(&mut self.table);
         for id in ids(&self.table) {
             if trash.contains_key(&id) {
                 self.undelete(id);

@@ -53,6 +53,12 @@ impl Saved {
     pub fn has_stored(&self, index: u64) -> bool {
         self.stored.borrow().0 >= index
     }
+
+    /// Hurries the backup, and returns once the store has every change up to `index`.
+    pub async fn until_stored(&self, index: u64) {
+        self.wanted.notify_one();
+        self.stored.subscribe().wait_for(|(stored, _)| *stored >= index).await.expect("this has the sender");
+    }
 }
 
 /// Waits until every change so far is saved.
@@ -82,12 +88,16 @@ fn witnesses(leader: &Leader) -> Vec<NodeState> {
 
 /// Has the log nodes note every change so far, without waiting for the store. Gives the latest fence.
 pub async fn witness(leader: &Leader) -> Answer<Timestamp> {
-    let Member { barrier, state, node, .. } = &*leader.member;
+    let Member { barrier, state, .. } = &*leader.member;
     barrier.pass().await?;
     let fence = state.read(stops::fence);
-    let note = Mark::Heard.at(Progress { era: leader.era, index: state.applied_index() });
-    let is_noted = node.leave_notes(&witnesses(leader), vec![note]).await;
-    is_noted.then_some(fence).ok_or(CatalogError::NotesStalled)
+    note_progress(leader, state.applied_index()).await.then_some(fence).ok_or(CatalogError::NotesStalled)
+}
+
+/// Gives whether log nodes on two machines have noted that the catalog has come this far.
+pub async fn note_progress(leader: &Leader, index: u64) -> bool {
+    let note = Mark::Heard.at(Progress { era: leader.era, index });
+    leader.member.node.leave_notes(&witnesses(leader), vec![note]).await
 }
 
 /// Has the log nodes note what the store takes.

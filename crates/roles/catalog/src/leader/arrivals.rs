@@ -1,4 +1,5 @@
-//! Gives a log node no work while a restarted catalog could forget to ask it.
+//! Gives a log node no work while a restarted catalog could forget to ask it, before the cluster's version 9.
+//! From then on [`admissions`](super::admissions) does that.
 //!
 //! The fence doesn't wait for a node that its table lacks, or shows as retired or drained. So such a node's arrival must
 //! reach the [witnesses](crate::raft) first. Meanwhile it is recorded as down, so a new leader holds back every log node
@@ -54,6 +55,7 @@ impl Leader {
             if info.role != Role::Log
                 || !draining
                 || !self.member.node.versions().may_use(Version::RELEASE_0_3)
+                || self.member.state.read(read::is_0_4)
                 || !desk.returners.contains(&info.incarnation) && !self.has_left(&info)
             {
                 return Ok(());
@@ -116,6 +118,9 @@ impl Leader {
 
     /// Whether the sender of a heartbeat must count as not ready yet.
     pub(super) fn holds_back(self: &Arc<Self>, desk: &mut Desk, info: &NodeInfo) -> bool {
+        if info.role == Role::Log && self.member.state.read(read::is_0_4) {
+            return self.awaits_admission(desk, info);
+        }
         if info.role == Role::Log && self.has_left(info) {
             desk.returners.insert(info.incarnation);
         }

@@ -6,6 +6,7 @@
 //! changed rows. `balance` moves busy databases.
 
 mod absences;
+mod admissions;
 mod arrivals;
 mod balance;
 mod bury;
@@ -21,6 +22,7 @@ mod news;
 mod notify;
 mod recent;
 mod set_aside;
+mod terms;
 mod unsettled;
 mod upgrade;
 mod zones;
@@ -65,6 +67,7 @@ pub struct Leader {
     /// Seals that wait for their answers, by nonce.
     seals: Mutex<HashMap<u64, oneshot::Sender<()>>>,
     awaited: news::Awaited,
+    witnessed: terms::Witnessed,
     ended: CancellationToken,
 }
 
@@ -175,6 +178,7 @@ async fn lead(member: &Arc<Member>, term: u64) -> anyhow::Result<()> {
             turns: Chore::ALL.map(|chore| Semaphore::new(chores::at_once(chore))),
             seals: Mutex::default(),
             awaited: news::Awaited::default(),
+            witnessed: terms::Witnessed::default(),
             ended: CancellationToken::new(),
         })
     });
@@ -189,6 +193,7 @@ async fn lead(member: &Arc<Member>, term: u64) -> anyhow::Result<()> {
     leader.spawn(crate::archive::keep(member.clone()));
     leader.spawn(leader.clone().settle());
     leader.spawn(leader.clone().bind_zones());
+    leader.spawn(leader.clone().call_witnesses());
     leader.spawn(crate::hours::keep(member.clone()));
     leader.spawn(crate::hours::sweep(member.clone()));
     tokio::select! {

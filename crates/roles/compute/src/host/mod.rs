@@ -204,7 +204,7 @@ impl Host {
                     let woken = placement.map(|it| &it.row).filter(|row| row.owner.is_none());
                     if woken
                         .zip(database.primary())
-                        .is_some_and(|(row, it)| it.writer.term() != row.term.next())
+                        .is_some_and(|(row, it)| it.writer.term() != row.next_term())
                     {
                         return Err(ComputeError::NotHere);
                     }

@@ -23,6 +23,7 @@ use tidewell_wire::catalog::Answer;
 use tidewell_wire::fleet::Progress;
 use tidewell_wire::notes::{Fact, Mark, Note};
 use tidewell_wire::rebuild::{AwaitBackup, ReadBackup, ReadEra, Uploaded};
+use tidewell_wire::version::Version;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
@@ -76,6 +77,19 @@ impl Notes {
 
     pub fn list(&self) -> Vec<Note> {
         self.sheet.lock().list()
+    }
+
+    /// Whether the node's drain must not end yet, since it would take a creation or a call along.
+    pub fn hold_up_drain(&self, node: &Node) -> bool {
+        is_leaving(node) && self.sheet.lock().has_only_copies()
+    }
+
+    /// Takes another node's notes. A node that is being drained takes none that it would have to stay for.
+    pub async fn take(self: Arc<Self>, node: Arc<Node>, notes: Vec<Note>) -> Result<(), String> {
+        if notes.iter().any(|note| note.fact.is_only_copy()) && is_leaving(&node) {
+            return Err("it is being drained".into());
+        }
+        self.add_for_good(notes).await
     }
 
     /// Returns once they are on disk.
@@ -190,6 +204,11 @@ impl Notes {
             }
         }
     }
+}
+
+fn is_leaving(node: &Node) -> bool {
+    node.versions().may_use(Version::RELEASE_0_4)
+        && node.fleet().nodes.get(&node.info.name).is_some_and(|it| it.draining)
 }
 
 /// Gives how far the backup reaches, once it has every change from before the call. A catalog of a later era has taken

@@ -282,10 +282,15 @@ impl Sheet {
         self.needs_sync = true;
     }
 
+    /// Whether it keeps a creation or a call that the backup may lack.
+    pub fn has_only_copies(&self) -> bool {
+        self.notes.range(self.layout.creations.start..).next().is_some()
+    }
+
     /// Whether it is time to ask how far the backup has come.
     pub fn awaits_backup(&self) -> bool {
         2 * self.waiting.len() >= self.layout.uploads.len()
-            || self.notes.range(self.layout.creations.start..).next().is_some()
+            || self.has_only_copies()
             || self.mark(Mark::Overwritten) == Some(Note::UNSAVED)
     }
 

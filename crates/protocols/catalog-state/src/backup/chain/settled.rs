@@ -243,11 +243,12 @@ impl Holdings {
             return Some(Unsettled { awaited, ..Unsettled::clone(mark) });
         }
         let is_listed = |id| row.segments.iter().any(|listed| listed.id == id);
-        let (step, terms) = match (&row.owner, self.highest_term().0.saturating_sub(row.term.0)) {
-            (Some(_), 0) => (DoubtedStep::Switch, row.term..),
-            (Some(_), 1) => (DoubtedStep::Succession, row.term..),
-            (None, 1) => (DoubtedStep::Wake, row.term.next()..),
-            _ => return None,
+        let (step, terms) = match (&row.owner, self.highest_term() > row.term) {
+            _ if self.highest_term() > row.next_term() => return None,
+            (Some(_), false) => (DoubtedStep::Switch, row.term..),
+            (Some(_), true) => (DoubtedStep::Succession, row.term..),
+            (None, true) => (DoubtedStep::Wake, row.term.next()..),
+            (None, false) => return None,
         };
         let unlisted = self.0.iter().filter(|(id, logged)| terms.contains(&logged.term) && !is_listed(**id));
         Some(Unsettled {

@@ -1,0 +1,83 @@
+//! No term is given out twice, whatever the table has forgotten before a fence.
+
+use tidewell_catalog_state::{Backup, Op};
+use tidewell_core::{DatabaseId, Term};
+use tidewell_wire::catalog::{Command, Refusal};
+use tidewell_wire::row::Usage;
+use tidewell_wire::version::{ClusterVersion, Version};
+
+use crate::{Catalog, DB, create, owner};
+
+pub fn at_version(version: Version) -> Catalog {
+    let mut catalog = Catalog::at(0);
+    catalog.ok(Op::BackedUp(Backup::default()));
+    catalog.ok(Op::RaiseVersion(ClusterVersion::at(version)));
+    catalog
+}
+
+fn fence(catalog: &mut Catalog) {
+    catalog.ok(Op::Fenced(Vec::new()));
+}
+
+/// Gives the last term that a copy of the table gives out, in so many wakes.
+fn forgotten(catalog: &Catalog, id: DatabaseId, wakes: usize) -> Term {
+    let mut lost = catalog.clone();
+    for _ in 0..wakes {
+        if lost.row(id).owner.is_some() {
+            lost.ok(lost.suspend(id, 0, Usage::default()));
+        }
+        lost.ok(lost.wake(id));
+    }
+    lost.row(id).term
+}
+
+#[test]
+fn each_fence_passes_a_whole_run_of_forgotten_wakes() {
+    let (mut catalog, mut highest) = (at_version(Version::RELEASE_0_4), Term(0));
+    for wakes in [1, 1024, 3] {
+        assert!(forgotten(&catalog, DB, 1) > highest);
+        highest = forgotten(&catalog, DB, wakes);
+        fence(&mut catalog);
+    }
+    catalog.ok(catalog.wake(DB));
+    let woken = catalog.row(DB).term;
+    assert!(woken > highest);
+    assert_eq!(forgotten(&catalog, DB, 1), woken.next(), "a row skips only once for a fence");
+}
+
+#[test]
+fn a_late_copy_of_a_forgotten_wake_is_refused() {
+    let mut catalog = at_version(Version::RELEASE_0_4);
+    let wake = catalog.wake(DB);
+    fence(&mut catalog);
+    assert_eq!(catalog.run(wake), Err(Refusal::Superseded));
+}
+
+#[test]
+fn an_awake_row_keeps_its_writer_and_its_take_over_passes_a_forgotten_successor() {
+    let mut catalog = at_version(Version::RELEASE_0_4);
+    catalog.ok(catalog.wake(DB));
+    let (roll, term, successor) = (catalog.roll(DB, 0), catalog.row(DB).term, forgotten(&catalog, DB, 1));
+    fence(&mut catalog);
+    catalog.ok(roll);
+    catalog.ok(Command::RaiseTerm { database: DB, term, owner: owner(7) });
+    assert!(catalog.row(DB).term > successor);
+}
+
+#[test]
+fn a_creation_that_is_forgotten_and_repeated_passes_its_first_terms() {
+    let (mut catalog, id) = (at_version(Version::RELEASE_0_4), DatabaseId(2));
+    let mut lost = catalog.clone();
+    lost.ok(create(id, "new"));
+    fence(&mut catalog);
+    catalog.ok(create(id, "new"));
+    assert!(forgotten(&catalog, id, 1) > forgotten(&lost, id, 5));
+}
+
+#[test]
+fn no_term_is_skipped_while_the_release_before_may_run() {
+    let mut catalog = at_version(Version::RELEASE_0_3);
+    let before = catalog.row(DB);
+    fence(&mut catalog);
+    assert_eq!(catalog.row(DB), before);
+}

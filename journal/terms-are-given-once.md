@@ -1,0 +1,61 @@
+# No term is given out twice
+
+**Problem.** A catalog forgot a wake, and fenced its writer, which was paused. The next wake got the same term, and committed two rows. The paused writer then ran, found its segment sealed, and sent five uncommitted records to a new one.
+At its next restart the catalog took that segment for a roll-over of the real writer, since one term has one history. The two rows were gone, with no report. It showed on real processes, with two old catalog disks, with one beside a given-up member, and with one flipped bit of a lone member.
+
+**Cause.** [The fence](catalog-fence.md) raised a row's version and generation, but not its term.
+
+**Rule.** A writer that makes records has a higher term than every writer that made records before it, whether or not the catalog remembers that one.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| use up the terms that the fence sees on log nodes | a restarted log node forgets an empty segment, so the fence sees none |
+| have the fence raise every row's term | it would write ten million rows, and end the writer of every awake database |
+| note every wake on log nodes | exact, but adds a sync to every wake |
+| **count the fences, and let a row skip 1,024 terms for each when it next gets one** | chosen. The fence writes one number |
+
+A row keeps its term, and gains `skipped_terms`. `read::entry` brings that up to date with the count of fences, so every copy that leaves the catalog says which term comes next. A wake that was under way names a term from before the fence, is refused, and is routed again.
+
+## A forgotten take-over is a second mistake
+
+Skipping keeps two writers out of one term, but not a writer out of an *earlier* one. If a take-over is forgotten, the row names the replaced writer again. That one rolls over from its sealed segment, and commits on in term t.
+The forgotten writer can meanwhile send records of term t + 1 to a new segment, and a rebuild prefers the later term. A scene showed such a commit in an earlier term. It didn't go on to the loss.
+
+| option | verdict |
+| --- | --- |
+| refuse each awake row's first roll-over after a fence | a drain, hours later, would fail requests |
+| have the fence and the rebuild ignore segments of skipped terms | fails once the backup lacks the fence, and leaves terms out of order |
+| **answer a `RaiseTerm` only once log nodes have noted it** | chosen. Take-overs are rare, and all that wait share one sync |
+
+A forgotten suspend or hand-over needs no note, since its old writer has stopped for good before it is proposed.
+
+## Why it is safe
+
+A command is *witnessed* once log nodes on two machines have synced a note of its index. A restarted catalog hears all log machines but one, so if it lacks that command it is rebuilt. Suppose that a writer has heard of term T, and the catalog then restarts.
+
+1. **It is rebuilt.** Every row goes to a new lineage, above all terms of the lost era. That was so before.
+2. **It still has the command that gave out T.** Terms only rise from there.
+3. **It has forgotten that command, and is fenced.** The command was a wake, since a take-over hears of its term only once that is witnessed. Let N be the next term of the row as the catalog has it, before this fence.
+   - The table lacks no fence that came before T, since a leader gives out no term until its first index is witnessed. So the forgotten terms began at N, and rose by one.
+   - A term that is a multiple of 1,024 is given out only once all earlier commands are witnessed. So only N itself can be such a multiple among the forgotten terms, and T < N + 1,024.
+   - The fence makes the next term N + 1,024, which is above T.
+   - The row has no owner, or one that proposed its suspend and so never serves again. No earlier term goes on.
+
+A row that is created after a fence skips for all fences so far, since its `Create` may have been forgotten and repeated. A rebuild counts as a fence for the same reason.
+
+**What other events do.** A restore and an erasure don't lower a term. A new leader knows nothing of its predecessor's notes, so it makes one as it starts. Tokens and budgets play no part.
+
+## What is left
+
+- If the log nodes take over 2 s to sync a note, the backup counts as the witness, or slow log disks would stop every take-over. A restarted catalog passes over a store that is down. So slow log disks, old catalog disks and a failed store together can still hide a take-over or a fence.
+- A rebuild whose backup lacks both a fence and a creation can give that database its first terms again, if no log node has a record of it, and the same `Create` is repeated.
+- A lineage has 2^24 terms, of which a rebuild's salt takes up to a quarter. So after 12,000 fences a new row's terms can pass into the next lineage, as those of a database with 12 million wakes always could. That wasn't tried.
+- All of this starts at the cluster's version 9, since a compute of the release before doesn't skip.
+
+## Tests
+
+- The scenes in `forgotten_terms.rs` keep the forgotten writer paused with requests queued, and restart the catalog again. Before the fix, two lost both rows, one gave a term out twice after a forgotten fence, and one committed below a forgotten take-over.
+- The log's simulator has seeds whose catalog forgets wakes, and checks that no two writers make records in one term.
+- `terms.rs` among the state machine's tests covers a whole run of forgotten terms, an awake row, and a repeated creation.
