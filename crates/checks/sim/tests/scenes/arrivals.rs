@@ -26,7 +26,7 @@ async fn set_draining(lab: &Lab, node: NodeId, is_draining: bool) {
     api(lab, 0).call(if is_draining { "POST" } else { "DELETE" }, &path, Value::Null).await.unwrap();
 }
 
-async fn listed(lab: &Lab, node: NodeId) -> Value {
+pub async fn listed(lab: &Lab, node: NodeId) -> Value {
     let (all, name) = (api(lab, 0).get("nodes").await, lab.nodes[node].present_name());
     all["nodes"].as_array().unwrap().iter().find(|it| it["name"] == name).cloned().unwrap_or_default()
 }

@@ -356,20 +356,21 @@ fn a_rebuild_waits_for_undrained_log_nodes_that_are_down_and_draining_again() {
 }
 
 #[test]
-fn an_undrain_waits_until_the_backup_or_two_log_machines_know_of_the_return() {
+fn an_undrained_log_node_that_had_left_stays_down_until_the_backup_has_its_return() {
     play_without_detours(OPTIONS, async |scene| {
         let (lab, catalog) = (&scene.lab, scene.lab.role("catalog"));
         let (_, late) = take_two_away(lab, true).await;
         let (others, store) = (&lab.role("log")[2..], lab.role("store"));
-        for (unreached, is_safe, node) in [
-            ([others, &store].concat(), false, late[0]),
-            (store, true, late[0]),
-            (others.to_vec(), true, late[1]),
-        ] {
+        for (unreached, is_safe) in
+            [([others, &store].concat(), false), (store, false), (others.to_vec(), true)]
+        {
             lab.network.heal();
             lab.network.cut(&catalog, &unreached);
             sleep_ms(20_000).await;
-            assert_eq!(undrain(lab, node).await, is_safe, "without {unreached:?}");
+            assert!(undrain(lab, late[0]).await);
+            sleep_ms(5000).await;
+            let is_alive = crate::arrivals::listed(lab, late[0]).await["alive"] == true;
+            assert_eq!(is_alive, is_safe, "without {unreached:?}");
         }
     });
 }
