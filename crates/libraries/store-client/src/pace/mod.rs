@@ -47,12 +47,17 @@ pub struct Counters {
     pub bytes_written: AtomicU64,
     /// Of uploads, as their bytes first leave.
     pub(crate) bytes_sent: Arc<AtomicU64>,
+    /// Of bodies that take over a second, while they arrive.
+    pub(crate) bytes_arriving: AtomicU64,
 }
 
 impl Counters {
     /// Changes for as long as any transfer is getting on.
     pub fn progress(&self) -> u64 {
-        self.bytes_read.load(Relaxed) + self.bytes_sent.load(Relaxed) + self.bytes_written.load(Relaxed)
+        [&self.bytes_read, &self.bytes_arriving, &self.bytes_sent, &self.bytes_written]
+            .iter()
+            .map(|it| it.load(Relaxed))
+            .sum()
     }
 }
 
@@ -69,6 +74,8 @@ pub(crate) struct Pace {
     pub counters: Counters,
     pub latencies: Latencies,
     pub congestion: Congestion,
+    /// How often a body has been found to have all but stopped.
+    pub trickles: AtomicU64,
     budgets: [Budget; 2],
     throttles: [Throttle; 2],
     pub uploads: Uploads,

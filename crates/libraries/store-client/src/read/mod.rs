@@ -21,6 +21,8 @@ use crate::{Fetched, Urgency};
 
 /// A body that brings less in the time that makes a request overdue has all but stopped.
 const TRICKLE_BYTES_MAX: usize = 16 << 10;
+/// After so many, a body may be silent for longer than its request's patience allows.
+const DOUBLINGS_MAX: u32 = 6;
 
 type Begun = Attempt<Box<dyn Body>>;
 
@@ -98,23 +100,24 @@ impl<S: Source> Read<'_, S> {
         })
     }
 
-    /// Gives nothing if the body is so late that the rest should be asked for again. While the node's other bodies are
-    /// slow too, another connection would be no quicker.
+    /// Gives nothing if the body is so late that the rest should be asked for again. If another body has trickled
+    /// meanwhile, the store or the network is short of bandwidth, and another connection would only waste some.
     async fn receive(&mut self, body: Box<dyn Body>, bytes: &mut Vec<u8>) -> Option<Attempt<()>> {
         let arrived = AtomicUsize::new(0);
         let trickle = async {
-            let time = self.pace.latencies.timing().overdue * (1 << self.late_bodies);
-            while time < self.tries.patience() {
-                arrived.store(0, Relaxed);
+            let time = self.pace.latencies.timing().overdue * (1 << self.late_bodies.min(DOUBLINGS_MAX));
+            let mut seen = self.pace.trickles.load(Relaxed);
+            loop {
                 sleep(time).await;
-                if arrived.load(Relaxed) < TRICKLE_BYTES_MAX
-                    && !self.pace.is_strained()
-                    && self.tries.may_repeat()
-                {
+                let count = arrived.swap(0, Relaxed);
+                self.pace.counters.bytes_arriving.fetch_add(count as u64, Relaxed);
+                let is_trickle = count < TRICKLE_BYTES_MAX;
+                let before = self.pace.trickles.fetch_add(is_trickle.into(), Relaxed);
+                if is_trickle && before == seen && !self.pace.is_strained() && self.tries.may_repeat() {
                     return;
                 }
+                seen = before + u64::from(is_trickle);
             }
-            std::future::pending().await
         };
         let outcome = tokio::select! {
             biased;

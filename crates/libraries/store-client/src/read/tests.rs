@@ -198,6 +198,13 @@ async fn a_stuck_body_is_fetched_again_and_a_store_whose_bodies_are_all_slow_is_
 }
 
 #[tokio::test(start_paused = true)]
+async fn of_many_bodies_that_wait_for_the_stores_bandwidth_only_one_is_left() {
+    let store = Store { body_time: ms(5000), ..Store::new(|_| (ms(30), None)) };
+    join_all((0..20).map(|_| store.read(Urgency::Background))).await;
+    assert!(store.requests() <= 22, "{}", store.requests());
+}
+
+#[tokio::test(start_paused = true)]
 async fn slow_bodies_stop_the_hedges() {
     let store = Store { body_time: ms(200), ..Store::new(flat) };
     store.series(10, Urgency::Awaited).await;
