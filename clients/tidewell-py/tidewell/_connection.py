@@ -119,8 +119,7 @@ class Connection:
     def commit(self) -> None:
         with self._turn():
             if self.in_transaction:
-                # Alone in its request, so that an answer's loss leaves only the commit in doubt.
-                self._stream.execute([statement("COMMIT")], may_commit=True)
+                self._stream.commit()
 
     def rollback(self) -> None:
         with self._turn():

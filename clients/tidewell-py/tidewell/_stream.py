@@ -4,7 +4,7 @@ Three rules keep a transaction whole:
 
 - After any failure in it but an ordinary one of SQL's, nothing more is sent until the program has rolled it back.
 - If that `ROLLBACK` is lost, it is sent again before anything else, so that no later statement joins the transaction.
-- Only a refusal is sent again, and only if no earlier request of its transaction would be lost.
+- Only a lone `COMMIT` is sent again, or a refusal if no earlier request of its transaction would be lost.
 """
 
 import random
@@ -22,6 +22,11 @@ from ._values import Json, parse, statement, text
 _REFUSALS = ("OVERLOADED", "UNAVAILABLE")
 _RETRY_AFTER = re.compile(r"retry after (\d+) ms")
 _ROLLBACK = b'{"type":"execute","stmt":{"sql":"ROLLBACK"}}'
+_COMMIT = b'{"type":"execute","stmt":{"sql":"COMMIT"}}'
+_COMMIT_AGAIN = b'{"type":"execute","stmt":{"sql":"COMMIT /* repeated */"}}'
+# The pauses before each repeat of a `COMMIT`. None is begun after the earlier ones have taken `_REPEATS_S_MAX`.
+_REPEAT_AFTER_S = (0.05, 0.25, 1)
+_REPEATS_S_MAX = 5
 
 
 def _error_of(found: Json) -> sqlite3.Error:
@@ -70,6 +75,16 @@ class Stream:
 
     def script(self, sql: str) -> None:
         self._run(b'{"type":"sequence","sql":%b}' % text(sql), False, True)
+
+    def commit(self) -> None:
+        """`COMMIT` is alone in its request, so that the server can tell what became of it if its answer is lost."""
+        baton = self._baton
+        try:
+            self._run(_COMMIT, False, True)
+        except sqlite3.Error as failure:
+            if code_of(failure) != OUTCOME_UNKNOWN or not self._repeat_commit(baton):
+                raise
+            self.in_transaction, self.failure = False, None
 
     def rollback(self) -> None:
         """Never fails. If the server can't be told now, it is told before the next statement."""
@@ -131,6 +146,22 @@ class Stream:
                     raise
             time.sleep(delay_s)
             self.in_transaction, self.failure = False, None
+
+    def _repeat_commit(self, baton: str | None) -> bool:
+        """Gives whether it is known to have committed, and fails if it is known not to have."""
+        deadline = time.monotonic() + _REPEATS_S_MAX
+        for delay_s in _REPEAT_AFTER_S:
+            if self._is_interrupted or time.monotonic() + delay_s > deadline:
+                break
+            time.sleep(delay_s)
+            self._baton = baton
+            try:
+                _results(self._post(_COMMIT_AGAIN, True)[0])
+                return True
+            except sqlite3.Error as failure:
+                if code_of(failure) == TRANSACTION_ABORTED:
+                    raise
+        return False
 
     def _delay_s(self, refusal: BaseException) -> float:
         """The message's hint is finer than `Retry-After`, and a statement's refusal has no other."""

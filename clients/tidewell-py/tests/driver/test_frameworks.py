@@ -33,7 +33,7 @@ def test_sqlalchemys_pool_works_after_a_lost_commit(relay, stored):
     engine = create_engine(for_sqlalchemy(*relay.place))
     with engine.connect() as connection:
         connection.execute(ADD, {"n": 1})
-        relay.faults = ["lost request"]
+        relay.faults = ["lost request"] * 4
         with pytest.raises(exc.OperationalError, match="OUTCOME_UNKNOWN"):
             connection.commit()
     with engine.begin() as connection:

@@ -83,16 +83,44 @@ def test_the_next_try_doesnt_join_a_transaction_whose_rollback_was_lost(relay, s
     assert stored() == [2]
 
 
+@pytest.mark.parametrize("fault", ["lost request", "lost answer", "bad gateway"])
+@pytest.mark.parametrize("later", [[], ["lost answer", "refused"]])
+def test_a_lost_commit_is_repeated_and_commits_once(relay, stored, fault, later):
+    db = tidewell.connect(*relay.place)
+    db.execute("PRAGMA recursive_triggers = ON")
+    db.execute(ADD, [1])
+    relay.faults = [fault, *later]
+    db.commit()
+    assert (db.in_transaction, stored()) == (False, [1])
+    with db:
+        db.execute(ADD, [2])
+    assert stored() == [1, 2]
+    assert db.execute("PRAGMA recursive_triggers").fetchone() == (1,)
+
+
+def test_a_commit_that_failed_unheard_is_reported_as_aborted(relay, db, stored, code):
+    late = tidewell.connect(*relay.place)
+    late.execute("BEGIN CONCURRENT")
+    late.execute(ADD, [1])
+    late.execute(ADD, [2])
+    with db:
+        db.execute(ADD, [1])
+    relay.faults = ["lost answer"]
+    assert code(late.commit) == "TRANSACTION_ABORTED"
+    late.rollback()
+    assert stored() == [1]
+
+
 @pytest.mark.parametrize(("fault", "rows"), [("lost request", []), ("lost answer", [1]), ("bad gateway", [1])])
-def test_a_lost_commit_is_reported_and_not_repeated(relay, stored, code, fault, rows):
+def test_a_commit_whose_repeats_are_lost_too_is_in_doubt(relay, stored, code, fault, rows):
     db = tidewell.connect(*relay.place)
     db.execute(ADD, [1])
-    relay.faults = [fault]
+    relay.faults = [fault] * 4
     assert code(db.commit) == "OUTCOME_UNKNOWN"
     with pytest.raises(tidewell.OperationalError):
         db.commit()
     db.rollback()
-    assert sum("COMMIT" in body for body in relay.seen) == 1
+    assert sum("COMMIT" in body for body in relay.seen) == 4
     assert stored() == rows == [n for (n,) in db.execute("SELECT n FROM t")]
 
 
