@@ -99,7 +99,11 @@ test("a write with no answer is in doubt, and is not sent again", async () => {
 });
 
 test("a lost statement ends its transaction, though the program catches that", async () => {
-  for (const fault of [lose, (send) => send().then(lose)]) {
+  // After a fail-over, the server can't tell whether this client has sent a COMMIT.
+  const error = { code: "OUTCOME_UNKNOWN", message: "this request did not run, since its transaction has ended" };
+  const forgotten = async (send) =>
+    Response.json({ ...(await (await send()).json()), results: Array(2).fill({ type: "error", error }) });
+  for (const fault of [forgotten, lose, (send) => send().then(lose)]) {
     const tx = await faulty("n + 10", [fault]).transaction();
     await tx.execute(DEBIT);
     await assert.rejects(tx.execute(CREDIT), { code: "TRANSACTION_ABORTED" });

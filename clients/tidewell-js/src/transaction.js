@@ -72,7 +72,7 @@ export class Transaction {
       // A script has no conditions, so it is sent only into a transaction that is known to be open.
       if (this.#begin) await this.#open([]);
       this.#requireOpen();
-      responseOf(await this.#continue({ type: "sequence", sql }));
+      await this.#send(this.#baton, { type: "sequence", sql }, responseOf);
     });
   }
 
@@ -137,7 +137,7 @@ export class Transaction {
       async () =>
         this.#begin
           ? this.#open(statements)
-          : resultsOf(await this.#continue(chain([], statements)), 0, statements.length),
+          : this.#send(this.#baton, chain([], statements), (answer) => resultsOf(answer, 0, statements.length)),
     );
     return results.map((it) => new ResultSet(it, this.#intMode));
   }
@@ -150,25 +150,23 @@ export class Transaction {
       // A try that was refused may have left its transaction behind.
       await this.#release();
       this.#end = undefined;
-      return resultsOf(await this.#send(baton, request), 1, statements.length);
+      return this.#send(baton, request, (answer) => resultsOf(answer, 1, statements.length));
     });
   }
 
-  /** @param {Request} request */
-  #continue(request) {
-    return this.#send(this.#baton, request);
-  }
-
   /**
+   * No such request holds a `COMMIT`, so the transaction is never in doubt, though the server may not know that.
+   * @template T
    * @param {string | null} baton
    * @param {Request} request
+   * @param {(answer: Answer) => T} read
    */
-  async #send(baton, request) {
+  async #send(baton, request, read) {
     try {
       const answer = await this.#streams.endpoint.post(baton, [request, GET_AUTOCOMMIT]);
       this.#baton = answer.baton;
       if (!isInTransaction(answer) || !answer.baton) this.#end = {};
-      return answer;
+      return read(answer);
     } catch (error) {
       if (!hasCode(error, "OUTCOME_UNKNOWN")) throw error;
       const why = `nothing was committed, since the transaction has lost a request (${error.message.slice(error.code.length + 2)})`;
