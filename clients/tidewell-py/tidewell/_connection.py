@@ -54,6 +54,8 @@ class Connection:
         self._owner: threading.Thread | None = None
         # How many `with` blocks are open.
         self._depth = 0
+        # The thread that entered them.
+        self._enterer: threading.Thread | None = None
         # The driver has begun the transaction for a query, and only queries have followed.
         self._has_only_read = False
         self._has_temporary_objects = False
@@ -134,10 +136,10 @@ class Connection:
 
     def __enter__(self) -> Self:
         """The block is one transaction from its first statement. A block within it is a savepoint."""
-        with self._turn():
+        with self._turn(enters=True):
             if self._depth:
                 self._execute("SAVEPOINT tidewell", ())
-            self._depth += 1
+            self._depth, self._enterer = self._depth + 1, threading.current_thread()
         return self
 
     def __exit__(self, kind: type[BaseException] | None, _: BaseException | None, __: TracebackType | None) -> None:
@@ -165,17 +167,28 @@ class Connection:
         if self._why_closed is not None:
             raise sqlite3.ProgrammingError(self._why_closed)
 
-    def _is_free(self) -> bool:
-        is_taken = self._keeps_threads_apart and (self._depth or self.in_transaction)
-        return not is_taken or self._owner is threading.current_thread() or self._why_closed is not None
+    def _rival(self, enters: bool) -> threading.Thread | None:
+        """Even if threads share transactions, a block must not become a savepoint that another thread can undo."""
+        if self._keeps_threads_apart:
+            holder = self._owner if self._depth or self.in_transaction else None
+        else:
+            holder = self._enterer if self._depth and enters else None
+        return None if holder is threading.current_thread() else holder
+
+    def _is_free(self, enters: bool) -> bool:
+        rival = self._rival(enters)
+        return rival is None or not rival.is_alive() or self._why_closed is not None
 
     @contextmanager
-    def _turn(self) -> Iterator[None]:
+    def _turn(self, *, enters: bool = False) -> Iterator[None]:
         """A transaction belongs to the thread that began it, so that no other's statement or commit joins it."""
         with self._turns:
-            if not self._turns.wait_for(self._is_free, self._stream.patience_s):
+            if not self._turns.wait_for(lambda: self._is_free(enters), self._stream.patience_s):
                 raise error("SQLITE_BUSY", "database is locked: another thread has a transaction on this connection")
             self._check_open()
+            if self._rival(enters) is not None:
+                self._depth = 0
+                self._stream.fail("the thread that began it has ended")
             self._owner = threading.current_thread()
             try:
                 yield
@@ -197,7 +210,7 @@ class Connection:
         with self._turn():
             if not verb:
                 return verb, _NO_RESULT
-            if self.in_transaction and _sql.is_whole_rollback(sql, verb):
+            if self.in_transaction and _sql.is_whole_rollback(sql):
                 self._stream.rollback()
                 return verb, _NO_RESULT
             # A program for `sqlite3`, such as Celery's broker, may query first and then begin its transaction itself.

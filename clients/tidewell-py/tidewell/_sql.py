@@ -4,8 +4,10 @@ import re
 from functools import lru_cache
 
 _COMMENT = r"--[^\n]*|/\*.*?(?:\*/|\Z)"
-_VERB = re.compile(rf"(?:[\s;\ufeff]|{_COMMENT})*+(\w+|.?)", re.DOTALL)
+_BLANK = rf"(?:[\s;\ufeff]|{_COMMENT})*+"
+_VERB = re.compile(rf"{_BLANK}(\w+|.?)", re.DOTALL)
 _TOKEN = re.compile(rf"""{_COMMENT}|'[^']*'|"[^"]*"|`[^`]*`|\[[^\]]*\]|([:@$?]?[\w$\x80-\U0010ffff]+)""", re.DOTALL)
+_WHOLE_ROLLBACK = re.compile(rf"{_BLANK}ROLLBACK(?:\s+TRANSACTION)?{_BLANK}", re.IGNORECASE | re.DOTALL)
 _TEMPORARY = re.compile(r"\bCREATE\s+(?:TEMP(?:ORARY)?\b|[\w\s]{1,40}\btemp\.)", re.IGNORECASE)
 
 WRITES = frozenset(["INSERT", "UPDATE", "DELETE", "REPLACE"])
@@ -35,8 +37,9 @@ def stands_alone(sql: str, its_verb: str) -> bool:
     return its_verb in ("BEGIN", "COMMIT", "END", "ROLLBACK", "VACUUM")
 
 
-def is_whole_rollback(sql: str, its_verb: str) -> bool:
-    return its_verb == "ROLLBACK" and "TO" not in map(str.upper, _words(sql))
+def is_whole_rollback(sql: str) -> bool:
+    """Any other form is left to the server, which can tell a mistake from a savepoint's name."""
+    return _WHOLE_ROLLBACK.fullmatch(sql) is not None
 
 
 def may_make_temporary(sql: str) -> bool:

@@ -27,6 +27,7 @@ _COMMIT_AGAIN = b'{"type":"execute","stmt":{"sql":"COMMIT /* repeated */"}}'
 # The pauses before each repeat of a `COMMIT`. None is begun after the earlier ones have taken `_REPEATS_S_MAX`.
 _REPEAT_AFTER_S = (0.05, 0.25, 1)
 _REPEATS_S_MAX = 5
+_ENDED = "the transaction has ended before its commit, as in a fail-over"
 
 
 def _error_of(found: Json) -> sqlite3.Error:
@@ -61,6 +62,8 @@ class Stream:
         self.position: int | None = None
         self.min_position: int | None = None
         self.failure: str | None = None
+        # The request that failed may have committed.
+        self._is_in_doubt = False
         self._baton: str | None = None
         # The last baton from outside a transaction. While the other differs, the server may have one open.
         self._idle_baton: str | None = None
@@ -78,6 +81,7 @@ class Stream:
 
     def commit(self) -> None:
         """`COMMIT` is alone in its request, so that the server can tell what became of it if its answer is lost."""
+        self._require_whole()
         baton = self._baton
         try:
             self._run(_COMMIT, False, True)
@@ -92,10 +96,10 @@ class Stream:
         with suppress(sqlite3.Error):
             self._settle()
 
-    def fail(self, reason: str) -> None:
+    def fail(self, reason: str, *, is_in_doubt: bool = False) -> None:
         """Lets the open transaction, if there is one, only be rolled back."""
-        if self.in_transaction:
-            self.failure = self.failure or reason
+        if self.in_transaction and self.failure is None:
+            self.failure, self._is_in_doubt = reason, is_in_doubt
 
     def interrupt(self) -> None:
         """From another thread, makes the running call fail. `end_interruption` must follow that call."""
@@ -120,9 +124,13 @@ class Stream:
         self.fail("it belongs to the process that this one was forked from")
         self._baton = self._idle_baton
 
-    def _run(self, request: bytes, begins: bool, may_commit: bool) -> list[Json]:
+    def _require_whole(self) -> None:
         if self.failure is not None:
-            raise error(TRANSACTION_ABORTED, f"the transaction has failed, so roll it back: {self.failure}")
+            code = OUTCOME_UNKNOWN if self._is_in_doubt else TRANSACTION_ABORTED
+            raise error(code, f"the transaction has failed, so roll it back: {self.failure}")
+
+    def _run(self, request: bytes, begins: bool, may_commit: bool) -> list[Json]:
+        self._require_whole()
         was_inside, deadline = self.in_transaction, time.monotonic() + self.patience_s
         while True:
             is_open = None
@@ -140,7 +148,13 @@ class Stream:
                     self.in_transaction = is_open
                     raise
                 self.in_transaction = was_inside or begins
-                self.fail(str(failure) or type(failure).__name__)
+                if code == OUTCOME_UNKNOWN and self.in_transaction and not may_commit:
+                    # Unlike the server, the driver knows that it has sent no COMMIT.
+                    self.fail(_ENDED)
+                    raise error(TRANSACTION_ABORTED, f"{_ENDED}, so roll it back and run it again") from failure
+                self.fail(
+                    str(failure) or type(failure).__name__, is_in_doubt=may_commit and code in (OUTCOME_UNKNOWN, "")
+                )
                 delay_s = self._delay_s(failure)
                 if was_inside or code not in _REFUSALS or time.monotonic() + delay_s > deadline:
                     raise
@@ -160,6 +174,7 @@ class Stream:
                 return True
             except sqlite3.Error as failure:
                 if code_of(failure) == TRANSACTION_ABORTED:
+                    self.failure, self._is_in_doubt = str(failure), False
                     raise
         return False
 

@@ -168,3 +168,68 @@ def test_a_child_has_its_parents_settings_but_not_its_transaction(db, stored, co
     db.execute(ADD, [2])
     db.commit()
     assert stored() == [1, 2]
+
+
+def test_a_commit_in_doubt_is_never_called_aborted(relay, stored, code):
+    db = tidewell.connect(*relay.place)
+    db.execute(ADD, [1])
+    relay.faults = ["lost answer"] * 4
+    assert code(db.commit) == code(db.commit) == code(db.execute, ADD, [2]) == "OUTCOME_UNKNOWN"
+    db.rollback()
+    assert stored() == [1]
+
+
+def test_no_commit_follows_a_script_in_doubt(relay, stored, code):
+    db = tidewell.connect(*relay.place, autocommit=False)
+    db.execute(ADD, [1])
+    relay.faults = ["lost request"]
+    assert code(db.executescript, "INSERT INTO t VALUES (2)") == code(db.commit) == "OUTCOME_UNKNOWN"
+    db.rollback()
+    assert stored() == []
+
+
+def test_a_transaction_that_ends_before_its_commit_is_not_in_doubt(cluster, place, db, stored, code):
+    db.execute("BEGIN CONCURRENT")
+    db.execute(ADD, [1])
+    # The next compute can't tell whose commit this was.
+    tidewell.connect(*place, autocommit=True).execute(ADD, [2])
+    cluster.call(f"databases/{place[0].split('/')[-2]}/suspend", {"evict": True})
+    assert code(db.execute, ADD, [3]) == code(db.commit) == "TRANSACTION_ABORTED"
+    db.rollback()
+    assert stored() == [2]
+
+
+@pytest.mark.parametrize("sql", ["ROLLBACK SAVEPOINT a", 'ROLLBACK "a"', "ROLLBACK; INSERT INTO t VALUES (2)"])
+def test_a_malformed_rollback_fails_and_undoes_nothing(db, stored, sql):
+    db.execute(ADD, [1])
+    db.execute("SAVEPOINT a")
+    with pytest.raises(tidewell.DatabaseError):
+        db.execute(sql)
+    db.commit()
+    assert stored() == [1]
+
+
+def test_a_block_never_becomes_a_savepoint_of_another_threads(place, stored):
+    db = tidewell.connect(*place, check_same_thread=False)
+
+    def work(n):
+        with suppress(KeyError), db:
+            db.execute(ADD, [n])
+            db.execute(ADD, [n + 100])
+            if n % 2:
+                raise KeyError
+
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(work, range(40)))
+    assert stored() == [*range(0, 40, 2), *range(100, 140, 2)]
+
+
+def test_a_transaction_whose_thread_has_ended_can_only_be_rolled_back(place, stored, code):
+    db = tidewell.connect(*place, timeout=1)
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(db.execute, ADD, [1]).result()
+    assert code(db.execute, ADD, [2]) == code(db.commit) == "TRANSACTION_ABORTED"
+    db.rollback()
+    with db:
+        db.execute(ADD, [3])
+    assert stored() == [3]
