@@ -41,3 +41,20 @@ The worst gap to `libsql` was in reading 100,000 rows of three columns: 467 ms a
 | both | **217** |
 
 A comprehension in place of the hook was 40% slower than the hook. With both changes the read takes 303 ms against 283. A large blob is still read in 1.6 times `libsql`'s time.
+
+## The second reading
+
+These faults were found, and each but the last has a test that failed before its fix.
+
+| fault | fix |
+| --- | --- |
+| With `check_same_thread=False`, a thread's `with db:` became a savepoint in another thread's block. Of 20 blocks that returned on 8 threads, 1 was stored | A block waits for another thread's. Bare statements still join, since FastAPI enters a block in one thread and uses it in another |
+| After `OUTCOME_UNKNOWN`, a second `commit()` said `TRANSACTION_ABORTED`, which invites a second run of stored work | The doubt lasts until `rollback()` |
+| After a fail-over on a busy database, a statement got the server's `OUTCOME_UNKNOWN`, though no `COMMIT` had been sent. The JavaScript driver did the same | Both say `TRANSACTION_ABORTED` |
+| Any text that began with `ROLLBACK` and lacked `TO` was never sent, so `ROLLBACK SAVEPOINT a` silently undid the whole transaction | Only a plain `ROLLBACK` is handled in the driver |
+| A thread that ended in a transaction blocked its connection for good | The next thread can roll it back |
+| Django 6 couldn't migrate, since it asks the connection for `getlimit` | The backend states the limit. CI's Python 3.11 can't run Django 6 |
+
+About 6,000 random floats and texts came back as from `sqlite3`, and about 300 asyncio transactions with random time-outs left none split or lost. SQLAlchemy 2.0 and Python 3.13 worked in short trials. Django 4.2 does not.
+
+The changed tests are as strict as before, or became regular tests of a refusal, with two exceptions. The fault run now uses the drivers in place of the wrappers' calls, which only the matrix of failures still covers. And it takes the JavaScript driver's "nothing was sent" for a lost answer, so it doesn't check that such a write is absent.

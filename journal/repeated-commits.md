@@ -83,3 +83,13 @@ Paused log nodes would hide it, since they don't confirm the term either.
 
 A request that is a whole transaction has no baton, so its record names nothing. A gateway that repeats such requests would add a kind of
 origin with its own id, and could use the same search. It would also have to bar a late first copy, which a baton's connection does here.
+
+## The second reading
+
+The argument held. The gateway never turns a refused repeat into `TRANSACTION_ABORTED`, a lone `COMMIT` makes its only record, and every gap in the records gives `OUTCOME_UNKNOWN`.
+
+On real processes, both drivers and a raw client ran 16,000 transactions: directly, through nginx, and through a relay that lost, delayed and reordered requests. Meanwhile 35 faults killed or paused computes, killed gateways, page servers and log nodes, and evicted the database. The raw client repeated each `COMMIT` up to 8 s late, and again after a last eviction. No success lacked its rows, and no other definite answer had any.
+
+Single cases were right too: a rewind by `accept-loss`, a transaction of 60 MB, `VACUUM`, a stale baton, a `RELEASE` that commits, another transaction's `COMMIT` under the baton, a deleted and recreated database, blocked writes and temporary tables. After a restore that undid the commit, a compute that remembered it still reported success, as the table above says. Mixed versions, a rebuilt catalog, WebSockets and protobuf were not run.
+
+The older tests that changed only gained a record's new field, or expect a settled answer where they expected doubt.

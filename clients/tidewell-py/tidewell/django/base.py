@@ -38,6 +38,8 @@ def _with_sqlites_marks(sql: str, parameters: Parameters) -> str:
 class DatabaseFeatures(features.DatabaseFeatures):
     can_alter_table_drop_column = True
     can_return_columns_from_insert = True
+    # Django 6 would ask the connection. This is what earlier versions use.
+    max_query_params = 999
     supports_json_field = True
     supports_regex_backreferencing = False
 
