@@ -29,3 +29,9 @@ No message changes, and only a new cluster writes these objects, so nothing wait
 **Left.** Copies of one founder's folder have one id, and pass for each other, as [copied disks](cluster-identity.md) do. Two clusters that are both told to `--rebuild` from one bucket are kept apart only by the earlier checks.
 
 **Tests.** The unit tests of `identity/claim.rs` race three founders at 20 distances, with the conditional write and without. `a_second_new_cluster_is_refused_before_the_first_has_its_marker` runs real processes.
+
+## The second reading
+
+The argument held. Only the first member founds a catalog, so a cluster never meets a claim of its own under another disk's name.
+
+Three founders raced on real processes ten times: on MinIO, on SeaweedFS, and on a mock that heeds the condition, ignores it, or refuses it with 400 or 501. Each time one came up, and the other two named the claim. A first start was also stopped at each request from the claim to the marker, on each kind of mock, with that request dropped or applied late. Every second start came up.

@@ -53,3 +53,27 @@ So a check of that history must not ask that every database serves unaided. It m
 A check that waits a fixed time, and then asks that a cut compute commits nothing, asks too much. `zones_do_not_bind_while_a_compute_that_cannot_hear_of_the_third_may_commit` replaces the expected failure. It asks that the status stays off during the cut, and that no commit is made in one zone once it is on.
 
 The scenes `lost_zones` have six log nodes, so that databases can wake while a zone stays away. They lose a zone under load, cut the power 0.4 to 60 s later, and require every commit and progress after `go-on`. Others could refute the argument: a forgotten wake with one holder in the lost zone, silent nodes in two zones, and an anchor that comes back empty.
+
+## The second reading
+
+**Notes in one zone (fixed).** The leader left out log nodes that were drained and stopped before it counted zones. With one of three zones in that state, two nodes of one zone could acknowledge a revocation, though zones still bound and `go-on` could give that zone up. It showed on real processes. Such nodes now count wherever three zones are named, and `nor_once_a_zone_is_drained_and_stopped` fails without that.
+
+**The fence's rule had no scene that refuted a rash version.** These are the results of changing it:
+
+| change | what fails |
+| --- | --- |
+| no zone is ever given up | two of the first scenes, at `go-on` |
+| nodes of any zones are given up | only the new `nor_one_of_a_forgotten_roll_over_whose_copies_are_in_two_silent_zones`, which loses a commit |
+| a zone is given up without the table's rule | the new `nor_if_both_are_in_one_of_only_two_zones`, which loses a commit |
+| a zone may get two seats | nothing, so that part rests on its argument |
+
+A forgotten wake whose only log node to answer shows no record is lost if `go-on` passes over both of the others. That is so with two zones too, where the rule is off. It takes old catalog disks beside two nodes that are given up, which is beyond the promise.
+
+**The two checks do ask too much.** A compute that is cut off can't be bound, and word from the log nodes would only move the cut. On real processes the status stayed off through 50 s of the cut, and came on 6 s after its end. One zone then acknowledged nothing, even with the cut put back. The scene asks the same.
+The wait after a zone's return is needed too, but no scene had that history. `going_on_is_enough_for_a_zone_that_is_lost_soon_after_another_returns` now has it, and requires every row with no retirement. On real processes, one run of three waited, and `go-on` alone ended that.
+
+**The other changed tests** are as strict as before. `begin_a_wake` and `suspend_unheard` only make sure of the state that their scenes start from, and the list's test asks for one more line.
+
+**Tried without a find,** on real processes: a zone's loss under load, then a power cut, `go-on`, that zone's return and another's loss; the same after an upgrade from 0.3.0 a node at a time; writes in one zone at the moment that zones bind; and creations, suspends and revocations beside a zone that is down, drained, retired or renamed, or beside nodes with no zone.
+
+Log nodes that name three zones but one machine can no longer take a creation's note. No database could wake on them before either.

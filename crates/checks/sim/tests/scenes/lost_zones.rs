@@ -20,16 +20,21 @@ use crate::zones::until_zones_bind;
 
 /// The log nodes take turns at three zones.
 fn play(seeds: Range<u64>, script: impl AsyncFnOnce(&Lab) + Send + 'static) {
+    play_in(3, seeds, async |lab| {
+        until_zones_bind(lab).await;
+        script(lab).await
+    })
+}
+
+fn play_in(zones: usize, seeds: Range<u64>, script: impl AsyncFnOnce(&Lab) + Send + 'static) {
     tidewell_sim::scene(seeds, async move |dir| {
         let direct =
             ["gateway", "compute", "log", "page", "catalog"].map(|role| format!("{role}=--no-detours"));
-        let zones = (0..6).map(|n| format!("log-{}=--zone=zone-{}", n + 1, n % 3));
+        let zones = (0..6).map(|n| format!("log-{}=--zone=zone-{}", n + 1, n % zones));
         let others = [AWAKE, "page=--upload-age-ms=600000"].map(String::from);
         let node_option = direct.into_iter().chain(zones).chain(others).collect();
         let options = lab::Options { power_loss: true, six_log_nodes: true, node_option, ..defaults() };
-        let lab = start_lab(dir, &options, false).await.unwrap();
-        until_zones_bind(&lab).await;
-        script(&lab).await
+        script(&start_lab(dir, &options, false).await.unwrap()).await
     })
 }
 
@@ -147,6 +152,48 @@ fn going_on_drops_no_commit_of_a_forgotten_wake() {
     });
 }
 
+/// The catalog has forgotten a roll-over, and both log nodes that have the last row stay away. Only one of them was in the
+/// listed segment, so nothing but the unlisted one holds the database up. They share a zone if there are only two.
+async fn go_on_without_both_copies(lab: &Lab, zones: usize) {
+    let zone = |node: &NodeId| lab.role("log").iter().position(|it| it == node).unwrap() % zones;
+    let shop = shop(lab).await;
+    shop.run(READ).await;
+    sleep_ms(4000).await;
+    let mut old = members(lab, "shop").await;
+    let spread = old.clone();
+    old.sort_by_key(|node| spread.iter().filter(|it| zone(it) == zone(node)).count());
+    let lagging = blind_the_witnesses(lab).await;
+    api(lab, 0).post(&format!("nodes/{}/drain", lab.nodes[old[2]].name), Value::Null).await;
+    eventually("it rolls over", async || !members(lab, "shop").await.contains(&old[2])).await;
+    let mut holders = members(lab, "shop").await;
+    let new = *holders.iter().find(|node| !old.contains(node)).unwrap();
+    let behind = *holders.iter().find(|node| old.contains(node) && zone(node) != zone(&new)).unwrap();
+    holders.retain(|node| *node != behind);
+    shop.run(SMALL).await;
+    sleep_ms(100).await;
+    lab.pause(behind);
+    shop.run(SMALL).await;
+    lab.cut_power(&lab.all());
+    forget(lab, lagging);
+    [lab.role("compute"), lab.role("page")].concat().into_iter().for_each(|node| lab.wipe(node));
+    let shop = come_back_without(lab, &holders).await;
+    go_on(lab).await.ok();
+    sleep_ms(30_000).await;
+    shop.script(READ).await.expect_err("it serves without a commit");
+    lab.heal().await;
+    assert_eq!(rows(&shop).await, 3);
+}
+
+#[test]
+fn nor_one_of_a_forgotten_roll_over_whose_copies_are_in_two_silent_zones() {
+    play(0..2, async |lab| go_on_without_both_copies(lab, 3).await);
+}
+
+#[test]
+fn nor_if_both_are_in_one_of_only_two_zones() {
+    play_in(2, 0..2, async |lab| go_on_without_both_copies(lab, 2).await);
+}
+
 #[test]
 fn log_nodes_of_two_zones_are_not_given_up_together() {
     play(0..2, async |lab| {
@@ -190,6 +237,30 @@ fn a_restarted_anchor_is_enough_once_the_zone_of_the_other_two_is_given_up() {
     });
 }
 
+/// One zone has just returned, another's log nodes stall and restart, and the third is lost. The catalog serves throughout.
+#[test]
+fn going_on_is_enough_for_a_zone_that_is_lost_soon_after_another_returns() {
+    play(0..3, async |lab| {
+        let [lost, stalled, returning] = [0, 1, 2].map(|place| zone_of(lab, lab.role("log")[place]));
+        returning.iter().for_each(|node| lab.kill(*node));
+        sleep_ms(5000).await;
+        let names = Vec::from_iter((0..12).map(|n| format!("shop-{n}")));
+        let shops = join_all(names.iter().map(|name| create(lab, name))).await;
+        join_all(returning.iter().map(|node| lab.start_node(*node))).await;
+        stalled.iter().for_each(|node| lab.pause(*node));
+        join_all(shops.iter().map(|shop| shop.run(SMALL))).await;
+        let others = ["compute", "page", "catalog"].map(|role| lab.role(role)[0]);
+        lab.cut_power(&[&lost[..], &others, &stalled].concat());
+        join_all(stalled.iter().map(|node| lab.start_node(*node))).await;
+        join_all(shops.iter().map(|shop| timeout(Duration::from_secs(20), shop.script(READ)))).await;
+        go_on(lab).await.unwrap();
+        for shop in &shops {
+            assert_eq!(rows(shop).await, 1);
+            shop.run(SMALL).await;
+        }
+    });
+}
+
 /// The anchor can't prove that its disk is current, so the database must not go on unaided.
 #[test]
 fn waiting_for_that_zone_keeps_a_commit_that_the_anchors_old_disk_lacks() {
@@ -229,15 +300,34 @@ fn nor_is_that_zone_given_up_beside_an_anchor_that_came_back_empty() {
     });
 }
 
+async fn revoke_beside_one_zone(lab: &Lab) {
+    let (api, near) = (api(lab, 0), zone_of(lab, lab.role("log")[0]));
+    lab.role("log").into_iter().filter(|node| !near.contains(node)).for_each(|node| lab.kill(node));
+    let revoke = async || api.call("DELETE", "databases/shop/tokens", Value::Null).await.is_ok();
+    assert_ne!(timeout(Duration::from_secs(30), revoke()).await, Ok(true));
+    lab.start_node(lab.role("log")[1]).await;
+    eventually("two zones are enough", revoke).await;
+}
+
 #[test]
 fn a_revocation_is_not_acknowledged_on_one_zones_notes() {
     play(0..2, async |lab| {
         create(lab, "shop").await;
-        let (api, near) = (api(lab, 0), zone_of(lab, lab.role("log")[0]));
-        lab.role("log").into_iter().filter(|node| !near.contains(node)).for_each(|node| lab.kill(node));
-        let revoke = async || api.call("DELETE", "databases/shop/tokens", Value::Null).await.is_ok();
-        assert_ne!(timeout(Duration::from_secs(30), revoke()).await, Ok(true));
-        lab.start_node(lab.role("log")[1]).await;
-        eventually("two zones are enough", revoke).await;
+        revoke_beside_one_zone(lab).await;
+    });
+}
+
+#[test]
+fn nor_once_a_zone_is_drained_and_stopped() {
+    play(0..2, async |lab| {
+        create(lab, "shop").await;
+        api(lab, 0).evict("shop").await;
+        for node in ["log-3", "log-6"] {
+            api(lab, 0).call("POST", &format!("nodes/{node}/drain"), Value::Null).await.unwrap();
+        }
+        sleep_ms(20_000).await;
+        zone_of(lab, lab.role("log")[2]).into_iter().for_each(|node| lab.kill(node));
+        sleep_ms(20_000).await;
+        revoke_beside_one_zone(lab).await;
     });
 }

@@ -11,7 +11,7 @@ use tidewell_catalog_state::backup::Musts;
 use tidewell_catalog_state::{read, stops};
 use tidewell_core::Timestamp;
 use tidewell_wire::catalog::{Answer, CatalogError};
-use tidewell_wire::fleet::{NodeState, Progress, Role};
+use tidewell_wire::fleet::{NodeState, Progress, Role, log_zones_min};
 use tidewell_wire::notes::{Fact, Mark, Note};
 use tidewell_wire::rebuild::BackupReach;
 use tidewell_wire::version::Version;
@@ -82,7 +82,10 @@ fn witnesses(leader: &Leader) -> Vec<NodeState> {
         })
     };
     let mut logs = leader.nodes(Role::Log);
-    logs.retain(|node| node.alive || !has_left(node));
+    // A drained zone still counts as one of three, so `go-on` may give up either of the others.
+    if log_zones_min(logs.iter()) == 0 {
+        logs.retain(|node| node.alive || !has_left(node));
+    }
     logs
 }
 
