@@ -23,3 +23,9 @@ The fear was that their notes would crowd out those of new tokens. A log node no
 A call on a node has no such fix. `go-on` and `retire` are how a stalled catalog is brought back, and a drain or an undrain is how log nodes get room again. Refusing them until they can be recorded would make those stalls permanent. That is now a limit among the promises.
 
 `so_does_that_of_a_suspend` passes, and `suspends_leave_room_for_new_tokens` checks the share.
+
+## The second reading
+
+On real processes, with the store refusing writes and then the catalog's disks and one zone's log disks wiped, a rebuild kept the entries of a suspend, a warm-up, a new token and a drain. In a debug build on a busy machine, a suspend of an idle database took 10 to 18 ms.
+
+**A creation's entry is lost (open).** While the backup is stalled, a creation succeeds once log nodes have its row. That note lacks the audit entry, so the rebuilt catalog has the database and no record of who made it. A second note would close the gap, but a long outage's creations would then use up the room of new tokens, and fail when it is gone. The entry should go into the creation's own note, which is a change of format. `so_does_that_of_a_creation` is expected to fail.

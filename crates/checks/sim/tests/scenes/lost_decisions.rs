@@ -239,13 +239,13 @@ fn so_does_one_that_is_made_while_all_its_log_nodes_drain() {
 }
 
 /// The catalog is lost as soon as the call has been answered.
-fn the_record_outlasts_the_catalog(path: &'static str) {
+fn the_record_outlasts_the_catalog(path: &'static str, body: Value, trace: &'static str) {
     play_without_detours(&[], async move |scene| {
         let (lab, api) = (&scene.lab, api(&scene.lab, 0));
         api.create("shop").await.run("CREATE TABLE t (x)").await;
         let saved = backup(lab).await;
         lab.store_faults(json!({"put_error_rate": 1.0, "put_error_keys": "catalog/backup"})).await;
-        api.post(path, Value::Null).await;
+        api.post(path, body).await;
         // Or else the gateway would tell the next catalog.
         lab.role("gateway").into_iter().for_each(|gateway| lab.kill(gateway));
         lab.empty_catalog();
@@ -253,16 +253,23 @@ fn the_record_outlasts_the_catalog(path: &'static str) {
         start(lab, "gateway").await;
         rebuild_from(lab, &saved).await;
         let calls = api.get("audit").await.to_string();
-        assert!(calls.contains(path), "the audit log has lost the call");
+        assert!(calls.contains(trace), "the audit log has lost the call");
     });
 }
 
 #[test]
 fn the_record_of_a_drain_outlasts_a_stalled_backup() {
-    the_record_outlasts_the_catalog("nodes/compute-1/drain");
+    the_record_outlasts_the_catalog("nodes/compute-1/drain", Value::Null, "nodes/compute-1/drain");
 }
 
 #[test]
 fn so_does_that_of_a_suspend() {
-    the_record_outlasts_the_catalog("databases/shop/suspend");
+    the_record_outlasts_the_catalog("databases/shop/suspend", Value::Null, "databases/shop/suspend");
+}
+
+/// An open bug. A creation's note has its row, and not its audit entry.
+#[test]
+#[should_panic(expected = "the audit log has lost the call")]
+fn so_does_that_of_a_creation() {
+    the_record_outlasts_the_catalog("databases", json!({"name": "newcomer"}), "newcomer");
 }
