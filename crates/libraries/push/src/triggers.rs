@@ -153,7 +153,7 @@ impl Triggers {
         let may_differ = may_be_upsert && (is_written || reach.all().next().is_some());
         if !may_differ && reach.delete.is_empty() {
             Ok(Replacement::Quiet)
-        } else if !has_dependents && reach.all().all(|it| reach.update.contains(it)) {
+        } else if may_be_upsert && !has_dependents && reach.all().all(|it| reach.update.contains(it)) {
             Ok(Replacement::Update)
         } else {
             Err(refusal(format_args!(

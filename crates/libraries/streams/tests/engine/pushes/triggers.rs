@@ -98,6 +98,9 @@ async fn an_upsert_fires_the_triggers_of_only_those_columns_that_it_changes() {
 async fn a_deletion_and_an_insert_of_one_key_are_stored_only_if_their_triggers_leave_no_doubt() {
     let child = format!("{AUDITS}; CREATE TABLE lines (of REFERENCES sales ON DELETE CASCADE)");
     let guard = "CREATE TRIGGER g BEFORE DELETE ON sales BEGIN SELECT RAISE(ABORT, 'no'); END";
+    let all = format!(
+        "{AUDITS}; CREATE TRIGGER d AFTER DELETE ON sales BEGIN INSERT INTO log (n) VALUES ('gone'); END"
+    );
     for (triggers, generation, log) in [
         (AUDITS, 0, Some("1|0;2|new")),
         (AUDITS, 1, Some("1|0;2|set")),
@@ -105,6 +108,7 @@ async fn a_deletion_and_an_insert_of_one_key_are_stored_only_if_their_triggers_l
         (COUNTS, 0, None),
         (COUNTS, 1, None),
         (&child, 1, None),
+        (&all, 0, None),
     ] {
         for is_in_pieces in [false, true] {
             let (db, changes) = (shop_with(triggers).await, [delete("sales", 1), save([1, 7, 5])]);
