@@ -30,7 +30,7 @@ The two wrong runs read a trigger's effect in the copy before a push and a pull.
 7. No `ON UPDATE` action runs, so the notes that forwarded later changes to moved children are gone. The refusal comes at the push's end and only if a child would follow, so setting the children's references cures it.
 8. Actions still wait for the push's end, but then a trigger on the parent would count children that SQLite had already deleted. So where there are triggers, a deletion has its actions at once if nothing later in the push gives its key or changes a reference.
 
-What stays inexact has the bytes of a correct program. A real `REPLACE` before a pull fires the triggers of an update. An upsert that sets a column to its old value fires no `UPDATE OF` for it. A trigger sees the children of a deletion whose actions must wait.
+What stays inexact has the bytes of a correct program. A real `REPLACE`, or a deletion and an insert, can fire the triggers of an update once the copy has pulled since its last push. An upsert that sets a column to its old value fires no `UPDATE OF` for it. A trigger sees the children of a deletion whose actions must wait.
 
 A restore or a fail-over changes nothing here, since the edits depend only on the pages at a position. An erasure leaves nothing behind, as nothing is stored. A token sees less than before. The edits take as much of a gateway's memory as the triggers' text.
 
@@ -52,3 +52,27 @@ Step 4 lets deletions through, and a trigger that deletes the oldest row would d
 A cluster of 0.3.0 was upgraded twice under copies of both clients, once with its gateways first and once with its computes first. Their triggers logged, counted or deleted the oldest row. No push stored a wrong row.
 
 Triggers on overflow pages, partial copies, incremental pulls with FTS5 and `ADD COLUMN` in a copy all worked in both clients. Neither can write to a view at all. Their `DROP COLUMN` checks every view, so it fails beside a hidden virtual table. A view of a missing function or column did the same.
+
+## The second reading
+
+About 60 written programs ran in both clients against stock SQLite, and those that differed ran on 0.3.0 too. **The invariant doesn't hold for step 6.** An update's triggers that write to the same columns as the others need not write the same values. With a balance that inserts and deletions move, and an `UPDATE OF` trigger that moves it too, a deletion and an insert of one key left 100 where SQLite and 0.3.0 leave 60. The pair also lost the program's value in a column that an update's trigger sets.
+
+The pair ran as an update even with no pull since the last push, where it can be no upsert. That case is now refused. The usual loop of push, pull and write still meets the fault, since a mark doesn't say whether the pull came before the write or after it. Refusing every such pair would be exact, but would stop each upsert that a pull follows in a table with an `updated_at`. The fault stays open, with three more that 0.3.0 didn't have:
+
+| program | result | script in known-issues/ |
+| --- | --- | --- |
+| a pull, and then a deletion and an insert of one key | a wrong total | `pushed_replace_fires_other_triggers` |
+| a `REPLACE` that displaces a row by a `UNIQUE` column | the deletion's trigger fires | the same |
+| a `RAISE` that follows a write and reads `changes()` | a false error in the copy | `copys_trigger_raises_a_false_error` |
+| a soft deletion of a parent, and then a move of another's child | a refusal | `soft_deletion_refuses_a_push` |
+
+`random_pushes.py` can't find these, since its programs have no `REPLACE` and no `RAISE`, and never use a key again.
+
+Nothing was found in triggers on overflow pages, triggers that come and go between pulls, FTS5, R-Tree, partial copies, restores or resets. No muted text reached the server, an export, a dump or an embedded replica. Two upgrades under ten writing copies lost and doubled nothing. From the first new compute until the upgrade was final, pushes with a trigger's effects were refused, as the changelog says.
+
+The changed tests:
+
+- The fault run's `workload/pushes.rs` is as strict at version 9. A repeated upsert is narrowed but stays an insert, so `BEFORE INSERT` enters it twice in the ledger, and the judge is unchanged. It is weaker during an upgrade, since it now pushes nothing at version 8.
+- `pushes::random` compares rows as before. It excuses an `ON UPDATE` refusal after any change of a key, even where no child would follow, so it would miss a needless one.
+- `an_open_connection_sees_a_schema_whose_version_has_come_again` still tells a stale schema, since `SELECT *` would lack a column.
+- The deleted tests were of the guessing, or of writes that are now refused.
