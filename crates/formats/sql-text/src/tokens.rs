@@ -108,22 +108,8 @@ pub fn comment_refusal(script: &str) -> Option<&'static str> {
     )
 }
 
-/// Why a script must not run, if it is a dump in which sqlite3 reports that it couldn't read everything.
-pub fn failed_dump_refusal(script: &str) -> Option<&'static str> {
-    const ENDING: &str = "-- due to errors";
-    const REPORTS: [&str; 3] = ["/****** CORRUPTION ERROR *", "/****** ERROR: ", "/**** ERROR: ("];
-    let is_report = |before: &str, comment: &str| match before.strip_suffix("ROLLBACK; ") {
-        Some(_) => comment.trim_ascii_end() == ENDING,
-        None => REPORTS.iter().any(|it| comment.starts_with(it)),
-    };
-    ((script.contains(ENDING) || script.contains("/****")) && has_comment(script, is_report)).then_some(
-        "the dump says that sqlite3 couldn't read all of its database, so rows or tables are missing from it. \
-         Make it again with `sqlite3 FILE .recover`, which saves what can be read",
-    )
-}
-
 /// The test gets the text before each comment, and the comment without what closes it.
-fn has_comment(script: &str, test: impl Fn(&str, &str) -> bool) -> bool {
+pub(crate) fn has_comment(script: &str, mut test: impl FnMut(&str, &str) -> bool) -> bool {
     let (mut all, mut start) = (tokens(script), 0);
     loop {
         let token = all.next();

@@ -71,7 +71,6 @@ impl Splitter {
             return Ok(());
         }
         if self.is_between_statements()
-            && matches!(line.trim_ascii_start(), [b'/' | b'R', ..])
             && let Some(why) = failed_dump_refusal(&String::from_utf8_lossy(line))
         {
             bail!("line {}: {why}", self.lines);

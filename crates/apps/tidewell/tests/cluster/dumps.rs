@@ -208,6 +208,7 @@ async fn a_dump_that_says_it_failed_is_refused_by_every_way_in() {
     ] {
         dumps.push(format!("CREATE TABLE IF NOT EXISTS a (x);\nINSERT INTO a VALUES(1);\n{report}\n"));
     }
+    dumps.push(dumps[2].replace('\n', "\r"));
     for dump in &dumps {
         assert!(shop.script(dump).await.unwrap_err().message.contains(CAUSE), "{dump}");
         let refusal = api.call("POST", "migrations", json!({"name": "one", "prefix": "", "sql": dump})).await;
@@ -223,6 +224,11 @@ async fn a_dump_that_says_it_failed_is_refused_by_every_way_in() {
     // The same words in a row are only text.
     let sound = "CREATE TABLE c (x);\nINSERT INTO c VALUES('\nROLLBACK; -- due to errors\n/****** CORRUPTION ERROR *******/\n'); -- due to errors\n";
     succeeds(&mut fed(&cluster, &["db", "import", "other", "-"], sound)).await;
+    shop.script(sound).await.unwrap();
+    // A definition keeps its author's comments, and sqlite3 reports only between statements.
+    let sound = "CREATE TABLE d (/****** ERROR: a code ******/ x);\n\
+        CREATE TRIGGER e AFTER INSERT ON d BEGIN SELECT 1;\n/****** ERROR: none ******/\nSELECT 2; END;\n";
+    succeeds(&mut fed(&cluster, &["db", "import", "third", "-"], sound)).await;
     shop.script(sound).await.unwrap();
 }
 
