@@ -29,3 +29,9 @@ A panic's report is still written directly, so an alarm ends the process 10 s la
 
 A write that goes down a dead connection still waits 30 s before its retry. An export still sends nothing until it has gathered every page, which a proxy may not wait for. Its status and length aren't known before then, so the cure is to prepare it as a job.
 The stand-in store has no faults that stick to a connection. The tests of these rules use listeners of their own.
+
+## The second reading
+
+The rule for late bodies takes another body's trickle as a sign of scarce bandwidth, but a stuck body trickles too. Of three that stick together the first is left, and the other two then hold each other until silence ends them. `several_bodies_that_stick_together_are_fetched_again` shows it. Telling the two apart needs a measure of the bytes that the node gets meanwhile.
+
+A node's reason for refusing to start reached a pipe in three cases of three. The one test that changed expects 1,030 ms for 2,030, which follows the new floor and is as exact as before.

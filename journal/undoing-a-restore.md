@@ -48,3 +48,13 @@ A piece is now saved only if its seal holds. Of a pack nothing else is saved. Of
 Remnants that an earlier release has saved are not checked again.
 
 **Tests.** The scenes in `homes::garbled_packs`, and `a_garbled_copy_in_one_tier_does_not_keep_a_sound_one_from_being_saved`.
+
+## The second reading
+
+Sixteen cases ran on real processes, with the page servers and computes restarted before each restore: a flipped bit or a lost object, in a dropped table, its first rows, deleted rows or rows updated in place, each in a database and in a branch. Every answer was compared with the rows at its position. None was wrong, and no acknowledged row was missing. Three faults showed, and each has a script in `known-issues/`:
+
+- **A lost pack no longer refuses a restore that brings its rows back,** as it did in 0.3.0. The likely cause, from reading alone, is that the pack has the directory's sheets too. `uses` then counts no free page, so the present state seems to use every block. The undo works, and needs a `VACUUM`. In 0.3.0 the refusal stopped the database as well.
+- **The undo is refused after updates in place,** in four cases of four, so this gap is no rare one.
+- **Commits gave `DAMAGED` for 9.6 to 10.8 s after the `VACUUM`,** in three cases of three. The cause is still unknown.
+
+**Changed tests.** `nor_one_whose_damage_nobody_has_found` is stricter, since it no longer expects a panic and also commits afterwards. The shared scene now requires that the row was found. The eviction that was added to `so_can_one_that_leaves_a_garbled_block_of_free_pages_behind` keeps the damage out of the target's own records, which is a stated limit.

@@ -205,6 +205,17 @@ async fn of_many_bodies_that_wait_for_the_stores_bandwidth_only_one_is_left() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "each stuck body keeps the others from being left")]
+async fn several_bodies_that_stick_together_are_fetched_again() {
+    let store = Store { stuck_bodies: 3.into(), ..Store::new(|_| (ms(30), None)) };
+    let times = join_all((0..3).map(|_| store.read(Urgency::Background).map(Result::unwrap))).await;
+    assert!(
+        times.iter().all(|&time| time < ms(20_000)),
+        "each stuck body keeps the others from being left: {times:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
 async fn slow_bodies_stop_the_hedges() {
     let store = Store { body_time: ms(200), ..Store::new(flat) };
     store.series(10, Urgency::Awaited).await;
