@@ -74,6 +74,8 @@ The wait after a zone's return is needed too, but no scene had that history. `go
 
 **The other changed tests** are as strict as before. `begin_a_wake` and `suspend_unheard` only make sure of the state that their scenes start from, and the list's test asks for one more line.
 
+**A scene that was wrong.** `so_does_one_that_is_named_just_before_the_catalog_stops` paused only zone b, and took any commit for one in zone a alone. On one seed the database had already moved into zone c, whose log node held the commit. The scene now pauses both zones, so a commit in zone a alone still fails it.
+
 **Tried without a find,** on real processes: a zone's loss under load, then a power cut, `go-on`, that zone's return and another's loss; the same after an upgrade from 0.3.0 a node at a time; writes in one zone at the moment that zones bind; and creations, suspends and revocations beside a zone that is down, drained, retired or renamed, or beside nodes with no zone.
 
 Log nodes that name three zones but one machine can no longer take a creation's note. No database could wake on them before either.

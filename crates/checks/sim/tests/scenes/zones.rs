@@ -85,7 +85,8 @@ async fn lose_as_zone_c_is_named(lab: &Lab, dead: &[NodeId]) -> Database {
 
 async fn commits_in_zone_a_alone(lab: &Lab, dead: &[NodeId]) -> bool {
     let shop = lose_as_zone_c_is_named(lab, dead).await;
-    lab.pause(logs(lab)[2]);
+    // The database may have moved into zone c by now.
+    logs(lab)[2..].iter().filter(|node| !dead.contains(node)).for_each(|node| lab.pause(*node));
     matches!(timeout(Duration::from_millis(500), shop.script(SMALL)).await, Ok(Ok(_)))
 }
 
