@@ -57,7 +57,9 @@ pub async fn rehearse_restore(
     if let Ok(ended) = timeout(PATIENCE, &mut rehearsal.task).await {
         return ended.unwrap_or(Err(PageError::NotHere)).map(description).map(Rehearsed::Whole);
     }
-    let (reads, mut rehearsals) = (rehearsal.reads.load(Relaxed), database.rehearsals.lock());
+    // On a store that is short of bandwidth, its reads share that and may all end late. Their bytes still show progress.
+    let reads = rehearsal.reads.load(Relaxed) + server.store.counters().bytes_arriving.load(Relaxed);
+    let mut rehearsals = database.rehearsals.lock();
     rehearsals.retain(|_, other| !other.task.is_finished());
     rehearsals.insert(pin, rehearsal);
     Ok(Rehearsed::SoFar { reads })

@@ -141,7 +141,7 @@ COMMIT;
     let outside = cluster.dir().join("outside.db");
     for (dump, cause) in [
         (DUMP.replace("COMMIT;", "").into_bytes(), "cut short"),
-        (DUMP.replace("COMMIT;", "ROLLBACK; -- due to errors").into_bytes(), "ROLLBACK"),
+        (DUMP.replace("COMMIT;", "ROLLBACK; -- due to errors").into_bytes(), ".recover"),
         (
             DUMP.replace("INTO parent VALUES(1)", "INTO nobody VALUES(1)").into_bytes(),
             "line 6: no such table: nobody",

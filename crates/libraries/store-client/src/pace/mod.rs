@@ -48,7 +48,7 @@ pub struct Counters {
     /// Of uploads, as their bytes first leave.
     pub(crate) bytes_sent: Arc<AtomicU64>,
     /// Of bodies that take over a second, while they arrive.
-    pub(crate) bytes_arriving: AtomicU64,
+    pub bytes_arriving: AtomicU64,
 }
 
 impl Counters {

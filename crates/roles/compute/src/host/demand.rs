@@ -44,7 +44,8 @@ impl Demand {
         self.last = Some(now);
         let shed = now.shed - last.shed;
         let ran = (now.requests - last.requests).saturating_sub(shed).max(1);
-        self.busy_cores = (now.cpu - last.cpu).div_duration_f64(now.at - last.at);
+        // The simulator counts each thread's CPU apart, so a reading on another thread can be lower.
+        self.busy_cores = now.cpu.saturating_sub(last.cpu).div_duration_f64(now.at - last.at);
         Some((self.busy_cores * (1.0 + shed as f64 / ran as f64), std::mem::take(&mut self.delay)))
     }
 }

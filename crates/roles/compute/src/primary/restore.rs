@@ -60,7 +60,7 @@ impl Primary {
         drop(self.restores.write().await);
     }
 
-    /// Waits for as long as reads of the page server's rehearsal go on ending.
+    /// Waits for as long as reads of the page server's rehearsal go on ending, or bringing bytes.
     async fn rehearse(&self, position: Position, pin: PinId) -> Result<Option<Description>, ComputeError> {
         let claim = &self.pages.claim;
         let rehearsal = RehearseRestore {

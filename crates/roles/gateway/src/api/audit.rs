@@ -157,11 +157,9 @@ impl Gateway {
         }
         let response = call.await;
         begun.iter_mut().for_each(|entry| entry.status = Some(response.status().as_u16()));
-        // An earlier release's log nodes would let fleeting calls use up the room of new tokens.
-        let notes_fleeting = self.node.versions().may_use(Version::RELEASE_0_4);
-        let is_unsaved =
-            |entry: &AuditEntry| outlasts_catalog(entry, kind) || notes_fleeting && entry.is_fleeting();
-        while let Some(entry) = begun.last().filter(|it| response.status().is_success() && is_unsaved(it)) {
+        while let Some(entry) =
+            begun.last().filter(|it| response.status().is_success() && outlasts_catalog(it, kind))
+        {
             Box::pin(self.record_durably(entry.clone(), kind)).await.map_err(|_| match kind {
                 CallKind::Restore | CallKind::Other => {
                     Failure::outcome_unknown("the call has taken effect, but its audit entry isn't saved")
@@ -170,8 +168,12 @@ impl Gateway {
             })?;
             begun.pop();
         }
-        // Such a call may be what mends the catalog or the notes, so it neither fails for its record nor waits long.
-        if let Some(entry) = begun.last().filter(|_| cost.is_none() && response.status().is_success())
+        // An earlier release's log nodes would let fleeting calls use up the room of new tokens.
+        let notes_fleeting = self.node.versions().may_use(Version::RELEASE_0_4);
+        // A call on nodes may be what mends the catalog or the notes, and a fleeting one is how an operator sheds load in an
+        // outage. So neither fails for its record, or waits long.
+        let is_relief = |entry: &AuditEntry| cost.is_none() || notes_fleeting && entry.is_fleeting();
+        if let Some(entry) = begun.last().filter(|it| is_relief(it) && response.status().is_success())
             && let Ok(Ok(())) =
                 timeout(RECORD_PATIENCE, Box::pin(self.record_durably(entry.clone(), kind))).await
         {

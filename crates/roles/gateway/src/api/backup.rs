@@ -43,7 +43,9 @@ impl Gateway {
         let (era, entry) = (self.node.catalog.call(&ReadEra).await?, Box::new(entry));
         self.node.catalog.call(&Command::RecordCall { entry: entry.clone(), kind }).await?;
         let has_notes = self.node.versions().may_use(Version::RELEASE_0_3);
-        if has_notes && !self.leave_with_log_nodes(Fact::Called(entry, kind), era).await {
+        let is_fleeting = entry.is_fleeting();
+        // Log nodes refuse a fleeting call only if the backup has stalled, and so it is not waited for.
+        if has_notes && !self.leave_with_log_nodes(Fact::Called(entry, kind), era).await && !is_fleeting {
             require_saved(self.await_backup(era, IDLE_WAITS_MAX).await)?;
         }
         Ok(())

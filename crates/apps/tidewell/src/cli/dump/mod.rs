@@ -46,6 +46,7 @@ pub fn is_csv(path: &Path, start: &[u8]) -> bool {
     let line = text.trim_start().lines().next().unwrap_or_default();
     path.extension().is_some_and(|it| it.eq_ignore_ascii_case("csv") || it.eq_ignore_ascii_case("tsv"))
         || !OPENINGS.iter().any(|opening| line.starts_with(opening))
+            && !line.contains('\0')
             && !line.ends_with([';', '('])
             && line.contains([',', ';', '\t'])
 }
