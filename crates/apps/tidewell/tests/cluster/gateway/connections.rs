@@ -223,7 +223,7 @@ async fn a_revoked_token_takes_none_of_its_teams_connections() {
 }
 
 #[tokio::test]
-async fn a_transaction_that_begins_after_its_client_has_left_is_closed() {
+async fn a_begin_whose_client_has_left_leaves_no_transaction() {
     let cluster = start(&["--computes", "1"]).await;
     let api = cluster.api();
     let mut first = api.create("shop").await.stream();
@@ -237,8 +237,10 @@ async fn a_transaction_that_begins_after_its_client_has_left_is_closed() {
     drop(socket);
     until_metric(&cluster, "tidewell_gateway_calls_overdue", 0.0).await;
     first.rows("COMMIT").await;
-    eventually("a close follows the BEGIN and the COMMIT", async || {
-        metric("tidewell_compute_requests_total").await == before + 3.0
+    // If the compute hears of the hang-up only once the BEGIN has the lock, a close follows the BEGIN and the COMMIT.
+    eventually("the BEGIN is dropped or closed", async || {
+        metric("tidewell_compute_requests_total").await + metric("tidewell_compute_dropped_requests").await
+            == before + 3.0
     })
     .await;
     assert_eq!(metric("tidewell_compute_held_streams").await, 0.0);
