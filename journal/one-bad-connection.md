@@ -19,9 +19,9 @@ A store that takes one change a second to each key also kept an erasure from end
 
 **When a read is overdue.** It was 2 s, or twice the p99. A wake beside dropped connections could then never take under 2 s, so the floor is now 1 s. The repeat still draws on the budget of retries.
 
-**When a body is late.** A deadline from the body's length was rejected without a trial: on a store that is short of bandwidth every body would pass it, and each would throw away what its socket had buffered. The rule is about progress instead, under 16 KiB in one overdue time. It is off while the node's bodies are slow in general, and each body of one read gets twice the time of the one before. In the unit test, a store whose bodies all take 5 s costs the first read three extra requests, and none once the node has seen ten.
+**When a body is late.** A deadline from the body's length was rejected without a trial: on a store that is short of bandwidth every body would pass it, and each would throw away what its socket had buffered. The rule is about progress instead, under 16 KiB in one overdue time. It is off while the node's bodies are slow in general.
 That was not enough. The node learns that bodies are slow only from those that end, so on a store capped at 300 KB/s a restore left all its bodies at once, which wasted what the store had set aside for them. A body is now left only if no other has trickled meanwhile.
-The scene that showed this still failed. A restore's rehearsal was judged by the reads that it had finished, and reads that share so little bandwidth can all take over 45 s. Bytes now count as progress while they arrive.
+The scene that showed this still failed. The next guess was that a restore's rehearsal counts only the reads that have ended, so bytes now count while they arrive. That changed nothing. A trace showed the cause: another node was using the bandwidth, and a small read left its body after 1, 2, 4 and 8 s, each time for the back of the store's queue. A read now leaves at most one body.
 
 **The log.** A queue for every kind of output would lose the last lines of a process that is killed, and would make a line appear after its effect. A file has no reader that could stall, so it keeps the direct write. `tracing-appender` was not used, because its flush prints to standard output when it times out, which may be the same stalled pipe.
 A panic's report is still written directly, so an alarm ends the process 10 s later in any case.

@@ -21,8 +21,6 @@ use crate::{Fetched, Urgency};
 
 /// A body that brings less in the time that makes a request overdue has all but stopped.
 const TRICKLE_BYTES_MAX: usize = 16 << 10;
-/// After so many, a body may be silent for longer than its request's patience allows.
-const DOUBLINGS_MAX: u32 = 6;
 
 type Begun = Attempt<Box<dyn Body>>;
 
@@ -37,8 +35,8 @@ struct Read<'a, S> {
     range: Option<Range<u64>>,
     urgency: Urgency,
     tries: Tries<'a>,
-    /// How many of its bodies have been left for being late. Each has twice the time of the one before.
-    late_bodies: u32,
+    /// If a second body is late too, the connection wasn't to blame, and leaving it would only lose its place in a queue.
+    has_left_a_body: bool,
 }
 
 /// Gives fewer bytes than `range` has if the object ends within it.
@@ -49,7 +47,7 @@ pub(crate) async fn read(
     urgency: Urgency,
 ) -> Attempt<Fetched> {
     let mut read =
-        Read { pace, source, range, urgency, tries: Tries::new(pace, Access::Read), late_bodies: 0 };
+        Read { pace, source, range, urgency, tries: Tries::new(pace, Access::Read), has_left_a_body: false };
     let (mut bytes, mut body_time) = (Vec::new(), Duration::ZERO);
     let mut object_length;
     loop {
@@ -105,7 +103,7 @@ impl<S: Source> Read<'_, S> {
     async fn receive(&mut self, body: Box<dyn Body>, bytes: &mut Vec<u8>) -> Option<Attempt<()>> {
         let arrived = AtomicUsize::new(0);
         let trickle = async {
-            let time = self.pace.latencies.timing().overdue * (1 << self.late_bodies.min(DOUBLINGS_MAX));
+            let time = self.pace.latencies.timing().overdue;
             let mut seen = self.pace.trickles.load(Relaxed);
             loop {
                 sleep(time).await;
@@ -113,7 +111,8 @@ impl<S: Source> Read<'_, S> {
                 self.pace.counters.bytes_arriving.fetch_add(count as u64, Relaxed);
                 let is_trickle = count < TRICKLE_BYTES_MAX;
                 let before = self.pace.trickles.fetch_add(is_trickle.into(), Relaxed);
-                if is_trickle && before == seen && !self.pace.is_strained() && self.tries.may_repeat() {
+                let is_alone = is_trickle && before == seen;
+                if is_alone && !self.has_left_a_body && !self.pace.is_strained() && self.tries.may_repeat() {
                     return;
                 }
                 seen = before + u64::from(is_trickle);
@@ -124,7 +123,7 @@ impl<S: Source> Read<'_, S> {
             outcome = body.append_to(bytes, &arrived) => Some(outcome),
             () = trickle => None,
         };
-        self.late_bodies += u32::from(outcome.is_none());
+        self.has_left_a_body |= outcome.is_none();
         outcome
     }
 

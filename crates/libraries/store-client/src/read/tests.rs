@@ -192,7 +192,7 @@ async fn a_stuck_body_is_fetched_again_and_a_store_whose_bodies_are_all_slow_is_
     let store = Store { stuck_bodies: 1.into(), ..Store::new(|_| (ms(30), None)) };
     assert_eq!(store.series(1, Urgency::Background).await, (2.0, vec![ms(1060)]));
     let store = Store { body_time: ms(5000), ..store };
-    assert_eq!(store.series(1, Urgency::Background).await.0, 4.0);
+    assert_eq!(store.series(1, Urgency::Background).await.0, 2.0);
     store.series(10, Urgency::Awaited).await;
     assert_eq!(store.series(10, Urgency::Background).await, (1.0, vec![ms(5030); 10]));
 }
