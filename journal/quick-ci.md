@@ -1,0 +1,32 @@
+# CI in under a quarter of an hour
+
+**Problem.** `.ci/run` took 27 to 39 minutes on 32 cores, and failed now and then for no known reason. It ran each stage in turn, and `cargo test` ran one program at a time, ten clusters at once. Most of that time the cores were idle, since a cluster's test mostly waits for timers.
+
+## Where the time goes
+
+| part | cost |
+| --- | --- |
+| building every test | about 100 core-minutes |
+| 850 tests on real clusters | about 6,400 s in all, mostly waiting |
+| the simulators | CPU alone |
+
+So the floor on 32 cores is about 3 minutes for the build. The clusters then take 5 more at twenty at once, and the simulators fit into the cores that they leave.
+
+## What changed
+
+- **One build, and stages side by side.** The installs, the linters and clippy run beside the build. Everything else starts when it ends.
+- **Nextest** runs all test programs' tests in one pool, the longest first, with at most twenty clusters.
+- **Priorities.** A starved simulator is only slower, while a starved cluster misses heartbeats. So the simulators, clippy and valgrind run at the lowest priority.
+- **Ports.** Six places drew a free port, released it, and then started the process that was to use it. They now hold it, as `tidewell up` does. One test restarted its cluster on the default port.
+- **Packages** are installed once, under a lock, from lock files.
+
+## What failed
+
+`npm ci` refuses the lock file of Turso's sync, whose builds for other platforms the registry didn't list. That set uses `npm install --no-save`, which follows the lock file too.
+
+No test of recovery has moved to the simulator yet. They are not the longest, and twenty at once hides their waits.
+
+## Tests that changed with the features beside them
+
+- A `BEGIN` whose client has left is now dropped while it waits for the lock, so no `close` follows it. Its test takes either, and still requires that no stream is held. The path that closes a late `BEGIN` is now reached only by a race, and has no test of its own.
+- A suspend waited for its audit entry to be saved. With the backup stalled, 280 suspends filled their share of the notes and the rest failed, though each had taken effect. Two tests of rebuilds showed that, and the system changed, not the tests: a suspend leaves a note if there is room, and never fails for it.
