@@ -121,10 +121,10 @@ fn a_term_is_not_given_out_again_by_a_catalog_that_has_forgotten_its_fence() {
     });
 }
 
-/// Its old writer would go on in an earlier term than the one that has replaced it.
-#[test]
-fn a_catalog_that_has_forgotten_a_take_over_does_not_go_back_to_the_old_writer() {
-    play_without_detours(OPTIONS, async |scene| {
+/// The old writer must not go on in an earlier term than the one that has replaced it. Either the log nodes or the backup
+/// know of the take-over, and the restarted catalog can't ask the backup if that is the one.
+fn forget_a_take_over(are_logs_slow: bool) {
+    play_without_detours(OPTIONS, async move |scene| {
         let (lab, shop, catalog) = (&scene.lab, shop(&scene.lab).await, scene.lab.role("catalog"));
         shop.run(READ).await;
         let old = compute(lab).await;
@@ -132,7 +132,13 @@ fn a_catalog_that_has_forgotten_a_take_over_does_not_go_back_to_the_old_writer()
         for member in &catalog {
             lab.save_disk(*member).await;
         }
-        lab.network.cut(&catalog, &lab.role("store"));
+        let slow_logs = |by| lab.role("log").into_iter().for_each(|node| lab.slow_disk(node, by));
+        let cut_store = || lab.network.cut(&catalog, &lab.role("store"));
+        if are_logs_slow {
+            slow_logs(Duration::from_secs(20))
+        } else {
+            cut_store()
+        }
         lab.pause(old);
         let far = api(lab, 1).database("shop");
         eventually("it is taken over", async || far.script(READ).await.is_ok()).await;
@@ -142,9 +148,18 @@ fn a_catalog_that_has_forgotten_a_take_over_does_not_go_back_to_the_old_writer()
         let zombies = Vec::from_iter(lab.role("compute").into_iter().filter(|it| *it != old));
         zombies.iter().for_each(|it| lab.pause(*it));
         lab.network.heal();
+        if are_logs_slow {
+            slow_logs(Duration::ZERO);
+            cut_store();
+        }
         lab.resume(old);
         for role in ["log", "page", "catalog"] {
             start(lab, role).await;
+        }
+        if are_logs_slow {
+            // A catalog that rightly finds itself behind needs the store.
+            timeout(Duration::from_secs(30), until_it_serves(lab)).await.ok();
+            lab.network.heal();
         }
         until_it_serves(lab).await;
         eventually("it commits", async || {
@@ -154,6 +169,58 @@ fn a_catalog_that_has_forgotten_a_take_over_does_not_go_back_to_the_old_writer()
         })
         .await;
         assert!(term(lab).await > forgotten, "a commit is of an earlier term than a writer that has served");
+    });
+}
+
+#[test]
+fn a_catalog_that_has_forgotten_a_take_over_does_not_go_back_to_the_old_writer() {
+    forget_a_take_over(false);
+}
+
+#[test]
+#[should_panic(expected = "a commit is of an earlier term")]
+fn nor_does_it_if_only_the_backup_had_the_take_over_and_the_store_is_down() {
+    forget_a_take_over(true);
+}
+
+/// Neither the log nodes' note nor the backup comes in time.
+#[test]
+#[should_panic(expected = "the take-over waits")]
+fn a_take_over_ends_beside_very_slow_log_disks_while_uploads_fail() {
+    play_without_detours(OPTIONS, async |scene| {
+        let (lab, shop) = (&scene.lab, shop(&scene.lab).await);
+        shop.run(READ).await;
+        let old = compute(lab).await;
+        lab.store_faults(json!({"put_error_rate": 1.0})).await;
+        lab.role("log").into_iter().for_each(|node| lab.slow_disk(node, Duration::from_secs(6)));
+        lab.kill(old);
+        let read = async {
+            while shop.script(READ).await.is_err() {
+                sleep_ms(100).await;
+            }
+        };
+        timeout(Duration::from_secs(60), read).await.expect("the take-over waits");
+    });
+}
+
+/// The catalog can't reach the log nodes or the store just as a database needs its 1,024th term.
+#[test]
+fn a_run_of_terms_ends_only_once_it_is_witnessed() {
+    play_without_detours(OPTIONS, async |scene| {
+        let (lab, shop) = (&scene.lab, shop(&scene.lab).await);
+        let suspend = async || api(lab, 0).post("databases/shop/suspend", json!({})).await;
+        while term(lab).await < 1022 {
+            shop.run(READ).await;
+            suspend().await;
+        }
+        lab.network.cut(&lab.role("catalog"), &[lab.role("store"), lab.role("log")].concat());
+        shop.run(READ).await;
+        suspend().await;
+        assert_eq!(term(lab).await, 1023);
+        timeout(Duration::from_secs(3), shop.script(READ)).await.ok();
+        assert_eq!(term(lab).await, 1023, "more terms can be forgotten than a fence skips");
+        lab.network.heal();
+        eventually("it wakes", async || shop.script(READ).await.is_ok()).await;
     });
 }
 

@@ -3,6 +3,7 @@
 use tidewell_catalog_state::{Backup, Op};
 use tidewell_core::{DatabaseId, Term};
 use tidewell_wire::catalog::{Command, Refusal};
+use tidewell_wire::rebuild::lineage;
 use tidewell_wire::row::Usage;
 use tidewell_wire::version::{ClusterVersion, Version};
 
@@ -72,6 +73,29 @@ fn a_creation_that_is_forgotten_and_repeated_passes_its_first_terms() {
     fence(&mut catalog);
     catalog.ok(create(id, "new"));
     assert!(forgotten(&catalog, id, 1) > forgotten(&lost, id, 5));
+}
+
+#[test]
+#[should_panic(expected = "a term is given out twice")]
+fn so_does_one_that_a_rebuild_has_lost_together_with_a_fence() {
+    let (mut catalog, id) = (at_version(Version::RELEASE_0_4), DatabaseId(2));
+    let mut lost = catalog.clone();
+    fence(&mut lost);
+    lost.ok(create(id, "new"));
+    // A rebuild counts as one fence, however many its backup lacks.
+    fence(&mut catalog);
+    catalog.ok(create(id, "new"));
+    assert!(forgotten(&catalog, id, 1) > forgotten(&lost, id, 1), "a term is given out twice");
+}
+
+#[test]
+#[should_panic(expected = "the term has left its lineage")]
+fn a_term_stays_in_its_lineage_after_many_fences() {
+    let mut catalog = at_version(Version::RELEASE_0_4);
+    (0..1 << 14).for_each(|_| fence(&mut catalog));
+    catalog.ok(catalog.wake(DB));
+    let row = catalog.row(DB);
+    assert_eq!(lineage(row.term.0), lineage(row.generation.0), "the term has left its lineage");
 }
 
 #[test]
