@@ -39,3 +39,10 @@ While the store refuses uploads, no log node can join, and a drain may not end, 
 The scenes in `arrivals.rs` have nodes join, return and drain in an outage of the store, and then rebuild the catalog with late log nodes. `doubtful_wakes::nor_do_two_that_come_back_beside_a_single_log_machine` was expected to fail, and now passes.
 
 `drained_log_nodes_take_a_creation_along.py` asked too much: it required that drains end, and that wiped nodes rejoin, while uploads fail. The rule refuses both, even in the script's control. The scene `a_drain_ends_only_once_the_backup_has_the_creations_that_its_node_keeps` replaces it, and requires that the row's keepers can't be replaced at all.
+
+## The second reading
+
+A second reader found no hole beyond the one above. On real processes, returned log nodes took no commit while uploads failed, so neither a rebuild nor old disks lost one. An undrain succeeded after a change of leader. A new cluster that started before its store was healthy 2 s after it, and a whole cluster restarted without its store.
+
+- The rewritten scene in `half_roll_overs.rs` is stricter than the old one, since notes no longer admit a node. It checks that the node is listed as down, and `arrivals.rs` checks that it takes no commit. No test now covers the wait of an undrain before version 9.
+- The deleted script did ask for what the rule forbids. Its replacement checks the rule, but stops short of the rebuild that the script ended with.

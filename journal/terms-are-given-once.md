@@ -51,7 +51,7 @@ A row that is created after a fence skips for all fences so far, since its `Crea
 
 - If the log nodes take over 2 s to sync a note, the backup counts as the witness, or slow log disks would stop every take-over. A restarted catalog passes over a store that is down. So slow log disks, old catalog disks and a failed store together can still hide a take-over or a fence.
 - A rebuild whose backup lacks both a fence and a creation can give that database its first terms again, if no log node has a record of it, and the same `Create` is repeated.
-- A lineage has 2^24 terms, of which a rebuild's salt takes up to a quarter. So after 12,000 fences a new row's terms can pass into the next lineage, as those of a database with 12 million wakes always could. That wasn't tried.
+- A lineage has 2^24 terms, of which a rebuild's salt takes up to a quarter. So after 12,000 fences a new row's terms can pass into the next lineage, as those of a database with 12 million wakes always could.
 - All of this starts at the cluster's version 9, since a compute of the release before doesn't skip.
 
 ## Tests
@@ -59,3 +59,29 @@ A row that is created after a fence skips for all fences so far, since its `Crea
 - The scenes in `forgotten_terms.rs` keep the forgotten writer paused with requests queued, and restart the catalog again. Before the fix, two lost both rows, one gave a term out twice after a forgotten fence, and one committed below a forgotten take-over.
 - The log's simulator has seeds whose catalog forgets wakes, and checks that no two writers make records in one term.
 - `terms.rs` among the state machine's tests covers a whole run of forgotten terms, an awake row, and a repeated creation.
+
+## The second reading
+
+A second reader found no hole in the argument beyond those above, and ran the fix on real processes. No acknowledged row was lost.
+
+| route | result |
+| --- | --- |
+| the five ways to the first bug, and their control | every row is there |
+| the same, ending in a rebuild: with a backup that lacks the later wake, with uploaded rows, and with neither | every row is there, and none of the paused writer's |
+| the same, with old disks at the second restart too | rebuilt, with every row |
+| old disks after a take-over, a hand-over or a creation, with uploads failing | rebuilt each time, into later terms. No hand-over was forgotten unnoticed, so that step is only argued |
+| 1,030 wakes of one database, with the backup failing at the end | the 1,024th took 13 ms, and its neighbours 5 to 9 |
+| a rolling upgrade from 0.3.0 under writes, a log node's return and `finalize` while uploads fail, a restart, and a rebuild | all 821 rows are there, and terms skip only after `finalize` |
+
+The time from a compute's death to the next commit was measured on a busy machine, with a development build beside the release build of 0.3.0. The first row is the median of 12, and the others are single runs.
+
+| log disks and store | 0.3.0 | now |
+| --- | --- | --- |
+| sound | 70 ms | 68 ms |
+| syncs of 0.5 s | 0.6 s | 1.1 s |
+| syncs of 3 s | 7.1 s | 9.1 s |
+| syncs of 3 s, uploads fail | 6.0 s | 10.1 s |
+| syncs of 5 s, uploads fail | 11.1 s | over 45 s |
+
+The last row is a new wait. A note counts only if it is synced within 4 s, and each copy of a `RaiseTerm` asks for a newer one. Longer patience for notes would end that wait, and would let the backup stop standing in. Dropping the backup alone would turn the wait into one for every very slow disk, so both stay as known issues.
+The two other gaps stay too. A rebuild can't know how many fences its backup lacks, and to refuse a fence would stop the catalog. Each of these four has a test that is expected to fail.
