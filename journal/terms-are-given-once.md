@@ -84,4 +84,5 @@ The time from a compute's death to the next commit was measured on a busy machin
 | syncs of 5 s, uploads fail | 11.1 s | over 45 s |
 
 The last row is a new wait. A note counts only if it is synced within 4 s, and each copy of a `RaiseTerm` asks for a newer one. Longer patience for notes would end that wait, and would let the backup stop standing in. Dropping the backup alone would turn the wait into one for every very slow disk, so both stay as known issues.
-The two other gaps stay too. A rebuild can't know how many fences its backup lacks, and to refuse a fence would stop the catalog. Each of these four has a test that is expected to fail.
+The two other gaps stay too. A rebuild can't know how many fences its backup lacks, and to refuse a fence would stop the catalog. Those two and the new wait have tests that are expected to fail.
+Two scenes tried to hide a take-over behind the backup, and neither did. With the catalog cut off from the log nodes, no take-over ended. With syncs of 20 s and a power cut, later commits were still of a later term, for a reason that wasn't found. That gap remains only argued.

@@ -121,8 +121,8 @@ fn a_term_is_not_given_out_again_by_a_catalog_that_has_forgotten_its_fence() {
     });
 }
 
-/// The old writer must not go on in an earlier term than the one that has replaced it. Either the log nodes or the backup
-/// know of the take-over, and the restarted catalog can't ask the backup if that is the one.
+/// The old writer must not go on in an earlier term than the one that has replaced it. The store is out of reach during
+/// the take-over, or else the log disks are slow then, and it is out of reach at the restart.
 fn forget_a_take_over(are_logs_slow: bool) {
     play_without_detours(OPTIONS, async move |scene| {
         let (lab, shop, catalog) = (&scene.lab, shop(&scene.lab).await, scene.lab.role("catalog"));
@@ -178,8 +178,7 @@ fn a_catalog_that_has_forgotten_a_take_over_does_not_go_back_to_the_old_writer()
 }
 
 #[test]
-#[should_panic(expected = "a commit is of an earlier term")]
-fn nor_does_it_if_only_the_backup_had_the_take_over_and_the_store_is_down() {
+fn nor_does_it_if_log_disks_were_slow_and_the_store_is_down() {
     forget_a_take_over(true);
 }
 
