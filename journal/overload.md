@@ -55,3 +55,20 @@ Each change's own gain, as far as the runs separate them:
 **[One team's cold queries](bug-cold-queries-slow-other-teams-wakes.md).** With the whole cluster on one core, another team's slowest wake took 4.0 s, against 3.1 s at 937884c9. One such wake used 0.2 ms of CPU in SQL. Its reads queued for 0.5 s in the page server, and then took 0.6 to 0.9 s from a store that answers within 0.3. So no order of statements on the compute can mend it. A limit on one team's prefetches in the page server, which shrinks while its tasks run late, hasn't been tried.
 
 **[Starved writers](bug-writers-starve-with-too-little-cpu.md).** In that script 23 of 40 databases committed nothing in a minute, against 21 at 937884c9. Its databases outgrow the caches, so its statements mostly wait for pages, and that is no backlog here.
+
+## The second reading
+
+**Transactions escaped the gate.** `BEGIN` is short, so it passed every trial, and all that follows it must get in. A load made of interactive transactions was therefore never refused, and collapsed as before. Their writers didn't count as a backlog either, since the request that took the lock wasn't the one that used the CPU.
+
+Now a request on trial is refused if it leaves a transaction open while its team has a long statement of some transaction under way. To refuse every `BEGIN` on trial would be simpler, but it would stop a team's short transactions beside its own flood of plain queries. A transaction's requests also add up to one turn at the lock.
+
+The compute had one thread on one core, and 20 databases got twice its capacity for 20 s, with 5 s of patience. Each figure is one run of a debug build on a busy machine, and is the share of capacity that was answered in the second half.
+
+| each client sends | before | after |
+| --- | --- | --- |
+| `BEGIN`, a query, `COMMIT` | 0%, with no refusal | 92%, with none unanswered |
+| `BEGIN IMMEDIATE`, an insert, `COMMIT` | 46% and falling, with no refusal | 93%, with none unanswered |
+
+**What held.** Under overload, the stored rows matched every answer for pipelines with several commits, scripts, batches, cursors, sockets, streams without a transaction, pushes and clients that hang up. That includes runs with two threads, a kill, a drain and a compute that joined, whose moves aborted no transaction. A flooded replica gave no wrong answer. Nothing was refused after pauses of 3 s, in a burst of 4 s of work, or beside eight long reports of the same team.
+
+**Tests.** The author loosened none: the old ones changed only to follow a new argument.

@@ -49,6 +49,8 @@ pub struct Tenant {
     pub(crate) seems_short: AtomicBool,
     has_long_writers: AtomicBool,
     line: Mutex<(Turns, Backlog)>,
+    /// The turn so far of a transaction that keeps the write lock between its requests.
+    open_turn_us: AtomicU64,
     hurries: AtomicU32,
     hurried: Notify,
 }
@@ -128,6 +130,7 @@ impl Tenant {
             seems_short: false.into(),
             has_long_writers: false.into(),
             line: Mutex::default(),
+            open_turn_us: 0.into(),
             hurries: 0.into(),
             hurried: Notify::new(),
         })
@@ -168,7 +171,18 @@ impl Tenant {
         })
     }
 
-    pub(crate) fn note_writer(&self, turn: Duration) {
+    /// Whether its team's backlog has statements of open transactions.
+    pub(crate) fn has_long_transactions(&self) -> bool {
+        self.gate.state.lock().schedule.has_continuing(self.team)
+    }
+
+    /// Takes one request's part of a writer's turn.
+    pub(crate) fn note_writer(&self, part: Duration, keeps_lock: bool) {
+        let turn = part + Duration::from_micros(self.open_turn_us.load(Relaxed));
+        self.open_turn_us.store(if keeps_lock { turn.as_micros() as u64 } else { 0 }, Relaxed);
+        if keeps_lock {
+            return;
+        }
         if !turn.is_zero() || self.has_long_writers.load(Relaxed) {
             let turns = &mut self.line.lock().0;
             turns.note(turn);

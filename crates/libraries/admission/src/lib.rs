@@ -12,6 +12,8 @@
 //! | for a write lock whose holders need the CPU | likewise | that database's new writers |
 //! | to be started at all, in a flood of short ones | from the time of their arrival | those that have waited long |
 //!
+//! A transaction's long statements can't be refused, so while they make up the backlog its short `BEGIN` is.
+//!
 //! Waits for pages, for the log or for a client that holds a lock are no backlog, and refuse nobody.
 //!
 //! Invariants:
@@ -29,4 +31,4 @@ mod request;
 mod schedule;
 
 pub use crate::gate::{Gate, Strain, Tenant};
-pub use crate::request::{Denial, Pass, Runner, Standing, keep, wait_for_lock};
+pub use crate::request::{Denial, Pass, Runner, Standing, keep, leave_open, wait_for_lock};

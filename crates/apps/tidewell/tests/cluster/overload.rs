@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde_json::json;
-use tidewell_testkit::{Database, eventually};
+use tidewell_testkit::{Database, Failure, eventually};
 use tokio::time::sleep;
 
 use crate::abandoned::count;
@@ -24,11 +24,19 @@ struct Crowd {
 }
 
 impl Crowd {
-    /// Sends `sql` again and again. Once some have been refused it runs `meanwhile`, and then it stops.
     async fn press(&self, database: &Database, sql: &str, meanwhile: impl Future<Output = ()>) {
+        self.repeat(async || database.execute(sql, &[]).await.map(drop), meanwhile).await;
+    }
+
+    /// Makes `attempt` again and again. Once some have been refused it runs `meanwhile`, and then it stops.
+    async fn repeat(
+        &self,
+        attempt: impl AsyncFn() -> Result<(), Failure>,
+        meanwhile: impl Future<Output = ()>,
+    ) {
         let client = async || {
             while !self.is_done.get() {
-                let Err(failure) = database.execute(sql, &[]).await else {
+                let Err(failure) = attempt().await else {
                     self.answered.update(|count| count + 1);
                     continue;
                 };
@@ -79,4 +87,18 @@ async fn writers_that_outrun_the_cpu_are_refused_and_commit_nothing() {
     crowd.press(&shop, &format!("INSERT INTO t {}", count(STEPS)), async {}).await;
     assert_eq!(shop.value("SELECT count(*) FROM t").await, crowd.answered.get());
     assert!(cluster.metric("compute-1", "tidewell_compute_shed_requests").await.unwrap() > 0.0);
+}
+
+#[tokio::test]
+async fn transactions_that_outrun_the_cpu_are_refused_at_their_begin() {
+    let cluster = start(&ONE_THREAD).await;
+    let shop = cluster.api().create("shop").await;
+    let transaction = async || {
+        let mut stream = shop.stream();
+        stream.execute("BEGIN", &[]).await?;
+        assert_eq!(stream.rows(&count(STEPS)).await, json!([[STEPS]]));
+        stream.execute("COMMIT", &[]).await.unwrap();
+        Ok(())
+    };
+    Crowd::default().repeat(transaction, async {}).await;
 }

@@ -44,10 +44,13 @@ pub enum Standing {
 pub struct Pass {
     tenant: Arc<Tenant>,
     may_turn_away: Cell<bool>,
+    continues: bool,
     is_on_trial: bool,
     is_long: Cell<bool>,
     awaits_lock: Cell<bool>,
     has_locked: Cell<bool>,
+    leaves_open: Cell<bool>,
+    keeps_lock: Cell<bool>,
     /// The work that went by while it was a member of the schedule, since it first had the lock.
     turn: Cell<Duration>,
     denial: Cell<Option<Denial>>,
@@ -64,13 +67,21 @@ impl Pass {
         Ok(Self {
             tenant: tenant.clone(),
             may_turn_away: is_new.into(),
+            continues: !is_new,
             is_on_trial: verdict == Verdict::Try,
             is_long: false.into(),
             awaits_lock: false.into(),
             has_locked: false.into(),
+            leaves_open: false.into(),
+            keeps_lock: false.into(),
             turn: Cell::default(),
             denial: Cell::default(),
         })
+    }
+
+    /// Its transaction has the write lock from an earlier request.
+    pub fn inherit_lock(&self) {
+        self.has_locked.set(true);
     }
 
     /// Runs the request's work. `is_abandoned` is asked when a writer that hasn't begun gets to the front of its line.
@@ -91,10 +102,7 @@ impl Pass {
                 return Poll::Ready(Err(Denial::ClientGone));
             }
             match work.as_mut().poll(context) {
-                Poll::Ready(done) => {
-                    PASS.with(Self::note_end);
-                    Poll::Ready(Ok(done))
-                }
+                Poll::Ready(done) => Poll::Ready(PASS.with(Self::end).map(|()| done)),
                 Poll::Pending => {
                     PASS.with(|pass| pass.denial.get()).map_or(Poll::Pending, |it| Poll::Ready(Err(it)))
                 }
@@ -103,11 +111,16 @@ impl Pass {
         PASS.scope(self, watched).await
     }
 
-    fn note_end(&self) {
+    fn end(&self) -> Result<(), Denial> {
+        let is_last_chance = self.is_on_trial && self.may_turn_away.get() && self.leaves_open.get();
+        if is_last_chance && self.tenant.has_long_transactions() {
+            return Err(Denial::NoCpu);
+        }
         self.note_length();
         if self.has_locked.get() {
-            self.tenant.note_writer(self.turn.get());
+            self.tenant.note_writer(self.turn.get(), self.keeps_lock.get());
         }
+        Ok(())
     }
 
     fn note_length(&self) {
@@ -117,8 +130,8 @@ impl Pass {
         }
     }
 
-    /// Gives its database, unless that was the end of its trial.
-    fn go_long(&self) -> Option<Arc<Tenant>> {
+    /// Gives nothing if that was the end of its trial.
+    fn go_long(&self) -> Option<Membership> {
         self.is_long.set(true);
         self.note_length();
         if self.is_on_trial && self.may_turn_away.get() {
@@ -126,13 +139,18 @@ impl Pass {
             self.denial.set(Some(Denial::NoCpu));
             return None;
         }
-        Some(self.tenant.clone())
+        Some(Membership::new(self.tenant.clone(), self.continues))
     }
 }
 
 /// The running request is about to commit, or to send part of its answer. From now on it can't be turned away.
 pub fn keep() {
     _ = PASS.try_with(|pass| pass.may_turn_away.set(false));
+}
+
+/// The running request ends with a transaction open, whose later requests will all get in.
+pub fn leave_open(keeps_lock: bool) {
+    _ = PASS.try_with(|pass| (pass.leaves_open.set(true), pass.keeps_lock.set(keeps_lock)));
 }
 
 /// Has the running request wait for its database's write lock, behind so many `ahead`.
@@ -166,6 +184,7 @@ pub struct Runner {
 struct Membership {
     tenant: Arc<Tenant>,
     member: Member,
+    continues: bool,
     joined: Duration,
     has_had_seat: bool,
     is_queued: bool,
@@ -190,7 +209,7 @@ impl Runner {
             Some(membership) => membership,
             None if self.used < SHORT => return,
             none => match PASS.try_with(Pass::go_long) {
-                Ok(Some(tenant)) => none.insert(Membership::new(tenant).into()),
+                Ok(Some(membership)) => none.insert(membership.into()),
                 Ok(None) => return pending().await,
                 Err(_) => return,
             },
@@ -205,12 +224,16 @@ impl Runner {
 }
 
 impl Membership {
-    fn new(tenant: Arc<Tenant>) -> Self {
-        let (member, joined) =
-            tenant.gate.change(|schedule, now| (schedule.join(now, tenant.team), now.work));
+    fn new(tenant: Arc<Tenant>, continues: bool) -> Self {
+        let (member, joined) = tenant.gate.change(|schedule, now| {
+            let member = schedule.join(now, tenant.team);
+            *schedule.continuing(member) += usize::from(continues);
+            (member, now.work)
+        });
         Self {
             tenant,
             member,
+            continues,
             joined,
             has_had_seat: false,
             is_queued: false,
@@ -249,6 +272,7 @@ impl Drop for Membership {
                 schedule.unqueue(self.member);
             }
             schedule.unseat(self.member);
+            *schedule.continuing(self.member) -= usize::from(self.continues);
             schedule.leave(now, self.member, self.is_served);
             now.work
         });

@@ -66,3 +66,42 @@ async fn a_queued_statement_goes_on_when_another_ends_or_its_database_is_hurried
     let _hurry = tenant.hurry();
     assert!(second.now_or_never().is_some());
 }
+
+#[tokio::test]
+async fn a_trial_opens_no_transaction_while_its_teams_transactions_are_long() {
+    let tenant = tenant();
+    let long = async |standing| {
+        let work = async {
+            let mut runner = Runner::default();
+            runner.go_on(SHORT, true).await;
+            runner
+        };
+        pass(&tenant, standing).over(work, || false).await.unwrap()
+    };
+    let begin = async |is_on_trial, commits: bool| {
+        let work = async {
+            commits.then(keep);
+            leave_open(false);
+        };
+        Pass { is_on_trial, ..pass(&tenant, Standing::Newcomer) }.over(work, || false).await
+    };
+    let _query = long(Standing::Newcomer).await;
+    assert_eq!(begin(true, false).await, Ok(()));
+    let statement = long(Standing::Continues).await;
+    assert_eq!(begin(true, false).await, Err(Denial::NoCpu));
+    assert_eq!([begin(false, false).await, begin(true, true).await], [Ok(()), Ok(())]);
+    drop(statement);
+    assert_eq!(begin(true, false).await, Ok(()));
+}
+
+#[tokio::test]
+async fn a_transactions_requests_make_one_turn_at_the_lock() {
+    let tenant = tenant();
+    for _ in 0..3 {
+        for (ms, keeps_lock) in [(0, true), (10, true), (20, true), (0, false)] {
+            tenant.note_writer(Duration::from_millis(ms), keeps_lock);
+        }
+    }
+    tenant.has_excessive_line(10);
+    assert_eq!(tenant.gate.take_strain().delay, Duration::from_millis(300));
+}

@@ -44,6 +44,8 @@ pub enum Verdict {
 
 struct Team<T> {
     members: usize,
+    /// The members that couldn't have been refused, since they continue something.
+    continuing: usize,
     seated: usize,
     /// Those that have had no seat yet, and the others. The two take turns, so neither starves.
     queues: [VecDeque<(u64, T)>; 2],
@@ -107,11 +109,20 @@ impl<T> Schedule<T> {
             0 => self.pace = pace,
             _ => {}
         }
-        let new = || Team { members: 0, seated: 0, queues: Default::default(), next_queue: 0, pace };
+        let new =
+            || Team { members: 0, continuing: 0, seated: 0, queues: Default::default(), next_queue: 0, pace };
         self.teams.entry(team).or_insert_with(new).members += 1;
         self.members += 1;
         self.last_number += 1;
         Member { number: self.last_number, team }
+    }
+
+    pub fn continuing(&mut self, member: Member) -> &mut usize {
+        &mut self.teams.get_mut(&member.team).expect("a member's team is listed").continuing
+    }
+
+    pub fn has_continuing(&self, team: TeamId) -> bool {
+        self.teams.get(&team).is_some_and(|team| team.continuing > 0)
     }
 
     pub fn add_follower(&mut self, team: TeamId) {

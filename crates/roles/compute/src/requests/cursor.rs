@@ -24,7 +24,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::arrival::Arrival;
 use super::body::parse;
 use super::desk::Desk;
-use super::exchange::{Cut, Exchange, leave_line_unless};
+use super::exchange::{Cut, Exchange, leave_line_unless, note_if_open};
 use super::parts::{Outlet, PART_BYTES, Reply};
 use crate::bulk::Paid;
 use crate::failure;
@@ -105,7 +105,9 @@ impl Response<'_> {
         let (access, (sender, chunks)) = (self.exchange.access, mpsc::channel(1));
         let batch_ends = async {
             let sender = sender;
-            session.cursor(&batch, access, &sender).await
+            let last_entries = session.cursor(&batch, access, &sender).await;
+            note_if_open(&session);
+            last_entries
         };
         let (desk, permit) = (self.desk, self.exchange.permit.clone());
         enter_line().await;

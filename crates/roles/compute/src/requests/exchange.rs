@@ -125,6 +125,9 @@ impl Exchange {
         }
         session.begin_request(sql.request);
         session.expect(manner);
+        if listed && session.holds_write_lock() {
+            pass.inherit_lock();
+        }
         let was_in_transaction = session.state().in_transaction();
         if let Some(baton) = baton.as_ref().filter(|_| listed || was_in_transaction) {
             let ticket = Ticket { stream: baton.stream, sequence: baton.sequence };
@@ -366,6 +369,13 @@ impl Exchange {
 impl Drop for Exchange {
     fn drop(&mut self) {
         self.unlist();
+    }
+}
+
+/// Tells the running request's pass what the request leaves behind.
+pub fn note_if_open(session: &Session) {
+    if session.standing() == Standing::Open {
+        tidewell_admission::leave_open(session.holds_write_lock());
     }
 }
 

@@ -19,7 +19,7 @@ use tokio::sync::oneshot;
 use super::arrival::{Arrival, turn_away};
 use super::body::parse_pipeline;
 use super::desk::Desk;
-use super::exchange::{Cut, Exchange, leave_line_unless};
+use super::exchange::{Cut, Exchange, leave_line_unless, note_if_open};
 use super::parts::{PART_BYTES, Reply};
 use crate::failure;
 use crate::host::send_clues;
@@ -61,7 +61,11 @@ async fn run(desk: &Desk, arrival: Arrival, sql: Sql, gateway: Link) -> Result<B
     };
     enter_line().await;
     let outcome = {
-        let work = pin!(exchange.permit.over(session.pipeline(to_run, exchange.access)));
+        let work = pin!(exchange.permit.over(async {
+            let results = session.pipeline(to_run, exchange.access).await;
+            note_if_open(&session);
+            results
+        }));
         tokio::select! {
             biased;
             outcome = arrival.run(desk, pass, work) => outcome?,
