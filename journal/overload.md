@@ -71,4 +71,6 @@ The compute had one thread on one core, and 20 databases got twice its capacity 
 
 **What held.** Under overload, the stored rows matched every answer for pipelines with several commits, scripts, batches, cursors, sockets, streams without a transaction, pushes and clients that hang up. That includes runs with two threads, a kill, a drain and a compute that joined, whose moves aborted no transaction. A flooded replica gave no wrong answer. Nothing was refused after pauses of 3 s, in a burst of 4 s of work, or beside eight long reports of the same team.
 
+**Still open.** With 70 clients of 50 ms queries beside 58 that write, in closed loops, the estimated wait hovered near 2 s, and next to nothing was refused for 20 s. The slowest query took 26 s, and about 10 s in runs where refusals began at once. The likely cause is that writers need no seat and leave quickly, so their pace hides the queries' wait. No fix was tried.
+
 **Tests.** The author loosened none: the old ones changed only to follow a new argument.
