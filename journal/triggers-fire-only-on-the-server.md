@@ -26,11 +26,11 @@ The two wrong runs read a trigger's effect in the copy before a push and a pull.
 3. A page's look now depends on other pages, so a pull also sends each page whose edits differ between its two positions.
 4. The server runs the changes with triggers on. The authorizer says what triggers insert and update, and a push may write none of that.
 5. A client sends an upsert with its whole row, so it is narrowed to the columns that differ. If one of those belongs to a trigger of the others, the value is either stale or the program's own. The proxy just dropped it, which loses the program's value under `WHEN new.at = old.at`, or where the trigger updates other rows. So that one case runs in a savepoint first, and the value is dropped only if the trigger overwrites it.
-6. A deletion and an insert of one key may be an upsert that a pull has replayed. The pair runs as an update if the update's triggers write all that the others do, and no child has an action. With no pull since the last push it is no upsert, so it runs as sent if no deletion trigger writes. Otherwise it is refused.
+6. A deletion and an insert of one key may be an upsert that a pull has replayed. The pair runs as a `REPLACE` where every reading leaves the same rows, and is refused otherwise. At first it could also run as an update, which [was wrong](#refusing-the-ambiguous-pair).
 7. No `ON UPDATE` action runs, so the notes that forwarded later changes to moved children are gone. The refusal comes at the push's end and only if a child would follow, so setting the children's references cures it.
 8. Actions still wait for the push's end, but then a trigger on the parent would count children that SQLite had already deleted. So where there are triggers, a deletion has its actions at once if nothing later in the push gives its key or changes a reference.
 
-What stays inexact has the bytes of a correct program. A real `REPLACE`, or a deletion and an insert, can fire the triggers of an update once the copy has pulled since its last push. An upsert that sets a column to its old value fires no `UPDATE OF` for it. A trigger sees the children of a deletion whose actions must wait.
+What stays inexact has the bytes of a correct program. A `REPLACE` that displaces a row by a `UNIQUE` column fires the triggers of a deletion. An upsert that sets a column to its old value fires no `UPDATE OF` for it. A trigger sees the children of a deletion whose actions must wait.
 
 A restore or a fail-over changes nothing here, since the edits depend only on the pages at a position. An erasure leaves nothing behind, as nothing is stored. A token sees less than before. The edits take as much of a gateway's memory as the triggers' text.
 
@@ -55,14 +55,13 @@ Triggers on overflow pages, partial copies, incremental pulls with FTS5 and `ADD
 
 ## The second reading
 
-About 60 written programs ran in both clients against stock SQLite, and those that differed ran on 0.3.0 too. **The invariant doesn't hold for step 6.** An update's triggers that write to the same columns as the others need not write the same values. With a balance that inserts and deletions move, and an `UPDATE OF` trigger that moves it too, a deletion and an insert of one key left 100 where SQLite and 0.3.0 leave 60. The pair also lost the program's value in a column that an update's trigger sets.
+About 60 written programs ran in both clients against stock SQLite, and those that differed ran on 0.3.0 too. **The invariant didn't hold for step 6,** which ran the pair as an update if the update's triggers wrote all that the others do. An update's triggers that write to the same columns as the others need not write the same values. With a balance that inserts and deletions move, and an `UPDATE OF` trigger that moves it too, a deletion and an insert of one key left 100 where SQLite and 0.3.0 leave 60. The pair also lost the program's value in a column that an update's trigger sets.
 
-The pair ran as an update even with no pull since the last push, where it can be no upsert. That case is now refused. The usual loop of push, pull and write still meets the fault, since a mark doesn't say whether the pull came before the write or after it. Refusing every such pair would be exact, but would stop each upsert that a pull follows in a table with an `updated_at`. The fault stays open, with three more that 0.3.0 didn't have:
+The pair ran as an update even with no pull since the last push, where it can be no upsert. Refusing that case alone left the fault in the usual loop of push, pull and write, since a mark doesn't say whether the pull came before the write or after it. The next section closes it. Three more faults that 0.3.0 didn't have stay open:
 
 | program | result | script in known-issues/ |
 | --- | --- | --- |
-| a pull, and then a deletion and an insert of one key | a wrong total | `pushed_replace_fires_other_triggers` |
-| a `REPLACE` that displaces a row by a `UNIQUE` column | the deletion's trigger fires | the same |
+| a `REPLACE` that displaces a row by a `UNIQUE` column | the deletion's trigger fires | `pushed_replace_fires_other_triggers` |
 | a `RAISE` that follows a write and reads `changes()` | a false error in the copy | `copys_trigger_raises_a_false_error` |
 | a soft deletion of a parent, and then a move of another's child | a refusal | `soft_deletion_refuses_a_push` |
 
@@ -76,3 +75,20 @@ The changed tests:
 - `pushes::random` compares rows as before. It excuses an `ON UPDATE` refusal after any change of a key, even where no child would follow, so it would miss a needless one.
 - `an_open_connection_sees_a_schema_whose_version_has_come_again` still tells a stale schema, since `SELECT *` would lack a column.
 - The deleted tests were of the guessing, or of writes that are now refused.
+
+## Refusing the ambiguous pair
+
+A deletion and an insert of one key no longer run as an update. The authorizer says where triggers write, and not what, so no rule built on it can show that the readings agree. The pair is now judged like this:
+
+- If a deletion's trigger writes, it is refused, since a `REPLACE` wouldn't fire that.
+- If the copy has pulled since its last push, it may be an upsert. It is then refused if any trigger of the table writes, or if it changes a column that another table's trigger sets.
+- Otherwise it runs as a `REPLACE`.
+
+The price is that an upsert which a pull follows is refused in a table with an `updated_at`. One that is pushed before the next pull comes with no deletion, and works as before.
+
+| `random_pushes.py`, seeds 0 to 399 | right | refused | wrong |
+| --- | --- | --- | --- |
+| with the update | 254 | 146 | 0 |
+| without it | 222 | 178 | 0 |
+
+Those programs never use a key again, so they show only the price. The program that left a balance of 100 in place of 60 is now refused.

@@ -1,7 +1,6 @@
-"""A push fires other triggers than SQLite does for a REPLACE, or for a deletion and an insert of one key.
+"""A push fires other triggers than SQLite does for a REPLACE that displaces a row by a UNIQUE column.
 
-The copy pulls, writes and pushes. `again`: it deletes a row and inserts its key again, which runs as an update.
-`unique`: its REPLACE displaces a row by a UNIQUE column, which fires the deletion's trigger.
+The copy pulls, writes and pushes. `unique`: its REPLACE displaces a row, which fires the deletion's trigger.
 Right: the server has SQLite's balance, or the push is refused. `control` inserts another key.
 """
 
@@ -13,20 +12,18 @@ from lab.sync import copy_of, judge, need_pyturso
 SCHEMA = [
     "CREATE TABLE other (x)",
     "CREATE TABLE account (id TEXT PRIMARY KEY, balance)",
-    "CREATE TABLE bills (id TEXT PRIMARY KEY, number UNIQUE, amount, is_void)",
+    "CREATE TABLE bills (id TEXT PRIMARY KEY, number UNIQUE, amount)",
     "INSERT INTO account VALUES ('mine', 100)",
-    "INSERT INTO bills VALUES ('a', 1, 10, 0)",
+    "INSERT INTO bills VALUES ('a', 1, 10)",
     "CREATE TRIGGER i AFTER INSERT ON bills BEGIN UPDATE account SET balance = balance - new.amount; END",
     "CREATE TRIGGER d AFTER DELETE ON bills BEGIN UPDATE account SET balance = balance + old.amount; END",
-    "CREATE TRIGGER u AFTER UPDATE OF is_void ON bills BEGIN UPDATE account SET balance = balance + old.amount; END",
 ]
 CASES = {
-    "again": ["DELETE FROM bills", "INSERT INTO bills VALUES ('a', 1, 50, 0)"],
-    "unique": ["REPLACE INTO bills VALUES ('b', 1, 50, 0)"],
-    "control": ["DELETE FROM bills", "INSERT INTO bills VALUES ('b', 1, 50, 0)"],
+    "unique": ["REPLACE INTO bills VALUES ('b', 1, 50)"],
+    "control": ["DELETE FROM bills", "INSERT INTO bills VALUES ('b', 1, 50)"],
 }
 BALANCE = "SELECT balance FROM account"
-a = arguments(list(CASES), ["again", "unique"])
+a = arguments(list(CASES), ["unique"])
 need_pyturso()
 
 

@@ -117,12 +117,6 @@ impl Actions {
         self.departures.len()
     }
 
-    /// Whether deleting one of the table's rows could change another's.
-    pub fn has_dependents(&mut self, connection: &Connection, table: &str) -> Result<bool, Error> {
-        let keys = self.keys(connection, table)?;
-        Ok(keys.referred_to.iter().flat_map(|key| &key.children).any(|it| it.on_delete != Action::None))
-    }
-
     pub fn survey(&mut self, connection: &Connection, stmts: &[(usize, &Stmt)]) -> Result<Later, Error> {
         let mut later = Later::default();
         for &(step, stmt) in stmts {

@@ -9,7 +9,7 @@ use tidewell_sqlite::sys::SQLITE_DELETE;
 
 use super::actions::Later;
 use super::change::{self, Change, sql_of};
-use super::triggers::{Replacement, Triggers};
+use super::triggers::Triggers;
 use crate::pushing::Pushing;
 use crate::refusal::refusal;
 use crate::steps::Steps;
@@ -72,17 +72,15 @@ impl<'r> Changes<'r> {
             self.request.between_steps(|connection| self.triggers.learn(connection, table))?;
         }
         let has_triggers = self.triggers.are_on(table);
-        let mut is_quiet = false;
         let next = next.filter(|_| change.action() == SQLITE_DELETE).and_then(Change::of);
-        let is_replaced = next.is_some_and(|next| next.replaces(change));
-        if is_replaced && self.triggers.bear_on(table) {
-            let has_dependents = self
-                .request
-                .between_steps(|connection| self.pushing.actions.has_dependents(connection, table))?;
-            match self.triggers.replacement(table, self.pushing.may_be_replayed, has_dependents)? {
-                Replacement::Update => return Ok(StmtResult::default()),
-                Replacement::Quiet => is_quiet = true,
-            }
+        let insert = next.filter(|next| next.replaces(change));
+        let is_replaced = insert.is_some();
+        // As in a `REPLACE`, nothing fires for the row that goes.
+        let is_quiet = is_replaced && self.triggers.bear_on(table);
+        if let Some(insert) = insert.filter(|_| is_quiet) {
+            let may_be_upsert = self.pushing.may_be_replayed;
+            self.request
+                .between_steps(|connection| self.triggers.judge_pair(connection, &insert, may_be_upsert))?;
         }
         let (actions, later) =
             (&mut self.pushing.actions, self.later.as_ref().filter(|_| !is_replaced).map(|it| (it, step)));

@@ -40,15 +40,6 @@ struct Reach {
     delete: Writes,
 }
 
-/// How to run a deletion that the insert of the same key follows.
-#[derive(PartialEq)]
-pub enum Replacement {
-    /// As a `REPLACE`, which fires nothing for the row that goes.
-    Quiet,
-    /// The insert alone, which then updates the row.
-    Update,
-}
-
 /// Whether the schema has a trigger that a copy would have muted.
 pub fn any_write(connection: &Connection) -> Result<bool, Error> {
     let all = connection.run_own("SELECT sql FROM main.sqlite_schema WHERE type = 'trigger'", &[])?;
@@ -116,7 +107,7 @@ impl Triggers {
         self.are_on(table) || self.owned.get(table).is_some_and(|it| !it.is_empty())
     }
 
-    /// Whether [`judge`](Self::judge) and [`replacement`](Self::replacement) have all that they need from the authorizer.
+    /// Whether [`judge`](Self::judge) and [`judge_pair`](Self::judge_pair) have all that they need from the authorizer.
     pub fn know(&self, table: &str) -> bool {
         self.is_empty() || self.owned.contains_key(table)
     }
@@ -139,28 +130,31 @@ impl Triggers {
         self.owned.get(table).is_some_and(|all| all.iter().any(is_it))
     }
 
+    /// Refuses a deletion and the `insert` of its key, unless they leave the same rows whatever the program wrote.
+    ///
     /// A client sends these two changes for a `REPLACE`, for two statements, and for an upsert that a pull has replayed.
-    pub fn replacement(
+    pub fn judge_pair(
         &self,
-        table: &str,
+        connection: &Connection,
+        insert: &Change<'_>,
         may_be_upsert: bool,
-        has_dependents: bool,
-    ) -> Result<Replacement, Error> {
-        let none = Reach::default();
-        let reach = self.reaches.get(table).unwrap_or(&none);
-        // An upsert that ran as an insert would fire other triggers, or bring back stale values that belong to the server.
-        let is_written = self.owned[table].iter().any(|it| it.0 == SQLITE_UPDATE);
-        let may_differ = may_be_upsert && (is_written || reach.all().next().is_some());
-        if !may_differ && reach.delete.is_empty() {
-            Ok(Replacement::Quiet)
-        } else if may_be_upsert && !has_dependents && reach.all().all(|it| reach.update.contains(it)) {
-            Ok(Replacement::Update)
-        } else {
-            Err(refusal(format_args!(
+    ) -> Result<(), Error> {
+        let table = &insert.table;
+        let fires = |it: &Reach| !it.delete.is_empty() || may_be_upsert && it.all().next().is_some();
+        if self.reaches.get(table).is_some_and(fires) {
+            return Err(refusal(format_args!(
                 "it deletes a row of {table} and inserts its key again, which may have been an upsert or a REPLACE, and \
-                 triggers would leave other rows for each. {START_AFRESH}. Save such a row by UPDATE"
-            )))
+                 triggers could leave other rows for each. {START_AFRESH}. Save such a row by UPDATE"
+            )));
         }
+        // An upsert that ran as an insert would bring back stale values that belong to the server.
+        if may_be_upsert
+            && let Found::Differs(columns) = insert.find(connection)?
+            && let Some(column) = columns.iter().find(|it| self.own(SQLITE_UPDATE, table, Some(it)))
+        {
+            return Err(belongs_to_the_server(table, column));
+        }
+        Ok(())
     }
 
     /// Gives the statement to run for a change, or refuses one that writes what belongs to the server.

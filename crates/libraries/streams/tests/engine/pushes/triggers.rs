@@ -103,7 +103,7 @@ async fn a_deletion_and_an_insert_of_one_key_are_stored_only_if_their_triggers_l
     );
     for (triggers, generation, log) in [
         (AUDITS, 0, Some("1|0;2|new")),
-        (AUDITS, 1, Some("1|0;2|set")),
+        (AUDITS, 1, None),
         (guard, 1, Some("1|0")),
         (COUNTS, 0, None),
         (COUNTS, 1, None),
@@ -129,6 +129,24 @@ async fn a_deletion_and_an_insert_of_one_key_are_stored_only_if_their_triggers_l
             assert_eq!([db.all("sales").await, db.all("log").await], due, "{triggers}");
         }
     }
+}
+
+/// As an update, the pair would leave 0, where two statements leave 50 and a `REPLACE` leaves -50.
+#[tokio::test]
+async fn triggers_that_write_one_column_do_not_make_a_deletion_and_an_insert_an_update() {
+    let db = shop_with(
+        "CREATE TRIGGER i AFTER INSERT ON sales BEGIN UPDATE log SET n = n - new.n; END;
+        CREATE TRIGGER d AFTER DELETE ON sales BEGIN UPDATE log SET n = n + old.n; END;
+        CREATE TRIGGER u AFTER UPDATE OF at ON sales BEGIN UPDATE log SET n = n + old.n; END",
+    )
+    .await;
+    assert!(
+        db.push((1, 9), &[delete("sales", 1), save([1, 50, 5])]).await.unwrap_err().contains("by UPDATE")
+    );
+    assert_eq!([db.all("sales").await, db.all("log").await], ["1|100|5", "1|0"]);
+    // An upsert that no pull has followed comes with no deletion.
+    db.push((1, 9), &[save([1, 100, 6])]).await.unwrap();
+    assert_eq!([db.all("sales").await, db.all("log").await], ["1|100|6", "1|100"]);
 }
 
 #[tokio::test]
