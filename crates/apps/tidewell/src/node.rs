@@ -85,7 +85,7 @@ pub fn serve(role: Role, terminated: impl Future<Output = ()>) -> Result<()> {
         }
         Role::Log(arguments) => outlast_disk(arguments.run(tidewell_log::run)),
         // A commit waits for a log node, and as a rule not for a page server. But one that misses a page waits with the
-        // write lock held, so a page server keeps its share of the CPU. See journal/starvation.md.
+        // write lock held, so a page server keeps its share of the CPU. See journal/decisions/commits/starvation.md.
         Role::Page(arguments) => {
             Arguments { never_preempts: true, blocking_threads_max: PAGE_BLOCKING_THREADS_MAX, ..arguments }
                 .run(async |node, options| tidewell_page::run(node, options, TREE_SHAPE, follow_route).await)

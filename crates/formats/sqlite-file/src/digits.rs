@@ -2,7 +2,7 @@
 //!
 //! SQLite wrote 15 until version 3.52, and writes up to 17 since. Such text is in keys and indexes, so a database keeps
 //! the way that it came with. That is marked in page 1, which goes wherever the database goes. A file outside has no
-//! mark, and says it by the version of SQLite that last wrote it. See journal/digits-of-reals.md.
+//! mark, and says it by the version of SQLite that last wrote it. See journal/decisions/sql/digits-of-reals.md.
 
 use std::ops::Range;
 

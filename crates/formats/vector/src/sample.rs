@@ -30,7 +30,7 @@ pub struct Sample {
 }
 
 impl Sample {
-    /// A scan of fewer is quick enough, and misses less. See journal/vector-clusters.md.
+    /// A scan of fewer is quick enough, and misses less. See journal/decisions/sql/vector-clusters.md.
     pub const ROWS_MIN: usize = 200_000;
 
     /// `None` if such an index never has clusters.

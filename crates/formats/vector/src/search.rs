@@ -10,7 +10,7 @@ use crate::estimate::{Estimate, Estimator};
 use crate::passes::Passes;
 use crate::{Error, Format, Layout, Vector};
 
-/// A row is read if an error of this many deviations would put it among the nearest. See journal/vector-search.md.
+/// A row is read if an error of this many deviations would put it among the nearest. See journal/decisions/sql/vector-search.md.
 const DOUBT: f32 = 1.8;
 /// No estimate is taken to flatter its row by more. It is wide because the best of a million are mostly the luckiest.
 const LUCK: f32 = 5.0;

@@ -233,7 +233,7 @@ pub struct Settings {
     pub history_ms: u64,
     /// A plain `BEGIN` means `BEGIN CONCURRENT`.
     // Off by default, since the application must then retry conflicts. Turn it on where transactions of several requests
-    // wait for the lock. See journal/overlap-by-default.md.
+    // wait for the lock. See journal/decisions/commits/overlap-by-default.md.
     pub concurrent_transactions: bool,
     pub delete_protection: bool,
     pub limits: Limits,

@@ -2,7 +2,7 @@
 //!
 //! Every replica passes through the same stops, so a frame's number fixes its bytes. A generation starts at the count 0, and
 //! its other stops have even counts. Its end has an odd one, which no stop that the catalog has forgotten can have had.
-//! journal/stops.md has the argument.
+//! journal/decisions/clients/stops.md has the argument.
 
 use serde::{Deserialize, Serialize};
 use tidewell_core::{DatabaseId, Format, Position, Timestamp};

@@ -23,7 +23,7 @@
 //! - A seat is given back at every wait, and is taken back from a holder that is stuck. So nothing waits in a circle.
 //!
 //! `backlog` and `schedule` decide, from the times that they are given. `gate` adds the clocks and the lock, and
-//! `request` follows one request. See journal/overload.md.
+//! `request` follows one request. See journal/decisions/operations/overload.md.
 
 mod backlog;
 mod gate;

@@ -2,7 +2,7 @@
 //!
 //! mimalloc hands out all of a page's free blocks before any that were freed since. So each of a request's fifty
 //! short-lived blocks would be one that no cache holds. Here a thread keeps a few freed blocks of each small size, and
-//! takes the last of them first. See journal/request-cost.md.
+//! takes the last of them first. See journal/decisions/commits/request-cost.md.
 
 #![allow(unsafe_code)]
 

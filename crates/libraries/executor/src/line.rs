@@ -2,7 +2,7 @@
 //!
 //! A line is as fast as its one thread. So where spinning is allowed, a busy line gets a *dedicated* one. Other threads then do
 //! all reading and sending, and run each task up to [`enter_line`] and from [`leave_line`] on. When the line runs out, its thread
-//! spins for the next task. See journal/busy-lines.md.
+//! spins for the next task. See journal/decisions/commits/busy-lines.md.
 
 use std::cell::Cell;
 use std::collections::VecDeque;

@@ -44,7 +44,7 @@ pub struct NodeArgs {
     pub plaintext: bool,
     /// Neither go round a cut link through a third node, nor pass others' links on
     // Off by default, since a cut then costs seconds, and moves work. It is for tests of what happens behind a cut, and
-    // for networks whose rules forbid it. See journal/detours.md.
+    // for networks whose rules forbid it. See journal/decisions/operations/detours.md.
     #[arg(long)]
     pub no_detours: bool,
     /// Worker threads [default: one for each core]
@@ -58,12 +58,12 @@ pub struct NodeArgs {
     /// At SIGTERM, first move the node's work away, for up to this long. A gateway serves on for this long, while it
     /// tells its balancer that it isn't ready
     // Off by default, since it delays a stop of the whole cluster, where work has nowhere to go. Turn it on under a
-    // supervisor that restarts one node at a time: no request then fails. See journal/supervisors.md.
+    // supervisor that restarts one node at a time: no request then fails. See journal/decisions/operations/supervisors.md.
     #[arg(long, value_name = "MS")]
     pub drain_ms: Option<u64>,
     /// Claim to know versions up to this one
     // Off by default, since the claim is untrue. It lets tests roll a cluster from one version to the next with one
-    // binary. See journal/cluster-version.md.
+    // binary. See journal/decisions/operations/cluster-version.md.
     #[arg(long, hide = true)]
     pub newest_version: Option<u16>,
 }

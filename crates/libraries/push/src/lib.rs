@@ -6,7 +6,7 @@
 //! `repeats` finds what has run before, and `apply` runs the rest. `actions` deals with children whose parents go,
 //! `rowids` with tables that have no key, `triggers` with what those write, and `garbled` with clients' mistakes.
 //! A refused change comes again with every later push, so checks wait for the end if they can, where a further write may have
-//! cured them. See journal/pushes.md.
+//! cured them. See journal/decisions/clients/pushes.md.
 
 mod actions;
 mod apply;

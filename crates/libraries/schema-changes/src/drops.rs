@@ -6,7 +6,7 @@
 //! Each key has one judge. From the drop of a table with children until its [heir](super::heirs) has them all, SQLite
 //! leaves the keys to that name alone, and a join at the commit judges them. SQLite judges all others. Whatever must be
 //! read for a statement is read before it runs, so that none fails after it has taken effect. See
-//! journal/table-rebuilds.md.
+//! journal/decisions/sql/table-rebuilds.md.
 
 use std::cell::RefMut;
 use std::collections::{BTreeMap, BTreeSet};

@@ -6,7 +6,7 @@
 //!
 //! A program that counts on the cascade may put the children back. So the transaction can't add to the *spared* rows,
 //! and a later one is stopped by their own key, which they must have unless the tool never counts on the cascade. Nor may a
-//! table hold them without that key. See journal/table-rebuilds.md.
+//! table hold them without that key. See journal/decisions/sql/table-rebuilds.md.
 
 use std::collections::BTreeMap;
 use std::mem;

@@ -59,7 +59,7 @@ pub struct Options {
     /// Go on without a log node or member that is silent for this long. That can lose commits if another node's disk has
     /// been restored from a copy. Give this to every member [default: wait for `tidewell nodes go-on`]
     // Off by default, because of that loss. Turn it on where no disk is ever restored from a copy, and no operator may be
-    // at hand after a power cut. See journal/going-on-without-nodes.md.
+    // at hand after a power cut. See journal/decisions/catalog/going-on-without-nodes.md.
     #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u64).range(1000..))]
     pub give_up_after_ms: Option<u64>,
 }

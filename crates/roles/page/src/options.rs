@@ -33,7 +33,7 @@ pub struct Options {
     pub rehome_after_ms: u64,
     /// Send each read of the store once, not twice at once
     // It saves requests and bytes. Off by default, since one stalled read then holds up a wake for seconds. Turn it on
-    // where the store's bill matters more than the slowest wakes. See journal/store-client.md.
+    // where the store's bill matters more than the slowest wakes. See journal/decisions/wakes/store-client.md.
     #[arg(long)]
     pub no_hedge: bool,
 }

@@ -2,7 +2,7 @@
 //!
 //! The column's definition is swapped in the stored `CREATE TABLE`, as libSQL does. Unlike there, the rows are then
 //! brought into line and checked, as far as the difference between the two definitions calls for. If a row doesn't fit,
-//! or anything would be lost, nothing changes. It all happens within a savepoint. See journal/alter-column.md.
+//! or anything would be lost, nothing changes. It all happens within a savepoint. See journal/decisions/sql/alter-column.md.
 
 mod added;
 mod bystanders;

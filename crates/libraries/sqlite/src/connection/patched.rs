@@ -15,7 +15,7 @@ use crate::raw::{bytes_of, sys};
 /// The most that the bytes of a `LIKE` or `GLOB` pattern times the text's may be.
 const MATCH_WORK_MAX: u64 = 1 << 33;
 const NEAR_PHRASES_MAX: c_int = 32;
-/// Smaller transactions keep indexes as full as plain SQLite does. See journal/index-splits.md.
+/// Smaller transactions keep indexes as full as plain SQLite does. See journal/decisions/commits/index-splits.md.
 const SPLIT_IN_TWO_FROM_PAGES: c_int = 16;
 
 unsafe extern "C" fn may_match(context: Context, work: u64) -> c_int {

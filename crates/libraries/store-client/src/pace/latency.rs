@@ -2,7 +2,7 @@
 //!
 //! The sooner of two copies gains about a fifth of the spread from p10 to p90. Where that is worth a request, both go
 //! at once. Elsewhere the second goes at the p90, which cuts off the tail for a tenth more requests.
-//! `journal/store-client.md` compares the policies.
+//! `journal/decisions/wakes/store-client.md` compares the policies.
 
 use std::collections::VecDeque;
 use std::time::Duration;

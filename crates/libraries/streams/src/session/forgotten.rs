@@ -6,7 +6,7 @@
 //! under that token, except on a stream that has itself turned keys on.
 //!
 //! A lone `foreign_keys = ON` ends no note, since it may be another program's. Only a tool's whole sequence takes back
-//! the note that it made. Any other lasts until [`CURE`]. See journal/requests-for-protection.md.
+//! the note that it made. Any other lasts until [`CURE`]. See journal/decisions/sql/requests-for-protection.md.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::CStr;

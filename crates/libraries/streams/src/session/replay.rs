@@ -6,7 +6,7 @@
 //! is an ordinary serial one, so nothing here tracks what was read or written.
 //!
 //! A deferred transaction needs the lock at its first write. A concurrent one writes *tentatively*, to pages of its own,
-//! and needs it at `COMMIT`, or at a statement that isn't worth running twice. See journal/concurrent-transactions.md.
+//! and needs it at `COMMIT`, or at a statement that isn't worth running twice. See journal/decisions/commits/concurrent-transactions.md.
 
 use std::sync::Arc;
 

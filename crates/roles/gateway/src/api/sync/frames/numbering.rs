@@ -8,7 +8,7 @@
 //! An answer has each changed page once, however many commits it covers, and is padded until the count is right. So
 //! nothing is stored for the numbering, and no fault can make a node forget it. Clients hold these numbers, so the
 //! constants never change. Two counts in three name no position.
-//! journal/local-copies.md has the alternatives.
+//! journal/decisions/clients/local-copies.md has the alternatives.
 
 use tidewell_core::{Position, checksum};
 use tidewell_wire::row::Row;

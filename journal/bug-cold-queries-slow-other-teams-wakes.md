@@ -1,18 +1,0 @@
-# One team's cold queries slow other teams' wakes (open)
-
-The project's own runs found it. Beside 300 cold queries of one team, another's wakes had a p99 of 3.4 to 3.7 s on a busy machine.
-
-**Cause.** Too little CPU. The same run at 539cc4a7 gave 559 ms on 32 cores at a load of 15. On four cores that builds also used, it gave 2.4 to 4.6 s in six runs. No query or wake failed.
-The slow wakes came in the first five seconds. Their traces had about half of the time in waits for pages, and half outside any wait that is measured. The computes took half of the CPU, and the page servers a quarter.
-Teams already [take turns](admission.md) at wakes, threads and the store. But the kernel shares cores among processes, and knows of no team.
-
-**The attempt.** Late timers shrink a page server's window of reads only to 32 MiB, and a wake's work waits behind that much. We lowered that floor to 4 MiB, and ran both builds in turn on those four cores:
-
-| floor | the neighbours' p99, s | the queries' median, s |
-| --- | --- | --- |
-| 32 MiB | 4.3, 4.2, 2.9 | 27, 18, 16 |
-| 4 MiB | 6.5, 5.3, 4.7 | 58, 34, 15 |
-
-It was worse, and wasn't kept. Fewer turns at waking for one team would shed the load sooner, but a team's 500 wakes a second need about 250 at once.
-
-**Test.** `known-issues/cold_queries_starve_wakes.py`, which depends on timing.

@@ -1,0 +1,85 @@
+# Bugs that were left open, in whole or in part
+
+Each file says how far its bug was mended at the time. [Known issues](../../../docs/known-issues.md) is the current list.
+
+- [An audit waits without limit, and holds up the suspend](bug-audit-holds-up-a-suspend.md)
+- [One team's cold queries slow other teams' wakes (open)](bug-cold-queries-slow-other-teams-wakes.md)
+- [A writer commits above a hole](bug-commits-above-a-hole.md)
+- [Copies of a live cluster's disks use its bucket (open)](bug-copied-disks-use-the-clusters-bucket.md)
+- [A copy of a past position takes damage that an export has found (open)](bug-copy-takes-damage-that-an-export-has-found.md)
+- [A copy's cascade deletes a child that had moved (open)](bug-copys-cascade-deletes-a-moved-child.md)
+- [Departed `BEGIN`s passed the lock from one to the next behind HAProxy (open in part)](bug-departed-begins-pass-the-lock-on.md)
+- [Django erased blobs and dropped saves over HTTP (open in part)](bug-django-erases-blobs-over-http.md)
+- [Wrong values that arise inside the drivers (open)](bug-drivers-give-wrong-values.md)
+- [A dump shows the deleted words of a full-text index (open)](bug-dump-shows-deleted-words.md)
+- [An encryption key is ignored on a WebSocket (open)](bug-encryption-key-is-ignored-on-a-socket.md)
+- [Exports of a large schema filled a gateway (open in part)](bug-exports-of-a-large-schema-fill-a-gateway.md)
+- [A copy's first push needed the catalog and the store](bug-first-push-needs-the-catalog.md)
+- [Hung uploads excused each other](bug-hung-uploads-excuse-each-other.md)
+- [An import over HTTP left a WAL's commits behind (open in part)](bug-import-call-leaves-a-wal-behind.md)
+- [A replica that was killed as it saved a pull failed every later one](bug-killed-replica-fails-every-pull.md)
+- [Knex failed for good after a large pipeline](bug-knex-dies-after-a-large-pipeline.md)
+- [A large update takes a page server past a small budget (open)](bug-large-update-passes-a-page-servers-budget.md)
+- [A late replica erased another's local write](bug-late-replica-erases-anothers-local-write.md)
+- [The only writer was refused for good by its triggers (open in part)](bug-lone-copy-is-refused-for-good-by-its-triggers.md)
+- [Lone settings ended with their stream (open in part)](bug-lone-settings-end-with-their-stream.md)
+- [A move for balance strands a database](bug-move-strands-a-database.md)
+- [A `libsql-experimental` replica fails after a restart at a generation's start (open)](bug-older-replica-fails-after-a-restart-at-a-start.md)
+- [An overload failed a replica's committed write](bug-overload-fails-a-replicas-committed-write.md)
+- [The JavaScript package misses a task that throws unawaited (open)](bug-package-misses-a-task-that-throws.md)
+- [A pull never ended beside a busy writer](bug-pull-never-ends-beside-a-writer.md)
+- [A push beside a slow pull ran twice](bug-push-beside-a-pull-runs-twice.md)
+- [A push dropped a change to a row that a trigger had inserted (open in part)](bug-push-drops-a-change-to-a-triggers-row.md)
+- [A push lacked some of its triggers' effects](bug-push-lacks-effects-of-triggers.md)
+- [A push loses a write to a child that followed its parent](bug-push-loses-a-write-to-a-child-that-followed.md)
+- [A push overwrote a total of today](bug-push-overwrites-a-total-of-today.md)
+- [A push reached a later database of the name](bug-push-reaches-a-later-namesake.md)
+- [A push reached a namesake after an import or a rename](bug-push-reaches-a-renamed-namesake.md)
+- [A push stored a stale value where its trigger gives a time](bug-push-stores-a-stale-value-for-a-time.md)
+- [A push stored a time that only its copy's trigger had set](bug-push-stores-a-time-that-only-its-copy-set.md)
+- [A push took a text with a date in it for a time](bug-push-takes-a-dated-text-for-a-time.md)
+- [A pushed upsert fired a trigger for values that it never tried](bug-pushed-upsert-fires-a-trigger-for-untried-values.md)
+- [Python changed a comparison with `NOT` (open in part)](bug-python-changes-a-comparison-with-not.md)
+- [Python's `execute` dropped all but its first statement](bug-python-drops-all-but-the-first-statement.md)
+- [Python's first write can commit alone, and its PRAGMAs don't hold (open)](bug-python-first-write-commits-alone.md)
+- [Python gives another statement's count and rowid (open)](bug-python-gives-another-statements-count.md)
+- [Python's retry joined a transaction that a proxy had cut](bug-python-retry-joins-a-transaction-that-a-proxy-cut.md)
+- [Python's script skips a syntax error in silence (open)](bug-python-script-skips-a-syntax-error.md)
+- [`turso-serverless` loses its writes under `autocommit` (open)](bug-python-serverless-ignores-autocommit.md)
+- [Python swapped the numbers of a `LIMIT` (open in part)](bug-python-swaps-limit-and-offset.md)
+- [Python's transaction is aborted behind HAProxy (open by default)](bug-python-transaction-is-aborted-behind-haproxy.md)
+- [A rebuild couldn't name the deletions, renames and branches that it undid](bug-rebuild-cannot-name-what-it-undoes.md)
+- [A rebuild lost the record of a token, an export and a restore](bug-rebuild-loses-the-record-of-a-restore.md)
+- [JavaScript's replica couldn't write with named arguments](bug-replica-cannot-write-with-named-arguments.md)
+- [A replica lost writes beside a reader](bug-replica-loses-writes-beside-a-reader.md)
+- [A replica read another value in an added column (open in part)](bug-replica-reads-another-value-in-an-added-column.md)
+- [A reset barred only some copies](bug-reset-bars-only-some-copies.md)
+- [A restart beside a new death stops wakes](bug-restart-beside-a-new-death-stops-wakes.md)
+- [A restart of the catalog during a take-over set off a rebuild](bug-restart-during-a-take-over-sets-off-a-rebuild.md)
+- [Two members that restart together beside a dead one stop wakes](bug-restart-of-two-members-beside-a-dead-one-stops-wakes.md)
+- [A restore takes a damaged block that it shares (open in part)](bug-restore-takes-a-damaged-block-that-it-shares.md)
+- [A deletion that was being retried hit a restored bucket](bug-retried-deletion-hits-a-restored-bucket.md)
+- [The same change on two devices stopped a copy for good](bug-same-change-on-two-devices-stops-a-copy-for-good.md)
+- [Children that were put back after a rebuild were doubled](bug-saved-children-are-doubled.md)
+- [A second connection to a replica failed for ever](bug-second-connection-to-a-replica-fails-for-ever.md)
+- [A serverless connection can't write after its first rollback (open)](bug-serverless-cannot-write-after-its-first-rollback.md)
+- [The serverless driver cascades in a migration, and writes past a transaction's end (open)](bug-serverless-compat-cascades-and-writes-alone.md)
+- [A serverless connection forgets its last rowid (open in part)](bug-serverless-forgets-its-rowid.md)
+- [The serverless drivers forgot their PRAGMAs and temporary tables (open in part)](bug-serverless-forgets-its-settings.md)
+- [A write that waits for cold pages starves the other writers](bug-slow-lock-holder-starves-other-writers.md)
+- [A very small page server can't serve a wake while uploads fail (open)](bug-small-page-server-cannot-replay-without-uploads.md)
+- [SQLAlchemy's pool keeps an aborted stream (open)](bug-sqlalchemy-pool-keeps-an-aborted-stream.md)
+- [Python's threads abort each other (open)](bug-sqlalchemy-threads-abort-each-other.md)
+- [SQLAlchemy's replica stopped after a few writes](bug-sqlalchemys-replica-stops-after-a-few-writes.md)
+- [A stopping gateway fails a few writes on WebSockets (open)](bug-stopping-gateway-fails-socket-writes.md)
+- [After a power cut, a take-over waits for a log node that doesn't return](bug-take-over-waits-for-a-dead-log-node.md)
+- [Writes that had timed out kept the lock behind HAProxy (open in part)](bug-timed-out-writes-keep-the-lock-behind-haproxy.md)
+- [Two log disks that go back lose commits with no report](bug-two-old-log-disks-lose-commits.md)
+- [Two retyped columns can't get their types back (open)](bug-two-retyped-columns-cannot-get-their-types-back.md)
+- [Two workers corrupted their replica](bug-two-workers-corrupt-their-replica.md)
+- [A table that is no copy stops Alembic's rebuild (open in part)](bug-unrelated-table-stops-alembics-rebuild.md)
+- [A rolling upgrade failed a push](bug-upgrade-fails-a-push.md)
+- [An upsert of a parent is refused after a pull (open)](bug-upsert-of-a-parent-is-refused-after-a-pull.md)
+- [A commit's witness shares a disk with one of its log nodes](bug-witness-shares-a-log-nodes-disk.md)
+- [One commit after a failed checkpoint kept a restore from getting past the damage](bug-write-after-damage-wedges-a-restore.md)
+- [Writers starve with too little CPU (open)](bug-writers-starve-with-too-little-cpu.md)

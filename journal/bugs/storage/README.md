@@ -1,0 +1,44 @@
+# Pages, uploads and the store
+
+- [A proxy's 404 was taken for damage](bug-a-proxys-404-is-taken-for-damage.md)
+- [A branch whose gateway died held all of its parent](bug-branch-of-a-dead-gateway-holds-all-of-its-parent.md)
+- [Branches made at once passed a page server's budget](bug-branches-pass-the-page-servers-budget.md)
+- [A damaged ledger and a branch kept an idle database busy](bug-carried-ledger-keeps-an-idle-database-busy.md)
+- [Commits that compress well filled a page server's memory](bug-compressible-commits-fill-a-page-server.md)
+- [A cut upload emptied an object on SeaweedFS](bug-cut-put-empties-an-object-on-seaweedfs.md)
+- [A damaged block filled the store](bug-damaged-block-fills-the-store.md)
+- [A damaged ledger in a head stopped that database's uploads](bug-damaged-ledger-stops-its-uploads.md)
+- [Uploads that kept failing passed for progress](bug-failing-uploads-pass-for-progress.md)
+- [A database that an old copy of the bucket lacks still takes commits](bug-headless-database-takes-commits.md)
+- [A database without its head waited for log disks that were given up](bug-headless-database-waits-for-given-up-log-nodes.md)
+- [A hung cache disk stopped reads](bug-hung-cache-disk-stops-reads.md)
+- [A hung large upload outlasted its 20 s beside other transfers](bug-hung-large-upload-outlasts-its-limit.md)
+- [Uploads that hung raised no alert](bug-hung-uploads-raise-no-alert.md)
+- [Another large transaction's manifest passed for the right one](bug-large-manifest-of-another-transaction-is-taken.md)
+- [A leader that was cut from the store kept leading](bug-leader-cut-from-the-store-keeps-leading.md)
+- [A lone late read stayed on a slow page server](bug-lone-late-read-stays-on-its-page-server.md)
+- [A missing volume stopped uploads when its history expired](bug-missing-history-stops-uploads-when-it-expires.md)
+- [Missing signposts failed every copy](bug-missing-signposts-fail-copies.md)
+- [A new cluster refused a store with short listing pages](bug-new-cluster-refuses-a-short-listing-page.md)
+- [A node that missed a move uploaded to the old bucket](bug-node-that-misses-a-move-uploads-to-the-old-bucket.md)
+- [One bad read kept a large transaction from becoming a record](bug-one-bad-read-ends-an-unpacking.md)
+- [One damaged database took all of a page server's memory for records](bug-one-damaged-database-stops-its-neighbours.md)
+- [One update crashed every page server that was given its database](bug-one-update-crashes-every-page-server.md)
+- [Values that were overwritten with zeros stayed in the store](bug-overwritten-pages-stay-stored.md)
+- [A flipped bit in a spool was stored](bug-page-server-scratch-damage-is-stored.md)
+- [A proxy's page was taken for a damaged object](bug-proxy-page-is-called-damage.md)
+- [A restore to damaged history stopped every later upload](bug-restore-to-damaged-history-stops-uploads.md)
+- [A second restore to one position skipped its rehearsal](bug-second-restore-skips-its-rehearsal.md)
+- [A restore was refused if its rehearsal took over 25 s](bug-slow-rehearsal-refuses-a-restore.md)
+- [A slow store behind deep buffers counted as stalled](bug-slow-store-behind-buffers-counts-as-stalled.md)
+- [Behind a slow store, changes of settings kept getting `OUTCOME_UNKNOWN`](bug-slow-store-fails-changes-of-settings.md)
+- [On a slow store, wakes left sound page servers](bug-slow-store-moves-lone-reads.md)
+- [A slow store never got a large checkpoint](bug-slow-store-never-gets-a-checkpoint.md)
+- [A slow store had large commits refused](bug-slow-store-refuses-large-commits.md)
+- [A slow store stopped pledges](bug-slow-store-stops-catalog-pledges.md)
+- [Slow wakes of large databases passed a page server's budget](bug-slow-wakes-pass-the-page-servers-budget.md)
+- [A restore whose reads hung wasn't refused](bug-stuck-restore-is-not-refused.md)
+- [A suspend waited for a page server that couldn't read the head](bug-suspend-waits-for-an-unreadable-head.md)
+- [Under systemd, nodes never saw new keys for the store](bug-systemd-unit-never-sees-new-store-keys.md)
+- [A proxy's 200 passed for a finished upload](bug-unfinished-upload-counts-as-complete.md)
+- [Wakes of small heads filled a page server's memory](bug-wakes-of-small-heads-fill-a-page-server.md)

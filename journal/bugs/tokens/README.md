@@ -1,0 +1,14 @@
+# Tokens, names and the audit log
+
+- [The audit log filed calls under the wrong team](bug-audit-log-files-calls-under-the-wrong-team.md)
+- [A commit after a read-only token was called aborted](bug-commit-after-a-read-only-token-is-called-aborted.md)
+- [A held request reached an undeleted namesake](bug-held-request-reaches-an-undeleted-namesake.md)
+- [Calls on nodes escaped the audit log](bug-node-calls-escape-the-audit-log.md)
+- [A read-only token ended a writer's transaction](bug-read-only-token-ends-a-writers-transaction.md)
+- [A read-only token turned off other streams' constraints](bug-read-only-token-turns-off-constraints.md)
+- [A revocation returned while a compute could still serve the token](bug-revocation-returns-before-a-lease-ends.md)
+- [A team's revocation missed its trash](bug-revoked-tokens-return-with-an-undelete.md)
+- [A revoked token's transaction lived on](bug-revoked-tokens-transaction-lives-on.md)
+- [A small request was dated from its last byte](bug-slow-request-reaches-a-new-namesake.md)
+- [SQL ignored `Tidewell-Database-Id`](bug-sql-ignores-the-database-id.md)
+- [A remembered route followed a database to its new name](bug-stale-route-writes-to-a-renamed-database.md)

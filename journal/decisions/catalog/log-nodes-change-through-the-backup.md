@@ -1,0 +1,48 @@
+# Log nodes join, return and leave through the backup
+
+**Problem.** Three bugs had one cause: the set of log nodes could change while the store refused uploads.
+
+- Two drained log nodes [came back](../../bugs/catalog/bug-catalog-forgets-a-log-nodes-return.md) beside one other log machine, and took commits. A rebuild passed them over, and lost five rows of five with no report.
+- Drained log nodes [took the only copies of a new row along](../../bugs/catalog/bug-drained-log-nodes-take-a-creation-along.md).
+- A new leader couldn't know which draining nodes had left, so it refused to undrain one that never had.
+
+**Options.** Notes and rosters on other log machines had stood in for the backup. They can't where fewer than two such machines run, which is just when nodes are added. A drain could have handed its rows on, but their room can fill, and copies aren't merged. Waiting for the store is one rule for all three, and was chosen.
+
+## The rule
+
+1. A table *passes over* a log node that it lacks, that is retired, or that went down after its drain had ended. Any command that ends this marks the node's arrival, with a number. A marked node is recorded as down, whatever the leader proposes.
+2. The leader lifts that mark with `Admit`, once the store has every command so far. It first notes that index on the running log nodes too.
+3. A draining node refuses notes that are the only copy of a row or an audit entry. While it has any, it reports a database, so its drain doesn't end.
+
+## Why it is safe
+
+Writers choose log nodes from the recorded fleet, so a node has a commit only after its `Admit`. The backup had its arrival before that. So the backup passes the node over only if it also has a later `Left` or retirement, and the node can take no work after those without a new arrival.
+A rebuild waits for all machines but one of those that it doesn't pass over, and a commit is on two. A catalog on old disks that lacks the arrival finds the backup or a note ahead of it, and is rebuilt.
+
+A late `Admit` names its arrival's number, so it can't lift a later mark. A forgotten `Admit` only makes the node wait again. A new leader reads the marks from the table, and needs no memory. So an undrain waits for nothing.
+
+A drain ends only after a run of heartbeats that show the node empty, and aware of the drain. From that awareness on it takes no only copy, and it drops one only when the backup has it. So a node that has left keeps nothing that the backup lacks.
+
+Restores, erasures, tokens and budgets don't touch the marks. A rebuild marks the nodes that its backup lacked, and they are admitted at their first heartbeat.
+
+## Cost
+
+While the store refuses uploads, no log node can join, and a drain may not end, though log disks fill just then. A plain restart doesn't wait. With a sound store, a new node waits for one piece of the backup.
+
+## What is left
+
+- If fewer than two other log machines take the note, the backup alone has the arrival. A catalog that then restarts on older disks, while the store is down, can still pass the node over. To wait for notes would keep new nodes from a cluster that has lost its others.
+- The rosters stay, since an old bucket or a backup with a gap can lack an arrival. `leader/arrivals.rs` serves clusters before version 9, and goes in the next release.
+
+## Tests
+
+The scenes in `arrivals.rs` have nodes join, return and drain in an outage of the store, and then rebuild the catalog with late log nodes. `doubtful_wakes::nor_do_two_that_come_back_beside_a_single_log_machine` was expected to fail, and now passes.
+
+`drained_log_nodes_take_a_creation_along.py` asked too much: it required that drains end, and that wiped nodes rejoin, while uploads fail. The rule refuses both, even in the script's control. The scene `a_drain_ends_only_once_the_backup_has_the_creations_that_its_node_keeps` replaces it, and requires that the row's keepers can't be replaced at all.
+
+## The second reading
+
+A second reader found no hole beyond the one above. On real processes, returned log nodes took no commit while uploads failed, so neither a rebuild nor old disks lost one. An undrain succeeded after a change of leader. A new cluster that started before its store was healthy 2 s after it, and a whole cluster restarted without its store.
+
+- The rewritten scene in `half_roll_overs.rs` is stricter than the old one, since notes no longer admit a node. It checks that the node is listed as down, and `arrivals.rs` checks that it takes no commit. No test now covers the wait of an undrain before version 9.
+- The deleted script did ask for what the rule forbids. Its replacement checks the rule, but stops short of the rebuild that the script ended with.

@@ -1,0 +1,29 @@
+# Commits
+
+- [A thread for a busy line](busy-lines.md)
+- [A commit's CPU is the cold memory that it touches](cold-memory.md)
+- [The commit path: wake-ups, not work](commit-path.md)
+- [Every commit in two zones](commits-in-two-zones.md)
+- [Transactions that take the lock late](concurrent-transactions.md)
+- [The blobs' slow commits, and the copies on a message's way](copies-on-the-way.md)
+- [A crowd of readers](crowds.md)
+- [Knowing that a log disk is old](disk-stamps.md)
+- [SQLite on fibers](fibers.md)
+- [Hot writers: differences between pages](hot-writers.md)
+- [Splitting index pages in two](index-splits.md)
+- [One database's writers, back to back](lines.md)
+- [Who slows when the log fills](log-admission.md)
+- [How a log node writes its files](log-files.md)
+- [Three waits after a power cut that stay](needed-waits.md)
+- [Why transactions don't overlap by default](overlap-by-default.md)
+- [When to poll instead of sleeping](polling.md)
+- [The work around a commit](request-cost.md)
+- [A position names one state: rewinds, holes and accepted losses](rewinds.md)
+- [Where a roll-over closes the old segment](roll-over.md)
+- [Settling a segment before the catalog ends it](settling-segments.md)
+- [Where a writer's time goes when the cluster is short of CPU](starvation.md)
+- [Ten hot writers, and where their CPU still goes](ten-hot-writers.md)
+- [A third witness for every answer](third-witness.md)
+- [One small transport, not gRPC](transport.md)
+- [When zones bind, and giving one up](when-zones-bind.md)
+- [Writers in line while the store is down](writers-in-an-outage.md)

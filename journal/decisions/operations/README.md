@@ -1,0 +1,14 @@
+# Running a cluster
+
+- [Moving load without being asked](balance.md)
+- [The cluster's version](cluster-version.md)
+- [Databases that crash computes](crashes.md)
+- [Going round a fault without a verdict](detours.md)
+- [Health by links, and a leader that the fleet doesn't load](link-health.md)
+- [Failed dumps, local time, the bucket's name and the chart](misreads-and-unsafe-defaults.md)
+- [Admitting requests by their wait](overload.md)
+- [Promises that changed, and pages that disagreed](promises-that-changed.md)
+- [Defaults where a note stood in for a fix](safe-defaults.md)
+- [Keys to the store from a provider](store-keys.md)
+- [Probes, orderly stops and rotated secrets](supervisors.md)
+- [Rolling from the older commit, 54e1c506](upgrades.md)

@@ -1,0 +1,27 @@
+# Wakes
+
+- [Admitting wakes in one place](admission.md)
+- [Wakes share their messages](batched-wakes.md)
+- [What the slowest cold sessions wait for](cold-sessions.md)
+- [Where a commit waits during a storm](commits-beside-wakes.md)
+- [The disk tier: keep the bytes, and predict less](disk-tier.md)
+- [Few peers for each node, however large the fleet](few-peers.md)
+- [Why residents still waited](first-pages-of-residents.md)
+- [Following keys ahead](following-keys.md)
+- [How large a head and a group should be](head-and-group-sizes.md)
+- [Homes and residents: which databases a page server copies to its disk](homes.md)
+- [Hot sets: a first page in one to three rounds](hot-sets.md)
+- [Placing wakes, and refusing them](hot-spots.md)
+- [A cold join](joins.md)
+- [Overflow chains in the layout](overflow-chains.md)
+- [What each predictor gains, and long statements](predictors.md)
+- [One scheduler for the store's reads](read-scheduler.md)
+- [Residents by levels, and what limits a cold session](resident-levels.md)
+- [The scout and read-ahead](scout.md)
+- [What a session costs](session-cost.md)
+- [Databases share parsed schemas](shared-connections.md)
+- [Signposts: a row through an index in two rounds](signposts.md)
+- [One store client](store-client.md)
+- [Laying pages out in tree order](tree-order.md)
+- [What a wake costs](wake-cost.md)
+- [What limits wakes a second](wake-rate.md)

@@ -1,0 +1,19 @@
+# Measurements and checks
+
+The figures here are of their day. [Performance](../../docs/performance.md) has the current ones.
+
+- [The baseline: e808f55](baseline.md)
+- [Tests that an independent reader checked](checked-tests.md)
+- [Checks of the whole system for 0.3.0](checks-of-0.3.0.md)
+- [What the fixes of 0.3.0 cost](cost-of-0.3.0.md)
+- [What the fixes cost](cost-of-the-fixes.md)
+- [What the differential test found](differential-test.md)
+- [Earlier figures](earlier-figures.md)
+- [The figures of 834c3bd](final-figures.md)
+- [The whole, at full size](full-size.md)
+- [Hot writers on many machines](hot-writers-on-many-machines.md)
+- [Every route and function, on large inputs](large-inputs.md)
+- [Runs on many machines](many-machines.md)
+- [Can one database make a page server panic?](panics-in-checkpoints.md)
+- [Failures that nobody had explained](unexplained-failures.md)
+- [Tests that waited, or died, for no known reason](waiting-tests.md)

@@ -1,0 +1,108 @@
+# Tests that an independent reader checked
+
+Someone who wrote none of this code read each changed test, and ran some tests with their fix taken out. [The promises](../decisions/operations/promises-that-changed.md#conditions-added-since-7bae59b3) were checked too.
+
+## Changed tests
+
+| change | verdict |
+| --- | --- |
+| `a_hiccup_leaves_no_zone_out_of_a_segment` waits 2 s first | Sound, and it still fails without its fix. The wait left out a wake from before a third zone is known, so `a_database_that_woke_before_a_third_zone_was_known_moves_into_it` was added |
+| `every_client_survives_a_new_id…` retries its reset | As strict. Only the fault is retried, after 503 or `OUTCOME_UNKNOWN`. It must succeed, and no check of a client changed |
+| `every_stored_cluster_opens` accepts each rebuild | The hold is [right](../bugs/0.3.0/bug-old-log-disks-prove-an-old-backup.md), but the test had stopped checking it. It now requires both holds |
+| `a_rebuild_waits_for_log_nodes_that_its_backup_lacks` | The same. It now requires both holds, and their reason |
+| `log_disks_that_have_moved_to_nodes_of_other_names_are_read` | As strict as the tester's script: only the moved disks have the commit, and the backup lacks its wake |
+| `a_reset_bars_any_number_of_copies` | Stricter. The trash can't help, and it expects the same refusal as `a_push_undoes_no_reset` |
+| `a_large_commit_on_a_hung_store_is_refused_within_a_minute` | The same fault, code and bound, with the new message |
+| tests of lost heads empty the tiers | As strict: no other copy of the head is left |
+| `small_pages` | Stricter on MinIO. SeaweedFS keeps its old case, and the new one is an expected failure |
+| `random_migrations`, the layer writer's model, and full disks in `disks` and the fault run | Stricter |
+| imports in WAL mode, word classes, and a cascade's moved child | Expected failures that became passing tests, with more cases. Turso's upload keeps its expected failure |
+| the fault run's local copies | Stricter. `START_AFRESH` is excused only after a new history, or where the database may be gone |
+| a replayed upsert | Its fix was undone, and its test became an expected failure again. `a_row_that_comes_back_with_another_unique_value_loses_no_children` was deleted with it, though it passes, and is back |
+
+That covers the changes from 539cc4a7 to ac35dbfa. These verdicts are from reading, but for the first, third and fourth.
+
+**The script for moved log disks** still fails, and is wrong. It waits for a node of the new name, and [a folder now keeps its own](../bugs/0.3.0/bug-renamed-hosts-lose-their-log-disks.md). When it waits for the old name, and lifts the drain, all ten commits survive.
+They also do if the disks are moved and the old names retired on 7bae59b3, and the cluster is then upgraded. Each was one run.
+
+**A test's second scene never ran,** since each seed's process ends with the first. Two tests had one, and were split. A search found no third, and the simulator now refuses it.
+
+## Without the fix
+
+Each but the third disk's was also run with its fix, and passed.
+
+| taken out | test | how it failed |
+| --- | --- | --- |
+| a marked row waits for drained nodes | `a_marked_row_waits_for_drained_nodes_until_they_are_retired` | it does without them |
+| every quorum has the anchors | `two_copies_in_one_zone_are_no_commit`, and the scene of a spare | it has committed |
+| the row has both anchors | `a_database_outlives_its_compute_with_a_spare_and_either_zone` | it never serves |
+| an anchor ends with the third zone | `no_log_node_is_in_every_quorum_once_a_zone_is_retired` | it waits for its anchor |
+| a restarted node drops what was given up | `a_restarted_node_drops_a_segment_that_its_take_over_has_given_up` | it keeps the segment |
+| a segment in one zone is short | `a_closed_segment_in_one_zone_is_copied_to_another` | its comparison fails |
+| a fence ends a generation | `a_forgotten_stops_numbers_never_stand_for_another_position` | the copy is torn |
+| an end waits for the log nodes' notes | the same | nobody has witnessed the end |
+| lulls | all four passing scenes of `busy_pulls` | the pull goes on |
+| unsynced bytes count as lacking | `a_warmed_database_is_on_a_slow_disk_when_the_call_returns` | its comparison fails |
+| an answer waits for a third disk | `commits_that_two_old_disks_lose_in_a_power_cut_right_after_them_are_reported` | commits are lost with no report, on its fourth seed |
+| a replaced page server takes no turn | `a_page_server_that_was_replaced_under_its_name_uploads_nothing` | it uploads |
+| a copy reads in its team's turn | `a_warming_gets_its_share_beside_cold_reads` | **It passed** |
+
+That last scene now has random reads of 30 databases, in place of scans of 12. The warming takes about 45 s, and without the fix it hasn't ended after 90. Even with the fix it gets only about 6% of the link, which nobody has explained.
+
+## Changes after ac35dbfa
+
+A second reader checked these, up to d2c3f702.
+
+| change | verdict |
+| --- | --- |
+| the fault run's stream reads its temporary table | As strict. The table is still left behind, and later streams still look for it |
+| `a_checkpoint_that_keeps_meeting_a_damaged_block_…` allows for remnants | As strict. It allows only the bytes that are under that pack's `.saved/`, up to the pack's size |
+| four assertions in `failed_requests/serverless.rs` ignore a URL's counts | As strict. A mark comes before them, and a spare with settings has another prefix |
+| `random_pushes.py` excuses refusals beside two kinds of trigger | **Weaker:** it excused any refusal in such a schema. Now the push must hold an upsert of a task, or a write of a list from an earlier second |
+| it doesn't pull while a parent's upsert is unpushed | **Weaker:** such a push was never made. It pulls again, and only "has children" is excused |
+| two tests of triggers became expected failures | Right for their refusals. But one's second half, which no longer runs, shows [wrong rows](../bugs/open/bug-pushed-upsert-fires-a-trigger-for-untried-values.md). That has its own expected failure now |
+| `a_table_that_only_shares_columns_…` was deleted with its fix | **Weaker:** its refusals still held, and nothing tested the loss for which the fix was undone. `children_that_were_saved_without_some_columns_stop_a_rebuild` has both |
+| `a_warming_gets_its_share_beside_cold_reads` | It fails without its fix. But its bound rose from 12 times the warming's size to over 30, so the old scene is back beside it |
+| `a_later_push_reaches_a_child_…` expects a deletion's refusal | Sound, and it fails without the refusal. Its update is still checked |
+| a replica's file is imported as `closed` | As strict: the same bytes must still take writes |
+| Django's two tests moved | The same programs and assertions |
+| the promise of zones begins after 15 s | Stronger than 7bae59b3's, and true with no fault. But it is [false](../bugs/log/bug-third-zone-binds-no-awake-database.md) if the new zone or the catalog fails meanwhile |
+
+Of 900 seeds of the stricter `random_pushes.py`, only 850 failed, with those wrong rows.
+
+## More tests without their fixes
+
+These fixes' entries didn't say that their tests had been seen to fail. One build of d2c3f702 had a switch for each. Each test passed with all switches off, and **failed** with its own on, but for the two below the table.
+
+| area | taken out, one at a time |
+| --- | --- |
+| the log | [an arrival's witness](../bugs/catalog/bug-catalog-forgets-a-log-nodes-return.md), [witnesses on other machines](../bugs/open/bug-witness-shares-a-log-nodes-disk.md), [a take-over's wait for a receipt](../bugs/0.3.0/bug-going-on-loses-a-commit.md), [an upload's position in its id](../bugs/0.3.0/bug-forgotten-pin-loses-a-large-commit.md) |
+| rebuilds | [rosters](../bugs/0.3.0/bug-rebuild-drops-commits-of-late-log-nodes.md), [departed disks](../bugs/0.3.0/bug-rebuild-hides-commits-of-removed-log-nodes.md), [notes that are handed on](../bugs/0.3.0/bug-replaced-log-disks-take-their-notes-along.md), [a late trim's lineage](../bugs/0.3.0/bug-late-trim-drops-whole-commits.md), [restarted witnesses](../bugs/0.3.0/bug-one-old-and-one-unread-note-prove-a-backup.md), [settled tails](../bugs/0.3.0/bug-doubtful-rebuild-lets-an-aborted-transaction-back.md), [a large first commit's pages](../bugs/0.3.0/bug-large-first-commit-hides-a-branch.md), [a lifted expiry](../bugs/0.3.0/bug-rebuild-applies-a-lifted-expiry.md), [the trash's hold](../bugs/0.3.0/bug-trash-expires-during-a-hold.md), [leave to delete](../bugs/open/bug-retried-deletion-hits-a-restored-bucket.md) |
+| lost objects | [a read's suspect, and its word to branches](../bugs/0.3.0/bug-commits-go-on-after-a-read-found-the-loss.md), [the row's suspect](../bugs/0.3.0/bug-known-damage-stops-no-commit.md), [the mark's position](../bugs/0.3.0/bug-commits-go-on-over-a-lost-large-upload.md), [remnants from memory](../bugs/0.3.0/bug-remnants-in-memory-are-not-saved.md), [a head's remnants](../bugs/0.3.0/bug-lost-head-is-not-rescued.md), [a branch's packs](../bugs/0.3.0/bug-branch-of-a-lost-pack.md), and [a copy's packs, inherited damage and a restore's blocks](../bugs/0.3.0/bug-garbled-object-is-saved-in-part.md) |
+| pushes | [a forwarded deletion](../bugs/0.3.0/bug-later-push-deletes-a-moved-child.md), [a row that comes back](../bugs/0.3.0/bug-pulled-upsert-deletes-the-children-that-should-follow.md), [a key's two holders](../bugs/0.3.0/bug-push-deletes-children-that-were-moved-first.md), [a late cascade](../bugs/0.3.0/bug-late-cascade-of-a-push-leaves-a-wrong-count.md), [triggers that refuse](../bugs/0.3.0/bug-push-skips-triggers-that-refuse.md), [today's total](../bugs/open/bug-push-overwrites-a-total-of-today.md), [shifted dates and short reals](../bugs/0.3.0/bug-stale-effects-pass-for-times.md) |
+| SQL and clients | [saved children](../bugs/open/bug-saved-children-are-doubled.md), [stored columns and large defaults](../bugs/0.3.0/bug-added-column-changes-other-values.md), [Django's blobs and `executemany`](../bugs/open/bug-django-erases-blobs-over-http.md), [its guard on a socket](../bugs/0.3.0/bug-django-loses-saves-on-a-socket.md), [a serverless rowid](../bugs/open/bug-serverless-forgets-its-rowid.md) |
+
+- `a_catalog_that_forgets_a_restores_pin_is_rebuilt` **passed** without the compute's note, since a gateway now notes a restore's call too. The scene now cuts the gateways from the log nodes and kills them, and fails. `teeth.toml` has it.
+- `a_restore_that_needs_a_lost_pack_is_refused` **passed** without the question for each pack, since a restore now reads the blocks that return. It fails with both taken out.
+
+The switches of Django's blobs and its saves on a socket were on together. Most other entries still don't say whether their test was seen to fail.
+
+## The last changes
+
+Each was read by someone who hadn't written it.
+
+| change | verdict |
+| --- | --- |
+| the fault run's applications beside a paused zone, and its branch of a stopped database | Each excuses only that case |
+| a rebuild's drained nodes, its wait for a backup in flight, `small_pages`' proxy, and the scene of hung reads | As strict. The last has lost its allowance for seed 1 |
+| a marked row's drained nodes | As strict. It had failed, since the fence now asks nodes that went down before their drain. It now has both cases |
+| three tests of pushes, and one of temporary objects | **Weaker,** and since restored |
+| a `BEGIN` on a used stream | **Weaker:** nothing tests that such a stream's departure is noted |
+| late replicas | Two gaps. A clean one with a small WAL is no longer tested, and `nor_does_it_hide_its_own` doesn't check that the row is kept |
+
+## Changed since, and not yet checked by anyone else
+
+- A commit's [budget of instructions](../decisions/commits/third-witness.md#the-budget-of-instructions) rose by 2.6%.
+- One case of the engine's `endings` now makes the real table again, since it had expected a wrong refusal.
+- `a_rebuild_waits_for_log_nodes_that_went_down_before_their_drain` moved onto a shared helper.
+- `a_head_that_was_given_up_never_replaces_later_commits` failed twice under load, with all of its rows. It damaged only the newest head, and one run in eight had a second new object, by inference an earlier head with the same rows. It now damages all of them, and checks that the rows were given up.
