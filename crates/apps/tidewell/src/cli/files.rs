@@ -37,9 +37,13 @@ pub async fn import(
     if !source.start.starts_with(DATABASE_MAGIC) && dump::is_text(&source.start) {
         let is_csv = dump::is_csv(path, &source.start);
         source = load(source, digits, printer)
-            .map_err(
-                |error| if is_csv { anyhow::anyhow!("it is a CSV file. {}", dump::FROM_CSV) } else { error },
-            )
+            .map_err(|error| {
+                if is_csv {
+                    anyhow::anyhow!("{error:#}. It looks like a CSV file. {}", dump::FROM_CSV)
+                } else {
+                    error
+                }
+            })
             .with_context(|| format!("can't load {}", path.display()))?;
     }
     digits.into_iter().for_each(|digits| source.set_digits(digits));
