@@ -20,6 +20,18 @@ So the floor on 32 cores is about 3 minutes for the build. The clusters then tak
 - **Ports.** Six places drew a free port, released it, and then started the process that was to use it. They now hold it, as `tidewell up` does. One test restarted its cluster on the default port.
 - **Packages** are installed once, under a lock, from lock files.
 
+## Whole runs
+
+Each ran on 32 cores, beside other work. The last two were in fresh clones.
+
+| run | build | tests | whole | result |
+| --- | --- | --- | --- | --- |
+| beside six other builds and testers | 313 s, partly cached | 495 s | 808 s | 7 tests failed, each for a cause in the code or in an outdated test |
+| beside three | 494 s | 438 s | 932 s | 1 failed, where advice on CSV hid a dump's own error |
+| beside a few clusters | 367 s | 410 s | 779 s | all passed |
+
+No test failed by chance in these, though the load reached 168. The build takes twice its floor, since its last crates compile in series. That is the next thing to cut for the aim of ten minutes.
+
 ## What failed
 
 `npm ci` refuses the lock file of Turso's sync, whose builds for other platforms the registry didn't list. That set uses `npm install --no-save`, which follows the lock file too.
