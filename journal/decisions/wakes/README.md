@@ -8,6 +8,7 @@
 - [Few peers for each node, however large the fleet](few-peers.md)
 - [Why residents still waited](first-pages-of-residents.md)
 - [Following keys ahead](following-keys.md)
+- [Footholds: a small part of every database stays on a page server's disk](footholds.md)
 - [How large a head and a group should be](head-and-group-sizes.md)
 - [Homes and residents: which databases a page server copies to its disk](homes.md)
 - [Hot sets: a first page in one to three rounds](hot-sets.md)

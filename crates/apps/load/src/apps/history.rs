@@ -41,6 +41,20 @@ pub enum Case {
     New,
     /// The same after plain suspends, and a restart of every compute and page server. It runs by itself
     Resident,
+    /// The first wake after the import, an aged eviction and such a restart. The last four cases run by themselves
+    IdleImport,
+    /// A new user, after an aged eviction and such a restart
+    Idle,
+    /// The same, once the first page server has come back with an empty disk
+    LostDisk,
+    /// The same, while the page servers in the first one's zone are paused
+    LostZone,
+}
+
+impl Case {
+    pub fn is_idle(self) -> bool {
+        matches!(self, Self::IdleImport | Self::Idle | Self::LostDisk | Self::LostZone)
+    }
 }
 
 pub struct History {

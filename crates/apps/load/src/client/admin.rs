@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use reqwest::{Method, StatusCode};
 use serde::Deserialize;
 use serde_json::{Value as Json, json};
@@ -45,7 +45,7 @@ impl Admin {
             }
             let passing = status.is_server_error() || status == StatusCode::TOO_MANY_REQUESTS;
             if !passing || status == StatusCode::NOT_IMPLEMENTED || start.elapsed() > PATIENCE {
-                bail!("{method} {path} gave {status}: {text}");
+                return Err(anyhow!(status).context(format!("{method} {path} gave {status}: {text}")));
             }
             maybe_done |= status.is_server_error();
             maybe_deleted |= method == Method::DELETE && text.contains("OUTCOME_UNKNOWN");
@@ -74,6 +74,17 @@ impl Admin {
     pub async fn suspend(&self, name: &str, evict: bool) -> Result<()> {
         let path = format!("databases/{name}/suspend");
         self.call(Method::POST, &path, Some(json!({"evict": evict}))).await.map(drop)
+    }
+
+    /// Leaves it as a long sleep would. A release that doesn't know the word keeps nothing, so that is an eviction there.
+    pub async fn age(&self, name: &str) -> Result<()> {
+        let path = format!("databases/{name}/suspend");
+        match self.call(Method::POST, &path, Some(json!({"evict": "aged"}))).await {
+            Err(error) if error.downcast_ref() == Some(&StatusCode::BAD_REQUEST) => {
+                self.suspend(name, true).await
+            }
+            answer => answer.map(drop),
+        }
     }
 
     pub async fn import(&self, name: &str, path: &Path) -> Result<()> {

@@ -25,16 +25,21 @@ impl Cluster {
         let mut old = self.nodes()?;
         old.retain(|node| ["compute", "page"].contains(&node.role.as_str()));
         ensure!(!old.is_empty(), "restarts need a cluster on this machine: give --tidewell or --dir");
-        old.iter().try_for_each(|node| node.signal(Signal::SIGTERM))?;
+        self.restart_nodes(&old, Signal::SIGTERM).await?;
+        tokio::task::block_in_place(|| old.iter().try_for_each(|node| drop_kernel_cache(&node.data_dir)))
+    }
+
+    pub async fn restart_nodes(&self, old: &[Node], signal: Signal) -> Result<()> {
+        old.iter().try_for_each(|node| node.signal(signal))?;
         let start = Instant::now();
-        for node in &old {
+        for node in old {
             while !self.is_back(node).await {
                 ensure!(start.elapsed() < RESTART_TIME_MAX, "{} was not started again", node.name);
                 tokio::time::sleep(Duration::from_millis(50)).await;
             }
         }
         tokio::time::sleep(SETTLING_TIME).await;
-        tokio::task::block_in_place(|| old.iter().try_for_each(|node| drop_kernel_cache(&node.data_dir)))
+        Ok(())
     }
 
     async fn is_back(&self, old: &Node) -> bool {

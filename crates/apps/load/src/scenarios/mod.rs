@@ -1,5 +1,6 @@
 //! One module for each command, and what they share.
 
+mod aging;
 pub mod balance;
 pub mod branches;
 mod bulk;

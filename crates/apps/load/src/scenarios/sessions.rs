@@ -2,7 +2,7 @@
 //!
 //! A run makes new copies of its templates, since a cluster may learn from what it is asked, and takes them all through
 //! the same days. On a day with a case, each has one measured session. Other days, and the nights, go as fast as they
-//! can, with the store's latency lifted. Each ends with an eviction, except in the resident case.
+//! can, with the store's latency lifted. Each ends with an eviction, except in the resident case and before an idle one.
 
 use std::{
     path::{Path, PathBuf},
@@ -17,6 +17,7 @@ use serde_json::json;
 
 use super::{
     Bench, SET_UP_WIDTH,
+    aging::Paused,
     crowd::Crowd,
     fresh_name, positive, seconds,
     tenant::{Tenant, Timing},
@@ -42,6 +43,9 @@ pub struct Options {
     /// Databases, each of which has one measured session in each case
     #[arg(long, default_value_t = 210, value_parser = positive())]
     databases: u64,
+    /// Take so many at a time through all the days, and delete them before the next, so that they fit on the disk
+    #[arg(long, value_parser = positive())]
+    batch: Option<u64>,
     #[arg(long, value_enum, value_delimiter = ',', default_value = "tracker,market,forum")]
     apps: Vec<App>,
     /// Each application is made in each of these sizes, in MiB
@@ -61,7 +65,7 @@ pub struct Options {
     /// Earlier days, of two to four sessions each, after the import's
     #[arg(long, default_value_t = 3)]
     days: usize,
-    /// How many days the new user's case, or the resident one, is measured on
+    /// How many days each case with a new user is measured on
     #[arg(long, default_value_t = 1, value_parser = positive())]
     rounds: u64,
     /// New users who each ask for a first page later in the same wake
@@ -93,13 +97,32 @@ pub struct Options {
     set_up_only: bool,
 }
 
+impl Options {
+    /// The case that is measured on each day, if any, up to the last such day.
+    fn days(&self) -> Result<Vec<Option<Case>>> {
+        let given = |case: &Case| self.cases.contains(case);
+        ensure!(
+            !given(&Case::Resident) || self.cases.len() == 1,
+            "the resident case runs by itself: give no other --cases"
+        );
+        ensure!(
+            self.cases.windows(2).all(|pair| pair[0].is_idle() == pair[1].is_idle()),
+            "idle-import, idle, lost-disk and lost-zone run by themselves: give no other --cases"
+        );
+        let mut days = vec![[Case::Import, Case::IdleImport].into_iter().find(given)];
+        days.extend(std::iter::repeat_n(None, self.days).chain([Some(Case::Returning).filter(given)]));
+        for case in
+            [Case::New, Case::Resident, Case::Idle, Case::LostDisk, Case::LostZone].into_iter().filter(given)
+        {
+            days.extend(std::iter::repeat_n(Some(case), self.rounds as usize));
+        }
+        days.truncate(days.iter().rposition(Option::is_some).context("give at least one of --cases")? + 1);
+        Ok(days)
+    }
+}
+
 pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
-    let admin = &bench.cluster.admin;
-    let is_resident = options.cases.contains(&Case::Resident);
-    ensure!(
-        !is_resident || options.cases.len() == 1,
-        "the resident case runs by itself: give no other --cases"
-    );
+    let (admin, days) = (&bench.cluster.admin, options.days()?);
     let shapes = options.sizes_mb.iter().flat_map(|size| options.apps.iter().map(|app| (*app, *size)));
     let templates = templates(bench, shapes, options.compressibility, options.files.as_deref()).await?;
     if options.set_up_only {
@@ -110,12 +133,13 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
     let calendar = Calendar {
         earlier_days: options.days,
         scan_share: options.scan_share,
-        repeats: options.rounds as usize - 1,
+        repeats: days.len().saturating_sub(options.days + 3),
         companions: options.one_connection,
         later_visitors: options.visitors,
     };
     let (seed, prefix) = (bench.plan.seed.unwrap_or_else(|| fastrand::u64(..)), fresh_name("app"));
-    let spare = if is_resident { 0 } else { options.databases.min(DAY_WIDTH as u64) };
+    let restarts = options.cases.iter().any(|case| *case == Case::Resident || case.is_idle());
+    let spare = if restarts { 0 } else { options.databases.min(DAY_WIDTH as u64) };
     let mut tenants: Vec<_> = tokio::task::block_in_place(|| {
         let scans = templates.par_iter().map(|template| template.scan(options.scan_mb));
         let scans: Vec<_> = scans.collect::<Result<_>>()?;
@@ -132,11 +156,11 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
     })?;
 
     let fast = bench.fast_store().await?;
-    for_each(&tenants, SET_UP_WIDTH, async |tenant| tenant.create(admin).await).await?;
     let writers = Crowd::create(bench, options.writers, 1000, Work::Update).await?;
     // Otherwise the first case alone would pay for the nodes' first connections and the growth of their heaps.
     bench.say("warming up, on other databases");
     for_each(tenants.split_off(options.databases as usize), DAY_WIDTH, async |tenant| {
+        tenant.create(admin).await?;
         tenant
             .session(&tenant.history.days[0].sessions[0], Instant::now(), Duration::ZERO, &Timing::default())
             .await?;
@@ -145,45 +169,66 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
     .await?;
     drop(fast);
 
-    let as_run = |case| if is_resident && case == Case::New { Case::Resident } else { case };
-    let cases: Vec<_> =
-        calendar.cases().map(|case| case.map(as_run).filter(|case| options.cases.contains(case))).collect();
-    let last = cases.iter().rposition(Option::is_some).context("give at least one of --cases")?;
-    for (day, case) in cases[..=last].iter().enumerate() {
+    for batch in tenants.chunks(options.batch.unwrap_or(options.databases) as usize) {
+        live_through(options, bench, batch, &writers, &days).await?;
+    }
+    bench.report_peak_memory()?;
+    let _fast = bench.fast_store().await?;
+    writers.audit(bench).await
+}
+
+/// Makes the databases, takes them through the days, checks them and deletes them.
+async fn live_through(
+    options: &Options,
+    bench: &Bench,
+    tenants: &[Arc<Tenant>],
+    writers: &Crowd,
+    days: &[Option<Case>],
+) -> Result<()> {
+    let (admin, fast) = (&bench.cluster.admin, bench.fast_store().await?);
+    for_each(tenants, SET_UP_WIDTH, async |tenant| tenant.create(admin).await).await?;
+    drop(fast);
+    let names: Vec<_> = tenants.iter().map(|tenant| &*tenant.database.name).collect();
+    for (day, case) in days.iter().enumerate() {
         bench.say(format!("day {day}"));
+        // From one idle case to the next, what the disks have is brought up to date and not made afresh.
+        let keeps = options.cases == [Case::Resident] || case.is_some_and(Case::is_idle);
         let fast = bench.fast_store().await?;
-        for_each(&tenants, DAY_WIDTH, async |tenant| {
+        for_each(tenants, DAY_WIDTH, async |tenant| {
             tenant.night(day).await?;
-            admin.suspend(&tenant.database.name, !is_resident).await?;
+            admin.suspend(&tenant.database.name, !keeps).await?;
             if case.is_none() {
                 for session in &tenant.history.days[day].sessions {
                     tenant.session(session, Instant::now(), Duration::ZERO, &Default::default()).await?;
                 }
-                admin.suspend(&tenant.database.name, !is_resident).await?;
+                admin.suspend(&tenant.database.name, !keeps).await?;
             }
             Ok(())
         })
         .await?;
-        if *case == Some(Case::Resident) {
+        let Some(case) = *case else { continue };
+        if case == Case::Resident {
             until_the_store_is_quiet(bench).await?;
             bench.cluster.restart_caches().await?;
+        } else if case.is_idle() {
+            bench.age(&name_of(case), &names).await?;
         }
         drop(fast);
-        if let Some(case) = case {
-            measure(options, bench, &tenants, &writers, day, *case).await?;
-        }
+        measure(options, bench, tenants, writers, day, case).await?;
     }
 
     bench.say("checking the last writes from cold");
     let _fast = bench.fast_store().await?;
-    for_each(&tenants, DAY_WIDTH, async |tenant| {
+    for_each(tenants, DAY_WIDTH, async |tenant| {
         admin.suspend(&tenant.database.name, true).await?;
-        tenant.audit(last).await?;
+        tenant.audit(days.len() - 1).await?;
         admin.delete(&tenant.database.name).await
     })
-    .await?;
-    bench.report_peak_memory()?;
-    writers.audit(bench).await
+    .await
+}
+
+fn name_of(case: Case) -> String {
+    case.to_possible_value().expect("every case has a name").get_name().to_owned()
 }
 
 /// Stands for the rest of a night.
@@ -218,7 +263,7 @@ pub(super) async fn templates(
     for_each(&templates, 4, async |template| {
         let name = format!("template-{}", template.name);
         if existing.contains(&name) {
-            return Ok(());
+            return admin.suspend(&name, true).await;
         }
         let (ratio, bytes) = (template.image.compression_ratio()?, template.image.bytes());
         bench.say(format!("importing {name}, of {} MiB, which compresses {ratio:.1} to 1", bytes >> 20));
@@ -227,7 +272,9 @@ pub(super) async fn templates(
             Image::Streamed(file) => {
                 admin.import_body(&name, reqwest::Body::wrap_stream(file.clone().pieces()), bytes).await
             }
-        }
+        }?;
+        // Nothing of it is to be copied to a disk meanwhile.
+        admin.suspend(&name, true).await
     })
     .await?;
     Ok(templates)
@@ -244,11 +291,13 @@ async fn measure(
     case: Case,
 ) -> Result<()> {
     let (report, store, admin) = (&bench.report, &bench.cluster.store, &bench.cluster.admin);
-    let evicts = case != Case::Resident;
-    let case = case.to_possible_value().expect("every case has a name").get_name().to_owned();
-    let nodes = admin.get("nodes").await?;
-    let servers = nodes["nodes"].as_array().into_iter().flatten().filter(|node| node["role"] == "page");
-    let servers = servers.count().max(1) as u64;
+    let evicts = case != Case::Resident && !case.is_idle();
+    let mut homes = Vec::new();
+    for tenant in tenants.iter().filter(|_| matches!(case, Case::LostDisk | Case::LostZone)) {
+        homes.push(admin.get(&format!("databases/{}", tenant.database.name)).await?["home"].clone());
+    }
+    let paused = if case == Case::LostZone { bench.lose_zone().await? } else { Paused::default() };
+    let servers = (bench.page_servers().await?.len() - paused.names().len()).max(1) as u64;
     let length = Duration::try_from_secs_f64(tenants.len() as f64 / options.rate / servers as f64)?;
 
     // What the nodes and the writers use without any session is taken off.
@@ -258,11 +307,17 @@ async fn measure(
     tokio::join!(writers.steady(bench, 1.0, calm, Waits::default()), tokio::time::sleep(calm)).0?;
     let background = bench.cpu_s()?.since(&cpu).scaled(1.0 / start.elapsed().as_secs_f64());
 
+    let link = store.with_faults(json!({"get_bytes_per_s": options.link_mb * servers * 1_000_000})).await?;
+    let lost = if case == Case::LostDisk { vec![bench.lose_disk().await?] } else { paused.names() };
+    let case = name_of(case);
     bench.say(format!("{case}: {} sessions in {:.0} s", tenants.len(), length.as_secs_f64()));
     let rng = &mut bench.plan.seed.map_or_else(fastrand::Rng::new, fastrand::Rng::with_seed);
-    let if_any =
-        |count, name| if count > 0 { report.waits(&format!("{case}, {name}")) } else { Waits::default() };
-    let with_timing = |tenant: &Arc<Tenant>| {
+    let with_timing = |(number, tenant): (usize, &Arc<Tenant>)| {
+        let is_spared = |home: &serde_json::Value| home.is_string() && !lost.iter().any(|name| home == name);
+        let case =
+            format!("{case}{}", if homes.get(number).is_some_and(is_spared) { " (other homes)" } else { "" });
+        let if_any =
+            |count, name| if count > 0 { report.waits(&format!("{case}, {name}")) } else { Waits::default() };
         let Template { application, size_mb, .. } = &*tenant.template;
         let mut first_page =
             vec![format!("{case}, first page"), format!("by app, {case} {}", application.name)];
@@ -277,11 +332,10 @@ async fn measure(
         };
         (tenant.clone(), timing)
     };
-    let mut order: Vec<_> = tenants.iter().map(with_timing).collect();
+    let mut order: Vec<_> = tenants.iter().enumerate().map(with_timing).collect();
     rng.shuffle(&mut order);
     let (schedule, pause) = (surge(rng, tenants.len(), length).into_iter().zip(order), options.pause);
 
-    let link = store.with_faults(json!({"get_bytes_per_s": options.link_mb * servers * 1_000_000})).await?;
     let (cpu, before, start) = (bench.cpu_s()?, store.stats().await?, Instant::now());
     let until = options.visitors_until;
     let sessions = open_loop(report, schedule, move |(tenant, timing), due| async move {
@@ -290,7 +344,7 @@ async fn measure(
         tenant.later_visitors(day, due + until / 6..due + until, &timing.later_visitor).await
     });
     tokio::try_join!(sessions, writers.steady(bench, 1.0, length, report.waits("writers")))?;
-    drop(link);
+    drop((link, paused));
     let fast = bench.fast_store().await?;
     for_each(tenants, SET_UP_WIDTH, async |tenant| admin.suspend(&tenant.database.name, evicts).await)
         .await?;

@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 
-use super::{Bench, SET_UP_WIDTH, crowd::Crowd, population::Population, seconds};
+use super::{Bench, SET_UP_WIDTH, crowd::Crowd, population::Population, positive, seconds};
 use crate::{
     client::hrana::Database,
     data::{dataset::Dataset, ledger::Work},
@@ -36,6 +36,12 @@ pub struct Options {
     /// Wakes for each figure after the storm: the cold join, the next query and the warm wake
     #[arg(long, default_value_t = 300)]
     follow_ups: usize,
+    /// Wake idle databases and not fully cold ones: after an aged eviction, and a restart of computes and page servers
+    #[arg(long)]
+    idle: bool,
+    /// What the store sends in a second for each page server, in MB. By default there is no limit
+    #[arg(long, value_parser = positive())]
+    link_mb: Option<u64>,
     /// Leave out the cold full scan
     #[arg(long)]
     no_scan: bool,
@@ -108,7 +114,7 @@ impl Visit {
         bench.cluster.admin.suspend(&database.name, true).await
     }
 
-    fn cold_labels(&self) -> Vec<String> {
+    fn labels(&self, case: &str) -> Vec<String> {
         let request = match self.request {
             Request::Key => "key",
             Request::Index => "index",
@@ -117,7 +123,7 @@ impl Visit {
         };
         let Dataset { schema, size_mb, .. } = self.dataset;
         vec![
-            format!("cold {request}"),
+            format!("{case} {request}"),
             format!("by schema, {} {request}", schema.layout().name),
             format!("by size, {size_mb} MiB {request}"),
         ]
@@ -133,6 +139,7 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
         "this run wakes {} different databases, so --population must be at least that",
         needed * shard.count
     );
+    ensure!(!options.idle || shard.count == 1, "--idle restarts nodes, so it can't have --shard");
     population.ensure(bench).await?;
     if options.set_up_only {
         return Ok(());
@@ -149,8 +156,21 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
     let (joins, seconds) = (sample(follow_ups, &[Request::Join]), sample(follow_ups, &[Request::Key]));
     let scanned = sample(1, &[Request::Key]);
     let everyone = [&storm[..], &joins, &seconds, &scanned].concat();
+    let case = if options.idle { "idle" } else { "cold" };
     bench.say("evicting, and waking the writers");
     evict(bench, &everyone).await?;
+    if options.idle {
+        let (admin, _fast) = (&bench.cluster.admin, bench.fast_store().await?);
+        let others =
+            numbers.iter().map(|number| population.member(*number).0).chain(admin.names("template-").await?);
+        for_each(others, SET_UP_WIDTH, async |name| admin.suspend(&name, true).await).await?;
+        bench.age(case, &Vec::from_iter(everyone.iter().map(|visit| &*visit.database.name))).await?;
+    }
+    let mut _link = None;
+    if let Some(mb) = options.link_mb {
+        let bytes = mb * bench.page_servers().await?.len() as u64 * 1_000_000;
+        _link = Some(bench.cluster.store.with_faults(serde_json::json!({"get_bytes_per_s": bytes})).await?);
+    }
     let writers = Crowd::create(bench, shard.share(options.writers), 1000, Work::Update).await?;
     bench.meet().await?;
 
@@ -162,7 +182,7 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
     bench.say("storm");
     let (cpu, store, start) = (bench.cpu_s()?, bench.cluster.store.stats().await?, Instant::now());
     tokio::try_join!(
-        visit_all(bench, &storm, options.seconds, rng, Visit::cold_labels),
+        visit_all(bench, &storm, options.seconds, rng, |visit| visit.labels(case)),
         writers.steady(bench, 1.0, options.seconds, report.waits("writers during")),
     )?;
     let (each, elapsed) = (1.0 / options.wakes as f64, start.elapsed());
@@ -182,8 +202,8 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
     bench.say("joins and warm wakes");
     let length = options.seconds.min(Duration::from_secs(5));
     let store = bench.cluster.store.stats().await?;
-    visit_all(bench, &joins, length, rng, Visit::cold_labels).await?;
-    report_store(bench, "store per cold join", store, 1.0 / options.follow_ups as f64).await?;
+    visit_all(bench, &joins, length, rng, |visit| visit.labels(case)).await?;
+    report_store(bench, &format!("store per {case} join"), store, 1.0 / options.follow_ups as f64).await?;
     visit_all(bench, &seconds, length, rng, |_| Vec::new()).await?;
     let join_elsewhere =
         |visit: &Visit| Visit { request: Request::Join, row: mix(visit.row), ..visit.clone() };
@@ -200,7 +220,11 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
         let (Visit { database, dataset, .. }, start) = (&scanned[0], Instant::now());
         bench.say(format!("scanning {}", database.name));
         let (bytes, _) = dataset.scan(database).await?;
-        report.figure("cold scan", "row MB/s", bytes as f64 / 1e6 / start.elapsed().as_secs_f64());
+        report.figure(
+            &format!("{case} scan"),
+            "row MB/s",
+            bytes as f64 / 1e6 / start.elapsed().as_secs_f64(),
+        );
     }
     evict(bench, &everyone[wakes..]).await?;
     writers.audit(bench).await
@@ -220,7 +244,7 @@ async fn visit_all(
     visits: &[Visit],
     length: Duration,
     rng: &mut fastrand::Rng,
-    labels: fn(&Visit) -> Vec<String>,
+    labels: impl Fn(&Visit) -> Vec<String>,
 ) -> Result<()> {
     let with_waits = |visit: &Visit| {
         let waits: Arc<[Waits]> = labels(visit).iter().map(|label| bench.report.waits(label)).collect();
