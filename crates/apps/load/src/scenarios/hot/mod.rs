@@ -3,6 +3,7 @@
 //! Costs are counted after a warm-up, so the uploads that a period puts off are balanced by those that it inherits. They are
 //! given again with the final suspend, which pays for both and for settling the database.
 
+mod costs;
 mod lag;
 
 use std::{
@@ -15,8 +16,9 @@ use std::{
 
 use anyhow::{Result, ensure};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use nix::sys::signal::Signal;
 
-use self::lag::Unuploaded;
+use self::{costs::Spent, lag::Unuploaded};
 use super::{Bench, churn::count_rounds, crowd::Crowd, fresh_name, positive, seconds};
 use crate::{
     client::hrana::Database,
@@ -32,7 +34,11 @@ const BYTES_PER_S: f64 = 2e6;
 const COLD_TIME: Duration = Duration::from_secs(15);
 /// How many commits one database's application has under way at most.
 const CONNECTIONS: usize = 32;
+/// A writer that has fallen behind would take hours over its backlog. What it hasn't sent this long after the end is missed.
+const LATENESS_MAX: Duration = Duration::from_secs(10);
 const COPIES_AT_ONCE: usize = 8;
+/// About 1 MB for each neighbour.
+const NEIGHBOURS_ACCOUNTS: u64 = 20_000;
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 enum Rows {
@@ -67,6 +73,15 @@ pub struct Options {
     warm_up: Duration,
     #[arg(long, default_value = "180", value_parser = seconds)]
     seconds: Duration,
+    /// How many other databases each commit once a second, first alone for as long as the warm-up and then beside the writers
+    #[arg(long, default_value_t = 0)]
+    neighbours: usize,
+    /// Seconds for which the writers then go on, from the moment that their busiest compute is killed
+    #[arg(long, default_value = "0", value_parser = seconds)]
+    fail_over: Duration,
+    /// End there, without the final suspend or the check from cold
+    #[arg(long)]
+    quick: bool,
     /// Seconds for which one database is then written as fast as it goes
     #[arg(long, default_value = "20", value_parser = seconds)]
     flat_out: Duration,
@@ -113,21 +128,28 @@ impl Writer {
         Ok(())
     }
 
-    /// Open loop. Commits that are due in the first `COLD_TIME` go to the first of `waits`.
-    async fn steady(&self, bench: &Bench, length: Duration, waits: &[Waits; 2]) -> Result<()> {
-        let (sizes, mut sent) = (self.clone(), self.draw_bytes());
+    /// Open loop. A commit's wait goes to the first of `periods` that hasn't ended when it is due.
+    async fn steady(&self, bench: &Bench, periods: &[(Duration, Waits)]) -> Result<()> {
+        let length = periods.last().map_or(Duration::ZERO, |(end, _)| *end);
+        let (sizes, periods, mut sent) = (self.clone(), periods.to_vec(), self.draw_bytes());
         let schedule = std::iter::from_fn(move || {
             let (moment, bytes) = (Duration::from_secs_f64(sent as f64 / BYTES_PER_S), sizes.draw_bytes());
             sent += bytes;
-            (moment < length).then_some((moment, (bytes, moment >= COLD_TIME)))
+            let (_, waits) = periods.iter().find(|(end, _)| moment < *end)?;
+            Some((moment, (bytes, waits.clone())))
         });
-        let shared = (self.clone(), waits.clone(), Arc::new(tokio::sync::Semaphore::new(CONNECTIONS)));
-        open_loop(&bench.report, schedule, move |(bytes, is_later), due| {
-            let (writer, waits, gate) = shared.clone();
+        let (too_late, missed) =
+            (Instant::now() + length + LATENESS_MAX, bench.report.waits("missed unsent"));
+        let shared = (self.clone(), missed, Arc::new(tokio::sync::Semaphore::new(CONNECTIONS)));
+        open_loop(&bench.report, schedule, move |(bytes, waits): (u64, Waits), due| {
+            let (writer, missed, gate) = shared.clone();
             async move {
                 let _turn = gate.acquire().await?;
-                writer.commit(bytes).await?;
-                waits[usize::from(is_later)].record(due.elapsed());
+                match Instant::now() < too_late {
+                    true => writer.commit(bytes).await?,
+                    false => missed.record(due.elapsed()),
+                }
+                waits.record(due.elapsed());
                 Ok(())
             }
         })
@@ -177,17 +199,6 @@ async fn create(options: &Options, bench: &Bench) -> Result<Vec<Writer>> {
     stream::iter(0..count).map(copy).buffered(COPIES_AT_ONCE).try_collect().await
 }
 
-/// The sum of some counters over the nodes of one role.
-async fn counted(bench: &Bench, role: &str, names: &[&str]) -> Result<f64> {
-    let mut sum = 0.0;
-    for node in bench.cluster.nodes()?.iter().filter(|node| node.role == role) {
-        for name in names {
-            sum += node.metric(&format!("{role}_{name}_total")).await?;
-        }
-    }
-    Ok(sum)
-}
-
 pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
     let (admin, store, report) = (&bench.cluster.admin, &bench.cluster.store, &bench.report);
     let shard = bench.plan.shard;
@@ -196,58 +207,70 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
     let suspend = async |evict| {
         for_each(writers, 512, async |writer| admin.suspend(&writer.database.name, evict).await).await
     };
-    let steady = async |length, names: [&str; 2]| {
-        let waits = &names.map(|name| report.waits(name));
-        try_join_all(writers.iter().map(|writer| writer.steady(bench, length, waits))).await.map(drop)
+    let steady = async |periods: &[(Duration, &str)]| {
+        let periods = Vec::from_iter(periods.iter().map(|&(end, name)| (end, report.waits(name))));
+        try_join_all(writers.iter().map(|writer| writer.steady(bench, &periods))).await.map(drop)
     };
     let take_bytes = || writers.iter().map(|it| it.written_bytes.swap(0, Relaxed)).sum::<u64>() as f64;
-    let counters = async || {
-        let logged = counted(bench, "log", &["appended_bytes", "rewritten_bytes"]).await?;
-        let fetched = counted(bench, "compute", &["fetched_pages"]).await?;
-        anyhow::Ok((bench.cpu_s()?, store.stats().await?, logged, fetched))
+    let crowd =
+        Crowd::create(bench, shard.share(options.neighbours), NEIGHBOURS_ACCOUNTS, Work::Update).await?;
+    let neighbours = async |length, when| match crowd.members.is_empty() {
+        true => Ok(()),
+        false => crowd.steady(bench, 1.0, length, report.waits(&format!("neighbour's commit, {when}"))).await,
     };
+    suspend(true).await?;
+    neighbours(options.warm_up, "alone").await?;
 
     bench.say("starting from cold");
-    suspend(true).await?;
     bench.meet().await?;
-    steady(options.warm_up, ["cold commit, first 15 s", "cold commit, from 15 s"]).await?;
+    let periods = [
+        (COLD_TIME.min(options.warm_up), "cold commit, first 15 s"),
+        (options.warm_up, "cold commit, from 15 s"),
+        (options.warm_up + options.seconds, "commit"),
+    ];
+    let measuring = async {
+        tokio::join!(neighbours(options.warm_up, "beside cold writers"), tokio::time::sleep(options.warm_up))
+            .0?;
+        bench.say("measuring");
+        let (before, _, start) = (Spent::so_far(bench).await?, take_bytes(), Instant::now());
+        let watching = lag::watch(bench, writers, options.seconds);
+        let rest = tokio::time::sleep(options.seconds);
+        tokio::join!(neighbours(options.seconds, "beside hot writers"), watching, rest).0?;
+        let own_bytes = take_bytes();
+        report.total("throughput", "row MB/s", own_bytes / 1e6 / start.elapsed().as_secs_f64());
+        // The counters are the whole cluster's.
+        let bytes = own_bytes / writers.len() as f64 * options.databases as f64;
+        Spent::so_far(bench).await?.report(bench, &before, bytes);
+        Ok((before, bytes))
+    };
+    let ((), (before, bytes)) = tokio::try_join!(bench.watching_logs(steady(&periods)), measuring)?;
+    bench.meet().await?;
+    if options.quick || !options.fail_over.is_zero() {
+        bench.report_peak_memory()?;
+    }
+    if !options.fail_over.is_zero() {
+        bench.say("failing over");
+        if shard.index == 0 {
+            bench.busiest("compute").await?[0].signal(Signal::SIGKILL)?;
+        }
+        let first = (COLD_TIME.min(options.fail_over), "commit after a fail-over, first 15 s");
+        steady(&[first, (options.fail_over, "commit after a fail-over, from 15 s")]).await?;
+        bench.meet().await?;
+    }
+    if options.quick {
+        let names = writers.iter().map(|it| &it.database).chain(crowd.members.iter().map(|it| &it.0));
+        return for_each(names, COPIES_AT_ONCE, async |database| admin.delete(&database.name).await).await;
+    }
 
-    bench.say("measuring");
-    take_bytes();
-    let (before, start) = (counters().await?, Instant::now());
-    let writing = bench.watching_logs(steady(options.seconds, ["commit"; 2]));
-    tokio::join!(writing, lag::watch(bench, writers, options.seconds)).0?;
-    let own_bytes = take_bytes();
-    report.total("throughput", "row MB/s", own_bytes / 1e6 / start.elapsed().as_secs_f64());
-    // The counters are the whole cluster's.
-    let (after, bytes) = (counters().await?, own_bytes / writers.len() as f64 * options.databases as f64);
-    let (used, mb) = (after.1.since(before.1), bytes / 1e6);
-    bench.meet().await?;
     let start = Instant::now();
     suspend(false).await?;
     report.figure("with the final suspend", "seconds that it took", start.elapsed().as_secs_f64());
     bench.meet().await?;
-    let settled = counters().await?;
-    if !bench.cluster.nodes()?.is_empty() {
-        after.0.since(&before.0).scaled(1e3 / mb).report(report, "CPU ms per MB of rows");
-        report.figure("bytes per byte of rows", "on log disks", (after.2 - before.2) / bytes);
-        report.figure("per MB of rows", "pages that computes fetched", (after.3 - before.3) / mb);
-        report.figure(
-            "with the final suspend",
-            "CPU ms per MB",
-            settled.0.since(&before.0).total() * 1e3 / mb,
-        );
+    // A killed node takes its counts with it.
+    if options.fail_over.is_zero() {
+        Spent::so_far(bench).await?.report_settled(bench, &before, bytes);
     }
-    if store.is_known() {
-        report.figure("bytes per byte of rows", "uploaded", used.bytes_in / bytes);
-        report.figure("bytes per byte of rows", "downloaded", used.bytes_out / bytes);
-        report.figure("per MB of rows", "PUTs", used.put / mb);
-        report.figure(
-            "with the final suspend",
-            "uploaded per byte",
-            settled.1.since(before.1).bytes_in / bytes,
-        );
-    }
+    take_bytes();
 
     let first = &writers[0];
     for (figure, path, field) in
@@ -263,7 +286,9 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
         try_join_all((0..options.clients).map(client)).await?.into_iter().collect::<Result<()>>()?;
         report.figure("one database flat out", "MB/s", take_bytes() / 1e6 / start.elapsed().as_secs_f64());
     }
-    bench.report_peak_memory()?;
+    if options.fail_over.is_zero() {
+        bench.report_peak_memory()?;
+    }
 
     if let (Contents::Events(events), 1..) = (&first.contents, options.wakes)
         && shard.count == 1
@@ -275,6 +300,7 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
     }
     bench.meet().await?;
     bench.say("checking every commit from cold");
+    crowd.audit(bench).await?;
     let _fast = bench.fast_store().await?;
     suspend(true).await?;
     for_each(writers, options.checks_at_once as usize, async |Writer { database, contents, .. }| {
