@@ -11,6 +11,7 @@ The manual listed this. It is a stated limit, and `a_copy_lacks_the_deleted_word
 | blank the words in place | On paper: each term is stored as a change to the one before, so a live word needs a deleted one's letters |
 | zero the index's values in the copy, as those of `sqlite_stat4` are | Built, and run with Python's `libsql`. The word was gone, but a search for a live word found nothing, with no error |
 | refuse such a database to tokens that don't manage it | Built, and run likewise. The replica no longer opened, so applications would need managing tokens. And it hid nothing: the same read-only token got the word from `SELECT block FROM f_data` |
+| deny a token that doesn't manage the database any read of the shadow tables | Run in plain SQLite 3.40, with an authorizer. `SELECT block FROM f_data` was refused, but so were `optimize` and a dump, which reads those tables by SQL. Exempting the index's own statements would mend the first. But the word was still in the pages, and `a_copy_lacks_the_deleted_words_of_a_full_text_index` gets it from a read-only token with no SQL at all. So it would break dumps and hide nothing |
 
 ## Why no fix exists within a copy's promises
 

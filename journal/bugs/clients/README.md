@@ -18,6 +18,7 @@
 - [Python's script lost its savepoint](bug-python-script-loses-its-savepoint.md)
 - [Python's next write committed alone after a rollback in a cursor](bug-python-write-commits-alone-after-a-rollback-in-a-cursor.md)
 - [Python's write deadlocked with its own cursor](bug-python-write-deadlocks-with-its-own-cursor.md)
+- [A replica read another value in an added column](bug-replica-reads-another-value-in-an-added-column.md)
 - [A reset can bar only some copies (open in part)](bug-reset-hides-unbarred-copies.md)
 - [One task's time-out aborted another's transaction](bug-rust-time-out-aborts-another-transaction.md)
 - [A time-out in an upload aborted another task's transaction](bug-rust-time-out-in-an-upload-aborts-another-transaction.md)

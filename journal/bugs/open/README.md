@@ -52,7 +52,6 @@ Each file says how far its bug was mended at the time. [Known issues](../../../d
 - [A rebuild lost the record of a token, an export and a restore](bug-rebuild-loses-the-record-of-a-restore.md)
 - [JavaScript's replica couldn't write with named arguments](bug-replica-cannot-write-with-named-arguments.md)
 - [A replica lost writes beside a reader](bug-replica-loses-writes-beside-a-reader.md)
-- [A replica read another value in an added column (open in part)](bug-replica-reads-another-value-in-an-added-column.md)
 - [A reset barred only some copies](bug-reset-bars-only-some-copies.md)
 - [A restart beside a new death stops wakes](bug-restart-beside-a-new-death-stops-wakes.md)
 - [A restart of the catalog during a take-over set off a rebuild](bug-restart-during-a-take-over-sets-off-a-rebuild.md)

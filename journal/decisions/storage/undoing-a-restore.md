@@ -36,10 +36,32 @@ If only an excused block keeps the restore's checkpoint from being made, the res
 
 **Cost.** A restore reads the present free list, a page for each thousand free ones, and the blocks of the groups that have free or lately changed pages. So undoing the drop of a table now reads that table once. The target's free list is read only after damage has been met.
 
-**The second rule.** On real processes, a lost pack that also had live pages still barred the undo of a restore that had left it behind. So no damage to its blocks refuses a restore to the position just before another. That other is known by its span, or by a fall in the snapshot's count of images, which nothing else lowers.
+## An undo is known by a recorded fact
 
-**Left.** If no page was added between the first restore's target and the state that it left, the count doesn't fall, and only the first rule applies. A mark in the head would close that, and would take a new format. No restore reaches a position whose own records or manifest are damaged.
-After an undo onto a lost pack and a `VACUUM`, commits were sometimes refused for 8 s more. The cause wasn't looked for.
+On real processes, a lost pack that also had live pages still barred the undo of a restore that had left it behind. So no damage to a state refuses a restore to it, if the next commit is a restore.
+
+| how that is known | outcome |
+| --- | --- |
+| a fall in the snapshot's count of images | Built first, and removed. The count doesn't fall after updates in place, so four real cases of four were refused. It also needed the target's records, so it couldn't undo onto damaged ones |
+| any commit that has no record | On paper. A large transaction has none either, so a restore to before a large `DELETE` would go unchecked |
+| a list in the catalog's row | On paper. A suite that restores after each test makes it unbounded, and a rebuild can lose it |
+| a flag in the ledger | On paper. It takes a new format, and so would begin only at `finalize` |
+| the restore's pointer, at the end of the epoch that it closes | Chosen. 0.3.0 already writes and reads that pointer when damage delays a checkpoint, so no format changes |
+
+**Invariants.** Each restore is either a span in the page server's memory, or a pointer in the epoch that holds the position before it. The pointer is recognised by its pieces' lengths in the ledger, so no lost object hides it, and sweeps read nothing more. The entry before it gives the undo's page count, so the target's records needn't be readable. Reads at the restore's own position use the next epoch, and a pin there doesn't hold the discarded one.
+
+A fail-over replays the span or finds the pointer. A later restore, an erasure and expiry treat it like any records. Tokens play no part. It costs about 60 bytes of a head and two entries of the ledger.
+
+**Left.** A damaged ledger hides the target's epoch and the pointer alike, and nothing else lists the history. That is a stated limit. A restore whose checkpoint 0.3.0 made has no pointer, so its undo is judged like any restore.
+
+## A lost pack no longer refused a restore
+
+The guess below was right: the pack had the directory's sheets too, so no free page was counted, and the present state seemed to use every block. The rule for undos had no part in it. A block's use now counts as unknown if damage hides page 1, a part of the free list or a sheet that is needed, and such a block is read.
+
+## Commits were refused for 10 s after a `VACUUM`
+
+A `VACUUM` can skip earlier commits only once they can go up with the records, so the undo before it needs its pointer logged. That happened only during the pause after a failed checkpoint. The `VACUUM` ended that pause, the next attempt failed on the undo again, and its doubled pause was served in full. An attempt that was already under way could do the same.
+Now the pointer is logged first, and a failure that a fresh start has overtaken causes no pause. On real processes the first commit then took 0.8 to 1.8 s in nine runs, where three runs before had been refused for 5.8 to 10 s. The two changes were not measured apart.
 
 ## Remnants held garbled bytes
 
@@ -51,10 +73,10 @@ Remnants that an earlier release has saved are not checked again.
 
 ## The second reading
 
-Sixteen cases ran on real processes, with the page servers and computes restarted before each restore: a flipped bit or a lost object, in a dropped table, its first rows, deleted rows or rows updated in place, each in a database and in a branch. Every answer was compared with the rows at its position. None was wrong, and no acknowledged row was missing. Three faults showed, and each has a script in `known-issues/`:
+Sixteen cases ran on real processes, with the page servers and computes restarted before each restore: a flipped bit or a lost object, in a dropped table, its first rows, deleted rows or rows updated in place, each in a database and in a branch. Every answer was compared with the rows at its position. None was wrong, and no acknowledged row was missing. Three faults showed, whose fixes are above:
 
 - **A lost pack no longer refuses a restore that brings its rows back,** as it did in 0.3.0. The likely cause, from reading alone, is that the pack has the directory's sheets too. `uses` then counts no free page, so the present state seems to use every block. The undo works, and needs a `VACUUM`. In 0.3.0 the refusal stopped the database as well.
 - **The undo is refused after updates in place,** in four cases of four, so this gap is no rare one.
-- **Commits gave `DAMAGED` for 9.6 to 10.8 s after the `VACUUM`,** in three cases of three. The cause is still unknown.
+- **Commits gave `DAMAGED` for 9.6 to 10.8 s after the `VACUUM`,** in three cases of three.
 
 **Changed tests.** `nor_one_whose_damage_nobody_has_found` is stricter, since it no longer expects a panic and also commits afterwards. The shared scene now requires that the row was found. The eviction that was added to `so_can_one_that_leaves_a_garbled_block_of_free_pages_behind` keeps the damage out of the target's own records, which is a stated limit.

@@ -118,7 +118,10 @@ impl Retention {
 
 impl Past {
     fn is_pinned(&self, pins: &[Position]) -> bool {
-        pins.iter().any(|pin| (self.epoch.start.position..=self.epoch.end().position).contains(pin))
+        let end = self.epoch.end();
+        // A restore's own position is the next epoch's, and needs nothing of what it has discarded.
+        let last = self.epoch.before_restore(end.position).unwrap_or(end);
+        pins.iter().any(|pin| (self.epoch.start.position..=last.position).contains(pin))
     }
 }
 

@@ -1,4 +1,5 @@
-//! A large transaction or a restore in an epoch's log. It is stored so only while damage keeps it from its checkpoint.
+//! A large transaction or a restore in an epoch's log. It is read so only while damage keeps it from its checkpoint.
+//! A restore that has its checkpoint still ends the epoch before it with a pointer, by which its undo is known.
 //!
 //! It is two or more entries at one point: its blocks, or else one empty piece, and then a [`Pointer`]. So ledgers,
 //! copies and checks treat its objects like any other records.
@@ -6,7 +7,7 @@
 use serde::{Deserialize, Serialize};
 use tidewell_core::{Format, ObjectRef, PageNo, Position};
 
-use crate::{Epoch, Extent, Point};
+use crate::{Epoch, Extent, Point, SEAL_BYTES};
 
 #[derive(Serialize, Deserialize)]
 pub enum Pointer {
@@ -23,6 +24,14 @@ impl Format for Pointer {
     const VERSION: u16 = 1;
 }
 
+impl Pointer {
+    /// Tells that with no read, which damage could fail. Blocks aren't empty, and an upload's key is longer than a position.
+    pub fn is_restore(pieces: &[Extent]) -> bool {
+        let length_max = || Extent::sealed_length(&Self::Restore(Position(u64::MAX)).encode());
+        matches!(pieces, [empty, last] if empty.length as usize == SEAL_BYTES && last.length <= length_max())
+    }
+}
+
 /// A part of an epoch's log.
 pub enum LogPart {
     Records(Epoch),
@@ -33,6 +42,13 @@ pub enum LogPart {
 impl Epoch {
     pub fn has_pointers(&self) -> bool {
         self.log.windows(2).any(|pair| pair[0].0 == pair[1].0)
+    }
+
+    /// The point that a restore has left, if the commit at this position is one.
+    pub fn before_restore(&self, position: Position) -> Option<Point> {
+        let (earlier, rest) = self.log.split_at(self.log.partition_point(|(end, _)| end.position < position));
+        let pieces = Vec::from_iter(rest.iter().take_while(|it| it.0.position == position).map(|it| it.1));
+        Pointer::is_restore(&pieces).then(|| earlier.last().map_or(self.start, |&(end, _)| end))
     }
 
     /// Records come first, last, and between any two pointers, even where there are none.

@@ -41,6 +41,7 @@ impl Shelf {
         let mut manifests = Vec::new();
         for part in epoch.parts() {
             if let LogPart::Pointer(_, pieces) = part
+                && !Pointer::is_restore(&pieces)
                 && let Pointer::Upload(manifest) = self.read_pointer(&pieces).await?
             {
                 manifests.push(manifest);

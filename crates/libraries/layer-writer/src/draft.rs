@@ -8,7 +8,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tidewell_core::{
     Format, Generation, HeadRef, HotSet, ObjectRef, Position, Signposts, Term, Timestamp, checksum,
 };
-use tidewell_layer_format::{Epoch, Extent, Ledger, Manifest, ObjectId, Point, Result, Retention, Root};
+use tidewell_layer_format::{
+    Epoch, Extent, Ledger, Manifest, ObjectId, Point, Pointer, Result, Retention, Root,
+};
 use tidewell_layer_reader::{CacheKey, Head, Key, Reader, Shelf, Snapshot, Store, StoredChunk};
 
 use crate::expiry::Expiring;
@@ -169,6 +171,14 @@ impl Draft {
         self.inline_chunks.clear();
         if stored.is_none() {
             self.restate(snapshot);
+        }
+    }
+
+    /// Ends the epoch's log with a restore's pointer, unless damage has put that there already.
+    pub fn note_restore(&mut self, point: Point, target: Position) {
+        if self.end() < point.position {
+            self.push_inline(point, Bytes::new());
+            self.push_inline(point, Pointer::Restore(target).encode().into());
         }
     }
 

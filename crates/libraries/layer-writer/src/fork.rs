@@ -148,7 +148,7 @@ async fn copy_objects(
 
 /// The database at a position, if it rests on a restore or an upload that damage has kept from its checkpoint.
 async fn view_beyond_epoch(head: &Head, epoch: &Epoch, position: Position) -> Result<Option<View>> {
-    if !epoch.has_pointers() {
+    if !epoch.through(position).has_pointers() {
         return Ok(None);
     }
     let view = Box::pin(head.view(position)).await?;

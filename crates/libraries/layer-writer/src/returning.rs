@@ -1,9 +1,9 @@
 //! Finds the pieces that a restore makes a database depend on anew, and reads them before the restore commits.
 //!
 //! A snapshot goes on listing the blocks of pages that are free, or that later records have replaced. So a listed block may be
-//! garbled while every row can be read. Two rules follow, and together they let a restore be undone:
+//! garbled while every row can be read. Two rules follow:
 //!
-//! - A restore reads each block that the present state doesn't wholly use, since that may be where its rows come back from.
+//! - A restore reads each block that the present state isn't known to use wholly, since its rows may come back from there.
 //! - Damage refuses it only if the target has a page in use there, and the present state isn't known to have the same damage.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -65,7 +65,7 @@ pub(crate) async fn read(
         return Ok(Excused(excused));
     }
     let uses = uses(&reader, &free_pages(target, &reader).await?, &BTreeSet::new()).await?;
-    excused.extend(returning.extract_if(.., |piece| uses[piece] == Use::None));
+    excused.extend(returning.extract_if(.., |piece| uses.get(piece) == Some(&Use::None)));
     let mut outcome = audit.read(shelf, returning).await;
     // A suspect would stop the database, which a refused restore must leave as it was.
     let unused = Excused(present.into_iter().filter(|it| it.1 == Use::None).map(|it| it.0).collect());
@@ -77,7 +77,7 @@ pub(crate) async fn read(
     outcome.map(|()| Excused(excused))
 }
 
-pub(crate) fn unless_damaged<T>(outcome: Result<T>) -> Result<Option<T>> {
+fn unless_damaged<T>(outcome: Result<T>) -> Result<Option<T>> {
     match outcome {
         Err(error) if error.is_damage() => Ok(None),
         outcome => outcome.map(Some),
@@ -90,6 +90,8 @@ struct Free {
     pages: BTreeSet<PageNo>,
     /// The page at which damage has cut the free list short, and how many free pages are unknown for that.
     cut: Option<(PageNo, usize)>,
+    /// Damage hides some or all of the free list.
+    is_partial: bool,
 }
 
 /// The pages of the snapshot under a view that lie past the view's end or on its free list.
@@ -102,12 +104,15 @@ async fn free_pages(view: &View, under: &Reader) -> Result<Free> {
     };
     let numbers = |bytes: &[u8]| Vec::from_iter(bytes.as_chunks().0.iter().map(|&it| u32::from_be_bytes(it)));
     // Page 1 has the number of the list's first page, and then the count of all free pages.
-    if let Some((shape, first)) = outline.shape.and_then(|shape| shape.overflow).zip(read(PageNo(1)).await?)
+    let first = read(PageNo(1)).await?;
+    free.is_partial = first.is_none() && view.page_count() > 0;
+    if let Some((shape, first)) = outline.shape.and_then(|shape| shape.overflow).zip(first)
         && let [mut next, all, ..] = numbers(&first[shape.free_list_offset.into()..])[..]
     {
         while next != 0 && free.pages.insert(PageNo(next)) {
             let Some(list) = read(PageNo(next)).await? else {
                 free.cut = Some((PageNo(next), (all as usize).saturating_sub(free.pages.len())));
+                free.is_partial = true;
                 break;
             };
             // Each page of the list has the next one's number, a count, and so many free pages' numbers.
@@ -121,6 +126,7 @@ async fn free_pages(view: &View, under: &Reader) -> Result<Free> {
 }
 
 /// Each piece of a snapshot, with its use by a state that has freed some pages, and has changed others.
+/// A block is left out if damage to the free list or to the directory hides its use.
 async fn uses(reader: &Reader, free: &Free, changed: &BTreeSet<PageNo>) -> Result<BTreeMap<Extent, Use>> {
     reader.load_parts().await?;
     let snapshot = &reader.snapshot;
@@ -143,11 +149,13 @@ async fn uses(reader: &Reader, free: &Free, changed: &BTreeSet<PageNo>) -> Resul
                 usize::from(free.pages.contains(&page)) + unknown;
         }
     }
+    let is_whole = !free.is_partial && sheets.values().all(Option::is_some);
     let use_of = |group| match counts.get(&group) {
-        None => Use::All,
-        Some(&count) if count < snapshot.table.members(group) => Use::Some,
-        Some(_) => Use::None,
+        Some(&count) if count >= snapshot.table.members(group) => Some(Use::None),
+        Some(_) => is_whole.then_some(Use::Some),
+        None => is_whole.then_some(Use::All),
     };
-    let blocks = snapshot.table.rows().map(|row| (snapshot.layer(row).extent, use_of(row.group)));
+    let blocks =
+        snapshot.table.rows().filter_map(|row| Some((snapshot.layer(row).extent, use_of(row.group)?)));
     Ok(blocks.chain(snapshot.sheet_extents().into_values().map(|sheet| (sheet, Use::All))).collect())
 }

@@ -4,8 +4,8 @@
 //! see until the catalog has recorded its head.
 //!
 //! The commits after the snapshot are a list of spans. The last is always of records, and takes new ones. Any other
-//! is closed, and the next checkpoint is of the first. So a restore or a large transaction starts an epoch, and is in
-//! a stored log only after damage.
+//! is closed, and the next checkpoint is of the first. So a restore or a large transaction starts an epoch, and is read
+//! from a stored log only after damage.
 //!
 //! A checkpoint may be made beside uploads of records, which then run past it. It waits until an upload takes it in.
 

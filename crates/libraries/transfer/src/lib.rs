@@ -17,7 +17,7 @@ pub use error::Error;
 pub use export::{Export, check, export};
 pub use file::{
     LIBSQLS_VECTOR_TABLE, ReadPages, Tables, VECTOR_INDEX_MARK, Verified, content_option, misread_column,
-    misread_column_in_spool, note_reader, take_reader,
+    misread_column_in, misread_column_in_spool, note_reader, take_reader,
 };
 pub use import::{Imported, InWalMode, import};
 pub use local_copy::{Keeper, LocalCopy, Places};

@@ -59,7 +59,9 @@ impl<'a> Keeper<'a> {
                 Standing::OtherHead => return,
                 Standing::Lost => return std::future::pending().await,
             }
-            let chore = schedule::next_chore(&row, &timeline.backlog(), &station.demands(), Timestamp::now());
+            let demands = station.demands();
+            let chore = schedule::next_chore(&row, &timeline.backlog(), &demands, Timestamp::now());
+            let fresh_start = demands.fresh_start;
             let outcome = match chore {
                 Chore::Upload(depth) => {
                     let lesson = (depth == Depth::Settle).then(|| station.lesson()).flatten();
@@ -82,6 +84,10 @@ impl<'a> Keeper<'a> {
                 None => {}
             }
             let failure = outcome.err().map(chore_error);
+            // A commit that gets past the damage has come meanwhile, and mustn't wait for this failure's pause.
+            if matches!(failure, Some(PageError::Damaged(_))) && fresh_start < station.demands().fresh_start {
+                continue;
+            }
             if matches!(chore, Chore::Checkpoint | Chore::Upload(Depth::Checkpoint | Depth::Settle)) {
                 let is_damage = matches!(failure, Some(PageError::Damaged(_)));
                 damage_pause = if is_damage { DAMAGE_PAUSE_MAX.min(2 * damage_pause) } else { RETRY_PAUSE };

@@ -167,7 +167,10 @@ pub fn next_chore(row: &Row, backlog: &Backlog, demands: &Demands, now: Timestam
     let learn_at = demands.learn_at;
     let tidy_at = due.into_iter().chain(demands.sweep_at).min();
 
-    if let Some(time) = demands.checkpoint_after.filter(|&time| now < time) {
+    // A fresh start can skip only the commits that go up with the records.
+    if demands.may_log_pointers && backlog.uploadable < backlog.applied.min(demands.fresh_start.previous()) {
+        Chore::LogPointer
+    } else if let Some(time) = demands.checkpoint_after.filter(|&time| now < time) {
         match log_is_due(backlog, demands, now) || at_rest && backlog.uploadable > backlog.uploaded {
             true => Chore::Upload(Depth::Log),
             false if demands.may_log_pointers && backlog.uploadable < backlog.applied => Chore::LogPointer,

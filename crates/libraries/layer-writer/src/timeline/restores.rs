@@ -10,7 +10,7 @@ use std::sync::atomic::AtomicU64;
 
 use tidewell_core::{Position, Suspect};
 use tidewell_layer_format::{Ledger, Point, Result};
-use tidewell_layer_reader::{Reader, Snapshot, Span, Target, View};
+use tidewell_layer_reader::{Head, Reader, Snapshot, Span, Target};
 
 use super::{Timeline, Upload};
 use crate::draft::Draft;
@@ -46,6 +46,8 @@ impl Timeline {
 
     /// Reads all that the upload of a restore to this uploaded position will need, and each block that
     /// it [brings back](returning). It stores nothing. `reads` shows how it is getting on.
+    ///
+    /// An undo gives back the state as it was, so no damage to that state refuses it.
     pub async fn rehearse_restore(
         &self,
         target: Position,
@@ -56,7 +58,23 @@ impl Timeline {
         let Some(mut head) = self.head() else { return Ok(Point::default()) };
         head.shelf.store = self.shelf.store.rehearsing(reads);
         let ledger = async { head.shelf.unbind_own(&mut Ledger::clone(&*head.ledger().await?)).await };
-        let (view, ()) = tokio::try_join!(head.view(target), ledger)?;
+        let state = async {
+            match Box::pin(self.read_target(&head, target, &upload, suspects)).await {
+                Err(error) if error.is_damage() => self.left_by_a_restore(target).await?.ok_or(error),
+                outcome => outcome,
+            }
+        };
+        Ok(tokio::try_join!(state, ledger)?.0)
+    }
+
+    async fn read_target(
+        &self,
+        head: &Head,
+        target: Position,
+        upload: &Upload<'_>,
+        suspects: &BTreeSet<Suspect>,
+    ) -> Result<Point> {
+        let view = head.view(target).await?;
         let (point, base) = (view.point, view.reader.clone());
         let restore = Span::Restore(point, Arc::new(Target { position: target, view: Ok(view.clone()) }));
         let returning = async {
@@ -64,30 +82,25 @@ impl Timeline {
             let present = self.view(applied..=applied).await;
             returning::read(&head.shelf, present, &view, suspects).await
         };
-        let (folded, excused) = tokio::join!(self.fold(base, &restore, &upload), Box::pin(returning));
-        let outcome = excused.and_then(|excused| match folded {
+        let (folded, excused) = tokio::join!(self.fold(base, &restore, upload), Box::pin(returning));
+        let excused = excused?;
+        match folded {
             // The restore then goes up as a pointer.
-            Err(error) if excused.covers(&error) => Ok(()),
-            folded => folded.map(drop),
-        });
-        match outcome {
-            Err(error) if error.is_damage() && Box::pin(self.was_left_by_a_restore(&view)).await? => {
-                Ok(point)
-            }
-            outcome => outcome.map(|()| point),
+            Err(error) if excused.covers(&error) => Ok(point),
+            folded => folded.map(|_| point),
         }
     }
 
-    /// Whether the next commit is known to be a restore. Its undo gives back the state as it was, with any damage.
-    async fn was_left_by_a_restore(&self, state: &View) -> Result<bool> {
-        let next = state.point.position.next();
-        if self.applied().position < next {
-            return Ok(false);
-        }
-        let Some(after) = returning::unless_damaged(self.view(next..=next).await)? else { return Ok(false) };
-        // A restore that has had its checkpoint shows only by the count of images, which nothing else lowers.
-        Ok(after.spans.iter().any(|span| matches!(span, Span::Restore(point, _) if point.position == next))
-            || after.reader.snapshot.outline.images < state.reader.snapshot.outline.images)
+    /// The point of an uploaded position, if the next commit is a restore.
+    async fn left_by_a_restore(&self, position: Position) -> Result<Option<Point>> {
+        let next = position.next();
+        let (head, is_waiting) = {
+            let state = self.state.lock();
+            let is_next = |span: &Span| matches!(span, Span::Restore(point, _) if point.position == next);
+            (state.head.clone().expect("the position is uploaded"), state.closed.iter().any(is_next))
+        };
+        let epoch = head.epoch_at(position).await?;
+        Ok(epoch.before_restore(next).or(is_waiting.then(|| epoch.end())))
     }
 
     pub(super) async fn add_restores(
@@ -111,6 +124,7 @@ impl Timeline {
                     Some((_, snapshot)) => snapshot,
                     None => Box::pin(self.fold(base.clone(), span, upload)).await?,
                 };
+                draft.note_restore(*point, target.position);
                 draft.begin_epoch(*point, snapshot.clone());
                 made = Some((target.position, snapshot));
             } else {

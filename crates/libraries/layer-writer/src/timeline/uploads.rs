@@ -211,8 +211,9 @@ impl Timeline {
                 Some(snapshot) => snapshot,
                 None => tokio::try_join!(Box::pin(self.fold(base, &span, &upload)), draft.upload_chunks())?.0,
             };
-            if matches!(span, Span::Restore(..)) {
+            if let Span::Restore(point, target) = &span {
                 draft.unbind_all().await?;
+                draft.note_restore(*point, target.position);
             }
             draft.begin_epoch(span.end(), snapshot);
         } else if upload.depth == Depth::Settle {

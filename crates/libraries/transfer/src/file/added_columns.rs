@@ -2,7 +2,7 @@
 //!
 //! A row that is older than an `ADD COLUMN` holds no value for the column, and [versions differ](Implied) in what they make
 //! of a few defaults. So an import writes its source's value into such rows. It then writes ours into the rest, for
-//! replicas, and so does an export. Where rows still lack such a value, no replica may start.
+//! replicas, and so does an export. Where rows still lack such a value, no replica may sync.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -49,7 +49,11 @@ pub async fn misread_column<R: ReadPages>(
     pages: R,
     page_count: u32,
 ) -> Result<Option<[String; 2]>, R::Error> {
-    let (pages, mut doubtful) = (Tables::open(pages, page_count).await?, Vec::new());
+    misread_column_in(&Tables::open(pages, page_count).await?).await
+}
+
+pub async fn misread_column_in<R: ReadPages>(pages: &Tables<R>) -> Result<Option<[String; 2]>, R::Error> {
+    let mut doubtful = Vec::new();
     let note = |row: SchemaRow| {
         if row.kind == "table"
             && row.root != 0

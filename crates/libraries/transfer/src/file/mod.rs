@@ -18,7 +18,8 @@ mod vector;
 mod verify;
 
 pub use added_columns::{
-    OwnValues, Reader, misread_column, misread_column_in_spool, store_added_columns, store_own_values,
+    OwnValues, Reader, misread_column, misread_column_in, misread_column_in_spool, store_added_columns,
+    store_own_values,
 };
 pub use evaluate::{Doubts, evaluate};
 pub use leftovers::Leftovers;

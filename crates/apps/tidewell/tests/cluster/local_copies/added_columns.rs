@@ -1,6 +1,8 @@
-//! No replica starts on rows whose added column its older SQLite would read otherwise.
+//! No replica starts or goes on with rows whose added column its older SQLite would read otherwise.
 
 use super::*;
+
+const CURE: &str = r#"UPDATE "orders" SET "fee" = "fee""#;
 
 /// The text in an integer column keeps an import from storing the added value.
 fn file_with(definition: &str, filler_bytes: u32) -> Vec<u8> {
@@ -24,7 +26,6 @@ async fn refusal_of_a_replica(api: &Api, name: &str) -> Option<String> {
 
 #[tokio::test]
 async fn a_replica_is_refused_until_the_rows_hold_their_values() {
-    const CURE: &str = r#"UPDATE "orders" SET "fee" = "fee""#;
     let cluster = start(&[]).await;
     let api = cluster.api();
     for (name, definition, filler_bytes) in
@@ -39,4 +40,34 @@ async fn a_replica_is_refused_until_the_rows_hold_their_values() {
         api.import(name, file_with(definition, 0)).await.unwrap();
         assert_eq!(refusal_of_a_replica(&api, name).await, None);
     }
+}
+
+#[tokio::test]
+async fn a_running_replica_is_refused_while_a_restore_has_brought_such_rows_back() {
+    let mut cluster = start(&[]).await;
+    let api = cluster.api();
+    let client = Client::new(vec![api.url.clone()], api.token.clone());
+    let database = api.import("shop", file_with("fee TEXT DEFAULT 0.00", 0)).await.unwrap();
+    database.run(CURE).await;
+    let [mut copy, _] = LocalCopy::both();
+    copy.pull(&client, "shop").await.unwrap();
+    api.post("databases/shop/restore", json!({"position": 0})).await;
+    let sound = copy.file.clone();
+    let mut require_refusal = async || {
+        let refusal = format!("{:?}", copy.pull(&client, "shop").await.expect_err("it would misread"));
+        assert!(refusal.contains("UPDATE") && refusal.contains("don't repeat it"), "{refusal}");
+        assert!(copy.file == sound);
+    };
+    require_refusal().await;
+    database.run("INSERT INTO filler VALUES (1)").await;
+    require_refusal().await;
+    // A gateway that has given it no file knows as little as after an upgrade.
+    for gateway in cluster.names("gateway") {
+        cluster.restart(&gateway).await;
+    }
+    api.wait_until_healthy().await;
+    require_refusal().await;
+    let mended = database.run(CURE).await;
+    copy.pull(&client, "shop").await.unwrap();
+    assert_eq!(copy.position, mended);
 }

@@ -1,8 +1,10 @@
 //! What a restore, a copy and the end of history do with a pack that fails its seals.
 
 use object_store::ObjectStoreExt;
+use object_store::path::Path as Key;
 use serde_json::json;
 use tidewell_faults::{patiently, sleep_ms};
+use tidewell_testkit::Api;
 
 use super::known_damage::NO_TIER;
 use super::{NAME, PATIENT, Shop, play};
@@ -143,6 +145,94 @@ fn and_one_that_leaves_damaged_rows_behind() {
         shop.api.evict(NAME).await;
         assert_eq!(shop.restore(last - 1).await.as_deref(), Some("DAMAGED"));
         assert_eq!(shop.restore(last).await, None);
+        shop.require_that_commit().await;
+    });
+}
+
+#[test]
+fn and_one_that_leaves_damaged_updates_in_place_behind() {
+    play(NO_TIER, async |shop| {
+        let database = shop.api.database(NAME);
+        let early = database.run("UPDATE a SET twice = 0 WHERE id = 1").await;
+        shop.api.evict(NAME).await;
+        database.run("UPDATE unused SET pad = randomblob(length(pad))").await;
+        shop.api.evict(NAME).await;
+        let row = shop.part_of_a_row("unused").await;
+        let last = database.run("UPDATE c SET twice = 401 WHERE id = 200").await;
+        shop.api.evict(NAME).await;
+        shop.garble(&row).await;
+        // Restores that follow each other go up in one head.
+        for _ in 0..3 {
+            assert_eq!(shop.restore(early).await, None);
+        }
+        shop.api.evict(NAME).await;
+        shop.lose_every_cache().await;
+        assert_eq!(shop.restore(last - 1).await.as_deref(), Some("DAMAGED"));
+        assert_eq!(shop.restore(last).await, None);
+        shop.require_that_commit().await;
+    });
+}
+
+#[test]
+fn a_restore_to_just_before_a_large_transaction_is_no_undo() {
+    play(NO_TIER, async |shop| {
+        let (database, row) = (shop.api.database(NAME), shop.part_of_a_row("unused").await);
+        let large = "UPDATE unused SET pad = randomblob(9000)";
+        let before = database.run(large).await - 1;
+        shop.api.evict(NAME).await;
+        database.run("VACUUM").await;
+        shop.api.evict(NAME).await;
+        shop.garble(&row).await;
+        assert_eq!(shop.restore(before).await.as_deref(), Some("DAMAGED"));
+    });
+}
+
+impl Shop<'_> {
+    /// Imports a database whose one pack has its directory too, and drops its large table. Gives the position before the drop.
+    async fn drop_an_imported_table(&self) -> (u64, Key) {
+        let database = self.api.database(NAME);
+        database.run("DROP TABLE a; DROP TABLE b; DROP TABLE d; DROP TABLE e; DROP TABLE f").await;
+        database.run("DELETE FROM c WHERE id != 200; UPDATE c SET pad = 0; VACUUM").await;
+        let file = Api::send(self.api.request("GET", &format!("/api/v1/databases/{NAME}/file"))).await;
+        let file = file.unwrap().bytes().await.unwrap();
+        self.api.delete(NAME).await;
+        let database = self.api.import(NAME, file).await.unwrap();
+        let (pack, _) = self.largest_pack().await;
+        let early = database.run("UPDATE c SET twice = 0").await;
+        self.api.evict(NAME).await;
+        database.run("DROP TABLE unused").await;
+        self.commit_to_that_part().await;
+        self.api.evict(NAME).await;
+        (early, pack)
+    }
+}
+
+#[test]
+fn a_restore_brings_back_no_table_whose_pack_is_lost_with_the_directory() {
+    play(NO_TIER, async |shop| {
+        let (early, pack) = shop.drop_an_imported_table().await;
+        shop.lab.bucket().delete(&pack).await.unwrap();
+        shop.lose_every_cache().await;
+        assert_eq!(shop.restore(early).await.as_deref(), Some("DAMAGED"));
+    });
+}
+
+#[test]
+fn the_first_commit_after_an_undo_onto_a_lost_pack_and_a_vacuum_is_not_refused() {
+    play(NO_TIER, async |shop| {
+        let ((early, pack), database) = (shop.drop_an_imported_table().await, shop.api.database(NAME));
+        let last = early + 2;
+        assert_eq!(shop.restore(early).await, None);
+        shop.api.evict(NAME).await;
+        shop.lab.bucket().delete(&pack).await.unwrap();
+        shop.lose_every_cache().await;
+        database.script("SELECT count(hex(pad)) FROM unused").await.unwrap_err();
+        assert_eq!(shop.restore(last).await, None);
+        assert_eq!(database.script("DELETE FROM c").await.unwrap_err().code, "DAMAGED");
+        database.run("VACUUM").await;
+        database.run("INSERT INTO c (id) VALUES (1)").await;
+        shop.api.evict(NAME).await;
+        shop.lose_every_cache().await;
         shop.require_that_commit().await;
     });
 }

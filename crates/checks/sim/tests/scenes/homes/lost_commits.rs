@@ -235,3 +235,27 @@ fn lost_records_stop_commits_until_they_are_back() {
 fn a_restore_gets_past_lost_records() {
     play(OPTIONS, async |shop| shop.go_on_from(lose_records(&shop).await.0).await);
 }
+
+#[test]
+fn a_restore_past_lost_records_can_be_undone_and_so_can_its_undo() {
+    play(OPTIONS, async |shop| {
+        let (sound, chunk, bytes) = lose_records(&shop).await;
+        let restore = async |position: u64| {
+            let restored =
+                shop.api.post(&format!("databases/{NAME}/restore"), json!({"position": position})).await;
+            restored["position"].as_u64().unwrap() - 1
+        };
+        shop.go_on_from(sound).await;
+        let later = restore(sound + 1).await;
+        let (database, sum) = (shop.api.database(NAME), "SELECT sum(state) FROM late");
+        assert_eq!(database.script(sum).await.unwrap_err().code, "DAMAGED");
+        shop.lose_every_cache().await;
+        let undone = restore(later).await;
+        shop.require_that_commit().await;
+        restore(undone).await;
+        shop.lab.bucket().put(&chunk, bytes.into()).await.unwrap();
+        patiently(|| async { database.script(UPDATE).await.ok() }).await.expect("its records are back");
+        shop.until_uploaded().await;
+        assert_eq!(database.value(sum).await, 30_010);
+    });
+}

@@ -4,6 +4,7 @@
 //! `update` for the pages that lead from there to a later one. Those come from a `source`. `waiting` holds long polls.
 //! `rights` says what a token may be sent. No node stores where any one copy stands.
 
+mod defaults;
 mod frames;
 mod hazards;
 mod layout;
@@ -75,6 +76,7 @@ impl Endpoint {
 pub struct Copies {
     updates: update::Updates,
     appends: frames::Appends,
+    findings: defaults::Findings,
     stores: source::Stores,
     watches: waiting::Watches,
 }

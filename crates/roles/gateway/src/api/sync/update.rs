@@ -17,7 +17,6 @@ use tidewell_layer_format::Error;
 use tidewell_layer_reader::{Head, blocking};
 use tidewell_layer_writer::{Spool, to_spool};
 use tidewell_shares::{Permit, Shares};
-use tidewell_sql_text::quoted;
 use tidewell_transfer::{Keeper, LocalCopy, misread_column, misread_column_in_spool};
 use tidewell_wire::compute::OUTSIDE_HISTORY;
 use tidewell_wire::row::{History, Row};
@@ -205,18 +204,11 @@ impl From<OwnFrames> for Bytes {
     }
 }
 
-/// For a replica's first file, which has every page.
-fn refuse_to_misread(found: Option<[String; 2]>) -> Result<()> {
-    let Some([table, column]) = found.map(|names| names.map(|it| quoted(&it))) else { return Ok(()) };
-    let why = format_args!(
-        "older rows of {table:.100} hold no value for its added column {column:.100}, and a replica's SQLite would read \
-         another default there than the server does. Run UPDATE {table:.100} SET {column:.100} = {column:.100} on the \
-         server first. That fires its triggers, and converts any value that doesn't fit its column's type"
-    );
-    Err(Failure::conflict("CONFLICT", why))
-}
-
 impl Gateway {
+    pub(super) async fn turn_to_read(&self, row: &Row) -> Result<Permit> {
+        self.turn(self.copies.updates.reads.of(TeamId::of(row.team.as_deref())), "pulls").await
+    }
+
     async fn room_among(&self, shares: &Shares, row: &Row, pages: usize) -> Result<Permit> {
         let room = timeout(self.hold_time(), shares.of(TeamId::of(row.team.as_deref())).take(pages)).await;
         room.map_err(|_| Failure::overloaded("too many pulls are being read slowly", 5000))
@@ -230,8 +222,7 @@ impl Gateway {
     /// How many pages an update has, and how many the copy has after it.
     pub(super) async fn count_pages(&self, row: &Row, from: Position, to: Position) -> Result<(u32, u32)> {
         let count = |row: Row| async move {
-            let _turn =
-                self.turn(self.copies.updates.reads.of(TeamId::of(row.team.as_deref())), "pulls").await?;
+            let _turn = self.turn_to_read(&row).await?;
             let from = Some(from).filter(|from| *from >= row.floor());
             let found =
                 differences(&self.source(&row).await?, &Wanted::all(from, to, Layout::Frames)).await?;
@@ -260,10 +251,10 @@ impl Gateway {
     }
 
     async fn make(&self, row: &Row, wanted: &Wanted, readable: Position) -> Result<Contents> {
-        let (Updates { reads, spools, held_pages, .. }, team) =
+        let (Updates { spools, held_pages, .. }, team) =
             (&self.copies.updates, TeamId::of(row.team.as_deref()));
         let (layout, position, selection) = (wanted.layout, wanted.to, selection(&wanted.only)?);
-        let turn = self.turn(reads.of(team), "pulls").await?;
+        let turn = self.turn_to_read(row).await?;
         let source = self.source(row).await?;
         let Some((copy, mut pages, hazards)) = differences(&source, wanted).await? else {
             let images = Images::Held(wanted.layout.empty_copy().into());
@@ -299,7 +290,7 @@ impl Gateway {
                 self.spool_some(&source, position, &pages).await?
             };
             if layout == Layout::File {
-                refuse_to_misread(misread_column_in_spool(spool.clone()).await?)?;
+                self.copies.findings.judge(row, position, misread_column_in_spool(spool.clone()).await?)?;
             }
             return Ok(Contents {
                 layout,
@@ -315,7 +306,7 @@ impl Gateway {
         let numbers = Vec::from_iter(pages.iter().map(PageNo));
         let stored = source.read(position, numbers.clone()).await?;
         if layout == Layout::File {
-            refuse_to_misread(misread_column(&stored[..], page_count).await?)?;
+            self.copies.findings.judge(row, position, misread_column(&stored[..], page_count).await?)?;
         }
         let images = Images::Held(encoder.encode(&numbers, stored.into_iter().map(Ok))?);
         Ok(Contents { layout, position, page_count, pages, hazards, images, _room: Some(room) })

@@ -67,6 +67,7 @@ impl Puller<'_> {
             return Ok(Next::ReadAgain);
         }
         let (start, end) = bounds(&tip).ok_or_else(foreign_replica)?;
+        self.require_same_defaults(&tip).await?;
         let Some(commits) = commits_in(frames) else {
             let why = "this copy stopped in the middle of a commit: sync again, and if that fails too, delete its files";
             return Err(Failure::conflict("CONFLICT", why));

@@ -32,7 +32,7 @@ pub use self::route::Appends;
 use self::route::{Next, Route};
 use super::layout::{FIRST_PADDING_PAGE, Layout};
 use super::update::{Opening, Wanted};
-use super::{Puller, foreign_copy};
+use super::{Puller, Tip, foreign_copy};
 use crate::failure::{Failure, Result};
 use crate::sql::POSITION;
 
@@ -51,11 +51,14 @@ pub fn refusal_of_push() -> Failure {
 
 /// A client pulls after each statement that it sends, and reports that pull's failure as the statement's. The statement's own
 /// request says nothing of the copy, so it can't be refused.
-fn foreign_replica() -> Failure {
-    let mut failure = foreign_copy();
+fn after_any_write(mut failure: Failure) -> Failure {
     failure.message += ". If a COMMIT, or a write outside a transaction, gave this error, the server has already run \
         it, so don't repeat it. A batch is inside a transaction, and by default so are Python's writes";
     failure
+}
+
+fn foreign_replica() -> Failure {
+    after_any_write(foreign_copy())
 }
 
 fn no_frames(generation: u32) -> Response {
@@ -83,6 +86,11 @@ fn needs_an_empty_wal(frames: u32, end: &Stop, pages_now: u32) -> bool {
 }
 
 impl Puller<'_> {
+    async fn require_same_defaults(self, tip: &Tip) -> Result<()> {
+        let outcome = self.gateway.require_same_defaults(tip).await;
+        outcome.map_err(|it| if it.status == StatusCode::CONFLICT { after_any_write(it) } else { it })
+    }
+
     pub(super) async fn frames(self, row: Row, generation: u32, asked: Range<u32>) -> Result<Response> {
         if asked.start == 0 || asked.len() < 2 {
             let why = "this client takes one frame at a time, and Tidewell sends whole commits: upgrade it";
@@ -103,7 +111,9 @@ impl Route<'_> {
     async fn frames(self, generation: u32, frames: u32) -> Result<Next> {
         if generation > self.list.last.generation {
             return Err(foreign_replica());
-        } else if generation < self.list.void_through {
+        }
+        self.puller.require_same_defaults(&self.tip).await?;
+        if generation < self.list.void_through {
             return self.leave_the_void(generation, frames).await;
         } else if let Some(end) = self.end().filter(|end| count_of_end(end, frames) == frames) {
             return Ok(for_copy_at(end.position, self.lead_out_of(generation).await?));
