@@ -29,9 +29,24 @@ Restores, erasures, tokens and budgets don't touch the marks. A rebuild marks th
 
 While the store refuses uploads, no log node can join, and a drain may not end, though log disks fill just then. A plain restart doesn't wait. With a sound store, a new node waits for one piece of the backup.
 
+## Requiring the note too: tried, and not in force
+
+The note of an arrival is only tried, so that nodes can join a cluster that has lost its others. A catalog on older disks, with the store down, can then pass the new nodes over, and their commits with them.
+From that catalog's side nothing tells the case from a sound restart, so either the arrival or the restart must wait. To have every restart wait for the store, or for every log node, would make common faults stop the cluster. This rule was tried:
+
+1. A node is admitted once two *admitted* log machines have synced the note, or one if there are at most two. Those that are down count until they are drained or retired.
+2. A restarted catalog passes over the store only if log nodes on two machines, which its table shows as admitted and not draining, have answered with their notes.
+
+Take a table that lacks an arrival, and the earliest one that it lacks. It has the arrivals of all that were admitted by then. If two of those have the note, the catalog hears all machines but one, and is found behind.
+If at most two were admitted, at most one of those lacks the note. Any other node that the table shows as staying has since been drained or retired. A drained one has heard of its drain, which the table lacks, so it too shows the table to be behind. A retired disk is one that the operator has declared gone. So one of rule 2's two gives the table away.
+
+The price is that new nodes can't join beside one live and two dead log machines until a dead one is started or retired. The first form required both of two machines, and three scenes showed that one death then kept returning nodes out.
+
+Its first form passed both scenes of the loss. But either form contradicts two scenes that require nodes to join beside log nodes that are all hung or cut off: `hung_log_disks_keep_out_no_new_node`, and the last step of `an_undrained_log_node_that_had_left_stays_down_until_the_backup_has_its_return`.
+One of the two promises must go, and the second form has not been run. Until then the two scenes of the loss, at the end of `arrivals.rs`, are expected to fail.
+
 ## What is left
 
-- If fewer than two other log machines take the note, the backup alone has the arrival. A catalog that then restarts on older disks, while the store is down, can still pass the node over. To wait for notes would keep new nodes from a cluster that has lost its others.
 - The rosters stay, since an old bucket or a backup with a gap can lack an arrival. `leader/arrivals.rs` serves clusters before version 9, and goes in the next release.
 
 ## Tests

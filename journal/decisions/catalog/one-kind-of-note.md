@@ -50,3 +50,8 @@ The file takes 2.5 MiB under the default limit, so a node that comes from 0.2.0 
 | write the notes over the old files | a power cut would leave neither |
 | delete the old files first | the same, and another program may take the room |
 | start with the smallest file, of 52 KiB | it helps only between that and 3 MiB free, where the node has no room for a new log file of 16 MiB either |
+
+## A creation's audit entry
+
+A creation that the backup lacks has its row in a note, but its audit entry was lost in a rebuild. A second note, as for a new token, would have let creations use up the tokens' share of the room, and could fail after the row's had succeeded.
+So from version 9 the entries are in the creation's own note. Both are kept, dropped and refused together. The entry has no status after a rebuild, since the note precedes the answer. The note grows, so fewer creations fit into an outage.

@@ -47,16 +47,60 @@ A row that is created after a fence skips for all fences so far, since its `Crea
 
 **What other events do.** A restore and an erasure don't lower a term. A new leader knows nothing of its predecessor's notes, so it makes one as it starts. Tokens and budgets play no part.
 
+## Three gaps that were closed later
+
+The first version left three, which the second reading below still lists.
+
+### The backup stood in for a slow note
+
+If log nodes took over 2 s, the backup counted as the witness. But a restarted catalog passes over a store that is down, so step 3's premises could fail. Now only notes count, and "witnessed" means what it says above.
+
+That alone would have stopped every take-over beside disks that take over 4 s for a sync. Two things made that wait endless, and both are gone:
+
+- A note counted only within 4 s. A try now goes on for 120 s, beside a new one every 4 s.
+- Each copy of a `RaiseTerm` asked for a note of a newer index. The leader now remembers the index at which it first saw the row in its present term, and all copies wait for that one.
+
+That index is enough. For a take-over it is read after the command has applied, so it covers the command that gave out the term. For the end of a run it covers the row's last term, which is all that step 3 uses. Keying it by the command instead would be wrong, since a first copy can be refused and a later one apply.
+
+### A rebuild lost a creation together with a fence
+
+A rebuild counted as one fence, however many its backup lacked. A repeated `Create` then began at terms that the lost catalog had given out.
+
+| option | verdict |
+| --- | --- |
+| skip for as many fences as there are missing commands | the only bound that the notes give, and it uses up a lineage at once |
+| start every new row in the rebuild's lineage | imports upload under their generation before the row exists, so every later one would look like a rebuilt row |
+| refuse ids that are older than the rebuild | rests on clocks, and ends imports that had not yet sent their `Create` |
+| **refuse a `Create` that was first sent in another era** | chosen. Such a call already got `OUTCOME_UNKNOWN`, since its wait for the backup finds the era changed |
+
+A gateway draws an id for one call, reads the era once, and puts it in every copy of the `Create`. So only a catalog of that era makes the row. A rebuild either finds the database, and gives it a new lineage, or never has it. So no row crosses a rebuild in its old lineage.
+The leader makes the check, and not the state machine, so a replay of the backup is unchanged. It starts with the first fence or rebuild at version 9, since no term is skipped before that.
+It rests on the rebuild's era being new, as does the restart of every compute. That fails only if the bucket is older than the last rebuild and no log node remembers that one either.
+
+### Fences used up a lineage
+
+A lineage has 2^24 terms, and each fence takes 1,024 of every row's, even of a row that is created later.
+
+| option | verdict |
+| --- | --- |
+| a shorter run | only puts it off, and more wakes wait for a note |
+| count no fence if no term followed the last | that is just what a catalog may have forgotten |
+| refuse to start | needs an operator, who could only rebuild |
+| **rebuild in place of the 4,097th fence, and count from one again** | chosen |
+
+The count may start again since every row gets a new lineage, and no earlier `Create` is taken. A rebuild is always a safe answer to a restart: it is what a catalog does when it finds itself behind.
+The salt and the fences then take at most a quarter each. A row that uses up the other 8 million terms is refused, since recovery takes a term's lineage for a rebuild's. One database could otherwise set off a rebuild of all.
+
+Restores, erasures, tokens and budgets touch none of the three. A new leader has no remembered indexes, and notes its own.
+
 ## What is left
 
-- If the log nodes take over 2 s to sync a note, the backup counts as the witness, or slow log disks would stop every take-over. A restarted catalog passes over a store that is down. So slow log disks, old catalog disks and a failed store together can still hide a take-over or a fence.
-- A rebuild whose backup lacks both a fence and a creation can give that database its first terms again, if no log node has a record of it, and the same `Create` is repeated.
-- A lineage has 2^24 terms, of which a rebuild's salt takes up to a quarter. So after 12,000 fences a new row's terms can pass into the next lineage, as those of a database with 12 million wakes always could.
-- All of this starts at the cluster's version 9, since a compute of the release before doesn't skip.
+All of this starts at the cluster's version 9, since a compute of the release before doesn't skip.
 
 ## Tests
 
 - The scenes in `forgotten_terms.rs` keep the forgotten writer paused with requests queued, and restart the catalog again. Before the fix, two lost both rows, one gave a term out twice after a forgotten fence, and one committed below a forgotten take-over.
+- Further scenes there have a note that takes 12 s, a take-over beside syncs of 6 s, a creation that is repeated across a rebuild, and a catalog that restarts past a lowered limit of fences.
 - The log's simulator has seeds whose catalog forgets wakes, and checks that no two writers make records in one term.
 - `terms.rs` among the state machine's tests covers a whole run of forgotten terms, an awake row, and a repeated creation.
 

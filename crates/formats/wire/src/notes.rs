@@ -34,12 +34,14 @@ pub enum Fact {
     Changed(DatabaseId, Decision),
     /// This call has succeeded, and hasn't waited for the backup.
     Called(Box<AuditEntry>, CallKind),
+    /// As `Created`, with the audit entries of the call that did it. Needs version 9.
+    CreatedBy(Box<Row>, Vec<AuditEntry>, CallKind),
 }
 
 impl Fact {
     /// Whether it stands in for the backup until that has it. The others only prove what a backup lacks.
     pub fn is_only_copy(&self) -> bool {
-        matches!(self, Self::Created(_) | Self::Called(..))
+        matches!(self, Self::Created(_) | Self::Called(..) | Self::CreatedBy(..))
     }
 }
 

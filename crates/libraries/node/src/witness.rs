@@ -62,6 +62,16 @@ impl Node {
     ///
     /// Only the catalog's table tells a node that has left from one that went down in its drain, so both count here.
     pub async fn leave_notes(&self, fleet: impl IntoIterator<Item = &NodeState>, notes: Vec<Note>) -> bool {
+        self.leave_notes_within(ANSWER_TIME, fleet, notes).await
+    }
+
+    /// The same with another patience.
+    pub async fn leave_notes_within(
+        &self,
+        patience: Duration,
+        fleet: impl IntoIterator<Item = &NodeState>,
+        notes: Vec<Note>,
+    ) -> bool {
         let mut logs =
             Vec::from_iter(fleet.into_iter().filter(|it| it.info.role == Role::Log && !it.is_retired()));
         let machines = BTreeSet::from_iter(logs.iter().map(|node| &node.info.machine));
@@ -102,6 +112,6 @@ impl Node {
             }
             true
         };
-        timeout(ANSWER_TIME, are_enough).await == Ok(true)
+        timeout(patience, are_enough).await == Ok(true)
     }
 }

@@ -462,7 +462,9 @@ impl<'a, T: TableMut> Machine<'a, T> {
     pub fn edit(&mut self, id: DatabaseId, change: impl FnOnce(&mut Self, &mut Entry) -> Verdict) -> Verdict {
         let before = read::entry(self.table, id).ok_or(Refusal::NotFound)?;
         let mut entry = before.clone();
-        let verdict = change(self, &mut entry).and_then(|()| entry.require_settled_since(&before));
+        let verdict = change(self, &mut entry)
+            .and_then(|()| entry.require_settled_since(&before))
+            .and_then(|()| crate::terms::require_same_lineage(self.table, &before.row, &entry.row));
         if verdict.is_ok() {
             entry.tidy(self.now);
             if entry.row.extras.rewind != before.row.extras.rewind && is_0_3(self.table) {

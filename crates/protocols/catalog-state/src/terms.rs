@@ -4,18 +4,27 @@
 //! row skip as many terms as can have been forgotten. The fence only counts itself, and a row allows for that when it is read.
 //! The row's own term stays, so the writer of an awake database goes on.
 //!
+//! A rebuild gives every row a new lineage, and starts the count again. So a rebuilt catalog takes no `Create` that the lost
+//! one may have applied, and a catalog that has been fenced [too often](FENCES_MAX) is rebuilt.
+//!
 //! The leader's part is to have the log nodes note the commands that this rests on: see [`ends_a_run`].
 
 use tidewell_core::Term;
+use tidewell_wire::catalog::Refusal;
+use tidewell_wire::rebuild::lineage;
 use tidewell_wire::row::Row;
 
+use crate::op::Verdict;
 use crate::version::is_0_4;
-use crate::{Table, TableMut, keys};
+use crate::{Table, TableMut, keys, read};
 
 /// The longest run of one row's terms that a catalog can forget without being found behind.
 const RUN: u64 = 1 << 10;
 
-/// How many times the catalog has been fenced or rebuilt.
+/// So many fences use up a quarter of a lineage's terms. The salt takes another at most, and wakes have the rest.
+pub const FENCES_MAX: u64 = 1 << 12;
+
+/// How many times the catalog has been fenced since its last rebuild, which counts as the first.
 pub fn fences(table: &impl Table) -> u64 {
     table.get(keys::FENCES).map_or(0, |bytes| u64::from_be_bytes(bytes.try_into().expect("it is a u64")))
 }
@@ -25,6 +34,27 @@ pub fn skip_terms(table: &mut impl TableMut) {
     if is_0_4(table) {
         table.put(keys::FENCES, &(fences(table) + 1).to_be_bytes());
     }
+}
+
+/// For a rebuild, before it [revives](crate::backup::revive) every row.
+pub fn count_afresh(table: &mut impl TableMut) {
+    table.delete(keys::FENCES);
+    skip_terms(table);
+}
+
+/// Whether a catalog before that of this `era` may have created the row, and given out terms of which nothing is known.
+pub fn is_lost_creation(table: &impl Table, era: u64, row: &Row) -> bool {
+    // Until the first fence, a sender may be of a version that names no era.
+    row.extras.sent_in_era != era && fences(table) > 0 && read::row_unless_intended(table, row.id).is_none()
+}
+
+/// Only a rebuild begins a lineage, and it does so for the term and the generation together.
+pub(crate) fn require_same_lineage(table: &impl Table, before: &Row, after: &Row) -> Verdict {
+    let has_left = lineage(after.term.0) > lineage(before.term.0).max(lineage(after.generation.0));
+    if has_left && is_0_4(table) {
+        return Err(Refusal::Conflict("the database has used up its terms; rebuild the catalog".into()));
+    }
+    Ok(())
 }
 
 /// Whether this term may be given out only once the log nodes have noted all earlier commands.

@@ -24,6 +24,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use openraft::errors::Fatal;
+use tidewell_catalog_state::terms;
 use tidewell_core::NodeName;
 use tidewell_net::Router;
 use tidewell_node::{Node, NodeArgs, recover_from};
@@ -62,6 +63,9 @@ pub struct Options {
     // at hand after a power cut. See journal/decisions/catalog/going-on-without-nodes.md.
     #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u64).range(1000..))]
     pub give_up_after_ms: Option<u64>,
+    /// For tests: rebuild the catalog after fewer restarts
+    #[arg(long, hide = true, default_value_t = terms::FENCES_MAX, value_parser = clap::value_parser!(u64).range(2..=terms::FENCES_MAX))]
+    pub fences_max: u64,
 }
 
 pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {

@@ -6,13 +6,13 @@ use std::time::Duration;
 use futures::future::join_all;
 use tidewell_catalog_state::backup::{hold, recovered_name};
 use tidewell_catalog_state::leader::{Probe, Want};
-use tidewell_catalog_state::{Op, read};
+use tidewell_catalog_state::{Op, read, terms};
 use tidewell_core::{DatabaseId, DiskId, NodeName, Timestamp};
 use tidewell_net::Router;
 use tidewell_wire::Call;
 use tidewell_wire::catalog::{
     Answer, Applied, CatalogError, Command, Commands, EvictEverywhere, List, Lookup, Peek, Placement,
-    ReadBorrowed, ReadPins, ReadRemains, ReadRows, Route, Spread,
+    ReadBorrowed, ReadPins, ReadRemains, ReadRows, Refusal, Route, Spread,
 };
 use tidewell_wire::crashes::ReadCrashes;
 use tidewell_wire::fleet::{
@@ -142,7 +142,7 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
         })
         .call(|leader, EndWakes(wakes)| async move {
             let end = async |(database, term)| {
-                leader.prepare_term(term).await?;
+                leader.prepare_term(database, term).await?;
                 leader.member.proposer.propose(Op::EndWake(database, term)).await
             };
             futures::future::try_join_all(wakes.into_iter().map(end)).await.map(drop)
@@ -228,11 +228,16 @@ async fn command(leader: Arc<Leader>, mut command: Command) -> Answer<Applied> {
         Command::Create { row, .. } | Command::CreateBranch { row, .. } => Some(row.clone()),
         _ => None,
     };
+    let is_lost =
+        |row: &Row| leader.member.state.read(|table| terms::is_lost_creation(table, leader.era, row));
+    if created.as_deref().is_some_and(is_lost) {
+        return Ok(Applied { verdict: Err(Refusal::Superseded), row: None });
+    }
     if let Command::Drain { node, draining: false, .. } = command.bare() {
         leader.prepare_undrain(node).await?;
     }
     leader.prepare_wake(&command).await?;
-    let takes_over = matches!(command, Command::RaiseTerm { .. });
+    let taken_over = if let Command::RaiseTerm { database, .. } = command { Some(database) } else { None };
     let mut retired_log = None;
     if let Command::Retire { node, disk } = &command {
         remove_member(&leader, node, *disk).await?;
@@ -253,8 +258,8 @@ async fn command(leader: Arc<Leader>, mut command: Command) -> Answer<Applied> {
         true => proposer.propose_at_leisure(command.into()).await?,
         false => proposer.propose(command.into()).await?,
     };
-    if takes_over {
-        leader.confirm_take_over().await?;
+    if let Some(database) = taken_over {
+        leader.confirm_take_over(database).await?;
     }
     // A rebuild has found its objects while the sender was still at work.
     let is_nameless = |row: &Row| row.name == recovered_name(row.id);

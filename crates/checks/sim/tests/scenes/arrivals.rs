@@ -6,7 +6,7 @@ use tidewell_faults::{patiently, sleep_ms};
 use tidewell_testkit::eventually;
 use tokio::time::{Duration, timeout};
 
-use crate::forgetful_catalog::{READ, shop, until_it_serves};
+use crate::forgetful_catalog::{READ, serves, shop, until_it_serves};
 use crate::lost_copies::rows;
 use crate::slow_logs::{AWAKE, SMALL};
 use crate::{api, play_without_detours};
@@ -160,4 +160,59 @@ fn a_drain_ends_only_once_the_backup_has_the_creations_that_its_node_keeps() {
             eventually("its drain ends", async || listed(lab, *node).await["databases"] == 0).await;
         }
     });
+}
+
+/// Two log nodes come back beside one that runs, and take a commit if they may. The catalog then restarts on disks from
+/// before that, with the store down and those three silent. `is_dead_retired` leaves that one as the only log machine.
+fn old_disks_miss_no_commit(is_dead_retired: bool) {
+    play_without_detours(OPTIONS, async move |scene| {
+        let (lab, shop, catalog) = (&scene.lab, shop(&scene.lab).await, scene.lab.role("catalog"));
+        let [first, second, dead, lone] = lab.role("log")[..] else { panic!("there are four") };
+        for node in [first, second] {
+            drain_to_the_end(lab, node).await;
+            lab.kill(node);
+        }
+        lab.kill(dead);
+        if is_dead_retired {
+            crate::node_names::retire(lab, dead).await;
+        }
+        sleep_ms(8000).await;
+        for member in &catalog {
+            lab.save_disk(*member).await;
+        }
+        for node in [first, second] {
+            lab.start_node(node).await;
+            api(lab, 0)
+                .call("DELETE", &format!("nodes/{}/drain", lab.nodes[node].name), Value::Null)
+                .await
+                .ok();
+        }
+        let has_committed = matches!(timeout(Duration::from_secs(20), shop.script(SMALL)).await, Ok(Ok(_)));
+        assert!(has_committed || !is_dead_retired, "a retired node keeps others from joining");
+        let store = lab.role("store")[0];
+        lab.except(&[store]).into_iter().for_each(|node| lab.kill(node));
+        catalog.iter().for_each(|member| lab.put_back_disk(*member));
+        lab.store_faults(json!({"error_rate": 1.0})).await;
+        let mut silent = vec![first, second, lone];
+        silent.extend(is_dead_retired.then_some(dead));
+        for node in lab.except(&silent) {
+            lab.start_node(node).await;
+        }
+        sleep_ms(120_000).await;
+        assert!(!(has_committed && serves(lab).await), "the catalog has passed over every copy of a commit");
+        lab.heal().await;
+        assert_eq!(rows(&shop).await, 1 + u64::from(has_committed), "a commit is lost");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the catalog has passed over every copy of a commit")]
+fn old_disks_miss_no_commit_of_log_nodes_that_join_while_another_is_down() {
+    old_disks_miss_no_commit(false);
+}
+
+#[test]
+#[should_panic(expected = "the catalog has passed over every copy of a commit")]
+fn nor_of_those_that_join_a_lone_log_machine() {
+    old_disks_miss_no_commit(true);
 }

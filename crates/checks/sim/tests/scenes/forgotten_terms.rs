@@ -182,9 +182,8 @@ fn nor_does_it_if_log_disks_were_slow_and_the_store_is_down() {
     forget_a_take_over(true);
 }
 
-/// Neither the log nodes' note nor the backup comes in time.
+/// The note takes longer than any one copy of the `RaiseTerm` waits.
 #[test]
-#[should_panic(expected = "the take-over waits")]
 fn a_take_over_ends_beside_very_slow_log_disks_while_uploads_fail() {
     play_without_detours(OPTIONS, async |scene| {
         let (lab, shop) = (&scene.lab, shop(&scene.lab).await);
@@ -237,5 +236,87 @@ fn a_restart_costs_an_awake_database_no_term() {
             .await;
         shop.run("INSERT INTO t VALUES (1)").await;
         assert_eq!(term(lab).await, before);
+    });
+}
+
+/// The backup lacks both a fence and the creation after it, whose gateway has heard no answer and repeats it.
+#[test]
+fn a_creation_that_a_rebuild_has_lost_does_not_get_its_terms_again() {
+    play_without_detours(OPTIONS, async |scene| {
+        let (lab, catalog, far) = (&scene.lab, scene.lab.role("catalog"), api(&scene.lab, 1));
+        shop(lab).await;
+        lab.store_faults(json!({"put_error_rate": 1.0})).await;
+        catalog.iter().for_each(|member| lab.kill(*member));
+        start(lab, "catalog").await;
+        until_it_serves(lab).await;
+        sleep_ms(5000).await;
+        catalog.iter().for_each(|member| lab.slow_disk(*member, Duration::from_millis(200)));
+        let near = api(lab, 0);
+        let creation =
+            tokio::spawn(async move { near.call("POST", "databases", json!({"name": "new"})).await });
+        eventually("it is begun", async || far.get("audit").await.to_string().contains("new")).await;
+        sleep_ms(50).await;
+        lab.network.cut(&lab.role("gateway")[..1], &catalog);
+        catalog.iter().for_each(|member| lab.slow_disk(*member, Duration::ZERO));
+        let wake = async || {
+            far.database("new").script("SELECT * FROM sqlite_schema").await.ok()?;
+            far.show("new").await["term"].as_u64()
+        };
+        eventually("it wakes", async || wake().await.is_some()).await;
+        let lost = wake().await;
+        far.evict("new").await;
+        lab.empty_catalog();
+        start(lab, "page").await;
+        lab.store_faults(json!({"put_error_rate": 0.0})).await;
+        crate::rebuilds::rebuild(lab).await;
+        assert!(!creation.is_finished(), "the scene needs a creation that is still being repeated");
+        // Or the lost catalog's answer would still arrive.
+        lab.network.reset(lab.role("gateway")[0]);
+        lab.heal().await;
+        assert_eq!(creation.await.unwrap().unwrap_err().status, 500);
+        if far.call("GET", "databases/new", Value::Null).await.is_ok() {
+            eventually("it wakes again", async || wake().await.is_some()).await;
+            assert!(wake().await > lost, "a term is given out twice");
+        }
+        api(lab, 0).create("newer").await.run("CREATE TABLE t (x)").await;
+    });
+}
+
+#[test]
+fn a_catalog_that_has_restarted_too_often_is_rebuilt_and_counts_afresh() {
+    play_without_detours(&[AWAKE, "catalog=--fences-max=3"], async |scene| {
+        let (lab, shop) = (&scene.lab, shop(&scene.lab).await);
+        let mut terms = vec![term(lab).await];
+        for x in 1..=8 {
+            lab.role("catalog").into_iter().for_each(|member| lab.kill(member));
+            start(lab, "catalog").await;
+            until_it_serves(lab).await;
+            let insert = format!("INSERT INTO t VALUES ({x})");
+            eventually("it commits", async || shop.script(&insert).await.is_ok()).await;
+            terms.push(term(lab).await);
+            api(lab, 0).evict("shop").await;
+        }
+        assert_eq!(shop.rows("SELECT count(DISTINCT x) FROM t").await, json!([[9]]));
+        assert!(terms.is_sorted_by(|one, next| one < next), "{terms:?}");
+        let rebuilds = terms.windows(2).filter(|pair| pair[0] >> 24 != pair[1] >> 24).count();
+        assert!((2..=3).contains(&rebuilds), "{terms:?}");
+        assert_eq!(crate::rebuilds::holds(lab).await, [false; 2], "the rebuild needs an operator");
+    });
+}
+
+/// The catalog reaches only the store. A restarted one passes over a store that is down, so the backup is no witness.
+#[test]
+fn the_backup_does_not_stand_in_for_the_note_of_a_fence() {
+    play_without_detours(OPTIONS, async |scene| {
+        let (lab, shop, logs) = (&scene.lab, shop(&scene.lab).await, scene.lab.role("log"));
+        let before = term(lab).await;
+        lab.role("catalog").into_iter().for_each(|member| lab.kill(member));
+        logs.iter().for_each(|node| lab.slow_disk(*node, Duration::from_secs(12)));
+        start(lab, "catalog").await;
+        until_it_serves(lab).await;
+        timeout(Duration::from_secs(6), shop.script(READ)).await.ok();
+        assert_eq!(term(lab).await, before, "a term is given out before its fence is noted");
+        lab.heal().await;
+        eventually("it wakes", async || shop.script(READ).await.is_ok()).await;
     });
 }

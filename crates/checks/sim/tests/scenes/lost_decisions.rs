@@ -267,9 +267,16 @@ fn so_does_that_of_a_suspend() {
     the_record_outlasts_the_catalog("databases/shop/suspend", Value::Null, "databases/shop/suspend");
 }
 
-/// An open bug. A creation's note has its row, and not its audit entry.
 #[test]
-#[should_panic(expected = "the audit log has lost the call")]
 fn so_does_that_of_a_creation() {
     the_record_outlasts_the_catalog("databases", json!({"name": "newcomer"}), "newcomer");
+}
+
+#[test]
+fn so_does_that_of_a_branch() {
+    the_record_outlasts_the_catalog(
+        "databases",
+        json!({"name": "twig", "from": {"database": "shop"}}),
+        "twig",
+    );
 }

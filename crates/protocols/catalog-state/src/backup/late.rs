@@ -71,7 +71,8 @@ pub fn replay(table: &mut impl TableMut, at: Timestamp, command: Command) -> Ver
 }
 
 impl<T: TableMut> Machine<'_, T> {
-    fn create_late(&mut self, row: Row) -> Verdict {
+    fn create_late(&mut self, mut row: Row) -> Verdict {
+        row.extras.sent_in_era = 0;
         match read::entry(self.table, row.id) {
             Some(found) if found.row.name == recovered_name(row.id) => self.christen(found, row),
             Some(_) => Ok(()),

@@ -1,10 +1,10 @@
 //! No term is given out twice, whatever the table has forgotten before a fence.
 
-use tidewell_catalog_state::{Backup, Op};
+use tidewell_catalog_state::{Backup, Op, terms};
 use tidewell_core::{DatabaseId, Term};
 use tidewell_wire::catalog::{Command, Refusal};
-use tidewell_wire::rebuild::lineage;
-use tidewell_wire::row::Usage;
+use tidewell_wire::rebuild::{LEAP, SALT_MAX, lineage};
+use tidewell_wire::row::{Row, Usage};
 use tidewell_wire::version::{ClusterVersion, Version};
 
 use crate::{Catalog, DB, create, owner};
@@ -76,24 +76,23 @@ fn a_creation_that_is_forgotten_and_repeated_passes_its_first_terms() {
 }
 
 #[test]
-#[should_panic(expected = "a term is given out twice")]
-fn so_does_one_that_a_rebuild_has_lost_together_with_a_fence() {
-    let (mut catalog, id) = (at_version(Version::RELEASE_0_4), DatabaseId(2));
-    let mut lost = catalog.clone();
-    fence(&mut lost);
-    lost.ok(create(id, "new"));
-    // A rebuild counts as one fence, however many its backup lacks.
-    fence(&mut catalog);
-    catalog.ok(create(id, "new"));
-    assert!(forgotten(&catalog, id, 1) > forgotten(&lost, id, 1), "a term is given out twice");
+fn a_rebuilt_table_takes_no_creation_that_the_lost_one_may_have_applied() {
+    let mut catalog = at_version(Version::RELEASE_0_4);
+    terms::count_afresh(&mut catalog.table);
+    let mut new = Row::new(DatabaseId(2), "new".into());
+    assert!(terms::is_lost_creation(&catalog.table, 1, &new));
+    assert!(!terms::is_lost_creation(&catalog.table, 1, &catalog.row(DB)), "the rebuild has found that one");
+    new.extras.sent_in_era = 1;
+    assert!(!terms::is_lost_creation(&catalog.table, 1, &new));
 }
 
 #[test]
-#[should_panic(expected = "the term has left its lineage")]
 fn a_term_stays_in_its_lineage_after_many_fences() {
     let mut catalog = at_version(Version::RELEASE_0_4);
-    (0..1 << 14).for_each(|_| fence(&mut catalog));
-    catalog.ok(catalog.wake(DB));
+    (0..terms::FENCES_MAX).for_each(|_| fence(&mut catalog));
+    assert!(forgotten(&catalog, DB, 1).0 + u64::from(SALT_MAX) <= LEAP / 2 + 1, "wakes have under half");
+    (terms::FENCES_MAX..1 << 14).for_each(|_| fence(&mut catalog));
+    assert!(matches!(catalog.run(catalog.wake(DB)), Err(Refusal::Conflict(_))));
     let row = catalog.row(DB);
     assert_eq!(lineage(row.term.0), lineage(row.generation.0), "the term has left its lineage");
 }

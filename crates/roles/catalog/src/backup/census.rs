@@ -272,6 +272,11 @@ impl Census {
             }
             Fact::Called(entry, kind) => self.calls.push((progress, Command::RecordCall { entry, kind })),
             Fact::Created(row) => self.creations.push(*row),
+            Fact::CreatedBy(row, entries, kind) => {
+                self.creations.push(*row);
+                let record = |entry| (progress, Command::RecordCall { entry: Box::new(entry), kind });
+                self.calls.extend(entries.into_iter().map(record));
+            }
             Fact::Changed(database, decision) => {
                 let latest = self.decisions.entry((database, decision)).or_default();
                 *latest = progress.max(*latest);

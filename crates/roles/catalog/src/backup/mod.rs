@@ -40,7 +40,7 @@ use tidewell_catalog_state::{Backup, Op};
 use tidewell_core::{Format, Timestamp};
 use tokio::time::sleep;
 
-pub use self::saved::{Saved, catch_up, note_progress, progress, witness};
+pub use self::saved::{Saved, catch_up, progress, witness, witnesses};
 use crate::disk::Pairs;
 use crate::leader::Leader;
 use crate::member::Member;

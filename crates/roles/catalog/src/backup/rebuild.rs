@@ -186,7 +186,7 @@ impl Rebuild<'_> {
         let salt = if is_final { rand::random_range(1..=SALT_MAX) } else { 0 };
         let occasion = Occasion { era: self.era, at: Timestamp::now(), drawn: rand::random(), salt };
         hold::time_first_epoch(&mut self.table, occasion.at, is_final, rand::random());
-        terms::skip_terms(&mut self.table);
+        terms::count_afresh(&mut self.table);
         for id in ids(&self.table) {
             if trash.contains_key(&id) {
                 self.undelete(id);

@@ -74,7 +74,7 @@ pub async fn catch_up(member: &Member) -> Answer<()> {
 }
 
 /// The log nodes that a restart or a rebuild would ask.
-fn witnesses(leader: &Leader) -> Vec<NodeState> {
+pub fn witnesses(leader: &Leader) -> Vec<NodeState> {
     let has_left = |node: &NodeState| {
         let state = &leader.member.state;
         state.read(|table| {
@@ -94,13 +94,9 @@ pub async fn witness(leader: &Leader) -> Answer<Timestamp> {
     let Member { barrier, state, .. } = &*leader.member;
     barrier.pass().await?;
     let fence = state.read(stops::fence);
-    note_progress(leader, state.applied_index()).await.then_some(fence).ok_or(CatalogError::NotesStalled)
-}
-
-/// Gives whether log nodes on two machines have noted that the catalog has come this far.
-pub async fn note_progress(leader: &Leader, index: u64) -> bool {
-    let note = Mark::Heard.at(Progress { era: leader.era, index });
-    leader.member.node.leave_notes(&witnesses(leader), vec![note]).await
+    let note = Mark::Heard.at(Progress { era: leader.era, index: state.applied_index() });
+    let is_noted = leader.member.node.leave_notes(&witnesses(leader), vec![note]).await;
+    is_noted.then_some(fence).ok_or(CatalogError::NotesStalled)
 }
 
 /// Has the log nodes note what the store takes.

@@ -7,32 +7,38 @@
 //! - each run of a row's terms, before the next begins, so that no more are forgotten than are skipped;
 //! - a take-over, before it hears of its term, or the writer that it has replaced could go on in an earlier one.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use tidewell_catalog_state::{read, terms};
-use tidewell_core::Term;
+use tidewell_core::{DatabaseId, Term};
 use tidewell_wire::catalog::{Answer, CatalogError, Change, Command};
+use tidewell_wire::fleet::{NodeState, Progress};
+use tidewell_wire::notes::Mark;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Leader;
-use crate::backup::note_progress;
+use crate::backup::witnesses;
 
 /// Just under the time after which a sender gives up on one copy of a call.
 const WAIT_MAX: Duration = Duration::from_secs(4);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
-/// After this long the backup will do, or slow log disks would stop every take-over. A restarted catalog passes over a
-/// store that is down, so notes are better.
-const NOTES_PATIENCE: Duration = Duration::from_secs(2);
-/// For this long afterwards it will do at once.
-const NOTES_SLOW_FOR: Duration = Duration::from_secs(10);
+/// The backup can't stand in for a slow note, since a restarted catalog passes over a store that is down.
+const NOTE_PATIENCE: Duration = Duration::from_secs(120);
 
 #[derive(Default)]
 pub(super) struct Witnessed {
     /// Zero until this leader has had its first index witnessed, and with it every fence.
     through: watch::Sender<u64>,
     wanted: Notify,
+    /// An index at which each row had that term, and when that was. Later copies of a call wait for the same one, or none
+    /// would outlast a slow sync.
+    asked: Mutex<HashMap<(DatabaseId, Term), (u64, Instant)>>,
 }
 
 impl Leader {
@@ -44,30 +50,36 @@ impl Leader {
             return Ok(());
         };
         let Change::Wake { segment, .. } = &wake.change else { return Ok(()) };
-        self.prepare_term(segment.term).await
+        self.prepare_term(wake.database, segment.term).await
     }
 
-    pub async fn prepare_term(&self, term: Term) -> Answer<()> {
+    pub async fn prepare_term(&self, database: DatabaseId, term: Term) -> Answer<()> {
         let follows_fence =
             *self.witnessed.through.borrow() == 0 && self.member.state.read(terms::fences) > 0;
         match terms::ends_a_run(term) {
-            true => self.until_witnessed(self.member.state.applied_index()).await,
+            true => self.until_term_is_witnessed(database).await,
             false if follows_fence => self.until_witnessed(1).await,
             false => true,
         }
         .then_some(())
-        .ok_or_else(|| {
-            CatalogError::Unavailable(
-                "neither two log machines nor the store take the catalog's notes".into(),
-            )
-        })
+        .ok_or_else(|| CatalogError::Unavailable("no two log machines take the catalog's notes".into()))
     }
 
     /// Waits until a `RaiseTerm` may be answered. A refused one may be a copy of one that has applied.
-    pub async fn confirm_take_over(&self) -> Answer<()> {
-        let is_witnessed = self.until_witnessed(self.member.state.applied_index()).await;
+    pub async fn confirm_take_over(&self, database: DatabaseId) -> Answer<()> {
+        let is_witnessed = self.until_term_is_witnessed(database).await;
         // `Unavailable` would promise that nothing was done.
         is_witnessed.then_some(()).ok_or(CatalogError::NotLeader { leader_address: None })
+    }
+
+    /// Waits for a note of the command that gave the row its present term, and of all before it.
+    async fn until_term_is_witnessed(&self, database: DatabaseId) -> bool {
+        let state = &self.member.state;
+        let row = state.read(|table| read::row(table, database).filter(|_| read::is_0_4(table)));
+        let Some(term) = row.map(|row| row.term) else { return true };
+        let now = (state.applied_index(), Instant::now());
+        let (index, _) = *self.witnessed.asked.lock().entry((database, term)).or_insert(now);
+        self.until_witnessed(index).await
     }
 
     async fn until_witnessed(&self, index: u64) -> bool {
@@ -84,27 +96,27 @@ impl Leader {
         if self.member.state.read(terms::fences) > 0 {
             self.witnessed.wanted.notify_one();
         }
-        let mut slow_until = Instant::now();
         loop {
             self.witnessed.wanted.notified().await;
-            let (index, are_slow) = (self.member.state.applied_index(), Instant::now() < slow_until);
-            let by_notes = async {
-                while !note_progress(&self, index).await {
-                    sleep(RETRY_PAUSE).await;
-                }
-            };
-            let by_backup = async {
-                sleep(if are_slow { Duration::ZERO } else { NOTES_PATIENCE }).await;
-                self.member.saved.until_stored(index).await
-            };
-            tokio::select! {
-                biased;
-                () = by_notes => slow_until = Instant::now(),
-                () = by_backup => if !are_slow {
-                    slow_until = Instant::now() + NOTES_SLOW_FOR;
-                },
-            }
+            let index = self.member.state.applied_index();
+            self.until_noted(index, || witnesses(&self)).await;
             self.witnessed.through.send_replace(index);
+            self.witnessed.asked.lock().retain(|_, (_, at)| at.elapsed() < 2 * NOTE_PATIENCE);
+        }
+    }
+
+    /// Returns once enough of the `keepers` have noted that the catalog has come this far. A slow try goes on beside
+    /// later ones, which may find other nodes alive.
+    async fn until_noted(&self, index: u64, keepers: impl Fn() -> Vec<NodeState>) {
+        let note = Mark::Heard.at(Progress { era: self.era, index });
+        let mut tries = FuturesUnordered::new();
+        loop {
+            let (logs, notes) = (keepers(), vec![note.clone()]);
+            tries.push(async move { self.member.node.leave_notes_within(NOTE_PATIENCE, &logs, notes).await });
+            match timeout(WAIT_MAX, tries.next()).await {
+                Ok(Some(true)) => return,
+                _ => sleep(RETRY_PAUSE).await,
+            }
         }
     }
 }

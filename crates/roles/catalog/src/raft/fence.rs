@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tidewell_catalog_state::backup::{Canvass, Holdings, Ruling};
-use tidewell_catalog_state::{Op, read};
+use tidewell_catalog_state::{Op, read, terms};
 use tidewell_core::{DatabaseId, NodeName, SegmentId};
 use tidewell_wire::Call;
 use tidewell_wire::awaited::Awaited;
@@ -36,6 +36,10 @@ pub async fn raise(member: &Member, era: u64) -> anyhow::Result<()> {
     if batches(member, restart + 1, member.state.applied_index()).await?.is_none_or(|since| !since.is_empty())
     {
         return Ok(());
+    }
+    if member.state.read(terms::fences) >= member.options.fences_max {
+        tracing::warn!("the catalog will be rebuilt, since its restarts have used up their share of terms");
+        return Ok(member.behind.record(Some(era)).await?);
     }
     let (Round { logs, rulings, marks, .. }, versions) =
         tokio::join!(hear_enough(member), served_versions(member));

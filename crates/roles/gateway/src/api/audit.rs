@@ -21,6 +21,7 @@ use tidewell_wire::version::Version;
 use tokio::time::timeout;
 use utoipa::{IntoParams, ToSchema};
 
+use super::backup::CALL;
 use super::extract::{Caller, Query, Time, json_in, page_length, read_body, rfc3339};
 use super::{Shared, pace};
 use crate::auth::{Grant, bearer};
@@ -155,7 +156,7 @@ impl Gateway {
             }
             begun.push(entry);
         }
-        let response = call.await;
+        let response = CALL.scope(Some((begun.clone(), kind)), call).await;
         begun.iter_mut().for_each(|entry| entry.status = Some(response.status().as_u16()));
         while let Some(entry) =
             begun.last().filter(|it| response.status().is_success() && outlasts_catalog(it, kind))

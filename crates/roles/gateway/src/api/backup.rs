@@ -9,6 +9,7 @@ use tidewell_wire::catalog::{Answer, CatalogError, Command};
 use tidewell_wire::fleet::{Progress, Role};
 use tidewell_wire::notes::{Fact, Note};
 use tidewell_wire::rebuild::{AwaitBackup, ReadBackup, ReadEra};
+use tidewell_wire::row::Row;
 use tidewell_wire::version::Version;
 
 use crate::failure::{Failure, Result};
@@ -17,6 +18,15 @@ use crate::gateway::Gateway;
 /// The leader's waits in a row, in which nothing is saved, after which the store counts as down. A backup of the whole
 /// table may be in the way of one.
 pub(super) const IDLE_WAITS_MAX: u32 = 2;
+
+tokio::task_local! {
+    /// The audit entries of the call that this task works for, which have no status yet.
+    pub(super) static CALL: Option<(Vec<AuditEntry>, CallKind)>;
+}
+
+pub(super) fn present_call() -> Option<(Vec<AuditEntry>, CallKind)> {
+    CALL.try_get().ok().flatten()
+}
 
 /// Fails unless a wait for the backup has found the change there.
 pub(super) fn require_saved(saved: Answer<bool>) -> Result<()> {
@@ -73,8 +83,17 @@ impl Gateway {
         }
     }
 
+    /// Has the log nodes keep a new row. The backup lacks its call's audit entries too, so those share its note.
+    pub(super) async fn leave_creation(&self, row: Box<Row>, era: u64) -> bool {
+        let fact = match present_call().filter(|_| self.node.versions().may_use(Version::RELEASE_0_4)) {
+            Some((entries, kind)) => Fact::CreatedBy(row, entries, kind),
+            None => Fact::Created(row),
+        };
+        self.leave_with_log_nodes(fact, era).await
+    }
+
     /// Gives whether any rebuild of the catalog of that era will find the fact.
-    pub(super) async fn leave_with_log_nodes(&self, fact: Fact, era: u64) -> bool {
+    async fn leave_with_log_nodes(&self, fact: Fact, era: u64) -> bool {
         let (catalog, fleet) = (&self.node.catalog, self.node.fleet());
         let Ok(reach) = catalog.call(&ReadBackup).await else { return false };
         let note = Note { progress: Progress { era, index: reach.applied }, fact };

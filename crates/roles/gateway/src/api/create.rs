@@ -17,9 +17,9 @@ use tidewell_wire::catalog::{Applied, CatalogError, Command, Lookup, Refusal};
 use tidewell_wire::guard::{Guard, Named};
 use tidewell_wire::migrations::ReadRound;
 use tidewell_wire::names;
-use tidewell_wire::notes::Fact;
 use tidewell_wire::rebuild::ReadEra;
 use tidewell_wire::row::{Limits, Row, Settings};
+use tidewell_wire::version::Version;
 use tokio_util::task::AbortOnDropHandle;
 use utoipa::ToSchema;
 
@@ -336,7 +336,7 @@ impl Gateway {
     pub(super) async fn record(
         &self,
         grant: &Grant,
-        row: Row,
+        mut row: Row,
         branch_of: Option<(DatabaseId, Position, Loans)>,
     ) -> Result<Row> {
         let (id, name) = (row.id, row.name.clone());
@@ -345,12 +345,15 @@ impl Gateway {
         let keeps_more = row.extras.resets.is_some()
             || row.settings.delete_protection
             || row.settings.history_ms > Settings::default().history_ms;
+        let era = self.node.catalog.call(&ReadEra).await?;
+        if self.node.versions().may_use(Version::RELEASE_0_4) {
+            row.extras.sent_in_era = era;
+        }
         let (guard, row) = (Guard { named: predecessor(&row), ..grant.guard() }, Box::new(row));
         let command = guard.over(match branch_of {
             Some((parent, position, loans)) => Command::CreateBranch { row, parent, position, loans },
             None => Command::Create { row, branch_of: None },
         });
-        let era = self.node.catalog.call(&ReadEra).await?;
         let Delivered { answer: applied, may_be_repeat } = self.send_creation(&command).await?;
         // A client that repeats an unanswered creation may take a taken name for its success, so a refusal waits too.
         let saved = self.await_backup(era, if keeps_more { IDLE_WAITS_MAX } else { 1 }).await;
@@ -365,7 +368,7 @@ impl Gateway {
         };
         if keeps_more
             || !matches!(saved, Err(CatalogError::BackupStalled | CatalogError::NotesStalled))
-            || !self.leave_with_log_nodes(Fact::Created(row.clone().into()), era).await
+            || !self.leave_creation(row.clone().into(), era).await
         {
             require_saved(saved)?;
         }

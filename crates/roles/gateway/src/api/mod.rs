@@ -194,7 +194,7 @@ impl Gateway {
         &self,
         work: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
-        outcome_of(self.tasks.spawn(work)).await
+        outcome_of(self.tasks.spawn(backup::CALL.scope(backup::present_call(), work))).await
     }
 }
 

@@ -32,7 +32,10 @@ fn lasting(notes: &Notes, node: &Node) -> Vec<Note> {
     all.retain(|note| match note.fact {
         Fact::Changed(..) | Fact::Mark(Mark::Revoked) => true,
         Fact::Uploaded(..) | Fact::Mark(Mark::Overwritten) => with_uploads,
-        Fact::Mark(Mark::Heard | Mark::Changed) | Fact::Created(_) | Fact::Called(..) => false,
+        Fact::Mark(Mark::Heard | Mark::Changed)
+        | Fact::Created(_)
+        | Fact::Called(..)
+        | Fact::CreatedBy(..) => false,
     });
     all.sort_by_key(|note| (upload_in(note).is_none(), note.progress));
     if all.iter().any(|note| note.progress != Default::default()) { all } else { Vec::new() }

@@ -181,7 +181,7 @@ impl Sheet {
                     self.set(cell, Some(note));
                 }
             }
-            Fact::Created(_) | Fact::Called(..) => {
+            Fact::Created(_) | Fact::Called(..) | Fact::CreatedBy(..) => {
                 let cell = self.first_gap(cells_of(&note))?;
                 self.set(cell, Some(note));
             }
