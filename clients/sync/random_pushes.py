@@ -1,8 +1,9 @@
 """Runs random programs in copies of Turso's sync, for the seeds from the first argument up to the second.
 
 Even seeds use pyturso, and odd ones @tursodatabase/sync. Stock SQLite runs each push's statements as an ordinary client would.
-A push must leave the server with SQLite's rows, or be refused and change nothing. Only an upsert, a direct write to what a
-trigger writes, or an orphan may be refused. Each seed prints "stored" or "refused", or else what went wrong.
+A push must leave the server with SQLite's rows, or be refused and change nothing. Only an upsert, a REPLACE, a direct write
+to what a trigger writes, or an orphan may be refused. Each seed prints "stored" or "refused", or else what went wrong.
+Seeds from 1000 on write bills, which have UNIQUE columns, and use their keys again.
 """
 
 import json
@@ -23,14 +24,17 @@ CLIENTS = [[sys.executable, HERE / "replica.py"], ["node", HERE / "replica.js"]]
 TABLES = {
     "tasks": "id TEXT PRIMARY KEY, list REFERENCES lists {ON DELETE CASCADE|ON DELETE NO ACTION}, name, done, at, slug, version",
     "lists": "id TEXT PRIMARY KEY, title, n",
+    "bills": "id TEXT PRIMARY KEY, number UNIQUE, code TEXT COLLATE NOCASE UNIQUE, amount",
     "log": "id INTEGER PRIMARY KEY, what",
     "other": "n",
 }
-ROWS = """INSERT INTO lists VALUES ('0p', 0, 1), ('0q', 0, 0), ('1p', 0, 1), ('1q', 0, 0);
+ROWS = """INSERT INTO bills VALUES ('0a', '01', '0x', 1), ('0b', '02', '0y', 2), ('1a', '11', '1x', 3);
+    INSERT INTO lists VALUES ('0p', 0, 1), ('0q', 0, 0), ('1p', 0, 1), ('1q', 0, 0);
     INSERT INTO tasks VALUES ('0a', '0p', 'first', 0, NULL, NULL, 0), ('1a', '1p', 'first', 0, NULL, NULL, 0)"""
 QUERIES = [
     "SELECT id, list, name, done, at NOTNULL, slug, version FROM tasks ORDER BY id",
     "SELECT * FROM lists ORDER BY id",
+    "SELECT * FROM bills ORDER BY id",
     "SELECT what FROM log ORDER BY what",
 ]
 SEARCH = "SELECT tasks.id FROM search('word*') JOIN tasks ON tasks.rowid = search.rowid ORDER BY 1"
@@ -85,7 +89,21 @@ RARE_WRITES = [
     "UPDATE lists SET n = # WHERE id = '@p'",
     "INSERT INTO log VALUES (-#, 'mine')",
 ]
-MAY_BE_REFUSED = "ON CONFLICT|SET n = |INTO log"
+BILLS_FROM_SEED = 1000
+BILLS_TRIGGERS = [
+    ["{BEFORE|AFTER} DELETE ON bills BEGIN INSERT INTO log (what) VALUES (-old.amount)"],
+    ["AFTER INSERT ON bills BEGIN INSERT INTO log (what) VALUES (new.amount)"],
+    ["AFTER UPDATE OF amount ON bills BEGIN UPDATE lists SET n = n + new.amount"],
+    ["{BEFORE|AFTER} INSERT ON bills BEGIN INSERT INTO log (what) SELECT count(*) FROM bills"],
+]
+BILLS_WRITES = [
+    "REPLACE INTO bills VALUES ('@{a|#|#}', '@{1|2|#}', '@{x|X|y|#|#}', #)",
+    "UPDATE OR REPLACE bills SET number = '@{1|2|#}' WHERE id = '@a'",
+    "INSERT INTO bills VALUES ('@#', '@#', '@#', #)",
+    "UPDATE bills SET amount = # WHERE id LIKE '@%'",
+    "DELETE FROM bills WHERE id = (SELECT min(id) FROM bills WHERE id LIKE '@%')",
+]
+MAY_BE_REFUSED = "ON CONFLICT|REPLACE|SET n = |INTO log"
 
 
 def on_server(*requests: dict) -> list:
@@ -137,9 +155,12 @@ def run(seed: int, stack: ExitStack, story: list[str]) -> str:
         )
         return re.sub("#", lambda _: str(rng.randrange(10**8, 10**9)), chosen)
 
-    triggers = [
-        fill(it) for item in rng.sample(TRIGGERS, rng.randint(1, 4)) for it in item
-    ]
+    has_bills = seed >= BILLS_FROM_SEED
+    if has_bills:
+        items = rng.sample(BILLS_TRIGGERS, rng.randint(1, 2))
+    else:
+        items = rng.sample(TRIGGERS, rng.randint(1, 4))
+    triggers = [fill(it) for item in items for it in item]
     story += triggers
     script = [f"DROP TABLE IF EXISTS {it}" for it in [*TABLES, "search"]]
     script += [
@@ -171,9 +192,9 @@ def run(seed: int, stack: ExitStack, story: list[str]) -> str:
         at = rng.randrange(len(copies))
         copy, ends_in_a_deletion = copies[at], False
         for _ in range(rng.randrange(1, 5)):
-            sql = fill(
-                rng.choice(RARE_WRITES if rng.random() < 0.1 else WRITES)
-            ).replace("@", str(at))
+            writes = RARE_WRITES if rng.random() < 0.1 else WRITES
+            sql = fill(rng.choice(BILLS_WRITES if has_bills else writes))
+            sql = sql.replace("@", str(at))
             story.append(f"{at}: {sql}")
             copy.do(sql)
             copy.unpushed.append(sql)

@@ -61,7 +61,7 @@ The pair ran as an update even with no pull since the last push, where it can be
 
 | program | result | script in known-issues/ |
 | --- | --- | --- |
-| a `REPLACE` that displaces a row by a `UNIQUE` column | the deletion's trigger fires | `pushed_replace_fires_other_triggers` |
+| a `REPLACE` that displaces a row by a `UNIQUE` column | the deletion's trigger fires | [since refused](../../bugs/clients/bug-pushed-replace-fires-a-deletions-trigger.md) |
 | a `RAISE` that follows a write and reads `changes()` | a false error in the copy | `copys_trigger_raises_a_false_error` |
 | a soft deletion of a parent, and then a move of another's child | a refusal | `soft_deletion_refuses_a_push` |
 

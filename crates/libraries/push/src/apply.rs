@@ -9,6 +9,7 @@ use tidewell_sqlite::sys::SQLITE_DELETE;
 
 use super::actions::Later;
 use super::change::{self, Change, sql_of};
+use super::displaced::Displaced;
 use super::triggers::Triggers;
 use crate::pushing::Pushing;
 use crate::refusal::refusal;
@@ -82,6 +83,7 @@ impl<'r> Changes<'r> {
             self.request
                 .between_steps(|connection| self.triggers.judge_pair(connection, &insert, may_be_upsert))?;
         }
+        self.rule_out_a_replace(change, stmt)?;
         let (actions, later) =
             (&mut self.pushing.actions, self.later.as_ref().filter(|_| !is_replaced).map(|it| (it, step)));
         let departures = actions.departures();
@@ -107,6 +109,20 @@ impl<'r> Changes<'r> {
         Ok(result)
     }
 
+    fn rule_out_a_replace(&mut self, change: &Change<'_>, stmt: &Stmt) -> Result<(), Error> {
+        let displaced = &mut self.pushing.displaced;
+        if change.action() == SQLITE_DELETE {
+            if self.triggers.notice_a_replace(&change.table) {
+                self.request.between_steps(|connection| displaced.note(connection, change, stmt))?;
+            }
+        } else if let Some(deleted) = displaced.take(change) {
+            self.allow(Effects::None);
+            deleted.require_no_conflict(self.request, &change.table, stmt)?;
+            self.allow(Effects::Triggers);
+        }
+        Ok(())
+    }
+
     /// A change of schema, or SQL that an application has put in a change's place.
     fn run_other(&mut self, sql: &str, stmt: &Stmt) -> Result<StmtResult, Error> {
         let kind = Kind::of(sql);
@@ -130,7 +146,8 @@ impl<'r> Changes<'r> {
     }
 
     fn follow_schema(&mut self, sql: &str) -> Result<(), Error> {
-        let Pushing { actions, rowids, garbled, .. } = self.pushing;
+        let Pushing { actions, rowids, displaced, garbled, .. } = self.pushing;
+        *displaced = Displaced::default();
         actions.forget_schema();
         rowids.forget_schema();
         if let Some(TableChange::Rename(old, new)) = TableChange::parse(sql) {

@@ -4,13 +4,15 @@
 //! failure rolls it back. It leaves the rows that an ordinary client would leave by the same changes, or it stores nothing.
 //!
 //! `repeats` finds what has run before, and `apply` runs the rest. `actions` deals with children whose parents go,
-//! `rowids` with tables that have no key, `triggers` with what those write, and `garbled` with clients' mistakes.
+//! `rowids` with tables that have no key, `triggers` with what those write, `displaced` with the rows that a `REPLACE`
+//! removes, and `garbled` with clients' mistakes.
 //! A refused change comes again with every later push, so checks wait for the end if they can, where a further write may have
 //! cured them. See journal/decisions/clients/pushes.md.
 
 mod actions;
 mod apply;
 mod change;
+mod displaced;
 mod garbled;
 mod keys;
 mod notes;

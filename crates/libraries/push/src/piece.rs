@@ -9,6 +9,7 @@ use tidewell_sqlite::sys;
 use crate::actions::Actions;
 use crate::apply::Changes;
 use crate::change::Change;
+use crate::displaced::Displaced;
 use crate::garbled::Garbled;
 use crate::pushing::Pushing;
 use crate::receipt::Receipt;
@@ -116,6 +117,7 @@ fn admit(
             run,
             actions: Actions::new(database),
             rowids: Rowids::load(connection, push, repeated > 0)?,
+            displaced: Displaced::default(),
             garbled: Garbled::load(connection, push)?,
             is_muted,
             may_be_replayed: push.mark.generation > stored.map_or(0, |it| it.generation),

@@ -4,6 +4,7 @@ use tidewell_hrana::Stmt;
 use tidewell_sqlite::Held;
 
 use crate::actions::Actions;
+use crate::displaced::Displaced;
 use crate::garbled::Garbled;
 use crate::repeats::Run;
 use crate::rowids::Rowids;
@@ -13,6 +14,7 @@ pub struct Pushing {
     pub(crate) run: Run,
     pub(crate) actions: Actions,
     pub(crate) rowids: Rowids,
+    pub(crate) displaced: Displaced,
     pub(crate) garbled: Garbled,
     /// Otherwise the copy may still run its own triggers.
     pub(crate) is_muted: bool,

@@ -2,6 +2,8 @@
 
 use tidewell_hrana::{Error, code};
 
+pub const START_AFRESH: &str = "Save what only this copy has, and delete its files";
+
 pub fn refusal(why: impl std::fmt::Display) -> Error {
     Error::new(code::SQLITE_CONSTRAINT, format!("nothing of this push was stored, since {why}"))
 }

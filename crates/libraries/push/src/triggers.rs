@@ -14,10 +14,8 @@ use tidewell_sqlite::sys::{SQLITE_DELETE, SQLITE_INSERT, SQLITE_UPDATE};
 
 use super::change::{Change, Found, Writes};
 use super::keys::list;
-use crate::refusal::refusal;
+use crate::refusal::{START_AFRESH, refusal};
 use crate::steps::Steps;
-
-const START_AFRESH: &str = "Save what only this copy has, and delete its files";
 
 /// The triggers of one schema. The connection must have them on, and the actions of foreign keys off.
 #[derive(Default)]
@@ -26,6 +24,8 @@ pub struct Triggers {
     words: BTreeMap<String, BTreeSet<String>>,
     /// The same for views. A copy runs their triggers itself.
     words_of_views: BTreeSet<String>,
+    /// The tables with a trigger that writes before an insert or an update.
+    early_writers: BTreeSet<String>,
     reaches: BTreeMap<String, Reach>,
     owned: BTreeMap<String, Writes>,
     /// By table, and the columns that an update sets.
@@ -44,6 +44,13 @@ struct Reach {
 pub fn any_write(connection: &Connection) -> Result<bool, Error> {
     let all = connection.run_own("SELECT sql FROM main.sqlite_schema WHERE type = 'trigger'", &[])?;
     Ok(all.iter().filter_map(|row| Trigger::parse(row[0].as_text()?)).any(|it| it.writes()))
+}
+
+/// A trigger that names no time is a `BEFORE` one.
+fn writes_before_a_row(sql: &str) -> bool {
+    let head = Vec::from_iter(tokens(sql).take_while(|it| !it.is("ON")));
+    let is_after = head.windows(2).any(|it| it[0].is("AFTER") && it[1].is_any(&["INSERT", "UPDATE"]));
+    !is_after && !head.iter().any(|it| it.is("DELETE")) && Trigger::parse(sql).is_some_and(|it| it.writes())
 }
 
 /// What the triggers of a statement may write, beyond its `own` writes.
@@ -87,9 +94,11 @@ impl Triggers {
                 Some(1) => &mut triggers.words_of_views,
                 _ => triggers.words.entry(text(&row[0])).or_default(),
             };
-            words.extend(
-                tokens(row[1].as_text().unwrap_or_default()).map(|it| it.name().to_ascii_lowercase()),
-            );
+            let sql = row[1].as_text().unwrap_or_default();
+            words.extend(tokens(sql).map(|it| it.name().to_ascii_lowercase()));
+            if writes_before_a_row(sql) {
+                triggers.early_writers.insert(text(&row[0]));
+            }
         }
         Ok(triggers)
     }
@@ -105,6 +114,11 @@ impl Triggers {
     /// Whether the table has triggers, or any writes to it.
     pub fn bear_on(&self, table: &str) -> bool {
         self.are_on(table) || self.owned.get(table).is_some_and(|it| !it.is_empty())
+    }
+
+    /// Whether the table's triggers could leave other rows for a `REPLACE` than for a deletion and a write.
+    pub fn notice_a_replace(&self, table: &str) -> bool {
+        self.early_writers.contains(table) || self.reaches.get(table).is_some_and(|it| !it.delete.is_empty())
     }
 
     /// Whether [`judge`](Self::judge) and [`judge_pair`](Self::judge_pair) have all that they need from the authorizer.
@@ -140,8 +154,8 @@ impl Triggers {
         may_be_upsert: bool,
     ) -> Result<(), Error> {
         let table = &insert.table;
-        let fires = |it: &Reach| !it.delete.is_empty() || may_be_upsert && it.all().next().is_some();
-        if self.reaches.get(table).is_some_and(fires) {
+        let writes = self.reaches.get(table).is_some_and(|it| it.all().next().is_some());
+        if self.notice_a_replace(table) || may_be_upsert && writes {
             return Err(refusal(format_args!(
                 "it deletes a row of {table} and inserts its key again, which may have been an upsert or a REPLACE, and \
                  triggers could leave other rows for each. {START_AFRESH}. Save such a row by UPDATE"

@@ -149,6 +149,44 @@ async fn triggers_that_write_one_column_do_not_make_a_deletion_and_an_insert_an_
     assert_eq!([db.all("sales").await, db.all("log").await], ["1|100|6", "1|100"]);
 }
 
+/// The server has the sales (1, 100, 5) and (2, 200, 6).
+#[tokio::test]
+async fn a_deletion_that_may_be_a_replaces_is_stored_only_if_no_trigger_can_tell() {
+    let early = "CREATE TRIGGER b INSERT ON sales BEGIN UPDATE log SET n = (SELECT count(*) FROM sales); END";
+    let soft = "CREATE TRIGGER d BEFORE DELETE ON sales BEGIN UPDATE log SET n = 9; SELECT RAISE(IGNORE); END";
+    let (gone, other) = (|id| delete("sales", id), || upsert("other", "n", [1, 1]));
+    for (triggers, index, changes, is_refused) in [
+        (COUNTS, "(n)", vec![gone(1), save([3, 100, 0])], true),
+        (COUNTS, "(n)", vec![gone(1), gone(2), save([3, 100, 0])], true),
+        (COUNTS, "(n)", vec![gone(1), gone(2), save([1, 7, 0])], true),
+        (COUNTS, "(n)", vec![gone(2), set("sales", "n", 200)], true),
+        (COUNTS, "(n)", vec![gone(2), set("sales", "id", 2)], true),
+        (COUNTS, "(n)", vec![gone(1), delete("other", 1), save([3, 100, 0])], true),
+        (COUNTS, "(n % 1000)", vec![gone(1), save([3, 1100, 0])], true),
+        (early, "(n)", vec![gone(1), save([3, 100, 0])], true),
+        (early, "(n)", vec![gone(1), save([1, 7, 0])], true),
+        (COUNTS, "(n) WHERE at > 0", vec![gone(1), save([3, 100, 0])], false),
+        (COUNTS, "(n)", vec![gone(1), save([3, 7, 0]), save([4, 100, 0])], false),
+        (COUNTS, "(n)", vec![gone(1), other(), save([3, 100, 0])], false),
+        (AUDITS, "(n)", vec![gone(1), save([3, 100, 0])], false),
+        (soft, "(n)", vec![gone(1), save([3, 7, 0])], false),
+    ] {
+        let schema = format!(
+            "INSERT INTO sales VALUES (2, 200, 6); CREATE TABLE other (id PRIMARY KEY, n);
+            CREATE UNIQUE INDEX one ON sales {index}; {triggers}"
+        );
+        let (db, model) = (shop_with(&schema).await, shop_with(&schema).await);
+        let pushed = db.push((0, 9), &changes).await;
+        assert_eq!(pushed.as_ref().is_err_and(|it| it.contains("REPLACE")), is_refused, "{changes:?}: {pushed:?}");
+        for change in changes.iter().filter(|_| !is_refused) {
+            model.stream().run(change.clone()).await.unwrap();
+        }
+        for table in ["sales", "log"] {
+            assert_eq!(db.all(table).await, model.all(table).await, "{changes:?}");
+        }
+    }
+}
+
 #[tokio::test]
 async fn a_replayed_upsert_brings_back_no_stale_count() {
     let db = shop_with(COUNTS).await;

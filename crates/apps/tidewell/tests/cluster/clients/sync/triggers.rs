@@ -9,11 +9,11 @@ async fn add_log(shop: &Database) {
     shop.run("CREATE TRIGGER logs AFTER INSERT ON notes BEGIN INSERT INTO log VALUES (new.id); END").await;
 }
 
-#[tokio::test]
-async fn random_programs_leave_stock_sqlites_rows_or_nothing() {
+/// Runs 40 programs from that seed on, and gives how many were stored whole.
+async fn run_random_programs(first: u32) -> u32 {
     let (_cluster, api, _) = open_shop().await;
     let Replica { line, folder, .. } = Replica::of_python(&api, "turso").await;
-    let line = line.replace("replica.py turso", "random_pushes.py 0 40");
+    let line = line.replace("replica.py turso", &format!("random_pushes.py {first} {}", first + 40));
     let mut application = Application::on_existing(&api, "shop", "http", folder.path(), &line).await;
     let mut stored = 0;
     for _ in 0..40 {
@@ -21,7 +21,19 @@ async fn random_programs_leave_stock_sqlites_rows_or_nothing() {
         assert!(outcome == "\"stored\"" || outcome == "\"refused\"", "{outcome}");
         stored += u32::from(outcome.contains("stored"));
     }
+    stored
+}
+
+#[tokio::test]
+async fn random_programs_leave_stock_sqlites_rows_or_nothing() {
+    let stored = run_random_programs(0).await;
     assert!(stored >= 20, "only {stored} programs were stored");
+}
+
+#[tokio::test]
+async fn so_do_random_programs_that_replace_rows() {
+    let stored = run_random_programs(1000).await;
+    assert!(stored >= 5, "only {stored} programs were stored");
 }
 
 #[tokio::test]
