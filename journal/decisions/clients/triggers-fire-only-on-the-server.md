@@ -43,7 +43,7 @@ A restore or a fail-over changes nothing here, since the edits depend only on th
 
 So gateways mute only from version 9 on, when no old compute is left. A revision says whether its copy is muted. An older one gets the rewritten pages, or `START_AFRESH` if its position had writing triggers and the database has marks.
 
-Step 4 lets deletions through, and a trigger that deletes the oldest row would delete two. So a push may not delete what a trigger deletes before version 9, or if its receipt is from before then. An old copy that has never pushed can't be told from a muted one. `nor_does_one_that_has_never_pushed` is expected to fail for that.
+Step 4 lets deletions through, and a trigger that deletes the oldest row would delete two. So a push may not delete what a trigger deletes before version 9, or if its receipt is from before then. An old copy that has never pushed can't be told from a muted one. [A narrower refusal](../../bugs/clients/bug-old-copy-deletes-twice.md) covers it.
 
 ## Results
 

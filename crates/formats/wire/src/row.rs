@@ -113,6 +113,8 @@ stored::extras! {
     90 => former_names: Vec<String>,
     /// A [namesake](crate::trash::ListNamesakes) had its name before it, and copies may have pushed to that one.
     91 => has_namesakes: bool,
+    /// It was made under the cluster's version 9 or later, so no copy of Turso's sync has had triggers that write.
+    92 => has_only_muted_copies: bool,
     /// The marks of local copies that a restore or a reset has taken from it, until they are written again.
     63 => owed_marks: Vec<crate::sync::OwedMark>,
     /// So many terms after its own are given to nobody, since a restarted catalog may have forgotten that it gave them out.

@@ -101,6 +101,9 @@ impl<'r> Changes<'r> {
         let stmt = triggers.judge(*request, (change, stmt), pushing.is_muted)?;
         let result = request.execute(&stmt)?;
         request.require_transaction()?;
+        if let Some(deletions) = &mut pushing.deletions {
+            deletions.after(triggers, change, &result)?;
+        }
         pushing.garbled.after(change, &result)?;
         request.between_steps(|connection| {
             pushing.rowids.after(connection, change, &result)?;

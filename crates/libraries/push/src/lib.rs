@@ -5,7 +5,7 @@
 //!
 //! `repeats` finds what has run before, and `apply` runs the rest. `actions` deals with children whose parents go,
 //! `rowids` with tables that have no key, `triggers` with what those write, `displaced` with the rows that a `REPLACE`
-//! removes, and `garbled` with clients' mistakes.
+//! removes, `unmuted` with copies that still run their triggers, and `garbled` with clients' mistakes.
 //! A refused change comes again with every later push, so checks wait for the end if they can, where a further write may have
 //! cured them. See journal/decisions/clients/pushes.md.
 
@@ -24,6 +24,7 @@ mod repeats;
 mod rowids;
 mod steps;
 mod triggers;
+mod unmuted;
 
 pub use change::sql_of;
 pub use piece::{Arrival, run_piece};

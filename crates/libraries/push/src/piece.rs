@@ -18,6 +18,7 @@ use crate::repeats::Pushers;
 use crate::rowids::Rowids;
 use crate::steps::{Steps, Target};
 use crate::triggers;
+use crate::unmuted::Deletions;
 
 /// What a push needs of its stream, beside running statements.
 pub struct Arrival<'a> {
@@ -69,13 +70,13 @@ pub fn run_piece(
         return Ok(Some(pushing));
     }
     results[write] = Some(request.run_step(push, write)?);
-    let Pushing { run, actions, rowids, garbled, is_muted, .. } = *pushing;
+    let Pushing { run, actions, rowids, garbled, is_muted, deletions, .. } = *pushing;
     request.connection().allow(Effects::TriggersAndActions);
     actions.run(request)?;
     let Arrival { database, pushers, .. } = *arrival;
     request.between_steps(|connection| {
         garbled.finish(connection)?;
-        Receipt::store(connection, database, push, &run.tail, is_muted)?;
+        Receipt::store(connection, database, push, &run.tail, (is_muted, deletions.is_none()))?;
         rowids.finish(connection)
     })?;
     // Another push may have the lock before the commit returns.
@@ -111,6 +112,7 @@ fn admit(
         // An older copy whose triggers write is told to start afresh, so without any it has none of its own either.
         let is_muted = database.mutes_copies()
             && (receipt.as_ref().is_none_or(|it| it.is_muted) || !triggers::any_write(connection)?);
+        let is_certain = !database.predates_muting() || receipt.as_ref().is_some_and(|it| it.shows_muting(push.mark));
         let admitted = pushers.admit(push, (stored, receipt), at, database.is_upgrading())?;
         let Some((run, repeated)) = admitted else { return Ok(None) };
         let pushing = Pushing {
@@ -120,6 +122,7 @@ fn admit(
             displaced: Displaced::default(),
             garbled: Garbled::load(connection, push)?,
             is_muted,
+            deletions: (!is_certain).then(Deletions::default),
             may_be_replayed: push.mark.generation > stored.map_or(0, |it| it.generation),
             waiting: None,
         };

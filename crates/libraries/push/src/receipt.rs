@@ -25,6 +25,9 @@ pub struct Receipt {
     /// Whether the copy's triggers are taken to be muted. Release 0.3.0 muted none, and didn't write this.
     #[serde(default)]
     pub is_muted: bool,
+    /// Whether that is certain.
+    #[serde(default)]
+    is_certain: bool,
 }
 
 /// Digests of a push's latest changes.
@@ -63,7 +66,7 @@ fn key(client: &str) -> String {
 /// These receipts describe no push. A mark that bars its copy needs none.
 pub fn claim_marks(database: &dyn Target) -> Stmt {
     let receipt =
-        Receipt { database: database.identity(), mark: (-1, -1), changes: 0, digest: 0, is_muted: true };
+        Receipt { database: database.identity(), mark: (-1, -1), changes: 0, digest: 0, is_muted: true, is_certain: false };
     Stmt::new(format!(
         "INSERT OR IGNORE INTO {MARKS_TABLE} (client_id, change_id) \
          SELECT client_id || ?, ? FROM {MARKS_TABLE} WHERE pull_gen < ?"
@@ -86,12 +89,17 @@ impl Receipt {
         Ok(receipt.filter(|it| Some(it.mark) == stored.map(|it| (it.generation, it.change))))
     }
 
+    /// Whether the copy of the next push is certain to be muted. One whose triggers write is refused any pull after a push.
+    pub fn shows_muting(&self, next: Mark) -> bool {
+        self.is_muted && (self.is_certain || next.generation > self.mark.0)
+    }
+
     pub fn store(
         connection: &Connection,
         database: &dyn Target,
         push: Push<'_>,
         tail: &Tail,
-        is_muted: bool,
+        (is_muted, is_certain): (bool, bool),
     ) -> Result<(), Error> {
         let receipt = Self {
             database: database.identity(),
@@ -99,6 +107,7 @@ impl Receipt {
             changes: tail.0.len(),
             digest: tail.digest(tail.0.len()),
             is_muted,
+            is_certain,
         };
         notes::write(connection, &key(push.client), &receipt)
     }

@@ -36,6 +36,9 @@ pub trait Target {
     /// Whether new copies get its triggers in a form that never fires.
     fn mutes_copies(&self) -> bool;
 
+    /// Whether it was made before that began, so that some copies may have its triggers whole.
+    fn predates_muting(&self) -> bool;
+
     /// Whether its last primary may have been of release 0.2.0.
     fn is_upgrading(&self) -> bool;
 }

@@ -121,6 +121,17 @@ impl Triggers {
         self.early_writers.contains(table) || self.reaches.get(table).is_some_and(|it| !it.delete.is_empty())
     }
 
+    /// The tables that a change's triggers may delete from. An insert may be an upsert.
+    pub fn may_delete_from(&self, change: &Change<'_>) -> impl Iterator<Item = &String> {
+        let action = change.action();
+        let fired = self.reaches.get(&change.table).into_iter().flat_map(move |it| match action {
+            SQLITE_INSERT => vec![&it.insert, &it.update],
+            SQLITE_UPDATE => vec![&it.update],
+            _ => vec![&it.delete],
+        });
+        fired.flatten().filter(|it| it.0 == SQLITE_DELETE).map(|it| &it.1)
+    }
+
     /// Whether [`judge`](Self::judge) and [`judge_pair`](Self::judge_pair) have all that they need from the authorizer.
     pub fn know(&self, table: &str) -> bool {
         self.is_empty() || self.owned.contains_key(table)

@@ -52,6 +52,11 @@ pub trait StreamStorage: Storage {
         true
     }
 
+    /// Whether it was made before gateways began that.
+    fn predates_muting(&self) -> bool {
+        false
+    }
+
     /// Whether its last primary may have been of release 0.2.0.
     fn is_upgrading(&self) -> bool {
         false

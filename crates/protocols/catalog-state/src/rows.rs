@@ -50,6 +50,7 @@ impl<T: TableMut> Machine<'_, T> {
         (row.extras.awaits_upload, row.extras.replaces) = (extras.awaits_upload, extras.replaces);
         (row.extras.parent, row.extras.expires_at) = (extras.parent, extras.expires_at);
         row.extras.made_at = is_0_3(self.table).then_some(self.now);
+        row.extras.has_only_muted_copies = crate::version::is_0_4(self.table);
         row.extras.owed_marks = extras.owed_marks;
         row.position = row.uploaded();
         row.page_count = row.head.as_ref().map_or(row.page_count, |head| head.page_count);

@@ -107,6 +107,10 @@ impl Target for Database {
         self.0.storage.mutes_copies()
     }
 
+    fn predates_muting(&self) -> bool {
+        self.0.storage.predates_muting()
+    }
+
     fn is_upgrading(&self) -> bool {
         self.0.storage.is_upgrading()
     }

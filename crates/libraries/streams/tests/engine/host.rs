@@ -20,6 +20,7 @@ use tokio::time::Instant;
 
 #[derive(Default)]
 pub struct Conditions {
+    pub predates_muting: bool,
     pub fails_commits: bool,
     /// Commits pass the size limit.
     pub is_full: bool,
@@ -64,6 +65,10 @@ fn injected(fails: bool) -> Result<(), Error> {
 }
 
 impl Storage for Conditioned<MemoryStorage> {
+    fn predates_muting(&self) -> bool {
+        self.1.lock().predates_muting
+    }
+
     fn page_size(&self) -> PageSize {
         self.0.page_size()
     }

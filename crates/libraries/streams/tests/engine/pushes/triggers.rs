@@ -247,15 +247,21 @@ async fn a_copy_whose_triggers_still_run_deletes_nothing_twice() {
     assert_eq!(db.all("log").await, "1|0;2|0;3|0");
 }
 
-/// A copy of release 0.3.0 that has never pushed can't be told from a muted one, which may delete that row itself.
+/// A copy of release 0.3.0 can't be told from a muted one until it has pushed and then pulled.
 #[tokio::test]
-#[should_panic(expected = "the trigger deleted twice")]
 async fn nor_does_one_that_has_never_pushed() {
     let db = shop_with(
-        "INSERT INTO log VALUES (2, 0);
+        "INSERT INTO log VALUES (2, 0), (3, 0), (4, 0), (5, 0), (6, 0), (7, 0);
         CREATE TRIGGER t AFTER INSERT ON sales BEGIN DELETE FROM log WHERE id = (SELECT min(id) FROM log); END",
     )
     .await;
-    db.push((0, 9), &[delete("log", 1), save([2, 2, 0])]).await.ok();
-    assert_eq!(db.all("log WHERE id = 2").await, "2|0", "the trigger deleted twice");
+    db.conditions.lock().predates_muting = true;
+    let both = |id| [delete("log", id), save([id + 1, 2, 0])];
+    assert!(db.push((3, 2), &both(1)).await.unwrap_err().contains("twice"));
+    db.push((3, 2), &[delete("log", 1)]).await.unwrap();
+    assert!(db.push((3, 9), &both(2)).await.unwrap_err().contains("twice"));
+    assert_eq!(db.all("log WHERE id < 4").await, "2|0;3|0", "the trigger deleted twice");
+    db.push((4, 2), &both(2)).await.unwrap();
+    db.push((4, 9), &both(4)).await.unwrap();
+    assert_eq!(db.all("log").await, "6|0;7|0");
 }

@@ -3,6 +3,9 @@
 use super::*;
 
 const LOG: &str = "SELECT what FROM log ORDER BY what";
+const QUEUE: &str = "CREATE TABLE workers (id TEXT PRIMARY KEY); CREATE TABLE jobs (id TEXT PRIMARY KEY);
+    INSERT INTO jobs VALUES ('a'), ('b');
+    CREATE TRIGGER takes BEFORE INSERT ON workers BEGIN DELETE FROM jobs WHERE id = (SELECT min(id) FROM jobs); END";
 
 async fn add_log(shop: &Database) {
     shop.run("CREATE TABLE log (what)").await;
@@ -97,6 +100,12 @@ async fn only_an_older_copy_that_may_rely_on_its_triggers_starts_afresh() {
         }
         all.push(replicas);
     }
+    let queue = api.create("queue").await;
+    queue.run(QUEUE).await;
+    let mut never_pushed = Replica::of_kinds(&api, "queue", &["turso"]).await;
+    for replica in &mut never_pushed {
+        replica.does(&["pull"]).await;
+    }
     let [both, plain, read] = &mut all[..] else { unreachable!() };
     // Until the upgrade is final, a copy runs its own triggers.
     both[0].does(&["INSERT INTO notes VALUES (1, 'mine')"]).await;
@@ -110,6 +119,10 @@ async fn only_an_older_copy_that_may_rely_on_its_triggers_starts_afresh() {
     eventually("the gateway knows that", async || both[1].ask("pull").await.is_string()).await;
     both[1].fails("pull", "fire only on the server").await;
     both[0].fails("push", "belongs to the server").await;
+    for replica in &mut never_pushed {
+        replica.does(&["INSERT INTO workers VALUES ('w')"]).await;
+        replica.fails("push", "made twice").await;
+    }
     for replica in plain {
         replica.does(&["UPDATE notes SET text = 'newer'", "sync"]).await;
     }
