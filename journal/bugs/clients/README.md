@@ -9,7 +9,9 @@
 - [Knex's socket died while idle behind nginx](bug-knex-socket-dies-while-idle-behind-nginx.md)
 - [Missing effects stop a lone copy (open)](bug-missing-effects-stop-a-lone-copy.md)
 - [Behind nginx, a cut result passed for a whole one](bug-nginx-passes-a-cut-result-as-whole.md)
+- [A copy from 0.3.0 made a trigger's deletion twice](bug-old-copy-deletes-twice.md)
 - [A probe hung Python behind nginx](bug-probe-hangs-python-behind-nginx.md)
+- [A pushed `REPLACE` fired a deletion's trigger](bug-pushed-replace-fires-a-deletions-trigger.md)
 - [Python's second commit() succeeded with nothing stored](bug-python-commit-again-reports-success-for-nothing.md)
 - [Python committed half a transaction after a failed COMMIT](bug-python-commits-half-after-a-failed-commit.md)
 - [Python's `connection.executescript` hid that its savepoint was refused](bug-python-connection-script-loses-its-savepoint.md)

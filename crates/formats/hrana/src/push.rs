@@ -24,6 +24,8 @@ pub const READ_MARK: &str = "SELECT pull_gen, change_id FROM turso_sync_last_cha
 pub const JOINT: &str = "CONTINUE PUSH";
 /// While a mark has this name, some copies' marks are lost, and no copy without one may push.
 pub const UNMARKED: &str = "unmarked copies";
+/// A restore carries no mark with a longer name, so no such client may push.
+pub const CLIENT_BYTES_MAX: usize = 128;
 const PROBE_START: &str = "SELECT \"probe\".";
 /// A push's first two steps lie within this much of its JSON.
 pub const OPENING_BYTES: usize = 1024;
@@ -108,8 +110,9 @@ pub fn seems_a_push(json: &[u8]) -> bool {
 /// Whether it also has a push's mark. A reset writes its [bars](Mark::BAR) in a batch of the same form.
 pub fn seems_a_whole_push(json: &[u8]) -> bool {
     seems_a_push(json)
-        && memmem::rfind(json, WRITE_MARK.as_bytes())
-            .is_some_and(|at| memmem::find(&json[at..], Mark::BAR.generation.to_string().as_bytes()).is_none())
+        && memmem::rfind(json, WRITE_MARK.as_bytes()).is_some_and(|at| {
+            memmem::find(&json[at..], Mark::BAR.generation.to_string().as_bytes()).is_none()
+        })
 }
 
 /// Whether it is a push with a `ROLLBACK`, which a compute of release 0.3.0 would run as any batch.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewell_core::{DatabaseId, PageNo, Position};
+use tidewell_hrana::push::CLIENT_BYTES_MAX;
 
 use crate::catalog::Answer;
 use crate::compute::ComputeError;
@@ -64,10 +65,9 @@ pub struct OwedMark {
 
 impl OwedMark {
     pub const IN_A_ROW_MAX: usize = 4096;
-    const CLIENT_BYTES_MAX: usize = 128;
 
     pub fn new(client: &str, generation: i64, change: i64) -> Option<Self> {
-        (1..=Self::CLIENT_BYTES_MAX).contains(&client.len()).then(|| Self {
+        (1..=CLIENT_BYTES_MAX).contains(&client.len()).then(|| Self {
             client: client.into(),
             generation,
             change,

@@ -63,7 +63,12 @@ impl Deleted {
     /// Refuses a write if any of these rows conflicts with its own. The connection must have triggers and actions off.
     ///
     /// SQLite decides that in a trial, so collations, expressions and partial indexes all count.
-    pub fn require_no_conflict(&self, request: &mut dyn Steps, table: &str, write: &Stmt) -> Result<(), Error> {
+    pub fn require_no_conflict(
+        &self,
+        request: &mut dyn Steps,
+        table: &str,
+        write: &Stmt,
+    ) -> Result<(), Error> {
         request.connection().command("SAVEPOINT trial")?;
         // A trigger may have kept the row.
         for (deletion, ..) in &self.rows {

@@ -2,7 +2,7 @@
 
 use tidewell_budget::fiber;
 use tidewell_engine::Effects;
-use tidewell_hrana::push::{MARKS_TABLE, Mark, Push, READ_MARK, UNMARKED};
+use tidewell_hrana::push::{CLIENT_BYTES_MAX, MARKS_TABLE, Mark, Push, READ_MARK, UNMARKED};
 use tidewell_hrana::{Error, Stmt, StmtResult, code, to_json};
 use tidewell_sqlite::sys;
 
@@ -13,7 +13,7 @@ use crate::displaced::Displaced;
 use crate::garbled::Garbled;
 use crate::pushing::Pushing;
 use crate::receipt::Receipt;
-use crate::refusal::{ended, refusal};
+use crate::refusal::{START_AFRESH, ended, refusal};
 use crate::repeats::Pushers;
 use crate::rowids::Rowids;
 use crate::steps::{Steps, Target};
@@ -97,6 +97,12 @@ fn admit(
     let Arrival { database, pushers, at } = *arrival;
     if database.owes_marks() {
         return Err(Error::refusal(code::UNAVAILABLE, "the database is being restored", 100));
+    }
+    if !(1..=CLIENT_BYTES_MAX).contains(&push.client.len()) {
+        return Err(refusal(format_args!(
+            "its client's id must have 1 to {CLIENT_BYTES_MAX} bytes, or a restore could not keep its mark. {START_AFRESH}. \
+             Give the client a shorter name"
+        )));
     }
     request.between_steps(|connection| {
         let stored = connection.run_own(READ_MARK, &[push.client.into()])?;

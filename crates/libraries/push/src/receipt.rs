@@ -65,8 +65,14 @@ fn key(client: &str) -> String {
 /// Notes that the marks which have no receipt are this database's, so that no import or branch takes them for its own.
 /// These receipts describe no push. A mark that bars its copy needs none.
 pub fn claim_marks(database: &dyn Target) -> Stmt {
-    let receipt =
-        Receipt { database: database.identity(), mark: (-1, -1), changes: 0, digest: 0, is_muted: true, is_certain: false };
+    let receipt = Receipt {
+        database: database.identity(),
+        mark: (-1, -1),
+        changes: 0,
+        digest: 0,
+        is_muted: true,
+        is_certain: false,
+    };
     Stmt::new(format!(
         "INSERT OR IGNORE INTO {MARKS_TABLE} (client_id, change_id) \
          SELECT client_id || ?, ? FROM {MARKS_TABLE} WHERE pull_gen < ?"

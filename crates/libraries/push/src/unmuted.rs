@@ -20,7 +20,12 @@ pub struct Deletions {
 }
 
 impl Deletions {
-    pub fn after(&mut self, triggers: &Triggers, change: &Change<'_>, result: &StmtResult) -> Result<(), Error> {
+    pub fn after(
+        &mut self,
+        triggers: &Triggers,
+        change: &Change<'_>,
+        result: &StmtResult,
+    ) -> Result<(), Error> {
         if change.action() == SQLITE_DELETE && result.affected_row_count > 0 {
             self.by_changes.insert(change.table.clone());
         }

@@ -116,7 +116,11 @@ impl Database {
         if read(format!("PRAGMA table_info({MARKS_TABLE})")).await?.is_empty() {
             return Ok(Vec::new());
         }
-        let rows = read(format!("SELECT client_id, pull_gen, change_id FROM {MARKS_TABLE}")).await?;
+        let rows = read(format!("SELECT client_id, pull_gen, change_id FROM {MARKS_TABLE}")).await;
+        // They may be too many for an answer, or damaged. Then they are read from the history, or count as lost.
+        let Some(rows) = rows.map(Some).or_else(unless_lasting)? else {
+            return Ok(vec![OwedMark::all_at(self.confirmed_tip().await?.position)]);
+        };
         let mark =
             |row: &Vec<Value>| OwedMark::new(row[0].as_text()?, row[1].as_integer()?, row[2].as_integer()?);
         Ok(rows.iter().filter_map(mark).collect())
@@ -184,12 +188,13 @@ impl Database {
     }
 }
 
-/// Once marks are lost, any that a restore has brought back may be too low. A name with a slash is no copy's.
+/// Once marks are lost, any that a restore has brought back may be too low. The table's other rows are pushes' notes.
 fn bar_all_but(kept: &[OwedMark]) -> Stmt {
     let kept = to_json(&Vec::from_iter(kept.iter().map(|it| &it.client)));
     Stmt::new(format!(
         "INSERT INTO {MARKS_TABLE} SELECT client_id, ?, 0 FROM {MARKS_TABLE} \
-         WHERE client_id NOT LIKE '%/%' AND client_id NOT IN (SELECT value FROM json_each(?)) \
+         WHERE pull_gen NOTNULL AND client_id NOT LIKE '%/rowids/%' \
+         AND client_id NOT IN (SELECT value FROM json_each(?)) \
          ON CONFLICT DO UPDATE SET pull_gen = excluded.pull_gen"
     ))
     .with_args([Mark::BAR.generation.into(), String::from_utf8(kept).expect("JSON is text").into()])

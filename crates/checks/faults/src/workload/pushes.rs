@@ -129,7 +129,11 @@ impl Pusher<'_> {
     /// The result of the last step, if that succeeded.
     async fn batch(&self, steps: &[Value]) -> Option<Value> {
         let body = json!({"requests": [{"type": "batch", "batch": {"steps": steps}}]});
-        let request = self.session.client.with_token(self.token).request("POST", &format!("/db/{}/v2/pipeline", self.database));
+        let request = self
+            .session
+            .client
+            .with_token(self.token)
+            .request("POST", &format!("/db/{}/v2/pipeline", self.database));
         let answer: Value = request.json(&body).send().await.ok()?.json().await.ok()?;
         let last = &answer["results"][0]["response"]["result"]["step_results"][steps.len() - 1];
         last.is_object().then(|| last.clone())

@@ -162,6 +162,17 @@ async fn changes_that_a_client_has_garbled_are_refused() {
 }
 
 #[tokio::test]
+async fn a_client_whose_mark_no_restore_could_carry_pushes_nothing() {
+    let db = TestDb::new(NOTES).await;
+    for (bytes, notes) in [(129, ""), (128, "1")] {
+        let StreamRequest::Batch { mut batch } = push_of((0, 1), &[note(1)]) else { unreachable!() };
+        batch.steps[3].stmt.args[0] = "x".repeat(bytes).into();
+        db.stream().request(StreamRequest::Batch { batch }).await.unwrap();
+        assert_eq!(db.all("notes").await, notes);
+    }
+}
+
+#[tokio::test]
 async fn nothing_at_or_below_a_mark_runs_again() {
     let db = TestDb::new(NOTES).await;
     db.push((1, 1), &[note(1)]).await.unwrap();

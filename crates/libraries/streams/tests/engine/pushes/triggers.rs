@@ -153,7 +153,8 @@ async fn triggers_that_write_one_column_do_not_make_a_deletion_and_an_insert_an_
 #[tokio::test]
 async fn a_deletion_that_may_be_a_replaces_is_stored_only_if_no_trigger_can_tell() {
     let early = "CREATE TRIGGER b INSERT ON sales BEGIN UPDATE log SET n = (SELECT count(*) FROM sales); END";
-    let soft = "CREATE TRIGGER d BEFORE DELETE ON sales BEGIN UPDATE log SET n = 9; SELECT RAISE(IGNORE); END";
+    let soft =
+        "CREATE TRIGGER d BEFORE DELETE ON sales BEGIN UPDATE log SET n = 9; SELECT RAISE(IGNORE); END";
     let (gone, other) = (|id| delete("sales", id), || upsert("other", "n", [1, 1]));
     for (triggers, index, changes, is_refused) in [
         (COUNTS, "(n)", vec![gone(1), save([3, 100, 0])], true),
@@ -177,7 +178,11 @@ async fn a_deletion_that_may_be_a_replaces_is_stored_only_if_no_trigger_can_tell
         );
         let (db, model) = (shop_with(&schema).await, shop_with(&schema).await);
         let pushed = db.push((0, 9), &changes).await;
-        assert_eq!(pushed.as_ref().is_err_and(|it| it.contains("REPLACE")), is_refused, "{changes:?}: {pushed:?}");
+        assert_eq!(
+            pushed.as_ref().is_err_and(|it| it.contains("REPLACE")),
+            is_refused,
+            "{changes:?}: {pushed:?}"
+        );
         for change in changes.iter().filter(|_| !is_refused) {
             model.stream().run(change.clone()).await.unwrap();
         }

@@ -21,7 +21,7 @@ use crate::gateway::Gateway;
 use crate::routing::Destination;
 
 const LISTED_AT_ONCE: u32 = 100;
-/// Of more copies than these, a reset bars the earliest only while the old branch is in the trash.
+/// Of more copies than these, a reset bars only the latest, and leaves [`UNMARKED`] to stand for the others.
 const CLIENTS_MAX: usize = 250_000;
 /// What a mark takes in a page, beside its client's name.
 const MARK_OVERHEAD_BYTES: u64 = 20;
@@ -88,7 +88,9 @@ impl Gateway {
         });
         let lift =
             Stmt::new(format!("DELETE FROM {MARKS_TABLE} WHERE client_id = ?")).with_args([UNMARKED.into()]);
-        let lift = all.iter().all(|it| it.client != UNMARKED).then(|| Batch::chain([lift]));
+        // Too few means that the old branch can't be read any more.
+        let are_all = (OwedMark::IN_A_ROW_MAX..CLIENTS_MAX).contains(&all.len());
+        let lift = (are_all && all.iter().all(|it| it.client != UNMARKED)).then(|| Batch::chain([lift]));
         // Marks that were still owed would put that one back.
         self.settle_marks(&self.reread(new).await?).await?;
         for batch in bars.chain(lift) {

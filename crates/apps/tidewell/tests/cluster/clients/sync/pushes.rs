@@ -94,6 +94,16 @@ async fn a_restore_that_is_cut_short_carries_any_number_of_marks() {
     a_copy_finds_every_mark(&api, &shop).await;
 }
 
+#[tokio::test]
+async fn a_restore_carries_marks_that_no_query_can_read() {
+    let (_cluster, api, shop) = open_shop().await;
+    let before = shop.run(PRICES).await;
+    add_marks(&shop, 9000).await;
+    shop.run(&format!("ALTER TABLE {MARKS_TABLE} RENAME change_id TO other")).await;
+    api.post("databases/shop/restore", json!({"position": before})).await;
+    a_copy_finds_every_mark(&api, &shop).await;
+}
+
 /// Showing an awake database would have them written, as a pull does. Plain SQL doesn't.
 #[tokio::test]
 async fn the_next_primary_writes_them_before_any_copy_comes() {
@@ -111,11 +121,14 @@ async fn no_copy_without_a_mark_pushes_if_a_size_limit_has_kept_them_out_for_the
     let (_cluster, api, shop) = open_shop().await;
     let mut early = Replica::of_python(&api, "turso").await;
     early.does(&["CREATE TABLE early (n)", "push"]).await;
+    shop.run(&format!("INSERT INTO {MARKS_TABLE} VALUES ('app/phone', 0, 1)")).await;
     expire(&api, &shop, cut_a_restore_short(&api, &shop).await).await;
     limit_size(&api, Value::Null).await;
     // The restore has brought its mark back, and its later one may be among those lost.
     early.does(&["INSERT INTO notes VALUES (2, 'early')"]).await;
     early.fails("push", "pull_gen").await;
+    let generation = format!("SELECT pull_gen FROM {MARKS_TABLE} WHERE client_id = 'app/phone'");
+    assert_eq!(shop.value(&generation).await, i64::MAX, "a copy with a slash in its name isn't barred");
     let mut replica = Replica::of_python(&api, "turso").await;
     replica.does(&["INSERT INTO notes VALUES (1, 'mine')"]).await;
     replica.fails("push", "could not keep every copy's mark").await;
@@ -325,7 +338,8 @@ async fn copy_with(api: &Api, token: &str) -> Replica {
 /// Opens the copy again, with a token of whichever database has the name now.
 async fn renew_token(api: &Api, replica: &mut Replica) {
     replica.application.child.kill().await.unwrap();
-    replica.application = Application::on_existing(api, "shop", "http", replica.folder.path(), &replica.line).await;
+    replica.application =
+        Application::on_existing(api, "shop", "http", replica.folder.path(), &replica.line).await;
 }
 
 async fn copy_that_has_pushed(api: &Api) -> Replica {
