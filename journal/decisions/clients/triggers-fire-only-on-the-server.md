@@ -62,8 +62,8 @@ The pair ran as an update even with no pull since the last push, where it can be
 | program | result | script in known-issues/ |
 | --- | --- | --- |
 | a `REPLACE` that displaces a row by a `UNIQUE` column | the deletion's trigger fires | [since refused](../../bugs/clients/bug-pushed-replace-fires-a-deletions-trigger.md) |
-| a `RAISE` that follows a write and reads `changes()` | a false error in the copy | `copys_trigger_raises_a_false_error` |
-| a soft deletion of a parent, and then a move of another's child | a refusal | `soft_deletion_refuses_a_push` |
+| a `RAISE` that follows a write and reads `changes()` | a false error in the copy | [since fixed](#two-needless-refusals) |
+| a soft deletion of a parent, and then a move of another's child | a refusal | [since fixed](#two-needless-refusals) |
 
 `random_pushes.py` can't find these, since its programs have no `REPLACE` and no `RAISE`, and never use a key again.
 
@@ -92,3 +92,9 @@ The price is that an upsert which a pull follows is refused in a table with an `
 | without it | 222 | 178 | 0 |
 
 Those programs never use a key again, so they show only the price. The program that left a balance of 100 in place of 60 is now refused.
+
+## Two needless refusals
+
+A `RAISE` that follows a write of its trigger is muted too, if it reads a table, `changes()` or the like. The server still runs it, so no check is lost, but its error comes with the push. Muting every later `RAISE` would have done that to plain checks of `new` too.
+
+A deletion that a trigger skips no longer counts as a departure from its key. That takes three facts: the key is still there, no trigger inserts into the table or sets the key, and nothing later in the push gives it. So the row that has the key is the old one, and SQLite would have run no action. Only a push's last piece knows what comes later, so the earlier pieces of a very large push are still refused.

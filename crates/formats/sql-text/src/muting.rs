@@ -7,6 +7,7 @@ use std::ops::Range;
 use super::tokens::{Token, tokens};
 
 const IDLE_STATEMENT: &str = "SELECT 0";
+const READS_OF_STATE: [&str; 4] = ["FROM", "changes", "total_changes", "last_insert_rowid"];
 /// A local query of a virtual table then fails, and its message has as much of this name as there is room for.
 const MISSING_TABLE: &str = "_only_on_the_server";
 
@@ -23,6 +24,8 @@ enum Role {
     /// It has `RAISE(IGNORE)`.
     Skips,
     Checks,
+    /// It follows a write, and may look for that one's effect.
+    ChecksAWrite,
 }
 
 impl Trigger {
@@ -38,11 +41,15 @@ impl Trigger {
         let begin = (on..all.len() - 1).find(|&at| all[at].is("BEGIN") && all[at + 1].is_any(&verbs))?;
         let span = |part: &[Token<'_>]| Some(part.first()?.start..part.last()?.end());
         let when = (on..begin).find(|&at| all[at].is("WHEN")).unwrap_or(begin);
+        let mut has_written = false;
         let statement = |part: &[Token<'_>]| {
             let role = if part.first()?.is_any(&verbs[..4]) {
+                has_written = true;
                 Role::Writes
             } else if part.windows(3).any(|it| it[0].is("RAISE") && it[2].is("IGNORE")) {
                 Role::Skips
+            } else if has_written && part.iter().any(|it| it.is_any(&READS_OF_STATE)) {
+                Role::ChecksAWrite
             } else {
                 Role::Checks
             };

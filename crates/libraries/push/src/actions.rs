@@ -180,6 +180,32 @@ impl Actions {
         }
     }
 
+    /// Forgets the departures from the `first` on, if a trigger has kept their row and no `later` change gives their keys.
+    /// `is_fixed` says of a column that the trigger can't have given its value to another row.
+    pub fn stay(
+        &mut self,
+        connection: &Connection,
+        (table, first): (&str, usize),
+        (later, step): (&Later, usize),
+        is_fixed: impl Fn(&str) -> bool,
+    ) -> Result<(), Error> {
+        let keys = self.keys(connection, table)?;
+        for Departure { columns, old, .. } in &self.departures[first..] {
+            let Some(key) = keys.referred_to.iter().find(|key| key.columns == *columns) else {
+                return Ok(());
+            };
+            if later.values.get(&loose_hash(&old[0])) > Some(&step)
+                || !columns.iter().all(|it| is_fixed(it))
+                || !key.is_there(connection, table, old)?
+            {
+                return Ok(());
+            }
+        }
+        self.departures.truncate(first);
+        self.deletions.remove(table);
+        Ok(())
+    }
+
     /// Notes a deletion with its `departures`, or the insert that brings its row back.
     fn pair(
         &mut self,

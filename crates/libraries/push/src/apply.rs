@@ -97,7 +97,7 @@ impl<'r> Changes<'r> {
             }
             _ => {}
         }
-        let Self { request, pushing, triggers, .. } = self;
+        let Self { request, pushing, triggers, later, .. } = self;
         let stmt = triggers.judge(*request, (change, stmt), pushing.is_muted)?;
         let result = request.execute(&stmt)?;
         request.require_transaction()?;
@@ -107,6 +107,13 @@ impl<'r> Changes<'r> {
         pushing.garbled.after(change, &result)?;
         request.between_steps(|connection| {
             pushing.rowids.after(connection, change, &result)?;
+            let is_skipped = change.action() == SQLITE_DELETE && result.affected_row_count == 0;
+            if let Some(later) =
+                later.as_ref().filter(|_| is_skipped && pushing.actions.departures() > departures)
+            {
+                let is_fixed = |column: &str| triggers.leave_alone(table, column);
+                pushing.actions.stay(connection, (table, departures), (later, step), is_fixed)?;
+            }
             pushing.actions.after(connection, change, old_row, result.last_insert_rowid)
         })?;
         Ok(result)

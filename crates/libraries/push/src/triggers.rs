@@ -121,6 +121,11 @@ impl Triggers {
         self.early_writers.contains(table) || self.reaches.get(table).is_some_and(|it| !it.delete.is_empty())
     }
 
+    /// Whether no trigger can give a row of the table a new value in this column.
+    pub fn leave_alone(&self, table: &str, column: &str) -> bool {
+        !self.own(SQLITE_INSERT, table, None) && !self.own(SQLITE_UPDATE, table, Some(column))
+    }
+
     /// The tables that a change's triggers may delete from. An insert may be an upsert.
     pub fn may_delete_from(&self, change: &Change<'_>) -> impl Iterator<Item = &String> {
         let action = change.action();

@@ -231,6 +231,23 @@ async fn triggers_and_cascades_set_each_other_off_as_for_an_ordinary_client() {
     assert_eq!([db.all("orders").await, db.all("log").await], ["", "1|0;2|2;3|0"]);
 }
 
+#[tokio::test]
+async fn a_parent_that_a_trigger_keeps_keeps_its_children() {
+    let db = shop_with(
+        "INSERT INTO sales VALUES (2, 0, 0); CREATE TABLE lines (id PRIMARY KEY, of REFERENCES sales ON DELETE CASCADE);
+        INSERT INTO lines VALUES (1, 2), (2, 1), (3, 2);
+        CREATE TRIGGER t BEFORE DELETE ON sales WHEN old.n BEGIN
+            UPDATE sales SET at = 9 WHERE id = old.id; SELECT RAISE(IGNORE); END",
+    )
+    .await;
+    let reuses_the_key = [delete("sales", 1), upsert("lines", "of", [4, 2]), save([1, 7, 9])];
+    assert!(db.push((0, 9), &reuses_the_key).await.unwrap_err().contains("comes back"));
+    db.push((0, 9), &[delete("sales", 1), delete("sales", 2), set("lines", "of", 5), delete("lines", 1)])
+        .await
+        .unwrap();
+    assert_eq!([db.all("sales").await, db.all("lines").await], ["1|100|9", "2|1"]);
+}
+
 /// Its receipt is as release 0.3.0 wrote it.
 #[tokio::test]
 async fn a_copy_whose_triggers_still_run_deletes_nothing_twice() {

@@ -51,7 +51,8 @@ async fn a_copy_keeps_only_what_raises_errors_and_an_embedded_replica_keeps_all(
         &format!(
             "CREATE TRIGGER mixed BEFORE INSERT ON notes WHEN new.id > 0 BEGIN
                 INSERT INTO log SELECT new.id WHERE '{long};' NOTNULL;
-                SELECT RAISE(ABORT, 'not; that') WHERE new.text = 'bad'; INSERT INTO \"wörds\" VALUES (new.text); END"
+                SELECT RAISE(ABORT, 'not; that') WHERE new.text = 'bad'; INSERT INTO \"wörds\" VALUES (new.text);
+                SELECT RAISE(ABORT, 'unlogged') WHERE changes() = 0 OR NOT EXISTS (SELECT 1 FROM log WHERE what = new.id); END"
         ),
         "CREATE TRIGGER keep BEFORE DELETE ON notes BEGIN
             UPDATE notes SET text = 'gone' WHERE id = old.id; SELECT RAISE(IGNORE); END",
