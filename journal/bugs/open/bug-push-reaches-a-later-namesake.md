@@ -12,10 +12,15 @@ Once the old database is erased, nothing tells the copy from a new one: both hav
 
 **Test.** `a_push_reaches_no_later_database_of_the_name`. `a_push_reaches_no_later_database_of_an_erased_ones_name` is expected to fail.
 
-## In 0.4.0
+## Why it is a limit
 
-**Only a database's own token pushes.** The search can't see an erased database, a mark with no receipt, or a copy that has never pushed. A team's token was refused first. The admin's and a signed one also open a database by its name, so they are refused too. That costs a team which signs its own tokens a call for each database that is pushed to.
+A push has its token, its client's name, a mark and its changes. A pull has the copy's revision, which names the database, but no client's name. So the server never learns which database a client began with. An old copy and a new one with the same writes send the same push, and any rule either stores both or refuses both. These rules refuse both, and each lost:
 
-A record of erased names would have kept those tokens for names that were never used before. It lost on paper: it grows for ever, keeps part of an erased database, and knows nothing of earlier erasures.
+| rule | why not |
+| --- | --- |
+| only a database's own token pushes | It was written, in the commit "Let only a database's own token push", and taken back. It stops every program that pushes with the admin's token, and every browser with a token from a JWKS, though most never use a name twice. An application that fetches its copies' tokens by the database's name would also give the old copy the new token |
+| no first push to a database that has served no pull | The first new copy's pull lets every old copy in |
+| no first push by such a token under a name that an erased database has had | The catalog would keep each erased name for ever, and it has none of the earlier ones. Each new copy of that name would be refused for good, as after any test that erases its database and makes it again |
+| no push by a token that is older than the database | The admin's is older than all, and signed ones are renewed |
 
-What is left is an application that gives an old copy the later database's token. The requests are then those of a new copy, token included, so no server can tell. The tests above now do that, and `only_a_databases_own_token_pushes` has the refusal.
+A cure needs the client to send its revision with a push. `a_push_reaches_no_later_database_of_an_erased_ones_name` and `nor_one_whose_mark_has_no_receipt` stay as expected failures.

@@ -107,12 +107,9 @@ pub fn seems_a_push(json: &[u8]) -> bool {
     memmem::find(&json[..json.len().min(OPENING_BYTES)], CREATE_MARKS.as_bytes()).is_some()
 }
 
-/// Whether it also has a push's mark. A reset writes its [bars](Mark::BAR) in a batch of the same form.
+/// Whether it also has a push's mark.
 pub fn seems_a_whole_push(json: &[u8]) -> bool {
-    seems_a_push(json)
-        && memmem::rfind(json, WRITE_MARK.as_bytes()).is_some_and(|at| {
-            memmem::find(&json[at..], Mark::BAR.generation.to_string().as_bytes()).is_none()
-        })
+    seems_a_push(json) && memmem::rfind(json, WRITE_MARK.as_bytes()).is_some()
 }
 
 /// Whether it is a push with a `ROLLBACK`, which a compute of release 0.3.0 would run as any batch.

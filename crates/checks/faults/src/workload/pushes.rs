@@ -35,7 +35,6 @@ const CREATE_MARKS: &str = "CREATE TABLE IF NOT EXISTS turso_sync_last_change_id
 struct Pusher<'a> {
     session: &'a Session,
     database: &'a str,
-    token: &'a str,
     copy: u64,
 }
 
@@ -58,12 +57,8 @@ impl Session {
         let database = &format!("p{:x}", fastrand::u64(..));
         self.client.call("POST", "databases", json!({"name": database})).await.ok()?;
         let mut stream = Stream::new(&self.client, database, Source::Primary, Transport::Pipeline);
-        let path = format!("databases/{database}/tokens");
-        if stream.run(&SCHEMA.map(Statement::new), true).await.is_ok()
-            && let Ok(issued) = self.client.call("POST", &path, json!({"access": "read_write"})).await
-            && let Some(token) = issued["token"].as_str()
-        {
-            let sell = |copy| Pusher { session: self, database, token, copy }.sell(rng.fork());
+        if stream.run(&SCHEMA.map(Statement::new), true).await.is_ok() {
+            let sell = |copy| Pusher { session: self, database, copy }.sell(rng.fork());
             futures::future::join_all((0..COPIES).map(sell)).await;
         }
         self.client
@@ -129,11 +124,7 @@ impl Pusher<'_> {
     /// The result of the last step, if that succeeded.
     async fn batch(&self, steps: &[Value]) -> Option<Value> {
         let body = json!({"requests": [{"type": "batch", "batch": {"steps": steps}}]});
-        let request = self
-            .session
-            .client
-            .with_token(self.token)
-            .request("POST", &format!("/db/{}/v2/pipeline", self.database));
+        let request = self.session.client.request("POST", &format!("/db/{}/v2/pipeline", self.database));
         let answer: Value = request.json(&body).send().await.ok()?.json().await.ok()?;
         let last = &answer["results"][0]["response"]["result"]["step_results"][steps.len() - 1];
         last.is_object().then(|| last.clone())
@@ -141,7 +132,7 @@ impl Pusher<'_> {
 
     /// Gives the last sale that is stored, which must be one of those `allowed`.
     async fn audit(&self, allowed: RangeInclusive<u64>) -> Option<u64> {
-        let Self { session, database, copy, .. } = *self;
+        let Self { session, database, copy } = *self;
         let ids = ["ledger", "sales", "lines"].map(|table| {
             format!(
                 "json((SELECT json_group_array(id ORDER BY id) FROM {table} WHERE id % {COPIES} = {copy}))"

@@ -65,10 +65,6 @@ fn injected(fails: bool) -> Result<(), Error> {
 }
 
 impl Storage for Conditioned<MemoryStorage> {
-    fn predates_muting(&self) -> bool {
-        self.1.lock().predates_muting
-    }
-
     fn page_size(&self) -> PageSize {
         self.0.page_size()
     }
@@ -87,6 +83,10 @@ impl Storage for Conditioned<MemoryStorage> {
 }
 
 impl StreamStorage for Conditioned<MemoryStorage> {
+    fn predates_muting(&self) -> bool {
+        self.1.lock().predates_muting
+    }
+
     fn client_has_keys_off(&self) -> bool {
         self.1.lock().client_has_keys_off
     }

@@ -1,20 +1,24 @@
 //! Keeps a local copy from pushing into a later database of the same name.
 //!
 //! A push doesn't name its database. But it begins by reading the copy's mark, and one that finds none sends every change
-//! that the copy has made. So a token that opens any database of a name may not push. A copy can still be given a later
-//! database's token, so that answer is given only if no earlier database of the name has the mark.
+//! that the copy has made. So a team's token, which opens any database of a name, may not push. For the admin's, and for one
+//! that a team has signed for one name, that answer is given only if no earlier database of the name has the mark.
 
 use tidewell_hrana::push::{self, OPENING_BYTES, READ_MARK, reader_of_mark};
 use tidewell_hrana::{PipelineRequest, PipelineResponse, StreamResponse, from_json};
+use tidewell_wire::keyring::Reach;
 
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
 
 /// `body` is a pipeline's JSON.
-pub fn require_databases_token(grant: &Grant, body: &[u8]) -> Result<()> {
-    if !matches!(grant, Grant::Database { .. }) && push::seems_a_whole_push(body) {
+pub fn refuse_teams_token(grant: &Grant, body: &[u8]) -> Result<()> {
+    if grant.team().is_some()
+        && !matches!(grant.reach(), Reach::Database(_))
+        && push::seems_a_whole_push(body)
+    {
         return Err(Failure::forbidden(
-            "this token can't push, since the copy's writes could reach a later database of the same name. Give the \
+            "a team's token can't push, since the copy's writes could reach a later database of the same name. Give the \
              copy a token for its own database, from `tidewell db token NAME`, and push again",
         ));
     }

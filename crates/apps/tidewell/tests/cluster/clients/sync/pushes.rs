@@ -209,8 +209,6 @@ async fn no_copy_without_a_mark_pushes_if_an_outage_has_cut_a_reset_short() {
 #[tokio::test]
 async fn a_large_push_may_end_with_a_rollback_and_no_cursor_writes_a_mark() {
     let (_cluster, api, shop) = open_shop().await;
-    let token = api.post("databases/shop/tokens", json!({"access": "read_write"})).await;
-    let api = Api::new(&api.url, token["token"].as_str().unwrap());
     let send = async |path: &str, count: i64, bytes: usize| {
         let note = |id: i64| {
             Stmt::new("INSERT INTO notes(id, text) VALUES (?,?)")
@@ -335,15 +333,9 @@ async fn copy_with(api: &Api, token: &str) -> Replica {
     Replica { line, application, folder }
 }
 
-/// Opens the copy again, with a token of whichever database has the name now.
-async fn renew_token(api: &Api, replica: &mut Replica) {
-    replica.application.child.kill().await.unwrap();
-    replica.application =
-        Application::on_existing(api, "shop", "http", replica.folder.path(), &replica.line).await;
-}
-
-async fn copy_that_has_pushed(api: &Api) -> Replica {
-    let mut replica = Replica::of_python(api, "turso").await;
+/// A copy that has pushed a note, and whose token opens any database of the name.
+async fn admins_copy(api: &Api) -> Replica {
+    let mut replica = copy_with(api, &api.token).await;
     replica.does(&["INSERT INTO notes VALUES (1, 'mine')", "push"]).await;
     replica
 }
@@ -351,12 +343,11 @@ async fn copy_that_has_pushed(api: &Api) -> Replica {
 #[tokio::test]
 async fn a_push_reaches_no_database_that_has_taken_a_renamed_ones_name() {
     let (_cluster, api, shop) = open_shop().await;
-    let mut replica = copy_that_has_pushed(&api).await;
+    let mut replica = admins_copy(&api).await;
     api.post("databases/shop/rename", json!({"name": "old"})).await;
     api.create("next").await.run(SCHEMA).await;
     api.post("databases/next/rename", json!({"name": "shop"})).await;
     Replica::of_python(&api, "turso").await.does(&["INSERT INTO notes VALUES (2, 'new')", "push"]).await;
-    renew_token(&api, &mut replica).await;
     replica.fails("push", "START_AFRESH").await;
     api.call("DELETE", "databases/old", Value::Null).await.unwrap();
     replica.fails("push", "START_AFRESH").await;
@@ -366,12 +357,11 @@ async fn a_push_reaches_no_database_that_has_taken_a_renamed_ones_name() {
 #[tokio::test]
 async fn a_push_reaches_no_database_that_was_made_from_its_own() {
     let (_cluster, api, shop) = open_shop().await;
-    let mut replica = copy_that_has_pushed(&api).await;
+    let mut replica = admins_copy(&api).await;
     api.post("databases", json!({"name": "earlier", "from": {"database": "shop"}})).await;
     replica.does(&["DELETE FROM notes WHERE id = 1", "push"]).await;
     api.call("DELETE", "databases/shop", Value::Null).await.unwrap();
     api.post("databases/earlier/rename", json!({"name": "shop"})).await;
-    renew_token(&api, &mut replica).await;
     replica.fails("push", "another database").await;
     assert_eq!(shop.value(COUNT).await, 1);
 }
@@ -380,14 +370,13 @@ async fn a_push_reaches_no_database_that_was_made_from_its_own() {
 async fn nor_one_that_was_made_after_a_restore_to_before_the_copys_first_push() {
     let (_cluster, api, shop) = open_shop().await;
     let before = shop.run(PRICES).await;
-    let mut replica = copy_that_has_pushed(&api).await;
+    let mut replica = admins_copy(&api).await;
     api.post("databases/shop/restore", json!({"position": before})).await;
     api.post("databases", json!({"name": "earlier", "from": {"database": "shop"}})).await;
     replica.does(&["INSERT INTO notes VALUES (2, 'bad')", "push"]).await;
     assert_eq!(shop.value(COUNT).await, 1);
     api.call("DELETE", "databases/shop", Value::Null).await.unwrap();
     api.post("databases/earlier/rename", json!({"name": "shop"})).await;
-    renew_token(&api, &mut replica).await;
     replica.fails("push", "another database").await;
     assert_eq!(shop.value(COUNT).await, 0);
 }
@@ -397,13 +386,12 @@ async fn nor_one_that_was_made_after_a_restore_to_before_the_copys_first_push() 
 #[should_panic(expected = "the old database's write is back")]
 async fn nor_one_whose_mark_has_no_receipt() {
     let (_cluster, api, shop) = open_shop().await;
-    let mut replica = copy_that_has_pushed(&api).await;
+    let mut replica = admins_copy(&api).await;
     shop.run(&format!("DELETE FROM {MARKS_TABLE} WHERE pull_gen IS NULL")).await;
     api.post("databases", json!({"name": "earlier", "from": {"database": "shop"}})).await;
     replica.does(&["INSERT INTO notes VALUES (2, 'bad')", "push"]).await;
     api.call("DELETE", "databases/shop", Value::Null).await.unwrap();
     api.post("databases/earlier/rename", json!({"name": "shop"})).await;
-    renew_token(&api, &mut replica).await;
     replica.ask("push").await;
     assert_eq!(shop.value(COUNT).await, 1, "the old database's write is back");
 }
@@ -413,7 +401,7 @@ async fn nor_one_whose_mark_has_no_receipt() {
 #[should_panic(expected = "503")]
 async fn a_first_push_needs_no_catalog_even_if_a_namesake_has_been_pushed_to() {
     let (cluster, api, _) = open_shop().await;
-    copy_that_has_pushed(&api).await;
+    admins_copy(&api).await;
     api.call("DELETE", "databases/shop", Value::Null).await.unwrap();
     api.create("shop").await.run(SCHEMA).await;
     let mut replica = Replica::of_python(&api, "turso").await;
@@ -445,10 +433,9 @@ async fn a_first_push_needs_no_catalog_unless_a_namesake_has_been_pushed_to() {
 /// The new database has no mark to stop the copy.
 async fn push_after_deleting(path: &str) {
     let (_cluster, api, shop) = open_shop().await;
-    let mut replica = copy_that_has_pushed(&api).await;
+    let mut replica = admins_copy(&api).await;
     api.call("DELETE", path, Value::Null).await.unwrap();
     api.create("shop").await.run(SCHEMA).await;
-    renew_token(&api, &mut replica).await;
     replica.ask("push").await;
     assert_eq!(shop.value(COUNT).await, 0, "the old database's write is back");
     replica.fails("push", "START_AFRESH").await;
@@ -468,18 +455,16 @@ async fn a_push_reaches_no_later_database_of_an_erased_ones_name() {
 }
 
 #[tokio::test]
-async fn only_a_databases_own_token_pushes() {
+async fn a_teams_token_pulls_and_pushes_nothing() {
     let cluster = start(&[]).await;
     let admin = cluster.api();
     let api =
         Api::new(&admin.url, admin.post("teams", json!({"name": "red"})).await["token"].as_str().unwrap());
     let shop = api.create("shop").await;
     shop.run(SCHEMA).await;
-    for token in [&api.token, &admin.token] {
-        let mut replica = copy_with(&api, token).await;
-        replica.does(&["sync", "INSERT INTO notes VALUES (1, 'mine')"]).await;
-        replica.fails("push", "tidewell db token").await;
-    }
+    let mut replica = copy_with(&api, &api.token).await;
+    replica.does(&["sync", "INSERT INTO notes VALUES (1, 'mine')"]).await;
+    replica.fails("push", "tidewell db token").await;
     assert_eq!(shop.value(COUNT).await, 0);
 }
 
