@@ -91,14 +91,18 @@ RARE_WRITES = [
 ]
 BILLS_FROM_SEED = 1000
 BILLS_TRIGGERS = [
-    ["{BEFORE|AFTER} DELETE ON bills BEGIN INSERT INTO log (what) VALUES (-old.amount)"],
+    [
+        "{BEFORE|AFTER} DELETE ON bills BEGIN INSERT INTO log (what) VALUES (-old.amount)"
+    ],
     ["AFTER INSERT ON bills BEGIN INSERT INTO log (what) VALUES (new.amount)"],
     ["AFTER UPDATE OF amount ON bills BEGIN UPDATE lists SET n = n + new.amount"],
-    ["{BEFORE|AFTER} INSERT ON bills BEGIN INSERT INTO log (what) SELECT count(*) FROM bills"],
+    [
+        "{BEFORE|AFTER} INSERT ON bills BEGIN INSERT INTO log (what) SELECT count(*) FROM bills"
+    ],
 ]
 BILLS_WRITES = [
     "REPLACE INTO bills VALUES ('@{a|#|#}', '@{1|2|#}', '@{x|X|y|#|#}', #)",
-    "UPDATE OR REPLACE bills SET number = '@{1|2|#}' WHERE id = '@a'",
+    "UPDATE bills SET number = '@#' WHERE id = '@a'",
     "INSERT INTO bills VALUES ('@#', '@#', '@#', #)",
     "UPDATE bills SET amount = # WHERE id LIKE '@%'",
     "DELETE FROM bills WHERE id = (SELECT min(id) FROM bills WHERE id LIKE '@%')",
