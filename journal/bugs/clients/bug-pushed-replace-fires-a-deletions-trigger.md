@@ -13,3 +13,10 @@ The rows are kept only for one push, under its memory budget, so a restore, a fa
 **Cost.** In such a table each deletion reads its row, and each write that follows a deletion runs twice. A real `DELETE` and an `INSERT` of the same unique value are refused too.
 
 **Tests.** `a_deletion_that_may_be_a_replaces_is_stored_only_if_no_trigger_can_tell`, and `so_do_random_programs_that_replace_rows`, which runs both real clients.
+
+| `random_pushes.py`, seeds 1000 to 1039 | right | refused | wrong |
+| --- | --- | --- | --- |
+| before | 17 | 13 | 10 |
+| after | 17 | 23 | 0 |
+
+Those programs first had `UPDATE OR REPLACE` too. pyturso can neither replay nor push one that displaces a row: both fail on the `UNIQUE` column, with or without this fix. So only the engine's test has an update that follows a deletion.
