@@ -12,7 +12,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use tidewell_core::{FormatError, PageNo};
 
-use crate::{Entry, Result};
+use crate::{Entry, Extent, Kind, Result, SEAL_BYTES};
 
 const MAGIC: &[u8; 4] = b"TWb2";
 /// Its layout is the same, and its differences are all of the first format.
@@ -34,20 +34,48 @@ impl Slots {
         HEADER_BYTES + count * SLOT_BYTES
     }
 
-    pub fn decode(block_length: usize, bytes: Bytes) -> Result<Self, FormatError> {
-        Block::decode_start(block_length, bytes).map(Self)
+    /// A copy, which doesn't keep the block in memory.
+    pub fn of(block: &Block) -> Self {
+        Self(Block { slots: Bytes::copy_from_slice(&block.slots), body: Bytes::new() })
     }
 
-    /// Where a page's bytes lie in the block, and what makes a block of just that page from them.
-    pub fn locate(&self, page: PageNo) -> Option<(Range<usize>, impl FnOnce(Bytes) -> Block + use<>)> {
-        let (slots, body) = (self.0.slots(), HEADER_BYTES + self.0.slots.len());
-        let index = slots.binary_search_by_key(&page.0, |slot| word(slot, 0)).ok()?;
-        let (start, mut slot) = (slots[..index].last().map_or(0, |before| word(before, 4)), slots[index]);
-        let range = body + start as usize..body + word(&slot, 4) as usize;
-        Some((range, move |body: Bytes| {
-            slot[4..8].copy_from_slice(&(body.len() as u32).to_le_bytes());
-            Block { slots: Bytes::copy_from_slice(&slot), body }
-        }))
+    /// The bytes begin the block that lies there.
+    pub fn decode(block: Extent, bytes: Bytes) -> Result<Self, FormatError> {
+        let start = Block::decode_start((block.length as usize).saturating_sub(SEAL_BYTES), bytes)?;
+        Ok(Self(Block { body: Bytes::new(), ..start }))
+    }
+
+    pub(crate) fn encoded(&self) -> Vec<u8> {
+        self.0.encoded()
+    }
+
+    pub fn count(&self) -> usize {
+        self.0.slots().len()
+    }
+
+    pub fn pages(&self) -> impl Iterator<Item = (PageNo, Kind)> {
+        self.0.slots().iter().enumerate().map(|(index, slot)| (PageNo(word(slot, 0)), self.kind(index)))
+    }
+
+    /// The index of a page's slot.
+    pub fn find(&self, page: PageNo) -> Option<usize> {
+        self.0.find(page)
+    }
+
+    pub fn kind(&self, index: usize) -> Kind {
+        self.entry(index, Bytes::new()).kind
+    }
+
+    /// Where a slot's bytes lie in the block.
+    pub fn range(&self, index: usize) -> Range<usize> {
+        let (body, within) = (Self::bytes_for(self.count()), self.0.range(index));
+        body + within.start..body + within.end
+    }
+
+    /// A slot's entry, given its bytes.
+    pub fn entry(&self, index: usize, bytes: Bytes) -> Entry {
+        let slot = &self.0.slots()[index];
+        Entry::tagged(slot[12], word(slot, 8), bytes).expect("the tags were checked")
     }
 }
 
@@ -121,15 +149,23 @@ impl Block {
         self.slots.as_chunks().0
     }
 
-    pub(crate) fn at(&self, index: usize) -> (PageNo, Entry) {
-        let slot = &self.slots()[index];
+    /// Where a slot's bytes lie in the body.
+    fn range(&self, index: usize) -> Range<usize> {
         let start = index.checked_sub(1).map_or(0, |before| word(&self.slots()[before], 4));
-        let bytes = self.body.slice(start as usize..word(slot, 4) as usize);
+        start as usize..word(&self.slots()[index], 4) as usize
+    }
+
+    fn find(&self, page: PageNo) -> Option<usize> {
+        self.slots().binary_search_by_key(&page.0, |slot| word(slot, 0)).ok()
+    }
+
+    pub(crate) fn at(&self, index: usize) -> (PageNo, Entry) {
+        let (slot, bytes) = (&self.slots()[index], self.body.slice(self.range(index)));
         (PageNo(word(slot, 0)), Entry::tagged(slot[12], word(slot, 8), bytes).expect("the tags were checked"))
     }
 
     pub fn get(&self, page: PageNo) -> Option<Entry> {
-        self.slots().binary_search_by_key(&page.0, |slot| word(slot, 0)).ok().map(|index| self.at(index).1)
+        self.find(page).map(|index| self.at(index).1)
     }
 
     pub fn memory_bytes(&self) -> usize {

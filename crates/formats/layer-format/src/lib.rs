@@ -4,6 +4,7 @@
 //!   database one object holds the head, those records, the snapshot's manifest and its *wake set* of pages.
 //! - A snapshot keeps pages in *groups*: an interior page with all that is below it, a section of a long chain of
 //!   overflow pages, or else a bucket of page numbers. A group is a short stack of *blocks*, an image layer under delta layers, all fetched in one round.
+//! - A pack's *outline* has its blocks' slots and interior pages. With that on its disk, a page server reads single leaves.
 //! - *Signposts* lead from a value that is sought to its group, and are read beside the head.
 //! - A *hot set* has copies of the pages that sessions read, and is read beside the head too.
 //! - A *checkpoint* folds records into a new snapshot. It places pages, and merges the stacks that need it.
@@ -27,6 +28,7 @@ mod ledger;
 mod manifest;
 mod names;
 mod object;
+mod outline;
 mod pointer;
 mod records;
 pub mod signposts;
@@ -45,6 +47,7 @@ pub use ledger::{Ledger, Retention, Volume};
 pub use manifest::{Crown, Manifest, Outline, Pack, WakeSet};
 pub use names::{ObjectId, ROOT, database_of, prefix, upload_pin, upload_prefix, uploaded_under, written_by};
 pub use object::{Extent, SEAL_BYTES, in_object};
+pub use outline::{BlockMap, PackOutline};
 pub use pointer::{LogPart, Pointer};
 pub use records::{Chunk, Records};
 pub use table::{GroupKey, Layer, Row, Table};

@@ -112,8 +112,16 @@ pub struct ReadPages {
     /// The server gives up once no page has become ready for this long.
     pub patience: Duration,
     /// With one page: what leads on from it, for the server's [`tidewell_core::Guide`]. Any route, even an empty
-    /// one, also leads along a chain of overflow pages.
+    /// one, also leads along a chain of overflow pages. But see [`Self::wants_groups`].
     pub route: Option<Bytes>,
+}
+
+impl ReadPages {
+    /// An empty route in a class that blocks no statement says that the reader will go on to the rest of each page's group.
+    /// Earlier releases read whole groups anyway.
+    pub fn wants_groups(&self) -> bool {
+        !self.class.blocks_a_statement() && self.route.as_ref().is_some_and(Bytes::is_empty)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

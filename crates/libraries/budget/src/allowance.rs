@@ -54,8 +54,8 @@ impl Default for Allowance {
 impl Allowance {
     /// A statement has waited this long for a page.
     pub fn note_wait(&self, wait: Duration) {
+        self.has_waited.store(true, Relaxed);
         if wait >= SLOW {
-            self.has_waited.store(true, Relaxed);
             self.cold_statements_left.store(COLD_STATEMENTS, Relaxed);
         }
     }
@@ -82,7 +82,7 @@ impl Allowance {
             .map(|it| it - 1)
     }
 
-    /// Whether any page of this wake has been slow.
+    /// Whether any page of this wake has had to be fetched.
     pub fn has_waited(&self) -> bool {
         self.has_waited.load(Relaxed)
     }

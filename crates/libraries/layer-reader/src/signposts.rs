@@ -13,28 +13,30 @@ const CLUES_MAX: usize = 4;
 impl Head {
     /// Fetches into the cache the groups that these clues lead to. Nothing comes of a failure.
     ///
-    /// It does nothing once the head is at hand: the index's group can then be asked for as soon as a signpost.
+    /// Once the head is at hand, the index's group can be asked for as soon as a signpost. So it then follows only the
+    /// signposts that the tier has.
     pub fn follow(
         store: &Store,
         database: DatabaseId,
         head: HeadRef,
         clues: &[Clue],
     ) -> Option<impl Future<Output = ()> + use<>> {
-        let is_kept =
-            || store.has_kept(&head.object.key, head.object.length.saturating_sub(1)..head.object.length);
-        let signposts = head.signposts.filter(|_| !store.has_cached_head(database, &head) && !is_kept())?;
-        let known = clues.iter().filter(|clue| signposts.classes & clue.class_bit() != 0);
-        let (store, clues): (_, Vec<_>) = (store.clone(), known.take(CLUES_MAX).copied().collect());
+        let signposts = head.signposts?;
+        let is_at_hand = store.has_cached_head(database, &head) || store.has_kept_head(&head);
+        let bucket = |clue: Clue| {
+            let offset = bucket_of(clue, signposts.buckets) * BUCKET_BYTES;
+            (
+                clue,
+                Extent { owner: signposts.owner, object: object(&signposts), offset, length: BUCKET_BYTES },
+            )
+        };
+        let known = clues.iter().copied().filter(|clue| signposts.classes & clue.class_bit() != 0);
+        let mut clues: Vec<_> = known.take(CLUES_MAX).map(bucket).collect();
+        clues.retain(|(_, extent)| !is_at_hand || store.has_kept(&extent.key(database), extent.range()));
+        let store = (!clues.is_empty()).then(|| store.clone())?;
         Some(async move {
             let (store, head) = (&store, &head);
-            let follow = async |clue| {
-                let offset = bucket_of(clue, signposts.buckets) * BUCKET_BYTES;
-                let extent = Extent {
-                    owner: signposts.owner,
-                    object: object(&signposts),
-                    offset,
-                    length: BUCKET_BYTES,
-                };
+            let follow = async |(clue, extent)| {
                 // Held from its arrival, since a busy cache may not keep it until the bucket's.
                 let reader = async {
                     let head = Self::open(store, database, head).await?;

@@ -94,6 +94,13 @@ impl View {
         self
     }
 
+    /// The same view, for a reader that will go on to the rest of each page's group.
+    #[must_use]
+    pub fn reading_whole_groups(mut self) -> Self {
+        self.reader.store = self.reader.store.reading_whole_groups();
+        self
+    }
+
     pub fn page_count(&self) -> u32 {
         self.point.page_count
     }

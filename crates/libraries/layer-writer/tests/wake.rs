@@ -167,17 +167,25 @@ async fn a_transfer_outlives_its_caller_unless_its_database_is_evicted() {
     assert_eq!(store.cached_bytes(), 0);
 }
 
-mod resident {
+mod outlined {
     use tidewell_layer_format::{Block, Extent, SLOT_BYTES, Slots};
     use tidewell_layer_reader::{Holdings, Store, Tier, TierOptions, View};
 
     use super::*;
 
+    /// While it lives, a paused clock stands still, so the disk is never late.
+    fn stop_the_clock() -> impl Sized {
+        let (stops, held) = std::sync::mpsc::channel::<()>();
+        tokio::task::spawn_blocking(move || held.recv());
+        stops
+    }
+
+    /// Its tier has all of it.
     async fn shop() -> (Shop, tempfile::TempDir) {
         let (mut shop, folder) = (Shop::new(4096, Some(SHAPE), true), tempfile::tempdir().unwrap());
         let tier = Tier::start(TierOptions {
             folder: folder.path().into(),
-            limit_bytes: Some(64 << 20),
+            limit_bytes: Some(256 << 20),
             write_bytes_per_s: 1 << 30,
             queue_bytes: 64 << 20,
         })
@@ -194,16 +202,47 @@ mod resident {
     async fn wake(shop: &Shop) -> View {
         let head = shop.head.as_ref().unwrap();
         shop.store.cache().evict(ID);
-        shop.store.recall_pages(ID, head);
         Head::open(&shop.store, ID, head).await.unwrap().view(head.position).await.unwrap()
     }
 
-    /// A group's bottom block from the middle of the file, where the head carries no pages, with its pages.
-    async fn some_block(shop: &Shop, view: &View) -> (Extent, Vec<PageNo>) {
-        let bottoms = view.reader.snapshot.groups().into_values().map(|stack| stack[0].extent);
-        let extent = bottoms.skip(3).max_by_key(|it| it.length).unwrap();
-        let sealed = shop.store.get_range(&extent.key(ID), extent.range()).await.unwrap();
-        (extent, Block::decode(Extent::inside(&sealed)).unwrap().entries().map(|it| it.0).collect())
+    /// Leaves the tier with the head, the directory and the outlines. Gives what deriving those has read.
+    async fn keep_only_outlines(shop: &Shop) -> Result<u64, Error> {
+        shop.store.evict(ID);
+        let reader = wake(shop).await.reader;
+        assert!(!reader.has_outlines().await && !reader.is_mostly_outlined());
+        let fetched = reader.keep_outlines().await?;
+        assert!(reader.has_outlines().await && reader.is_mostly_outlined());
+        assert_eq!(reader.keep_outlines().await.unwrap(), 0);
+        Ok(fetched)
+    }
+
+    /// A group's bottom block from the middle of the file, where the head carries no pages, with its leaves.
+    async fn some_block(shop: &Shop, view: &View) -> (Extent, PageNo, Vec<PageNo>) {
+        let bottoms =
+            view.reader.snapshot.groups().into_iter().map(|(group, stack)| (group, stack[0].extent));
+        let (group, extent) =
+            bottoms.skip(3).filter(|it| it.1.offset > 0).max_by_key(|it| it.1.length).unwrap();
+        let sealed = shop.store.past_tier().get_range(&extent.key(ID), extent.range()).await.unwrap();
+        let (block, leader) = (Block::decode(Extent::inside(&sealed)).unwrap(), group.leader().unwrap());
+        (extent, leader, block.entries().map(|it| it.0).filter(|&page| page != leader).collect())
+    }
+
+    /// The requests and bytes that reading these pages at once takes of the store.
+    async fn cost(shop: &Shop, view: &View, pages: &[PageNo]) -> [u64; 2] {
+        let counters = shop.store.counters();
+        let totals = || [&counters.requests, &counters.bytes_read].map(|total| total.load(Relaxed));
+        let before = totals();
+        join_all(pages.iter().map(|&page| shop.checked(view, page))).await;
+        [0, 1].map(|at| totals()[at] - before[at])
+    }
+
+    /// Reads every page, each alone of its neighbours.
+    async fn check_all(shop: &Shop) {
+        for first in 1..=50 {
+            let view = wake(shop).await;
+            join_all((first..=view.page_count()).step_by(50).map(|page| shop.checked(&view, PageNo(page))))
+                .await;
+        }
     }
 
     #[tokio::test]
@@ -215,47 +254,105 @@ mod resident {
         assert!(holdings.ranges(1)[&*sheet.key(ID)].contains(&sheet.range()));
     }
 
-    /// The clock stands still, so the disk is never late.
     #[tokio::test(start_paused = true)]
-    async fn a_few_pages_of_a_group_are_read_singly_and_more_bring_all_of_it() {
-        let (_stops_the_clock, held) = std::sync::mpsc::channel::<()>();
-        tokio::task::spawn_blocking(move || held.recv());
-        let (mut shop, _folder) = shop().await;
-        let view = wake(&shop).await;
-        let (block, pages) = some_block(&shop, &view).await;
-        let read = &shop.store.tier().unwrap().counters().read_bytes;
-        read.store(0, Relaxed);
-        for (count, tenths) in [(3, 0), (pages.len(), 10)] {
-            join_all(pages[..count].iter().map(|&page| shop.checked(&view, page))).await;
-            assert_ne!(read.load(Relaxed), 0);
-            assert_eq!(10 * read.load(Relaxed) / u64::from(block.length), tenths);
+    async fn a_few_pages_of_a_group_are_read_singly_from_the_tier_and_more_bring_all_of_it() {
+        let (_clock, (mut shop, _folder)) = (stop_the_clock(), shop().await);
+        for is_outlined in [false, true] {
+            let view = wake(&shop).await;
+            let (block, _, pages) = some_block(&shop, &view).await;
+            if is_outlined {
+                view.reader.keep_outlines().await.unwrap();
+            } else {
+                shop.checked(&view, pages[5]).await;
+                shop.store.cache().remove::<Block>(tidewell_layer_reader::CacheKey::cache_key(&block, ID));
+            }
+            let read = &shop.store.tier().unwrap().counters().read_bytes;
+            read.store(0, Relaxed);
+            for (count, fifths) in [(3, 0), (pages.len(), 5)] {
+                assert_eq!(cost(&shop, &view, &pages[..count]).await, [0, 0]);
+                assert_ne!(read.load(Relaxed), 0);
+                assert_eq!(5 * read.load(Relaxed) / u64::from(block.length), fifths);
+            }
         }
-
         shop.write(500, 500);
         shop.commit(Depth::Checkpoint).await;
-        for first in 1..=50 {
-            let view = wake(&shop).await;
-            join_all((first..=view.page_count()).step_by(50).map(|page| shop.checked(&view, PageNo(page))))
-                .await;
-        }
+        check_all(&shop).await;
     }
 
-    #[tokio::test]
-    async fn no_changed_bit_of_a_blocks_slots_gives_a_wrong_page() {
-        let (shop, _folder) = shop().await;
+    #[tokio::test(start_paused = true)]
+    async fn an_outline_makes_a_leaf_one_small_request_and_leaves_scans_their_groups() {
+        let (_clock, (shop, _folder)) = (stop_the_clock(), shop().await);
+        let fetched = keep_only_outlines(&shop).await.unwrap();
+        assert!(fetched < shop.head.as_ref().unwrap().stored_bytes / 5, "{fetched}");
         let view = wake(&shop).await;
-        let (block, pages) = some_block(&shop, &view).await;
-        let images = join_all(pages[..3].iter().map(|&page| shop.checked(&view, page))).await;
-        let (key, slot) = (block.key(ID), block.offset as usize + Slots::bytes_for(1));
+        let (block, leader, pages) = some_block(&shop, &view).await;
+        assert_eq!(cost(&shop, &view, &[leader]).await, [0, 0]);
+        let [requests, bytes] = cost(&shop, &view, &pages[..2]).await;
+        assert!(requests == 2 && bytes < 8192, "{requests} requests, {bytes} bytes");
+        assert_eq!(cost(&shop, &view, &pages).await, [1, block.length.into()]);
+
+        keep_only_outlines(&shop).await.unwrap();
+        let scan = wake(&shop).await.reading_whole_groups();
+        assert_eq!(cost(&shop, &scan, &[leader]).await, [1, block.length.into()]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_leaf_brings_its_overflow_pages() {
+        let (_clock, (mut shop, _folder)) = (stop_the_clock(), shop().await);
+        shop.sql
+            .execute_batch(
+                "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 3000)
+                 INSERT INTO orders SELECT 100000 + i, '', randomblob(11000) FROM n",
+            )
+            .unwrap();
+        shop.import().await;
+        keep_only_outlines(&shop).await.unwrap();
+        let view = wake(&shop).await;
+        let mut leaves = 0;
+        for page in (view.page_count() / 2..view.page_count() - 1000).step_by(101).map(PageNo) {
+            let image = shop.checked(&view, page).await;
+            for chain in SHAPE.chains(page, &image) {
+                let pages: Vec<_> = (0..chain.pages).map(|step| PageNo(chain.first.0 + step)).collect();
+                assert_eq!(cost(&shop, &view, &pages).await, [0, 0]);
+                leaves += 1;
+            }
+        }
+        assert!(leaves > 5);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn every_page_is_right_through_outlines_of_deep_stacks_and_through_old_outlines() {
+        let (_clock, (mut shop, _folder)) = (stop_the_clock(), shop().await);
+        for (round, updates) in [3000, 1000, 300, 2000].into_iter().enumerate() {
+            shop.write(updates, updates);
+            shop.commit(Depth::Checkpoint).await;
+            if round % 2 == 0 {
+                keep_only_outlines(&shop).await.unwrap();
+            }
+            check_all(&shop).await;
+        }
+        assert!(wake(&shop).await.reader.snapshot.table.deeper_than(1));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn no_changed_bit_of_a_blocks_slots_or_of_a_leaf_gives_a_wrong_page() {
+        let (_clock, (shop, _folder)) = (stop_the_clock(), shop().await);
+        let view = wake(&shop).await;
+        let (block, _, pages) = some_block(&shop, &view).await;
+        let images = join_all(pages[..4].iter().map(|&page| shop.checked(&view, page))).await;
+        let (key, slot) = (block.key(ID), block.offset as usize + Slots::bytes_for(2));
         let good = shop.store.get(&key).await.unwrap();
-        for bit in (0..8 * SLOT_BYTES).filter(|bit| bit % 8 < 2) {
+        let slots = Slots::decode(block, good.slice(block.offset as usize..)).unwrap();
+        let in_leaf = 8 * (block.offset as usize + slots.range(slots.find(pages[2]).unwrap()).end - 9);
+        for bit in (8 * slot..8 * (slot + SLOT_BYTES)).filter(|bit| bit % 8 < 2).chain([in_leaf]) {
             let mut bad = good.to_vec();
-            bad[slot + bit / 8] ^= 1 << (bit % 8);
+            bad[bit / 8] ^= 1 << (bit % 8);
             shop.store.delete(vec![key.clone()]).await.unwrap();
             shop.store.put(&key, bad.into()).await.unwrap();
+            _ = keep_only_outlines(&shop).await.inspect_err(|error| assert!(error.is_damage()));
             let view = wake(&shop).await;
-            let reads = join_all(pages[..3].iter().map(|&page| view.read(page))).await;
-            assert!(reads[1].as_ref().is_err_and(Error::is_damage), "bit {bit}");
+            let reads = join_all(pages[..4].iter().map(|&page| view.read(page))).await;
+            assert!(reads.iter().any(|read| read.as_ref().is_err_and(Error::is_damage)), "bit {bit}");
             assert!(
                 reads.iter().zip(&images).all(|(read, image)| read.iter().all(|it| it == image)),
                 "bit {bit}"

@@ -35,14 +35,23 @@ pub fn warm_up(
 ) {
     let store = server.store_for(team);
     if server.residents.has_first_pages(database) {
-        store.recall_pages(database, head);
-    } else if head.page_count as usize * size.bytes() > HeadRef::SMALL_BYTES_MAX
-        && store.warm_up(database, head)
-    {
+        return store.recall_pages(database, head);
+    }
+    if head.page_count as usize * size.bytes() <= HeadRef::SMALL_BYTES_MAX || store.is_speculating(database) {
+        return;
+    }
+    // A head that the tier has is read in a moment, and then tells whether its packs have outlines.
+    let is_kept = store.has_kept_head(head);
+    if is_kept || store.warm_up(database, head) {
         let head = head.clone();
         tokio::spawn(async move {
-            let head = Head::open(&store, database, &head).await.ok()?;
-            head.shelf.lazy_reader(head.root.epoch.snapshot).await.ok()?.finish_warm_up().await;
+            let opened = Head::open(&store, database, &head).await.ok()?;
+            let reader = opened.shelf.lazy_reader(opened.root.epoch.snapshot).await.ok()?;
+            if is_kept && reader.is_mostly_outlined() {
+                store.recall_pages(database, &head);
+            } else if !is_kept || store.warm_up(database, &head) {
+                reader.finish_warm_up().await;
+            }
             Some(())
         });
     }
@@ -85,7 +94,7 @@ async fn note(server: &Server, database: &Database, statements: &[Reads]) -> Opt
         let mut is_first = false;
         database.amend(|demands| is_first = demands.learn_at.replace(learn_at).is_none());
         is_first.then(|| database.keeper_has_news.notify_one());
-        if !server.residents.has_first_pages(database.id) {
+        if server.store.is_speculating(database.id) {
             tokio::spawn(reader.copy_rest());
         }
     }

@@ -3,14 +3,14 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::task::Poll;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tidewell_core::{HeadRef, PageNo, Position};
 use tidewell_layer_reader::View;
 use tidewell_net::Replies;
 use tidewell_wire::page::{PageError, Pages, ReadPages};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::context::within;
 use crate::database::Database;
@@ -20,8 +20,10 @@ use crate::server::Server;
 /// Enough for a schema of a thousand tables.
 const ONWARD_PAGES_MAX: usize = 256;
 const ONWARD_BYTES_MAX: usize = 1 << 20;
+/// Enough for a descent through the tier, and too little for the store.
+const ONWARD_TIME_MAX: Duration = Duration::from_millis(3);
 
-/// Follows the route as far as it can without waiting. The reader asks again from there, and joins that page's transfer.
+/// Follows the route as far as memory and the tier lead. The reader asks again from there, and joins that page's transfer.
 pub async fn serve(
     server: &Arc<Server>,
     database: &Database,
@@ -50,12 +52,12 @@ pub async fn serve(
             .collect(),
         false => after(page, &image).collect(),
     };
-    let (mut onward, mut unfinished) = (Vec::new(), None);
+    let (mut onward, mut unfinished, deadline) = (Vec::new(), None, Instant::now() + ONWARD_TIME_MAX);
     while let Some(page) = next.pop_front()
         && onward.len() < ONWARD_PAGES_MAX.min(ONWARD_BYTES_MAX / image.len())
     {
         let mut read = Box::pin(view.read(page));
-        let Poll::Ready(image) = futures::poll!(&mut read) else {
+        let Ok(image) = timeout_at(deadline, &mut read).await else {
             unfinished = Some(read);
             break;
         };

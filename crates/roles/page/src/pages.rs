@@ -59,7 +59,7 @@ async fn serve(
 ) -> Result<(), PageError> {
     let database =
         within(request.patience, server, server.find_in(request.database, request.history)).await?;
-    if let (Some(route), &[page]) = (&request.route, &request.pages[..]) {
+    if let (Some(route), &[page], false) = (&request.route, &request.pages[..], request.wants_groups()) {
         return crate::onward::serve(server, &database, request, page, route.clone(), replies).await;
     }
 
@@ -119,6 +119,9 @@ async fn read(
     server.metrics.pages_under_way.inc();
     let _counted = UnderWay(&server.metrics.pages_under_way);
     let positions = position..=request.unchanged_until.max(position);
-    let image = |view: View| async move { view.in_class(request.class).read(page).await };
+    let image = |view: View| async move {
+        let view = if request.wants_groups() { view.reading_whole_groups() } else { view };
+        view.in_class(request.class).read(page).await
+    };
     Ok((page, position, with_view(server, database, positions, image).await?))
 }

@@ -17,7 +17,7 @@ use tidewell_sqlite_file::{Interior, TABLE_LEAF};
 use tokio::time::Instant;
 
 use super::overflow::Overflow;
-use super::{Prefetcher, cached};
+use super::{Prefetcher, cached, existing};
 use crate::storage::Snapshot;
 
 const RECENT_PARENTS_MAX: usize = 24;
@@ -321,6 +321,9 @@ impl Lane {
             let is_missing = |&leaf: &u32| cached(prefetcher.snapshot, leaf).is_none();
             parent.map(|parent| leaves.extend(parent.children().find(is_missing))).is_none()
         });
-        prefetcher.ask(Predictor::ScanLeaves, leaves);
+        let leaves: Vec<_> =
+            leaves.into_iter().filter_map(|leaf| existing(prefetcher.snapshot, leaf)).collect();
+        prefetcher.snapshot.prefetch_groups(&leaves);
+        prefetcher.usage.note_asked(Predictor::ScanLeaves, leaves);
     }
 }

@@ -36,7 +36,12 @@ impl Usage {
     pub fn prefetch(&self, snapshot: &dyn Snapshot, predictor: Predictor, pages: impl Iterator<Item = u32>) {
         let pages = pages.filter_map(|page| existing(snapshot, page));
         let missing: Vec<_> = pages.filter(|page| snapshot.cached(*page).is_none()).collect();
-        snapshot.prefetch(&missing);
+        match predictor {
+            Predictor::ScanInterior | Predictor::SmallTree | Predictor::Nearby => {
+                snapshot.prefetch_groups(&missing)
+            }
+            _ => snapshot.prefetch(&missing),
+        }
         self.note_asked(predictor, missing);
     }
 

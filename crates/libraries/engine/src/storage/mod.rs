@@ -50,6 +50,16 @@ pub trait Snapshot: Send + Sync {
     /// should join the fetch that is under way.
     fn prefetch(&self, pages: &[PageNo]);
 
+    /// The same, for a reader that will go on to the pages' siblings. Their page server fetches those too.
+    fn prefetch_groups(&self, pages: &[PageNo]) {
+        self.prefetch(pages);
+    }
+
+    /// The same, for pages that no running statement needs. They take only spare bandwidth.
+    fn guess(&self, pages: &[PageNo]) {
+        self.prefetch(pages);
+    }
+
     /// Starts to fetch one page, with any that [`crate::prefetch::follow_route`] leads to from it. A `read` in the same class
     /// should join that fetch.
     fn fetch_along(&self, _page: PageNo, _class: ReadClass, _route: Bytes) {}

@@ -77,9 +77,7 @@ impl Reader {
         let group =
             found.or_else(|| self.snapshot.habits.parents_group(page)).or_else(|| self.group_led_by(page))?;
         self.snapshot.missing_part_for_group(group).is_none().then_some(())?;
-        let cached = |extent: Extent| {
-            self.store.cache().get(extent.cache_key(self.database)).or_else(|| self.picked(extent, page))
-        };
+        let cached = |extent: Extent| self.store.cache().get(extent.cache_key(self.database));
         Some(Recalled { group, clipping: self.clip(page, group, cached), was_hot: false })
     }
 

@@ -6,6 +6,7 @@
 
 mod clippings;
 mod habits;
+mod outlines;
 mod parts;
 mod picks;
 mod warming;
@@ -20,7 +21,8 @@ use tidewell_layer_format::{Block, Entry, Error, Extent, GroupKey, Manifest, Res
 pub use self::clippings::Recalled;
 use self::habits::Habits;
 use self::parts::PartSource;
-use crate::store::pieces::load_piece;
+use crate::store::pieces::{load_piece, transfer_piece};
+use crate::store::transfers::Transfer;
 use crate::usage::{Predictor, Usage};
 use crate::{CacheKey, Cached, Object, Store};
 
@@ -159,9 +161,12 @@ impl Reader {
         GroupKey::led_by(page).filter(|&group| is_unknown(group) || self.snapshot.table.has(group))
     }
 
-    /// Brings the group that a page leads into the cache.
+    /// Brings the group that a page leads into the cache, unless the tier has it.
     pub async fn prefetch(&self, page: PageNo) {
-        if let Some(group) = GroupKey::led_by(page) {
+        if let Some(group) = GroupKey::led_by(page)
+            && self.load_rows(group).await.is_ok()
+            && !self.extents(group).next().is_some_and(|bottom| self.has_cached(bottom))
+        {
             self.prefetch_group(Predictor::Signposts, group).await.ok();
         }
     }
@@ -213,7 +218,15 @@ impl Reader {
     }
 
     pub(crate) async fn block(&self, extent: Extent) -> Result<Arc<Block>> {
-        load_piece(extent, &self.store, self.database, Block::decode).await
+        let database = self.database;
+        let begin = |transfer: Transfer| async move {
+            let store = transfer.store.clone();
+            let block =
+                transfer_piece(extent, transfer, database, extent.key(database), Block::decode).await?;
+            store.remember_slots(database, extent, &block);
+            Ok(block)
+        };
+        self.store.load(extent.cache_key(database), begin).await
     }
 
     /// Fetches a group's whole stack in one round.
@@ -241,7 +254,7 @@ impl Reader {
         self.load_rows(group).await?;
         let found = match self.pick(group, page).await {
             None => self.find_in(&self.stack(group).await?, page)?,
-            picked => picked,
+            Some(picked) => picked,
         };
         if found.is_some() {
             self.note_found(page, group);

@@ -1,108 +1,167 @@
-//! Reads single pages out of the blocks in a tier. A first page needs a few pages of each of fifty groups, and reading
-//! those whole would take most of its time.
+//! Reads one page of a group alone, from the tier or from the store. A first page needs a leaf or two of each of a hundred
+//! groups, and a hot writer one leaf of each of thousands.
 //!
-//! Such a *pick* can't check its block's seal, and the tier keeps bytes as the store sent them. So it counts only if the
-//! directory has the page in that group, the block's end names its place, its slots are in order, and the page matches
-//! its checksum. Otherwise the whole block is read as ever.
+//! Such a *pick* can't check its block's seal. So it goes only by slots that have been checked, and counts only if its page
+//! matches its checksum. Otherwise the group is read whole, which has the last word on damage.
 
-use std::collections::BTreeMap;
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
-use parking_lot::Mutex;
-use tidewell_core::PageNo;
-use tidewell_layer_format::{Block, Entry, Error, Extent, GroupKey, Layer, Sheet, Slots};
-use tokio::sync::OnceCell;
+use futures::future::join_all;
+use tidewell_core::{PageNo, ReadClass};
+use tidewell_layer_format::{Block, Entry, Extent, GroupKey, Kind, fold};
 
-use crate::{CacheKey, Cached, Reader, Store};
+use crate::store::maps::{Cut, Mapped, PICK_BYTES};
+use crate::store::transfers::Transfer;
+use crate::{CacheKey, Cached, Key, Reader};
 
-/// A shorter block costs little more than one page of it.
-const BLOCK_BYTES_MIN: u32 = 128 << 10;
-/// A block that is asked for more pages is being scanned, or is busy, and is read whole.
-const PICKS_MAX: usize = 12;
+/// A leaf brings the overflow pages that lie this close to it.
+const OVERFLOW_REACH_BYTES: usize = 24 << 10;
 
-/// What has been read of one group's bottom block.
-struct Picks {
-    layer: Layer,
-    slots: Slots,
-    /// Each as a block of its own.
-    pages: Mutex<BTreeMap<PageNo, Arc<OnceCell<Arc<Block>>>>>,
-}
+/// Some of a block's bytes, unchecked.
+struct CutBytes(Bytes);
 
-impl Cached for Picks {
+impl Cached for CutBytes {
     fn bytes(&self) -> usize {
-        let members = usize::from(self.layer.members);
-        Slots::bytes_for(members) + PICKS_MAX * self.layer.extent.length as usize / members.max(1)
+        self.0.len()
     }
 }
 
-async fn part(store: &Store, key: &str, block: Extent, within: Range<usize>) -> Option<Bytes> {
-    let start = block.range().start;
-    store.kept(key, start + within.start as u64..start + within.end as u64).await
-}
-
-impl Picks {
-    async fn read(store: Store, key: String, layer: Layer) -> Option<Self> {
-        let Layer { extent, members } = layer;
-        let seal = Extent::seal(Vec::new(), extent.object, extent.offset).1;
-        let (length, place) = (extent.length as usize - seal.len(), &seal[..seal.len() - size_of::<u32>()]);
-        let (start, end) = tokio::join!(
-            part(&store, &key, extent, 0..Slots::bytes_for(members.into())),
-            part(&store, &key, extent, length..length + place.len())
-        );
-        let slots = Slots::decode(length, start?).ok()?;
-        (end? == place).then(|| Self { layer, slots, pages: Mutex::default() })
-    }
-}
+/// A block of a group's stack, with its map unless it is to be read whole.
+type Level = (Extent, Option<Arc<Mapped>>);
 
 impl Reader {
-    /// A page of this group, if the wake relies on the tier and a pick is the quickest way to it.
-    pub(crate) async fn pick(&self, group: GroupKey, page: PageNo) -> Option<Entry> {
-        let bottom = self.snapshot.layer(self.snapshot.table.stack(group).next()?);
-        let is_worthwhile = bottom.extent.length >= BLOCK_BYTES_MIN
-            && !self.is_cached(bottom.extent)
-            && self.store.class().serves_a_statement()
-            && self.extents(group).chain(self.sheet_of(page)).all(|extent| self.has_cached(extent))
-            && self.store.allow_pick(self.database);
-        if is_worthwhile { Box::pin(self.pick_from(bottom, group, page)).await } else { None }
+    /// What this group has for a page, unless the group is better read whole.
+    pub(crate) async fn pick(&self, group: GroupKey, page: PageNo) -> Option<Option<Entry>> {
+        let is_worthwhile = self.store.tier().is_some()
+            && !self.store.reads_whole_groups()
+            && self.store.class() != ReadClass::Background
+            && !self.extents(group).all(|extent| self.is_cached(extent));
+        if is_worthwhile { Box::pin(self.pick_from(group, page)).await } else { None }
     }
 
-    async fn pick_from(&self, bottom: Layer, group: GroupKey, page: PageNo) -> Option<Entry> {
-        let begin = |_| {
-            let read = Picks::read(self.store.clone(), bottom.extent.key(self.database), bottom);
-            async { read.await.ok_or_else(|| Error::Unavailable("the tier has no sound slots".into())) }
+    async fn pick_from(&self, group: GroupKey, page: PageNo) -> Option<Option<Entry>> {
+        let level = async |extent| match self.is_cached(extent) {
+            true => (extent, None),
+            false => (extent, self.store.mapped(self.database, extent).await),
         };
-        let (sheet, picks, upper) = tokio::join!(
-            self.sheet(self.sheet_of(page)?),
-            self.store.load(bottom.extent.cache_key(self.database), begin),
-            try_join_all(self.extents(group).skip(1).map(|extent| self.block(extent)))
-        );
-        (sheet.ok()?.home(page, self.size()) == group).then_some(())?;
-        let stack = [vec![self.pick_bottom(&*picks.ok()?, page).await?], upper.ok()?].concat();
-        self.find_in(&stack, page).ok()?.filter(|entry| entry.page(self.size()).is_ok())
-    }
+        let stack: Vec<Level> = join_all(self.extents(group).map(level).collect::<Vec<_>>()).await;
+        stack.iter().any(|(_, mapped)| mapped.is_some()).then_some(())?;
 
-    async fn pick_bottom(&self, picks: &Picks, page: PageNo) -> Option<Arc<Block>> {
-        let (extent, key) = (picks.layer.extent, picks.layer.extent.key(self.database));
-        let (within, block) = picks.slots.locate(page)?;
-        let cell = {
-            let mut pages = picks.pages.lock();
-            (pages.len() < PICKS_MAX || pages.contains_key(&page))
-                .then(|| pages.entry(page).or_default().clone())?
+        // A difference may copy from other pages, which are known only once it has come.
+        let (mut entries, mut asked, mut wanted) =
+            (BTreeMap::new(), BTreeSet::new(), vec![(page, stack.len())]);
+        while !wanted.is_empty() {
+            let mut places: Vec<_> = wanted.drain(..).flat_map(|it| places_of(&stack, it)).collect();
+            places.retain(|&place| asked.insert(place));
+            let reads: Vec<_> =
+                places.iter().map(|&(page, level)| self.entry_in(&stack[level], page)).collect();
+            for ((page, level), entry) in places.into_iter().zip(join_all(reads).await) {
+                let Some(entry) = entry? else { continue };
+                if has_sources(entry.kind) {
+                    let sources = entry.sources(page, self.size()).ok()?;
+                    wanted.extend(sources.into_iter().map(|source| (source, level)));
+                }
+                entries.insert((page, level), entry);
+            }
+        }
+        let newest = |page, below: u64| {
+            let highest = entries.range((page, 0)..(page, below as usize)).next_back();
+            Ok(highest.map(|(&(_, level), entry)| (level as u64, Cow::Borrowed(entry))))
         };
-        let read = async { part(&self.store, &key, extent, within).await.map(block).map(Arc::new).ok_or(()) };
-        cell.get_or_try_init(|| read).await.ok().cloned()
+        match fold(page, stack.len() as u64, self.size(), newest).ok()? {
+            Some(entry) if entry.kind != Kind::Gone => {
+                let image = entry.expanded(self.size()).ok()?;
+                image.page(self.size()).is_ok().then_some(Some(image))
+            }
+            _ => Some(None),
+        }
     }
 
-    /// Stands for a block in reads of this page, if that has been picked from it.
-    pub(crate) fn picked(&self, block: Extent, page: PageNo) -> Option<Arc<Block>> {
-        let picks = self.store.cache().get::<Picks>(block.cache_key(self.database))?;
-        picks.pages.lock().get(&page)?.get().cloned()
+    /// A page's entry in one block. Gives nothing after a failure.
+    async fn entry_in(&self, (extent, mapped): &Level, page: PageNo) -> Option<Option<Entry>> {
+        let from_whole = async { Some(self.block(*extent).await.ok()?.get(page)) };
+        let Some(mapped) = mapped else { return from_whole.await };
+        let slots = &mapped.map.slots;
+        let Some(index) = slots.find(page) else { return Some(None) };
+        let own = slots.range(index);
+        if let Some(entry) =
+            mapped.map.kept(page).or(own.is_empty().then(|| slots.entry(index, Bytes::new())))
+        {
+            return Some(Some(entry));
+        }
+        let mut cut = mapped.cut_with(&own);
+        if cut.is_none() {
+            // A request's other pages are counted meanwhile. While this one waits for the whole block, they choose that too.
+            mapped.wanted.fetch_add(1, Relaxed);
+            scopeguard::defer!(_ = mapped.wanted.fetch_sub(1, Relaxed));
+            tokio::task::yield_now().await;
+            cut = mapped.cut_with(&own).or_else(|| self.choose_cut(*extent, mapped, index));
+            if cut.is_none() {
+                return from_whole.await;
+            }
+        }
+        let (cut, length) = (cut?, own.len());
+        let bytes = self.read_cut(*extent, &cut).await?;
+        Some(Some(
+            slots.entry(index, bytes.slice_ref(bytes.get(own.start - cut.range.start..)?.get(..length)?)),
+        ))
     }
 
-    fn sheet_of(&self, page: PageNo) -> Option<Extent> {
-        self.snapshot.sheet_extent(Sheet::number(page))
+    /// The range of a block to read for this slot, unless the whole block is the better buy.
+    fn choose_cut(&self, block: Extent, mapped: &Mapped, index: usize) -> Option<Cut> {
+        let own = mapped.map.slots.range(index);
+        let (range, has_more) = mapped.map.with_overflow(index, OVERFLOW_REACH_BYTES);
+        let is_kept = self.store.has_kept(&block.key(self.database), within(block, &range));
+        let is_coming =
+            self.store.is_loading::<Block>(block.cache_key(self.database)) || self.is_cached(block);
+        let is_long_chain = has_more && mapped.map.is_overflow(index);
+        // Only an outline says where overflow pages are. Without one, each of them would take a round of its own.
+        let is_blind = !is_kept && !mapped.map.is_from_outline();
+
+        let (mut cuts, cuts_max) = (mapped.cuts.lock(), block.length as usize / PICK_BYTES);
+        let fetched = if is_kept { 0 } else { cuts.iter().filter(|cut| cut.is_fetched).count() };
+        if mapped.wanted.load(Relaxed) + fetched > cuts_max || is_coming || is_long_chain || is_blind {
+            return None;
+        }
+        let cut = Cut { range, made_for: own.start, is_fetched: !is_kept };
+        if cut.is_fetched || cut.range != own {
+            let excess = cuts.len().saturating_sub(cuts_max);
+            cuts.drain(..excess);
+            cuts.push(cut.clone());
+        }
+        Some(cut)
     }
+
+    async fn read_cut(&self, block: Extent, cut: &Cut) -> Option<Bytes> {
+        let (key, range) = (block.key(self.database), within(block, &cut.range));
+        let place = Key { offset: block.offset + cut.made_for as u32, ..block.cache_key(self.database) };
+        let begin = |transfer: Transfer| async move { transfer.get_range(&key, range).await.map(CutBytes) };
+        Some(self.store.load(place, begin).await.ok()?.0.clone())
+    }
+}
+
+/// Where a range of a block lies in its pack.
+fn within(block: Extent, range: &Range<usize>) -> Range<u64> {
+    block.range().start + range.start as u64..block.range().start + range.end as u64
+}
+
+fn has_sources(kind: Kind) -> bool {
+    matches!(kind, Kind::Diff | Kind::Ranges)
+}
+
+/// The levels that may have a say in a page as it is beneath this one: down to the first that has no difference.
+fn places_of(
+    stack: &[Level],
+    (page, below): (PageNo, usize),
+) -> impl Iterator<Item = (PageNo, usize)> + use<> {
+    let is_last = |(_, mapped): &Level| {
+        let slots = mapped.as_ref().map(|mapped| &mapped.map.slots);
+        slots.and_then(|slots| Some(slots.kind(slots.find(page)?))).is_some_and(|kind| !has_sources(kind))
+    };
+    (stack[..below].iter().rposition(is_last).unwrap_or(0)..below).map(move |level| (page, level))
 }

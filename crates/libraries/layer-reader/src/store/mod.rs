@@ -2,6 +2,7 @@
 //!
 //! A [`Store`] is a handle on those, and says for whom and how urgently its reads are made.
 
+pub(crate) mod maps;
 pub(crate) mod pieces;
 mod recent;
 pub(crate) mod reliance;
@@ -82,6 +83,9 @@ pub struct Store {
     tenant: TeamId,
     class: ReadClass,
     hedges: bool,
+    /// Whether the tier gets what it fetches.
+    keeps: bool,
+    reads_whole_groups: bool,
     writes: Writes,
     reliance: Option<Arc<Reliance>>,
     pub packs_in_flight: usize,
@@ -164,6 +168,8 @@ impl Store {
             tenant: TeamId::NONE,
             class: ReadClass::Demand,
             hedges,
+            keeps: true,
+            reads_whole_groups: false,
             writes: Writes::Sent,
             reliance: None,
             packs_in_flight: PACKS_IN_FLIGHT_MAX,
@@ -186,6 +192,21 @@ impl Store {
 
     pub(crate) fn unhedged(&self) -> Self {
         Self { hedges: false, ..self.clone() }
+    }
+
+    /// The same store, for reads that would only clutter the tier.
+    pub(crate) fn keeping_nothing(&self) -> Self {
+        Self { keeps: false, ..self.clone() }
+    }
+
+    /// The same store, for a reader that will go on to the rest of each page's group.
+    #[must_use]
+    pub fn reading_whole_groups(&self) -> Self {
+        Self { reads_whole_groups: true, ..self.clone() }
+    }
+
+    pub(crate) fn reads_whole_groups(&self) -> bool {
+        self.reads_whole_groups
     }
 
     pub(crate) fn hedges(&self) -> bool {
@@ -436,7 +457,9 @@ impl Store {
         ticket.finish(answer.body_time, client.lateness());
         Object::at(key).inspect(|&object| self.hear_length(object, answer.object_length));
         self.hear_of_transfer(key, sent);
-        self.keep_fetched(key, range.start, &answer.bytes, joined, class);
+        if self.keeps {
+            self.keep_fetched(key, range.start, &answer.bytes, joined, class);
+        }
         Ok(answer.bytes)
     }
 
@@ -473,7 +496,10 @@ impl Store {
     /// Deletes objects, whether or not they still exist.
     pub async fn delete(&self, keys: Vec<String>) -> Result<()> {
         let Some(first) = keys.first() else { return Ok(()) };
-        keys.iter().for_each(|key| self.forget(key));
+        for key in &keys {
+            self.forget(key);
+            Object::at(key).inspect(|object| self.forget(&object.id.outline().key(object.owner)));
+        }
         self.call(first, self.client().delete(&keys)).await
     }
 }

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::time::Instant;
 
 use bytes::Bytes;
-use tidewell_core::ReadClass;
+use tidewell_core::{HeadRef, ReadClass};
 use tidewell_layer_format::{Error, Result};
 use tidewell_tier::{Passing, Purpose};
 
@@ -22,6 +22,10 @@ impl Store {
 
     pub(crate) fn has_kept(&self, key: &str, range: Range<u64>) -> bool {
         self.tier().is_some_and(|tier| tier.has(key, range))
+    }
+
+    pub fn has_kept_head(&self, head: &HeadRef) -> bool {
+        self.has_kept(&head.object.key, head.object.length.saturating_sub(1)..head.object.length)
     }
 
     /// Decodes a range from the tier, or else the one that `fetch` gives.

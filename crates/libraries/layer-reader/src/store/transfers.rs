@@ -68,6 +68,10 @@ fn unlist(listed: &mut Listed, place: TypedKey, shared: &Arc<Shared>) -> bool {
 }
 
 impl Store {
+    pub(crate) fn is_loading<T: Cached>(&self, place: Key) -> bool {
+        self.transfers().0.lock().contains_key(&place.of::<T>())
+    }
+
     /// The value at `place`: from the cache, from a transfer that is under way, or else from the one that `begin` makes.
     pub async fn load<T: Cached, F>(&self, place: Key, begin: impl FnOnce(Transfer) -> F) -> Result<Arc<T>>
     where

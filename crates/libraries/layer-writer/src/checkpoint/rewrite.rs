@@ -82,9 +82,12 @@ impl Job {
         let (cache, key) = (base.store.cache(), |layer: &Layer| layer.extent.cache_key(base.database));
         let bottom = self.kept.first().or(self.merged.first()).map(key);
         let has_wanted = || self.traffic.changed.iter().chain(&self.traffic.arrived).any(is_wanted);
+        let block = || Block::decode(Extent::inside(&sealed)).expect("it was just encoded");
+        if self.kept.iter().chain(&self.merged).any(|it| base.store.knows_slots(base.database, it.extent)) {
+            base.store.remember_slots(base.database, extent, &block());
+        }
         if bottom.map_or_else(has_wanted, |bottom| cache.has::<Block>(bottom)) {
-            let block = Block::decode(Extent::inside(&sealed)).expect("it was just encoded");
-            cache.insert(extent.cache_key(base.database), Arc::new(block));
+            cache.insert(extent.cache_key(base.database), Arc::new(block()));
         }
     }
 

@@ -32,7 +32,7 @@ struct Open {
 impl Follower {
     /// Runs the guesses that are waiting, and all that follow from them. One call at a time is enough.
     pub async fn follow_keys(&self) {
-        // A wake whose pages all come quickly only learns.
+        // A wake whose compute has all its pages only learns.
         let is_cold = self.database.budget().guesses.has_waited();
         for reach in [Reach::ThisPage, Reach::NextPage] {
             let has_work = self.following(|state| {
@@ -124,16 +124,10 @@ impl Follower {
             };
             fiber::run(&budget, &mut cpu, try_some).await.ok()?;
             allowance.spend_time(reach, cpu - cpu_before);
-            let class = match reach {
-                Reach::ThisPage => {
-                    real.prefetch(&wanted);
-                    ReadClass::Prefetch
-                }
-                Reach::NextPage => ReadClass::Speculative,
-            };
+            real.guess(&wanted);
             for page in wanted {
                 let real = real.clone();
-                arriving.push(async move { real.read(page, class).map(|_| page).await });
+                arriving.push(async move { real.read(page, ReadClass::Speculative).map(|_| page).await });
             }
             tokio::task::yield_now().await;
         }

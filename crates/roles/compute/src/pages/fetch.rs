@@ -22,6 +22,8 @@ use super::{Pages, server};
 
 /// A prefetch that brings nothing for this long is given up.
 const PREFETCH_PATIENCE: Duration = Duration::from_secs(10);
+/// A guess that has waited this long would come after its statement, and take the link from newer ones.
+const GUESS_PATIENCE: Duration = Duration::from_secs(1);
 
 /// The most that a page server sends with one page.
 const CHAIN_BYTES_MAX: usize = 1 << 20;
@@ -85,7 +87,8 @@ impl Pages {
                 _ = ended_elsewhere => Ok(()),
             }
         } else if let Some(server) = &claim.row().page_server {
-            call(claim.context.page_link(server), PREFETCH_PATIENCE).await.unwrap_or(Err(PageError::NotHere))
+            let patience = if class == ReadClass::Speculative { GUESS_PATIENCE } else { PREFETCH_PATIENCE };
+            call(claim.context.page_link(server), patience).await.unwrap_or(Err(PageError::NotHere))
         } else {
             Err(PageError::NotHere)
         };

@@ -117,6 +117,18 @@ impl View {
             .filter_map(|page| self.find(page).err())
     }
 
+    fn fetch_ahead(&self, pages: &[PageNo], class: ReadClass, route: Option<Bytes>) {
+        let page_bytes = self.pages.page_size.bytes();
+        let mut fetching = self.pages.fetching.lock();
+        let room = (FETCHING_BYTES_MAX / page_bytes).saturating_sub(fetching.len());
+        let missing: Vec<_> = self.missing(pages.iter().copied()).collect();
+        self.pages.fetch(&mut fetching, self.at, &missing, class, room, route);
+        let (mut ahead, all) = (self.ahead.lock(), &self.pages.paging.cache.room_ahead);
+        for (version, fetch) in missing.iter().filter_map(|version| fetching.get_key_value(version)) {
+            ahead.keep(version.0, fetch.clone(), page_bytes, all);
+        }
+    }
+
     /// The fetch may have been another snapshot's.
     fn keep_onward(&self, fetch: &Fetch) {
         let onward = std::mem::take(&mut *fetch.onward.lock());
@@ -196,15 +208,15 @@ impl tidewell_engine::Snapshot for View {
     }
 
     fn prefetch(&self, pages: &[PageNo]) {
-        let page_bytes = self.pages.page_size.bytes();
-        let mut fetching = self.pages.fetching.lock();
-        let room = (FETCHING_BYTES_MAX / page_bytes).saturating_sub(fetching.len());
-        let missing: Vec<_> = self.missing(pages.iter().copied()).collect();
-        self.pages.fetch(&mut fetching, self.at, &missing, ReadClass::Prefetch, room, None);
-        let (mut ahead, all) = (self.ahead.lock(), &self.pages.paging.cache.room_ahead);
-        for (version, fetch) in missing.iter().filter_map(|version| fetching.get_key_value(version)) {
-            ahead.keep(version.0, fetch.clone(), page_bytes, all);
-        }
+        self.fetch_ahead(pages, ReadClass::Prefetch, None);
+    }
+
+    fn prefetch_groups(&self, pages: &[PageNo]) {
+        self.fetch_ahead(pages, ReadClass::Prefetch, Some(Bytes::new()));
+    }
+
+    fn guess(&self, pages: &[PageNo]) {
+        self.fetch_ahead(pages, ReadClass::Speculative, None);
     }
 }
 

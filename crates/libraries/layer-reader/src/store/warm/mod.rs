@@ -14,7 +14,7 @@ mod runs;
 use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
@@ -33,8 +33,6 @@ const KEEP_TIME: Duration = Duration::from_secs(600);
 const ROUND_TIME: Duration = Duration::from_millis(350);
 /// About how long after a wake its first page has ended.
 const FIRST_PAGE_TIME: Duration = Duration::from_secs(2);
-/// A few sessions' worth. A wake that reads more is scanning or busy, and is better off with whole groups.
-const PICKS_A_WAKE: u64 = 1024;
 
 /// Every database's warm-up.
 pub(crate) struct WarmUps {
@@ -55,7 +53,6 @@ pub struct WarmUp {
     /// A piece has been needed that neither the cache nor the tier had.
     pub was_cold: AtomicBool,
     pub is_copying: AtomicBool,
-    picks: AtomicU64,
 }
 
 impl WarmUps {
@@ -81,7 +78,6 @@ impl WarmUps {
                 is_planned,
                 was_cold,
                 is_copying,
-                picks: AtomicU64::new(0),
             });
             head.hot_pages().inspect(|&object| new.fetch_clippings(store, object));
             new
@@ -172,12 +168,6 @@ impl Store {
 
     pub fn is_speculating(&self, database: DatabaseId) -> bool {
         self.warm_ups().get(database).is_some_and(|warm_up| warm_up.is_speculating.load(Relaxed))
-    }
-
-    /// Counts a pick, if the wake has one left and has sent for no groups, as a resident's hasn't.
-    pub(crate) fn allow_pick(&self, database: DatabaseId) -> bool {
-        let warm_up = self.warm_ups().get(database).filter(|it| !it.is_speculating.load(Relaxed));
-        warm_up.is_some_and(|it| it.picks.fetch_add(1, Relaxed) < PICKS_A_WAKE)
     }
 
     /// Whether the database's statements have needed the store since this was last asked.

@@ -1,0 +1,35 @@
+# Outlines, and single leaves from the store and the tier
+
+**Problem.** A first page needs 45 to 140 leaves, or 0.3 MB. Each leaf cost its whole group, which is 200 KB to 1 MB. So a session at 8 GiB fetched 167 MB on a full link and 463 MB on a free one.
+A hot writer had the same fault one level down: each missed leaf read about 100 KB from the tier.
+
+## The design
+
+A block begins with its *slots*, which say where each page lies. Whoever has a group's slots can read one page of it, from the tier or from the store. The slots come from one of two places:
+
+- a block that was read whole, which leaves its slots in memory;
+- the pack's *outline* on the page server's disk, which has the slots and the interior pages of each of its live blocks.
+
+| question | chosen | not chosen, and why |
+| --- | --- | --- |
+| where an outline is stored | only in the tier, under a key of its own beside the pack's | At the end of each new pack. Packs of earlier releases need a derived one anyway, so that would be a second mechanism, and a change of format. It would save two requests a group, or under a cent for 8 GiB |
+| how it is derived | two small reads of a large bottom block, checked against the directory. Other blocks are read whole | Reading every block whole checks its seal, but a lost disk would then read all of its databases: 15 hours at 100 MB/s |
+| how a page's group is found | as ever: its parent's group says whether it still has the page | The directory for each page. A sheet expands to 80 KB, and a first page touches most of them |
+| upper blocks | read by their slots too | Whole, as before. A hot writer's are as large as its bottom blocks |
+
+## Invariants
+
+1. Slots are used only once they have been checked: by their block's seal, or against the directory and then by the outline's own seal.
+   Unchecked slots could give a wrong page with a right checksum, since a page's checksum doesn't cover its number, and a lost slot of an upper block would uncover an old image.
+2. A page that was read alone must match its checksum once its layers are folded. Any failure reads the group whole, which has the last word on damage.
+3. An outline holds only bytes of an immutable pack. It can lack a block, but never be stale. Losing or damaging it costs only time.
+4. A page that came from an outline relies on its pack like any other, so a commit still waits for the store to confirm that.
+5. Checks, exports, checkpoints and the test before a restore read whole blocks, so they see every seal.
+
+| event | what it does to outlines and slots |
+| --- | --- |
+| a restore, or a branch | It may bring back blocks that an outline lacks. Those are read whole, until the outline is derived again with them |
+| a fail-over | The new page server has no outline, and reads whole groups |
+| an erasure, a deletion or an eviction | The outline's key is under its owner's prefix, so the tier wipes it with the rest. Slots in memory go with the database's cache. Deleting a pack drops its outline |
+| a token | Nothing: no client names either |
+| a budget | Slots and leaves count in the cache, and their reads go through the scheduler. A block that is asked for many leaves is read whole, which bounds the requests |
