@@ -218,7 +218,27 @@ pub struct ReadKeyringUnder {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadRevocations(pub String);
 
+/// How far a member has got in its list of the teams whose revocations have changed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bookmark {
+    /// Drawn whenever a member begins a list.
+    pub list: u64,
+    pub length: u64,
+}
+
+/// Asks for which teams a [`ReadRevocations`] would give something else now than it would have at an earlier answer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RenewLeases(pub Option<Bookmark>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Renewal {
+    pub bookmark: Bookmark,
+    /// Their ids. Absent if the leader can't tell.
+    pub changed: Option<Vec<u64>>,
+}
+
 crate::calls! {
+    0x014c: RenewLeases => Answer<Renewal>;
     0x0148: ReadKeyring => Answer<Option<(crate::team::Team, Keyring)>>;
     0x014b: ReadKeyringUnder => Answer<Option<(crate::team::Team, Keyring)>>;
     0x0149: ReadRevocations => Answer<Option<(u64, Revocations)>>;

@@ -41,6 +41,11 @@ impl Prepare {
     pub const ANSWER_WITHIN: Duration = Duration::from_millis(100);
 }
 
+/// Asks a server to serve reads of a database that it hasn't been assigned, since the catalog is silent and can't assign it.
+/// It uploads and deletes nothing for such a *guest*. The answer says whether it was serving the database already.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StandIn(pub Row);
+
 /// What a waking database's first request seeks, so that its signposts are read beside its head.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Clues {
@@ -281,6 +286,7 @@ crate::calls! {
     0x0309: IsWorking => bool;
     0x0313: IsLost => Result<bool, PageError>;
     0x0367: TraceStream => Result<Trace, PageError>;
+    0x0368: StandIn => Result<bool, PageError>;
     0x0310: FindTime => Result<Option<Position>, PageError>;
     0x0311: Branch => Result<(HeadRef, Loans), PageError>;
     0x0004: Evict => ();

@@ -23,6 +23,7 @@ use crate::{Node, computes, joined, version};
 
 /// So that a flood of misses or of news can't become a flood of heartbeats.
 const GAP_MIN: Duration = Duration::from_millis(25);
+pub const SILENT_AFTER: Duration = Duration::from_secs(2);
 
 pub fn start(node: Arc<Node>) -> std::io::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -59,7 +60,9 @@ async fn run(node: Arc<Node>) {
         };
         node.has_said_ready.fetch_or(heartbeat.vitals.ready, Ordering::Release);
         let mut interval = HEARTBEAT_INTERVAL;
+        node.unanswered_since.lock().get_or_insert_with(std::time::Instant::now);
         if let Ok(reply) = catalog.call_within(8 * HEARTBEAT_INTERVAL, &heartbeat).await {
+            *node.unanswered_since.lock() = None;
             heard_version.send_replace(reply.version);
             let is_ignored = reply.ignores_the_sender();
             node.witness.hear(reply.notes);

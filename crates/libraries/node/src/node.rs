@@ -54,6 +54,8 @@ pub struct Node {
     pub(crate) links: Links,
     pub(crate) stamp: Stamp,
     pub(crate) beat_now: Notify,
+    /// When the first heartbeat was sent that no leader has answered.
+    pub(crate) unanswered_since: Mutex<Option<Instant>>,
     pub(crate) era_ended: Notify,
     pub(crate) store_check: Arc<StoreCheck>,
     pub(crate) clock: Clock,
@@ -161,6 +163,7 @@ impl Node {
             fleet,
             stamp: Stamp::new(),
             beat_now: Notify::new(),
+            unanswered_since: Mutex::default(),
             is_disk_judged: watch::Sender::new(role != Role::Log),
             era_ended: Notify::new(),
             cpu: CpuMeter::default(),
@@ -226,6 +229,11 @@ impl Node {
     /// it, and the leader takes it away again as soon as an earlier heartbeat arrives.
     pub fn has_said_ready(&self) -> bool {
         self.has_said_ready.load(Ordering::Acquire)
+    }
+
+    /// Whether heartbeats have gone unanswered for longer than an election takes.
+    pub fn is_catalog_silent(&self) -> bool {
+        self.unanswered_since.lock().is_some_and(|since| since.elapsed() > heartbeat::SILENT_AFTER)
     }
 
     pub(crate) fn reports(&self) -> bool {

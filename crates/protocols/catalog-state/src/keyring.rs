@@ -70,6 +70,17 @@ pub fn revocations(table: &impl Table, team: &str) -> Option<(u64, Revocations)>
     read::team(table, team).map(|team| (team.id, Revocations { epoch: team.token_epoch, serials }))
 }
 
+/// The ids of the teams whose [`revocations`] differ between two tables, which differ only under these keys.
+pub fn revoked_between<'a>(
+    before: &impl Table,
+    after: &impl Table,
+    changed: impl Iterator<Item = &'a [u8]>,
+) -> impl Iterator<Item = u64> {
+    let both =
+        changed.filter_map(keys::revoking).map(|team| [revocations(before, team), revocations(after, team)]);
+    both.filter(|[before, after]| before != after).flatten().flatten().map(|(id, _)| id)
+}
+
 fn save(table: &mut impl TableMut, team: &str, ring: Keyring) {
     let live = || ring.keys.iter().map(|key| key.serial);
     let gaps = [0].into_iter().chain(live().map(|serial| serial + 1)).zip(live().chain([ring.next_serial]));

@@ -81,6 +81,7 @@ pub const SPENT_SPANS: &[u8] = b"X";
 pub const LONG_AUDIT_QUEUES: &[u8] = b"G\xff";
 pub const ABSENTEES: &[u8] = b"z";
 pub const TEAMS: &[u8] = b"T";
+const REVOKED: u8 = b'K';
 pub const KEYRINGS: &[u8] = b"J";
 pub const FIRST_SECRETS: &[u8] = b"J\xff";
 pub const COUNTS_SIZES: &[u8] = b"Q";
@@ -292,7 +293,7 @@ pub fn secrets_of_keys(team: &str) -> Vec<u8> {
 }
 
 pub fn revoked(team: &str) -> Vec<u8> {
-    of_team(b'K', team)
+    of_team(REVOKED, team)
 }
 
 pub fn migrations(team: &str) -> Vec<u8> {
@@ -321,6 +322,12 @@ pub fn in_group(team: &str, group: &str, name: &str) -> Vec<u8> {
 
 pub fn team(name: &str) -> Vec<u8> {
     [TEAMS, name.as_bytes()].concat()
+}
+
+/// The team, if this is one of the keys from which its revocations are read.
+pub fn revoking(key: &[u8]) -> Option<&str> {
+    let name = key.strip_prefix(TEAMS).or_else(|| key.strip_prefix(&[REVOKED])?.strip_suffix(b"\0"))?;
+    str::from_utf8(name).ok()
 }
 
 pub fn usage_of(scope: &Scope) -> Vec<u8> {

@@ -16,7 +16,7 @@ pub use crate::ends::ending;
 pub use crate::hosts::ambiguity;
 pub use crate::hours::usage;
 pub use crate::identity::{cluster, is_empty};
-pub use crate::keyring::{keyring, revocations};
+pub use crate::keyring::{keyring, revocations, revoked_between};
 use crate::ledger::StoredTeam;
 pub use crate::ledger::admit_wake_beside;
 pub use crate::loans::{borrowed, remains};

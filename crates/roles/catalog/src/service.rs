@@ -198,6 +198,9 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
             Ok(leader.member.state.read(|table| read::keyring_under(table, Timestamp::now(), &request)))
         })
         .read(|table, ReadRevocations(team)| read::revocations(table, &team))
+        .call(|leader, request| async move {
+            leader.member.barrier.pass().await.map(|()| leader.member.state.renew_leases(request))
+        })
         .read(|table, list: ListTeams| read::teams(table, &list))
         .read(|table, ReadRebuild| hold::report(table).map(|report| (report, hold::hold(table))))
         .read(|table, ReadRecoveries| hold::recoveries(table))

@@ -2,20 +2,27 @@
 //!
 //! A packet, a thread's wake-up and a Raft entry each cost several times what one database adds to them. A cold
 //! database can answer nothing until its head has come from the store, so its term needn't start before that.
+//!
+//! A database that has begun to suspend serves nothing until the catalog has recorded that. So suspends also wait for a
+//! sign that it can.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_log_client::{Batcher, Writer};
 use tidewell_node::Node;
+use tidewell_wire::catalog::ReadRows;
 use tidewell_wire::page::Prepare;
 use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep};
 
 /// Commits may wait behind a batch's work, and a larger one would save little more.
 const DATABASES_MAX: usize = 16;
 /// An idle database may stay for one part in this many longer than it was asked to.
 const OVERSTAY_PARTS: u32 = 32;
 const OVERSTAY_MAX: Duration = Duration::from_secs(1);
+/// Suspends begin for this long after the catalog has shown that it has a majority.
+const SIGN_LASTS: Duration = Duration::from_millis(100);
 
 pub struct Batches {
     wakes: Batcher<Writer>,
@@ -35,9 +42,18 @@ impl Batches {
                 writers.iter().for_each(Writer::begin);
             }
         });
+        let catalog = node.catalog.clone();
         node.network.executor().spawn(async move {
+            let mut answered = None::<Instant>;
             loop {
-                of_suspends.suspends.next().await.into_iter().for_each(|turn| _ = turn.send(()));
+                let turns = of_suspends.suspends.next().await;
+                while answered.is_none_or(|at| at.elapsed() > SIGN_LASTS) {
+                    match catalog.call(&ReadRows(Vec::new())).await {
+                        Ok(_) => answered = Some(Instant::now()),
+                        Err(_) => sleep(SIGN_LASTS).await,
+                    }
+                }
+                turns.into_iter().for_each(|turn| _ = turn.send(()));
             }
         });
         batches
@@ -52,10 +68,10 @@ impl Batches {
         self.wakes.hurry(|held| held == writer);
     }
 
-    /// For a database that has been idle for all of its `stay`.
-    pub async fn turn_to_suspend(&self, stay: Duration) {
+    /// For a database that has been idle for all of its `stay`. No turn comes while the catalog has no majority.
+    pub fn turn_to_suspend(&self, stay: Duration) -> oneshot::Receiver<()> {
         let (turn, comes) = oneshot::channel();
         self.suspends.push(turn, OVERSTAY_MAX.min(stay / OVERSTAY_PARTS));
-        comes.await.expect("every batch is served");
+        comes
     }
 }

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use tidewell_core::DatabaseId;
+use parking_lot::Mutex;
+use tidewell_core::{DatabaseId, NodeName};
 use tidewell_wire::row::{History, Row};
 use tokio::sync::watch;
 
@@ -34,6 +35,8 @@ pub struct Claim {
     pub ownership: Arc<Ownership>,
     /// It has asked for another page server, which it may do once.
     pub has_left_page_server: AtomicBool,
+    /// The page server that has last agreed to serve its reads in an outage of the catalog.
+    pub stand_in: Mutex<Option<NodeName>>,
 }
 
 impl Claim {
@@ -53,6 +56,7 @@ impl Claim {
             row: watch::Sender::new(Arc::new(row)),
             ownership,
             has_left_page_server: false.into(),
+            stand_in: Mutex::default(),
         })
     }
 
@@ -62,6 +66,12 @@ impl Claim {
 
     pub fn row(&self) -> Arc<Row> {
         self.row.borrow().clone()
+    }
+
+    /// Where its reads go.
+    pub fn page_server(&self) -> Option<NodeName> {
+        let stand_in = self.stand_in.lock().clone().filter(|_| self.context.node.is_catalog_silent());
+        stand_in.or_else(|| self.row.borrow().page_server.clone())
     }
 
     pub fn limits(&self) -> tidewell_wire::row::Limits {

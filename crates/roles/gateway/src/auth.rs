@@ -68,7 +68,7 @@ pub struct Authority {
     pub secrets: Secrets,
     /// For the positions that local copies hold.
     pub revisions: Signer,
-    teams: TeamEpochs,
+    pub teams: TeamEpochs,
     pub own_signed: OwnSigned,
     pub recoveries: Recoveries,
 }

@@ -115,6 +115,8 @@ pub async fn run(
     tokio::spawn(api::take_over_migrations(gateway.clone()));
     let keeper = gateway.clone();
     tokio::spawn(async move { keeper.authority.recoveries.keep().await });
+    let keeper = gateway.clone();
+    tokio::spawn(async move { keeper.authority.teams.keep(&keeper.node).await });
     node.report(move || gateway.vitals());
     server.run(node.drained_after(terminated)).await
 }

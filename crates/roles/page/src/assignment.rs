@@ -1,6 +1,8 @@
 //! The task of one attached database: loads its head, and then runs its ingest, its keeper and its checks of objects.
+//! A guest has only the ingest.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewell_core::ReadClass;
 use tidewell_layer_format::Error;
@@ -17,9 +19,59 @@ use crate::server::Server;
 use crate::station::Station;
 use crate::{damage, ingest, remains, vouching};
 
+const GUEST_LOOK_EVERY: Duration = Duration::from_secs(5);
+/// While the catalog is silent, a guest stays through this many looks that find it unused.
+const IDLE_LOOKS_MAX: u32 = 24;
+
 /// The task ends when the database is detached.
 pub fn start(server: &Arc<Server>, database: &Arc<Database>) {
-    tokio::spawn(database.detached.clone().run_until_cancelled_owned(run(database.clone(), server.clone())));
+    let (server, database, detached) = (server.clone(), database.clone(), database.detached.clone());
+    match database.is_guest {
+        true => drop(tokio::spawn(host(database, server))),
+        false => drop(tokio::spawn(detached.run_until_cancelled_owned(run(database, server)))),
+    }
+}
+
+async fn host(guest: Arc<Database>, server: Arc<Server>) {
+    // It makes no checkpoints, so it never frees what it holds.
+    guest.share.set_stuck(true);
+    let follow = async {
+        loop {
+            match Box::pin(load(&guest, &server, &mut false)).await {
+                Ok(loaded) => ingest::run(server.clone(), guest.clone(), loaded).await,
+                Err(error) => {
+                    guest.share.set(&Default::default());
+                    // Only the row's own server can tell damage from a head that has been replaced.
+                    let failure = Some(PageError::Unavailable(error.to_string()));
+                    guest.progress.send_modify(|progress| progress.failure = failure);
+                }
+            }
+            sleep(RETRY_PAUSE).await;
+            guest.progress.send_replace(Progress::default());
+        }
+    };
+    let stay = async {
+        let mut idle_looks = 0;
+        while idle_looks == 0 || idle_looks < IDLE_LOOKS_MAX && server.node.is_catalog_silent() {
+            sleep(GUEST_LOOK_EVERY).await;
+            idle_looks = if server.guests.take_use(guest.id) { 0 } else { idle_looks + 1 };
+            if !server.node.is_catalog_silent() {
+                server.reread(guest.id).await.ok();
+            }
+        }
+    };
+    server.metrics.guests.inc();
+    tokio::select! {
+        biased;
+        () = guest.detached.cancelled() => {}
+        () = stay => server.guests.dismiss(guest.id),
+        never = follow => never,
+    }
+    server.metrics.guests.dec();
+    // The catalog doesn't know that it was here, and so would tell this server of no eviction or erasure.
+    if server.attached(guest.id).is_none() && !server.residents.has_first_pages(guest.id) {
+        server.store.evict_unless_used(guest.id);
+    }
 }
 
 async fn run(database: Arc<Database>, server: Arc<Server>) {

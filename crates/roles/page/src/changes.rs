@@ -27,7 +27,7 @@ pub async fn list(server: Arc<Server>, request: ChangedPages) -> Result<Option<V
 pub async fn trace(server: Arc<Server>, request: TraceStream) -> Result<Trace, PageError> {
     let TraceStream { database, history, stream, from, to } = request;
     let work = async {
-        let database = server.find_in(database, history).await?;
+        let database = server.find_to_read(database, Some(history)).await?;
         let timeline = &database.applied(to).await?;
         let trace = |_| trace_stream(|position| timeline.view(position..=position), stream, from, to);
         with_view(&server, &database, to..=to, trace).await

@@ -38,7 +38,7 @@ pub async fn weigh(
 ) -> PageError {
     match error {
         Error::Missing(_) => Box::pin(confirm(server, database, head, page_error(error))).await,
-        Error::Scratch(_) => {
+        Error::Scratch(_) if !database.is_guest => {
             Box::pin(server.give_away(&database.row())).await;
             page_error(error)
         }

@@ -50,6 +50,8 @@ pub struct Database {
     pub id: DatabaseId,
     /// That of its pages. Its last row, which takes it away, may have another.
     pub history: History,
+    /// It is only [read](crate::guests) here.
+    pub is_guest: bool,
     pub row: watch::Sender<Arc<Row>>,
     pub progress: watch::Sender<Progress>,
     pub detached: CancellationToken,
@@ -85,11 +87,12 @@ impl Notes {
 }
 
 impl Database {
-    pub fn new(row: Row, share: Share, pupil: Pupil, verdict: Verdict) -> Arc<Self> {
+    pub fn new(row: Row, is_guest: bool, share: Share, pupil: Pupil, verdict: Verdict) -> Arc<Self> {
         let (demands, wanted, holds, upload_failure) = Default::default();
         Arc::new(Self {
             id: row.id,
             history: row.history(),
+            is_guest,
             row: watch::Sender::new(Arc::new(row)),
             progress: watch::Sender::default(),
             detached: CancellationToken::new(),

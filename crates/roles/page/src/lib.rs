@@ -15,6 +15,7 @@
 //! | `vouching`, `lessons`, `loans`, `survey` | keep a database's objects confirmed, and its hot set, loans and signposts current | |
 //! | `damage` | tells damage from a read that came too late | |
 //! | `server` | lists the attached databases, and follows their rows | `Server` |
+//! | `guests` | the databases that it only reads, while the catalog is silent | `Guests` |
 //! | `database` | one attached database: what its tasks and its readers share | |
 //! | `residency` | chooses and copies what the disk keeps of databases, attached or not | `Residents` |
 //! | `context`, `verdict`, `pupil`, `absentees`, `templates` | the node, the store and the disk; what each feature remembers | `Context`, `Vouching`, `Lessons` |
@@ -31,6 +32,7 @@ mod damage;
 mod database;
 mod failure;
 mod footprint;
+mod guests;
 mod history;
 mod ingest;
 mod keeper;

@@ -14,6 +14,7 @@ const RECENT: Duration = Duration::from_secs(10);
 
 pub struct Metrics {
     pub databases: Gauge,
+    pub guests: Gauge,
     pub loading: Gauge,
     pub pages: Counter,
     pub pages_under_way: Gauge,
@@ -49,6 +50,7 @@ impl Metrics {
     pub fn new(registry: &metrics::Metrics) -> Self {
         Self {
             databases: registry.gauge("page_databases", "Databases assigned to this server"),
+            guests: registry.gauge("page_guests", "Databases whose reads it serves for a lost server"),
             loading: registry.gauge("page_loading", "Databases whose head is being fetched"),
             pages: registry.counter("page_pages", "Pages asked for"),
             pages_under_way: registry.gauge("page_pages_under_way", "Pages that are being read"),

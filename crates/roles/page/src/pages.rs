@@ -58,7 +58,8 @@ async fn serve(
     replies: &Replies<ReadPages>,
 ) -> Result<(), PageError> {
     let database =
-        within(request.patience, server, server.find_in(request.database, request.history)).await?;
+        within(request.patience, server, server.find_to_read(request.database, Some(request.history)))
+            .await?;
     if let (Some(route), &[page], false) = (&request.route, &request.pages[..], request.wants_groups()) {
         return crate::onward::serve(server, &database, request, page, route.clone(), replies).await;
     }

@@ -46,7 +46,7 @@ pub fn description(point: Point) -> Description {
 
 pub async fn describe(server: Arc<Server>, request: Describe) -> Result<Description, PageError> {
     let work = async {
-        let database = server.find_in(request.database, request.history).await?;
+        let database = server.find_to_read(request.database, Some(request.history)).await?;
         let describe = |view: View| async move { Ok(description(view.point())) };
         with_view(&server, &database, request.position..=request.position, describe).await
     };
@@ -55,7 +55,7 @@ pub async fn describe(server: Arc<Server>, request: Describe) -> Result<Descript
 
 pub async fn newest(server: Arc<Server>, request: Newest) -> Result<(Position, Description), PageError> {
     let work = async {
-        let database = server.find_in(request.database, request.history).await?;
+        let database = server.find_to_read(request.database, Some(request.history)).await?;
         let point = database.applied(request.at_least).await?.applied();
         database.hold(point.position);
         Ok((point.position, description(point)))

@@ -8,7 +8,7 @@ use tidewell_wire::Call;
 use tidewell_wire::activity::ReadStoreReads;
 use tidewell_wire::catalog::RowsChanged;
 use tidewell_wire::homes::Dismiss;
-use tidewell_wire::page::UploadSoon;
+use tidewell_wire::page::{StandIn, UploadSoon};
 use tidewell_wire::rebuild::{ListRows, ListVersions};
 use tidewell_wire::row::Row;
 
@@ -21,6 +21,7 @@ pub fn router(server: &Arc<Server>) -> Router {
         .log
         .routes(Router::new())
         .stream(move |request, replies| pages::read_pages(read.clone(), request, replies))
+        .call(handler(server, |server, StandIn(row)| async move { server.stand_in(row).await }))
         .call(handler(server, reads::describe))
         .call(handler(server, changes::list))
         .call(handler(server, changes::copy))

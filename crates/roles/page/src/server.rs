@@ -18,6 +18,7 @@ use crate::absentees::Absentees;
 use crate::context::Context;
 use crate::database::Database;
 use crate::failure::RETRY_PAUSE;
+use crate::guests::Guests;
 use crate::pupil::Lessons;
 use crate::residency::{self, Residents};
 use crate::schedule;
@@ -40,6 +41,7 @@ pub struct Server {
     pub residents: Arc<Residents>,
     pub absentees: Arc<Absentees>,
     pub templates: Templates,
+    pub guests: Guests,
     databases: RwLock<HashMap<DatabaseId, Arc<Database>>>,
     /// The row versions that lately took databases away, so that an older row that arrives late brings none back.
     released: Cache<DatabaseId, u64>,
@@ -61,6 +63,7 @@ impl Server {
             residents: Residents::new(context.clone()).into(),
             absentees: Arc::default(),
             templates: Templates::default(),
+            guests: Guests::default(),
             databases: RwLock::default(),
             released: Cache::new(RELEASES_REMEMBERED),
             context,
@@ -85,6 +88,7 @@ impl Server {
     /// Takes in a copy of a row, from wherever it came: attaches the database, updates it, or lets it go.
     pub fn learn(self: &Arc<Self>, row: Row) {
         residency::note(&self.residents, &row);
+        self.guests.note(&row);
         let mut databases = self.databases.write();
         let ours = row.page_server.as_ref() == Some(&self.node.info.name);
         if let Some(database) = databases.get(&row.id) {
@@ -136,14 +140,33 @@ impl Server {
             return self.count(&mut databases);
         }
         if ours {
-            let verdict = self.vouching.first_verdict(row.id);
-            let database = Database::new(row, self.memory.share(), self.lessons.pupil(), verdict);
-            (self.start)(self, &database);
+            self.guests.dismiss(row.id);
+            let database = self.start(row, false);
             databases.insert(database.id, database);
         } else {
             self.released.insert(row.id, row.version);
         }
         self.count(&mut databases);
+    }
+
+    fn start(self: &Arc<Self>, row: Row, is_guest: bool) -> Arc<Database> {
+        let verdict = self.vouching.first_verdict(row.id);
+        let database = Database::new(row, is_guest, self.memory.share(), self.lessons.pupil(), verdict);
+        (self.start)(self, &database);
+        database
+    }
+
+    /// Serves a database's reads from now on, and gives whether it did already.
+    pub async fn stand_in(self: &Arc<Self>, mut row: Row) -> Result<bool, PageError> {
+        if self.attached(row.id).is_some_and(|database| database.history == row.history()) {
+            return Ok(true);
+        }
+        // Then only the sender is cut off, and its row may be old.
+        if !self.node.is_catalog_silent() {
+            let present = self.node.catalog.row(row.id).await.ok().flatten();
+            row = present.filter(|row| !row.deleted).ok_or(PageError::NotHere)?;
+        }
+        Ok(self.guests.take_in(row, |row| self.start(row, true)))
     }
 
     /// Has another server, if there is one, take a database whose work this one's disk has failed.
@@ -161,6 +184,7 @@ impl Server {
 
     /// Lets go of a database whose row is gone.
     pub fn forget(&self, id: DatabaseId) {
+        self.guests.dismiss(id);
         let mut databases = self.databases.write();
         if let Some(database) = databases.remove(&id) {
             database.detach();
@@ -216,5 +240,20 @@ impl Server {
         }
         let is_meant = |database: &Arc<Database>| database.history == history && !database.row().deleted;
         self.attached(id).filter(is_meant).ok_or(PageError::NotHere)
+    }
+
+    /// The same for a compute's read, which a guest can serve too.
+    pub async fn find_to_read(
+        self: &Arc<Self>,
+        id: DatabaseId,
+        history: Option<History>,
+    ) -> Result<Arc<Database>, PageError> {
+        let is_meant = |it: &Arc<Database>| history.is_none_or(|history| it.history == history);
+        let found = self.attached(id).filter(is_meant).or_else(|| self.guests.find(id).filter(is_meant));
+        match (found.filter(|database| !database.row().deleted), history) {
+            (Some(database), _) => Ok(database),
+            (None, Some(history)) => self.find_in(id, history).await,
+            (None, None) => self.find(id).await,
+        }
     }
 }

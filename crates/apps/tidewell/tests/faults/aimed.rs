@@ -44,6 +44,11 @@ async fn a_write_that_is_refused_for_overload_never_commits_while_computes_are_k
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_awake_database_outlasts_the_catalog_and_its_page_server() {
+    run_of(Episode::CatalogOutages, short_load(9)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_forgotten_wake_costs_no_commit() {
     let report = run_of(Episode::ForgetfulCatalog, short_load(4)).await;
     assert!(report.counts.contains_key("losses of the catalog"), "{report}");

@@ -46,6 +46,8 @@ pub enum Episode {
     Moves,
     /// A database is asked for far more CPU than its compute has, and computes are killed meanwhile
     Overloads,
+    /// The catalog has no majority for longer than the idle timeout, and a page server is lost meanwhile
+    CatalogOutages,
     /// Some machines don't return from a power cut, and the cluster goes on without them
     PowerCuts,
     /// Nodes go forward and back between two releases. The upgrade is finalized after two thirds of the run
@@ -73,6 +75,10 @@ pub fn schedule(kinds: &[Episode], mut plan: Plan, seed: u64) -> impl Iterator<I
         Episode::BadTiers => Some(bad_tiers(&mut rng)),
         Episode::Moves => Some(moves(&mut rng)),
         Episode::Overloads => Some(overload(&mut rng)),
+        Episode::CatalogOutages => Some(vec![
+            wait(500..2000, &mut rng),
+            Step::OutlastCatalog([Harm::Kill, Harm::Pause][round % 2].clone()),
+        ]),
         Episode::PowerCuts => Some(super::power_cuts::plan(round, &mut rng)),
         Episode::Upgrades => Some(super::upgrades::plan(round, &mut rng)),
         Episode::Zones => Some(super::zones::plan(&mut rng)),

@@ -67,6 +67,8 @@ pub enum Step {
     },
     FindTraces,
     PutBackTwoLogDisks,
+    /// Most of its members suffer this for a long time, and so does a page server.
+    OutlastCatalog(Harm),
     PutBackDisk(NodeId),
     /// An operator gives up the silent nodes.
     GoOn,

@@ -7,6 +7,7 @@ mod checked;
 mod log;
 mod log_file;
 mod paced;
+mod revoked;
 mod scratch;
 mod snapshot;
 mod state;

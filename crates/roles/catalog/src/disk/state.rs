@@ -19,9 +19,11 @@ use tidewell_catalog_state::backup::asked_decision;
 use tidewell_catalog_state::{Duty, Op, Outcome, apply, duties, likely_keys, read};
 use tidewell_core::{DatabaseId, Format, NodeName};
 use tidewell_wire::catalog::Applied;
+use tidewell_wire::keyring::{RenewLeases, Renewal};
 use tokio::sync::{Notify, oneshot};
 use tokio::task::spawn_blocking;
 
+use super::revoked::Revoked;
 use super::table::{Changes, Draft, FileTable, Layers};
 use super::verdicts::{EntrysVerdicts, VERDICTS, Verdicts};
 use super::{Image, OrIo, Transfer, cause};
@@ -60,6 +62,8 @@ impl Format for Progress {
 struct Current {
     layers: Layers,
     applied: SnapshotMeta,
+    /// Under the same lock, so that no reader sees a revocation which it lacks.
+    revoked: Revoked,
 }
 
 #[derive(Default)]
@@ -102,7 +106,11 @@ impl State {
             database,
             values_bytes,
             flushed: Mutex::new(applied.last_log_id),
-            current: RwLock::new(Current { layers: Layers::new(file, values_bytes), applied }),
+            current: RwLock::new(Current {
+                layers: Layers::new(file, values_bytes),
+                applied,
+                revoked: Revoked::new(),
+            }),
             audience: Mutex::default(),
             flush_wanted: Notify::new(),
             receiving: Mutex::default(),
@@ -112,6 +120,10 @@ impl State {
     /// Applying waits while `read` runs, so it should be brief.
     pub fn read<T>(&self, read: impl FnOnce(&Layers) -> T) -> T {
         read(&self.0.current.read().layers)
+    }
+
+    pub fn renew_leases(&self, request: RenewLeases) -> Renewal {
+        self.0.current.read().revoked.renew(request)
     }
 
     /// Builds a watcher from the table and the latest departures. It hears of every op after those.
@@ -189,6 +201,7 @@ impl State {
         *self.0.current.write() = Current {
             layers: Layers::new(read_file(&self.0.database)?.0, self.0.values_bytes),
             applied: meta,
+            revoked: Revoked::new(),
         };
         Ok(())
     }
@@ -219,8 +232,10 @@ impl State {
             EntryPayload::Blank => Vec::new(),
         };
         self.0.verdicts.record(entry.log_id.index, verdicts);
-        let changes = draft.changes;
+        let revoked = read::revoked_between(draft.below, &draft, draft.changes.keys().map(Vec::as_slice));
+        let (revoked, changes) = (revoked.collect(), draft.changes);
         let mut current = RwLockUpgradableReadGuard::upgrade(current);
+        current.revoked.note(revoked);
         changes.into_iter().for_each(|(key, value)| current.layers.change(key, value));
         current.applied.last_log_id = Some(entry.log_id);
         if let Some(membership) = membership {

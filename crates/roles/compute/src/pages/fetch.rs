@@ -86,7 +86,7 @@ impl Pages {
                 outcome = server::persist(&self.paging, claim, Some(unchanged_until), call) => outcome,
                 _ = ended_elsewhere => Ok(()),
             }
-        } else if let Some(server) = &claim.row().page_server {
+        } else if let Some(server) = &claim.page_server() {
             let patience = if class == ReadClass::Speculative { GUESS_PATIENCE } else { PREFETCH_PATIENCE };
             call(claim.context.page_link(server), patience).await.unwrap_or(Err(PageError::NotHere))
         } else {

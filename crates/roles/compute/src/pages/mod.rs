@@ -12,6 +12,7 @@ mod paging;
 mod reader;
 mod resident;
 pub mod server;
+mod stand_in;
 mod trail;
 mod trust;
 mod versions;

@@ -1,5 +1,5 @@
 //! Calls to whichever page server a database's row names, repeated until one answers. A database whose server
-//! lags asks the catalog for another.
+//! lags asks the catalog for another, and finds a [stand-in](super::stand_in) if the catalog is silent.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -22,6 +22,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::lateness::Read;
 use super::paging::Paging;
+use super::stand_in;
 use crate::claim::Claim;
 use crate::failure;
 
@@ -61,8 +62,9 @@ where
         let (started, mut rows) = (Instant::now(), claim.watch_row());
         loop {
             let (row, patience) = (claim.row(), (PATIENCE - REASON_TIME).saturating_sub(started.elapsed()));
+            let server = claim.page_server();
             let attempt = async {
-                match &row.page_server {
+                match &server {
                     Some(server) => {
                         match wait_for(
                             paging,
@@ -84,7 +86,10 @@ where
                     None => reason = "the database has no page server".to_owned(),
                 }
                 sleep((started.elapsed() / 4).clamp(Duration::from_millis(10), PAUSE_MAX)).await;
-                claim.refresh().await;
+                match claim.context.node.is_catalog_silent() {
+                    true => sleep(SUSPECT_AFTER).await,
+                    false => _ = claim.refresh().await,
+                }
                 None
             };
             let moved = async { drop(rows.wait_for(|new| new.page_server != row.page_server).await) };
@@ -92,6 +97,7 @@ where
                 biased;
                 answer = attempt => if let Some(answer) = answer { return answer },
                 () = moved => {}
+                () = stand_in::until_replaced(claim, server.as_ref()) => {}
             }
         }
     };
@@ -120,7 +126,7 @@ async fn until_store_is_down(claim: &Claim, failed: &Notify) {
 /// Whether the store fails the database's page server and another one too, so that no move can help. A store that is
 /// only slow isn't down.
 pub(super) async fn is_store_down(claim: &Claim) -> bool {
-    let (own, fleet) = (claim.row().page_server.clone(), claim.context.node.fleet());
+    let (own, fleet) = (claim.page_server(), claim.context.node.fleet());
     let servers = fleet.nodes.values().filter(|node| node.info.role == Role::Page && node.alive);
     let others = servers.map(|node| &node.info.name).filter(|name| Some(*name) != own.as_ref());
     let asked = own.iter().chain(others.choose(&mut rand::rng()));

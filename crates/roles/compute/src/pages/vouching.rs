@@ -70,9 +70,8 @@ impl Pages {
     /// Gives whether the page server vouched.
     fn ask_once(self: &Arc<Self>) -> impl Future<Output = bool> + use<> {
         let (asked, pages, claim) = (self.versions().trust.ask(), Arc::downgrade(self), &self.claim);
-        let call = |server| claim.context.page_link(server).call(&Vouch(claim.database()));
-        let row = claim.row();
-        let call = row.page_server.as_ref().map(call);
+        let call = |server| claim.context.page_link(&server).call(&Vouch(claim.database()));
+        let call = claim.page_server().map(call);
         async move {
             let answer = async { timeout(QUESTION_TIME, call?).await.ok()?.ok() }.await;
             let Some(pages) = pages.upgrade() else { return false };

@@ -7,6 +7,7 @@ mod playbook;
 use std::sync::LazyLock;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use tidewell_log_client::End;
 use tidewell_wire::balance::Inherit;
 use tidewell_wire::catalog::{Command, Placement};
@@ -60,7 +61,7 @@ pub async fn supervise(database: &Database, batches: &Batches) -> bool {
 
 /// Returns once the database is leaving, with no request in progress and no transaction open.
 async fn until_idle(database: &Database, batches: &Batches) {
-    let (mut rows, mut has_turn) = (database.claim().watch_row(), false);
+    let (mut rows, mut turn, mut has_turn) = (database.claim().watch_row(), None, false);
     loop {
         let census = database.streams.expire(database.writer_waits());
         let own_ms = rows.borrow_and_update().settings.idle_timeout_ms;
@@ -80,14 +81,16 @@ async fn until_idle(database: &Database, batches: &Batches) {
             // The first request may shorten the stay to `timeout`.
             stay.saturating_sub(idle).min(timeout.max(POLL_EVERY))
         };
-        has_turn = left.is_zero();
-        if has_turn {
-            batches.turn_to_suspend(timeout).await;
-            continue;
+        has_turn = false;
+        if left.is_zero() {
+            turn.get_or_insert_with(|| batches.turn_to_suspend(timeout));
         }
+        // It may be used again while it waits for its turn, and its streams' limits still hold then.
+        let left = if left.is_zero() { Duration::MAX } else { left };
         let left = if census.streams > 0 { left.min(STREAM_CHECK_EVERY) } else { left };
         tokio::select! {
             () = sleep(left) => {}
+            Some(_) = OptionFuture::from(turn.as_mut()) => (turn, has_turn) = (None, true),
             () = database.streams.needs_watching() => {}
             _ = rows.changed() => {}
         }

@@ -54,7 +54,7 @@ fn marks_rows(server: &Server) -> bool {
 
 pub async fn vouch(server: Arc<Server>, Vouch(id): Vouch) -> Result<(), PageError> {
     let work = async {
-        let database = server.find(id).await?;
+        let database = server.find_to_read(id, None).await?;
         let (verdict, timeline) = (&database.verdict, database.applied(Default::default()).await?);
         let (unconfirmed, is_marked) = (
             verdict.reliance().unconfirmed(&server.store, WORD_TIME),

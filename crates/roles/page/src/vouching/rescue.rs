@@ -14,7 +14,9 @@ impl Questions<'_> {
     /// For an object that the store has just failed to confirm. Succeeds if it is whole again.
     pub(super) async fn rescue(&self, object: Object, error: Error) -> Result<(), PageError> {
         let (Self { server, database, .. }, loss) = (self, self.weigh(error).await);
-        let PageError::Damaged(_) = loss else { return Err(loss) };
+        if database.is_guest || !matches!(loss, PageError::Damaged(_)) {
+            return Err(loss);
+        }
         let is_news =
             database.verdict.lost.send_if_modified(|lost| lost.insert(object, loss.clone()).is_none());
         database.verdict.want_first_look();

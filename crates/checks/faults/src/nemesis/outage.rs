@@ -1,0 +1,45 @@
+//! The catalog has no majority for longer than a database's idle timeout, and that database's page server is lost too.
+//! The database must go on serving, even rows that its compute has never read.
+
+use serde_json::Value;
+
+use super::Nemesis;
+use super::plan::Harm;
+use crate::client::Transport;
+use crate::model::{Change, KEYS};
+use crate::record::Source;
+use crate::workload::{Operator, Origin, Style};
+use crate::{patiently, sleep_ms};
+
+const IDLE_TIMEOUT_MS: u64 = 10_000;
+
+impl Nemesis<'_> {
+    pub(super) async fn outlast_catalog(&mut self, harm: Harm) -> Option<()> {
+        let (lab, session) = (self.lab, &self.lab.session);
+        let mut operator = Operator::new(session.clone(), IDLE_TIMEOUT_MS, 1000);
+        let database = operator.create(&format!("a{:x}", fastrand::u64(..)), Origin::Empty).await?;
+        self.databases.push(database.clone());
+        let rows = vec![Change { keys: 0..KEYS, bytes: 1000 }];
+        let fill =
+            || async { session.write(&database, rows.clone(), Style::Batch, Transport::Pipeline).await.ok() };
+        patiently(fill).await?;
+        session.evict_all(std::slice::from_ref(&database)).await.then_some(())?;
+        let (path, commit) =
+            (format!("databases/{}", database.name), || async { session.touch(&database).await.ok() });
+        let server = patiently(|| async {
+            commit().await?;
+            lab.named(session.client.call("GET", &path, Value::Null).await.ok()?["page_server"].as_str()?)
+        });
+        let mut victims = lab.role("catalog");
+        fastrand::shuffle(&mut victims);
+        victims.truncate(victims.len() / 2 + 1);
+        victims.push(server.await?);
+        self.harm(victims, harm).await;
+        for _ in 0..2 {
+            sleep_ms(IDLE_TIMEOUT_MS + 2000).await;
+            patiently(|| async { session.audit(&database, Source::Primary).await.ok() }).await?;
+            patiently(commit).await?;
+        }
+        Some(())
+    }
+}

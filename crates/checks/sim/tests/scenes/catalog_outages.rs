@@ -1,0 +1,100 @@
+//! Awake databases, while the catalog has no majority and their page server fails.
+
+use std::time::{Duration, Instant};
+
+use serde_json::json;
+use tidewell_faults::lab::{Lab, NodeId};
+use tidewell_faults::sleep_ms;
+use tidewell_testkit::{Api, Database, eventually};
+
+use crate::{api, keys, play_with};
+
+const OPTIONS: &[&str] = &["compute=--idle-timeout-ms=10000", "store=--store-error-rate=0"];
+const ROWS: u64 = 3000;
+
+/// A team's database whose compute has few of its pages, and its page server. Its last commit is only in the log.
+async fn wake(lab: &Lab, api: &Api) -> (Database, NodeId) {
+    let token = api.post("teams", json!({"name": "red"})).await["token"].clone();
+    let shop = api.with_token(token.as_str().unwrap()).create("shop").await;
+    let rows = format!("WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT {ROWS})");
+    shop.run(&format!("CREATE TABLE t AS {rows} SELECT i, randomblob(1000) FROM n")).await;
+    api.evict("shop").await;
+    shop.run("UPDATE t SET i = -i WHERE rowid = 1").await;
+    (shop, lab.named(api.show("shop").await["page_server"].as_str().unwrap()).unwrap())
+}
+
+/// Changes a row that no request has read yet, and reads it back.
+async fn use_row(shop: &Database, row: u64) {
+    let began = Instant::now();
+    shop.run(&format!("UPDATE t SET i = -i WHERE rowid = {row}")).await;
+    assert_eq!(shop.value(&format!("SELECT -i FROM t WHERE rowid = {row}")).await, row);
+    assert!(began.elapsed() < Duration::from_secs(5), "row {row} took {:?}", began.elapsed());
+}
+
+async fn guests(lab: &Lab, server: NodeId) -> Option<f64> {
+    lab.metric(server, "tidewell_page_guests").await
+}
+
+fn outlast(minutes: u64, harm: fn(&Lab, NodeId)) {
+    play_with(OPTIONS, async move |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        let (shop, server) = wake(lab, &api).await;
+        let other = lab.role("page").into_iter().find(|it| *it != server).unwrap();
+        [&lab.role("catalog")[..2], &[server]].concat().into_iter().for_each(|node| harm(lab, node));
+        sleep_ms(3000).await;
+        let stored = keys(lab, "db").await;
+        // The last pause is longer than a guest stays.
+        let pauses_ms = [vec![15_000; 4 * minutes as usize], vec![130_000]].concat();
+        for (pause_ms, round) in pauses_ms.iter().zip(1..) {
+            sleep_ms(*pause_ms).await;
+            use_row(&shop, round * 70).await;
+        }
+        let changed = pauses_ms.len() + 1;
+        assert_eq!(shop.value("SELECT count(*) FROM t WHERE i = -rowid").await, changed);
+        assert_eq!(guests(lab, other).await, Some(1.0));
+        assert_eq!(keys(lab, "db").await, stored, "a stand-in has changed the store");
+
+        scene.heal().await;
+        eventually("it sleeps", async || api.show("shop").await["state"] == "idle").await;
+        eventually("the guest has left", async || guests(lab, other).await == Some(0.0)).await;
+        api.evict("shop").await;
+        assert_eq!(shop.value("SELECT count(*) FROM t WHERE i = -rowid").await, changed);
+    });
+}
+
+#[test]
+fn a_database_serves_through_ten_minutes_without_the_catalog_or_its_page_server() {
+    outlast(8, Lab::kill);
+}
+
+#[test]
+fn it_does_so_if_they_fall_silent() {
+    outlast(1, Lab::pause);
+}
+
+#[test]
+fn a_page_server_that_restarts_in_the_outage_serves_its_reads_again() {
+    play_with(OPTIONS, async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        let (shop, server) = wake(lab, &api).await;
+        [&lab.role("catalog")[..2], &lab.role("page")].concat().into_iter().for_each(|node| lab.kill(node));
+        lab.start_node(server).await;
+        sleep_ms(5000).await;
+        use_row(&shop, ROWS / 2).await;
+        scene.heal().await;
+        api.evict("shop").await;
+        assert_eq!(shop.value("SELECT count(*) FROM t WHERE i = -rowid").await, 2);
+    });
+}
+
+#[test]
+fn a_transaction_that_begins_while_a_suspend_waits_still_times_out() {
+    play_with(OPTIONS, async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        let (shop, _) = wake(lab, &api).await;
+        lab.role("catalog").into_iter().for_each(|member| lab.kill(member));
+        sleep_ms(15_000).await;
+        shop.stream().execute("BEGIN IMMEDIATE", &[]).await.unwrap();
+        shop.run("UPDATE t SET i = 0 WHERE rowid = 1").await;
+    });
+}
