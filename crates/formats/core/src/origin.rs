@@ -1,4 +1,4 @@
-//! Which request made a commit, so that a client who lost the answer can learn of it from any later primary.
+//! Which request made a commit, so that a client or a gateway that lost the answer can learn of it from any later primary.
 
 use serde::{Deserialize, Serialize};
 
@@ -6,8 +6,9 @@ use crate::Position;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Origin {
-    /// A request that continued no transaction, and found no connection waiting for it.
-    Request,
+    /// A request that continued no transaction, and found no connection waiting for it. It has half of the gateway's id for
+    /// that: if two requests share those bits, one may only seem to have committed.
+    Request(u32),
     /// Any other request under a baton of this stream, unless it is the next kind.
     Stream(u64),
     /// A `COMMIT` that came alone, under the baton with these numbers.
@@ -15,10 +16,15 @@ pub enum Origin {
 }
 
 impl Origin {
-    pub fn stream(self) -> Option<u64> {
+    pub fn of_request(id: u64) -> Self {
+        Self::Request(id as u32)
+    }
+
+    /// What a search knows it by. A lone request counts as a stream of its own.
+    pub fn stream(self) -> u64 {
         match self {
-            Self::Request => None,
-            Self::Stream(stream) | Self::LoneCommit { stream, .. } => Some(stream),
+            Self::Request(id) => id.into(),
+            Self::Stream(stream) | Self::LoneCommit { stream, .. } => stream,
         }
     }
 }

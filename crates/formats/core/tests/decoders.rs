@@ -49,7 +49,7 @@ fn record() -> impl Strategy<Value = Record> {
     ];
     let origin = prop_oneof![
         Just(None),
-        Just(Some(Origin::Request)),
+        any::<u32>().prop_map(|id| Some(Origin::Request(id))),
         any::<u64>().prop_map(|stream| Some(Origin::Stream(stream))),
         any::<(u64, u64)>().prop_map(|(stream, sequence)| Some(Origin::LoneCommit { stream, sequence })),
     ];

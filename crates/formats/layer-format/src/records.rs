@@ -62,10 +62,8 @@ struct Index {
     points: Vec<Point>,
     /// One for each point.
     records: Vec<Held>,
-    /// The records whose origins name a stream.
-    of_streams: Vec<(Position, Origin)>,
-    /// The last record that tells no origin.
-    last_untold: Position,
+    /// One for each point.
+    origins: Vec<Option<Origin>>,
     /// Each page's versions, oldest first.
     pages: FxHashMap<PageNo, SmallVec<[Version; 2]>>,
     /// As if all were loose.
@@ -124,16 +122,9 @@ impl Records {
         let end = index.points.last().unwrap_or(&self.after);
         assert_eq!(point.position, end.position.next(), "records are applied in order");
         index.points.push(point);
-        match origin {
-            None => index.last_untold = point.position,
-            Some(Origin::Request) => {}
-            Some(origin) => {
-                index.of_streams.push((point.position, origin));
-                index.bytes += size_of::<(Position, Origin)>();
-            }
-        }
+        index.origins.push(origin);
         let (record, bytes) = (index.records.len(), loose_bytes(&entries));
-        index.bytes += size_of::<Point>() + RECORD_OVERHEAD_BYTES + bytes;
+        index.bytes += size_of::<(Point, Origin)>() + RECORD_OVERHEAD_BYTES + bytes;
         for (slot, (page, entry)) in (0..).zip(&*entries) {
             let versions = index.pages.entry(*page).or_default();
             index.amended_pages += usize::from(versions.is_empty() && entry.kind != Kind::Image);
@@ -223,15 +214,14 @@ impl Records {
 
     /// What the records after `after`, up to `last`, show of a stream.
     pub fn trace(&self, stream: u64, after: Position, last: Position) -> Trace {
-        let index = self.index.read();
-        let is_wanted = |(at, origin): &&(Position, Origin)| {
-            after < *at && *at <= last && origin.stream() == Some(stream)
+        let [start, end] = [after, last].map(|position| (position.0 - self.after.position.0) as usize);
+        let trace = |(at, origin): (u64, &Option<Origin>)| match *origin {
+            Some(origin) if origin.stream() == stream => Trace::Found(Position(at), origin),
+            Some(_) => Trace::Absent,
+            None => Trace::Unknown,
         };
-        match index.of_streams.iter().find(is_wanted) {
-            Some(&(position, origin)) => Trace::Found(position, origin),
-            None if index.last_untold > after => Trace::Unknown,
-            None => Trace::Absent,
-        }
+        let origins = &self.index.read().origins[start..end];
+        (after.next().0..).zip(origins).map(trace).fold(Trace::Absent, Trace::followed_by)
     }
 
     /// The pages that exist at `at` and have changed by then, in no order.

@@ -3,11 +3,11 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewell_core::activity::{RequestId, Spent};
-use tidewell_core::{DatabaseId, Generation, HeadRef, Position, Signposts, Timestamp};
+use tidewell_core::{DatabaseId, Generation, HeadRef, Position, Signposts, Term, Timestamp};
 use tidewell_hrana::Manner;
 
 use crate::catalog::Placement;
-use crate::row::Row;
+use crate::row::{History, Row};
 
 /// A database on one compute, and how to bring it there.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -78,7 +78,7 @@ impl Token {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Sql {
-    /// Random. It names this call in [`Abandon`].
+    /// Random, and the same in every copy of a request. It names the request in [`Abandon`], and in its commits' records.
     pub id: u64,
     pub request: RequestId,
     pub target: Target,
@@ -88,9 +88,29 @@ pub struct Sql {
     /// The token allows no writes.
     pub read_only: bool,
     pub token: Token,
-    /// An earlier copy went unanswered: run this one only if every statement is read-only.
+    /// An earlier copy went unanswered: run this one only if every statement is read-only, or as [`SqlOnce`] allows.
     pub resent: bool,
     pub min_position: Option<Position>,
+}
+
+/// Where a gateway takes a database's log to stand.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standpoint {
+    pub history: History,
+    pub term: Term,
+    /// A committed position of that history.
+    pub seen: Position,
+}
+
+/// A request that can be sent again, if its compute leaves it unanswered.
+///
+/// A first copy runs only in the standpoint's history, in no later term, and on top of `seen`. A copy that is `resent` has the standpoint of
+/// the unanswered one. It may write if it finds a later term of that history, and no commit of the request after `seen`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SqlOnce {
+    pub sql: Sql,
+    /// Without one, this is just the [`Sql`].
+    pub standpoint: Option<Standpoint>,
 }
 
 /// Nobody waits for the answer to the [`Sql`] with this id, so it may be stopped if it only reads. A [`Restore`]
@@ -139,6 +159,9 @@ pub enum ComputeError {
     /// Nothing committed, and nothing will. Holding the request is no use, since no other node can reach the store either.
     #[error("the object store is unavailable: it fails every request")]
     StoreDown,
+    /// Nothing ran, since the primary has passed the request's standpoint. Send it again with this one.
+    #[error("the database has begun another term")]
+    Passed(Standpoint),
 }
 
 /// Reads an awake primary's confirmed state. It doesn't count as activity.
@@ -211,6 +234,7 @@ crate::calls! {
     0x0420: PingWakes => ();
     0x0410: Survey => Result<Option<Signposts>, ComputeError>;
     0x0400: Sql => Result<SqlAnswer, ComputeError>;
+    0x0407: SqlOnce => Result<SqlAnswer, ComputeError>;
     0x0401: SqlMore => Result<SqlAnswer, ComputeError>;
     0x0430: Abandon => ();
     0x0402: Inspect => Result<Inspection, ComputeError>;

@@ -26,7 +26,9 @@ pub fn for_statement(failure: ComputeError) -> Error {
     let refusal =
         |code, reason| Error::refusal(code, reason, rand::random_range(500..Error::RETRY_AFTER_MS_MAX));
     match failure {
-        ComputeError::NotHere => for_statement(unavailable("the database is being suspended or moved")),
+        ComputeError::NotHere | ComputeError::Passed(_) => {
+            for_statement(unavailable("the database is being suspended or moved"))
+        }
         ComputeError::Overloaded { reason } => refusal(code::OVERLOADED, reason),
         ComputeError::Unavailable { reason } => refusal(code::UNAVAILABLE, reason),
         ComputeError::StoreDown => refusal(code::UNAVAILABLE, failure.to_string()),

@@ -179,7 +179,7 @@ impl Database {
         let (mut session, requests) =
             (self.engine.session(SessionState::default()), [StreamRequest::Batch { batch }]);
         let results =
-            Permit::new(Token::Admin, self.clone()).over(session.pipeline(&requests, access)).await?;
+            Permit::new(0, Token::Admin, self.clone()).over(session.pipeline(&requests, access)).await?;
         let steps = results.and_then(|mut results| match results.remove(0).into_result()? {
             StreamResponse::Batch { result } => result.whole(),
             _ => unreachable!("a batch is answered as one"),

@@ -3,15 +3,15 @@
 use std::sync::Arc;
 
 use tidewell_core::TeamId;
-use tidewell_net::Router;
+use tidewell_net::{Link, Router};
 use tidewell_sqlite::crash::blamed;
 use tidewell_wire::Call;
 use tidewell_wire::activity::{KeepSlowRequest, ReadRunning, ReadSlowRequests, ReadStatements};
 use tidewell_wire::balance::{AskHeir, Bequeath, MovePrimary};
 use tidewell_wire::catalog::RowsChanged;
 use tidewell_wire::compute::{
-    Abandon, Halt, Inspect, ListAwaited, PingWakes, ReadOldestSnapshot, Recover, Survey, Suspend, Target,
-    Vouch,
+    Abandon, Halt, Inspect, ListAwaited, PingWakes, ReadOldestSnapshot, Recover, SqlOnce, Survey, Suspend,
+    Target, Vouch,
 };
 use tidewell_wire::fleet::HandOn;
 use tidewell_wire::migrations::AwaitRestores;
@@ -35,11 +35,16 @@ pub fn routes(desk: &Arc<Desk>) -> Router {
     let host = &desk.host;
     let (slow, surveyor) = (Arc::<SlowRequests>::default(), Surveyor::new(host.context.clone()));
     let (serving, placing, restoring) = (desk.clone(), host.clone(), desk.clone());
+    let place = move |sql: &_| requests::place(&placing, sql);
+    let serve = move |call: SqlOnce, link: &Link| {
+        requests::sql(serving.clone(), Arrival::of(&call.sql), call.into(), link.clone())
+    };
     Router::new()
-        .call_in_line(
-            move |sql| requests::place(&placing, sql),
-            move |sql, link| requests::sql(serving.clone(), Arrival::of(&sql), sql, link.clone()),
-        )
+        .call_in_line(place.clone(), {
+            let serve = serve.clone();
+            move |sql, link| serve(SqlOnce { sql, standpoint: None }, link)
+        })
+        .call_in_line(move |call: &SqlOnce| place(&call.sql), serve)
         .call(on(desk, |desk, Abandon(id)| async move { desk.abandoned.note(id) }))
         .call(on(desk, |desk, more| async move { desk.parts.more(more).await }))
         .call(on(host, |host, PingWakes(team)| async move {

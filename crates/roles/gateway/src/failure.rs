@@ -227,7 +227,9 @@ impl From<Refusal> for Failure {
 impl From<ComputeError> for Failure {
     fn from(error: ComputeError) -> Self {
         match error {
-            ComputeError::NotHere => Self::unavailable("the database is moving between computes"),
+            ComputeError::NotHere | ComputeError::Passed(_) => {
+                Self::unavailable("the database is moving between computes")
+            }
             ComputeError::Overloaded { reason } => Self::overloaded(reason, COMPUTE_RETRY_AFTER_MS),
             ComputeError::StoreDown => Self::unavailable(error),
             ComputeError::Unavailable { reason } => Self::unavailable(reason),

@@ -55,6 +55,7 @@ mod passing_names;
 mod power_cuts;
 mod previews;
 mod rebuilds;
+mod repeated_writes;
 mod signing_keys;
 mod size_limits;
 mod slow_logs;

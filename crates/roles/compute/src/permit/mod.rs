@@ -35,6 +35,8 @@ tokio::task_local! {
 }
 
 pub struct Permit {
+    /// The gateway's id for the request.
+    request: u64,
     token: Token,
     database: Arc<Database>,
     /// When the primary last knew that it had not been replaced, and so would hear of a revocation.
@@ -75,7 +77,8 @@ impl Requester for Running {
     }
 
     fn origin() -> Origin {
-        RUNNING.with(|permit| permit.lineage.get().map_or(Origin::Request, Lineage::origin))
+        RUNNING
+            .with(|permit| permit.lineage.get().map_or(Origin::of_request(permit.request), Lineage::origin))
     }
 }
 
@@ -150,8 +153,9 @@ fn revoked() -> ComputeError {
 }
 
 impl Permit {
-    pub fn new(token: Token, database: Arc<Database>) -> Arc<Self> {
+    pub fn new(request: u64, token: Token, database: Arc<Database>) -> Arc<Self> {
         Arc::new(Self {
+            request,
             token,
             database,
             vouched: Mutex::new(Instant::now()),

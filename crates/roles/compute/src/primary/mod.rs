@@ -52,7 +52,7 @@ pub struct Primary {
     pub pages: Arc<Pages>,
     pub writer: Writer,
     pub lulls: lull::Lulls,
-    term: Term,
+    pub term: Term,
     line: Line,
     quota: quota::Quota,
     /// Each restore under way holds it for reading.
@@ -126,6 +126,11 @@ impl Primary {
     /// No later commit will have an earlier time than now. The versions may not have this one yet.
     pub fn dated_tip(&self) -> Snapshot {
         self.tail.lock().dated
+    }
+
+    /// Whether its next record will come after that position.
+    pub fn has_reached(&self, position: Position) -> bool {
+        position.0 <= self.pushed.load(Relaxed) || position <= self.pages.versions().tip().position
     }
 
     /// Brings the versions and the tally up to the log's commit point.

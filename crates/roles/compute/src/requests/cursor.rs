@@ -17,7 +17,7 @@ use tidewell_net::Link;
 use tidewell_sql_text::guess;
 use tidewell_sqlite::crash::blamed;
 use tidewell_streams::{CursorChunk, Outcome, Session};
-use tidewell_wire::compute::{ComputeError, Sql};
+use tidewell_wire::compute::{ComputeError, SqlOnce};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -37,7 +37,14 @@ const GATHERED_BYTES_MAX: usize = 160 << 20;
 const STANDOFF_TIME_MAX: Duration = Duration::from_secs(2);
 const UNREAD: &str = "its cursor was not read to the end";
 
-pub async fn answer(desk: &Arc<Desk>, arrival: Arrival, sql: Sql, gateway: Link, paid: Paid) -> Reply {
+pub async fn answer(
+    desk: &Arc<Desk>,
+    arrival: Arrival,
+    call: Box<SqlOnce>,
+    gateway: Link,
+    paid: Paid,
+) -> Reply {
+    let (sql, database) = (&call.sql, call.sql.target.database);
     let CursorRequest { baton, batch } = parse(&sql.body).await?;
     batch.validate().map_err(failure::for_request)?;
     send_clues(&desk.host.context, &sql.target, batch.steps.iter().map(|step| &step.stmt));
@@ -46,7 +53,7 @@ pub async fn answer(desk: &Arc<Desk>, arrival: Arrival, sql: Sql, gateway: Link,
     let (exchange, session, pass) = Exchange::begin(
         desk,
         &arrival,
-        &sql,
+        &call,
         gateway,
         (baton.as_deref(), Form::Cursor(&batch)),
         likely_to_commit,
@@ -65,7 +72,7 @@ pub async fn answer(desk: &Arc<Desk>, arrival: Arrival, sql: Sql, gateway: Link,
             step: 0,
             started: false,
         };
-        paid.over(blamed(sql.target.database, response.run(arrival, pass, session, batch))).await;
+        paid.over(blamed(database, response.run(arrival, pass, session, batch))).await;
     });
     // Until its first part has left it runs in this task, which has its place in the database's line and its team's turns.
     let reply = match select(responding, reply).await {

@@ -10,15 +10,16 @@ use tidewell_engine::Access;
 use tidewell_hrana::{Dialect, Error, Form, Manner, Standing, StreamState, code};
 use tidewell_log_client::End;
 use tidewell_net::Link;
-use tidewell_sql_text::SessionState;
+use tidewell_sql_text::{SessionState, guess};
 use tidewell_streams::{CommitMark, Session};
 use tidewell_wire::baton::{Baton, BatonKey};
-use tidewell_wire::compute::{ComputeError, Sql};
+use tidewell_wire::compute::{ComputeError, SqlOnce};
 use tokio::time::timeout;
 
 use super::arrival::Arrival;
 use super::desk::Desk;
 use super::lone_commit::LoneCommit;
+use super::repeats;
 use super::resume::{Resumed, resume};
 use crate::database::{Side, Visit};
 use crate::failure;
@@ -69,7 +70,7 @@ impl Exchange {
     pub async fn begin(
         desk @ Desk { host, batons, .. }: &Desk,
         arrival: &Arrival,
-        sql: &Sql,
+        SqlOnce { sql, standpoint }: &SqlOnce,
         gateway: Link,
         (baton, form): (Option<&str>, Form<'_>),
         likely_to_commit: impl FnOnce(bool) -> bool,
@@ -92,8 +93,11 @@ impl Exchange {
         let manner = Manner { no_url: manner.no_url.filter(|_| can_write && !is_excused), ..manner };
         let held = baton.as_ref().filter(|baton| baton.held_by.as_ref() == Some(context.node.process()));
         let mut visit = host.visit(&sql.target, held.map(|baton| baton.stream)).await?;
+        if let Some(bound) = standpoint.as_ref().filter(|_| !sql.resent) {
+            repeats::require_within(&visit, bound)?;
+        }
         visit.buffer(sql.body.len());
-        let permit = Permit::new(sql.token.clone(), visit.clone());
+        let permit = Permit::new(sql.id, sql.token.clone(), visit.clone());
         permit.check_epoch().await?;
         if let Side::Replica(replica) = &visit.side {
             let position = sql.min_position.max(baton.as_ref().map(|baton| baton.position));
@@ -134,6 +138,16 @@ impl Exchange {
             let lost_at = (!listed).then_some(baton.position);
             permit.commits_for(Lineage { ticket, lost_at, commits_alone: commits_alone.is_some() });
         }
+        // Otherwise the first copy's records would name its stream, and not the request.
+        let stands_alone = !was_in_transaction && baton.as_ref().is_none_or(|baton| baton.held_by.is_none());
+        let may_write =
+            || can_write && !matches!(form, Form::Pipeline(requests) if guess::leaves_nothing(requests));
+        let may_be_second = match standpoint {
+            Some(first) if sql.resent && stands_alone && may_write() => {
+                !Box::pin(repeats::is_void(&visit, sql.id, first)).await?
+            }
+            _ => sql.resent,
+        };
         let transaction_at =
             committed_at.or(baton.filter(|_| was_in_transaction).map(|baton| baton.position));
         let snapshot = session.snapshot_position().filter(|_| sql.target.replica);
@@ -147,7 +161,7 @@ impl Exchange {
             }
             _ => Confirmation::NotAsked,
         };
-        let access = match (sql.read_only || sql.target.replica, sql.resent) {
+        let access = match (sql.read_only || sql.target.replica, may_be_second) {
             (true, _) => Access::ReadOnly,
             (false, true) => Access::Resent,
             (false, false) => Access::ReadWrite,

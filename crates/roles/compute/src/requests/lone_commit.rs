@@ -48,6 +48,9 @@ pub async fn trace(database: &Database, stream: u64, seen: Position) -> Result<T
     if !(seen.0..=seen.0 + TRACED_MAX).contains(&to.0) {
         return Ok(Trace::Unknown);
     }
+    if to == seen {
+        return Ok(Trace::Absent);
+    }
     let question = TraceStream { database: claim.database(), history: claim.history, stream, from: seen, to };
     match server::ask(&database.pages.paging, claim, &question).await {
         Err(ComputeError::NotHere) => Err(ComputeError::NotHere),

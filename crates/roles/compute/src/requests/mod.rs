@@ -14,6 +14,7 @@ mod exchange;
 mod lone_commit;
 mod parts;
 mod pipeline;
+mod repeats;
 mod resume;
 
 use std::sync::Arc;
@@ -22,7 +23,7 @@ use tidewell_core::{Position, TeamId};
 use tidewell_executor::Place;
 use tidewell_net::Link;
 use tidewell_sqlite::crash::blamed;
-use tidewell_wire::compute::{ComputeError, Endpoint, Restore, Sql};
+use tidewell_wire::compute::{ComputeError, Endpoint, Restore, Sql, SqlOnce};
 
 pub use self::arrival::Arrival;
 pub use self::desk::Desk;
@@ -41,29 +42,30 @@ pub fn place(host: &Host, sql: &Sql) -> Place {
     Place { line, may_start_beside: sql.body.len() < EARLY_BYTES_MAX, group: host.group(&sql.target) }
 }
 
-pub async fn sql(desk: Arc<Desk>, mut arrival: Arrival, sql: Sql, gateway: Link) -> Reply {
+pub async fn sql(desk: Arc<Desk>, mut arrival: Arrival, call: Box<SqlOnce>, gateway: Link) -> Reply {
     arrival.note_start();
+    let sql = &call.sql;
     gateway.executor().note_request(sql.target.database.0 as u64);
     let host = &desk.host;
     desk.cut_gateways.note_request(&host.context.node.fleet(), &gateway);
     if !host.may_wake(&sql.target) {
-        return answer(desk, arrival, sql, gateway).await;
+        return answer(desk, arrival, call, gateway).await;
     }
     // Opening a database takes as long as thirty commits, so it has threads of its own, and no commit queues behind it.
     // Teams take turns there too, since one's first requests may be hundreds of long queries.
     let team = sql.target.placement.as_ref().and_then(|placement| placement.row.team.as_deref());
     let (wakes, group) = (host.context.wakes.executor().clone(), TeamId::of(team));
-    Box::pin(wakes.run_in_group(group, answer(desk, arrival, sql, gateway))).await
+    Box::pin(wakes.run_in_group(group, answer(desk, arrival, call, gateway))).await
 }
 
-async fn answer(desk: Arc<Desk>, arrival: Arrival, sql: Sql, gateway: Link) -> Reply {
-    let database = sql.target.database;
-    let reply = match (body::pay(&desk, &sql).await, sql.endpoint) {
+async fn answer(desk: Arc<Desk>, arrival: Arrival, call: Box<SqlOnce>, gateway: Link) -> Reply {
+    let database = call.sql.target.database;
+    let reply = match (body::pay(&desk, &call.sql).await, call.sql.endpoint) {
         (Ok(paid), Endpoint::Pipeline) => {
-            paid.over(blamed(database, pipeline::answer(&desk, arrival, sql, gateway))).await
+            paid.over(blamed(database, pipeline::answer(&desk, arrival, call, gateway))).await
         }
         (Ok(paid), Endpoint::Cursor) => {
-            blamed(database, Box::pin(cursor::answer(&desk, arrival, sql, gateway, paid))).await
+            blamed(database, Box::pin(cursor::answer(&desk, arrival, call, gateway, paid))).await
         }
         (Err(refusal), _) => Err(refusal),
     };
@@ -84,5 +86,5 @@ pub async fn restore(
     let Restore { id, target, position, token } = call;
     let visit = desk.host.visit(&target, None).await?;
     let work = visit.restore(position, || desk.abandoned.has(id) || gateway.is_closed());
-    Permit::new(token, visit.clone()).over(blamed(target.database, work)).await?
+    Permit::new(id, token, visit.clone()).over(blamed(target.database, work)).await?
 }

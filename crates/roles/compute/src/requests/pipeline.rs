@@ -13,7 +13,7 @@ use tidewell_hrana::{
 use tidewell_net::Link;
 use tidewell_sql_text::guess;
 use tidewell_streams::{CommitMark, Session};
-use tidewell_wire::compute::{ComputeError, Sql, SqlAnswer};
+use tidewell_wire::compute::{ComputeError, SqlAnswer, SqlOnce};
 use tokio::sync::oneshot;
 
 use super::arrival::{Arrival, turn_away};
@@ -39,15 +39,21 @@ struct Ran {
     is_script: bool,
 }
 
-async fn run(desk: &Desk, arrival: Arrival, sql: Sql, gateway: Link) -> Result<Box<Ran>, ComputeError> {
-    let request = parse_pipeline(&sql).await?;
+async fn run(
+    desk: &Desk,
+    arrival: Arrival,
+    call: Box<SqlOnce>,
+    gateway: Link,
+) -> Result<Box<Ran>, ComputeError> {
+    let sql = &call.sql;
+    let request = parse_pipeline(sql).await?;
     request.validate().map_err(failure::for_request)?;
     send_clues(&desk.host.context, &sql.target, guess::statements(&request.requests));
     leave_line_unless(guess::likely_to_write(guess::statements(&request.requests))).await;
     let form = Form::Pipeline(&request.requests);
     let likely_to_commit = |open| guess::likely_to_commit(open, guess::statements(&request.requests));
     let (exchange, mut session, pass) =
-        Exchange::begin(desk, &arrival, &sql, gateway, (request.baton.as_deref(), form), likely_to_commit)
+        Exchange::begin(desk, &arrival, &call, gateway, (request.baton.as_deref(), form), likely_to_commit)
             .await?;
     let to_run = &request.requests[usize::from(exchange.has_committed)..];
     if request.baton.is_none()
@@ -97,8 +103,8 @@ async fn run(desk: &Desk, arrival: Arrival, sql: Sql, gateway: Link) -> Result<B
     }))
 }
 
-pub async fn answer(desk: &Arc<Desk>, arrival: Arrival, sql: Sql, gateway: Link) -> Reply {
-    let mut ran = Box::pin(run(desk, arrival, sql, gateway)).await?;
+pub async fn answer(desk: &Arc<Desk>, arrival: Arrival, call: Box<SqlOnce>, gateway: Link) -> Reply {
+    let mut ran = Box::pin(run(desk, arrival, call, gateway)).await?;
     let position = match ran.exchange.conclude(&mut ran.session).await {
         Ok(position) => position,
         Err(Cut { kept: None, failure }) => return Err(failure),

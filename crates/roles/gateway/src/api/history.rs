@@ -15,7 +15,7 @@ use tidewell_shares::Permit;
 use tidewell_transfer as transfer;
 use tidewell_wire::Call;
 use tidewell_wire::catalog::{Command, ReadPins, Refusal};
-use tidewell_wire::compute::{Abandon, OUTSIDE_HISTORY, Restore, Target, Token};
+use tidewell_wire::compute::{Abandon, OUTSIDE_HISTORY, Restore, Standpoint, Target, Token};
 use tidewell_wire::guard::Guard;
 use tidewell_wire::page::{FindTime, Flush, PageError};
 use tidewell_wire::row::{Pin, PinPurpose, Row};
@@ -344,7 +344,7 @@ impl Errand for Restoring<'_> {
     type Answer = Option<Position>;
     type Call = Restore;
 
-    fn call(&self, target: Target, _: bool) -> Restore {
+    fn call(&self, target: Target, _: bool, _: Option<Standpoint>) -> Restore {
         Restore { id: rand::random(), target, position: self.0, token: self.1.clone() }
     }
 

@@ -5,7 +5,7 @@
 //! | was never sent, or met `NotHere` | is held, and sent again | the same; a new owner says that it was aborted |
 //! | was refused as unavailable | is held, and sent again | fails |
 //! | was refused because the store is down | fails | fails |
-//! | was sent and not answered | is sent once more, to run only if it writes nothing | fails, outcome unknown |
+//! | was sent and not answered | is sent once more, to run only if it writes nothing, or if the log shows that the first copy never commits | fails, outcome unknown |
 //!
 //! The request itself may be what ended its compute, so it is never left unanswered more than twice.
 //! Once any attempt has gone unanswered, every failure is `OUTCOME_UNKNOWN`: the first copy may yet commit.
@@ -15,12 +15,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::Either;
-use tidewell_core::NodeName;
+use tidewell_core::{DatabaseId, NodeName, Position};
 use tidewell_hrana::code;
-use tidewell_net::CallError;
+use tidewell_net::{CallError, Link};
 use tidewell_wire::baton::Baton;
 use tidewell_wire::catalog::Spread;
-use tidewell_wire::compute::{ComputeError, Target};
+use tidewell_wire::compute::{ComputeError, Standpoint, Target};
+use tidewell_wire::version::Version;
 use tidewell_wire::{Call, Message};
 use tokio::time::{timeout, timeout_at};
 
@@ -40,8 +41,17 @@ pub trait Errand: Sync {
     type Answer: Message + Sync;
     type Call: Call<Reply = Result<Self::Answer, ComputeError>> + Sync;
 
-    /// `resent` says that an earlier copy may have run.
-    fn call(&self, target: Target, resent: bool) -> Self::Call;
+    /// `resent` says that an earlier copy may have run. [`SqlOnce`](tidewell_wire::compute::SqlOnce) says what the standpoint is.
+    fn call(&self, target: Target, resent: bool, standpoint: Option<Standpoint>) -> Self::Call;
+
+    fn send(link: &Link, call: &Self::Call) -> Pending<Self::Call> {
+        Box::pin(link.call(call))
+    }
+
+    /// A committed position that an answer tells of, if its call heeds standpoints.
+    fn position(_answer: &Self::Answer) -> Position {
+        Position::default()
+    }
 
     /// Whether the compute can tell if a second copy is harmless.
     fn can_resend(&self) -> bool;
@@ -84,7 +94,16 @@ pub(super) enum Miss {
     Refused(Failure),
     /// Nothing committed, and another attempt would fare no better.
     Hopeless(Failure),
-    Unanswered,
+    Unanswered(Doubt),
+}
+
+/// Whether an earlier copy may have run.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Doubt {
+    None,
+    /// It was sent to this database, from this standpoint.
+    Traceable(DatabaseId, Standpoint),
+    Lasting,
 }
 
 pub(super) type Attempt<T> = Result<(T, NodeName), Miss>;
@@ -98,7 +117,7 @@ impl Gateway {
     ) -> Result<(E::Answer, NodeName)> {
         let mut first = None;
         if let Some(route) = self.routes.cached(to) {
-            match self.try_route(to, errand, &route, false).await {
+            match self.try_route(to, errand, &route, Doubt::None).await {
                 Ok(answer) => return Ok(answer),
                 Err(miss) => first = Some(miss),
             }
@@ -116,7 +135,7 @@ impl Gateway {
         let mut backoff = Backoff::new(self.hold_time().min(errand.hold_time_max()));
         let mut fleet = self.node.watch_fleet();
         let in_transaction = || errand.baton().is_some_and(Baton::in_transaction);
-        let (mut unanswered, mut in_doubt) = (0, false);
+        let (mut unanswered, mut doubt) = (0, Doubt::None);
         let mut miss = first.filter(|miss| !matches!(miss, Miss::Moved));
         let failure = loop {
             let mut earlier = None;
@@ -126,13 +145,13 @@ impl Gateway {
                     Miss::Unsent(failure) => (failure, true),
                     Miss::Refused(failure) => (failure, !in_transaction()),
                     Miss::Hopeless(failure) => (failure, false),
-                    Miss::Unanswered if to.replica && in_transaction() => {
+                    Miss::Unanswered(_) if to.replica && in_transaction() => {
                         let message =
                             "the transaction's replica stopped answering; send ROLLBACK, and run it again";
                         (Failure::conflict(code::TRANSACTION_ABORTED, message), false)
                     }
-                    Miss::Unanswered => {
-                        (unanswered, in_doubt) = (unanswered + 1, !to.replica);
+                    Miss::Unanswered(left) => {
+                        (unanswered, doubt) = (unanswered + 1, if to.replica { Doubt::None } else { left });
                         let again = errand.can_resend() && !in_transaction() && unanswered < UNANSWERED_MAX;
                         (Failure::unavailable("the database's compute stopped answering"), again)
                     }
@@ -173,8 +192,8 @@ impl Gateway {
             };
             let attempt = match timeout_at(backoff.deadline, found).await {
                 _ if errand.is_withdrawn() => break Failure::unavailable("the request's client has gone"),
-                Ok(Ok(Either::Left(flight))) => self.try_flight(to, errand, &flight, in_doubt).await,
-                Ok(Ok(Either::Right(route))) => self.try_route(to, errand, &route, in_doubt).await,
+                Ok(Ok(Either::Left(flight))) => self.try_flight(to, errand, &flight, doubt).await,
+                Ok(Ok(Either::Right(route))) => self.try_route(to, errand, &route, doubt).await,
                 Ok(Err(failure)) => Err(Miss::Unsent(failure)),
                 Err(_) => {
                     // The last try was cut short, so the one before it says more.
@@ -189,7 +208,7 @@ impl Gateway {
                 Err(next) => miss = Some(next),
             }
         };
-        Err(if in_doubt {
+        Err(if doubt != Doubt::None {
             Failure::outcome_unknown("the compute didn't answer the request")
         } else {
             failure
@@ -201,7 +220,7 @@ impl Gateway {
         to: Destination<'_>,
         errand: &E,
         route: &Arc<Route>,
-        resent: bool,
+        doubt: Doubt,
     ) -> Attempt<E::Answer> {
         if to.replica && route.computes.should_spread() {
             self.spread(to, route.clone());
@@ -209,8 +228,7 @@ impl Gateway {
         self.node.network.executor().note_request(route.tenancy.database.0 as u64);
         let seat = route.computes.seat();
         let compute = self.holder(to, errand).unwrap_or(seat.compute());
-        let target = route.target(to);
-        let mut attempt = self.attempt(compute, errand, errand.call(target, resent)).await;
+        let mut attempt = self.attempt(compute, errand, route, || route.target(to), doubt).await;
         if attempt.is_err() && Box::pin(self.is_superseded(to, errand, route, &attempt)).await {
             attempt = Err(Miss::Moved);
         }
@@ -225,12 +243,11 @@ impl Gateway {
         to: Destination<'_>,
         errand: &E,
         flight: &Flight,
-        resent: bool,
+        doubt: Doubt,
     ) -> Attempt<E::Answer> {
         let (placement, route) = flight.found();
         if let Some(holder) = self.holder(to, errand).filter(|holder| **holder != placement.compute) {
-            let target = route.target(to);
-            match self.attempt(holder, errand, errand.call(target, resent)).await {
+            match self.attempt(holder, errand, route, || route.target(to), doubt).await {
                 Err(Miss::Moved | Miss::Unsent(_)) => {}
                 attempt if self.is_superseded(to, errand, route, &attempt).await => {
                     flight.land();
@@ -239,7 +256,7 @@ impl Gateway {
                 attempt => return attempt,
             }
         }
-        let mut attempt = std::pin::pin!(self.try_placement(to, errand, placement, resent));
+        let mut attempt = std::pin::pin!(self.try_placement(to, errand, flight.found(), doubt));
         let (attempt, other_route) = match timeout(TURN_TIME_MAX, &mut attempt).await {
             Ok(attempt) => attempt,
             Err(_) => {
@@ -281,21 +298,41 @@ impl Gateway {
         &self,
         compute: &NodeName,
         errand: &E,
-        call: E::Call,
+        route: &Route,
+        target: impl Fn() -> Target,
+        doubt: Doubt,
     ) -> Attempt<E::Answer> {
-        match self
-            .peers
-            .call_or_bequeath(compute, &call, |reply| errand.abandoned(compute, &call, reply))
-            .await
-        {
-            Ok(Ok(answer)) => Ok((answer, compute.clone())),
-            Ok(Err(ComputeError::NotHere)) => Err(Miss::Moved),
-            Ok(Err(error @ ComputeError::StoreDown)) => Err(Miss::Hopeless(error.into())),
-            Ok(Err(error)) => Err(Miss::Refused(error.into())),
-            Err(CallError::Lost) => Err(Miss::Unanswered),
-            Err(CallError::Refused | CallError::NotSent | CallError::Unsupported) => {
-                Err(Miss::Unsent(Failure::unavailable(format_args!("{compute} can't be reached"))))
-            }
+        loop {
+            let (target, database) = (target(), route.tenancy.database);
+            let is_bound =
+                doubt == Doubt::None && !target.replica && self.node.versions().may_use(Version::RELEASE_0_4);
+            let bound = is_bound.then(|| route.outlook.get());
+            let call = match doubt {
+                Doubt::None => errand.call(target, false, bound),
+                Doubt::Traceable(first, from) if first == database => errand.call(target, true, Some(from)),
+                // The name has passed to another database since, as by a reset.
+                Doubt::Traceable(..) | Doubt::Lasting => errand.call(target, true, None),
+            };
+            let abandon = |reply| errand.abandoned(compute, &call, reply);
+            return match self.peers.call_or_bequeath(compute, |link| E::send(link, &call), abandon).await {
+                Ok(Ok(answer)) => {
+                    bound.inspect(|from| route.outlook.note_answer(*from, E::position(&answer)));
+                    Ok((answer, compute.clone()))
+                }
+                Ok(Err(ComputeError::Passed(standpoint))) => {
+                    route.outlook.set(standpoint);
+                    continue;
+                }
+                Ok(Err(ComputeError::NotHere)) => Err(Miss::Moved),
+                Ok(Err(error @ ComputeError::StoreDown)) => Err(Miss::Hopeless(error.into())),
+                Ok(Err(error)) => Err(Miss::Refused(error.into())),
+                Err(CallError::Lost) => Err(Miss::Unanswered(
+                    bound.map_or(Doubt::Lasting, |from| Doubt::Traceable(database, from)),
+                )),
+                Err(CallError::Refused | CallError::NotSent | CallError::Unsupported) => {
+                    Err(Miss::Unsent(Failure::unavailable(format_args!("{compute} can't be reached"))))
+                }
+            };
         }
     }
 

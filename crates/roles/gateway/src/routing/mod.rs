@@ -3,13 +3,15 @@
 //! `routes` remembers where databases are and merges lookups. `admission` queues or refuses wakes,
 //! and `peeks` finds out which requests are wakes.
 //! `peers` makes calls and notices a compute that has stopped answering. `deliver` joins them, and holds
-//! the rules for trying again. `second_try` sends a late wake to another compute.
+//! the rules for trying again. `second_try` sends a late wake to another compute. `outlook` keeps what a write
+//! needs in order to be sent again.
 
 mod admission;
 mod backoff;
 mod computes;
 mod deliver;
 mod destination;
+mod outlook;
 mod peeks;
 mod peers;
 mod routes;

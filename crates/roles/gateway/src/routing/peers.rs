@@ -12,7 +12,7 @@ use futures::future::BoxFuture;
 use parking_lot::RwLock;
 use scopeguard::ScopeGuard;
 use tidewell_core::NodeName;
-use tidewell_net::CallError;
+use tidewell_net::{CallError, Link};
 use tidewell_node::Node;
 use tidewell_wire::{Call, Ping};
 use tokio::sync::watch;
@@ -37,7 +37,8 @@ enum Health {
     Lost,
 }
 
-pub type Pending<C> = BoxFuture<'static, Result<<C as Call>::Reply, CallError>>;
+pub type Pending<C> = Awaited<<C as Call>::Reply>;
+type Awaited<T> = BoxFuture<'static, Result<T, CallError>>;
 
 pub struct Peers {
     node: Arc<Node>,
@@ -65,16 +66,16 @@ impl Peers {
         peer: &NodeName,
         request: &C,
     ) -> Result<C::Reply, CallError> {
-        self.call_or_bequeath(peer, request, drop).await
+        self.call_or_bequeath(peer, |link| Box::pin(link.call(request)), drop).await
     }
 
     /// As [`Peers::call`]. If this is dropped after the request was sent, `heir` gets the reply to wait for.
-    pub async fn call_or_bequeath<C: Call>(
+    pub async fn call_or_bequeath<T>(
         self: &Arc<Self>,
         peer: &NodeName,
-        request: &C,
-        heir: impl FnOnce(Pending<C>),
-    ) -> Result<C::Reply, CallError> {
+        send: impl FnOnce(&Link) -> Awaited<T>,
+        heir: impl FnOnce(Awaited<T>),
+    ) -> Result<T, CallError> {
         if self.is_silent(peer) && self.until(peer, |health| health != Health::Silent).await == Health::Lost {
             return Err(CallError::NotSent);
         }
@@ -87,8 +88,7 @@ impl Peers {
             self.node.suspect(peer);
             return Err(CallError::NotSent);
         }
-        let reply: Pending<C> = Box::pin(link.call(request));
-        let mut reply = scopeguard::guard(reply, heir);
+        let mut reply = scopeguard::guard(send(&link), heir);
         let outcome = match timeout(OVERDUE_AFTER, &mut *reply).await {
             Ok(outcome) => outcome,
             Err(_) => {

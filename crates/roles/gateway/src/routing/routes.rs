@@ -29,6 +29,7 @@ use super::Destination;
 use super::admission::{Turn, WakeQueue, pace};
 use super::computes::Computes;
 use super::destination::Tenure;
+use super::outlook::Outlook;
 use super::peeks::Peeks;
 use crate::Options;
 use crate::auth::Tenancy;
@@ -66,6 +67,7 @@ pub struct Route {
     pub tenancy: Tenancy,
     tenure: Tenure,
     pub computes: Computes,
+    pub outlook: Outlook,
     /// Until then it is used even if its compute may be losing its databases.
     fresh_until: Instant,
 }
@@ -337,7 +339,8 @@ impl Route {
         lasts: Duration,
     ) -> Arc<Self> {
         let (computes, fresh_until) = (Computes::new(computes), Instant::now() + lasts);
-        Arc::new(Self { tenancy: row.into(), tenure, computes, fresh_until })
+        let outlook = Outlook::new(row, computes.names().next());
+        Arc::new(Self { tenancy: row.into(), tenure, computes, outlook, fresh_until })
     }
 
     fn admits(&self, to: Destination) -> bool {

@@ -13,7 +13,7 @@ use tidewell_wire::catalog::Placement;
 use tidewell_wire::compute::Target;
 use tokio::time::sleep;
 
-use super::deliver::{Attempt, Miss};
+use super::deliver::{Attempt, Doubt, Miss};
 use super::routes::Route;
 use super::{Destination, Errand};
 use crate::gateway::Gateway;
@@ -29,21 +29,21 @@ impl Gateway {
         &self,
         to: Destination<'_>,
         errand: &E,
-        placement: &Placement,
-        resent: bool,
+        (placement, first_route): &(Placement, Arc<Route>),
+        doubt: Doubt,
     ) -> (Attempt<E::Answer>, Option<Arc<Route>>) {
-        let attempt = async |placement: &Placement| {
-            let target = Target::placed(placement.clone(), to.replica);
-            self.attempt(&placement.compute, errand, errand.call(target, resent)).await
+        let attempt = async |placement: &Placement, route: &Route| {
+            let target = || Target::placed(placement.clone(), to.replica);
+            self.attempt(&placement.compute, errand, route, target, doubt).await
         };
-        let mut first = pin!(attempt(placement));
+        let mut first = pin!(attempt(placement, first_route));
         let (other, route) = tokio::select! {
             biased;
             outcome = &mut first => return (outcome, None),
             other = self.elsewhere(to, placement), if !to.replica && placement.row.owner.is_none() => other,
         };
         self.metrics.retries.inc();
-        let outcome = match select(first, Box::pin(attempt(&other))).await {
+        let outcome = match select(first, Box::pin(attempt(&other, &route))).await {
             Either::Left((sooner, later)) => settle(sooner, later).await,
             Either::Right((sooner, later)) => settle(sooner, later).await,
         };
@@ -87,8 +87,9 @@ async fn settle<T>(sooner: Attempt<T>, later: impl Future<Output = Attempt<T>>) 
         Miss::Unsent(_) => 1,
         Miss::Refused(failure) if failure.code != code::OUTCOME_UNKNOWN => 2,
         Miss::Hopeless(_) => 2,
-        Miss::Unanswered => 3,
-        Miss::Refused(_) => 4,
+        Miss::Unanswered(Doubt::Traceable(..)) => 3,
+        Miss::Unanswered(_) => 4,
+        Miss::Refused(_) => 5,
     };
     later.await.map_err(|later| std::cmp::max_by_key(sooner, later, gravity))
 }
@@ -99,6 +100,7 @@ async fn a_refusal_of_one_copy_promises_nothing_of_the_other() {
 
     let refused = || Err::<((), _), _>(Miss::Refused(crate::failure::Failure::unavailable("busy")));
     assert!(settle(refused(), ready(Ok(((), "compute".into())))).await.is_ok());
-    assert!(matches!(settle(refused(), ready(Err(Miss::Unanswered))).await, Err(Miss::Unanswered)));
-    assert!(matches!(settle(Err(Miss::Unanswered), ready(refused())).await, Err(Miss::Unanswered)));
+    let unanswered = || Err(Miss::Unanswered(Doubt::Lasting));
+    assert!(matches!(settle(refused(), ready(unanswered())).await, Err(Miss::Unanswered(_))));
+    assert!(matches!(settle(unanswered(), ready(refused())).await, Err(Miss::Unanswered(_))));
 }

@@ -11,8 +11,11 @@ use scopeguard::ScopeGuard;
 use tidewell_core::activity::RequestId;
 use tidewell_core::{NodeName, Position};
 use tidewell_hrana::{Manner, PipelineRequest, StreamRequest, to_json};
+use tidewell_net::Link;
 use tidewell_wire::baton::Baton;
-use tidewell_wire::compute::{Abandon, ComputeError, Endpoint, Sql, SqlAnswer, SqlMore, Target, Token};
+use tidewell_wire::compute::{
+    Abandon, ComputeError, Endpoint, Sql, SqlAnswer, SqlMore, SqlOnce, Standpoint, Target, Token,
+};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
@@ -52,6 +55,7 @@ pub enum Sender<'a> {
 struct Forwarding<'a> {
     gateway: &'a Arc<Gateway>,
     query: &'a Query<'a>,
+    id: u64,
     /// Parsed only for a replica, or after a failure.
     baton: OnceLock<Option<Baton>>,
 }
@@ -76,7 +80,7 @@ impl Gateway {
     pub async fn forward(self: &Arc<Self>, query: Query<'_>) -> Result<Answer> {
         super::first_push::refuse_teams_token(query.to.grant, &query.body)?;
         let started = Instant::now();
-        let errand = Forwarding { gateway: self, query: &query, baton: OnceLock::new() };
+        let errand = Forwarding::new(self, &query);
         // The client has gone, and can't know whether this ran. Its next request may be the start of another try.
         let unheard = scopeguard::guard((), |()| {
             errand.baton().inspect(|baton| self.give_up(query.to, baton));
@@ -124,7 +128,7 @@ impl Gateway {
     async fn send_close(self: &Arc<Self>, to: Destination<'_>, baton: &Baton) -> Result<()> {
         let ((id, manner), body, sender) = (Default::default(), self.closing(baton), Sender::Gateway);
         let query = &Query { id, to, endpoint: Endpoint::Pipeline, manner, body, min_position: None, sender };
-        self.deliver(to, &Forwarding { gateway: self, query, baton: OnceLock::new() }).await.map(drop)
+        self.deliver(to, &Forwarding::new(self, query)).await.map(drop)
     }
 
     fn close_later(self: &Arc<Self>, to: Destination, baton: Baton) -> impl FnOnce() + Send + use<> {
@@ -147,16 +151,22 @@ impl Gateway {
     }
 }
 
+impl<'a> Forwarding<'a> {
+    fn new(gateway: &'a Arc<Gateway>, query: &'a Query<'a>) -> Self {
+        Self { gateway, query, id: rand::random(), baton: OnceLock::new() }
+    }
+}
+
 impl Errand for Forwarding<'_> {
     type Answer = SqlAnswer;
-    type Call = Sql;
+    type Call = SqlOnce;
 
-    fn call(&self, target: Target, resent: bool) -> Sql {
+    fn call(&self, target: Target, resent: bool, standpoint: Option<Standpoint>) -> SqlOnce {
         let Query { id: request, to, endpoint, manner, ref body, min_position, .. } = *self.query;
         let read_only = to.grant.access() == tidewell_wire::keyring::Access::ReadOnly;
         let token = self.gateway.authority.token(to.grant);
-        Sql {
-            id: rand::random(),
+        let sql = Sql {
+            id: self.id,
             request,
             target,
             endpoint,
@@ -166,7 +176,17 @@ impl Errand for Forwarding<'_> {
             token,
             resent,
             min_position,
-        }
+        };
+        SqlOnce { sql, standpoint }
+    }
+
+    /// Until an upgrade is final there are no standpoints, and some computes know only the older call.
+    fn send(link: &Link, call: &SqlOnce) -> Pending<SqlOnce> {
+        if call.standpoint.is_some() { Box::pin(link.call(call)) } else { Box::pin(link.call(&call.sql)) }
+    }
+
+    fn position(answer: &SqlAnswer) -> Position {
+        answer.position
     }
 
     fn can_resend(&self) -> bool {
@@ -187,7 +207,7 @@ impl Errand for Forwarding<'_> {
     }
 
     /// Nobody will get the answer's baton, so a transaction that it leaves open would hold the write lock for nothing.
-    fn abandoned(&self, compute: &NodeName, call: &Sql, reply: Pending<Sql>) {
+    fn abandoned(&self, compute: &NodeName, SqlOnce { sql: call, .. }: &SqlOnce, reply: Pending<SqlOnce>) {
         let (gateway, compute) = (self.gateway.clone(), compute.clone());
         drop(gateway.node.link(&compute).call(&Abandon(call.id)));
         let target = Target { placement: None, ..call.target.clone() };
