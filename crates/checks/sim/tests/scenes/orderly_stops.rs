@@ -287,3 +287,31 @@ fn a_drained_leader_shows_no_databases_only_once_another_member_leads() {
         assert!(lab.leader_among(&members).await.is_some());
     });
 }
+
+#[test]
+fn a_compute_that_is_scaled_away_leaves_the_list_and_one_that_is_lost_does_not() {
+    play_with(AWAKE, async |scene| {
+        let lab = &scene.lab;
+        let (api, shop, removed) = shop(lab).await;
+        let listed = async || {
+            let nodes = api.get("nodes").await["nodes"].as_array().unwrap().clone();
+            let computes = nodes.iter().filter(|node| node["role"] == "compute");
+            Vec::from_iter(computes.map(|node| lab.named(node["name"].as_str().unwrap()).unwrap()))
+        };
+        let (all, mut others) = (listed().await, lab.role("compute"));
+        others.retain(|compute| *compute != removed);
+        drain(lab, others[0]).await;
+        lab.pause(others[0]);
+        lab.terminate(removed);
+        sleep_ms(30_000).await;
+        assert_eq!(listed().await, all);
+        eventually("it is retired", async || listed().await == others).await;
+        sleep_ms(10_000).await;
+        assert_eq!(listed().await, others);
+
+        lab.restart(removed).await;
+        others.into_iter().for_each(|compute| lab.kill(compute));
+        shop.run(INSERT).await;
+        assert_eq!(listed().await, all);
+    });
+}

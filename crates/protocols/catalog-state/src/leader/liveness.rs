@@ -75,6 +75,8 @@ pub struct Peer {
     /// The version of the fleet that its last heartbeat named.
     known: FleetVersion,
     vacancy: Option<Vacancy>,
+    /// When a draining compute said that it was ending, if it hasn't been heard since.
+    farewell: Option<Duration>,
 }
 
 impl Peer {
@@ -176,6 +178,7 @@ impl Liveness {
             changed: 0,
             known: FleetVersion::default(),
             vacancy: None,
+            farewell: None,
         })
     }
 
@@ -242,6 +245,8 @@ impl Liveness {
             peer.state.draining = false;
             peer.state.info = info;
         }
+        let is_ending = peer.state.info.role == Role::Compute && peer.state.draining && !vitals.ready;
+        peer.farewell = is_ending.then_some(self.age);
         (peer.state.alive, peer.vitals) = (vitals.ready, vitals);
         let first = !std::mem::replace(&mut peer.judged, true);
         if changed {

@@ -12,6 +12,7 @@ use tidewell_catalog_state::leader::{Peer, Standing};
 use tidewell_catalog_state::{Op, read};
 use tidewell_core::{DatabaseId, NodeName, Timestamp};
 use tidewell_wire::Call;
+use tidewell_wire::catalog::Command;
 use tidewell_wire::fleet::{NodeInfo, NodeState, Role};
 use tidewell_wire::version::Version;
 use tokio::time::{sleep, timeout};
@@ -226,6 +227,11 @@ impl Leader {
             {
                 let desk = self.desk.lock();
                 desk.fleet.peers().for_each(|peer| self.record(&desk, peer));
+                for peer in desk.fleet.peers().filter(|peer| desk.fleet.is_due_to_retire(peer)) {
+                    let (node, disk) = (peer.state.info.name.clone(), peer.state.info.disk);
+                    tracing::info!(%node, "retiring a compute that has drained and ended");
+                    drop(self.member.proposer.propose(Command::Retire { node, disk }.into()));
+                }
             }
             self.tend_outboxes(&mut self.desk.lock());
             self.audit_computes(&mut short_rounds);

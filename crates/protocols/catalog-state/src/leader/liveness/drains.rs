@@ -2,6 +2,8 @@
 //!
 //! One heartbeat's count doesn't show that. It may be older than the node's work, work that was placed before the drain
 //! may be on its way, and gateways may still have routes to the node.
+//!
+//! A compute that has drained and ended is retired unasked, since no operator knows when an autoscaler removes one.
 
 use std::time::Duration;
 
@@ -9,6 +11,9 @@ use tidewell_core::NodeName;
 use tidewell_wire::fleet::{FleetVersion, Role, UNSETTLED_ROUTE_LASTS};
 
 use super::{Liveness, Peer};
+
+/// Most restarts take less. A compute that comes back later starts again as a new node.
+const RETIRE_AFTER: Duration = Duration::from_secs(60);
 
 /// How long a draining node's heartbeats have shown it empty, while it and every gateway knew of the drain.
 #[derive(Clone, Copy, Debug)]
@@ -41,6 +46,11 @@ impl Peer {
 }
 
 impl Liveness {
+    /// Whether it is a compute that has ended in order, and is to be retired now.
+    pub fn is_due_to_retire(&self, peer: &Peer) -> bool {
+        peer.farewell.is_some_and(|at| at + RETIRE_AFTER <= self.age) && !peer.state.is_retired()
+    }
+
     /// Takes in the version of the fleet that came with the heartbeat that has just been heard.
     pub fn knows(&mut self, name: &NodeName, known: FleetVersion) {
         let Some(peer) = self.peers.get_mut(name) else { return };

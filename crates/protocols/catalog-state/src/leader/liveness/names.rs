@@ -16,6 +16,8 @@ impl Liveness {
             is_elsewhere && holder.state.alive && !holder.state.is_retired() || holder.state.has_replaced(new)
         };
         let is_renamed = || self.peers().any(|other| has_disk(other) && !other.state.is_retired());
-        !holder.is_some_and(is_displaced) && (holder.is_some_and(has_disk) || !is_renamed())
+        // A process that is retired after its first answer would stay so.
+        let must_wait = |holder: &Peer| is_displaced(holder) || self.is_due_to_retire(holder);
+        !holder.is_some_and(must_wait) && (holder.is_some_and(has_disk) || !is_renamed())
     }
 }
