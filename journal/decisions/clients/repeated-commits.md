@@ -81,8 +81,7 @@ Paused log nodes would hide it, since they don't confirm the term either.
 
 ## What stays open
 
-A request that is a whole transaction has no baton, so its record names nothing. A gateway that repeats such requests would add a kind of
-origin with its own id, and could use the same search. It would also have to bar a late first copy, which a baton's connection does here.
+A request that is a whole transaction has no baton, so a client can't ask about it. [The gateway repeats such requests](../commits/writes-that-are-sent-again.md) by the same search.
 
 ## The second reading
 

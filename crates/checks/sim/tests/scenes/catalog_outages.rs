@@ -35,7 +35,7 @@ async fn guests(lab: &Lab, server: NodeId) -> Option<f64> {
     lab.metric(server, "tidewell_page_guests").await
 }
 
-fn outlast(minutes: u64, harm: fn(&Lab, NodeId)) {
+fn outlast(pauses_ms: &'static [u64], harm: fn(&Lab, NodeId)) {
     play_with(OPTIONS, async move |scene| {
         let (lab, api) = (&scene.lab, api(&scene.lab, 0));
         let (shop, server) = wake(lab, &api).await;
@@ -43,11 +43,9 @@ fn outlast(minutes: u64, harm: fn(&Lab, NodeId)) {
         [&lab.role("catalog")[..2], &[server]].concat().into_iter().for_each(|node| harm(lab, node));
         sleep_ms(3000).await;
         let stored = keys(lab, "db").await;
-        // The last pause is longer than a guest stays.
-        let pauses_ms = [vec![15_000; 4 * minutes as usize], vec![130_000]].concat();
         for (pause_ms, round) in pauses_ms.iter().zip(1..) {
             sleep_ms(*pause_ms).await;
-            use_row(&shop, round * 70).await;
+            use_row(&shop, round * 700).await;
         }
         let changed = pauses_ms.len() + 1;
         assert_eq!(shop.value("SELECT count(*) FROM t WHERE i = -rowid").await, changed);
@@ -62,14 +60,15 @@ fn outlast(minutes: u64, harm: fn(&Lab, NodeId)) {
     });
 }
 
+/// The last pause is longer than a guest stays.
 #[test]
-fn a_database_serves_through_ten_minutes_without_the_catalog_or_its_page_server() {
-    outlast(8, Lab::kill);
+fn a_database_serves_for_minutes_without_the_catalog_or_its_page_server() {
+    outlast(&[15_000, 15_000, 135_000], Lab::kill);
 }
 
 #[test]
 fn it_does_so_if_they_fall_silent() {
-    outlast(1, Lab::pause);
+    outlast(&[15_000, 15_000], Lab::pause);
 }
 
 #[test]

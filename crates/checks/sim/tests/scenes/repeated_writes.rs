@@ -4,7 +4,7 @@ use futures::future::join_all;
 use serde_json::{Value, json};
 use tidewell_faults::lab::{Lab, NodeId};
 use tidewell_faults::{patiently, sleep_ms};
-use tidewell_testkit::{Api, Database};
+use tidewell_testkit::{Api, Database, eventually};
 use tokio::task::JoinHandle;
 
 use crate::slow_logs::{AWAKE, members};
@@ -96,21 +96,22 @@ fn a_write_that_a_zombie_has_queued_runs_again_only_if_the_take_over_dropped_it(
 
 #[test]
 fn a_script_that_has_committed_in_part_does_not_run_again() {
-    play_with(&[AWAKE], async |scene| {
-        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
-        let shop = create(&api).await;
-        for first in [insert("small"), "INSERT INTO t VALUES ('large'), (randomblob(6000000))".into()] {
-            let (silent, before) = (compute(lab, &api).await, shop.run(&insert("route")).await);
-            let endless = "WITH n(i) AS (SELECT 1 UNION ALL SELECT i FROM n) SELECT count(*) FROM n";
-            let script = send(&shop, format!("{first}; {endless}"));
-            let has_committed =
-                || async { (api.show("shop").await["position"].as_u64() > Some(before)).then_some(()) };
-            patiently(has_committed).await.unwrap();
-            lab.kill(silent);
+    play_without_detours(&[AWAKE], async |scene| {
+        let (lab, near, far) = (&scene.lab, api(&scene.lab, 0), api(&scene.lab, 1));
+        let (shop, fars) = (create(&near).await, far.database("shop"));
+        // The second is too large for a record.
+        for (value, bytes) in [("small", 1), ("large", 6_000_000)] {
+            shop.run(&insert("route")).await;
+            let lost = compute(lab, &far).await;
+            lab.network.cut_one_way(&[lost], &[scene.near_gateway()]);
+            let script =
+                send(&shop, format!("{}, (randomblob({bytes})); SELECT no_such_column", insert(value)));
+            eventually("it commits", async || count(&fars, value).await == 1).await;
+            lab.kill(lost);
             assert_eq!(script.await.unwrap(), UNKNOWN);
             scene.heal().await;
+            assert_eq!(count(&fars, value).await, 1);
         }
-        assert_eq!([count(&shop, "small").await, count(&shop, "large").await], [1, 1]);
     });
 }
 
@@ -163,8 +164,7 @@ fn a_write_does_not_follow_a_reset_that_came_after_its_first_copy() {
         shop.run(&insert("route")).await;
         lab.network.cut_one_way(&[compute(lab, &far).await], &[scene.near_gateway()]);
         let write = send(&shop, insert("early"));
-        tidewell_testkit::eventually("it commits", async || count(&far.database("shop"), "early").await == 1)
-            .await;
+        eventually("it commits", async || count(&far.database("shop"), "early").await == 1).await;
         far.post("databases/shop/reset", json!({})).await;
         assert_eq!(write.await.unwrap(), UNKNOWN);
         scene.heal().await;
