@@ -207,11 +207,12 @@ impl Permit {
     }
 
     /// Runs a request's work, whose commits then ask this permit. After an error the work has been dropped.
+    /// Pin a large future first, or this holds it twice and moves it twice.
     pub async fn over<T>(self: &Arc<Self>, work: impl Future<Output = T>) -> Result<T, ComputeError> {
         let lapsed = async {
             loop {
                 sleep(LOOK_EVERY).await;
-                if let Err(lapse @ ComputeError::Invalid { .. }) = self.check().await {
+                if let Err(lapse @ ComputeError::Invalid { .. }) = Box::pin(self.check()).await {
                     sleep(LOOK_EVERY).await;
                     return lapse;
                 }

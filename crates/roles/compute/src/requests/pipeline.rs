@@ -61,20 +61,22 @@ async fn run(
     {
         Box::pin(exchange.visit.settle_marks()).await?;
     }
-    let is_futile = async {
-        desk.abandoned.wait(sql.id).await;
-        guess::leaves_nothing(&request.requests)
-    };
     enter_line().await;
     let outcome = {
-        let work = pin!(exchange.permit.over(async {
+        let work = pin!(async {
             let results = session.pipeline(to_run, exchange.access).await;
             note_if_open(&session);
             results
-        }));
+        });
+        let work = pin!(exchange.permit.over(work));
+        let work = pin!(arrival.run(desk, pass, work));
+        let is_futile = pin!(async {
+            desk.abandoned.wait(sql.id).await;
+            guess::leaves_nothing(&request.requests)
+        });
         tokio::select! {
             biased;
-            outcome = arrival.run(desk, pass, work) => outcome?,
+            outcome = work => outcome?,
             true = is_futile, if request.baton.is_none() => return Err(turn_away(desk, Denial::ClientGone)),
         }
     };

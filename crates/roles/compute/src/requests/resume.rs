@@ -45,11 +45,13 @@ pub async fn resume(
         _ => None,
     };
     if committed_at.is_none() && baton.held_by.as_ref() == Some(database.context().node.process()) {
-        let held = database.streams.resume(ticket, sql, gateway).await.map_err(|Replayed| replayed(baton))?;
+        let held = Box::pin(database.streams.resume(ticket, sql, gateway))
+            .await
+            .map_err(|Replayed| replayed(baton))?;
         if let Some((mut session, token)) = held {
             session.recall(SessionState::decode(&baton.session).expect("this process wrote it"));
             if session.standing() == Standing::Open
-                && !permit::may_take_over(&sql.token, &token, database).await
+                && !Box::pin(permit::may_take_over(&sql.token, &token, database)).await
             {
                 session.abort(permit::TOKEN_ENDED);
             }

@@ -115,13 +115,13 @@ impl Gateway {
         to: Destination<'_>,
         errand: &E,
     ) -> Result<(E::Answer, NodeName)> {
-        let mut first = None;
-        if let Some(route) = self.routes.cached(to) {
-            match self.try_route(to, errand, &route, Doubt::None).await {
+        let first = match self.routes.cached(to) {
+            Some(route) => match self.try_route(to, errand, &route, Doubt::None).await {
                 Ok(answer) => return Ok(answer),
-                Err(miss) => first = Some(miss),
-            }
-        }
+                Err(miss) => Some(miss),
+            },
+            None => None,
+        };
         // Boxed, so that the usual request doesn't carry the rare one's state.
         Box::pin(self.hold(to, errand, first)).await
     }
@@ -228,8 +228,21 @@ impl Gateway {
         self.node.network.executor().note_request(route.tenancy.database.0 as u64);
         let seat = route.computes.seat();
         let compute = self.holder(to, errand).unwrap_or(seat.compute());
-        let mut attempt = self.attempt(compute, errand, route, || route.target(to), doubt).await;
-        if attempt.is_err() && Box::pin(self.is_superseded(to, errand, route, &attempt)).await {
+        match self.attempt(compute, errand, route, || route.target(to), doubt).await {
+            Ok(answer) => Ok(answer),
+            missed => Box::pin(self.judge_route(to, errand, route, missed)).await,
+        }
+    }
+
+    /// Forgets a route, unless the miss was no fault of it.
+    async fn judge_route<E: Errand>(
+        &self,
+        to: Destination<'_>,
+        errand: &E,
+        route: &Arc<Route>,
+        mut attempt: Attempt<E::Answer>,
+    ) -> Attempt<E::Answer> {
+        if self.is_superseded(to, errand, route, &attempt).await {
             attempt = Err(Miss::Moved);
         }
         if attempt.as_ref().is_err_and(|miss| !matches!(miss, Miss::Refused(it) if !it.is_transient())) {

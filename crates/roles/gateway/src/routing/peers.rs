@@ -76,7 +76,9 @@ impl Peers {
         send: impl FnOnce(&Link) -> Awaited<T>,
         heir: impl FnOnce(Awaited<T>),
     ) -> Result<T, CallError> {
-        if self.is_silent(peer) && self.until(peer, |health| health != Health::Silent).await == Health::Lost {
+        if self.is_silent(peer)
+            && Box::pin(self.until(peer, |health| health != Health::Silent)).await == Health::Lost
+        {
             return Err(CallError::NotSent);
         }
         if !self.is_alive(peer) {
@@ -96,7 +98,7 @@ impl Peers {
                 tokio::select! {
                     biased;
                     outcome = &mut *reply => outcome,
-                    _ = self.until(peer, |health| health == Health::Lost) => Err(CallError::Lost),
+                    _ = Box::pin(self.until(peer, |health| health == Health::Lost)) => Err(CallError::Lost),
                 }
             }
         };

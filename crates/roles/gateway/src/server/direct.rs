@@ -125,10 +125,15 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Direct<'a, S> {
         // Even if the client has gone, since its transaction must then be rolled back.
         let grant = sql::admit(gateway, place, token).await.flatten();
         let id = RequestId(rand::random());
-        let mut outcome = tokio::select! {
-            biased;
-            outcome = sql::relay(gateway, (id, place), &address, endpoint, grant, body, Ok(min_position)) => outcome,
-            () = self.gone() => return None,
+        let mut outcome = {
+            // Pinned here, since `select!` would move it twice.
+            let relay =
+                pin!(sql::relay(gateway, (id, place), &address, endpoint, grant, body, Ok(min_position)));
+            tokio::select! {
+                biased;
+                outcome = relay => outcome,
+                () = self.gone() => return None,
+            }
         };
         let is_kept = !is_stopping();
         match outcome.as_mut().ok().and_then(|answer| Some((answer.position, answer.take_whole()?))) {
