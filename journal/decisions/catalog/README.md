@@ -1,6 +1,7 @@
 # The catalog
 
 - [Restarting one member of the catalog while another is away](absent-members.md)
+- [Awake databases outlast the catalog](awake-databases-outlast-the-catalog.md)
 - [Backing up and rebuilding the catalog](catalog-backup.md)
 - [Knowing that the catalog is behind](catalog-behind.md)
 - [Commands that are safe at any time](catalog-commands.md)

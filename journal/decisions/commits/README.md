@@ -27,3 +27,4 @@
 - [One small transport, not gRPC](transport.md)
 - [When zones bind, and giving one up](when-zones-bind.md)
 - [Writers in line while the store is down](writers-in-an-outage.md)
+- [A write that a silent compute never committed is sent again](writes-that-are-sent-again.md)

@@ -108,7 +108,7 @@ enum Stop {
 }
 
 impl Response<'_> {
-    async fn run(mut self, arrival: Arrival, pass: Pass, mut session: Session, batch: Batch) {
+    async fn run(mut self, arrival: Arrival, pass: Pass, mut session: Box<Session>, batch: Batch) {
         let (access, (sender, chunks)) = (self.exchange.access, mpsc::channel(1));
         let batch_ends = async {
             let sender = sender;
@@ -146,7 +146,7 @@ impl Response<'_> {
         let committed = session.report().commits > 0;
         let rest = if self.started || streamed.is_err() {
             if self.started && self.exchange.is_listed() {
-                self.exchange.park(session);
+                self.exchange.park(*session);
             } else {
                 drop(session);
             }

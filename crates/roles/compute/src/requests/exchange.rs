@@ -74,7 +74,7 @@ impl Exchange {
         gateway: Link,
         (baton, form): (Option<&str>, Form<'_>),
         likely_to_commit: impl FnOnce(bool) -> bool,
-    ) -> Result<(Self, Session, Pass), ComputeError> {
+    ) -> Result<(Self, Box<Session>, Pass), ComputeError> {
         let context = &host.context;
         let baton = baton.map(|text| batons.open(text, sql.target.database)).transpose();
         let baton = baton.map_err(|error| failure::invalid(400, code::STREAM_EXPIRED, error))?;
@@ -280,7 +280,7 @@ impl Exchange {
     }
 
     /// The engine refused the whole request, and left the stream as it was.
-    pub fn refuse(mut self, mut session: Session, error: Error) -> ComputeError {
+    pub fn refuse(mut self, mut session: Box<Session>, error: Error) -> ComputeError {
         // Pages are read at the last commit that was noted, which may have left the history during an outage.
         self.visit.primary().inspect(|primary| _ = primary.catch_up());
         let failure = match failure::for_request(error) {
@@ -289,7 +289,7 @@ impl Exchange {
         };
         self.settle_usage(&mut session, Some(&failure));
         if std::mem::take(&mut self.listed) {
-            self.visit.streams.park(Ticket { sequence: self.ticket.sequence - 1, ..self.ticket }, session);
+            self.visit.streams.park(Ticket { sequence: self.ticket.sequence - 1, ..self.ticket }, *session);
         }
         failure
     }
@@ -322,7 +322,7 @@ impl Exchange {
     pub fn hand_on(
         &mut self,
         batons: &BatonKey,
-        mut session: Session,
+        mut session: Box<Session>,
         position: Position,
     ) -> Result<Option<String>, ComputeError> {
         // Its baton can't reach the client, so nothing but a time-out would end its transaction.
@@ -342,7 +342,7 @@ impl Exchange {
         let baton = (!session.is_closed())
             .then(|| self.baton(batons, session.state(), held, session.stream_state(), position));
         if held {
-            self.park(session);
+            self.park(*session);
         } else {
             self.unlist();
         }

@@ -30,7 +30,7 @@ const SMALL_ANSWER_BYTES: usize = 512;
 /// while it is in the core's cache, for the next request to use.
 struct Ran {
     exchange: Exchange,
-    session: Session,
+    session: Box<Session>,
     /// The results, as JSON.
     encoded: Vec<u8>,
     counted: Option<Box<dyn Send + Sync>>,

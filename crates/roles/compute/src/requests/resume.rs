@@ -14,7 +14,8 @@ use crate::streams::{Fate, Replayed, Ticket};
 use crate::{failure, permit};
 
 pub struct Resumed {
-    pub session: Session,
+    /// Boxed, since it is large and passes through many futures.
+    pub session: Box<Session>,
     /// For the baton of this request's answer.
     pub ticket: Ticket,
     /// The session came from the database's table, which now lists its stream as running.
@@ -33,7 +34,7 @@ pub async fn resume(
 ) -> Result<Resumed, ComputeError> {
     // A stream that carries on from its baton gets a new id, so that no older baton can reach its connection.
     let fresh = |session| Resumed {
-        session,
+        session: Box::new(session),
         ticket: Ticket { stream: rand::random(), sequence: 1 },
         listed: false,
         committed_at: None,
@@ -56,7 +57,7 @@ pub async fn resume(
                 session.abort(permit::TOKEN_ENDED);
             }
             return Ok(Resumed {
-                session,
+                session: Box::new(session),
                 ticket: Ticket { sequence: ticket.sequence + 1, ..ticket },
                 listed: true,
                 committed_at: None,

@@ -228,7 +228,8 @@ impl Gateway {
         self.node.network.executor().note_request(route.tenancy.database.0 as u64);
         let seat = route.computes.seat();
         let compute = self.holder(to, errand).unwrap_or(seat.compute());
-        match self.attempt(compute, errand, route, || route.target(to), doubt).await {
+        // Boxed, or each of the futures around it would move it twice more.
+        match Box::pin(self.attempt(compute, errand, route, || route.target(to), doubt)).await {
             Ok(answer) => Ok(answer),
             missed => Box::pin(self.judge_route(to, errand, route, missed)).await,
         }

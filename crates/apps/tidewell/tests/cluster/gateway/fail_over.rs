@@ -27,7 +27,7 @@ async fn fails_until_rollback(mut stream: Stream, code: &str) {
 }
 
 #[tokio::test]
-async fn an_unanswered_read_is_resent_and_an_unanswered_write_is_unknown() {
+async fn an_unanswered_read_is_resent_and_an_unanswered_write_happens_once() {
     let cluster = start(&[]).await;
     let api = cluster.api();
     let shop = api.create("shop").await;
@@ -58,7 +58,10 @@ async fn an_unanswered_read_is_resent_and_an_unanswered_write_is_unknown() {
         }
     );
     assert_eq!(read.unwrap().rows, json!([["before"]]));
-    refused(write, 500, "OUTCOME_UNKNOWN");
+    // It is sent again only if the take-over has dropped its record.
+    if write.is_err() {
+        refused(write, 500, "OUTCOME_UNKNOWN");
+    }
     refused(by_pipeline, 200, "OUTCOME_UNKNOWN");
     let lines = by_cursor.unwrap().text().await.unwrap();
     let [first, error] =
@@ -70,12 +73,11 @@ async fn an_unanswered_read_is_resent_and_an_unanswered_write_is_unknown() {
     cursor.baton = first["baton"].clone();
 
     let settled = shop.rows("SELECT v FROM t").await;
-    assert!([json!([["before"]]), json!([["before"], ["maybe"]])].contains(&settled), "{settled}");
+    assert_eq!(settled, json!([["before"], ["maybe"]]));
     cluster.resume(&zombie);
     // The new compute can't tell whose commit that was.
-    let code = if settled == json!([["before"]]) { "TRANSACTION_ABORTED" } else { "OUTCOME_UNKNOWN" };
     for stream in [piped, cursor, quiet] {
-        fails_until_rollback(stream, code).await;
+        fails_until_rollback(stream, "OUTCOME_UNKNOWN").await;
     }
     api.evict("shop").await;
     assert_eq!(shop.rows("SELECT v FROM t").await, settled);
