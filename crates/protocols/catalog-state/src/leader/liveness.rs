@@ -6,7 +6,7 @@
 //!
 //! Silence is counted in the leader's own ticks and not by the clock, so a leader that stalls, or shares a stalled
 //! machine with its nodes, blames nobody. A new leader starts every count at zero, and until it has heard from a
-//! node or given up on it, takes nothing away from that node.
+//! node or given up on it, takes nothing away from that node. A peer's report counts for it as for any leader.
 //!
 //! The leader acts on its verdicts at once, but other nodes hear of one only after it is recorded. What they know
 //! is then good under any leader, and a new one needn't send every node the whole fleet.
@@ -119,6 +119,8 @@ pub struct Liveness {
     /// The nodes' records in order of their last change, so that a heartbeat's answer costs only what it holds.
     published: BTreeMap<u64, NodeState>,
     age: Duration,
+    /// Until then a new leader is busy with the answers to its first summons.
+    grace: Duration,
     /// No node is in doubt before then, so a tick needn't look at any.
     next_look: Duration,
     /// The latest that a live node's heartbeat has been, fading with time.
@@ -143,6 +145,7 @@ impl Liveness {
             era,
             published,
             age,
+            grace: Duration::ZERO,
             next_look,
             lateness,
             to_review,
@@ -155,6 +158,7 @@ impl Liveness {
         // All are summoned at once, and their answers take the leader a while.
         let grace = ANSWER_TIME * liveness.peers.len().saturating_sub(ANSWERED_AT_ONCE) as u32;
         liveness.peers.values_mut().for_each(|peer| peer.due += grace);
+        liveness.grace = grace;
         liveness
     }
 
@@ -275,9 +279,9 @@ impl Liveness {
     /// Makes a node owe a heartbeat now. Gives whether it has to be told so.
     pub fn summon(&mut self, name: &NodeName, is_silent: bool) -> bool {
         let Some(peer) = self.peers.get_mut(name).filter(|peer| peer.state.alive) else { return false };
-        let is_missed = is_silent && peer.missed.is_none() && peer.judged;
+        let is_missed = is_silent && peer.missed.is_none();
         if is_missed {
-            peer.missed = Some(self.age);
+            peer.missed = Some(if peer.judged { self.age } else { self.age.max(self.grace) });
         }
         let was_due = peer.due;
         peer.due = was_due.min(self.age);
@@ -309,7 +313,7 @@ impl Liveness {
             Probe::Refused => self.find_dead(name),
             Probe::Answered(other) if other != expected && peer.judged => self.find_dead(name),
             Probe::Answered(_) if !peer.judged && self.age < FINDING_TIME_MAX => {
-                peer.due = self.age + HEARTBEAT_INTERVAL;
+                (peer.due, peer.missed) = (self.age + HEARTBEAT_INTERVAL, None);
                 false
             }
             Probe::Answered(_) => {
