@@ -319,3 +319,18 @@ fn a_retired_disk_does_not_take_the_name_of_a_stopped_replacement_elsewhere() {
     retire(&mut fleet, 1);
     assert!(fleet.admits(&elsewhere));
 }
+
+#[test]
+fn a_new_leader_acts_on_a_peers_report_unless_the_node_answers_its_probe() {
+    let mut catalog = Catalog::default();
+    catalog.record(&mut fleet());
+    let mut fleet = Liveness::new(1, read::nodes(&catalog.table));
+    let (silent, answering) = (NodeName::from("compute-1"), NodeName::from("compute-2"));
+    assert!(fleet.summon(&silent, true) && fleet.summon(&answering, true));
+    fleet.probed(&answering, Incarnation(1), Probe::Answered(Incarnation(1)));
+    for tick in 1..=20 {
+        fleet.tick(TICK);
+        assert_eq!(fleet.standing(&silent, Some(Incarnation(1))) == Standing::Gone, tick >= 7);
+        assert_eq!(fleet.standing(&answering, Some(Incarnation(1))), Standing::Fine);
+    }
+}
