@@ -172,6 +172,11 @@ pub struct FleetUpdate {
     pub changed: Vec<NodeState>,
 }
 
+impl FleetUpdate {
+    /// More may follow an update of so many nodes. The limit keeps a leader's answers small when a whole fleet asks at once.
+    pub const NODES_MAX: usize = 256;
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub info: NodeInfo,

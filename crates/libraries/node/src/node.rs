@@ -51,6 +51,8 @@ pub struct Node {
     pub metrics: Metrics,
     pub(crate) fleet: watch::Sender<Arc<Fleet>>,
     pub(crate) leaders_fleet: Mutex<Arc<Fleet>>,
+    /// Whether every part of the fleet has come, since a large one takes several heartbeats.
+    pub(crate) has_whole_fleet: watch::Sender<bool>,
     pub(crate) links: Links,
     pub(crate) stamp: Stamp,
     pub(crate) beat_now: Notify,
@@ -152,6 +154,7 @@ impl Node {
             clock: Clock::start(),
             links: Links::new(&metrics),
             leaders_fleet: Mutex::default(),
+            has_whole_fleet: watch::Sender::new(false),
             witness: Witness::default(),
             allegiance,
             args,

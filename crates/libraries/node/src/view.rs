@@ -53,7 +53,21 @@ impl Node {
         self.leaders_fleet.lock().clone()
     }
 
+    /// Waits until the node has heard of all that were in the fleet when it started.
+    pub async fn whole_fleet(&self) -> Arc<Fleet> {
+        self.has_whole_fleet.subscribe().wait_for(|has| *has).await.expect("the node has the sender");
+        self.fleet()
+    }
+
     pub(crate) fn update_fleet(&self, update: FleetUpdate) {
+        let is_last_part = update.changed.len() < FleetUpdate::NODES_MAX;
+        self.take_in(update);
+        if is_last_part && !self.fleet().nodes.is_empty() {
+            self.has_whole_fleet.send_if_modified(|has| !std::mem::replace(has, true));
+        }
+    }
+
+    fn take_in(&self, update: FleetUpdate) {
         {
             let mut fleet = self.leaders_fleet.lock();
             if update.version <= fleet.version {

@@ -48,7 +48,6 @@ const ANSWER_TIME: Duration = Duration::from_millis(1);
 const TICK_MAX: Duration = Duration::from_millis(100);
 /// One log node or another hears this often how far the catalog has come, so that most of them together are never far behind.
 const WITNESS_EVERY: Duration = Duration::from_millis(50);
-const UPDATE_NODES_MAX: usize = 256;
 
 #[derive(Clone, Debug)]
 pub struct Peer {
@@ -389,7 +388,7 @@ impl Liveness {
 
     pub fn update_since(&self, known: FleetVersion) -> FleetUpdate {
         let since = if known.era == self.era { known.changes } else { 0 };
-        let changed = || self.published.range(since + 1..).take(UPDATE_NODES_MAX);
+        let changed = || self.published.range(since + 1..).take(FleetUpdate::NODES_MAX);
         let version =
             FleetVersion { era: self.era, changes: changed().last().map_or(since, |(changes, _)| *changes) };
         FleetUpdate { version, changed: changed().map(|(_, state)| state.clone()).collect() }

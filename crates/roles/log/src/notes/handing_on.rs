@@ -1,13 +1,14 @@
 //! Has the notes of decisions and uploads outlast the disks that first took them, since each is made only once.
 //!
 //! A node gives its own to each log disk that joins, and to two other machines when it is drained. A drain makes uploads
-//! too, and their notes follow as they are made.
+//! too, and their notes follow as they are made. In a large fleet each gives a newcomer only its share, since the
+//! newcomer would overwrite the rest, and hundreds of whole gifts at once would keep it from answering any in time.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::{StreamExt, stream};
 use tidewell_core::{DatabaseId, DiskId};
 use tidewell_node::Node;
 use tidewell_wire::fleet::{Fleet, NodeState, Role};
@@ -16,9 +17,13 @@ use tidewell_wire::rebuild::Uploaded;
 use tidewell_wire::version::Version;
 use tokio::time::{sleep, timeout};
 
+use super::sheet::mark_for;
 use super::{Notes, PAUSE};
 
 const ANSWER_TIME: Duration = Duration::from_secs(4);
+/// What all the others together give a newcomer: eight of the largest rings.
+const GIVEN_NOTES_MAX: usize = 65_536;
+const GIFTS_AT_ONCE: usize = 8;
 
 fn log_nodes(fleet: &Fleet) -> impl Iterator<Item = &NodeState> {
     fleet.nodes.values().filter(|it| it.info.role == Role::Log)
@@ -41,13 +46,24 @@ fn lasting(notes: &Notes, node: &Node) -> Vec<Note> {
     if all.iter().any(|note| note.progress != Default::default()) { all } else { Vec::new() }
 }
 
+/// The last of `lasting` notes, with the marks that a ring of that many cells would have raised for the others.
+pub(super) fn share(notes: Vec<Note>, count: usize) -> Vec<Note> {
+    let (mut kept, mut ring): (Vec<_>, Vec<_>) =
+        notes.into_iter().partition(|note| matches!(note.fact, Fact::Mark(_)));
+    let dropped = ring.drain(..ring.len().saturating_sub(count));
+    // Those of one mark are in order of progress, so the latest stays.
+    let marks = BTreeMap::from_iter(dropped.filter_map(|note| Some((mark_for(&note)?, note.progress))));
+    kept.extend(marks.into_iter().map(|(mark, progress)| mark.at(progress)).chain(ring));
+    kept
+}
+
 fn upload_in(note: &Note) -> Option<(DatabaseId, Uploaded)> {
     if let Fact::Uploaded(database, uploaded) = note.fact { Some((database, uploaded)) } else { None }
 }
 
 pub async fn keep(notes: Arc<Notes>, node: Arc<Node>) {
     let mut fleets = node.watch_fleet();
-    let first = fleets.wait_for(|it| !it.nodes.is_empty()).await.expect("the node has the sender").clone();
+    let first = node.whole_fleet().await;
     let mut disks: HashSet<_> = log_nodes(&first).map(|it| it.info.disk).collect();
     // The uploads whose notes have been left with others in this drain.
     let mut handed_on: Option<BTreeSet<_>> = None;
@@ -71,8 +87,7 @@ pub async fn keep(notes: Arc<Notes>, node: Arc<Node>) {
             handed_on = None;
         }
         let newcomers = others.iter().filter(|it| it.alive && !disks.contains(&it.info.disk));
-        let gifts = Vec::from_iter(newcomers.map(|it| give(&notes, &node, it)));
-        let given = join_all(gifts).await;
+        let given = give(&notes, &node, newcomers.copied().collect(), others.len()).await;
         disks.extend(given.iter().flatten());
         if given.contains(&None) || has_failed {
             sleep(PAUSE).await;
@@ -85,11 +100,18 @@ pub async fn keep(notes: Arc<Notes>, node: Arc<Node>) {
     }
 }
 
-/// Gives the newcomer's disk, if that now has them.
-async fn give(notes: &Notes, node: &Node, newcomer: &NodeState) -> Option<DiskId> {
-    let request = AddNotes(lasting(notes, node));
-    if !request.0.is_empty() {
-        timeout(ANSWER_TIME, node.network.link_to(&newcomer.info).call(&request)).await.ok()?.ok()?.ok()?;
+/// Gives each newcomer's disk, if that now has this node's share.
+async fn give(notes: &Notes, node: &Node, newcomers: Vec<&NodeState>, givers: usize) -> Vec<Option<DiskId>> {
+    if newcomers.is_empty() {
+        return Vec::new();
     }
-    Some(newcomer.info.disk)
+    let request = &AddNotes(share(lasting(notes, node), GIVEN_NOTES_MAX / givers));
+    let gifts = Vec::from_iter(newcomers.into_iter().map(|newcomer| async move {
+        if !request.0.is_empty() {
+            let link = node.network.link_to(&newcomer.info);
+            timeout(ANSWER_TIME, link.call(request)).await.ok()?.ok()?.ok()?;
+        }
+        Some(newcomer.info.disk)
+    }));
+    stream::iter(gifts).buffer_unordered(GIFTS_AT_ONCE).collect().await
 }

@@ -91,6 +91,16 @@ fn cells_of(note: &Note) -> usize {
     Stored(note.clone()).encode().len().div_ceil(CELL_BYTES)
 }
 
+/// The mark that makes up for a note of the ring that is dropped, if it needs one.
+pub fn mark_for(note: &Note) -> Option<Mark> {
+    match note.fact {
+        Fact::Uploaded(..) => Some(Mark::Overwritten),
+        // Nothing says any longer whose tokens it ended.
+        Fact::Changed(_, Decision::Deletion | Decision::HeirsDeletion) => Some(Mark::Revoked),
+        _ => None,
+    }
+}
+
 /// Damage costs only the note that it hits.
 fn decode(bytes: &[u8]) -> BTreeMap<usize, Note> {
     let at = |cell: usize| Some((cell, Stored::decode_first(&bytes[cell * CELL_BYTES..]).ok()?.0.0));
@@ -226,17 +236,12 @@ impl Sheet {
     /// Gives a cell of the ring, once the marks make up for its note.
     fn free_cell(&mut self) -> usize {
         let cell = self.spare_cell();
-        match self.notes.get(&cell) {
-            Some(&Note { fact: Fact::Uploaded(..), progress }) => {
-                self.overwritten_unsaved += u64::from(progress == Note::UNSAVED);
-                self.raise(Mark::Overwritten, progress);
-            }
-            // Nothing says any longer whose tokens it ended.
-            Some(&Note {
-                fact: Fact::Changed(_, Decision::Deletion | Decision::HeirsDeletion),
-                progress,
-            }) => self.raise(Mark::Revoked, progress),
-            _ => {}
+        if let Some(note) = self.notes.get(&cell)
+            && let Some(mark) = mark_for(note)
+        {
+            let progress = note.progress;
+            self.overwritten_unsaved += u64::from(mark == Mark::Overwritten && progress == Note::UNSAVED);
+            self.raise(mark, progress);
         }
         cell
     }

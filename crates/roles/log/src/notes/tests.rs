@@ -274,3 +274,27 @@ async fn the_released_files_are_read_once() {
     ]);
     assert_eq!(open(&folder, 4).await.list(), expected);
 }
+
+#[tokio::test]
+async fn a_share_of_the_notes_tells_a_newcomer_what_a_full_ring_would() {
+    let progress = |index: u128| Progress { era: 1, index: index as u64 };
+    let uploads = (1..100).map(|id| (progress(id), Fact::Uploaded(DatabaseId(id), at(5))));
+    let deletions =
+        (1..=RING + 50).map(|id| (progress(id), Fact::Changed(DatabaseId(id), Decision::Deletion)));
+    let all = Vec::from_iter(uploads.chain(deletions).map(|(progress, fact)| Note { progress, fact }));
+    let share = handing_on::share(all.clone(), RING as usize);
+    assert_eq!(share.len(), RING as usize + 2);
+
+    let mut told = Vec::new();
+    for gift in [all, share] {
+        let folder = tempfile::tempdir().unwrap();
+        let notes = open(&folder, 4).await;
+        notes.clone().add(gift).await.unwrap();
+        assert_eq!(mark(&notes, Mark::Overwritten), Some(progress(99)));
+        assert_eq!(mark(&notes, Mark::Revoked), Some(progress(50)));
+        let mut kept = notes.list();
+        kept.sort_by_key(|note| (note.progress, matches!(note.fact, Fact::Mark(_))));
+        told.push(kept);
+    }
+    assert_eq!(told[0], told[1]);
+}
