@@ -124,3 +124,46 @@ export function transaction<T, R>(
   work: (tx: Pick<T, keyof T & ("run" | "get" | "all" | "exec" | "batch")>) => R | Promise<R>,
   mode?: "deferred" | "immediate" | "exclusive" | "concurrent",
 ): Promise<R>;
+
+export interface ChangesConfig extends Pick<Config, "url" | "authToken" | "tls" | "fetch"> {
+  /** That of the last batch that was applied. Without one, the first batches are a snapshot. */
+  cursor?: string | null;
+  /** All of them by default. Keep it the same for as long as you keep the cursor. */
+  tables?: string[];
+  /** The most changes in a batch: 1,000 by default, and up to 10,000. */
+  limit?: number;
+  /** Ends the iteration. */
+  signal?: AbortSignal;
+  /** How long an outage may last before it is thrown. By default, there is no limit. */
+  retryMs?: number;
+}
+
+/** An integer is a bigint only if a number can't hold it. */
+export type ChangedRow = Record<string, Value>;
+
+export interface Change {
+  /** Created, updated, deleted, re-sent, or a table that is now empty or gone. */
+  op: "c" | "u" | "d" | "r" | "t";
+  source: { table: string };
+  key?: ChangedRow;
+  before?: ChangedRow;
+  after?: ChangedRow;
+  /** For "t". Null if the table is gone. */
+  columns?: string[] | null;
+}
+
+export interface Batch {
+  /** One that goes on in the next batch isn't `complete`. */
+  transactions: { position: number; committed_at: string; complete: boolean; changes: Change[] }[];
+  /** Null within a transaction. */
+  position: number | null;
+  cursor: string;
+  /** False once the batches have caught up with the database. */
+  more: boolean;
+}
+
+/**
+ * Follows a database's changed rows, and waits for more whenever it has caught up. It throws an error with the code
+ * `START_AFRESH` if the cursor can't be continued: drop the copy then, and call it without one.
+ */
+export function changes(config: ChangesConfig): AsyncGenerator<Batch, void>;

@@ -8,7 +8,7 @@ const SCHEME = /^([a-z][\w+.-]*):/i;
 const UNSUPPORTED = /** @type {const} */ (["syncUrl", "offline", "encryptionKey", "remoteEncryptionKey"]);
 
 /**
- * The URL of the database's pipeline, and the token. A message never quotes the URL, which may hold a token.
+ * The database's URL, with its final slash, and the token. A message never quotes the URL, which may hold a token.
  * @param {Config} config
  */
 export function addressOf(config) {
@@ -45,5 +45,5 @@ export function addressOf(config) {
     throw failure("AUTH_JWT_INVALID", "the token has a space, a line break or a character that no token has");
   }
   const path = parts.pathname.replace(/\/?$/, "/");
-  return { pipeline: `${isSecure ? "https" : "http"}://${parts.host}${path}v3/pipeline`, token };
+  return { base: `${isSecure ? "https" : "http"}://${parts.host}${path}`, token };
 }

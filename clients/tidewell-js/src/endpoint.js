@@ -49,8 +49,8 @@ export class Endpoint {
 
   /** @param {Config} config */
   constructor(config) {
-    const { pipeline, token } = addressOf(config);
-    this.#url = pipeline;
+    const { base, token } = addressOf(config);
+    this.#url = base;
     if (token) this.#headers.authorization = `Bearer ${token}`;
     this.#fetch = config.fetch;
     this.#retryMs = config.retryMs ?? 30_000;
@@ -63,22 +63,33 @@ export class Endpoint {
    * @param {Request[]} requests
    * @returns {Promise<Answer>}
    */
-  async post(baton, requests) {
+  post(baton, requests) {
     const body = JSON.stringify({ baton, requests });
+    return this.send("v3/pipeline", { method: "POST", body }, (answer) => answer?.results?.length === requests.length);
+  }
+
+  /**
+   * The same for any path under the database's URL.
+   * @param {string} path
+   * @param {RequestInit} own
+   * @param {(answer: any) => boolean} isWhole
+   */
+  async send(path, own, isWhole) {
+    const url = this.#url + path;
     /** @type {RequestInit} */
-    const init = { method: "POST", headers: this.#headers, body, redirect: "manual" };
+    const init = { ...own, headers: this.#headers, redirect: "manual" };
     const send = this.#fetch;
     /** @type {Response} */
     let reply;
     let text;
     try {
-      reply = await (send ? send(new globalThis.Request(this.#url, init)) : fetch(this.#url, init));
+      reply = await (send ? send(new globalThis.Request(url, init)) : fetch(url, init));
       text = await reply.text();
     } catch (error) {
       throw unanswered(error);
     }
     const answer = parsed(text);
-    if (reply.status === 200 && answer?.results?.length === requests.length) return answer;
+    if (reply.status === 200 && isWhole(answer)) return answer;
     if (reply.status !== 200 && typeof answer?.code === "string") {
       const error = fromServer(answer);
       // The message has the exact delay, which the header rounds up to seconds.

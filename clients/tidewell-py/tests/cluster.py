@@ -19,10 +19,10 @@ class Cluster:
         with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as answer:
             return json.load(answer)
 
-    def create(self):
+    def create(self, **settings):
         """Gives a new database's URL and token."""
         name = f"d{uuid.uuid4().hex}"
-        self.call("databases", {"name": name})
+        self.call("databases", {"name": name, **settings})
         token = self.call(f"databases/{name}/tokens", {"access": "read_write"})["token"]
         return f"{self.described['url']}/db/{name}/", token
 

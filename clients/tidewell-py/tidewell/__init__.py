@@ -24,6 +24,7 @@ from sqlite3 import (
     register_converter,
 )
 
+from ._changes import Batch, changes
 from ._connection import Connection
 from ._cursor import Cursor, Row
 from ._transaction import Mode, Transaction, TransactionError, transaction
@@ -32,6 +33,7 @@ from ._version import __version__
 __all__ = [
     "PARSE_COLNAMES",
     "PARSE_DECLTYPES",
+    "Batch",
     "Binary",
     "Connection",
     "Cursor",
@@ -56,6 +58,7 @@ __all__ = [
     "TransactionError",
     "Warning",
     "__version__",
+    "changes",
     "connect",
     "register_adapter",
     "register_converter",

@@ -33,7 +33,7 @@ class Http:
         self._host, self._port, self._has_tls = parts.hostname, parts.port, _HAS_TLS[parts.scheme]
         self._connection = self._new_connection()
         self._timeout_s = timeout_s
-        self._path = f"{parts.path.rstrip('/')}/v3/pipeline"
+        self._path = parts.path.rstrip("/")
         token = (auth_token or token).strip()
         if not (token.isascii() and token.isprintable()):
             raise ProgrammingError("the token has a character that no token has")
@@ -67,7 +67,14 @@ class Http:
 
     def post(self, body: bytes, min_position: int | None) -> tuple[int, HTTPMessage, bytes]:
         extra = {} if min_position is None else {"Tidewell-Min-Position": str(min_position)}
-        self._connection.request("POST", self._path, body, self._headers | extra)
+        self._connection.request("POST", f"{self._path}/v3/pipeline", body, self._headers | extra)
+        return self._reply()
+
+    def get(self, path: str) -> tuple[int, HTTPMessage, bytes]:
+        self._connection.request("GET", f"{self._path}/{path}", headers=self._headers)
+        return self._reply()
+
+    def _reply(self) -> tuple[int, HTTPMessage, bytes]:
         reply = self._connection.getresponse()
         return reply.status, reply.headers, reply.read()
 

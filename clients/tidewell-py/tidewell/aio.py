@@ -5,8 +5,9 @@ lock, and leave no thread for the commit that would free it.
 """
 
 import asyncio
+import math
 import os
-from collections.abc import AsyncIterator, Callable, Iterable
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import asynccontextmanager
 from contextvars import ContextVar
@@ -14,11 +15,12 @@ from functools import partial
 from typing import Any, Self, TypeVar
 
 from . import _connection
+from ._changes import Batch, Feed
 from ._cursor import Cursor
 from ._errors import error
 from ._values import Parameters
 
-__all__ = ["Connection", "connect"]
+__all__ = ["Connection", "changes", "connect"]
 
 T = TypeVar("T")
 
@@ -132,6 +134,26 @@ class Connection:
             if any(block.has_ended for block in blocks):
                 raise error("TRANSACTION_CLOSED", "this task was started in a transaction that has ended")
             yield
+
+
+async def changes(
+    database: str,
+    auth_token: str | None = None,
+    *,
+    cursor: str | None = None,
+    tables: Sequence[str] | None = None,
+    limit: int | None = None,
+    timeout: float = math.inf,
+) -> AsyncGenerator[Batch, None]:
+    """As `tidewell.changes`."""
+    feed, thread = Feed(database, auth_token, cursor, tables, limit, timeout), ThreadPoolExecutor(1, "tidewell")
+    try:
+        while batch := await asyncio.wrap_future(thread.submit(feed.next)):
+            yield batch
+    finally:
+        feed.stop()
+        thread.submit(feed.http.close)
+        thread.shutdown(wait=False)
 
 
 connect = Connection

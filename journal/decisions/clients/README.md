@@ -2,6 +2,7 @@
 
 - [A mark is written only by a push, and what else Turso's sync is refused](a-mark-is-written-only-by-a-push.md)
 - [A stream lives in its baton](batons.md)
+- [Changed rows are found by comparing trees, along paths that the commit notes](changed-rows.md)
 - [The gateway forwards bytes, and translates everything else into them](gateway-forwarding.md)
 - [Holding and resending requests at the gateway](gateway-retries.md)
 - [Go's hidden rollback, and names that were ignored](go-and-jdbc.md)

@@ -87,6 +87,8 @@ enum Command {
     Calls(calls::Options),
     /// Poll sleeping databases, follow a busy one and copy a large one, as local copies do
     Sync(scenarios::sync::Options),
+    /// What following changed rows costs, and how soon and how fast they arrive
+    Feed(scenarios::feed::Options),
     /// Combine the --json files of a run's shards
     Merge {
         #[arg(required = true)]
@@ -149,6 +151,7 @@ impl Cli {
             Command::Migrate(options) => migrate::run(options, &bench().await?).await,
             Command::Count(options) => count::run(options, &bench().await?).await,
             Command::Calls(options) => calls::run(options, &bench().await?).await,
+            Command::Feed(options) => scenarios::feed::run(options, &bench().await?).await,
             Command::Sync(options) => scenarios::sync::run(options, &bench().await?).await,
             Command::Merge { files, plot, of } => {
                 for path in files {

@@ -32,6 +32,8 @@ enum Command {
     Sql(cli::shell::Options),
     /// Migrate or query each database of a group or a prefix
     Each(cli::Manage<cli::each::Command>),
+    /// Copy the changed rows of a database, a group or a team into files of JSON lines
+    Follow(cli::follow::Options),
     /// Manage teams, their quotas and their tokens
     Teams(cli::Manage<cli::teams::Command>),
     /// Manage a team's groups of databases, and their tokens
@@ -89,6 +91,7 @@ fn run(command: Command) -> Result<()> {
             runtime.block_on(cli::shell::run(options))
         }
         Command::Each(manage) => block_on(cli::each::run(manage)),
+        Command::Follow(options) => block_on(cli::follow::run(options)),
         Command::Teams(manage) => block_on(manage.run(cli::teams::run)),
         Command::Groups(manage) => block_on(manage.run(cli::keyring::groups)),
         Command::Tokens(manage) => block_on(manage.run(cli::keyring::tokens)),

@@ -7,7 +7,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::format::append_postcard;
-use crate::{DatabaseId, Format, FormatError, ObjectRef, Origin, PageNo, PinId, Position, Term, Timestamp};
+use crate::{
+    DatabaseId, Format, FormatError, ObjectRef, Origin, PageNo, PinId, Position, Term, Timestamp, Touched,
+};
 use crate::{checksum, compression, diff};
 
 /// Bodies shorter than this gain too little from compression.
@@ -26,6 +28,8 @@ pub struct Record {
     pub body: Body,
     /// Absent until the cluster's version is 9. It is then encoded as before that.
     pub origin: Option<Origin>,
+    /// Only where changed rows are followed, and only beside an origin.
+    pub touched: Option<Touched>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -131,6 +135,16 @@ impl Format for EncodedV3 {
     const VERSION: u16 = 3;
 }
 
+/// Version 4 adds what it has touched, and is written only for a record that has that.
+#[derive(Serialize, Deserialize)]
+struct EncodedV4(Encoded, Origin, Touched);
+
+impl Format for EncodedV4 {
+    const NAME: &'static str = Encoded::NAME;
+    const MAGIC: [u8; 4] = Encoded::MAGIC;
+    const VERSION: u16 = 4;
+}
+
 /// Version 1 was compressed with LZ4, and its differences were [ranges](diff::from_ranges).
 #[derive(Serialize, Deserialize)]
 struct EncodedV1;
@@ -145,6 +159,9 @@ impl Format for EncodedV1 {
 fn payload(bytes: &[u8]) -> Result<(&[u8], u16), FormatError> {
     match EncodedV3::payload(bytes) {
         Err(FormatError::Version(_, Encoded::VERSION)) => Ok((Encoded::payload(bytes)?, Encoded::VERSION)),
+        Err(FormatError::Version(_, EncodedV4::VERSION)) => {
+            Ok((EncodedV4::payload(bytes)?, EncodedV4::VERSION))
+        }
         Err(FormatError::Version(_, EncodedV1::VERSION)) => {
             Ok((EncodedV1::payload(bytes)?, EncodedV1::VERSION))
         }
@@ -153,7 +170,7 @@ fn payload(bytes: &[u8]) -> Result<(&[u8], u16), FormatError> {
 }
 
 /// A record that is encoded but for its time, which is known only when it goes to the log.
-pub struct UndatedRecord(Encoded, Option<Origin>);
+pub struct UndatedRecord(Encoded, Option<Origin>, Option<Touched>);
 
 impl UndatedRecord {
     pub fn position(&self) -> Position {
@@ -166,15 +183,16 @@ impl UndatedRecord {
 
     /// It will be no longer than this.
     pub fn bytes_max(&self) -> usize {
-        Bytes::len(&self.0.body) + 104
+        Bytes::len(&self.0.body) + 104 + self.2.as_ref().map_or(0, |touched| 4 + 10 * touched.0.len())
     }
 
     pub fn dated(self, timestamp: Timestamp) -> Bytes {
         let capacity = self.bytes_max();
         let encoded = Encoded { timestamp, ..self.0 };
-        match self.1 {
-            Some(origin) => EncodedV3(encoded, origin).encode_in(capacity).into(),
-            None => encoded.encode_in(capacity).into(),
+        match (self.1, self.2) {
+            (Some(origin), Some(touched)) => EncodedV4(encoded, origin, touched).encode_in(capacity).into(),
+            (Some(origin), None) => EncodedV3(encoded, origin).encode_in(capacity).into(),
+            (None, _) => encoded.encode_in(capacity).into(),
         }
     }
 }
@@ -200,6 +218,7 @@ impl Record {
         UndatedRecord(
             Encoded { database, term, position, timestamp, page_count, expanded_bytes, body },
             self.origin,
+            self.touched.clone(),
         )
     }
 
@@ -230,8 +249,14 @@ impl Record {
         let is_v1 = version == EncodedV1::VERSION;
         let ((author, term, at, timestamp, page_count, expanded_bytes, body), rest): (Fields<'_>, _) =
             postcard::take_from_bytes(payload).map_err(|_| MALFORMED)?;
-        let origin = (version == EncodedV3::VERSION).then(|| postcard::from_bytes(rest));
-        let origin = origin.transpose().map_err(|_| MALFORMED)?;
+        let trailer = match version {
+            EncodedV3::VERSION => postcard::from_bytes(rest).map(|origin| (Some(origin), None)),
+            EncodedV4::VERSION => {
+                postcard::from_bytes(rest).map(|(origin, touched)| (Some(origin), Some(touched)))
+            }
+            _ => Ok((None, None)),
+        };
+        let (origin, touched) = trailer.map_err(|_| MALFORMED)?;
         if (author, at) != (database, position) {
             return Err(FormatError::Magic("record of this database and position"));
         }
@@ -256,6 +281,9 @@ impl Record {
             }
             other => postcard::from_bytes(other).map_err(|_| MALFORMED)?,
         };
-        Ok((Self { database, term, position, timestamp, page_count, body, origin }, expanded_bytes.is_none()))
+        Ok((
+            Self { database, term, position, timestamp, page_count, body, origin, touched },
+            expanded_bytes.is_none(),
+        ))
     }
 }

@@ -61,6 +61,7 @@ fn record() -> impl Strategy<Value = Record> {
         page_count,
         body,
         origin,
+        touched: origin.filter(|_| term % 2 == 0).map(|_| Touched([(page_count, time as u32)].into())),
     })
 }
 
@@ -116,12 +117,25 @@ proptest! {
 }
 
 #[test]
-fn versions_2_and_3_of_a_record_keep_their_bytes() {
+fn versions_2_to_4_of_a_record_keep_their_bytes() {
     let (term, timestamp, body) = (Term(2), Timestamp(3), Body::Pages(Vec::new()));
-    let old =
-        Record { database: DATABASE, term, position: POSITION, timestamp, page_count: 4, body, origin: None };
+    let old = Record {
+        database: DATABASE,
+        term,
+        position: POSITION,
+        timestamp,
+        page_count: 4,
+        body,
+        origin: None,
+        touched: None,
+    };
     let new = Record { origin: Some(Origin::LoneCommit { stream: 5, sequence: 6 }), ..old.clone() };
+    let followed = Record { touched: Some(Touched([(2, 7)].into())), ..new.clone() };
     for (record, start) in [
+        (
+            followed,
+            &b"TWrc\x04\0\x1e\0\0\0\x07\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\x02\x09\x03\x04\0\x02\0\0\x02\x05\x06\x01\x02\x07"[..],
+        ),
         (old, &b"TWrc\x02\0\x18\0\0\0\x07\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\x02\x09\x03\x04\0\x02\0\0"[..]),
         (
             new,

@@ -13,7 +13,8 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tidewell_core::{
-    Body, DatabaseId, Format, FormatError, Origin, PageChange, PageNo, PageSize, Position, Record, Trace,
+    Body, Content, DatabaseId, Format, FormatError, Origin, PageChange, PageNo, PageSize, PastCommit,
+    Position, Record, Touched, Trace,
 };
 
 use crate::{Block, Entry, Kind, Point, Result, fold};
@@ -64,6 +65,8 @@ struct Index {
     records: Vec<Held>,
     /// One for each point.
     origins: Vec<Option<Origin>>,
+    /// What those records have touched that tell it.
+    touched: Vec<(Position, Touched)>,
     /// Each page's versions, oldest first.
     pages: FxHashMap<PageNo, SmallVec<[Version; 2]>>,
     /// As if all were loose.
@@ -115,7 +118,13 @@ impl Records {
     }
 
     /// `was_compressed` says that the record is worth packing.
-    pub fn push(&self, point: Point, origin: Option<Origin>, changes: Vec<PageChange>, was_compressed: bool) {
+    pub fn push(
+        &self,
+        point: Point,
+        (origin, touched): (Option<Origin>, Option<Touched>),
+        changes: Vec<PageChange>,
+        was_compressed: bool,
+    ) {
         let entries: Arc<[_]> =
             changes.into_iter().map(|change| (change.page, Entry::from(change))).collect();
         let index = &mut *self.index.write();
@@ -123,6 +132,10 @@ impl Records {
         assert_eq!(point.position, end.position.next(), "records are applied in order");
         index.points.push(point);
         index.origins.push(origin);
+        if let Some(touched) = touched {
+            index.bytes += size_of::<(Position, Touched)>() + size_of_val(&*touched.0);
+            index.touched.push((point.position, touched));
+        }
         let (record, bytes) = (index.records.len(), loose_bytes(&entries));
         index.bytes += size_of::<(Point, Origin)>() + RECORD_OVERHEAD_BYTES + bytes;
         for (slot, (page, entry)) in (0..).zip(&*entries) {
@@ -135,6 +148,32 @@ impl Records {
             index.to_pack.push_back(record);
             index.to_pack_bytes += bytes;
         }
+    }
+
+    /// The commit at this position, with its changes unless they take over `bytes_max`.
+    pub fn commit(&self, at: Position, size: PageSize, bytes_max: usize) -> Result<PastCommit, FormatError> {
+        let index = self.index.read();
+        let number = (at.0 - self.after.position.0 - 1) as usize;
+        let Point { timestamp, page_count, .. } = index.points[number];
+        let touched = index.touched.binary_search_by_key(&at, |it| it.0).ok().map(|it| &index.touched[it].1);
+        let entries = match &index.records[number] {
+            Held::Loose(entries) => Cow::Borrowed(&entries[..]),
+            Held::Packed(block) => block.entries().collect(),
+        };
+        let (mut changes, mut bytes) = (Vec::new(), 0);
+        for (page, entry) in entries.iter() {
+            let plain = entry.plain(size)?;
+            bytes += plain.len();
+            if bytes > bytes_max {
+                let changed = entries.iter().map(|(page, _)| (Touched::NO_TREE, page.0));
+                let touched = touched.map(|it| Touched(changed.chain(it.0.iter().copied()).collect()));
+                return Ok(PastCommit { timestamp, page_count, touched, changes: None });
+            }
+            let content =
+                if entry.kind == Kind::Image { Content::Image(plain) } else { Content::Diff(plain) };
+            changes.push(PageChange { page: *page, checksum: entry.checksum, content });
+        }
+        Ok(PastCommit { timestamp, page_count, touched: touched.cloned(), changes: Some(changes) })
     }
 
     pub fn needs_packing(&self) -> bool {
@@ -169,7 +208,7 @@ impl Records {
                 Record::decode_in_place(bytes, chunk.author, self.end().position.next())?;
             let point = self.end().then(&record);
             let Body::Pages(changes) = record.body else { return Err(FormatError::Malformed(Chunk::NAME)) };
-            self.push(point, record.origin, changes, !is_in_place);
+            self.push(point, (record.origin, record.touched), changes, !is_in_place);
         }
         Ok(())
     }

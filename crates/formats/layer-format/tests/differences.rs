@@ -87,6 +87,7 @@ fn history(seed: u64, size: PageSize, length: usize) -> (Vec<Pages>, Vec<Vec<Pag
             page_count: 0,
             body,
             origin: None,
+            touched: None,
         };
         let Body::Pages(changes) = Record::decode(&record.encode(), DATABASE, position).unwrap().body else {
             panic!()
@@ -103,7 +104,7 @@ fn indexed(records: &[Vec<PageChange>]) -> Records {
     for (position, changes) in (1..).map(Position).zip(records) {
         index.push(
             Point { position, timestamp: Timestamp(0), page_count: u32::MAX },
-            None,
+            (None, None),
             changes.clone(),
             position.0 % 3 > 0,
         );

@@ -19,12 +19,14 @@ pub struct TreePage<'a> {
     spans: Vec<[usize; 3]>,
 }
 
+#[derive(PartialEq, Eq)]
 pub struct Cell<'a> {
     pub child: Option<u32>,
     pub rowid: Option<i64>,
     pub payload: Option<Payload<'a>>,
 }
 
+#[derive(PartialEq, Eq)]
 pub struct Payload<'a> {
     pub total_bytes: u64,
     /// The part that is on this page.
@@ -32,19 +34,51 @@ pub struct Payload<'a> {
     pub first_overflow: u32,
 }
 
-impl<'a> TreePage<'a> {
-    /// Parses a page's usable bytes, and checks that each belongs to one cell or free block, or is counted as lost.
-    pub fn parse(number: u32, bytes: &'a [u8]) -> Result<Self, &'static str> {
+/// Where a tree's page has its cells, for reading them one at a time.
+#[derive(Clone, Copy)]
+pub struct Layout {
+    header: usize,
+    pointers: usize,
+    pub by_rowid: bool,
+    pub is_leaf: bool,
+    pub count: usize,
+}
+
+impl Layout {
+    pub fn of(number: u32, bytes: &[u8]) -> Option<Self> {
         let header = if number == 1 { HEADER_BYTES } else { 0 };
-        let (by_rowid, leaf) = match bytes[header] {
+        let (by_rowid, is_leaf) = match bytes.get(header)? {
             2 => (false, false),
             5 => (true, false),
             10 => (false, true),
             13 => (true, true),
-            _ => return Err("is not a tree page"),
+            _ => return None,
         };
+        let (count, pointers) = (u16_at(bytes, header + 3)?, header + if is_leaf { 8 } else { 12 });
+        Some(Self { header, pointers, by_rowid, is_leaf, count })
+    }
+
+    #[inline]
+    pub fn cell<'a>(&self, bytes: &'a [u8], index: usize) -> Option<Cell<'a>> {
+        Some(parse_cell(bytes, u16_at(bytes, self.pointers + 2 * index)?, self.by_rowid, self.is_leaf)?.0)
+    }
+
+    /// An interior page has one more child than cells.
+    #[inline]
+    pub fn child(&self, bytes: &[u8], index: usize) -> Option<u32> {
+        u32_at(
+            bytes,
+            if index == self.count { self.header + 8 } else { u16_at(bytes, self.pointers + 2 * index)? },
+        )
+    }
+}
+
+impl<'a> TreePage<'a> {
+    /// Parses a page's usable bytes, and checks that each belongs to one cell or free block, or is counted as lost.
+    pub fn parse(number: u32, bytes: &'a [u8]) -> Result<Self, &'static str> {
+        let Layout { header, by_rowid, is_leaf: leaf, count, pointers } =
+            Layout::of(number, bytes).ok_or("is not a tree page")?;
         let field = |at| u16_at(bytes, header + at).unwrap_or_default();
-        let (count, pointers) = (field(3), header + if leaf { 8 } else { 12 });
         let content = if field(5) == 0 { 65_536 } else { field(5) };
         if pointers + 2 * count > content || content > bytes.len() {
             return Err("has a malformed header");
@@ -107,6 +141,7 @@ impl<'a> TreePage<'a> {
     }
 }
 
+#[inline]
 fn parse_cell(page: &[u8], at: usize, by_rowid: bool, leaf: bool) -> Option<(Cell<'_>, usize)> {
     let take_page = |bytes: &mut &[u8]| u32_at(bytes.split_off(..4)?, 0);
     let mut rest = page.get(at..)?;
@@ -132,6 +167,7 @@ pub fn index_local_bytes_max(usable_bytes: usize) -> usize {
 }
 
 /// How much of a payload stays on the tree's page.
+#[inline]
 fn local_bytes(total: usize, usable: usize, by_rowid: bool) -> usize {
     let most = if by_rowid { usable - 35 } else { index_local_bytes_max(usable) };
     let least = (usable - 12) * 32 / 255 - 23;

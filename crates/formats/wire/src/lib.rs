@@ -12,6 +12,7 @@ pub mod awaited;
 pub mod balance;
 pub mod baton;
 pub mod catalog;
+pub mod changes;
 pub mod compute;
 pub mod crashes;
 pub mod fleet;

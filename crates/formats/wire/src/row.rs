@@ -241,6 +241,10 @@ pub struct Settings {
     pub concurrent_transactions: bool,
     pub delete_protection: bool,
     pub limits: Limits,
+    /// Present while its changed rows can be followed. It is drawn anew each time that is turned on.
+    // Off by default, since each commit then notes the paths to its rows. Turn it on to follow them. See
+    // journal/decisions/clients/changed-rows.md.
+    pub feed: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -268,6 +272,7 @@ impl Default for Settings {
             concurrent_transactions: false,
             delete_protection: false,
             limits: Limits::default(),
+            feed: None,
         }
     }
 }
@@ -291,13 +296,29 @@ enum StoredSettings {
         delete_protection: bool,
         limits: Limits,
     },
+    Fourth {
+        idle_timeout_ms: Option<u64>,
+        history_ms: u64,
+        concurrent_transactions: bool,
+        delete_protection: bool,
+        limits: Limits,
+        feed: u32,
+    },
 }
 
 impl From<Settings> for StoredSettings {
     fn from(
-        Settings { idle_timeout_ms, history_ms, concurrent_transactions, delete_protection, limits }: Settings,
+        Settings { idle_timeout_ms, history_ms, concurrent_transactions, delete_protection, limits, feed }: Settings,
     ) -> Self {
         match idle_timeout_ms {
+            _ if let Some(feed) = feed => Self::Fourth {
+                idle_timeout_ms,
+                history_ms,
+                concurrent_transactions,
+                delete_protection,
+                limits,
+                feed,
+            },
             _ if limits != Limits::default() => Self::Third {
                 idle_timeout_ms,
                 history_ms,
@@ -339,7 +360,29 @@ impl From<StoredSettings> for Settings {
                 concurrent_transactions,
                 delete_protection,
                 limits,
-            } => Self { idle_timeout_ms, history_ms, concurrent_transactions, delete_protection, limits },
+            } => Self {
+                idle_timeout_ms,
+                history_ms,
+                concurrent_transactions,
+                delete_protection,
+                limits,
+                feed: None,
+            },
+            StoredSettings::Fourth {
+                idle_timeout_ms,
+                history_ms,
+                concurrent_transactions,
+                delete_protection,
+                limits,
+                feed,
+            } => Self {
+                idle_timeout_ms,
+                history_ms,
+                concurrent_transactions,
+                delete_protection,
+                limits,
+                feed: Some(feed),
+            },
         }
     }
 }

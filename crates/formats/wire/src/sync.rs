@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewell_core::{DatabaseId, PageNo, Position};
+use tidewell_core::{DatabaseId, PageNo, PastCommit, Position};
 use tidewell_hrana::push::CLIENT_BYTES_MAX;
 
 use crate::catalog::Answer;
@@ -31,6 +31,16 @@ pub struct CopyPages {
     pub history: History,
     pub position: Position,
     pub pages: Vec<PageNo>,
+}
+
+/// Asks a page server for the first commits after `from`, up to `to`, which take about `bytes_max`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadCommits {
+    pub database: DatabaseId,
+    pub history: History,
+    pub from: Position,
+    pub to: Position,
+    pub bytes_max: u32,
 }
 
 /// A primary answers once this position is committed.
@@ -98,6 +108,7 @@ crate::calls! {
     0x01a9: ReadLastChange => Answer<(u64, u64)>;
     0x01a8: AwaitRow => Answer<()>;
     0x03a8: ChangedPages => Result<Option<Vec<PageNo>>, PageError>;
+    0x03c0: ReadCommits => Result<Vec<PastCommit>, PageError>;
     0x03a9: CopyPages => Result<Vec<Bytes>, PageError>;
     0x04a9: NotePull => Result<(), ComputeError>;
     0x04a8: AwaitCommit => Result<(), ComputeError>;

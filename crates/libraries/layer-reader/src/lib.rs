@@ -36,7 +36,7 @@ mod view;
 
 pub use budget::Share;
 pub use cache::{Cache, Cached, Key, StoredChunk};
-pub use changes::{changed_pages, trace_stream};
+pub use changes::{changed_pages, past_commits, trace_stream};
 pub use head::{Head, Shelf};
 pub use holdings::Holdings;
 pub use reader::{Reader, Recalled, Snapshot};

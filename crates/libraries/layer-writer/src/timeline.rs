@@ -260,7 +260,7 @@ impl Timeline {
             Body::Pages(changes) => {
                 let mut state = self.state.lock();
                 state.note_term(position, record.term);
-                state.open.push(point, record.origin, changes, !shared);
+                state.open.push(point, (record.origin, record.touched), changes, !shared);
                 state.await_upload(point, encoded, shared, Box::default());
                 if state.open.memory_bytes() + state.open.saved_bytes() >= SPAN_BYTES_MAX {
                     state.close_records();

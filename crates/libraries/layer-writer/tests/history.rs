@@ -46,6 +46,7 @@ impl Story {
             page_count: PAGES,
             body,
             origin: None,
+            touched: None,
         };
         self.timeline.apply(&record.encode()).await.unwrap();
         position

@@ -193,6 +193,7 @@ impl World {
             page_count,
             body,
             origin: None,
+            touched: None,
         };
         database.timeline.apply(&record.encode()).await.unwrap();
         if position.0 % 3 == 0 {

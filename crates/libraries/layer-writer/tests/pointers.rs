@@ -45,6 +45,7 @@ impl Story {
             page_count,
             body,
             origin: None,
+            touched: None,
         };
         self.timeline.apply(&record.encode()).await.unwrap();
     }

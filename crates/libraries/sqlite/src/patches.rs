@@ -23,7 +23,11 @@ pub type MayMatch = unsafe extern "C" fn(context: *mut sqlite3_context, work: u6
 /// Takes its own argument, 0 for the main schema or 1 for the temporary one, and a table's name.
 pub type IsLeft = unsafe extern "C" fn(argument: *mut c_void, schema: c_int, parent: *const c_char) -> c_int;
 
+/// Takes its own argument, a tree's root, and so many pages.
+pub type Touch = unsafe extern "C" fn(argument: *mut c_void, root: u32, path: *const u32, length: c_int);
+
 unsafe extern "C" {
+    pub fn tidewell_note_paths(db: *mut sqlite3, touch: Option<Touch>, argument: *mut c_void);
     pub fn tidewell_leave_keys(db: *mut sqlite3, is_left: Option<IsLeft>, argument: *mut c_void);
     /// `why` is null, or lasts as long as the connection.
     pub fn tidewell_refuse_actions(db: *mut sqlite3, why: *const c_char) -> c_int;

@@ -16,8 +16,8 @@ mod threads;
 pub use error::Error;
 pub use export::{Export, check, export};
 pub use file::{
-    LIBSQLS_VECTOR_TABLE, ReadPages, Tables, VECTOR_INDEX_MARK, Verified, content_option, misread_column,
-    misread_column_in, misread_column_in_spool, note_reader, take_reader,
+    LIBSQLS_VECTOR_TABLE, ReadPages, SchemaRow, Tables, VECTOR_INDEX_MARK, Verified, content_option,
+    misread_column, misread_column_in, misread_column_in_spool, note_reader, take_reader, with_schema,
 };
 pub use import::{Imported, InWalMode, import};
 pub use local_copy::{Keeper, LocalCopy, Places};

@@ -172,6 +172,11 @@ impl Entry {
             .collect()
     }
 
+    /// Whether it is a database that nobody has deleted.
+    pub fn is_in_use(&self) -> bool {
+        !(self.row.deleted || self.deleting || self.is_trashed())
+    }
+
     /// The name that leads to it, if any does.
     pub fn name(&self) -> Option<&str> {
         let has_name =

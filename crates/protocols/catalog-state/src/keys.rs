@@ -64,6 +64,9 @@
 //! | `H` database or team | the epoch that its tokens had before a rebuild [suspended](crate::backup::hold) them |
 //! | `O` database | nothing: it may be a branch, and no rebuild has found of what |
 //! | `I` | the number of the last [change](crate::changes) to a database |
+//! | `Ia` number | a deletion, for as long as followers may ask for it |
+//! | `It` team's id, number | the same |
+//! | `If` | the number of the last deletion that has been forgotten |
 //! | `C` | the cluster's id |
 //! | `Y` | the cluster's version |
 
@@ -101,6 +104,7 @@ pub const RECOVERIES: &[u8] = b"Rr";
 pub const SUSPENSIONS: &[u8] = b"H";
 pub const ORPHANS: &[u8] = b"O";
 pub const LAST_CHANGE: &[u8] = b"I";
+pub const FORGOTTEN_DELETION: &[u8] = b"If";
 pub const CLUSTER: &[u8] = b"C";
 pub const VERSION: &[u8] = b"Y";
 
@@ -361,6 +365,15 @@ pub fn scope_of(key: &[u8]) -> Scope {
 
 pub fn last_hour(key: &[u8]) -> u32 {
     u32::from_be_bytes(*key.last_chunk().expect("it ends with an hour"))
+}
+
+/// Those of a team, or else all.
+pub fn deletions(team_id: Option<u64>) -> Vec<u8> {
+    team_id.map_or(b"Ia".into(), |id| [&b"It"[..], &id.to_be_bytes()].concat())
+}
+
+pub fn deletion(team_id: Option<u64>, number: u64) -> Vec<u8> {
+    [&deletions(team_id)[..], &number.to_be_bytes()].concat()
 }
 
 pub fn stamp(disk: DiskId) -> Vec<u8> {

@@ -130,6 +130,7 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
         .read(tidewell_catalog_state::stops::ahead)
         .call(|leader, tidewell_wire::stops::AwaitWitnesses| async move { backup::witness(&leader).await })
         .call(|leader, request| async move { leader.await_row(request).await })
+        .call(|leader, request| async move { leader.await_changes(request).await })
         .call(|leader, ReadVersion| async move { leader.confirmed_version().await })
         .call(|leader, Finalize| async move { leader.finalize().await })
         .call(|leader, RecordStamp { disk, stamp, is_on_tick }| async move {

@@ -78,6 +78,10 @@ impl Claim {
         self.row.borrow().settings.limits
     }
 
+    pub fn has_feed(&self) -> bool {
+        self.row.borrow().settings.feed.is_some()
+    }
+
     pub fn token_epoch(&self) -> u32 {
         self.row.borrow().token_epoch
     }

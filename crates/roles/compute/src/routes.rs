@@ -54,6 +54,10 @@ pub fn routes(desk: &Arc<Desk>) -> Router {
         .call(on(host, |host, Inspect(target)| inspection::inspect(host, target)))
         .call(on(host, news::await_commit))
         .call(on(host, news::note_pull))
+        // On tokio's threads, since it looks at many databases.
+        .call(on(host, |host, call| async {
+            tokio::spawn(news::find_commits(host, call)).await.unwrap_or_default()
+        }))
         .call(on(host, |host, call| async move { host.left_segments(call) }))
         .call(on(host, |host, ReadOldestSnapshot(database)| async move {
             host.awake(database).map(|it| it.pages.versions().oldest()).min()

@@ -49,8 +49,16 @@ pub struct Gateway {
 /// Whether what release 0.3.0 added may be sent. It asks the catalog before it says no, since a gateway that has just
 /// started may not have heard.
 pub async fn is_0_3(node: &Node) -> crate::failure::Result<bool> {
-    Ok(node.versions().may_use(Version::RELEASE_0_3)
-        || node.catalog.call(&ReadVersion).await?.in_use >= Version::RELEASE_0_3)
+    may_use(node, Version::RELEASE_0_3).await
+}
+
+/// The same for release 0.4.0.
+pub async fn is_0_4(node: &Node) -> crate::failure::Result<bool> {
+    may_use(node, Version::RELEASE_0_4).await
+}
+
+async fn may_use(node: &Node, version: Version) -> crate::failure::Result<bool> {
+    Ok(node.versions().may_use(version) || node.catalog.call(&ReadVersion).await?.in_use >= version)
 }
 
 impl Gateway {

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewell_core::{PageNo, ReadClass, Trace};
-use tidewell_layer_reader::{View, changed_pages, trace_stream};
+use tidewell_core::{PageNo, PastCommit, ReadClass, Trace};
+use tidewell_layer_reader::{View, changed_pages, past_commits, trace_stream};
 use tidewell_wire::page::{PageError, TraceStream};
-use tidewell_wire::sync::{ChangedPages, CopyPages};
+use tidewell_wire::sync::{ChangedPages, CopyPages, ReadCommits};
 
 use crate::context::within;
 use crate::failure::PATIENCE;
@@ -20,6 +20,18 @@ pub async fn list(server: Arc<Server>, request: ChangedPages) -> Result<Option<V
         let timeline = &database.applied(to).await?;
         let list = |_| changed_pages(|position| timeline.view(position..=position), from, to);
         with_view(&server, &database, to..=to, list).await
+    };
+    within(PATIENCE, &server, work).await
+}
+
+pub async fn commits(server: Arc<Server>, request: ReadCommits) -> Result<Vec<PastCommit>, PageError> {
+    let ReadCommits { database, history, from, to, bytes_max } = request;
+    let work = async {
+        let database = server.find_in(database, history).await?;
+        let timeline = &database.applied(to).await?;
+        let read =
+            |_| past_commits(|position| timeline.view(position..=position), from, to, bytes_max as usize);
+        with_view(&server, &database, from.next()..=from.next(), read).await
     };
     within(PATIENCE, &server, work).await
 }

@@ -25,6 +25,7 @@ pub fn router(server: &Arc<Server>) -> Router {
         .call(handler(server, reads::describe))
         .call(handler(server, changes::list))
         .call(handler(server, changes::copy))
+        .call(handler(server, changes::commits))
         .call(handler(server, changes::trace))
         .call(handler(server, reads::newest))
         .call(handler(server, reads::flush))

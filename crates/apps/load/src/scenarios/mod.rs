@@ -11,6 +11,7 @@ pub mod count;
 mod crowd;
 pub mod failover;
 pub mod faults;
+pub mod feed;
 mod floor;
 pub mod generate;
 pub mod hot;

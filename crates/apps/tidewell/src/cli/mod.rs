@@ -9,6 +9,7 @@ mod dump;
 pub mod each;
 mod encoding;
 mod files;
+pub mod follow;
 pub mod keyring;
 mod literal;
 mod losses;

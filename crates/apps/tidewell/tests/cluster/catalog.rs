@@ -375,6 +375,7 @@ pub async fn upload_a_forgetful_head(cluster: &Cluster, after: &str, with_a_comm
         page_count,
         body: Body::Pages(vec![]),
         origin: None,
+        touched: None,
     };
     if with_a_commit {
         timeline.apply(&record.encode()).await.unwrap();

@@ -7,6 +7,7 @@ mod catalog;
 mod catalog_absent;
 mod catalog_behind;
 mod catalog_recovery;
+mod changed_rows;
 mod changes;
 mod cli;
 mod clients;

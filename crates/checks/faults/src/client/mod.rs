@@ -1,6 +1,7 @@
 //! A client of the outer interface that never retries and never panics: each call gives what came back.
 
 pub mod local_copy;
+pub mod mirror;
 mod protobuf;
 mod stream;
 

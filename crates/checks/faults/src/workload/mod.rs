@@ -6,6 +6,7 @@
 mod accounts;
 mod applications;
 mod broods;
+mod consumers;
 mod copies;
 mod errands;
 mod fleet;

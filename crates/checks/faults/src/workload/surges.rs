@@ -71,7 +71,10 @@ impl Workload {
                 Surge::ColdJoins => self.add_libraries(options, rng),
                 Surge::Stampedes => self.add_herd(options, rng),
                 Surge::Broods => self.add_broods(options, rng),
-                Surge::Copies => self.add_copies(rng),
+                Surge::Copies => {
+                    self.add_copies(rng.clone());
+                    self.add_consumers(options, rng);
+                }
             }
         }
         self

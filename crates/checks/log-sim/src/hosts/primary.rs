@@ -148,6 +148,7 @@ impl Primary {
             page_count: 1,
             body,
             origin: None,
+            touched: None,
         };
         let (serial, bytes) = io.env.oracle.make(&record, writer.claim());
         let is_forgotten = io.env.oracle.history(record.database).forgotten.contains(&term);

@@ -3,9 +3,11 @@
 //! An error from any of these reaches the user unchanged, so its code should be one of the protocol's, such as
 //! `OVERLOADED` or `UNAVAILABLE`. Any of the futures may be dropped before it is done.
 
+mod paths;
 mod spare_pages;
 mod write_buffer;
 
+pub use paths::Paths;
 pub use spare_pages::recycle_page;
 pub use write_buffer::{ChangedPage, Commit, Spilled, WriteBuffer};
 
@@ -25,6 +27,11 @@ pub trait Storage: Send + Sync {
     /// Waits its turn for the one write lock. The engine then takes a snapshot, and finds out for itself whether
     /// its old one has gone stale.
     fn lock(&self) -> BoxFuture<'_, Result<Box<dyn WriteLock>, Error>>;
+
+    /// Whether a transaction that now begins to write is to gather its [`Commit::paths`].
+    fn wants_paths(&self) -> bool {
+        false
+    }
 }
 
 /// The database at one position. Its pages must stay readable until it is dropped.

@@ -10,10 +10,10 @@ use std::{io, iter};
 use bytes::Bytes;
 use tidewell_budget::spill::SpillFile;
 use tidewell_budget::{Budget, Reservation};
-use tidewell_core::{PageNo, Position};
+use tidewell_core::{PageNo, Position, Touched};
 
 use super::spare_pages::copy_page;
-use crate::storage::Snapshot;
+use crate::storage::{Paths, Snapshot};
 
 /// A megabyte of small rows changes 20 MB of pages in indexes of random keys, and only pages in memory are logged as
 /// differences.
@@ -25,6 +25,8 @@ pub struct WriteBuffer {
     pub page_count: u32,
     /// The snapshot's pages up to here still exist. One above it that wasn't written is zeros.
     pub kept_count: u32,
+    /// Present if they are wanted, and lead to every change so far.
+    pub paths: Option<Box<Paths>>,
     memory: BTreeMap<u32, Bytes>,
     reservation: Reservation,
     disk: Option<Spilled>,
@@ -73,6 +75,7 @@ impl WriteBuffer {
             page_bytes,
             page_count,
             kept_count: page_count,
+            paths: None,
             memory: BTreeMap::new(),
             reservation: Reservation::new(budget),
             disk: None,
@@ -109,7 +112,13 @@ impl WriteBuffer {
             None => _ = self.memory.insert(page, copy_page(image)),
         }
         self.page_count = self.page_count.max(page);
+        self.touch(Touched::NO_TREE, &[page]);
         Ok(())
+    }
+
+    #[inline]
+    pub fn touch(&mut self, root: u32, path: &[u32]) {
+        self.paths.take_if(|paths| !paths.add(root, path));
     }
 
     pub fn remove(&mut self, page: u32) {
@@ -183,6 +192,11 @@ pub struct ChangedPage {
 }
 
 impl Commit {
+    /// Absent unless the host [wants them](super::Storage::wants_paths), and for a `VACUUM` or a huge transaction.
+    pub fn paths(&mut self) -> Option<Box<Paths>> {
+        self.buffer.paths.take()
+    }
+
     /// The pages to compare with their old images, in order, unless the commit is known to change something.
     pub fn unproven(&self, base_count: u32) -> Option<impl Iterator<Item = io::Result<(u32, Bytes)>>> {
         let with_image = |page| Ok((page, self.buffer.get(page)?.expect("the page was written or added")));

@@ -131,6 +131,7 @@ impl Shop {
             page_count: (self.file.len() / bytes) as u32,
             body: Body::Pages(PageChange::between(pages.iter().enumerate().map(with_old))),
             origin: None,
+            touched: None,
         };
         timeline.apply(&record.encode()).await.unwrap();
         if let Some(shape) = self.shape {

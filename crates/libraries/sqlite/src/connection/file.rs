@@ -29,6 +29,15 @@ pub trait File {
         Ok(())
     }
 
+    /// Asked as a transaction begins to write: whether [`Self::touch`] is to hear of its writes.
+    fn wants_paths(&mut self) -> bool {
+        false
+    }
+
+    /// An entry of the tree with this root is about to change. The pages lead from the root to it, and may end with
+    /// the first of its overflow pages.
+    fn touch(&mut self, _root: u32, _path: &[u32]) {}
+
     /// A `VACUUM` is about to write every page.
     fn expect_overwrite(&mut self) -> Outcome {
         Ok(())

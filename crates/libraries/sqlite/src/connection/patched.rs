@@ -34,7 +34,24 @@ unsafe extern "C" fn is_left(handle: *mut c_void, schema: c_int, parent: *const 
     handle.left_parents.borrow().iter().any(is_it).into()
 }
 
+unsafe extern "C" fn touch(handle: *mut c_void, root: u32, path: *const u32, length: c_int) {
+    // SAFETY: `note_paths` registered this pointer, and SQLite's array lasts for the call.
+    let (handle, path) =
+        unsafe { (&*handle.cast::<Handle>(), std::slice::from_raw_parts(path, length as usize)) };
+    _ = handle.hooks.with_file(&mut |file| {
+        file.touch(root, path);
+        Ok(())
+    });
+}
+
 impl Handle {
+    /// Says whether the main file is to hear of the path to each entry that is written.
+    pub(super) fn note_paths(&self, notes: bool) {
+        let callback = notes.then_some(touch as patches::Touch);
+        // SAFETY: the connection is open and has one owner, and a handle never moves.
+        unsafe { patches::tidewell_note_paths(self.db, callback, ptr::from_ref(self).cast_mut().cast()) }
+    }
+
     /// SQLite checks no key to these tables from now on, and the drop of one runs no action.
     pub fn leave_keys_to<'a>(&self, parents: impl Iterator<Item = &'a Table> + Clone) {
         if self.left_parents.borrow().iter().eq(parents.clone()) {

@@ -231,7 +231,14 @@ unsafe extern "C" fn size(file: *mut sys::sqlite3_file, length: *mut i64) -> c_i
 
 unsafe extern "C" fn lock(file: *mut sys::sqlite3_file, level: c_int) -> c_int {
     // SAFETY: see the module's promise.
-    unsafe { with(file, |file| file.lock(level)) }
+    unsafe {
+        let (Kind::Main(handle), sys::SQLITE_LOCK_RESERVED) = (&(*file.cast::<OpenFile>()).kind, level)
+        else {
+            return with(file, |file| file.lock(level));
+        };
+        let handle = &**handle;
+        with(file, |file| file.lock(level).map(|()| handle.note_paths(file.wants_paths())))
+    }
 }
 
 unsafe extern "C" fn unlock(file: *mut sys::sqlite3_file, level: c_int) -> c_int {

@@ -5,6 +5,7 @@ mod audit;
 mod balance;
 mod chain;
 mod crashes;
+mod deletions;
 mod forgotten;
 mod formats;
 mod guards;

@@ -9,11 +9,13 @@ mod absences;
 mod admissions;
 mod arrivals;
 mod balance;
+mod bulletin;
 mod bury;
 mod chores;
 mod closings;
 mod evict;
 mod fleet;
+mod followers;
 mod health;
 mod homes;
 mod late_reads;
@@ -67,6 +69,8 @@ pub struct Leader {
     /// Seals that wait for their answers, by nonce.
     seals: Mutex<HashMap<u64, oneshot::Sender<()>>>,
     awaited: news::Awaited,
+    /// Absent until somebody follows a team. Locked before the state is read.
+    bulletin: Mutex<Option<bulletin::Bulletin>>,
     witnessed: terms::Witnessed,
     ended: CancellationToken,
 }
@@ -178,6 +182,7 @@ async fn lead(member: &Arc<Member>, term: u64) -> anyhow::Result<()> {
             turns: Chore::ALL.map(|chore| Semaphore::new(chores::at_once(chore))),
             seals: Mutex::default(),
             awaited: news::Awaited::default(),
+            bulletin: Mutex::default(),
             witnessed: terms::Witnessed::default(),
             ended: CancellationToken::new(),
         })
@@ -352,6 +357,9 @@ impl Leader {
 impl Watcher for Leader {
     fn applied(self: Arc<Self>, outcomes: &[Outcome]) {
         self.awaited.tell(outcomes);
+        if let Some(bulletin) = &mut *self.bulletin.lock() {
+            outcomes.iter().flat_map(|outcome| &outcome.rows).for_each(|change| bulletin.row_changed(change));
+        }
         let desk = &mut *self.desk.lock();
         for outcome in outcomes {
             if let Some(record) = outcome.node.as_ref().filter(|record| desk.fleet.recorded(record)) {

@@ -86,7 +86,7 @@ impl<R: Requester> Turn<R> {
 /// `None` if the changes are too many for a record.
 fn encode(mut record: Record, old_page_count: u32, commit: &mut Commit) -> io::Result<Option<Encoded>> {
     let mut pages = Vec::with_capacity(commit.size_hint().0);
-    for page in commit {
+    for page in &mut *commit {
         pages.push(page?);
     }
     let existed = |page: PageNo| page.0 <= old_page_count;
@@ -113,6 +113,8 @@ fn encode(mut record: Record, old_page_count: u32, commit: &mut Commit) -> io::R
         record.page_count.saturating_sub(old_page_count),
         "a record holds every page that it adds"
     );
+    let has_changed = |page| changes.binary_search_by_key(&page, |change| change.page.0).is_ok();
+    record.touched = commit.paths().map(|paths| paths.finish(has_changed));
     record.body = Body::Pages(changes);
     Ok(Some(Encoded { record: record.undated(), images }))
 }

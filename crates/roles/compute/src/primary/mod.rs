@@ -232,6 +232,7 @@ impl<R: Requester> Turn<R> {
             page_count,
             body: Body::Pages(Vec::new()),
             origin: versions.may_use(tidewell_wire::version::Version::RELEASE_0_4).then(R::origin),
+            touched: None,
         }
     }
 
@@ -299,6 +300,10 @@ struct PrimaryStorage<R>(Arc<Primary>, PhantomData<R>);
 impl<R: Requester> Storage for PrimaryStorage<R> {
     fn page_size(&self) -> PageSize {
         self.0.pages.page_size
+    }
+
+    fn wants_paths(&self) -> bool {
+        self.0.pages.claim.has_feed()
     }
 
     fn snapshot(&self) -> Result<Arc<dyn tidewell_engine::Snapshot>, Error> {

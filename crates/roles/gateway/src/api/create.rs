@@ -42,6 +42,7 @@ pub struct NewDatabase {
     idle_timeout_ms: Option<u64>,
     history_ms: Option<u64>,
     concurrent_transactions: Option<bool>,
+    row_changes: Option<bool>,
     delete_protection: Option<bool>,
     /// For the admin: the team that will own it.
     team: Option<String>,
@@ -83,6 +84,7 @@ pub async fn create(
         idle_timeout_ms,
         history_ms,
         concurrent_transactions,
+        row_changes,
         delete_protection,
         team,
         from,
@@ -95,6 +97,7 @@ pub async fn create(
         idle_timeout_ms,
         history_ms,
         concurrent_transactions,
+        row_changes,
         delete_protection,
         size_limit_bytes,
         ..SettingsChange::default()
@@ -186,6 +189,7 @@ impl Gateway {
             })?;
         }
         let team = grant.acting_for(team.map(Into::into))?;
+        settings.require_version(self).await?;
         let row = Row::new(DatabaseId::drawn_at(Timestamp::now()), names::join(name, team.as_deref()));
         Ok(Row { team, settings: settings.applied_to(&row.settings)?, ..row })
     }

@@ -20,7 +20,7 @@ use super::usage::Usage;
 use super::warm::Resident;
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
-use crate::gateway::Gateway;
+use crate::gateway::{Gateway, is_0_4};
 use crate::routing::Meant;
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
@@ -102,6 +102,7 @@ pub struct DatabaseDetail {
     idle_timeout_ms: Option<u64>,
     history_ms: u64,
     concurrent_transactions: bool,
+    row_changes: bool,
     #[serde(flatten)]
     rules: Rules,
     #[serde(flatten)]
@@ -174,6 +175,8 @@ pub struct SettingsChange {
     pub history_ms: Option<u64>,
     /// Whether `BEGIN`, deferred or immediate, means `BEGIN CONCURRENT`. It doesn't by default.
     pub concurrent_transactions: Option<bool>,
+    /// Whether its changed rows can be followed, at `/db/NAME/changes`. They can't by default.
+    pub row_changes: Option<bool>,
     /// Whether a deletion is refused. It isn't by default.
     pub delete_protection: Option<bool>,
     /// The size beyond which no commit may grow it. Null lifts the limit.
@@ -186,6 +189,13 @@ pub struct SettingsChange {
 }
 
 impl SettingsChange {
+    pub async fn require_version(self, gateway: &Gateway) -> Result<()> {
+        if self.row_changes == Some(true) && !is_0_4(&gateway.node).await? {
+            return Err(Failure::conflict("CONFLICT", "row_changes needs the upgrade to 0.4.0 to be final"));
+        }
+        Ok(())
+    }
+
     pub fn applied_to(self, settings: &Settings) -> Result<Settings> {
         let limits = [
             ("idle_timeout_ms", self.idle_timeout_ms, IDLE_TIMEOUT_MS_MAX),
@@ -199,6 +209,10 @@ impl SettingsChange {
             history_ms: self.history_ms.unwrap_or(settings.history_ms),
             concurrent_transactions: self.concurrent_transactions.unwrap_or(settings.concurrent_transactions),
             delete_protection: self.delete_protection.unwrap_or(settings.delete_protection),
+            feed: match self.row_changes {
+                Some(is_on) => is_on.then(|| settings.feed.unwrap_or_else(rand::random)),
+                None => settings.feed,
+            },
             limits: Limits {
                 size_bytes: self.size_limit_bytes.unwrap_or(settings.limits.size_bytes),
                 block_reads: self.block_reads.unwrap_or(settings.limits.block_reads),
@@ -247,6 +261,7 @@ impl DatabaseDetail {
             idle_timeout_ms: row.settings.idle_timeout_ms,
             history_ms: row.settings.history_ms,
             concurrent_transactions: row.settings.concurrent_transactions,
+            row_changes: row.settings.feed.is_some(),
             head: row.head.filter(|_| *grant == Grant::Admin),
             team: row.team,
         })
@@ -272,16 +287,7 @@ pub async fn list(
         }
         (_, asked) => asked,
     };
-    let group = match (grant.reach(), group) {
-        (Reach::Group(own), Some(asked)) if *own != asked => {
-            return Err(Failure::forbidden("the token is for another group"));
-        }
-        (Reach::Group(own), _) => Some(own.clone()),
-        (_, Some(_)) if team.is_none() => {
-            return Err(Failure::bad_request("the admin must name the group's team"));
-        }
-        (_, asked) => asked,
-    };
+    let group = grant.group_to_list(team.as_deref(), group)?;
     let list = List { team: team.clone(), group, prefix, after, limit: length + 1 };
     let (mut rows, _turn) = gateway.read_many(&grant, &list).await?;
     let next = cut_page(&mut rows, length, |row| &row.name).map(in_list);
@@ -326,6 +332,7 @@ pub async fn configure(
     Database { grant, row }: Database,
     Input(change): Input<SettingsChange>,
 ) -> Result<Json<DatabaseDetail>> {
+    change.require_version(&gateway).await?;
     let sets_limit =
         change.size_limit_bytes.is_some() || change.block_reads.or(change.block_writes).is_some();
     let change = async |row: Row| {

@@ -32,6 +32,9 @@ pub struct Manager(pub Grant);
 /// A token that [may export](Grant::may_export) what it opens.
 pub struct Exporter(pub Grant);
 
+/// The admin, or a token that manages or only reads many of a team's databases. The call must keep to its reach.
+pub struct Follower(pub Grant);
+
 pub struct Admin;
 
 /// A valid name from the path.
@@ -87,6 +90,21 @@ impl FromRequestParts<Arc<Gateway>> for Exporter {
             _ => Err(Failure::forbidden(
                 "an export needs a token that manages, or a read-only one that Tidewell made",
             )),
+        }
+    }
+}
+
+impl FromRequestParts<Arc<Gateway>> for Follower {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Result<Self> {
+        match gateway.authority.authenticate(bearer(&parts.headers)).await? {
+            grant if grant.may_export() && !matches!(grant, Grant::Database { .. }) => {
+                gateway.authority.confirm(&grant).await.map(|()| Self(grant))
+            }
+            _ => {
+                Err(Failure::forbidden("this call needs a team's token that manages, or one that only reads"))
+            }
         }
     }
 }
@@ -186,7 +204,13 @@ impl<T: DeserializeOwned, S: Sync + Send> FromRequestParts<S> for Query<T> {
     type Rejection = Failure;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
-        let pairs = parts.uri.query().unwrap_or_default().split('&');
+        Self::of(&parts.uri)
+    }
+}
+
+impl<T: DeserializeOwned> Query<T> {
+    pub fn of(uri: &axum::http::Uri) -> Result<Self> {
+        let pairs = uri.query().unwrap_or_default().split('&');
         let given: Vec<_> =
             pairs.filter(|pair| pair.split_once('=').is_some_and(|it| !it.1.is_empty())).collect();
         let uri = format!("/?{}", given.join("&")).parse().map_err(Failure::bad_request)?;
@@ -236,4 +260,12 @@ pub fn cut_page<T>(items: &mut Vec<T>, length: u32, name: impl Fn(&T) -> &String
     let more = items.len() > length as usize;
     items.truncate(length as usize);
     items.last().filter(|_| more).map(name).cloned()
+}
+
+/// How long a call is to hold an answer that has no changes.
+pub fn wait_time(wait_ms: Option<u64>) -> Result<std::time::Duration> {
+    match wait_ms.unwrap_or(0) {
+        ms @ ..=60_000 => Ok(std::time::Duration::from_millis(ms)),
+        _ => Err(Failure::bad_request("wait_ms must be at most 60000")),
+    }
 }

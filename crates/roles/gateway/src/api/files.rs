@@ -88,6 +88,7 @@ pub struct ImportSettings {
     idle_timeout_ms: Option<u64>,
     history_ms: Option<u64>,
     concurrent_transactions: Option<bool>,
+    row_changes: Option<bool>,
     delete_protection: Option<bool>,
     /// For the admin: the team that will own it.
     team: Option<String>,
@@ -121,6 +122,7 @@ pub async fn import(
         idle_timeout_ms,
         history_ms,
         concurrent_transactions,
+        row_changes,
         delete_protection,
         team,
         group,
@@ -131,6 +133,7 @@ pub async fn import(
         idle_timeout_ms,
         history_ms,
         concurrent_transactions,
+        row_changes,
         delete_protection,
         ..SettingsChange::default()
     };

@@ -295,6 +295,20 @@ impl Grant {
         }
     }
 
+    /// The group that a list of this team's databases keeps to.
+    pub fn group_to_list(&self, team: Option<&str>, asked: Option<String>) -> Result<Option<String>> {
+        match (self.reach(), asked) {
+            (Reach::Group(own), Some(asked)) if *own != asked => {
+                Err(Failure::forbidden("the token is for another group"))
+            }
+            (Reach::Group(own), _) => Ok(Some(own.clone())),
+            (_, Some(_)) if team.is_none() => {
+                Err(Failure::bad_request("the admin must name the group's team"))
+            }
+            (_, asked) => Ok(asked),
+        }
+    }
+
     /// For a row that is to be made, or renamed so.
     pub fn require_reach(&self, row: &Row) -> Result<()> {
         let is_within = self.reach().covers(row.own_name(), row.extras.group.as_deref());

@@ -188,6 +188,10 @@ pub struct Settings {
     /// Take BEGIN for BEGIN CONCURRENT, so that an ORM's transactions overlap. A COMMIT can then fail on a conflict
     #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
     concurrent_transactions: Option<bool>,
+    /// Let applications follow its changed rows
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    row_changes: Option<bool>,
     /// Refuse to delete it
     #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
     delete_protection: Option<bool>,

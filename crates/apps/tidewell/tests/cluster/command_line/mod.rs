@@ -3,6 +3,7 @@
 mod checks;
 mod dump_bytes;
 mod files;
+mod follow;
 mod management;
 mod moves;
 mod prompt;

@@ -121,7 +121,18 @@ impl File for DatabaseFile {
         Ok(())
     }
 
+    fn wants_paths(&mut self) -> bool {
+        let wants = self.storage.wants_paths();
+        self.writes.as_mut().filter(|_| wants).map(|writes| writes.paths.get_or_insert_default()).is_some()
+    }
+
+    fn touch(&mut self, root: u32, path: &[u32]) {
+        self.writes.iter_mut().for_each(|writes| writes.touch(root, path));
+    }
+
     fn expect_overwrite(&mut self) -> Outcome {
+        // It copies pages, by no path.
+        self.writes.iter_mut().for_each(|writes| writes.paths = None);
         if let Some(writes) = &mut self.writes
             && self.write_lock.as_ref().is_some_and(|lock| lock.prefers_whole_commit())
         {

@@ -3,8 +3,10 @@
 //! `frames` and `pull` speak the two protocols. Each turns what a client says about its copy into a position, and asks
 //! `update` for the pages that lead from there to a later one. Those come from a `source`. `waiting` holds long polls.
 //! `rights` says what a token may be sent. No node stores where any one copy stands.
+//! `feed` serves changed rows from the same sources, and under the same rights.
 
 mod defaults;
+mod feed;
 mod frames;
 mod hazards;
 mod layout;
@@ -50,6 +52,8 @@ pub enum Endpoint {
         end: u32,
     },
     PullUpdates,
+    /// The feed of changed rows.
+    Changes,
     /// libSQL's older protocol, which a client tries if `/info` fails.
     Grpc,
 }
@@ -61,6 +65,7 @@ impl Endpoint {
         let endpoint = match name {
             "info" => Self::Info,
             "export" => Self::Export { generation: number()? },
+            "changes" => Self::Changes,
             "pull-updates" => Self::PullUpdates,
             // A push may go on with a baton.
             "sync" => return Some(Self::Frames { generation: number()?, first: number()?, end: number()? }),
@@ -79,6 +84,7 @@ pub struct Copies {
     findings: defaults::Findings,
     stores: source::Stores,
     watches: waiting::Watches,
+    feeds: feed::Feeds,
 }
 
 pub async fn answer(
@@ -120,14 +126,17 @@ async fn serve(
     let body = body.map_err(|unread| unread.failure)?;
     let puller = Puller { gateway, place, grant, to, version: head.version };
     if endpoint == Endpoint::PullUpdates {
-        return puller.pull_updates(body).await;
+        return Box::pin(puller.pull_updates(body)).await;
     }
-    let row = gateway.routes.row(to).await?;
+    if endpoint == Endpoint::Changes {
+        return puller.changes(&head.uri).await;
+    }
+    let row = puller.row().await?;
     match endpoint {
-        Endpoint::Info => puller.info(row).await,
-        Endpoint::Export { generation } => puller.export(row, generation).await,
+        Endpoint::Info => Box::pin(puller.info(row)).await,
+        Endpoint::Export { generation } => Box::pin(puller.export(row, generation)).await,
         Endpoint::Frames { generation, first, end } if head.method == method => {
-            puller.frames(row, generation, first..end).await
+            Box::pin(puller.frames(row, generation, first..end)).await
         }
         _ => Err(frames::refusal_of_push()),
     }

@@ -78,7 +78,7 @@ impl Puller<'_> {
 
     async fn pull_once(self, request: &Request) -> Result<Response> {
         let Request { wanted_revision, held_revision, wait_ms, only, .. } = request;
-        let row = self.gateway.routes.row(self.to).await?;
+        let row = self.row().await?;
         let (wanted, held) = (Revision::parse(wanted_revision)?, Revision::parse(held_revision)?);
         // A compute of 0.3.0 would store wrong rows for a muted copy. A partial copy fetches pages as they first came.
         let held_places = wanted.or(held).and_then(|it| it.muted);

@@ -23,13 +23,6 @@ impl Gateway {
             Err(Failure::conflict(code::BLOCKED, "the database has block_reads set"))
         } else if row.extras.awaits_upload {
             Err(Failure::conflict("CONFLICT", "the database awaits its file, at POST /v1/upload"))
-        } else if row.page_size.bytes() != PAGE_BYTES {
-            let has = row.page_size.bytes();
-            let why = format_args!(
-                "clients can sync only pages of {PAGE_BYTES} bytes, and this database's have {has}: export it, run \
-                 `PRAGMA page_size = {PAGE_BYTES}; VACUUM` on the file, and import that"
-            );
-            Err(Failure::conflict("CONFLICT", why))
         } else {
             Ok(())
         }
@@ -37,10 +30,30 @@ impl Gateway {
 }
 
 impl Puller<'_> {
+    /// The row of the database that a local copy asks for.
+    pub(super) async fn row(self) -> Result<Row> {
+        let row = self.gateway.routes.row(self.to).await?;
+        let has = row.page_size.bytes();
+        if has != PAGE_BYTES {
+            self.gateway.require_readable(self.grant, &row).await?;
+            let why = format_args!(
+                "clients can sync only pages of {PAGE_BYTES} bytes, and this database's have {has}: export it, run \
+                 `PRAGMA page_size = {PAGE_BYTES}; VACUUM` on the file, and import that"
+            );
+            return Err(Failure::conflict("CONFLICT", why));
+        }
+        Ok(row)
+    }
+
+    /// When the token was issued, unless it may read all history.
+    pub(super) fn issued(self, row: &Row) -> Option<Timestamp> {
+        self.grant
+            .exact_history_from(row.extras.made_at.or(row.extras.stops_since).unwrap_or(Timestamp(u64::MAX)))
+    }
+
     /// The first position that the token may read, from `position` on.
     pub(super) async fn first_readable(self, tip: &Tip, position: Position) -> Result<Position> {
-        let upgraded = tip.row.extras.made_at.or(tip.row.extras.stops_since).unwrap_or(Timestamp(u64::MAX));
-        let Some(issued) = self.grant.exact_history_from(upgraded).filter(|_| position < tip.newest) else {
+        let Some(issued) = self.issued(&tip.row).filter(|_| position < tip.newest) else {
             return Ok(position);
         };
         let search = |row: Row| async move {

@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewell_core::{DatabaseId, NodeName, PageNo, Position, TeamId, Timestamp};
-use tidewell_layer_reader::{Head, Store, changed_pages};
+use tidewell_core::{DatabaseId, NodeName, PageNo, PastCommit, Position, TeamId, Timestamp};
+use tidewell_layer_reader::{Head, Store, changed_pages, past_commits};
 use tidewell_transfer::{Keeper, LocalCopy, ReadPages, Tables};
 use tidewell_wire::Call;
 use tidewell_wire::page::{Describe, Description, PageError};
 use tidewell_wire::row::Row;
-use tidewell_wire::sync::{ChangedPages, CopyPages};
+use tidewell_wire::sync::{ChangedPages, CopyPages, ReadCommits};
 use tokio::sync::Semaphore;
 
 use super::sharing::{Shared, Sharing};
@@ -137,6 +137,25 @@ impl Source<'_> {
                 gateway.read_stored(row, changed_pages(|position| head.view(position), from, to)).await
             }
             Origin::Nothing => Ok(None),
+        }
+    }
+
+    /// The first commits after `from`, up to `to`.
+    pub async fn commits(&self, from: Position, to: Position, bytes_max: u32) -> Result<Vec<PastCommit>> {
+        let Self { gateway, row, .. } = *self;
+        match &self.origin {
+            Origin::Server(server) => {
+                self.ask(
+                    server,
+                    ReadCommits { database: row.id, history: row.history(), from, to, bytes_max },
+                )
+                .await
+            }
+            Origin::Stored { head, .. } => {
+                let commits = past_commits(|position| head.view(position), from, to, bytes_max as usize);
+                gateway.read_stored(row, commits).await
+            }
+            Origin::Nothing => unreachable!("it has no commits"),
         }
     }
 

@@ -17,6 +17,20 @@ async fn the_manuals_examples_are_those_that_are_tested() {
 }
 
 #[tokio::test]
+async fn the_manuals_example_follows_changed_rows() {
+    let read = |path| std::fs::read_to_string(format!("{ROOT}/{path}")).unwrap();
+    let source = read("clients/driver-js/changes.js");
+    let example = source.split_once("// docs\n").unwrap().1.split_once("// end").unwrap().0;
+    assert!(read("docs/changes.md").contains(example));
+    let (mut program, cluster) = (command(driver_js().await, "node changes.js"), start(&[]).await);
+    let api = cluster.api();
+    api.post("databases", json!({"name": "shop", "row_changes": true})).await;
+    api.database("shop").run(SCHEMA).await;
+    program.env("DATABASE_URL", api.database("shop").url()).env("DATABASE_TOKEN", &api.token);
+    assert_eq!(succeeds(&mut program).await.trim(), "ok");
+}
+
+#[tokio::test]
 async fn it_keeps_its_promises_through_refusals_and_lost_requests() {
     let (mut program, cluster) = (command(driver_js().await, "node driver.js"), start(&[]).await);
     let api = cluster.api();

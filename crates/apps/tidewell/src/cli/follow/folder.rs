@@ -1,0 +1,189 @@
+//! A folder of numbered files of JSON lines, and the cursors that they lead to.
+//!
+//! Lines go to a partial file, and cursors into an open transaction of `follow.db`. Saving syncs the file, commits, and then
+//! gives the file its name. After a kill, a partial file whose commit is there gets its name, and any other is dropped.
+
+use std::fs::{self, File};
+use std::io::{BufWriter, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use rusqlite::{Connection, OptionalExtension};
+use serde::Serialize;
+
+/// A larger file is saved even within a transaction, so that a kill loses little work.
+const FILE_BYTES_MAX: usize = 256 << 20;
+
+const SCHEMA: &str = "PRAGMA locking_mode = EXCLUSIVE; BEGIN EXCLUSIVE;
+    CREATE TABLE IF NOT EXISTS run (source TEXT, cursor TEXT, files INTEGER, lines INTEGER);
+    CREATE TABLE IF NOT EXISTS feeds (name TEXT PRIMARY KEY, id TEXT UNIQUE, cursor TEXT, due INTEGER);
+    CREATE INDEX IF NOT EXISTS by_turn ON feeds (due) WHERE due IS NOT NULL";
+
+pub struct Folder {
+    path: PathBuf,
+    state: Connection,
+    /// How many are saved.
+    files: i64,
+    lines: i64,
+    /// With its length.
+    partial: Option<(BufWriter<File>, usize)>,
+}
+
+/// One database that is followed.
+pub struct Feed {
+    pub name: String,
+    /// Absent if it is followed by its name alone.
+    pub id: Option<String>,
+    pub cursor: Option<String>,
+}
+
+#[derive(Serialize)]
+struct Line<'a, T> {
+    line: i64,
+    database: &'a str,
+    #[serde(flatten)]
+    change: T,
+}
+
+impl Folder {
+    /// `source` says what is followed, and must be the same each time.
+    pub fn open(path: &Path, source: &str) -> Result<Self> {
+        fs::create_dir_all(path).with_context(|| format!("can't make {}", path.display()))?;
+        let state = Connection::open(path.join("follow.db"))?;
+        state
+            .execute_batch(SCHEMA)
+            .with_context(|| format!("can't lock {}: is it being followed into?", path.display()))?;
+        state.execute("INSERT INTO run SELECT ?, '', 0, 0 WHERE NOT EXISTS (SELECT * FROM run)", [source])?;
+        let (earlier, files, lines): (String, _, _) =
+            state.query_row("SELECT source, files, lines FROM run", [], |row| row.try_into())?;
+        ensure!(
+            earlier == source,
+            "{} follows {earlier}, so use another folder for {source}",
+            path.display()
+        );
+        let folder = Self { path: path.into(), state, files, lines, partial: None };
+        if folder.file(files, "partial").exists() {
+            folder.name_last_file()?;
+        }
+        ensure!(
+            !folder.file(files + 1, "jsonl").exists(),
+            "{} has files that its follow.db knows nothing of",
+            path.display()
+        );
+        Ok(folder)
+    }
+
+    fn file(&self, number: i64, extension: &str) -> PathBuf {
+        self.path.join(format!("{number:012}.{extension}"))
+    }
+
+    fn name_last_file(&self) -> Result<()> {
+        Ok(fs::rename(self.file(self.files, "partial"), self.file(self.files, "jsonl"))?)
+    }
+
+    pub fn write(&mut self, database: &str, change: impl Serialize) -> Result<()> {
+        let (file, bytes) = match self.partial {
+            Some(ref mut partial) => partial,
+            None => {
+                self.partial.insert((BufWriter::new(File::create(self.file(self.files + 1, "partial"))?), 0))
+            }
+        };
+        self.lines += 1;
+        let mut line = serde_json::to_vec(&Line { line: self.lines, database, change })?;
+        line.push(b'\n');
+        *bytes += line.len();
+        Ok(file.write_all(&line)?)
+    }
+
+    pub fn has_unsaved_lines(&self) -> bool {
+        self.partial.is_some()
+    }
+
+    pub fn save(&mut self) -> Result<()> {
+        if let Some((file, _)) = self.partial.take() {
+            file.into_inner()?.sync_all()?;
+            // This also keeps the name of the file before.
+            File::open(&self.path)?.sync_all()?;
+            self.files += 1;
+            self.state.execute("UPDATE run SET files = ?, lines = ?", [self.files, self.lines])?;
+        }
+        self.state.execute_batch("COMMIT; BEGIN")?;
+        if self.file(self.files, "partial").exists() { self.name_last_file() } else { Ok(()) }
+    }
+
+    /// That of the team's list.
+    pub fn cursor(&self) -> Result<String> {
+        Ok(self.state.query_row("SELECT cursor FROM run", [], |row| row.get(0))?)
+    }
+
+    pub fn set_cursor(&self, cursor: &str) -> Result<()> {
+        Ok(self.state.execute("UPDATE run SET cursor = ?1 WHERE cursor != ?1", [cursor]).map(drop)?)
+    }
+
+    /// Makes a database due. Its rows go from any former name, as do those of another that had this name.
+    pub fn note_changed(&mut self, name: &str, id: Option<&str>) -> Result<()> {
+        let others = "SELECT name FROM feeds WHERE name = ?1 AND id != ?2 OR id = ?2 AND name != ?1";
+        let others: Vec<String> = self
+            .state
+            .prepare_cached(others)?
+            .query_map((name, id), |row| row.get(0))?
+            .collect::<Result<_, _>>()?;
+        others.iter().try_for_each(|other| self.forget(other))?;
+        let add = "INSERT INTO feeds VALUES (?, ?, NULL, 0) ON CONFLICT (name) DO UPDATE SET due = coalesce(due, 0)";
+        Ok(self.state.prepare_cached(add)?.execute((name, id)).map(drop)?)
+    }
+
+    pub fn note_deleted(&mut self, id: &str) -> Result<()> {
+        let name =
+            self.state.query_row("SELECT name FROM feeds WHERE id = ?", [id], |row| row.get::<_, String>(0));
+        name.optional()?.map_or(Ok(()), |name| self.forget(&name))
+    }
+
+    pub fn make_all_due(&self) -> Result<()> {
+        Ok(self.state.execute("UPDATE feeds SET due = 0", []).map(drop)?)
+    }
+
+    /// Some that are due, those that have had the fewest turns first.
+    pub fn take_turns(&self, count: u32) -> Result<Vec<Feed>> {
+        let mut take = self.state.prepare_cached(
+            "UPDATE feeds SET due = due + 1 WHERE name IN (SELECT name FROM feeds WHERE due IS NOT NULL ORDER BY due LIMIT ?)
+             RETURNING name, id, cursor",
+        )?;
+        let feeds = take
+            .query_map([count], |row| Ok(Feed { name: row.get(0)?, id: row.get(1)?, cursor: row.get(2)? }))?;
+        Ok(feeds.collect::<Result<_, _>>()?)
+    }
+
+    pub fn count_due(&self, count_max: u32) -> Result<u32> {
+        let count = "SELECT count(*) FROM (SELECT 1 FROM feeds WHERE due IS NOT NULL LIMIT ?)";
+        Ok(self.state.query_row(count, [count_max], |row| row.get(0))?)
+    }
+
+    /// Due straight after the lines that lead to the cursor.
+    pub fn advance(&mut self, name: &str, cursor: &str, has_more: bool) -> Result<()> {
+        let update = "UPDATE feeds SET cursor = ?, due = iif(?, coalesce(due, 0), NULL) WHERE name = ?";
+        self.state.prepare_cached(update)?.execute((cursor, has_more, name))?;
+        if self.partial.as_ref().is_some_and(|(_, bytes)| *bytes > FILE_BYTES_MAX) {
+            self.save()
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Says that the database's lines so far no longer hold, if it has any.
+    pub fn start_afresh(&mut self, name: &str) -> Result<()> {
+        if self
+            .state
+            .execute("UPDATE feeds SET cursor = NULL WHERE name = ? AND cursor IS NOT NULL", [name])?
+            > 0
+        {
+            self.write(name, serde_json::json!({"op": "x"}))?;
+        }
+        Ok(())
+    }
+
+    pub fn forget(&mut self, name: &str) -> Result<()> {
+        self.start_afresh(name)?;
+        Ok(self.state.execute("DELETE FROM feeds WHERE name = ?", [name]).map(drop)?)
+    }
+}

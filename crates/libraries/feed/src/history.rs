@@ -1,0 +1,48 @@
+//! Where a reader gets a database's past.
+
+use bytes::Bytes;
+use tidewell_core::{PageNo, PageSize, PastCommit, Position, Timestamp};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("the database is damaged: {0}")]
+    Damaged(String),
+    /// No reader has stopped there.
+    #[error("the cursor is not one that this call gave")]
+    NoSuchPlace,
+    #[error("{0}")]
+    Schema(String),
+}
+
+impl Error {
+    pub(crate) fn in_page(page: u32) -> Self {
+        Self::Damaged(format!("page {page} is malformed"))
+    }
+}
+
+/// Every position that is asked for is durable.
+pub trait History: Sync {
+    type Error: From<Error> + Send;
+
+    fn page_size(&self) -> PageSize;
+
+    /// The page count at a position, and the time of its commit.
+    fn describe(&self, at: Position) -> impl Future<Output = Result<(u32, Timestamp), Self::Error>> + Send;
+
+    fn read(
+        &self,
+        at: Position,
+        pages: Vec<PageNo>,
+    ) -> impl Future<Output = Result<Vec<Bytes>, Self::Error>> + Send;
+
+    /// The first commits after `from`, up to `to`: at least one. One that lacks its changes comes alone.
+    fn commits(
+        &self,
+        from: Position,
+        to: Position,
+        bytes_max: u32,
+    ) -> impl Future<Output = Result<Vec<PastCommit>, Self::Error>> + Send;
+
+    /// Waits until a large row, of this size, may be held in memory.
+    fn make_room(&self, row_bytes: usize) -> impl Future<Output = Result<(), Self::Error>> + Send;
+}

@@ -1,0 +1,32 @@
+//! Finds the rows that each commit has changed, by comparing a database's trees before and after it.
+//!
+//! Nothing but the database's history is read, so no kind of statement can be missed. A commit's record says which pages
+//! [lead to its changes](tidewell_core::Touched), and the comparison steps over all others. Without that word, as for a
+//! `VACUUM`, a restore or a transaction too large for the log, it reads both trees whole.
+//!
+//! | modules | job |
+//! | --- | --- |
+//! | `json` | writes changes as clients get them |
+//! | `read` | goes through commits and their tables, and stops at a place from which any reader can go on |
+//! | `compare` | the rows in which two trees differ |
+//! | `schema` | the tables at a position |
+//! | `table`, `walk` | a table's columns and key, and a way through one tree |
+//! | `pages`, `value` | pages at each position, and the values in records |
+//! | `history` | what is read, and how that fails |
+
+mod compare;
+mod history;
+mod json;
+mod pages;
+mod read;
+mod schema;
+mod table;
+mod value;
+mod walk;
+
+pub use history::{Error, History};
+pub use json::Transactions;
+pub use read::{Change, Place, Sink, Wanted, read};
+pub use schema::Definitions;
+pub use table::{Row, Table};
+pub use value::Value;

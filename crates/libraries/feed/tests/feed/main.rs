@@ -1,0 +1,178 @@
+//! A snapshot and the changes after it must equal the database at each position, as plain SQLite reads it.
+
+mod host;
+mod random_sql;
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use serde_json::{Value, json};
+use tidewell_core::{Position, Timestamp};
+use tidewell_faults::client::mirror::{self, Mirror};
+use tidewell_feed::{Definitions, Place, Transactions, Wanted, read};
+
+use crate::host::{Host, run, stream};
+
+struct Consumer<'a> {
+    host: &'a Host,
+    definitions: Definitions,
+    place: Option<Place>,
+    mirror: Mirror,
+}
+
+impl<'a> Consumer<'a> {
+    fn new(host: &'a Host) -> Self {
+        Self { host, definitions: Definitions::default(), place: None, mirror: Mirror::default() }
+    }
+
+    /// One call's transactions. Each whole one is compared with the database, and so is the position that is reached.
+    async fn ask(&mut self, to: Position, limit: usize) -> Vec<Value> {
+        let (mut sink, wanted) = (Transactions::new(limit, Timestamp(1)), Wanted { tables: None, to });
+        let from = self.place.take();
+        let place = read(self.host, &self.definitions, &wanted, from.clone(), &mut sink).await.unwrap();
+        assert_ne!(Some(&place), from.as_ref(), "a call got nowhere");
+        let all = mirror::parse(&[b"[", &sink.json[..], b"]"].concat()).unwrap().as_array().unwrap().clone();
+        assert!(all.iter().map(|it| it["changes"].as_array().unwrap().len()).sum::<usize>() <= limit);
+        for transaction in &all {
+            self.mirror.apply(transaction).unwrap();
+            self.mirror.position.inspect(|position| self.compare(Position(*position)));
+        }
+        place.reached().filter(|it| Some(it.0) != self.mirror.position).inspect(|it| self.compare(*it));
+        self.place = Some(place);
+        all
+    }
+
+    fn compare(&self, position: Position) {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, self.host.file(position)).unwrap();
+        let verdict = self.mirror.require_same(&rusqlite::Connection::open(&file).unwrap());
+        verdict.unwrap_or_else(|error| panic!("at position {position}: {error:#}"));
+    }
+
+    fn has_reached(&self, to: Position) -> bool {
+        self.place.as_ref().is_some_and(|place| place.is_at(to))
+    }
+
+    /// The changes up to the newest position.
+    async fn catch_up(&mut self) -> Vec<Value> {
+        let mut changes = Vec::new();
+        while !self.has_reached(self.host.newest()) {
+            let transactions = self.ask(self.host.newest(), 10_000).await;
+            changes.extend(transactions.iter().flat_map(|it| it["changes"].as_array().unwrap().clone()));
+        }
+        changes
+    }
+}
+
+async fn follow_random_sql(seed: u64, page_bytes: u32, settings: &str) {
+    println!("seed {seed}");
+    let rng = &mut StdRng::seed_from_u64(seed);
+    let start =
+        if settings.is_empty() { String::new() } else { format!("{settings}; CREATE TABLE first (x)") };
+    let (host, database) = Host::new(page_bytes, &start);
+    let (mut main, mut consumer) = (stream(&database), Consumer::new(&host));
+    run(&mut main, &random_sql::schema()).await.unwrap();
+    let (first, mut replays) = (host.newest(), 0);
+    for _ in 0..30 {
+        for _ in 0..rng.random_range(1..16) {
+            run(&mut main, &random_sql::statement(rng)).await.ok();
+        }
+        run(&mut main, "COMMIT").await.ok();
+        run(&mut main, "ROLLBACK").await.ok();
+        // This transaction is overtaken, and so is run again as it commits.
+        let mut overtaken = stream(&database);
+        let insert = format!("INSERT INTO words_log VALUES ({}, 0, zeroblob(2000))", rng.random::<u32>());
+        run(&mut overtaken, &format!("BEGIN CONCURRENT; {insert}")).await.unwrap();
+        run(&mut main, &insert).await.unwrap();
+        replays += u32::from(run(&mut overtaken, "COMMIT").await.is_ok());
+        if rng.random_ratio(1, 15) {
+            host.restore(&host.file(Position(rng.random_range(first.0..=host.newest().0))));
+        }
+        if rng.random_ratio(1, 20) {
+            consumer = Consumer::new(&host);
+        }
+        // It often stops within a transaction, and goes on when there are later ones.
+        while !consumer.has_reached(host.newest()) && !rng.random_ratio(1, 30) {
+            consumer.ask(host.newest(), *[1, 2, 7, 100, 1000].choose(rng).unwrap()).await;
+        }
+    }
+    consumer.catch_up().await;
+    assert!(replays > 0 && host.newest().0 > 80);
+}
+
+/// `FEED_SEEDS=FIRST..END` runs other seeds.
+fn seeds() -> std::ops::Range<u64> {
+    let text = std::env::var("FEED_SEEDS").unwrap_or("0..1".into());
+    let (first, end) = text.split_once("..").unwrap();
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
+#[tokio::test]
+async fn random_sql_on_usual_pages() {
+    for seed in seeds() {
+        follow_random_sql(4 * seed, 4096, "").await;
+    }
+}
+
+#[tokio::test]
+async fn random_sql_in_deep_trees() {
+    for seed in seeds() {
+        follow_random_sql(4 * seed + 1, 512, "").await;
+    }
+}
+
+#[tokio::test]
+async fn random_sql_while_auto_vacuum_moves_pages() {
+    for seed in seeds() {
+        follow_random_sql(4 * seed + 2, 512, &format!("PRAGMA auto_vacuum = {}", 1 + seed % 2)).await;
+    }
+}
+
+#[tokio::test]
+async fn random_sql_in_utf16() {
+    for seed in seeds() {
+        let encoding = ["UTF-16le", "UTF-16be"][seed as usize % 2];
+        follow_random_sql(4 * seed + 3, 1024, &format!("PRAGMA encoding = '{encoding}'")).await;
+    }
+}
+
+const DOCUMENTS: &str = "CREATE TABLE docs (id INTEGER PRIMARY KEY, body TEXT, n);
+    WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 2000)
+    INSERT INTO docs SELECT i, printf('%.*c', 20000, 'x'), 100 FROM n";
+
+#[tokio::test]
+async fn a_change_in_an_overflow_page_alone_is_found_without_a_scan() {
+    let (host, database) = Host::new(4096, DOCUMENTS);
+    let mut consumer = Consumer::new(&host);
+    consumer.catch_up().await;
+    run(&mut stream(&database), "UPDATE docs SET n = 101 WHERE id = 777").await.unwrap();
+    host.pages_read.store(0, Relaxed);
+    let changes = consumer.catch_up().await;
+    let told = |it: &Value| json!([it["op"], it["key"], it["before"]["n"], it["after"]["n"]]);
+    assert_eq!(Vec::from_iter(changes.iter().map(told)), [json!(["u", {"id": 777}, 100, 101])]);
+    assert!(host.pages_read.load(Relaxed) < 20, "{:?} pages were read", host.pages_read);
+}
+
+#[tokio::test]
+async fn a_whole_comparison_is_spread_over_calls_and_gives_only_what_differs() {
+    let (host, database) = Host::new(4096, DOCUMENTS);
+    let mut consumer = Consumer::new(&host);
+    run(&mut stream(&database), "DELETE FROM docs WHERE id = 1999").await.unwrap();
+    consumer.catch_up().await;
+    host.restore(&host.file(Position(1)));
+    assert!(consumer.ask(host.newest(), 10).await.is_empty());
+    let changes = consumer.catch_up().await;
+    assert_eq!(
+        Vec::from_iter(changes.iter().map(|it| json!([it["op"], it["key"]]))),
+        [json!(["c", {"id": 1999}])]
+    );
+}
+
+#[tokio::test]
+async fn text_that_is_not_utf8_comes_as_a_blob() {
+    let (host, _) = Host::new(4096, "CREATE TABLE t (x); INSERT INTO t VALUES (CAST(x'61ff' AS TEXT))");
+    let changes = Consumer::new(&host).catch_up().await;
+    assert_eq!(changes[1]["after"], json!({"x": {"type": "blob", "base64": "Yf8="}}));
+}

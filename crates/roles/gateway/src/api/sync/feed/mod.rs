@@ -1,0 +1,186 @@
+//! `GET /db/NAME/changes`: the rows that each commit has changed, from a cursor on. Nothing is kept for a consumer.
+//!
+//! A call finds the database's tip, and has a [`batch`] read up to there. While that comes out empty, it waits for a newer tip.
+
+mod batch;
+mod cursor;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::http::{StatusCode, Uri, header};
+use axum::response::Response;
+use bytes::Bytes;
+use futures::stream;
+use serde::Deserialize;
+use tidewell_feed::Place;
+use tidewell_wire::compute::OUTSIDE_HISTORY;
+use tidewell_wire::row::Row;
+use tokio::time::Instant;
+
+use self::batch::Asked;
+pub use self::batch::Feeds;
+use self::cursor::Cursor;
+use super::{Puller, Tip};
+use crate::api::extract::{Query, wait_time};
+use crate::failure::{Failure, Result};
+use crate::routing::{Destination, Meant};
+use crate::sql::{respond, streamed};
+
+const CHANGES_BY_DEFAULT: u32 = 1000;
+const CHANGES_MAX: u32 = 10_000;
+/// A call that finds nothing in a long stretch of history answers after this long, with a cursor that has moved.
+const SEARCH_TIME_MAX: Duration = Duration::from_secs(10);
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Parameters {
+    cursor: Option<String>,
+    tables: Option<String>,
+    limit: Option<u32>,
+    wait_ms: Option<u64>,
+}
+
+fn start_afresh(why: &str) -> Failure {
+    Failure::new(
+        StatusCode::GONE,
+        "START_AFRESH",
+        format_args!("{why}: drop the copy, and ask without a cursor"),
+    )
+}
+
+fn foreign_cursor() -> Failure {
+    start_afresh("the cursor is of another database, or of a history that this one no longer has")
+}
+
+fn expired_cursor() -> Failure {
+    start_afresh("the cursor is older than the database's history")
+}
+
+fn older_than_token() -> Failure {
+    start_afresh("the changes after the cursor are older than the token")
+}
+
+fn feed_of(row: &Row) -> Result<u32> {
+    let why = "the database's feed is off: turn it on with the setting row_changes";
+    row.settings.feed.ok_or_else(|| Failure::conflict("FEED_OFF", why))
+}
+
+/// In one order and one case, since neither changes what is meant.
+fn table_names(list: Option<String>) -> Option<Arc<[String]>> {
+    let list = list?.to_ascii_lowercase();
+    // A name may have spaces at its ends, but those after a comma are more often not meant.
+    let mut names = Vec::from_iter(list.split(',').flat_map(|name| [name, name.trim()]).map(str::to_owned));
+    names.sort_unstable();
+    names.dedup();
+    Some(names.into())
+}
+
+impl Puller<'_> {
+    pub(super) async fn changes(self, uri: &Uri) -> Result<Response> {
+        let Query(Parameters { cursor, tables, limit, wait_ms }) = Query::of(uri)?;
+        let limit =
+            Some(limit.unwrap_or(CHANGES_BY_DEFAULT)).filter(|limit| (1..=CHANGES_MAX).contains(limit));
+        let limit = limit
+            .ok_or_else(|| Failure::bad_request(format_args!("limit must be from 1 to {CHANGES_MAX}")))?;
+        let (tables, began) = (table_names(tables), Instant::now());
+        let deadline = began + wait_time(wait_ms)?;
+        let mut tip = Box::pin(self.first_tip()).await?;
+        let mut cursor = match cursor {
+            Some(text) => Some(Box::pin(Cursor::open(&text, self, &tip, tables.as_deref())).await?),
+            None => None,
+        };
+        loop {
+            let known = match cursor {
+                Some(cursor) if cursor.place.is_at(tip.newest) => cursor,
+                _ => {
+                    let asked = Asked {
+                        from: cursor.as_ref().map(|it| it.place.clone()),
+                        tables: tables.clone(),
+                        limit,
+                    };
+                    let (transactions, place) =
+                        Box::pin(self.next_changes(&tip, cursor.as_ref(), asked)).await?;
+                    let next = Cursor::new(self, &tip.row, tables.as_deref(), cursor, place)?;
+                    if !transactions.is_empty() {
+                        return Ok(self.answer(&tip, transactions, &next));
+                    }
+                    next
+                }
+            };
+            let (is_current, now) = (known.place.is_at(tip.newest), Instant::now());
+            let time_is_up = now >= deadline && (is_current || now >= began + SEARCH_TIME_MAX);
+            if time_is_up || self.gateway.leaving.is_cancelled() {
+                return Ok(self.answer(&tip, Bytes::new(), &known));
+            }
+            if is_current {
+                tip = self.later_tip(&tip, deadline - now).await?;
+                Box::pin(known.require_within(self, &tip)).await?;
+            }
+            cursor = Some(known.carried_to(&tip.row));
+        }
+    }
+
+    async fn first_tip(self) -> Result<Arc<Tip>> {
+        let row = self.gateway.routes.row(self.to).await?;
+        self.gateway.require_readable(self.grant, &row).await?;
+        feed_of(&row)?;
+        self.gateway.tip(row).await.map(Arc::new)
+    }
+
+    /// The first tip that differs from this one, or the last within `patience`.
+    async fn later_tip(self, tip: &Tip, patience: Duration) -> Result<Arc<Tip>> {
+        let state = |tip: &Tip| (tip.newest, tip.row.history(), tip.row.settings.feed);
+        match self.await_tip(tip.row.clone(), patience, |later| state(later) != state(tip)).await {
+            Ok((later, _)) => Ok(later),
+            // Another database may have its name now, as after a reset.
+            Err(failure)
+                if failure.is_transient()
+                    || [StatusCode::NOT_FOUND, StatusCode::GONE].contains(&failure.status) =>
+            {
+                let meant = if let Meant::Exactly(_) = self.to.meant { self.to.meant } else { Meant::now() };
+                Box::pin(Self { to: Destination { meant, ..self.to }, ..self }.first_tip()).await
+            }
+            Err(failure) => Err(failure),
+        }
+    }
+
+    /// The next transactions, if this token may have them, and the place after them.
+    async fn next_changes(
+        self,
+        tip: &Arc<Tip>,
+        cursor: Option<&Cursor>,
+        asked: Asked,
+    ) -> Result<(Bytes, Place)> {
+        let issued = cursor.filter(|cursor| !cursor.is_own(self.grant)).and(self.issued(&tip.row));
+        let snapshot = asked.from.as_ref().filter(|place| place.is_in_snapshot()).map(|place| place.position);
+        if let Some(position) = snapshot.filter(|_| issued.is_some())
+            && self.first_readable(tip, position).await? > position
+        {
+            return Err(older_than_token());
+        }
+        let batch = self.gateway.batch(tip, asked).await.map_err(|failure| match &*failure.code {
+            OUTSIDE_HISTORY if cursor.is_some() => expired_cursor(),
+            OUTSIDE_HISTORY => super::update::overtaken(),
+            _ => failure,
+        })?;
+        self.gateway.require_readable(self.grant, &batch.row).await?;
+        // Times never fall, and a snapshot that may be read is followed only by commits that may.
+        if snapshot.is_none() && batch.first_at.zip(issued).is_some_and(|(first, issued)| first < issued) {
+            return Err(older_than_token());
+        }
+        Ok((batch.transactions, batch.place))
+    }
+
+    fn answer(self, tip: &Tip, transactions: Bytes, cursor: &Cursor) -> Response {
+        let (position, more) = (serde_json::json!(cursor.place.reached()), !cursor.place.is_at(tip.newest));
+        let end =
+            format!(r#"],"position":{position},"cursor":"{}","more":{more}}}"#, cursor.text(self.gateway));
+        let parts = [Bytes::from_static(br#"{"transactions":["#), transactions, end.into()];
+        let length: usize = parts.iter().map(Bytes::len).sum();
+        let mut response = respond(tip.newest, "application/json", streamed(stream::iter(parts.map(Ok))));
+        response.headers_mut().insert(header::CONTENT_LENGTH, length.into());
+        response.headers_mut().insert(header::CACHE_CONTROL, header::HeaderValue::from_static("no-store"));
+        response
+    }
+}

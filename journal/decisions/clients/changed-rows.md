@@ -1,0 +1,57 @@
+# Changed rows are found by comparing trees, along paths that the commit notes
+
+Applications had to poll, which keeps a database awake, or keep an outbox, which a restore silently takes back. The feed must equal the database at each position, under any SQL, and cost nothing while it is off or waiting.
+
+## The options
+
+| option | why not, or why |
+| --- | --- |
+| Triggers and a hidden table | A restore takes the table back. It shows in dumps, exports and local copies, needs trimming, and makes each commit write a second tree |
+| SQLite's pre-update hook, with rows in the record | It needs its own undo for statements and savepoints, a spill for large transactions, and a case each for `VACUUM`, `ALTER`, a bare `DELETE` and restores. It doubles a record, and compiling the hook in costs every database |
+| Changed pages alone | A leaf names neither its tree nor its parent, and an overwrite may change only the last page of an overflow chain. Finding that row takes a scan of the database, and a column after a long text is changed in just this way |
+| **Compare the trees, led by noted paths** | The answer comes from the two states, so no kind of statement can be missed. The notes only save time |
+
+The first three were argued and not built.
+
+I first thought of listing the path's pages in the record as empty differences, which needs no new format. But the root would then get a version with every commit, which each read of it would have to fold, and local copies would be sent it.
+
+## How it works
+
+A patch has SQLite report the pages from the root to the cursor at each insert, overwrite and delete, and an overwritten row's first overflow page. The record holds them after its origin, in about 10 bytes for a small commit. It also lists the pages that were written with their old bytes. Without those, a `DELETE` and a refill can put an identical leaf over a different chain.
+
+A gateway fetches a run of records and the noted pages, and brings each page forward by the differences. Asking the page server for each page at each position would fold a hot page's whole chain each time. The gateway then merges the old tree with the new, and steps over each subtree that both have and that isn't noted.
+
+A table with a primary key that isn't its rowid takes two passes, removals first, because two rows can swap keys. A cursor inside a transaction holds each tree's path as child numbers. So it is small whatever the keys are, and holds no row's data.
+
+A commit without notes has both trees compared whole, 32 MB to a call. That is a restore, a `VACUUM`, a transaction too large for the log, or one that began before the setting reached its compute. So no race with the setting can lose a change.
+
+## Invariants
+
+1. A page that is in use before and after a commit, and is neither changed nor noted, has the same entries below it. A write notes its whole path at the time. Any later rebalancing writes the new parents, and notes the path to those.
+2. What a reader gives depends only on pages at durable positions, so a cursor means the same everywhere.
+3. A row leaves only under a token that is good after the read, and that was issued before the row's commit or took the snapshot itself.
+
+| event | what it does |
+| --- | --- |
+| a restore | It is a commit, and its changes are found by a whole comparison |
+| a reset, an upload or a branch | The database has another id, so the cursor gets `START_AFRESH` |
+| a fail-over or a suspend | Nothing. Only confirmed positions are read, from whichever page server or head the row names |
+| a rewind or a rebuild | The history's number changes. The cursor goes on if its position is within the rewind's end and still has the same time, so a power cut that loses nothing costs no snapshot |
+| an erasure, or the window | The notes are in the records, and go with them. They count as written and stored bytes |
+| a token | See 3. A token that a team signs is dated only to the second, so the cursor carries a signed digest of the token that took the snapshot. Without that, its first second's commits would count as too old |
+| a budget | A team has 16 reads at once on a gateway, each of about 25 MB at most, and 128 MB for large rows and unread answers. Reads run off the threads that serve SQL. A transaction gives up its notes at 131,072 pages |
+
+## A whole team
+
+An awake database's commits are in no row, and each change should be listed once.
+
+| option | why not, or why |
+| --- | --- |
+| Computes report commits to the catalog | Every database would pay, followed or not |
+| The cursor holds each awake database's position | It would grow with the team |
+| The cursor is a time | A skewed clock would lose changes |
+| **The leader keeps a bulletin in memory** | It hears of rows anyway, and asks computes only about awake databases that somebody follows. It remembers what it has told, so a suspend repeats nothing |
+
+Each call first surveys the team's awake databases, so it misses no acknowledged commit. A wait holds one long poll for each 64 awake databases, shared by all the team's followers. I first planned to poll computes every 25 ms, which misses the 20 ms and costs the leader 40 calls a second for each followed team.
+
+The cursor also holds the rows' durable change number. A new leader has no bulletin, so the old pass over all rows takes over once, and may repeat changes. An erased database has no row for that pass to find. So deletions are the only durable part: two keys each, kept for 30 days. A member writes them only at version 9, as it applies the deletion, and no decision of the catalog reads them.
