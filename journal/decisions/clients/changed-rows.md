@@ -39,7 +39,7 @@ A commit without notes has both trees compared whole, 32 MB to a call. That is a
 | a rewind or a rebuild | The history's number changes. The cursor goes on if its position is within the rewind's end and still has the same time, so a power cut that loses nothing costs no snapshot |
 | an erasure, or the window | The notes are in the records, and go with them. They count as written and stored bytes |
 | a token | See 3. A token that a team signs is dated only to the second, so the cursor carries a signed digest of the token that took the snapshot. Without that, its first second's commits would count as too old |
-| a budget | A team has 16 reads at once on a gateway, each of about 25 MB at most, and 128 MB for large rows and unread answers. Reads run off the threads that serve SQL. A transaction gives up its notes at 131,072 pages |
+| a budget | A team has 16 reads at once on a gateway, each of about 25 MB at most, 128 MB for large rows and unread answers, and 512 MB for caches of sleeping databases. Reads run off the threads that serve SQL. A transaction gives up its notes at 131,072 pages |
 
 ## A whole team
 

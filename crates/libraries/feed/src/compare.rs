@@ -12,23 +12,30 @@ use crate::walk::{Entry, Front, Walk};
 /// A reader stops once it has fetched this much, so that no call lasts long.
 const FETCHED_BYTES_MAX: usize = 32 << 20;
 
-/// The pages below which something may have changed, in order. Absent if that is all of them.
-pub struct Suspects(pub Option<Vec<u32>>);
+/// The pages below which something may have changed.
+pub struct Suspects {
+    /// In order. Absent if that is all of them.
+    pub pages: Option<Vec<u32>>,
+    /// A bit for each, by its number modulo 64, which rules most others out at once.
+    filter: u64,
+}
 
 impl Suspects {
+    pub const ALL: Self = Self { pages: None, filter: u64::MAX };
+
     pub fn of(commit: &PastCommit) -> Self {
-        Self(commit.touched.as_ref().map(|touched| {
-            let changed = commit.changes.iter().flatten().map(|change| change.page.0);
-            let mut pages = Vec::from_iter(touched.0.iter().map(|it| it.1).chain(changed));
-            pages.sort_unstable();
-            pages.dedup();
-            pages
-        }))
+        let Some(touched) = &commit.touched else { return Self::ALL };
+        let changed = commit.changes.iter().flatten().map(|change| change.page.0);
+        let mut pages = Vec::from_iter(touched.0.iter().map(|it| it.1).chain(changed));
+        pages.sort_unstable();
+        pages.dedup();
+        Self { filter: pages.iter().fold(0, |filter, page| filter | 1 << (page % 64)), pages: Some(pages) }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn has(&self, page: u32) -> bool {
-        self.0.as_ref().is_none_or(|pages| pages.binary_search(&page).is_ok())
+        self.filter >> (page % 64) & 1 == 1
+            && self.pages.as_ref().is_none_or(|it| it.binary_search(&page).is_ok())
     }
 }
 
@@ -95,6 +102,7 @@ impl Comparison {
 
     fn skip_what_is_shared(&mut self, suspects: &Suspects) -> Result<(), Error> {
         loop {
+            self.old.skip_shared_children(&mut self.new, |child| suspects.has(child));
             let is_shared = match (self.old.front()?, self.new.front()?) {
                 (Front::Tree(old), Front::Tree(new)) => old == new && !suspects.has(old),
                 (Front::Row(old), Front::Row(new)) => {

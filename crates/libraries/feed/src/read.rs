@@ -122,7 +122,7 @@ pub async fn read<H: History>(
     let mut reader = Reader { pages, sink, place, is_open: false };
     if reader.place.is_in_snapshot() {
         reader.open();
-        if !reader.transaction([&Schema::empty(), &schema], &Suspects(None)).await? {
+        if !reader.transaction([&Schema::empty(), &schema], &Suspects::ALL).await? {
             return Ok(reader.place);
         }
     }
@@ -177,7 +177,7 @@ enum Work<'a> {
 
 fn plan<'a>([old, new]: [&'a Schema; 2], suspects: &Suspects) -> Vec<(usize, Work<'a>)> {
     let first_new = old.tables.len();
-    if let Some(pages) = suspects.0.as_ref().filter(|_| std::ptr::eq(old, new)) {
+    if let Some(pages) = suspects.pages.as_ref().filter(|_| std::ptr::eq(old, new)) {
         let mut tables = Vec::from_iter(pages.iter().filter_map(|page| new.by_root.get(page).copied()));
         tables.sort_unstable();
         let compare = |number: usize| Work::Compare(&new.tables[number].1, [new.tables[number].0; 2]);

@@ -47,7 +47,7 @@ pub struct Entry {
 }
 
 impl Frame {
-    #[inline]
+    #[inline(always)]
     fn front_at(&self, step: usize) -> Option<Front<'_>> {
         let Self { image, layout, .. } = self;
         match (layout.is_leaf, layout.by_rowid) {
@@ -88,10 +88,27 @@ impl Walk {
         self.frames.iter().map(|frame| frame.step as u32).collect()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn front(&self) -> Result<Front<'_>, Error> {
         let Some(frame) = self.frames.last() else { return Ok(Front::End) };
         frame.front_at(frame.step).ok_or_else(|| Error::in_page(frame.number))
+    }
+
+    /// Steps both walks over the children that their pages share, unless `is_suspect`. Most of a commit's steps are these.
+    pub fn skip_shared_children(&mut self, other: &mut Self, is_suspect: impl Fn(u32) -> bool) {
+        let has_only_children = |frame: &&mut Frame| frame.layout.by_rowid && !frame.layout.is_leaf;
+        let [Some(a), Some(b)] = [self, other].map(|walk| walk.frames.last_mut().filter(has_only_children))
+        else {
+            return;
+        };
+        let (a_image, b_image) = (&a.image[..], &b.image[..]);
+        // The last is left for `advance`, which then leaves the page.
+        let is_shared = |&(in_a, in_b): &(usize, usize)| {
+            let child = a.layout.child(a_image, in_a);
+            child == b.layout.child(b_image, in_b) && child.is_some_and(|child| !is_suspect(child))
+        };
+        let count = (a.step..a.steps - 1).zip(b.step..b.steps - 1).take_while(is_shared).count();
+        (a.step, b.step) = (a.step + count, b.step + count);
     }
 
     /// Steps over the front.

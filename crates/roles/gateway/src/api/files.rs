@@ -77,6 +77,10 @@ impl Transfers {
         self.store.with_own_cache()
     }
 
+    pub fn store_with_cache_of(&self, bytes: u64) -> Store {
+        self.store.with_own_cache_of(bytes)
+    }
+
     pub fn store_for_pulls(&self) -> Store {
         self.store.with_own_cache_of(PULL_CACHE_BYTES)
     }

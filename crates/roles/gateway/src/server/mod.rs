@@ -126,7 +126,8 @@ impl Site {
     }
 
     async fn serve(&self, mut socket: impl Duplex, place: &Arc<Place>) {
-        if let Some((received, meant)) = Direct::serve(&self.gateway, place, &mut socket).await {
+        // Each is boxed, so that a connection keeps no room for the other.
+        if let Some((received, meant)) = Box::pin(Direct::serve(&self.gateway, place, &mut socket)).await {
             let (reader, writer) = tokio::io::split(socket);
             let socket = tokio::io::join(Cursor::new(received).chain(reader), writer);
             Box::pin(self.serve_with_hyper(socket, place, meant)).await;

@@ -90,7 +90,8 @@ pub async fn answer(
             "METHOD_NOT_ALLOWED",
             format_args!("this endpoint takes {method}"),
         )),
-        _ => post(gateway, id, place, &address, &head, body).await,
+        // Boxed, so that a long poll keeps no room for it.
+        _ => Box::pin(post(gateway, id, place, &address, &head, body)).await,
     };
     identified(id, outcome.inspect_err(|failure| gateway.metrics.failed(failure)))
 }

@@ -120,9 +120,9 @@ async fn serve(
         }
         _ => {}
     }
-    let grant = &admit(gateway, place, bearer(&head.headers)).await??;
+    let grant = &Box::pin(admit(gateway, place, bearer(&head.headers))).await??;
     let to = address.destination(grant)?;
-    let body = gateway.bodies.read(gateway.bodies.payer(to), body, REQUEST_BYTES_MAX).await;
+    let body = Box::pin(gateway.bodies.read(gateway.bodies.payer(to), body, REQUEST_BYTES_MAX)).await;
     let body = body.map_err(|unread| unread.failure)?;
     let puller = Puller { gateway, place, grant, to, version: head.version };
     if endpoint == Endpoint::PullUpdates {
@@ -131,7 +131,7 @@ async fn serve(
     if endpoint == Endpoint::Changes {
         return puller.changes(&head.uri).await;
     }
-    let row = puller.row().await?;
+    let row = Box::pin(puller.row()).await?;
     match endpoint {
         Endpoint::Info => Box::pin(puller.info(row)).await,
         Endpoint::Export { generation } => Box::pin(puller.export(row, generation)).await,

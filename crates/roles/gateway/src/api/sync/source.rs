@@ -55,6 +55,11 @@ enum Origin<'a> {
 
 impl Gateway {
     pub(super) async fn source<'a>(&'a self, row: &'a Row) -> Result<Source<'a>> {
+        self.source_with(row, None).await
+    }
+
+    /// The same, with a cache of the caller's for what it reads from the store.
+    pub(super) async fn source_with<'a>(&'a self, row: &'a Row, own: Option<&Store>) -> Result<Source<'a>> {
         let origin = match (&row.page_server, &row.head) {
             (Some(server), _) => Origin::Server(server),
             _ if !row.segments.is_empty() => {
@@ -62,7 +67,7 @@ impl Gateway {
             }
             (None, Some(head)) => {
                 let store = self.store_of(row);
-                let head = self.read_stored(row, Head::open(&store, row.id, head)).await?;
+                let head = self.read_stored(row, Head::open(own.unwrap_or(&store), row.id, head)).await?;
                 Origin::Stored { head: head.into(), _cache: store }
             }
             (None, None) => Origin::Nothing,

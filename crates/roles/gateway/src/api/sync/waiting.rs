@@ -2,6 +2,8 @@
 //!
 //! Between two looks the watch waits for a word from the primary or, while the database sleeps, from the catalog. That
 //! word is only a hint, so a lost one costs seconds and nothing else.
+//!
+//! Steps that end soon are boxed, so that a wait keeps no room for them.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -76,7 +78,7 @@ impl Puller<'_> {
         patience: Duration,
         is_news: impl Fn(&Tip) -> bool,
     ) -> Result<(Arc<Tip>, Poll)> {
-        self.gateway.require_readable(self.grant, &row).await?;
+        Box::pin(self.gateway.require_readable(self.grant, &row)).await?;
         let (gateway, deadline) = (self.gateway, Instant::now() + patience);
         let (watch, is_new) = gateway.copies.watches.join(row.id, Watch::default);
         let (mut looks, earlier) = (watch.seen.subscribe(), *watch.looks_begun.lock());
@@ -92,11 +94,11 @@ impl Puller<'_> {
         loop {
             let tip = looks.borrow_and_update().clone().expect("there has been a look").1?;
             // A watch follows an id, but a request reaches only the database that has its name.
-            if tip.row.version > resolved && gateway.routes.row(self.to).await?.id != tip.row.id {
+            if tip.row.version > resolved && Box::pin(gateway.routes.row(self.to)).await?.id != tip.row.id {
                 return Err(foreign_copy());
             }
             resolved = tip.row.version;
-            self.gateway.require_readable(self.grant, &tip.row).await?;
+            Box::pin(self.gateway.require_readable(self.grant, &tip.row)).await?;
             let next = timeout_at(deadline, gateway.leaving.run_until_cancelled(looks.changed()));
             if is_news(&tip) || !matches!(next.await, Ok(Some(_))) {
                 return Ok((tip, Poll(watch)));
@@ -115,7 +117,7 @@ async fn keep(gateway: Arc<Gateway>, mut watch: Arc<Shared<DatabaseId, Watch>>, 
             *begun += 1;
             *begun
         };
-        let tip = async { gateway.tip(gateway.reread(&row).await?).await.map(Arc::new) }.await;
+        let tip = Box::pin(async { gateway.tip(gateway.reread(&row).await?).await.map(Arc::new) }).await;
         let others = watch.seen.receiver_count().saturating_sub(1) as u32;
         watch.seen.send_replace(Some((number, tip.clone())));
         if let Ok(tip) = tip {

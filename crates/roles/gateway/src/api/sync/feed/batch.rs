@@ -1,20 +1,23 @@
 //! Reads one answer's worth of changes, once for all who want the same, away from the threads that serve SQL.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tidewell_core::{DatabaseId, PageNo, PageSize, PastCommit, Position, TeamId, Timestamp};
 use tidewell_feed::{Definitions, Error, Place, Transactions, Wanted};
+use tidewell_layer_reader::Store;
 use tidewell_shares::{Permit, Shares};
 use tidewell_wire::compute::OUTSIDE_HISTORY;
 use tidewell_wire::row::{History, Row};
 use tokio::sync::OnceCell;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::api::sync::Tip;
-use crate::api::sync::sharing::Sharing;
+use crate::api::sync::sharing::{Shared, Sharing};
 use crate::api::sync::source::Source;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
@@ -25,6 +28,15 @@ const HELD_BYTES_MAX: usize = 512 << 20;
 const TEAMS_SERVED_MIN: usize = 4;
 /// A row is held as it was and as it is, and each again in JSON.
 const COPIES_OF_A_ROW: usize = 6;
+/// A sleeping database's records are expanded an epoch at a time, so a cache that can't hold those reads them for each page.
+const CACHED_BYTES_A_STORED_BYTE: u64 = 32;
+/// The first is what a local copy's pull has anyway.
+const CACHE_BYTES: [u64; 2] = [8 << 20, 256 << 20];
+const ALL_CACHES_BYTES_MAX: usize = 2 << 30;
+/// For a consumer that has more to read.
+const CACHE_LINGERS: Duration = Duration::from_secs(2);
+/// A page server works on several calls at once.
+const PAGES_A_CALL: usize = 128;
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub struct Asked {
@@ -45,6 +57,9 @@ pub struct Batch {
     pub row: Arc<Row>,
 }
 
+/// An eviction ends the use of what was cached before it.
+type CacheKey = (DatabaseId, Option<Timestamp>);
+type Cache = OnceCell<(Store, Permit)>;
 type Key = (DatabaseId, History, Position, Asked);
 
 pub struct Feeds {
@@ -53,13 +68,22 @@ pub struct Feeds {
     reads: Shares,
     /// Large rows while they are read, and answers until their clients have taken them.
     held_bytes: Shares,
+    caches: Sharing<CacheKey, Cache>,
+    cache_bytes: Shares,
 }
 
 impl Default for Feeds {
     fn default() -> Self {
-        let [reads, held_bytes] =
-            [READS_AT_ONCE_MAX, HELD_BYTES_MAX].map(|all| Shares::new(all, all / TEAMS_SERVED_MIN));
-        Self { batches: Sharing::default(), definitions: Definitions::default(), reads, held_bytes }
+        let [reads, held_bytes, cache_bytes] = [READS_AT_ONCE_MAX, HELD_BYTES_MAX, ALL_CACHES_BYTES_MAX]
+            .map(|all| Shares::new(all, all / TEAMS_SERVED_MIN));
+        Self {
+            batches: Sharing::default(),
+            definitions: Definitions::default(),
+            caches: Sharing::default(),
+            reads,
+            held_bytes,
+            cache_bytes,
+        }
     }
 }
 
@@ -113,8 +137,11 @@ impl Gateway {
 
     async fn read_batch(&self, row: &Row, to: Position, asked: &Asked) -> Result<Batch> {
         let Feeds { definitions, reads, .. } = &self.copies.feeds;
+        let cache = self.cache_for_changes(row).await?;
+        let store = cache.as_ref().and_then(|cache| cache.get()).map(|(store, _)| store);
         let turn = self.turn(reads.of(tenant_of(row)), "reads of changed rows").await?;
-        let past = Past { gateway: self, row, source: self.source(row).await?, room: Mutex::default() };
+        let past =
+            Past { gateway: self, row, source: self.source_with(row, store).await?, room: Mutex::default() };
         let mut transactions =
             Transactions::new(asked.limit as usize, row.extras.made_at.unwrap_or(row.id.time()));
         let wanted = Wanted { tables: asked.tables.as_deref(), to };
@@ -122,11 +149,41 @@ impl Gateway {
             tidewell_feed::read(&past, definitions, &wanted, asked.from.clone(), &mut transactions).await?;
         let Transactions { mut json, first_at, .. } = transactions;
         drop(past);
+        if let Some(cache) = cache.filter(|_| !place.is_at(to)) {
+            tokio::spawn(async move {
+                sleep(CACHE_LINGERS).await;
+                drop(cache);
+            });
+        }
         json.shrink_to_fit();
         let _room = self.room_for_changes(row, json.len()).await?;
         drop(turn);
         let row = self.reread(row).await?.into();
         Ok(Batch { transactions: Bytes::from_owner(Held { json, _room }), first_at, place, row })
+    }
+
+    /// Absent if the database has a page server, or is small.
+    async fn cache_for_changes(&self, row: &Row) -> Result<Option<Arc<Shared<CacheKey, Cache>>>> {
+        let stored_bytes =
+            row.head.as_ref().filter(|_| row.page_server.is_none()).map_or(0, |it| it.stored_bytes);
+        let bytes = stored_bytes.saturating_mul(CACHED_BYTES_A_STORED_BYTE).min(CACHE_BYTES[1]);
+        if bytes <= CACHE_BYTES[0] {
+            return Ok(None);
+        }
+        let Feeds { caches, cache_bytes, .. } = &self.copies.feeds;
+        let (cache, _) = caches.join((row.id, row.extras.evicted_at), OnceCell::new);
+        let make = || async {
+            let room = timeout(self.hold_time(), cache_bytes.of(tenant_of(row)).take(bytes as usize)).await;
+            let room = room.map_err(|_| {
+                Failure::overloaded("too many sleeping databases' changes are being read", 5000)
+            })?;
+            Ok::<_, Failure>((
+                self.transfers.store_with_cache_of(bytes).for_tenant(TeamId::of(row.team.as_deref())),
+                room,
+            ))
+        };
+        cache.get_or_try_init(make).await?;
+        Ok(Some(cache))
     }
 
     /// What is too large for a team's share takes all of it.
@@ -159,7 +216,9 @@ impl tidewell_feed::History for Past<'_> {
     }
 
     async fn read(&self, at: Position, pages: Vec<PageNo>) -> Result<Vec<Bytes>> {
-        self.source.read(at, pages).await
+        Ok(try_join_all(pages.chunks(PAGES_A_CALL).map(|pages| self.source.read(at, pages.into())))
+            .await?
+            .concat())
     }
 
     async fn commits(&self, from: Position, to: Position, bytes_max: u32) -> Result<Vec<PastCommit>> {
