@@ -119,8 +119,9 @@ impl Retention {
 impl Past {
     fn is_pinned(&self, pins: &[Position]) -> bool {
         let end = self.epoch.end();
-        // A restore's own position is the next epoch's, and needs nothing of what it has discarded.
-        let last = self.epoch.before_restore(end.position).unwrap_or(end);
+        // A restore's own position needs nothing of what it has discarded, unless the next epoch starts only after it.
+        let is_in_next = self.until.position == end.position;
+        let last = self.epoch.before_restore(end.position).filter(|_| is_in_next).unwrap_or(end);
         pins.iter().any(|pin| (self.epoch.start.position..=last.position).contains(pin))
     }
 }
@@ -433,5 +434,25 @@ impl Ledger {
         };
         let deletion = waiting.map(|garbage| Timestamp(garbage.after.0.saturating_add(patience))).max();
         expiry.into_iter().chain(deletion).min()
+    }
+}
+
+#[test]
+fn a_pin_at_a_restore_holds_the_epoch_that_it_ends_only_if_no_other_has_its_position() {
+    let point = |position| Point { position: Position(position), ..Point::default() };
+    let object = ObjectId::new(tidewell_core::Generation(0));
+    let piece =
+        |bytes| (point(5), Extent { owner: None, object, offset: 0, length: Extent::sealed_length(bytes) });
+    let pointer = crate::Pointer::Restore(Position(2)).encode();
+    let closed = Epoch { start: point(1), snapshot: None, log: vec![piece(&[]), piece(&pointer)] };
+    // A large transaction that gets past damage starts the next epoch, and the restore before it has none.
+    for (next, kept) in [(5, 0), (6, 1)] {
+        let mut ledger = Ledger::default();
+        ledger.own(object, 100);
+        ledger.close(closed.clone(), std::iter::empty(), point(next));
+        let pins = Some(vec![Position(5)]);
+        let retention = Retention { now: Timestamp(1), history_ms: 0, grace_ms: 0, hold: None, pins };
+        ledger.expire(&Epoch { start: point(next), ..Epoch::default() }, Position(0), false, &retention);
+        assert_eq!(ledger.epochs().count(), kept);
     }
 }
