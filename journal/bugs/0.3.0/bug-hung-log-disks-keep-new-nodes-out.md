@@ -10,4 +10,6 @@ An independent tester found it, in [the rosters](bug-rebuild-drops-commits-of-la
 
 **Cost.** That of going on beside dead machines. A rebuild misses the new node only if its backup lacks it, it is late, and no roster that is read has been written since.
 
-**Test.** The scene `node_names::hung_log_disks_keep_out_no_new_node`.
+**Later.** That fix could lose commits, so a new node [now waits until hung disks are retired](../../decisions/catalog/log-nodes-change-through-the-backup.md#the-note-is-required-too).
+
+**Test.** The scene `node_names::one_hung_log_disk_keeps_out_no_new_node`, and the three after it.

@@ -19,4 +19,4 @@ An independent tester found it, beside the fix of [an unfinished drain](bug-rebu
 
 **Not chosen.** To spare only retired nodes would [stop a rebuild after an ordinary scale-down](../rebuilds/bug-removed-log-nodes-stop-a-rebuild.md).
 
-**Tests.** In the scenes `half_roll_overs`: `a_rebuild_waits_for_log_nodes_that_had_left_and_were_undrained`, `a_rebuild_waits_for_undrained_log_nodes_that_are_down_and_draining_again` and `an_undrained_log_node_that_had_left_stays_down_until_the_backup_has_its_return`.
+**Tests.** In the scenes `half_roll_overs`: `a_rebuild_waits_for_log_nodes_that_had_left_and_were_undrained`, `a_rebuild_waits_for_undrained_log_nodes_that_are_down_and_draining_again` and `an_undrained_log_node_that_had_left_stays_down_until_the_backup_and_a_log_node_have_its_return`.

@@ -11,7 +11,7 @@
 ## The rule
 
 1. A table *passes over* a log node that it lacks, that is retired, or that went down after its drain had ended. Any command that ends this marks the node's arrival, with a number. A marked node is recorded as down, whatever the leader proposes.
-2. The leader lifts that mark with `Admit`, once the store has every command so far. It first notes that index on the running log nodes too.
+2. The leader lifts that mark with `Admit`, once the store has every command so far. Other log nodes must first [note that index](#the-note-is-required-too).
 3. A draining node refuses notes that are the only copy of a row or an audit entry. While it has any, it reports a database, so its drain doesn't end.
 
 ## Why it is safe
@@ -29,21 +29,31 @@ Restores, erasures, tokens and budgets don't touch the marks. A rebuild marks th
 
 While the store refuses uploads, no log node can join, and a drain may not end, though log disks fill just then. A plain restart doesn't wait. With a sound store, a new node waits for one piece of the backup.
 
-## Requiring the note too: tried, and not in force
+## The note is required too
 
-The note of an arrival is only tried, so that nodes can join a cluster that has lost its others. A catalog on older disks, with the store down, can then pass the new nodes over, and their commits with them.
-From that catalog's side nothing tells the case from a sound restart, so either the arrival or the restart must wait. To have every restart wait for the store, or for every log node, would make common faults stop the cluster. This rule was tried:
+At first the note of an arrival was only tried, so that nodes could join a cluster that had lost its others. A catalog on older disks, with the store down, could then pass the new nodes over, and their commits with them.
+From that catalog's side nothing tells the case from a sound restart, so either the arrival or the restart must wait. To have every restart wait for the store, or for every log node, would make common faults stop the cluster. A wait is better than a loss, so:
 
-1. A node is admitted once two *admitted* log machines have synced the note, or one if there are at most two. Those that are down count until they are drained or retired.
-2. A restarted catalog passes over the store only if log nodes on two machines, which its table shows as admitted and not draining, have answered with their notes.
+1. A node is admitted once two *admitted* log machines have synced the note, or one if there are at most two, or none if there is none. Those that are down or hung count until they have left or are retired.
+2. A restarted catalog passes over the store only if two machines have answered with their notes, from every log node on them, and its table shows a node on each as admitted and not draining.
 
-Take a table that lacks an arrival, and the earliest one that it lacks. It has the arrivals of all that were admitted by then. If two of those have the note, the catalog hears all machines but one, and is found behind.
+Take a table that lacks some arrivals, and the first of those nodes to be admitted. The table has the arrivals of all that were admitted when that one's note was asked for. If two of those have the note, the catalog hears all machines but one, and is found behind.
 If at most two were admitted, at most one of those lacks the note. Any other node that the table shows as staying has since been drained or retired. A drained one has heard of its drain, which the table lacks, so it too shows the table to be behind. A retired disk is one that the operator has declared gone. So one of rule 2's two gives the table away.
 
-The price is that new nodes can't join beside one live and two dead log machines until a dead one is started or retired. The first form required both of two machines, and three scenes showed that one death then kept returning nodes out.
+What a drained node has merely heard isn't synced. So one that loses power within seconds of its drain's end, and runs again, counts as an old disk, as a retired one does.
 
-Its first form passed both scenes of the loss. But either form contradicts two scenes that require nodes to join beside log nodes that are all hung or cut off: `hung_log_disks_keep_out_no_new_node`, and the last step of `an_undrained_log_node_that_had_left_stays_down_until_the_backup_has_its_return`.
-One of the two promises must go, and the second form has not been run. Until then the two scenes of the loss, at the end of `arrivals.rs`, are expected to fail.
+**The price.** New nodes can't join beside one sound and two dead or hung log machines, until one of those is mended or retired. `nodes retire` needs no log node, so a cluster that has lost them all can still get new ones. The leader's log says what a node waits for.
+
+| form | outcome |
+| --- | --- |
+| both of two machines must note it | three scenes showed that one death then kept returning nodes out |
+| all that are alive, of at most two | a hung disk's node is alive, so retiring one of two hung disks wasn't enough. Rule 2 also counted a machine whose other node, with the only note, was silent |
+| a note for each node that waits | each try reads the whole fleet, so 300 nodes that join at once would read 90,000 records, up to 20 times a second |
+| **any one of at most two, and one note for all that wait** | chosen |
+
+Restores, erasures, tokens and budgets play no part. A new leader reads the marks from the table, and notes its own index.
+
+Two scenes required nodes to join beside log nodes that were all but one hung, or all cut off. `hung_log_disks_keep_out_no_new_node` became four scenes in `node_names.rs`, which require the wait before each needed retirement, and the join after the last. The last step of the scene of an undrained node in `half_roll_overs.rs` now requires the wait, and a further step the join beside one log machine. The two scenes of the loss are at the end of `arrivals.rs`.
 
 ## What is left
 
@@ -57,7 +67,7 @@ The scenes in `arrivals.rs` have nodes join, return and drain in an outage of th
 
 ## The second reading
 
-A second reader found no hole beyond the one above. On real processes, returned log nodes took no commit while uploads failed, so neither a rebuild nor old disks lost one. An undrain succeeded after a change of leader. A new cluster that started before its store was healthy 2 s after it, and a whole cluster restarted without its store.
+A second reader found no hole beyond that of the note, which was then only tried. On real processes, returned log nodes took no commit while uploads failed, so neither a rebuild nor old disks lost one. An undrain succeeded after a change of leader. A new cluster that started before its store was healthy 2 s after it, and a whole cluster restarted without its store.
 
 - The rewritten scene in `half_roll_overs.rs` is stricter than the old one, since notes no longer admit a node. It checks that the node is listed as down, and `arrivals.rs` checks that it takes no commit. No test now covers the wait of an undrain before version 9.
 - The deleted script did ask for what the rule forbids. Its replacement checks the rule, but stops short of the rebuild that the script ended with.

@@ -62,20 +62,21 @@ impl Node {
     ///
     /// Only the catalog's table tells a node that has left from one that went down in its drain, so both count here.
     pub async fn leave_notes(&self, fleet: impl IntoIterator<Item = &NodeState>, notes: Vec<Note>) -> bool {
-        self.leave_notes_within(ANSWER_TIME, fleet, notes).await
+        self.leave_notes_within(ANSWER_TIME, MACHINES_NEEDED, fleet, notes).await
     }
 
-    /// The same with another patience.
+    /// The same with another patience, and another number of machines that is enough.
     pub async fn leave_notes_within(
         &self,
         patience: Duration,
+        enough: usize,
         fleet: impl IntoIterator<Item = &NodeState>,
         notes: Vec<Note>,
     ) -> bool {
         let mut logs =
             Vec::from_iter(fleet.into_iter().filter(|it| it.info.role == Role::Log && !it.is_retired()));
         let machines = BTreeSet::from_iter(logs.iter().map(|node| &node.info.machine));
-        let needed = machines.len().min(MACHINES_NEEDED);
+        let needed = machines.len().min(enough);
         let zones_needed = log_zones_min(logs.iter().copied());
         logs.retain(|node| node.alive);
         logs.shuffle(&mut rand::rng());

@@ -77,6 +77,11 @@ pub fn arrival(table: &impl Table, name: &NodeName) -> Option<u64> {
     table.get(&keys::arrival(name)).map(|bytes| u64::from_be_bytes(bytes.try_into().expect("it is a u64")))
 }
 
+/// Whether every catalog that isn't found behind knows of that node's arrival, and it hasn't gone since.
+pub fn is_admitted(table: &impl Table, name: &NodeName) -> bool {
+    !is_passed_over(table, name) && arrival(table, name).is_none()
+}
+
 impl<T: TableMut> Machine<'_, T> {
     /// Call it before the change that makes `state` the node's record.
     fn note_arrival(&mut self, state: &NodeState) {

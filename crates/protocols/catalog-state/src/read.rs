@@ -22,7 +22,7 @@ pub use crate::ledger::admit_wake_beside;
 pub use crate::loans::{borrowed, remains};
 pub use crate::migrations::{migrations, newcomers, round, running_migrations};
 pub use crate::namesakes::list_namesakes;
-pub use crate::nodes::{arrival, has_left, is_passed_over};
+pub use crate::nodes::{arrival, has_left, is_admitted, is_passed_over};
 use crate::pins::StoredPin;
 pub use crate::quota::{counts_sizes, storage_room};
 pub use crate::secrets::{keyring_under, lacks_first_secrets};

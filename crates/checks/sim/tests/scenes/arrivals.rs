@@ -206,13 +206,11 @@ fn old_disks_miss_no_commit(is_dead_retired: bool) {
 }
 
 #[test]
-#[should_panic(expected = "the catalog has passed over every copy of a commit")]
 fn old_disks_miss_no_commit_of_log_nodes_that_join_while_another_is_down() {
     old_disks_miss_no_commit(false);
 }
 
 #[test]
-#[should_panic(expected = "the catalog has passed over every copy of a commit")]
 fn nor_of_those_that_join_a_lone_log_machine() {
     old_disks_miss_no_commit(true);
 }

@@ -356,14 +356,18 @@ fn a_rebuild_waits_for_undrained_log_nodes_that_are_down_and_draining_again() {
 }
 
 #[test]
-fn an_undrained_log_node_that_had_left_stays_down_until_the_backup_has_its_return() {
+fn an_undrained_log_node_that_had_left_stays_down_until_the_backup_and_a_log_node_have_its_return() {
     play_without_detours(OPTIONS, async |scene| {
         let (lab, catalog) = (&scene.lab, scene.lab.role("catalog"));
         let (_, late) = take_two_away(lab, true).await;
         let (others, store) = (&lab.role("log")[2..], lab.role("store"));
-        for (unreached, is_safe) in
-            [([others, &store].concat(), false), (store, false), (others.to_vec(), true)]
-        {
+        // Only two log machines are in use, so the note of one is enough.
+        for (unreached, is_safe) in [
+            ([others, &store].concat(), false),
+            (store, false),
+            (others.to_vec(), false),
+            (others[..1].to_vec(), true),
+        ] {
             lab.network.heal();
             lab.network.cut(&catalog, &unreached);
             sleep_ms(20_000).await;

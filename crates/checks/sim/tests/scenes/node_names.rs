@@ -159,16 +159,41 @@ fn going_on_does_not_succeed_while_no_database_can_wake() {
     });
 }
 
-#[test]
-fn hung_log_disks_keep_out_no_new_node() {
-    play_without_detours(&[], async |scene| {
+/// Replaces the first of four log nodes, after the `fault` has hit the last few. It must wait until so many are `retired`.
+fn a_new_log_node_waits(faulty: usize, retired: usize, fault: fn(&Lab, NodeId)) {
+    play_without_detours(&[], async move |scene| {
         let (lab, api, logs) = (&scene.lab, api(&scene.lab, 0), scene.lab.role("log"));
         lab.wipe(logs[0]);
         retire(lab, logs[0]).await;
-        logs[2..].iter().for_each(|node| lab.stall_disk(*node));
+        logs.iter().rev().take(faulty).for_each(|node| fault(lab, *node));
         lab.nodes[logs[0]].rename();
         lab.start_node(logs[0]).await;
+        for node in logs.iter().rev().take(retired) {
+            sleep_ms(30_000).await;
+            assert_eq!(crate::arrivals::listed(lab, logs[0]).await["alive"], false, "too few know of it");
+            retire(lab, *node).await;
+        }
         let name = lab.nodes[logs[0]].present_name();
         eventually("it takes work", async || api.healthy(Some(&name)).await).await;
     });
+}
+
+#[test]
+fn one_hung_log_disk_keeps_out_no_new_node() {
+    a_new_log_node_waits(1, 0, Lab::stall_disk);
+}
+
+#[test]
+fn two_hung_log_disks_of_three_keep_a_new_node_out_until_one_is_retired() {
+    a_new_log_node_waits(2, 1, Lab::stall_disk);
+}
+
+#[test]
+fn a_new_log_node_joins_once_all_hung_disks_are_retired() {
+    a_new_log_node_waits(3, 3, Lab::stall_disk);
+}
+
+#[test]
+fn a_new_log_node_joins_once_all_dead_ones_are_retired() {
+    a_new_log_node_waits(3, 3, Lab::kill);
 }

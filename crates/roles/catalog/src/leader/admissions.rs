@@ -1,22 +1,32 @@
-//! Gives a log node no work until the backup lists it.
+//! Gives a log node no work until the backup lists it, and other log nodes have noted that.
 //!
 //! A rebuild or a fence doesn't wait for a node that its table lacks, or shows as retired or as having left. The table
 //! therefore marks such a node's [arrival](read::arrival), and keeps the node down. Whoever leads lifts the mark, once the
-//! store has it. A node that merely restarts has no mark, and needs no store.
+//! store and the notes have it. A node that merely restarts has no mark, and needs no store.
 
+use std::collections::BTreeSet;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_catalog_state::{Op, read};
 use tidewell_core::NodeName;
-use tidewell_wire::fleet::{NodeInfo, Progress, Role, Summons};
-use tidewell_wire::notes::Mark;
+use tidewell_wire::fleet::{NodeInfo, NodeState, Role, Summons};
+use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
 use super::{Desk, Leader};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
+
+/// All the nodes that wait share one note, since hundreds may join at once.
+#[derive(Default)]
+pub(super) struct Announced {
+    /// Enough log nodes have noted every arrival up to this index.
+    through: watch::Sender<u64>,
+    wanted: Notify,
+}
 
 impl Leader {
     /// Whether the sender of a heartbeat must count as not ready yet.
@@ -64,10 +74,32 @@ impl Leader {
         while timeout(COMPLAIN_EVERY, member.saved.until_stored(index)).await.is_err() {
             tracing::warn!(node = %name, "this log node takes no work until the store takes the catalog's backup");
         }
-        // A restarted catalog passes over a store that is down. The backup must do if the log nodes' disks fail, since this
-        // node may have come to relieve them.
+        let mut through = self.announced.through.subscribe();
+        if *through.borrow() < index {
+            self.announced.wanted.notify_one();
+        }
+        let mut noted = pin!(through.wait_for(|through| *through >= index));
+        while timeout(COMPLAIN_EVERY, &mut noted).await.is_err() {
+            tracing::warn!(node = %name, "this log node takes no work until other log nodes have noted its arrival. Start or retire those that are down or hung");
+        }
+    }
+
+    /// A restarted catalog passes over a store that is down, and asks only the log nodes that it knows.
+    pub(super) async fn announce_arrivals(self: Arc<Self>) {
+        loop {
+            self.announced.wanted.notified().await;
+            let index = self.member.state.applied_index();
+            self.until_noted(index, || self.keepers_of_arrivals()).await;
+            self.announced.through.send_replace(index);
+        }
+    }
+
+    /// Gives how many machines must have the note, and the nodes that count. Once all are retired, none need have it.
+    fn keepers_of_arrivals(&self) -> (usize, Vec<NodeState>) {
         let mut logs = self.nodes(Role::Log);
-        logs.retain(|node| node.alive);
-        member.node.leave_notes(&logs, vec![Mark::Heard.at(Progress { era: self.era, index })]).await;
+        self.member.state.read(|table| logs.retain(|node| read::is_admitted(table, &node.info.name)));
+        // A catalog that restarts without the store hears all machines but one, and at least two.
+        let machines = BTreeSet::from_iter(logs.iter().map(|node| &node.info.machine)).len();
+        (if machines <= 2 { 1 } else { 2 }, logs)
     }
 }

@@ -72,6 +72,7 @@ pub struct Leader {
     /// Absent until somebody follows a team. Locked before the state is read.
     bulletin: Mutex<Option<bulletin::Bulletin>>,
     witnessed: terms::Witnessed,
+    announced: admissions::Announced,
     ended: CancellationToken,
 }
 
@@ -184,6 +185,7 @@ async fn lead(member: &Arc<Member>, term: u64) -> anyhow::Result<()> {
             awaited: news::Awaited::default(),
             bulletin: Mutex::default(),
             witnessed: terms::Witnessed::default(),
+            announced: admissions::Announced::default(),
             ended: CancellationToken::new(),
         })
     });
@@ -199,6 +201,7 @@ async fn lead(member: &Arc<Member>, term: u64) -> anyhow::Result<()> {
     leader.spawn(leader.clone().settle());
     leader.spawn(leader.clone().bind_zones());
     leader.spawn(leader.clone().call_witnesses());
+    leader.spawn(leader.clone().announce_arrivals());
     leader.spawn(crate::hours::keep(member.clone()));
     leader.spawn(crate::hours::sweep(member.clone()));
     tokio::select! {

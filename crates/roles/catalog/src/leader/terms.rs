@@ -99,20 +99,20 @@ impl Leader {
         loop {
             self.witnessed.wanted.notified().await;
             let index = self.member.state.applied_index();
-            self.until_noted(index, || witnesses(&self)).await;
+            self.until_noted(index, || (2, witnesses(&self))).await;
             self.witnessed.through.send_replace(index);
             self.witnessed.asked.lock().retain(|_, (_, at)| at.elapsed() < 2 * NOTE_PATIENCE);
         }
     }
 
-    /// Returns once enough of the `keepers` have noted that the catalog has come this far. A slow try goes on beside
-    /// later ones, which may find other nodes alive.
-    async fn until_noted(&self, index: u64, keepers: impl Fn() -> Vec<NodeState>) {
+    /// Returns once so many machines of the `keepers` have noted that the catalog has come this far. A slow try goes on
+    /// beside later ones, which may find other nodes alive.
+    pub(super) async fn until_noted(&self, index: u64, keepers: impl Fn() -> (usize, Vec<NodeState>)) {
         let note = Mark::Heard.at(Progress { era: self.era, index });
         let mut tries = FuturesUnordered::new();
         loop {
-            let (logs, notes) = (keepers(), vec![note.clone()]);
-            tries.push(async move { self.member.node.leave_notes_within(NOTE_PATIENCE, &logs, notes).await });
+            let ((enough, logs), notes, node) = (keepers(), vec![note.clone()], &self.member.node);
+            tries.push(async move { node.leave_notes_within(NOTE_PATIENCE, enough, &logs, notes).await });
             match timeout(WAIT_MAX, tries.next()).await {
                 Ok(Some(true)) => return,
                 _ => sleep(RETRY_PAUSE).await,

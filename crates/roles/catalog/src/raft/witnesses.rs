@@ -106,8 +106,18 @@ async fn ask_log_nodes(gate: &Gate, cluster: Option<ClusterId>) -> (Option<Progr
     let answers = answers.await;
     let silent = nodes.iter().zip(&answers).filter(|(_, answer)| answer.is_none());
     let blank = nodes.iter().zip(&answers).filter(|(_, answer)| answer.flatten().is_none());
-    let has_every_note = !answers.contains(&Some(None))
-        || BTreeSet::from_iter(blank.map(|((node, _), _)| &node.machine)).len() < 2;
+    let blank = BTreeSet::from_iter(blank.map(|((node, _), _)| &node.machine));
+    // One of only two log machines may have the only note of another's arrival. One that drains may have left before that.
+    let is_staying = |node: &&NodeInfo| {
+        gate.state.read(|table| {
+            read::is_admitted(table, &node.name)
+                && read::node(table, &node.name).is_some_and(|it| !it.state.draining)
+        })
+    };
+    let staying =
+        BTreeSet::from_iter(nodes.iter().map(|(node, _)| node).filter(is_staying).map(|node| &node.machine));
+    let has_every_note =
+        (!answers.contains(&Some(None)) || blank.len() < 2) && staying.difference(&blank).count() >= 2;
     let heard = answers.iter().copied().flatten().flatten().max();
     (heard, are_enough(gate, silent.map(|((node, _), _)| node)), has_every_note)
 }
