@@ -122,7 +122,7 @@ stored::extras! {
     /// How many of the catalog's fences its term and that number allow for.
     112 => fences: u64,
     /// Only in the command that creates it: the era of the catalog that it was first sent to.
-    141 => sent_in_era: u64,
+    141 => sent_in_era: Option<u64>,
 }
 
 /// A position names one state within a history. Each rewind and each rebuild begins a greater one.

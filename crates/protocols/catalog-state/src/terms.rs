@@ -45,7 +45,8 @@ pub fn count_afresh(table: &mut impl TableMut) {
 /// Whether a catalog before that of this `era` may have created the row, and given out terms of which nothing is known.
 pub fn is_lost_creation(table: &impl Table, era: u64, row: &Row) -> bool {
     // Until the first fence, a sender may be of a version that names no era.
-    row.extras.sent_in_era != era && fences(table) > 0 && read::row_unless_intended(table, row.id).is_none()
+    let is_from_before = row.extras.sent_in_era.map_or(era > 0 && fences(table) > 0, |sent| sent != era);
+    is_from_before && read::row_unless_intended(table, row.id).is_none()
 }
 
 /// Only a rebuild begins a lineage, and it does so for the term and the generation together.

@@ -72,7 +72,7 @@ pub fn replay(table: &mut impl TableMut, at: Timestamp, command: Command) -> Ver
 
 impl<T: TableMut> Machine<'_, T> {
     fn create_late(&mut self, mut row: Row) -> Verdict {
-        row.extras.sent_in_era = 0;
+        row.extras.sent_in_era = None;
         match read::entry(self.table, row.id) {
             Some(found) if found.row.name == recovered_name(row.id) => self.christen(found, row),
             Some(_) => Ok(()),

@@ -350,9 +350,7 @@ impl Gateway {
             || row.settings.delete_protection
             || row.settings.history_ms > Settings::default().history_ms;
         let era = self.node.catalog.call(&ReadEra).await?;
-        if self.node.versions().may_use(Version::RELEASE_0_4) {
-            row.extras.sent_in_era = era;
-        }
+        row.extras.sent_in_era = self.node.versions().may_use(Version::RELEASE_0_4).then_some(era);
         let (guard, row) = (Guard { named: predecessor(&row), ..grant.guard() }, Box::new(row));
         let command = guard.over(match branch_of {
             Some((parent, position, loans)) => Command::CreateBranch { row, parent, position, loans },
