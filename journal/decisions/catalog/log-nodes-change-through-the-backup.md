@@ -43,6 +43,7 @@ If at most two were admitted, at most one of those lacks the note. Any other nod
 What a drained node has merely heard isn't synced. So one that loses power within seconds of its drain's end, and runs again, counts as an old disk, as a retired one does.
 
 **The price.** New nodes can't join beside one sound and two dead or hung log machines, until one of those is mended or retired. `nodes retire` needs no log node, so a cluster that has lost them all can still get new ones. The leader's log says what a node waits for.
+Until then the new node takes no copy either, so a segment that is down to one copy stays so. The scene `a_hole_waits_for_a_dead_node_whose_new_disk_has_a_copy` met that, and now also retires the dead node that had none of the segment.
 
 | form | outcome |
 | --- | --- |
@@ -54,6 +55,11 @@ What a drained node has merely heard isn't synced. So one that loses power withi
 Restores, erasures, tokens and budgets play no part. A new leader reads the marks from the table, and notes its own index.
 
 Two scenes required nodes to join beside log nodes that were all but one hung, or all cut off. `hung_log_disks_keep_out_no_new_node` became four scenes in `node_names.rs`, which require the wait before each needed retirement, and the join after the last. The last step of the scene of an undrained node in `half_roll_overs.rs` now requires the wait, and a further step the join beside one log machine. The two scenes of the loss are at the end of `arrivals.rs`.
+
+### Scenes that failed beside it
+
+- **Three scenes found the first log node unused.** A lab counted as started once the catalog listed every node as healthy, but computes hear of that up to 50 ms later. Now that log nodes wait for each other, the last is admitted just before the start. `a_wake_that_died_long_ago…`, `a_log_node_outlives_a_full_disk` and `only_a_few_writers_at_a_time…` then failed their checks that this node had had work. Scenes now begin one heartbeat later, and the first of those passed ten seeds of ten.
+- **`nor_one_of_a_forgotten_roll_over…` depends on its seed,** and fails with seed 3, which isn't among its own. The segment after the drain then has two members in one zone. The scene pauses the only member of the other zone and expects a commit, which is rightly never acknowledged. Why the drained node's zone was left out wasn't confirmed. The scene cuts the leader off from the log nodes, and it found that zone's other node dead 0.1 s before the rest, and 0.9 s before the new segment showed.
 
 ## What is left
 

@@ -130,3 +130,14 @@ The time from a compute's death to the next commit was measured on a busy machin
 The last row is a new wait. A note counts only if it is synced within 4 s, and each copy of a `RaiseTerm` asks for a newer one. Longer patience for notes would end that wait, and would let the backup stop standing in. Dropping the backup alone would turn the wait into one for every very slow disk, so both stay as known issues.
 The two other gaps stay too. A rebuild can't know how many fences its backup lacks, and to refuse a fence would stop the catalog. Those two and the new wait have tests that are expected to fail.
 Two scenes tried to hide a take-over behind the backup, and neither did. With the catalog cut off from the log nodes, no take-over ended. With syncs of 20 s and a power cut, later commits were still of a later term, for a reason that wasn't found. That gap remains only argued.
+
+## A second reading of the three later fixes
+
+This reading was of the code and the scenes, and not on real processes. The scene of the repeated creation gave a term out twice once the leader's check was switched off.
+
+| claim | what was tried against it | verdict |
+| --- | --- | --- |
+| only notes witness a term | a note that is merely heard isn't synced, but one that the leader leaves is. The remembered index is read after the row, and the table and its index change under one lock. A drained keeper hands on no such note, but a table that lacks the note also lacks the drain's end, and asks that node | holds, now that [arrivals are noted too](log-nodes-change-through-the-backup.md#the-note-is-required-too). Before, both keepers could be nodes that an old table lacks |
+| a rebuilt catalog refuses the lost one's `Create` | every caller sends one id once, and draws a new id to try again. But the check began only with the first fence, and a rebuild that finds no backup has no version yet, so it counted as none | **refuted** for that case. A sender now names even era 0, and a named era is always checked |
+| the catalog may rebuild itself after 4,096 fences | it might throw away a sound table for a backup that lags or is damaged. It doesn't: `reach::secure` first reads the backup back, and writes what that lacks. Rows whose count of fences is above the new one are all written again by `revive`. A rebuilt catalog can't loop, since its count is 1 | holds. That one restart waits for a store that takes uploads, and restarts every compute |
+| a creation's note has its audit entries | a note that doesn't fit is refused, so the call gets `OUTCOME_UNKNOWN`. The note's index is read after the entry was recorded, so a backup that reaches it has the entry | holds |

@@ -80,3 +80,16 @@ Sixteen cases ran on real processes, with the page servers and computes restarte
 - **Commits gave `DAMAGED` for 9.6 to 10.8 s after the `VACUUM`,** in three cases of three.
 
 **Changed tests.** `nor_one_whose_damage_nobody_has_found` is stricter, since it no longer expects a panic and also commits afterwards. The shared scene now requires that the row was found. The eviction that was added to `so_can_one_that_leaves_a_garbled_block_of_free_pages_behind` keeps the damage out of the target's own records, which is a stated limit.
+
+## A second reading of the pointer's pin
+
+A pin at a restore's position no longer held the epoch that its pointer ends, since the next epoch has that position. That fails in one case. If damage keeps the restore from its checkpoint, and a large `VACUUM` follows at once, the next epoch starts after the restore. The closed epoch is then the only one with that position, and it expired under a pin, such as an export's. Now the pointer frees an epoch only if the next one has its position. This was found by reading, and is shown by a test of the ledger alone.
+
+Such a position also needs its target's epoch, which a pin at the restore has never held once the restore's span is gone. Whether a read can then fail within the window was not tried.
+
+| deleted script | its replacement |
+| --- | --- |
+| an undo after updates in place | stricter: three restores in a row, cold caches, and a refusal for the position before |
+| a dropped table's lost pack | stricter: it requires the refusal. The script's control is the first step of the next scene |
+| commits after an undo and a `VACUUM` | stricter: the first `VACUUM` must succeed too. The pack is lost after the first restore, since that would now be refused |
+| a replica's added column | it requires a refusal that leaves the file as it was, where the script asked for equal values, which no replica can give. It uses the tests' own client in place of libSQL's, and only the default `0.00`; `1.0` is tried on a new replica alone |

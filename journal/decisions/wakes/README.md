@@ -22,6 +22,7 @@
 - [What a session costs](session-cost.md)
 - [Databases share parsed schemas](shared-connections.md)
 - [Signposts: a row through an index in two rounds](signposts.md)
+- [Outlines, and single leaves from the store and the tier](single-leaves.md)
 - [One store client](store-client.md)
 - [Laying pages out in tree order](tree-order.md)
 - [What a wake costs](wake-cost.md)

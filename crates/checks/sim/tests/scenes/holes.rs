@@ -350,10 +350,14 @@ fn an_accepted_take_over_asks_again_for_a_disk_that_is_being_put_back() {
 fn a_hole_waits_for_a_dead_node_whose_new_disk_has_a_copy() {
     play_with(&[AWAKE], async |scene| {
         let (lab, api) = (&scene.lab, api(&scene.lab, 0));
-        let (shop, two) = close_segment(lab).await;
+        let ((shop, two), holders) = (close_segment(lab).await, members(lab, "shop").await);
+        let spare = lab.role("log").into_iter().find(|node| !holders.contains(node)).unwrap();
         lab.kill(two[0]);
         sleep_ms(10_000).await;
-        api.post(&format!("nodes/{}/retire", lab.nodes[two[0]].name), json!({})).await;
+        // The new disk can't join beside two dead log nodes.
+        for node in [two[0], spare] {
+            api.post(&format!("nodes/{}/retire", lab.nodes[node].name), json!({})).await;
+        }
         lab.wipe(two[0]);
         lab.start_node(two[0]).await;
         sleep_ms(60_000).await;

@@ -118,7 +118,10 @@ fn stage(
         let direct = roles.map(|role| format!("{role}=--no-detours"));
         let node_option = node_options.iter().map(|option| option.to_string()).chain(direct).collect();
         let options = lab::Options { power_loss: true, detours_everywhere, node_option, ..defaults() };
-        script(Scene::new(start_lab(dir, &options, false).await.unwrap())).await
+        let lab = start_lab(dir, &options, false).await.unwrap();
+        // The catalog lists a node as healthy a moment before the others hear of it, and many scenes need them all in use.
+        tidewell_faults::sleep_ms(250).await;
+        script(Scene::new(lab)).await
     })
 }
 

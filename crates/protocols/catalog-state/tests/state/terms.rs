@@ -91,6 +91,7 @@ fn a_rebuilt_table_takes_no_creation_that_the_lost_one_may_have_applied() {
 fn nor_does_one_that_was_rebuilt_with_no_backup() {
     let mut catalog = Catalog::at(0);
     terms::count_afresh(&mut catalog.table);
+    catalog.ok(Op::BackedUp(Backup::default()));
     catalog.ok(Op::RaiseVersion(ClusterVersion::at(Version::RELEASE_0_4)));
     let mut new = Row::new(DatabaseId(2), "new".into());
     assert!(!terms::is_lost_creation(&catalog.table, 1, &new), "its sender has yet to hear of the version");
