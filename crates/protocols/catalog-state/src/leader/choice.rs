@@ -12,14 +12,12 @@
 //!
 //! The third stops filling a node some way short of unfit, which leaves room for the databases that it has cached.
 
-use std::collections::BTreeMap;
-
 use tidewell_core::NodeName;
 use tidewell_wire::fleet::Role;
 use tidewell_wire::links::Measure;
 use tidewell_wire::ring::Stretch;
 
-use super::{Liveness, Peer};
+use super::{ByName, Liveness, Peer};
 
 /// Slow is this many times the quickest node's lag, and a margin more.
 const SLOW_FACTOR: f64 = 2.0;
@@ -62,7 +60,7 @@ pub struct Load {
     pub lag_s: f64,
 }
 
-type Loads = BTreeMap<NodeName, Load>;
+type Loads = ByName<Load>;
 
 pub struct Wish<'a> {
     pub role: Role,

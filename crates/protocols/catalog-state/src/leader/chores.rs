@@ -52,7 +52,7 @@ impl Chore {
 pub fn chores(entry: &Entry, fleet: &Liveness, now: Timestamp) -> Vec<Chore> {
     let row = &entry.row;
     let standing = |process: &Process| fleet.standing(&process.node, Some(process.incarnation));
-    let has_workers = |role| fleet.workers(role).next().is_some();
+    let has_workers = |role| !fleet.ring(role).nodes().is_empty();
     let can_switch = !entry.deleting && row.extras.unsettled.is_none();
     let owner = row.owner.as_ref().filter(|_| can_switch).map(|owner| standing(&owner.process));
     let any_replica = |wanted| row.replicas.iter().any(|replica| standing(&replica.process) == wanted);
@@ -90,10 +90,13 @@ pub fn unusable_page_servers(row: &Row, fleet: &Liveness) -> Vec<NodeName> {
     let owner = row.owner.iter().map(|owner| &owner.process);
     let mut unusable = Vec::new();
     for process in owner.chain(row.replicas.iter().map(|replica| &replica.process)) {
-        let [cut, doubted] =
-            [Condition::Cut, Condition::Silent].map(|it| fleet.out_of_reach(&process.node, Role::Page, it));
+        let cut = fleet.out_of_reach(&process.node, Role::Page, Condition::Cut);
+        if cut.is_empty() {
+            continue;
+        }
+        let doubted = fleet.out_of_reach(&process.node, Role::Page, Condition::Silent);
         let is_left = |name| !doubted.contains(name) && !unusable.contains(name);
-        if !cut.is_empty() && fleet.ring(Role::Page).nodes().iter().any(is_left) {
+        if fleet.ring(Role::Page).nodes().iter().any(is_left) {
             unusable.extend(cut);
         }
     }

@@ -27,6 +27,7 @@ use tidewell_wire::links::{BadLinks, Measure};
 use tidewell_wire::ring::Ring;
 
 use self::drains::Vacancy;
+use super::{ByName, slot};
 use crate::{NodeRecord, Op};
 
 /// Once a heartbeat is this late the leader dials the node, and gives it no new work if there is a choice.
@@ -112,7 +113,7 @@ pub struct Tick {
 pub struct Liveness {
     /// Every compute can take a segment over from its anchor alone, once the other two members are given up.
     pub may_go_by_anchor: bool,
-    peers: BTreeMap<NodeName, Peer>,
+    peers: ByName<Peer>,
     log_nodes: u32,
     era: u64,
     /// The nodes' records in order of their last change, so that a heartbeat's answer costs only what it holds.
@@ -166,7 +167,7 @@ impl Liveness {
         let due = self.age + HEARTBEAT_INTERVAL;
         self.next_look = self.age;
         self.log_nodes += u32::from(state.info.role == Role::Log && !self.peers.contains_key(&name));
-        self.peers.entry(name).or_insert(Peer {
+        slot(&mut self.peers, &name, || Peer {
             state,
             vitals,
             judged: false,

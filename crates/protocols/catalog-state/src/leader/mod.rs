@@ -18,3 +18,12 @@ pub use choice::Reason;
 pub use chores::{Chore, chores, copy_target, has_last_copy, lost_by, short_segment, still_commits};
 pub use liveness::{Liveness, Peer, Probe, Standing, Tick};
 pub use placer::{Placer, Want};
+
+/// Kept in order of name. It is hashed too, since a placement or a review looks up dozens of names under the leader's lock.
+type ByName<T> = indexmap::IndexMap<tidewell_core::NodeName, T, rustc_hash::FxBuildHasher>;
+
+/// Adds the node in its place if it is missing.
+fn slot<'a, T>(all: &'a mut ByName<T>, name: &tidewell_core::NodeName, new: impl FnOnce() -> T) -> &'a mut T {
+    let index = all.get_index_of(name).unwrap_or_else(|| all.insert_sorted(name.clone(), new()).0);
+    &mut all[index]
+}

@@ -16,7 +16,7 @@ use tidewell_wire::row::Process;
 use super::blame::can_spare;
 use super::choice::{Load, Reason, SLOW_MARGIN_S, Survey, Wish, choose, is_within_reach};
 use super::chores::unusable_page_servers;
-use super::{Liveness, Standing};
+use super::{ByName, Liveness, Standing, slot};
 use crate::{Entry, RowChange, duties};
 
 /// How long a placement that no row shows yet is remembered and counted.
@@ -46,7 +46,7 @@ enum Slot {
 
 #[derive(Default)]
 pub struct Placer {
-    loads: BTreeMap<NodeName, Load>,
+    loads: ByName<Load>,
     /// Each placement in flight, and when it lapses.
     flights: BTreeMap<(DatabaseId, Slot), (NodeName, Duration)>,
     lapses: VecDeque<(Duration, (DatabaseId, Slot))>,
@@ -105,7 +105,7 @@ impl Placer {
         let peers =
             fleet.workers(node.role).map(|peer| &peer.state.info.name).filter(|peer| **peer != node.name);
         let hottest = peers.map(|peer| self.load(peer).recent).fold(0.0, f64::max);
-        self.loads.entry(node.name.clone()).or_default().recent = hottest;
+        slot(&mut self.loads, &node.name, Load::default).recent = hottest;
         self.surveys.clear();
     }
 
@@ -135,7 +135,7 @@ impl Placer {
             [&change.before, &change.after].map(|entry| entry.as_ref().map(|entry| &entry.row));
         let [old, new] = [before, after].map(|row| row.map(duties).unwrap_or_default());
         for (node, _) in new.difference(&old) {
-            self.loads.entry((*node).clone()).or_default().held += 1;
+            slot(&mut self.loads, node, Load::default).held += 1;
         }
         for (node, _) in old.difference(&new) {
             self.loads.entry((*node).clone()).and_modify(|load| load.held = load.held.saturating_sub(1));
@@ -257,7 +257,7 @@ impl Placer {
         let (node, reason) = choose(fleet, &self.loads, survey, &wish)?;
         survey.add_placement();
         *self.placed.entry((wish.role, reason)).or_default() += 1;
-        let load = self.loads.entry(node.clone()).or_default();
+        let load = slot(&mut self.loads, &node, Load::default);
         load.in_flight += 1;
         load.recent += 1.0;
         self.cold_at = self.now + COLD_AFTER;
@@ -272,8 +272,8 @@ impl Placer {
 fn badly_linked(fleet: &Liveness, from: Option<&NodeName>, role: Role) -> [Vec<NodeName>; 2] {
     let Some(from) = from else { return Default::default() };
     let [cut, any] = [Condition::Cut, Condition::Recovering].map(|it| fleet.out_of_reach(from, role, it));
-    let working = fleet.ring(role).nodes();
-    let can_avoid = can_spare(any.iter().filter(|node| working.contains(node)).count(), working.len());
+    let works = |node: &&NodeName| fleet.peer(node).is_some_and(|peer| peer.takes_work());
+    let can_avoid = can_spare(any.iter().filter(works).count(), fleet.ring(role).nodes().len());
     [cut, if can_avoid { any } else { Vec::new() }]
 }
 

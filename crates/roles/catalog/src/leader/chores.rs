@@ -119,7 +119,7 @@ impl Leader {
                 self.propose(op.context("its log node is back")?).await
             }
             Chore::RollOver => {
-                let log_nodes = self.desk.lock().fleet.workers(Role::Log).count();
+                let log_nodes = self.desk.lock().fleet.ring(Role::Log).nodes().len();
                 anyhow::ensure!(
                     log_nodes >= 3,
                     "a new segment needs three log nodes, and {log_nodes} take work"
