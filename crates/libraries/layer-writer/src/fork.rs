@@ -21,6 +21,7 @@ use crate::checkpoint::{Changes, Checkpoint};
 use crate::draft::{Draft, is_whole_object};
 use crate::large::BLOCK_BYTES;
 use crate::merge::BLOCKS_AT_REST;
+use crate::multipart::PART_BYTES;
 use crate::survey::Source;
 use crate::{Spool, Trees};
 
@@ -56,6 +57,7 @@ impl Import {
             changes: Changes::Spool(spool.clone()),
             generation: GENERATION,
             blocks_max: BLOCKS_AT_REST,
+            pack_bytes: PART_BYTES,
             roots: Some(roots),
             interiors: Arc::default(),
         };

@@ -14,6 +14,7 @@ use tidewell_layer_reader::{Store, blocking, fetch_many, joined};
 use tokio::task::JoinHandle;
 
 use crate::Spool;
+use crate::multipart::PART_BYTES;
 use crate::pack::Packer;
 
 pub(crate) const BLOCK_BYTES: usize = 1 << 20;
@@ -40,7 +41,7 @@ impl LargeWriter {
         Self {
             store: store.clone(),
             size,
-            packer: Packer::new(store, upload_prefix(database, pin), Generation(0), false),
+            packer: Packer::new(store, upload_prefix(database, pin), Generation(0), PART_BYTES),
             manifest: LargeManifest { database, pin, blocks: Vec::new() },
             last: PageNo(0),
             pages: Vec::new(),

@@ -7,12 +7,12 @@ use tidewell_layer_format::{Extent, GroupKey, Layer, ObjectId, Pack};
 
 /// The most blocks in a stack while its database is being written, and once it is at rest. Fewer blocks mean
 /// fewer requests for a wake, and more bytes rewritten.
-pub(crate) const BLOCKS_ACTIVE: usize = 5;
+pub(crate) const BLOCKS_ACTIVE: usize = 12;
 pub(crate) const BLOCKS_AT_REST: usize = 3;
 /// The most that a stack's upper blocks may weigh once its database is at rest, in percent of its bottom block.
 const UPPER_PERCENT_MAX: u64 = 40;
-/// A group is *busy* if one checkpoint lays this much over it, in the same measure.
-const BUSY_PERCENT: u64 = 5;
+/// Until then they may weigh this many times as much.
+const BUSY_WASTE_TIMES: u64 = 3;
 /// An object is worth this many dead bytes, since it lengthens every head and every copy.
 const OBJECT_COST_BYTES: u64 = 64 << 10;
 /// Dead bytes up to this much, plus a quarter of the live ones, are left alone.
@@ -69,21 +69,33 @@ pub(crate) fn blocks_kept(
     let replaced = replaced_pages * length(image) as f64 / f64::from(image.members.max(1));
     let hides_dead_bytes = replaced > 2.0 * replacing_bytes as f64
         && replaced * 100.0 > chance * (length(image) * percent) as f64;
-    // A busy group would be rewritten every other time. So it fills its stack unmerged, and then is rewritten whole.
-    let is_busy = most > BLOCKS_AT_REST
-        && (length(image) * BUSY_PERCENT..length(image) * percent).contains(&(incoming * 100));
-    if is_busy && stack.len() < most && waste * 100 <= length(image) * 2 * percent && !hides_dead_bytes {
-        return stack.len();
-    }
-    if waste * 100 > length(image) * percent || hides_dead_bytes {
+    // Until its database rests, a group that is changed little at a time may waste more, and fills its stack unmerged.
+    let is_busy = most > BLOCKS_AT_REST && incoming * 100 < length(image) * percent;
+    let allowed = if is_busy { BUSY_WASTE_TIMES * percent } else { percent };
+    if waste * 100 > length(image) * allowed || hides_dead_bytes {
         return 0;
     }
+    match is_busy {
+        true if stack.len() < most => stack.len(),
+        // Room for two more, or it would be merged again at once.
+        true => beneath_small_blocks(stack, incoming, most - 3),
+        false => beneath(stack, incoming, most - 1, |merged, next| merged * 2 >= next),
+    }
+}
+
+/// How many blocks stay, and at most `kept_max`, if those above are merged for as long as they `absorb` the next.
+fn beneath(stack: &[Layer], incoming: u64, kept_max: usize, absorb: fn(u64, u64) -> bool) -> usize {
     let (mut kept, mut merged) = (stack.len(), incoming);
-    while kept > 1 && (kept >= most || merged * 2 >= length(&stack[kept - 1])) {
+    while kept > 1 && (kept > kept_max || absorb(merged, length(&stack[kept - 1]))) {
         kept -= 1;
         merged += length(&stack[kept]);
     }
     kept
+}
+
+/// Blocks that have been merged are left alone while smaller ones can make room. That writes each change only twice.
+pub(crate) fn beneath_small_blocks(stack: &[Layer], incoming: u64, kept_max: usize) -> usize {
+    beneath(stack, incoming, kept_max, |merged, next| merged * 2 >= next * 3)
 }
 
 /// The emptiest of a database's own packs, as many as must go to bring dead bytes within bounds. If too many would
@@ -147,20 +159,37 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_busy_group_fills_its_stack_before_it_is_rewritten_and_is_trimmed_at_rest() {
+    fn layer(length: u32) -> Layer {
         let object = ObjectId { generation: Generation(1), nonce: 1 };
-        let layer = |length| Layer { extent: Extent { owner: None, object, offset: 0, length }, members: 9 };
-        let stack = [1000, 110, 110, 110, 110].map(layer);
-        let kept = |blocks, bytes, most| {
-            let incoming = Incoming { bytes, replaced_pages: 0.0, replacing_bytes: 0 };
-            blocks_kept(GroupKey(0), &stack[..blocks], (incoming, 0.5), 9, most)
-        };
-        assert_eq!([1, 2, 3, 4, 5].map(|blocks| kept(blocks, 110, BLOCKS_ACTIVE)), [1, 2, 3, 4, 0]);
-        assert_eq!([kept(3, 110, BLOCKS_AT_REST), kept(4, 10, BLOCKS_ACTIVE)], [0, 0]);
+        Layer { extent: Extent { owner: None, object, offset: 0, length }, members: 9 }
+    }
+
+    fn kept(stack: &[Layer], bytes: u64, most: usize) -> usize {
+        let incoming = Incoming { bytes, replaced_pages: 0.0, replacing_bytes: 0 };
+        blocks_kept(GroupKey(0), stack, (incoming, 0.5), 9, most)
+    }
+
+    #[test]
+    fn a_busy_group_writes_each_change_at_most_twice_until_it_is_rewritten() {
+        let (mut stack, mut written, mut checkpoints) = (vec![layer(100_000)], 0, 0);
+        while let blocks @ 1.. = kept(&stack, 1500, BLOCKS_ACTIVE) {
+            let bytes = 1500 + stack.drain(blocks..).map(|it| it.extent.length).sum::<u32>();
+            stack.push(layer(bytes));
+            assert!(stack.len() <= BLOCKS_ACTIVE);
+            (written, checkpoints) = (written + bytes, checkpoints + 1);
+        }
+        assert_eq!(checkpoints, 50);
+        assert!(written <= 2 * 1500 * checkpoints, "{written}");
+    }
+
+    #[test]
+    fn a_stack_is_trimmed_at_rest() {
+        let stack = [1000, 110, 110, 110].map(layer);
+        assert_eq!([BLOCKS_ACTIVE, BLOCKS_AT_REST].map(|most| kept(&stack[..3], 110, most)), [3, 0]);
+        assert_eq!(kept(&[10_000, 110, 110, 110].map(layer), 0, BLOCKS_AT_REST), 1);
         let heavy = [1000, 250, 250].map(layer);
         assert!(is_overgrown(&heavy, BLOCKS_AT_REST) && !is_overgrown(&heavy, BLOCKS_ACTIVE));
-        assert!(!is_overgrown(&stack[..3], BLOCKS_AT_REST));
+        assert!(!is_overgrown(&stack[..3], BLOCKS_AT_REST) && is_overgrown(&stack, BLOCKS_AT_REST));
     }
 
     #[test]

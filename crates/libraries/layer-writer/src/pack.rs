@@ -15,7 +15,9 @@ use tokio::time::Instant;
 use crate::multipart::{PART_BYTES, begin_parts, end_parts, put_part};
 
 /// Bulk loads make objects this large, so that a copy of the database takes few calls.
-const LARGE_OBJECT_BYTES: u32 = 1 << 30;
+pub(crate) const LARGE_OBJECT_BYTES: usize = 1 << 30;
+/// Objects that are meant to be no larger than this go up in one request.
+pub(crate) const PACK_BYTES_MAX: usize = 32 << 20;
 
 /// Uploads share the store's bandwidth, and too many at once would each seem silent. So there is one at first, two more
 /// for each that is quick, and half as many after one that is slow.
@@ -28,7 +30,7 @@ pub(crate) struct Packer {
     store: Store,
     prefix: String,
     /// An object ends with the first piece that takes it to this length.
-    object_bytes: u32,
+    object_bytes: usize,
     object: ObjectId,
     offset: u32,
     unsent: VecDeque<Bytes>,
@@ -43,11 +45,11 @@ pub(crate) struct Packer {
 }
 
 impl Packer {
-    pub fn new(store: &Store, prefix: String, generation: Generation, large_objects: bool) -> Self {
+    pub fn new(store: &Store, prefix: String, generation: Generation, object_bytes: usize) -> Self {
         Self {
             store: store.background(),
             prefix,
-            object_bytes: if large_objects { LARGE_OBJECT_BYTES } else { PART_BYTES as u32 },
+            object_bytes,
             object: ObjectId::new(generation),
             offset: 0,
             unsent: VecDeque::new(),
@@ -62,7 +64,7 @@ impl Packer {
 
     /// For under 4 GiB of pieces.
     pub fn of_one_object(store: &Store, prefix: String, generation: Generation) -> Self {
-        Self { object_bytes: u32::MAX, ..Self::new(store, prefix, generation, true) }
+        Self::new(store, prefix, generation, u32::MAX as usize)
     }
 
     /// Gives the piece back sealed, with its place. It is durable once [`Self::finish`] returns.
@@ -72,10 +74,10 @@ impl Packer {
         self.offset += extent.length;
         self.unsent_bytes += sealed.len();
         self.unsent.push_back(sealed.clone());
-        if self.offset >= self.object_bytes {
+        if self.offset as usize >= self.object_bytes {
             self.end_object().await?;
         }
-        while self.unsent_bytes >= PART_BYTES {
+        while self.object_bytes > PACK_BYTES_MAX && self.unsent_bytes >= PART_BYTES {
             self.send_part().await?;
         }
         Ok((extent, sealed))

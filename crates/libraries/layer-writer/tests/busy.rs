@@ -6,8 +6,10 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use rand::prelude::*;
 use shop::*;
-use tidewell_layer_reader::StoreOptions;
-use tidewell_layer_writer::Depth;
+use tidewell_core::{PageNo, PageSize, Timestamp};
+use tidewell_layer_format::{GroupKey, Retention, Sheet};
+use tidewell_layer_reader::{Head, StoreOptions};
+use tidewell_layer_writer::{Depth, Timeline};
 
 async fn bytes_read_by_three_checkpoints(shop: &mut Shop) -> Vec<u64> {
     shop.write(150_000, 0);
@@ -31,25 +33,69 @@ async fn bytes_read_by_three_checkpoints(shop: &mut Shop) -> Vec<u64> {
     read_bytes
 }
 
-/// A goal of speed that is missed: so few records leave too little room for the index's interior pages.
+/// The depth of the deepest stack, and how many leaves of the index lie outside their parents' groups.
+async fn depth_and_strays(shop: &Shop) -> (usize, usize) {
+    let head = Head::open(&shop.store, ID, shop.head.as_ref().unwrap()).await.unwrap();
+    let (view, mut pages, mut strays) =
+        (head.view(head.reference.position).await.unwrap(), vec![PageNo(3)], 0);
+    let home = async |page| match view.reader.snapshot.sheet_extent(Sheet::number(page)) {
+        Some(sheet) => view.reader.sheet(sheet).await.unwrap().home(page, head.page_size()),
+        None => GroupKey::bucket_of(page, head.page_size()),
+    };
+    while let Some(page) = pages.pop() {
+        for child in SHAPE.children(page, &shop.checked(&view, page).await).unwrap() {
+            match SHAPE.children(child, &shop.checked(&view, child).await) {
+                Some(_) => pages.push(child),
+                None => strays += usize::from(home(child).await != home(page).await),
+            }
+        }
+    }
+    (view.reader.snapshot.groups().values().map(Vec::len).max().unwrap(), strays)
+}
+
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it is read again")]
-async fn only_the_first_checkpoint_reads_a_random_index_to_place_its_pages() {
+async fn no_checkpoint_reads_a_random_index_to_place_the_leaves_that_have_split() {
     let mut shop = Shop::new(4096, Some(SHAPE), true);
-    shop.write(150_000, 0);
+    shop.write(300_000, 0);
     shop.import().await;
-    let mut read_bytes = Vec::new();
-    for _ in 0..2 {
-        shop.write(150, 0);
+    let before = shop.store.counters().bytes_read.load(Relaxed);
+    for _ in 0..3 {
+        for _ in 0..10 {
+            shop.write(40, 0);
+            shop.apply().await;
+        }
         shop.store.cache().evict(ID);
-        let before = shop.store.counters().bytes_read.load(Relaxed);
-        shop.commit(Depth::Checkpoint).await;
-        read_bytes.push(shop.store.counters().bytes_read.load(Relaxed) - before);
+        shop.upload(Depth::Checkpoint).await;
     }
-    assert!(read_bytes[1] < read_bytes[0] / 2, "it is read again: {read_bytes:?}");
-    for _ in 0..50 {
-        shop.cold_read(&[2, 3]).await;
+    // Reading the index each time would take 20 MB.
+    let read_bytes = shop.store.counters().bytes_read.load(Relaxed) - before;
+    assert!(read_bytes < 10 << 20, "{read_bytes}");
+    assert_eq!(depth_and_strays(&shop).await.1, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn stacks_grow_deep_and_are_trimmed_at_rest_even_by_another_server() {
+    let mut shop = Shop::new(4096, Some(SHAPE), true);
+    shop.write(100_000, 0);
+    shop.import().await;
+    for _ in 0..11 {
+        shop.write(200, 0);
+        shop.apply().await;
+        shop.upload(Depth::Checkpoint).await;
     }
+    assert_eq!(depth_and_strays(&shop).await, (12, 0));
+    assert_eq!(shop.cold_read(&[3]).await.rounds, 2);
+
+    let keep_all = Retention { now: Timestamp(0), history_ms: 0, grace_ms: 0, hold: None, pins: None };
+    let needs_a_head = async |shop: &Shop| {
+        let successor = Timeline::open(&shop.store, ID, PageSize::DEFAULT, shop.head.as_ref()).await.unwrap();
+        assert!(successor.backlog().settled);
+        successor.retimed(&keep_all).await.unwrap().is_none()
+    };
+    assert!(needs_a_head(&shop).await);
+    assert!(shop.upload(Depth::Settle).await);
+    assert!(!needs_a_head(&shop).await);
+    assert!(matches!(depth_and_strays(&shop).await, (..=3, 0)));
 }
 
 #[tokio::test(start_paused = true)]

@@ -189,8 +189,7 @@ impl<'a> Keeper<'a> {
                     }
                 }
             } else if let Either::Left((made, _)) =
-                select(making.as_mut(), pin!(station.news(demands.upload_by.filter(|&time| time > now))))
-                    .await
+                select(making.as_mut(), pin!(station.news(demands.next_look(now)))).await
             {
                 break made;
             }
@@ -274,6 +273,7 @@ impl<'a> Keeper<'a> {
             demands.upload_by = waiting.then_some(Timestamp(now + upload_age_ms));
             (demands.log_pressure, demands.sweep_at) = (false, sweep_at);
             demands.memory_pressure &= depth == Depth::Log && backlog.checkpointed == before.checkpointed;
+            demands.gather_after(bytes, Timestamp(now));
             if depth == Depth::Log {
                 demands.pace = schedule::paced(demands.pace, bytes, now.saturating_sub(began.0));
             }

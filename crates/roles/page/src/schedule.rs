@@ -19,6 +19,9 @@ const BESIDE_FROM_BYTES: usize = 4 << 20;
 const PRESSED_CHUNKS_MAX: usize = 256;
 /// Records are uploaded once there are about this many bytes, so that a busy database's log is trimmed in small steps.
 const UPLOAD_BYTES: usize = 4 << 20;
+/// A database that has just uploaded that much gathers more for a while, to save requests.
+const GATHERED_BYTES: usize = 16 << 20;
+const GATHER_MS: u64 = 10_000;
 /// An upload of records is sized to take about this long, within these bounds.
 const UPLOAD_MS: u64 = 2000;
 const UPLOAD_BYTES_MIN: usize = 256 << 10;
@@ -39,6 +42,8 @@ pub struct Demands {
     pub log_pressure: bool,
     /// One has lately said so, and will again until this time if it still is.
     pub pressed_until: Timestamp,
+    /// Until this time, records wait for a larger upload.
+    pub gather_until: Option<Timestamp>,
     /// How many bytes of records the store has lately taken in `UPLOAD_MS`, if that is known.
     pub pace: Option<usize>,
     /// This server is short of memory.
@@ -65,12 +70,25 @@ impl Demands {
         (self.log_pressure, self.pressed_until) = (true, Timestamp(now.0 + PRESSED_MS));
     }
 
+    /// So many bytes of records have gone up.
+    pub fn gather_after(&mut self, bytes: usize, now: Timestamp) {
+        if bytes >= UPLOAD_BYTES / 2 {
+            self.gather_until = Some(Timestamp(now.0 + GATHER_MS));
+        }
+    }
+
+    /// When records may fall due though no more come.
+    pub fn next_look(&self, now: Timestamp) -> Option<Timestamp> {
+        self.upload_by.into_iter().chain(self.gather_until).filter(|&time| time > now).min()
+    }
+
     /// A deadline that is further off than any is set shows that the clock has gone back. It then falls due.
     pub fn follow_clock(&mut self, now: Timestamp, upload_age_ms: u64, grace_ms: u64) {
         let others_ms = grace_ms.max(DELAY_MS_MAX);
         for (deadline, delay_ms) in [
             (self.upload_by.as_mut(), upload_age_ms.saturating_mul(2)),
             (Some(&mut self.pressed_until), PRESSED_MS),
+            (self.gather_until.as_mut(), GATHER_MS),
             (self.sweep_at.as_mut(), others_ms),
             (self.learn_at.as_mut(), others_ms),
             (self.checkpoint_after.as_mut(), others_ms),
@@ -110,7 +128,12 @@ fn about(bytes: usize, demands: &Demands) -> usize {
 
 /// Whether records should be uploaded now.
 pub fn log_is_due(backlog: &Backlog, demands: &Demands, now: Timestamp) -> bool {
-    let plenty = if now < demands.pressed_until { UPLOAD_BYTES_MIN } else { UPLOAD_BYTES };
+    let plenty = match demands.gather_until {
+        _ if now < demands.pressed_until => UPLOAD_BYTES_MIN,
+        // An upload is cut short at the store's pace, so a slow store gains nothing by the wait.
+        Some(time) if now < time => demands.pace.map_or(0, |it| it / 2).clamp(UPLOAD_BYTES, GATHERED_BYTES),
+        _ => UPLOAD_BYTES,
+    };
     backlog.uploadable > backlog.uploaded
         && (demands.log_pressure
             || demands.upload_by.is_some_and(|time| time <= now)
@@ -174,7 +197,7 @@ pub fn next_chore(row: &Row, backlog: &Backlog, demands: &Demands, now: Timestam
         match log_is_due(backlog, demands, now) || at_rest && backlog.uploadable > backlog.uploaded {
             true => Chore::Upload(Depth::Log),
             false if demands.may_log_pointers && backlog.uploadable < backlog.applied => Chore::LogPointer,
-            false => Chore::Wait(demands.upload_by.filter(|_| !aged).into_iter().chain([time]).min()),
+            false => Chore::Wait(demands.next_look(now).into_iter().chain([time]).min()),
         }
     } else if at_rest && (unuploaded || !backlog.settled) && !demands.memory_pressure {
         Chore::Upload(Depth::Settle)
@@ -197,7 +220,7 @@ pub fn next_chore(row: &Row, backlog: &Backlog, demands: &Demands, now: Timestam
     } else if learn_at.is_some_and(|time| time <= now) {
         Chore::Learn
     } else {
-        Chore::Wait(tidy_at.into_iter().chain(learn_at).chain(demands.upload_by.filter(|_| !aged)).min())
+        Chore::Wait(tidy_at.into_iter().chain(learn_at).chain(demands.next_look(now)).min())
     }
 }
 
@@ -338,6 +361,26 @@ mod tests {
         assert_eq!(chore(Demands { flush: Position(3), ..waiting }), Chore::Upload(Depth::Log));
         assert_eq!(chore(Demands { log_pressure: true, ..waiting }), Chore::Upload(Depth::Log));
         assert_eq!(chore(Demands { upload_by: Some(NOW), ..waiting }), Chore::Upload(Depth::Log));
+    }
+
+    #[test]
+    fn a_steady_writer_gathers_larger_uploads_while_the_log_has_room_and_the_store_is_quick() {
+        let chore = |mib: usize, demands, now| {
+            next_chore(&row(), &Backlog { unuploaded_bytes: mib << 20, ..backlog(4, 1) }, &demands, now)
+        };
+        let mut demands = Demands { pace: Some(64 << 20), ..Demands::default() };
+        demands.gather_after(1000, NOW);
+        assert_eq!(chore(7, demands, NOW), Chore::Upload(Depth::Log));
+        demands.gather_after(7 << 20, NOW);
+        let end = Timestamp(NOW.0 + GATHER_MS);
+        assert_eq!(chore(7, demands, NOW), Chore::Wait(Some(end)));
+        let pressed = Demands { pressed_until: end, ..demands };
+        let slow = Demands { pace: Some(1 << 20), ..demands };
+        for due in
+            [chore(7, demands, end), chore(16, demands, NOW), chore(7, pressed, NOW), chore(7, slow, NOW)]
+        {
+            assert_eq!(due, Chore::Upload(Depth::Log));
+        }
     }
 
     #[test]

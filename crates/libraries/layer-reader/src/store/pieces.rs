@@ -13,6 +13,8 @@ use crate::{Cached, Key, Store};
 
 /// Pieces this close together are fetched in one request, up to `RUN_BYTES_MAX`.
 const GAP_BYTES_MAX: u64 = 256 << 10;
+/// A read of the tier costs far less than a request.
+const KEPT_GAP_BYTES_MAX: u64 = 8 << 10;
 const RUN_BYTES_MAX: u64 = 8 << 20;
 
 pub trait Decode<T>: Fn(Bytes) -> Result<T, FormatError> {}
@@ -76,7 +78,7 @@ pub async fn transfer_piece<T>(
 }
 
 /// Gathers pieces into ranges that are each worth one request.
-fn runs(mut extents: Vec<Extent>) -> Vec<(Range<u64>, Vec<Extent>)> {
+fn runs(mut extents: Vec<Extent>, is_kept: impl Fn(&Extent) -> bool) -> Vec<(Range<u64>, Vec<Extent>)> {
     extents.sort_unstable();
     let mut runs: Vec<(Range<u64>, Vec<Extent>)> = Vec::new();
     for extent in extents {
@@ -85,6 +87,7 @@ fn runs(mut extents: Vec<Extent>) -> Vec<(Range<u64>, Vec<Extent>)> {
             Some((run, members))
                 if members[0].object == extent.object
                     && start <= run.end + GAP_BYTES_MAX
+                    && (start <= run.end + KEPT_GAP_BYTES_MAX || !is_kept(&extent))
                     && end - run.start <= RUN_BYTES_MAX =>
             {
                 run.end = run.end.max(end);
@@ -104,7 +107,8 @@ pub async fn fetch_many<T>(
     decode: impl Decode<T>,
 ) -> Result<Vec<(Extent, T)>> {
     let (key, decode) = (&key, &decode);
-    let fetches = runs(extents).into_iter().map(|(run, members)| async move {
+    let is_kept = |extent: &Extent| store.has_kept(&key(extent), extent.range());
+    let fetches = runs(extents, is_kept).into_iter().map(|(run, members)| async move {
         let key = key(&members[0]);
         let piece = |bytes: &Bytes, extent: Extent| {
             let start = (u64::from(extent.offset) - run.start) as usize;

@@ -35,6 +35,8 @@ pub(crate) struct Checkpoint {
     pub generation: Generation,
     /// The most blocks that a stack may be left with.
     pub blocks_max: usize,
+    /// The length of its packs, but for a bulk load's images.
+    pub pack_bytes: usize,
     /// Every root, if the changes are a whole database and the caller knows them.
     pub roots: Option<Vec<PageNo>>,
     pub interiors: Arc<Interiors>,

@@ -7,13 +7,14 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tidewell_core::PageNo;
-use tidewell_core::diff::{Origin, Piece, Pieces};
 use tidewell_layer_format::{Byte, Directory, Entry, Error, Kind, Result, Role, Sheet};
 use tidewell_layer_reader::blocking;
 
 use super::{Changes, Checkpoint, READS_IN_FLIGHT};
+use crate::layout::splits::{Evidence, Splits, numbers_written};
 use crate::layout::trees::{self, Changed};
 use crate::layout::{Layout, Links};
+use crate::merge::BLOCKS_AT_REST;
 
 const NUMBER_BYTES: usize = size_of::<u32>();
 
@@ -63,15 +64,22 @@ impl Checkpoint {
     }
 
     async fn place_trees(self: Arc<Self>, mut known: Known) -> Result<(Layout, Known)> {
-        let (pages, mut directory) = self.changed_pages().await?;
-        self.read(&mut known, self.relinked(&directory)?).await?;
+        let ((pages, directory), this) = (self.changed_pages().await?, self.clone());
+        let (mut directory, mut splits, relinked) = blocking(move || {
+            let splits = this.splits(&directory)?;
+            let relinked = this.relinked(&directory, &splits)?;
+            Ok((directory, splits, relinked))
+        })
+        .await?;
+        let unexplained: Vec<_> = pages.iter().copied().filter(|page| !splits.contains_key(page)).collect();
+        self.read(&mut known, relinked).await?;
         if let Some(roots) = &self.roots {
             trees::keep_reachable(&mut known.links.interiors, roots);
         }
         loop {
             let interiors = &known.links.interiors;
             self.load_sheets(&mut directory, sheets_of(interiors.values().flatten().copied())).await?;
-            let unread = trees::unread_interiors(&self.base.snapshot, &directory, &pages, interiors);
+            let unread = trees::unread_interiors(&self.base.snapshot, &directory, &unexplained, interiors);
             if !self.read(&mut known, unread).await? {
                 break;
             }
@@ -80,11 +88,25 @@ impl Checkpoint {
         blocking(move || {
             self.keep_unread_interiors(&known.links);
             let is_rewritten = &|page| self.changes.is_rewritten(page);
-            let changed =
-                Changed { page_count: self.page_count, pages: &pages, is_rewritten, links: &known.links };
+            splits.retain(|leader, _| !known.read.contains(leader));
+            let (pages, links, splits) = (&pages, &known.links, &splits);
+            let changed = Changed { page_count: self.page_count, pages, is_rewritten, links, splits };
             Ok((trees::place(&self.base.snapshot, directory, &changed), known))
         })
         .await
+    }
+
+    /// A database that comes to rest has every changed interior page read, since its wakes depend on its layout.
+    fn splits(&self, before: &Directory) -> Result<Splits> {
+        let mut splits = Splits::new();
+        let Some(shape) = self.shape.filter(|_| self.blocks_max != BLOCKS_AT_REST) else { return Ok(splits) };
+        let (base, is_image) = (&self.base.snapshot, &|page| self.changes.is_image(page));
+        let evidence = Evidence { base, shape, before, page_count: self.page_count, is_image };
+        for (page, difference) in self.differences() {
+            let leaves = evidence.leaves_gained(page, difference).map_err(Error::in_page(page))?;
+            splits.extend(leaves.map(|leaves| (page, leaves)));
+        }
+        Ok(splits)
     }
 
     /// Those that have come as images, and then those that haven't changed.
@@ -170,25 +192,32 @@ impl Checkpoint {
     }
 
     /// The differences that may give a page other links. Most are of leaves that have none, before or after.
-    fn relinked(&self, directory: &Directory) -> Result<BTreeSet<PageNo>> {
+    fn relinked(&self, directory: &Directory, splits: &Splits) -> Result<BTreeSet<PageNo>> {
         let mut pages = BTreeSet::new();
         let Some(shape) = self.shape else { return Ok(pages) };
         let is_interior = |page| trees::is_interior(&self.base.snapshot.outline.crown, directory, page);
-        let is_bare = |&page: &PageNo| !is_interior(page) && directory.role(page) == Role::Plain;
-        for (page, entry) in self.differences() {
+        // A leader whose group has only its children has no chain to pass on with a key.
+        let is_bare = |&page: &PageNo| {
+            !is_interior(page) && directory.role(page) == Role::Plain || splits.contains_key(&page)
+        };
+        for (page, entry) in self.differences().filter(|(page, _)| !splits.contains_key(page)) {
             let (kind, size) = (shape.kind_offset(page), self.base.size());
+            let is_bare_leaf = |sources: &[PageNo]| {
+                let is_leaf = match entry.byte_at(page, kind, size).map_err(Error::in_page(page))? {
+                    Byte::Known(kind) => shape.is_leaf(kind),
+                    Byte::Copied(source, offset) => {
+                        offset == shape.kind_offset(source) && !is_interior(source)
+                    }
+                };
+                Ok::<_, Error>(is_leaf && sources.iter().chain([&page]).all(is_bare))
+            };
             let is_relinked = match self.changes.borrowers().get(&page) {
-                Some(sources) => {
-                    let is_leaf = match entry.byte_at(page, kind, size).map_err(Error::in_page(page))? {
-                        Byte::Known(kind) => shape.is_leaf(kind),
-                        Byte::Copied(source, offset) => offset == shape.kind_offset(source),
-                    };
-                    !(is_leaf && sources.iter().chain([&page]).all(is_bare))
-                }
+                Some(sources) => !is_bare_leaf(sources)?,
                 None => {
                     let length = if directory.role(page) == Role::Overflow { NUMBER_BYTES } else { 1 };
                     is_interior(page)
                         || entry.touches(page, kind..kind + length, size).map_err(Error::in_page(page))?
+                            && (self.blocks_max == BLOCKS_AT_REST || !is_bare_leaf(&[])?)
                 }
             };
             pages.extend(is_relinked.then_some(page));
@@ -212,17 +241,9 @@ impl Checkpoint {
         let is_reuse = lowest.0 <= self.base.snapshot.outline.page_count;
         for (page, entry) in self.differences() {
             let steps = entry.plain(self.base.size()).map_err(Error::in_page(page))?;
-            // A range leaves out the zeros that it would start with.
-            let names_one = |piece: Piece| {
-                let Origin::Literal(bytes) = piece.origin else { return false };
-                let mut number = PageNo(0);
-                bytes.iter().enumerate().any(|(at, &byte)| {
-                    number.0 = number.0 << 8 | u32::from(byte);
-                    at > 0 && (lowest..=highest).contains(&&number) && unowned.contains(&number)
-                })
-            };
+            let is_unowned = |number| (lowest..=highest).contains(&&number) && unowned.contains(&number);
             if is_reuse && layout.before.role(page) == Role::Owner
-                || Pieces::new(&steps, page, self.base.size().bytes()).map_while(Result::ok).any(names_one)
+                || numbers_written(&steps, page, self.base.size().bytes()).any(is_unowned)
             {
                 pages.insert(page);
             }

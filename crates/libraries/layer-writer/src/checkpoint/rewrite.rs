@@ -15,7 +15,7 @@ use tidewell_layer_reader::{CacheKey, blocking, fetch_many, joined};
 use super::{Changes, Checkpoint, Contents};
 use crate::layout::{Heirs, Traffic};
 use crate::merge::{self, Incoming};
-use crate::pack::Packer;
+use crate::pack::{LARGE_OBJECT_BYTES, Packer};
 
 /// Within these bounds, a batch takes a quarter of the memory for checkpoints.
 const BATCH_BYTES_MIN: u64 = 1 << 20;
@@ -30,6 +30,8 @@ const MEMORY_BYTES_MAX: u64 = 160 << 20;
 /// Of the pages that a checkpoint adds to the file, the cache takes only this many bytes at the end. Their compute has them
 /// all, and they would push out the groups that it misses.
 const CACHED_END_BYTES: usize = 4 << 20;
+/// Stacks are merged together once one in this many is full.
+const JOBS_A_FULL_STACK: usize = 8;
 
 /// One group's new block.
 struct Job {
@@ -68,6 +70,10 @@ impl Job {
             merge::blocks_kept(group, &stack, (laid_over, rand::random()), members, checkpoint.blocks_max);
         let merged = stack.split_off(kept);
         Self { group, traffic, members, kept: stack, merged, incoming_bytes }
+    }
+
+    fn merges_a_full_stack(&self) -> bool {
+        !self.kept.is_empty() && self.kept.len() + self.merged.len() >= merge::BLOCKS_ACTIVE
     }
 
     fn bytes(&self) -> u64 {
@@ -159,6 +165,20 @@ async fn build_batch(checkpoint: Arc<Checkpoint>, jobs: Vec<Job>) -> Result<Vec<
     .await
 }
 
+/// The small blocks of a busy tree lie side by side. So once many of its stacks are full, the others merge theirs too:
+/// their packs are then read once, and die whole.
+fn merge_together(jobs: &mut BTreeMap<GroupKey, Job>) {
+    let full = jobs.values().filter(|job| job.merges_a_full_stack()).count();
+    if full * JOBS_A_FULL_STACK < jobs.len() {
+        return;
+    }
+    for job in jobs.values_mut().filter(|job| job.merged.is_empty() && job.kept.len() > merge::BLOCKS_AT_REST)
+    {
+        let kept = merge::beneath_small_blocks(&job.kept, job.incoming_bytes, job.kept.len() - 1);
+        job.merged = job.kept.split_off(kept);
+    }
+}
+
 /// Plans a job for each group that has traffic, is overgrown, or has a block in a pack that is to be emptied.
 /// `contents` is left with the other groups. Also gives the sheets that have to move.
 fn plan(
@@ -177,6 +197,7 @@ fn plan(
             jobs.insert(group, job);
         }
     }
+    merge_together(&mut jobs);
     let packs = &checkpoint.base.snapshot.outline.packs;
     let layers = contents.groups.values().chain(jobs.values().map(|job| &job.kept)).flatten();
     let live = layers.map(|layer| layer.extent).chain(contents.sheets.values().copied());
@@ -222,8 +243,9 @@ pub(super) async fn rewrite(
     let _memory =
         if small { None } else { Some(store.reserve_work((total_bytes * 2).min(MEMORY_BYTES_MAX)).await) };
     let bulk = matches!(checkpoint.changes, Changes::Spool(_));
-    let packer = |large_objects| Packer::new(store, prefix(database), checkpoint.generation, large_objects);
-    let (mut images, mut deltas) = (packer(bulk && !store.is_rehearsing()), packer(false));
+    let packer = |bytes| Packer::new(store, prefix(database), checkpoint.generation, bytes);
+    let image_bytes = if bulk && !store.is_rehearsing() { LARGE_OBJECT_BYTES } else { checkpoint.pack_bytes };
+    let (mut images, mut deltas) = (packer(image_bytes), packer(checkpoint.pack_bytes));
 
     let batch_bytes = (store.work_bytes() / 4).clamp(BATCH_BYTES_MIN, BATCH_BYTES_MAX);
     let (mut batches, mut room) = (Vec::<Vec<Job>>::new(), 0);

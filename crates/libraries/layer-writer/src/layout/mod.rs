@@ -5,6 +5,7 @@
 
 pub mod chains;
 mod links;
+pub mod splits;
 mod traffic;
 pub mod trees;
 

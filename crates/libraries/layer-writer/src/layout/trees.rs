@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidewell_core::PageNo;
 use tidewell_layer_format::{Crown, Directory, GroupKey, Manifest, Role};
 
+use super::splits::Splits;
 use super::{DEPTH_MAX, Layout, Links, MEMBERS_MAX, PageSet};
 
 /// The most that a lowest interior page's leaves may hold, uncompressed, and still be fetched along with it.
@@ -22,6 +23,8 @@ pub(crate) struct Changed<'a> {
     pub is_rewritten: &'a dyn Fn(PageNo) -> bool,
     /// Of the changed interior pages, and of those that [`unread_interiors`] asked for.
     pub links: &'a Links,
+    /// None of these leaders has been read.
+    pub splits: &'a Splits,
 }
 
 /// Whether a snapshot takes a page for an interior page. `directory` must have the page's sheet.
@@ -135,7 +138,8 @@ pub(crate) fn place(base: &Manifest, before: Directory, changed: &Changed) -> La
     let mut named = PageSet::new(changed.page_count);
     changed.links.interiors.keys().for_each(|&page| known.insert(page));
     changed.links.interiors.values().flatten().for_each(|&page| named.insert(page));
-    let as_before = |page: &PageNo| !touched.contains(*page) && !known.contains(*page);
+    let is_relinked = |page: PageNo| touched.contains(page) && !changed.splits.contains_key(&page);
+    let as_before = |page: &PageNo| !is_relinked(*page) && !known.contains(*page);
     let interior_now =
         |page| known.contains(page) || as_before(&page) && is_interior(old_crown, &before, page);
 
@@ -155,6 +159,13 @@ pub(crate) fn place(base: &Manifest, before: Directory, changed: &Changed) -> La
             0,
         );
     }
+    for (&leader, leaves) in changed.splits {
+        for &leaf in leaves {
+            if !placer.claimed.contains(leaf) && !known.contains(leaf) {
+                placer.claim(leaf, leader);
+            }
+        }
+    }
     let Placer { mut after, claimed, .. } = placer;
 
     let [mut upper, mut wide] = [&old_crown.upper, &old_crown.wide]
@@ -165,7 +176,7 @@ pub(crate) fn place(base: &Manifest, before: Directory, changed: &Changed) -> La
     }
     for page in touched.iter().filter(|&page| !claimed.contains(page)) {
         // A leader that has changed and no longer names a rewritten page has let it go.
-        let let_go = |leader| leader == page || touched.contains(leader) && (changed.is_rewritten)(page);
+        let let_go = |leader| is_relinked(leader) && (leader == page || (changed.is_rewritten)(page));
         let leaves = match before.role(page) {
             Role::Inner => true,
             // A chain can be overwritten in place.

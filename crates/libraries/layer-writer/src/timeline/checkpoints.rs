@@ -8,15 +8,26 @@ use tidewell_layer_reader::{Reader, Snapshot, Span, Store, blocking};
 
 use super::fresh_starts::blank_after;
 use super::strays::Strays;
-use super::uploads::CHUNK_BYTES_MAX;
 use super::{Depth, Timeline, Upload};
 use crate::Spool;
 use crate::checkpoint::{Changes, Checkpoint, Interiors, pack};
 use crate::merge::{BLOCKS_ACTIVE, BLOCKS_AT_REST};
+use crate::multipart::PART_BYTES;
+use crate::pack::PACK_BYTES_MAX;
 use crate::scan::copy_pages;
 
 /// A checkpoint leaves the next one interior pages of up to this part of its records' size.
 const RECORD_BYTES_AN_INTERIOR_BYTE: usize = 4;
+/// The most that one checkpoint's packs of one kind have under way.
+const SENDING_BYTES_MAX: usize = 112 << 20;
+
+/// Large packs save a busy database requests, where the store is quick and there is memory for them.
+fn pack_bytes(store: &Store, span: &Span, upload: &Upload) -> usize {
+    if upload.depth == Depth::Settle || !matches!(span, Span::Records(_)) {
+        return PART_BYTES;
+    }
+    (upload.log_bytes_max / 2).min(store.work_bytes() as usize / 8).clamp(PART_BYTES, PACK_BYTES_MAX)
+}
 
 fn own_shape(base: &Reader) -> Option<TreeShape> {
     base.snapshot.outline.shape.filter(|shape| shape.overflow.is_some())
@@ -65,7 +76,8 @@ impl Timeline {
         let mut base = self.base(&store).await?;
         if matches!(span, Span::Records(_)) {
             // A slow store shares itself among requests, and the records beside this must get their part.
-            base.store = base.store.with_packs_in_flight(upload.log_bytes_max / (CHUNK_BYTES_MAX / 4));
+            let packs = upload.log_bytes_max / (pack_bytes(&store, &span, &upload) / 4);
+            base.store = base.store.with_packs_in_flight(packs);
         }
         let snapshot = self.fold(base, &span, &upload).await;
         let mut state = self.state.lock();
@@ -114,6 +126,8 @@ impl Timeline {
             }
         };
         let blocks_max = if upload.depth == Depth::Settle { BLOCKS_AT_REST } else { BLOCKS_ACTIVE };
+        let pack_bytes = pack_bytes(&base.store, span, upload);
+        base.store.packs_in_flight = base.store.packs_in_flight.min(SENDING_BYTES_MAX / pack_bytes);
         let (page_count, generation) = (span.end().page_count, upload.generation);
         let interiors = Arc::new(self.interiors_for(span, upload.depth));
         let checkpoint = Checkpoint {
@@ -123,6 +137,7 @@ impl Timeline {
             shape,
             generation,
             blocks_max,
+            pack_bytes,
             roots: None,
             interiors: interiors.clone(),
         };

@@ -1,11 +1,12 @@
 //! What falls due with time alone: the deletion of garbage, and the expiry of history.
 
-use tidewell_core::{Generation, Timestamp};
+use tidewell_core::{Generation, HeadRef, Timestamp};
 use tidewell_layer_format::{Result, Retention};
 use tidewell_layer_reader::Head;
 
 use super::Timeline;
 use crate::expiry::Expiring;
+use crate::merge::BLOCKS_AT_REST;
 
 impl Timeline {
     /// Deletes the recorded head's garbage whose grace has ended, and gives how many objects that was. That of generations
@@ -28,9 +29,17 @@ impl Timeline {
         Ok(ripe.len())
     }
 
-    /// The recorded head with its next due time, or `None` if history has expired, which takes a new head.
+    /// The recorded head with its next due time, or `None` if it takes a new head: history has expired, or its maker
+    /// left stacks too deep for a database at rest.
     pub async fn retimed(&self, retention: &Retention) -> Result<Option<Head>> {
         let Some(mut head) = self.head() else { return Ok(None) };
+        if head.reference.due == Some(HeadRef::DUE_AT_ONCE) {
+            let snapshot = self.base(&self.shelf.store).await?.snapshot;
+            // A branch that has written nothing leaves its source's stacks as they are.
+            if snapshot.own_packs().next().is_some() && snapshot.table.deeper_than(BLOCKS_AT_REST) {
+                return Ok(None);
+            }
+        }
         let ledger = head.ledger().await?;
         let has_expired = |expiries: Option<_>| expiries.is_some_and(|(first, _)| first <= retention.now);
         let mut expiries = ledger.expiries(retention);

@@ -17,7 +17,7 @@ use crate::draft::{Draft, INLINE_LOG_BYTES};
 use crate::lesson::Lesson;
 use crate::merge::{self, BLOCKS_AT_REST};
 
-pub(super) const CHUNK_BYTES_MAX: usize = 8 << 20;
+const CHUNK_BYTES_MAX: usize = 24 << 20;
 /// Opening a head that isn't settled takes a request for each chunk, so a settled one has no more than this.
 pub const CHUNKS_MAX: usize = 32;
 /// Nor do a settled head's records expand to more than this, however well they compress.
