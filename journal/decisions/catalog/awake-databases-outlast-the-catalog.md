@@ -68,6 +68,15 @@ later. That holds if the earlier round extended it, or had been answered when th
 The list changes under the table's own lock. It has a random name, drawn at each start and each snapshot that is installed, so a new
 leader, a restart or a rebuild extends nothing, and each team in use is read once more.
 
+## Measured
+
+On real processes, two members of three and one page server of three were killed for ten minutes. The idle timeout was 30 s, and all requests had a team's token.
+
+| databases | requests | failed, or waited over 5 s | longest wait |
+| --- | --- | --- | --- |
+| 300 that commit every 45 s | 4,003 | none | 1.0 s |
+| 60 of 14 MB that read random rows | 6,000 | none | 2.6 s |
+
 ## What could refute it
 
 The scenes in `catalog_outages.rs` run for minutes with a killed or silent majority and page server, and compare the store's keys

@@ -43,6 +43,27 @@ A request that is found stays `OUTCOME_UNKNOWN`: its results died with the compu
 | an upgrade | Before version 9 a request has no standpoint, and a record no origin. Either leaves the write in doubt |
 | two ids that share 32 bits | A write stays in doubt |
 
+## Measured
+
+On real processes, 300 databases each committed twice a second, and the busiest of three computes was paused for 7 s, three times.
+The new build was unoptimized. A read from cold then found each of 25,591 acknowledged inserts once.
+
+| | `OUTCOME_UNKNOWN` |
+| --- | --- |
+| 937884c9 | 64, 89, 203 |
+| now | 0, 0, 1 |
+
+The standpoint and the id cost a small commit about 2,600 instructions, which was over its budget. Moving fewer bytes paid for that.
+
+| `tidewell-sim --budgets` | instructions |
+| --- | --- |
+| before | 197,045 |
+| with repeats, and a boxed request on the compute | 199,673 |
+| futures pinned before they are wrapped or selected, and rare waits boxed | 198,417 |
+| a boxed session, and a boxed attempt at the gateway | 197,197 |
+
+The guess that 9,000 instructions lay in such moves was too high for these few changes. About 3,000 more are in the compute's `run` and the gateway's `relay`.
+
 ## What could refute it
 
 The scenes in `repeated_writes.rs` count rows after a paused compute has resumed with the first copies in its socket, after a zombie's
