@@ -64,14 +64,14 @@ fn a_record_that_a_take_over_left_out_stays_out(lost_disks: usize) {
             .map(|name| lab.named(name.as_str().unwrap()).unwrap());
         let others: Vec<_> = lab.role("log").into_iter().filter(|node| *node != holder).collect();
         lab.network.cut(&[compute], &others);
-        let die = async {
-            sleep_ms(150).await;
-            for node in [compute, holder] {
-                lab.kill(node);
-                lab.network.reset(node);
-            }
-        };
-        tokio::join!(shop.script("DELETE FROM t"), die).0.unwrap_err();
+        // Its client hangs up, or the gateway would send it again.
+        let patience = std::time::Duration::from_millis(140);
+        tokio::time::timeout(patience, shop.script("DELETE FROM t")).await.unwrap_err();
+        sleep_ms(10).await;
+        for node in [compute, holder] {
+            lab.kill(node);
+            lab.network.reset(node);
+        }
         assert_eq!(shop.rows("SELECT x FROM t").await, json!([[7]]), "the take-over leaves it out");
         api.evict("shop").await;
         scene.heal().await;
