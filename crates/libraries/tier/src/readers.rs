@@ -1,9 +1,13 @@
 //! The threads that read the disk. While the disk is late with anything it is passed over, and it holds up no others.
+//!
+//! Only the time that a read spends on the disk makes that late. A queue is load, which the store would carry worse.
 
+use std::collections::VecDeque;
+use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::timeout;
 
@@ -11,12 +15,16 @@ use tokio::time::timeout;
 const THREADS_MAX: usize = 8;
 /// By then the store would have answered.
 const PATIENCE: Duration = Duration::from_millis(250);
+/// A waiting read looks this often at whether the disk is late.
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+/// A read that has queued for 2 s goes to the store. So a disk that is slow, but never late, bounds its queue too.
+const LOOKS_MAX: usize = 40;
 
 pub struct Readers {
     /// Only its blocking threads are used. The process's own may all be busy with checkpoints, with more in line.
     threads: Option<Runtime>,
-    /// How many reads the disk is late with.
-    late: Arc<AtomicUsize>,
+    /// When each read began that is on the disk now, the oldest first.
+    running: Arc<Mutex<VecDeque<Instant>>>,
 }
 
 impl Readers {
@@ -25,25 +33,34 @@ impl Readers {
             .thread_name("tier-read")
             .max_blocking_threads(THREADS_MAX)
             .build()?;
-        Ok(Self { threads: Some(threads), late: Arc::default() })
+        Ok(Self { threads: Some(threads), running: Arc::default() })
     }
 
     pub fn is_late(&self) -> bool {
-        self.late.load(Relaxed) > 0
+        self.running.lock().front().is_some_and(|began| began.elapsed() > PATIENCE)
     }
 
-    /// Gives nothing if the disk is late, with this read or an earlier one.
+    /// Gives nothing if the disk is late, with this read or another.
     pub async fn run<T: Send + 'static>(&self, read: impl FnOnce() -> T + Send + 'static) -> Option<T> {
-        let mut work = self.threads.as_ref().filter(|_| !self.is_late())?.spawn_blocking(read);
-        if let Ok(outcome) = timeout(PATIENCE, &mut work).await {
-            return outcome.ok();
+        let running = self.running.clone();
+        let timed = move || {
+            let began = Instant::now();
+            running.lock().push_back(began);
+            let outcome = read();
+            let mut running = running.lock();
+            running.iter().position(|it| *it == began).map(|at| running.remove(at));
+            outcome
+        };
+        let mut work = pin!(self.threads.as_ref().filter(|_| !self.is_late())?.spawn_blocking(timed));
+        for _ in 0..LOOKS_MAX {
+            match timeout(LOOK_EVERY, &mut work).await {
+                Ok(outcome) => return outcome.ok(),
+                Err(_) if self.is_late() => break,
+                Err(_) => {}
+            }
         }
-        let late = self.late.clone();
-        late.fetch_add(1, Relaxed);
-        tokio::spawn(async move {
-            work.await.ok();
-            late.fetch_sub(1, Relaxed);
-        });
+        // That stops it only if it is still queued.
+        work.abort();
         None
     }
 }
@@ -80,5 +97,18 @@ mod tests {
             };
             timeout(Duration::from_secs(60), read).await.unwrap();
         });
+    }
+
+    #[tokio::test]
+    async fn a_queue_that_outlasts_the_patience_is_no_late_disk() {
+        const READ_TIME: Duration = Duration::from_millis(2);
+        let readers = Arc::new(Readers::new().unwrap());
+        let count = 2 * THREADS_MAX * PATIENCE.div_duration_f64(READ_TIME) as usize;
+        let mut reads = tokio::task::JoinSet::new();
+        for readers in std::iter::repeat_n(readers, count) {
+            reads.spawn(async move { readers.run(|| std::thread::sleep(READ_TIME)).await });
+        }
+        // A busy machine may stall a thread, which is lateness. Counting the queue would leave half of them undone.
+        assert!(reads.join_all().await.into_iter().flatten().count() > count * 6 / 10);
     }
 }

@@ -2,15 +2,31 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
-use tidewell_core::PageNo;
-use tidewell_layer_format::{Block, Clipping, Entry, Extent, GroupKey, Result, Sheet};
+use tidewell_core::{Generation, PageNo};
+use tidewell_layer_format::{Block, Clipping, Entry, Extent, GroupKey, ObjectId, Result, Sheet};
 
 use crate::usage::Predictor;
-use crate::{CacheKey, Reader};
+use crate::{CacheKey, Cached, Key, Reader};
 
 /// How many pages' groups are remembered for those who learn from a wake.
 const FOUND_MAX: usize = 4096;
+
+const FIRST_SESSIONS_TIME: Duration = Duration::from_secs(60);
+
+struct Picked {
+    group: GroupKey,
+    source: Extent,
+    top: Extent,
+    image: Entry,
+}
+
+impl Cached for Picked {
+    fn bytes(&self) -> usize {
+        self.image.bytes.len()
+    }
+}
 
 /// What is known of a page that was lately read.
 pub struct Recalled {
@@ -78,7 +94,36 @@ impl Reader {
             found.or_else(|| self.snapshot.habits.parents_group(page)).or_else(|| self.group_led_by(page))?;
         self.snapshot.missing_part_for_group(group).is_none().then_some(())?;
         let cached = |extent: Extent| self.store.cache().get(extent.cache_key(self.database));
-        Some(Recalled { group, clipping: self.clip(page, group, cached), was_hot: false })
+        let picked = || {
+            let picked = self.store.cache().get::<Picked>(self.key_of_picked(page))?;
+            let clipping =
+                Clipping::new(picked.group.0, picked.source.into(), picked.top.into(), picked.image.clone());
+            Some(clipping).filter(|clipping| self.is_current(clipping))
+        };
+        Some(Recalled { group, clipping: self.clip(page, group, cached).or_else(picked), was_hot: false })
+    }
+
+    fn key_of_picked(&self, page: PageNo) -> Key {
+        Key {
+            database: self.database,
+            object: ObjectId { generation: Generation(0), nonce: 0 },
+            offset: page.0,
+        }
+    }
+
+    /// Keeps a page that was read alone for the wake's lesson, which would otherwise fetch its group to copy it.
+    pub(crate) fn note_picked(
+        &self,
+        page: PageNo,
+        group: GroupKey,
+        (source, top): (Extent, Extent),
+        image: Entry,
+    ) {
+        if self.store.warm_ups().get(self.database).is_some_and(|it| it.began.elapsed() < FIRST_SESSIONS_TIME)
+        {
+            let picked = Picked { group, source, top, image: image.detached() };
+            self.store.cache().insert(self.key_of_picked(page), Arc::new(picked));
+        }
     }
 
     /// Copies a page out of its group's blocks.

@@ -76,7 +76,10 @@ impl Reader {
         match fold(page, stack.len() as u64, self.size(), newest).ok()? {
             Some(entry) if entry.kind != Kind::Gone => {
                 let image = entry.expanded(self.size()).ok()?;
-                image.page(self.size()).is_ok().then_some(Some(image))
+                image.page(self.size()).ok()?;
+                let (&(_, source), _) = entries.range((page, 0)..(page, stack.len())).next_back()?;
+                self.note_picked(page, group, (stack[source].0, stack.last()?.0), entry);
+                Some(Some(image))
             }
             _ => Some(None),
         }

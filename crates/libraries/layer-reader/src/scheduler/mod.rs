@@ -1,9 +1,11 @@
 //! Decides which read of the store goes next, for the whole process.
 //!
-//! Reads go at once while the [`window`] of bytes in flight has room. Beyond that they wait, and take turns by bytes at
-//! three levels: teams, then the classes of one team's reads, then its databases. So a team's backlog delays only that
-//! team, and its own urgent reads overtake it. A read leaves the queue when its caller's deadline drops its [`Ticket`].
-//! Speculative reads have a queue of their own, which moves only while the window has bytes to spare.
+//! Reads go at once while their lane has room in the [`window`] of bytes in flight. Beyond that they wait, and take turns by
+//! bytes at three levels: teams, then the classes of one team's reads, then its databases. So a team's backlog delays only
+//! that team. A read leaves the queue when its caller's deadline drops its [`Ticket`].
+//!
+//! A team counts each other team's awaited bytes only up to its own. So one that asks for little isn't held up by a few
+//! that fill the window, and keeps its hedges.
 //! While the store throttles, only a few reads stand in the client's line, and the rest wait their turns here.
 //!
 //! It refuses nothing. Gateways ask what room the queue has, and hold back the wakes that wouldn't fit.
@@ -23,6 +25,7 @@ use tidewell_store_client as client;
 use tokio::sync::oneshot;
 
 use self::fair_queue::{FairQueue, Flow, Line, Number};
+pub use self::window::Request;
 use self::window::{Lane, Window};
 use crate::Share;
 use crate::budget::Budget;
@@ -39,13 +42,14 @@ const THROTTLED_QUEUE_TIME: Duration = Duration::from_millis(500);
 /// What the client's line is given to go on with, until another read ends.
 const LINE_TIME: Duration = Duration::from_millis(50);
 const BACKLOG_READS_MIN: u64 = 32;
+const FUTILE_HEDGE_BYTES_MIN: u64 = 64 << 10;
 
 impl Flow for TeamId {}
 
 impl Flow for DatabaseId {}
 
 impl Flow for ReadClass {
-    /// No class starves another: a checkpoint's reads free the memory and the log that writers wait for.
+    /// No class starves another of its lane.
     fn price(self) -> u64 {
         match self {
             Self::LockHolder => 1,
@@ -54,14 +58,6 @@ impl Flow for ReadClass {
             Self::Background | Self::Speculative => 64,
         }
     }
-}
-
-#[derive(Clone, Copy)]
-pub struct Request {
-    pub tenant: TeamId,
-    pub class: ReadClass,
-    pub database: DatabaseId,
-    pub bytes: u64,
 }
 
 /// What the scheduler has in hand.
@@ -82,10 +78,14 @@ struct State {
     /// The part of the process's memory that the bytes in flight will take.
     memory: Share,
     /// By lane.
-    queues: [Queue; 2],
-    waiting: BTreeMap<Number, (Request, oneshot::Sender<()>)>,
+    queues: [Queue; Lane::ALL.len()],
+    waiting: BTreeMap<Number, (Request, Lane, oneshot::Sender<()>)>,
+    /// In flight.
+    awaited_bytes: BTreeMap<TeamId, u64>,
     /// Without speculative reads.
     waiting_by_tenant: BTreeMap<TeamId, u64>,
+    /// How many of each database's prefetches are waiting.
+    prefetches: BTreeMap<DatabaseId, u64>,
     last_number: Number,
     /// The waiting bytes that statements are blocked on.
     blocked_bytes: BTreeMap<TeamId, u64>,
@@ -113,7 +113,9 @@ impl Scheduler {
             memory: budget.share(),
             queues: Default::default(),
             waiting: BTreeMap::new(),
+            awaited_bytes: BTreeMap::new(),
             waiting_by_tenant: BTreeMap::new(),
+            prefetches: BTreeMap::new(),
             last_number: 0,
             blocked_bytes: BTreeMap::new(),
             blocked_reads: 0,
@@ -122,16 +124,17 @@ impl Scheduler {
     }
 
     pub fn join(self: &Arc<Self>, request: Request) -> Ticket {
-        let (bytes, lane) = (request.bytes + TRANSFER_OVERHEAD_BYTES, request.class.into());
-        let (number, call) = self.update(|state| {
+        let bytes = request.bytes + TRANSFER_OVERHEAD_BYTES;
+        let (number, lane, call) = self.update(|state| {
             state.last_number += 1;
-            if state.window.has_room(lane) {
-                state.window.begin(lane, bytes);
-                return (state.last_number, None);
+            let (lane, counted) = (state.lane_of(request), Request { bytes, ..request });
+            if state.may_begin(counted, lane) {
+                state.begin(counted, lane);
+                return (state.last_number, lane, None);
             }
             let (caller, call) = oneshot::channel();
-            state.enter(state.last_number, Request { bytes, ..request }, caller);
-            (state.last_number, Some(call))
+            state.enter(state.last_number, counted, lane, caller);
+            (state.last_number, lane, Some(call))
         });
         Ticket { request, joined: Instant::now(), scheduler: self.clone(), number, bytes, lane, call }
     }
@@ -148,16 +151,10 @@ impl Scheduler {
         (room(None), tenants.map(Some).map(room).collect())
     }
 
-    /// Whether a tenant's read may be sent twice: the window could carry a second copy of everything in it, or it is
-    /// full of one other tenant's backlog.
-    pub fn has_slack(&self, tenant: TeamId) -> bool {
+    /// Whether a prefetch would start at once.
+    pub fn has_room_ahead(&self) -> bool {
         let state = self.0.lock();
-        state.window.has_room_for_hedges() || state.has_hog_beside(tenant)
-    }
-
-    pub fn has_room_for(&self, tenant: TeamId, bytes: u64) -> bool {
-        let state = self.0.lock();
-        state.window.has_room_for(bytes) || state.has_hog_beside(tenant)
+        state.window.has_room(Lane::Ahead) && !state.window.is_throttled()
     }
 
     pub fn spare_bytes(&self) -> u64 {
@@ -182,21 +179,48 @@ impl Scheduler {
             state.unawaited_reads <= BACKLOG_READS_MIN + WAKE_READS * state.blocked_reads;
         let places = |line: client::Line| (2 + reads_within(line, LINE_TIME)).saturating_sub(line.waiting);
         state.window.fit_line((state.line)().map(places));
-        state.call_waiters(Lane::Needed);
-        state.call_waiters(Lane::Speculative);
+        Lane::ALL.into_iter().for_each(|lane| state.call_waiters(lane));
         state.memory.set(state.window.in_flight_bytes());
         result
     }
 }
 
 impl State {
-    fn has_hog_beside(&self, tenant: TeamId) -> bool {
-        let backlog = self.waiting_by_tenant.values().sum::<u64>().max(BACKLOG_READS_MIN);
-        self.waiting_by_tenant.iter().any(|(&other, &reads)| other != tenant && 16 * reads >= 15 * backlog)
+    /// A store that limits requests makes no read small.
+    fn lane_of(&self, request: Request) -> Lane {
+        Lane::of(Request {
+            bytes: if self.window.is_throttled() { u64::MAX } else { request.bytes },
+            ..request
+        })
     }
 
-    fn enter(&mut self, number: Number, request: Request, caller: oneshot::Sender<()>) {
-        let Request { tenant, class, database, bytes } = request;
+    /// Whether the window would hold two copies of all awaited reads, if no team had more than this one with these bytes.
+    fn asks_for_little(&self, tenant: TeamId, more_bytes: u64) -> bool {
+        let own = self.awaited_bytes.get(&tenant).unwrap_or(&0) + more_bytes;
+        let mut room = Some(self.window.bytes() / 2);
+        self.awaited_bytes.values().all(|&other| {
+            room = room.and_then(|room| room.checked_sub(other.min(own)));
+            room.is_some()
+        })
+    }
+
+    fn may_begin(&self, request: Request, lane: Lane) -> bool {
+        let passes = || self.window.may_overfill() && self.asks_for_little(request.tenant, request.bytes);
+        self.window.has_room(lane) || lane == Lane::Awaited && passes()
+    }
+
+    fn begin(&mut self, request: Request, lane: Lane) {
+        self.window.begin(lane, request.bytes);
+        if lane == Lane::Awaited {
+            *self.awaited_bytes.entry(request.tenant).or_default() += request.bytes;
+        }
+    }
+
+    fn enter(&mut self, number: Number, request: Request, lane: Lane, caller: oneshot::Sender<()>) {
+        let Request { tenant, class, database, bytes, .. } = request;
+        if class == ReadClass::Prefetch {
+            *self.prefetches.entry(database).or_default() += 1;
+        }
         if class.blocks_a_statement() {
             *self.blocked_bytes.entry(tenant).or_default() += bytes;
             self.blocked_reads += 1;
@@ -206,13 +230,16 @@ impl State {
         if class != ReadClass::Speculative {
             *self.waiting_by_tenant.entry(tenant).or_default() += 1;
         }
-        self.queues[Lane::from(class) as usize].push((tenant, (class, (database, ()))), number);
-        self.waiting.insert(number, (request, caller));
+        self.queues[lane as usize].push((tenant, (class, (database, ()))), number);
+        self.waiting.insert(number, (request, lane, caller));
     }
 
     /// Its number stays in the queue, and is passed over there.
     fn leave(&mut self, number: Number) -> Option<(Request, oneshot::Sender<()>)> {
-        let (request, caller) = self.waiting.remove(&number)?;
+        let (request, _, caller) = self.waiting.remove(&number)?;
+        if request.class == ReadClass::Prefetch {
+            take_off(&mut self.prefetches, request.database, 1);
+        }
         if request.class != ReadClass::Speculative {
             take_off(&mut self.waiting_by_tenant, request.tenant, 1);
         }
@@ -225,18 +252,17 @@ impl State {
         Some((request, caller))
     }
 
-    /// A read that has been promoted out of this lane's queue can't be met there, since its new lane had no room.
     fn call_waiters(&mut self, lane: Lane) {
         let mut queue = std::mem::take(&mut self.queues[lane as usize]);
-        while self.window.has_room(lane)
-            && let Some(bytes) = queue.pop(&mut |number| {
-                let (request, caller) = self.leave(number)?;
-                caller.send(()).ok();
-                Some(request.bytes)
-            })
-        {
-            self.window.begin(lane, bytes);
-        }
+        let call = |state: &mut Self, number| {
+            // It may have been promoted to another lane.
+            state.waiting.get(&number).filter(|(_, its_lane, _)| *its_lane == lane)?;
+            let (request, caller) = state.leave(number)?;
+            caller.send(()).ok();
+            state.begin(request, lane);
+            Some(request.bytes)
+        };
+        while self.window.has_room(lane) && queue.pop(&mut |number| call(self, number)).is_some() {}
         self.queues[lane as usize] = queue;
     }
 }
@@ -259,11 +285,11 @@ fn room_in(size: u64, backlogs: &BTreeMap<TeamId, u64>) -> impl Fn(Option<TeamId
     move |tenant| (left / sharers).saturating_sub(*tenant.and_then(|it| backlogs.get(&it)).unwrap_or(&0))
 }
 
-fn take_off(counts: &mut BTreeMap<TeamId, u64>, tenant: TeamId, amount: u64) {
-    let count = counts.get_mut(&tenant).expect("it was counted");
+fn take_off<K: Ord>(counts: &mut BTreeMap<K, u64>, key: K, amount: u64) {
+    let count = counts.get_mut(&key).expect("it was counted");
     *count -= amount;
     if *count == 0 {
-        counts.remove(&tenant);
+        counts.remove(&key);
     }
 }
 
@@ -279,13 +305,32 @@ impl Ticket {
     /// Moves it up to a more urgent class, if it is still waiting.
     pub fn promote(&mut self, class: ReadClass) {
         self.scheduler.update(|state| {
-            if state.waiting.get(&self.number).is_some_and(|(request, _)| class < request.class)
+            if state.waiting.get(&self.number).is_some_and(|(request, ..)| class < request.class)
                 && let Some((request, caller)) = state.leave(self.number)
             {
-                state.enter(self.number, Request { class, ..request }, caller);
-                self.lane = class.into();
+                let request = Request { class, ..request };
+                self.lane = state.lane_of(Request { class, ..self.request });
+                if state.may_begin(request, self.lane) {
+                    caller.send(()).ok();
+                    state.begin(request, self.lane);
+                } else {
+                    state.enter(self.number, request, self.lane, caller);
+                }
             }
         });
+    }
+
+    /// Whether the read may be sent twice. It must have been called.
+    pub fn has_slack(&self) -> bool {
+        let state = self.scheduler.0.lock();
+        if self.lane != Lane::Awaited {
+            return state.window.has_room_for_hedges(self.lane);
+        }
+        // Its statement would only go on to wait for the queued pages, and a second copy takes the link from those.
+        let is_futile = self.request.bytes > FUTILE_HEDGE_BYTES_MIN
+            && state.prefetches.contains_key(&self.request.database);
+        !is_futile
+            && (state.window.has_room_for_hedges(self.lane) || state.asks_for_little(self.request.tenant, 0))
     }
 
     /// Ends a transfer whose body took this long, while tasks wait `lateness` for a core.
@@ -299,6 +344,9 @@ impl Drop for Ticket {
         self.scheduler.update(|state| {
             if state.leave(self.number).is_none() {
                 state.window.end(self.lane, self.bytes);
+                if self.lane == Lane::Awaited {
+                    take_off(&mut state.awaited_bytes, self.request.tenant, self.bytes);
+                }
             }
         });
     }

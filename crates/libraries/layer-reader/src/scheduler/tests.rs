@@ -21,17 +21,33 @@ fn request(tenant: u32, class: ReadClass, database: u128, bytes: u64) -> Request
     Request {
         tenant: team(tenant),
         class,
+        is_warm_up: false,
         database: DatabaseId(database),
         bytes: bytes - TRANSFER_OVERHEAD_BYTES,
     }
 }
 
-/// A scheduler with room for one more transfer at a time, once the second ticket is dropped.
-fn full() -> (Arc<Scheduler>, [Ticket; 2]) {
+/// A scheduler with room for one more transfer at a time, once the ticket that is apart is dropped. Many teams fill it.
+fn full() -> (Arc<Scheduler>, Vec<Ticket>, Ticket) {
+    const TEAMS: u32 = 64;
     let scheduler = scheduler(WINDOW_BYTES);
-    let fill = |bytes| scheduler.join(request(0, ReadClass::Demand, 0, bytes));
-    let fillers = [fill(WINDOW_BYTES - 1), fill(WINDOW_BYTES)];
-    (scheduler, fillers)
+    let fill = |tenant, class, bytes| scheduler.join(request(100 + tenant, class, 0, bytes));
+    let share = |tenant| WINDOW_BYTES / u64::from(TEAMS) - u64::from(tenant == 0);
+    let fillers = (0..TEAMS).map(|tenant| fill(tenant, ReadClass::Demand, share(tenant))).collect();
+    let gate = fill(0, ReadClass::Demand, WINDOW_BYTES);
+    (scheduler, fillers, gate)
+}
+
+/// The same for reads that are made ahead.
+fn full_ahead() -> (Arc<Scheduler>, Ticket, Ticket) {
+    let scheduler = scheduler(WINDOW_BYTES);
+    let fill = |bytes| scheduler.join(request(0, ReadClass::Prefetch, 0, bytes));
+    let (filler, gate) = (fill(WINDOW_BYTES - 1), fill(WINDOW_BYTES));
+    (scheduler, filler, gate)
+}
+
+fn is_called(ticket: &mut Ticket) -> bool {
+    ticket.called().now_or_never().is_some()
 }
 
 /// Lets transfers finish one by one, and gives their labels in the order in which they ran.
@@ -45,10 +61,10 @@ fn order<T>(mut tickets: Vec<(T, Ticket)>) -> Vec<T> {
 
 #[test]
 fn a_quiet_team_waits_for_one_transfer_of_a_noisy_one() {
-    let (scheduler, [_filler, gate]) = full();
+    let (scheduler, _fillers, gate) = full();
     let join = |tenant, class, database| (tenant, scheduler.join(request(tenant, class, database, 1 << 18)));
     let mut tickets: Vec<_> = (0..100).map(|database| join(NOISY, ReadClass::LockHolder, database)).collect();
-    tickets.push(join(QUIET, ReadClass::Prefetch, 100));
+    tickets.push(join(QUIET, ReadClass::Demand, 100));
     drop(gate);
     let order = order(tickets);
     assert_eq!((order.len(), &order[..3]), (101, &[NOISY, QUIET, NOISY][..]));
@@ -56,7 +72,7 @@ fn a_quiet_team_waits_for_one_transfer_of_a_noisy_one() {
 
 #[test]
 fn teams_share_bytes_and_not_requests() {
-    let (scheduler, [_filler, gate]) = full();
+    let (scheduler, _fillers, gate) = full();
     let join = |tenant, bytes| (tenant, scheduler.join(request(tenant, ReadClass::Demand, 1, bytes)));
     let tickets = (0..40).flat_map(|_| [join(NOISY, 1 << 20), join(QUIET, 1 << 17)]).collect();
     drop(gate);
@@ -64,34 +80,64 @@ fn teams_share_bytes_and_not_requests() {
 }
 
 #[test]
-fn urgent_classes_go_first_and_none_starves() {
+fn the_more_urgent_class_of_a_lane_goes_first_and_the_other_does_not_starve() {
     use ReadClass::*;
-    let (scheduler, [_filler, gate]) = full();
-    let join = |class| (0..200).map(move |_| class);
-    let classes = [Background, Prefetch, Demand, LockHolder];
-    let tickets = classes.into_iter().flat_map(join);
-    let tickets = tickets.map(|class| (class, scheduler.join(request(NOISY, class, 1, 1 << 16)))).collect();
-    drop(gate);
-    let order = order(tickets);
-    let turns = classes.map(|class| order[..170].iter().filter(|&&it| it == class).count());
-    assert_eq!(turns, [2, 8, 32, 128]);
+    let (awaited, _fillers, gate) = full();
+    let (ahead, _filler, other_gate) = full_ahead();
+    for (scheduler, gate, classes) in
+        [(awaited, gate, [Demand, LockHolder]), (ahead, other_gate, [Background, Prefetch])]
+    {
+        let tickets = classes.into_iter().flat_map(|class| (0..200).map(move |_| class));
+        let tickets =
+            tickets.map(|class| (class, scheduler.join(request(NOISY, class, 1, 1 << 16)))).collect();
+        drop(gate);
+        let order = order(tickets);
+        assert_eq!(classes.map(|class| order[..160].iter().filter(|&&it| it == class).count()), [32, 128]);
+    }
+}
+
+#[test]
+fn a_window_full_of_awaited_reads_leaves_background_work_a_part() {
+    let (scheduler, _fillers, _gate) = full();
+    let mut work =
+        [(); 3].map(|()| scheduler.join(request(NOISY, ReadClass::Background, 1, WINDOW_BYTES / 16)));
+    assert_eq!(work.each_mut().map(is_called), [true, true, false]);
 }
 
 #[test]
 fn a_promoted_read_overtakes_and_runs_once_and_an_abandoned_one_never() {
-    let (scheduler, [filler, gate]) = full();
+    let (scheduler, filler, gate) = full_ahead();
     let join = |label| (label, scheduler.join(request(NOISY, ReadClass::Prefetch, 1, 1 << 16)));
     let mut tickets: Vec<_> = (0..5).map(join).collect();
     tickets[4].1.promote(ReadClass::Demand);
+    assert!(is_called(&mut tickets[4].1));
     drop((tickets.remove(2), gate));
-    assert_eq!(order(tickets), [0, 4, 1, 3]);
+    assert_eq!(order(tickets), [4, 0, 1, 3]);
     drop(filler);
     assert_eq!((scheduler.load().in_flight_bytes, scheduler.load().waiting), (0, 0));
 }
 
 #[test]
+fn no_backlog_of_prefetches_or_guesses_delays_an_awaited_read_or_a_leaf_or_their_hedges() {
+    let (scheduler, _filler, _gate) = full_ahead();
+    let join = |tenant, class, bytes| scheduler.join(request(tenant, class, 1, bytes));
+    let ahead = |tenant, class| scheduler.join(request(tenant, class, 2, 1 << 18));
+    let mut backlog: Vec<_> = [ReadClass::Prefetch, ReadClass::Speculative]
+        .into_iter()
+        .flat_map(|class| (0..100).map(move |number| ahead(number % 3, class)))
+        .collect();
+    assert!(!backlog.iter_mut().any(is_called));
+    for (class, bytes) in [(ReadClass::Demand, 1 << 18), (ReadClass::Speculative, 36 << 10)] {
+        for mut read in [QUIET, NOISY, 7].map(|tenant| join(tenant, class, bytes)) {
+            assert!(is_called(&mut read) && read.has_slack());
+        }
+    }
+    assert!(!ahead(QUIET, ReadClass::Demand).has_slack(), "its own database's prefetches are queued");
+}
+
+#[test]
 fn a_backlog_leaves_no_room_for_its_own_team_and_a_share_for_others() {
-    let (scheduler, _fillers) = full();
+    let (scheduler, _fillers, _gate) = full();
     let join = |tenant, class, bytes| scheduler.join(request(tenant, class, 1, bytes));
     let room = || scheduler.room_for_wakes([NOISY, QUIET].map(team).into_iter());
     let _guesses = join(NOISY, ReadClass::Prefetch, 100 * WINDOW_BYTES);
@@ -105,26 +151,29 @@ fn a_backlog_leaves_no_room_for_its_own_team_and_a_share_for_others() {
 }
 
 #[test]
-fn only_one_neighbours_backlog_leaves_a_team_its_second_copies() {
-    let (scheduler, _fillers) = full();
-    let backlog =
-        |tenant| [(); 100].map(|()| scheduler.join(request(tenant, ReadClass::Prefetch, 1, 1 << 16)));
-    assert!(!scheduler.has_slack(team(QUIET)));
-    let _noisy = backlog(NOISY);
-    assert!(scheduler.has_slack(team(QUIET)) && !scheduler.has_slack(team(NOISY)));
-    let _another = backlog(3);
-    assert!(!scheduler.has_slack(team(QUIET)));
+fn a_team_that_asks_for_little_passes_a_few_that_fill_the_window_and_keeps_its_hedges() {
+    let scheduler = scheduler(WINDOW_BYTES);
+    let join = |tenant| scheduler.join(request(tenant, ReadClass::Demand, 1, 1 << 18));
+    let mut floods: Vec<_> = (0..100).map(|number| join(NOISY + number % 2)).collect();
+    assert_eq!(floods.iter_mut().map(is_called).filter(|it| *it).count(), 16);
+    let mut quiet = [(); 4].map(|()| join(QUIET));
+    assert_eq!(quiet.each_mut().map(is_called), [true, true, true, false]);
+    let [first, second, third, _] = quiet;
+    drop((second, third));
+    assert!(!floods[0].has_slack());
+    drop(first);
+    let mut alone = join(7);
+    assert!(is_called(&mut alone) && alone.has_slack());
 }
 
 #[test]
 fn speculation_takes_only_what_is_spare_and_holds_nobody_up() {
     let scheduler = scheduler(WINDOW_BYTES);
     let join = |class, bytes| scheduler.join(request(QUIET, class, 1, bytes));
-    let is_called = |ticket: &mut Ticket| ticket.called().now_or_never().is_some();
     let mut guesses = [(); 4].map(|()| join(ReadClass::Speculative, WINDOW_BYTES / 2));
     assert_eq!(guesses.each_mut().map(is_called), [true, true, false, false]);
     let mut needed = join(ReadClass::Demand, WINDOW_BYTES / 2);
-    assert!(is_called(&mut needed) && scheduler.has_slack(team(QUIET)));
+    assert!(is_called(&mut needed) && needed.has_slack());
 
     let [first, second, mut promoted, mut last] = guesses;
     drop((first, second));
@@ -141,11 +190,11 @@ fn a_shortage_of_memory_stops_hedges_and_speculation_before_reads() {
     let budget = Budget::new(WINDOW_BYTES * 6, Arc::new(Cache::new(1 << 20)));
     let (scheduler, mut records) = (Scheduler::new(&budget, || None), budget.share());
     let join = |bytes| scheduler.join(request(QUIET, ReadClass::Demand, 1, bytes));
-    let _first = join(WINDOW_BYTES / 8);
-    assert!(scheduler.has_slack(team(QUIET)) && scheduler.spare_bytes() > 0);
+    let first = join(WINDOW_BYTES / 8);
+    assert!(first.has_slack() && scheduler.spare_bytes() > 0);
     records.set(WINDOW_BYTES * 6);
     let _second = join(WINDOW_BYTES / 4);
-    assert!(!scheduler.has_slack(team(QUIET)) && scheduler.spare_bytes() == 0);
+    assert!(!first.has_slack() && scheduler.spare_bytes() == 0);
     let _more = [(); 2].map(|()| join(WINDOW_BYTES / 4));
     assert_eq!((scheduler.load().window_bytes, scheduler.load().waiting), (WINDOW_BYTES / 2, 1));
 }
@@ -153,8 +202,8 @@ fn a_shortage_of_memory_stops_hedges_and_speculation_before_reads() {
 /// Ends one transfer of a steady load, which fills the window unless `load_bytes` says otherwise.
 fn finish_one(window: &mut Window, load_bytes: Option<u64>, body_time: Duration, lateness: Duration) {
     let earlier_bytes = window.in_flight_bytes();
-    window.begin(Lane::Needed, load_bytes.unwrap_or(window.bytes()));
-    window.end(Lane::Needed, earlier_bytes);
+    window.begin(Lane::Awaited, load_bytes.unwrap_or(window.bytes()));
+    window.end(Lane::Awaited, earlier_bytes);
     window.note(200_000, body_time, lateness);
 }
 
@@ -176,6 +225,27 @@ fn the_window_follows_the_link_down_and_up() {
     }
 }
 
+/// Prefetches keep their part of the window full. A body that queues for 40 ms is too early to shrink the rest.
+#[test]
+fn prefetches_leave_the_wire_a_short_queue_and_a_pause_does_not_make_them_forget_that() {
+    const LATENCY_S: f64 = 0.175;
+    const LINK_BYTES_PER_S: f64 = 200e6;
+    let mut window = Window::new(256 << 20);
+    let fill = |window: &mut Window| {
+        while window.has_room(Lane::Ahead) {
+            window.begin(Lane::Ahead, 200_000);
+        }
+        window.in_flight_bytes() as f64 / LINK_BYTES_PER_S - LATENCY_S
+    };
+    for _ in 0..20_000 {
+        let queue_s = fill(&mut window).max(0.0);
+        window.note(200_000, Duration::from_secs_f64(queue_s + 0.002), Duration::ZERO);
+        window.end(Lane::Ahead, 200_000);
+    }
+    window.end(Lane::Ahead, window.in_flight_bytes());
+    assert!((0.0..0.03).contains(&fill(&mut window)));
+}
+
 #[test]
 fn late_tasks_shrink_the_window_to_a_floor_though_bodies_take_no_time() {
     let mut window = Window::new(128 << 20);
@@ -195,7 +265,7 @@ fn needed_reads_stretch_the_window_past_its_usual_limit_and_leave_no_room_for_ot
         for _ in 0..5000 {
             finish_one(&mut window, Some(load_mib << 20), Duration::ZERO, Duration::ZERO);
         }
-        assert!(!window.has_room_for_hedges() && !window.has_room(Lane::Speculative));
+        assert!(!window.has_room_for_hedges(Lane::Awaited) && !window.has_room(Lane::Guess));
         window.bytes() >> 20
     });
     assert_eq!(mib, [180, 200, 100]);
@@ -221,7 +291,7 @@ fn a_steady_load_on_a_free_link_leaves_the_window_more_than_half_empty() {
     }
     assert_eq!(window.bytes(), 160 << 20);
     finish_one(&mut window, Some(200_000), Duration::ZERO, Duration::ZERO);
-    window.end(Lane::Needed, 200_000);
+    window.end(Lane::Awaited, 200_000);
     assert_eq!(window.bytes(), 160 << 20, "a pause forgets nothing");
 }
 
@@ -237,7 +307,6 @@ fn a_throttling_store_has_teams_take_turns_and_stops_speculation_and_wakes() {
 
     line.lock().waiting = 4;
     let mut quiet = join(QUIET, ReadClass::Demand);
-    let is_called = |ticket: &mut Ticket| ticket.called().now_or_never().is_some();
     let noisy_called = noisy.iter_mut().map(is_called).filter(|it| *it).count();
     assert_eq!((noisy_called, is_called(&mut quiet), is_called(&mut guess)), (3, true, false));
 }

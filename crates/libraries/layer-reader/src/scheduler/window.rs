@@ -5,12 +5,13 @@
 //! takes does: it grows as transfers share a full link. So the window shrinks while bodies are late. A node that is short
 //! of cores finds each body whole when it comes to it, so there the window goes by how late tasks run.
 //!
-//! One size, which is the lesser of what the link and the memory allow, answers every question about room. Speculative
-//! bytes count only against each other, so they never keep another read or its hedge from starting.
+//! Each [`Lane`] counts only its own bytes and those of the lanes before it, so nothing that is fetched ahead keeps an awaited
+//! read or its hedge from starting. It would still stand before that read on the wire. So such reads fill only the *calm*
+//! part of the window, which shrinks as soon as bodies queue at all.
 
 use std::time::Duration;
 
-use tidewell_core::ReadClass;
+use tidewell_core::{DatabaseId, ReadClass, TeamId};
 
 /// A sudden burst starts from here, since a window that hasn't been filled is untested.
 const RESTING_BYTES: u64 = 64 << 20;
@@ -33,15 +34,48 @@ const LATENESS_WEIGHT: u32 = 4;
 /// Late tasks shrink the window no further, since the cores may be busy with something else.
 const LATE_BYTES_MIN: u64 = 32 << 20;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Lane {
-    Needed,
-    Speculative,
+/// What a body may take before the calm part shrinks: this long, and its bytes at over half of what S3 gives one request.
+const CALM_DELAY_TARGET: Duration = Duration::from_millis(20);
+const CALM_BODY_BYTES_PER_S: f64 = 50e6;
+/// The calm part is at least one in this many of the window, so a store whose every body is slow starves nothing.
+const CALM_PARTS_MAX: u64 = 8;
+/// A read of up to this size takes nothing of the link to speak of.
+const SMALL_BYTES_MAX: u64 = 24 << 10;
+
+#[derive(Clone, Copy)]
+pub struct Request {
+    pub tenant: TeamId,
+    pub class: ReadClass,
+    pub is_warm_up: bool,
+    pub database: DatabaseId,
+    pub bytes: u64,
 }
 
-impl From<ReadClass> for Lane {
-    fn from(class: ReadClass) -> Self {
-        if class == ReadClass::Speculative { Self::Speculative } else { Self::Needed }
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Lane {
+    /// A statement is blocked on it.
+    Awaited,
+    /// A leaf or so that a statement may soon need.
+    Small,
+    /// A larger prefetch, or background work.
+    Ahead,
+    /// A larger guess at a query that is to come.
+    Guess,
+    /// A range that may be of no use at all.
+    WarmUp,
+}
+
+impl Lane {
+    pub const ALL: [Self; 5] = [Self::Awaited, Self::Small, Self::Ahead, Self::Guess, Self::WarmUp];
+
+    pub fn of(Request { class, bytes, is_warm_up, .. }: Request) -> Self {
+        match class {
+            ReadClass::Speculative if is_warm_up => Self::WarmUp,
+            ReadClass::LockHolder | ReadClass::Demand => Self::Awaited,
+            ReadClass::Prefetch | ReadClass::Speculative if bytes <= SMALL_BYTES_MAX => Self::Small,
+            ReadClass::Prefetch | ReadClass::Background => Self::Ahead,
+            ReadClass::Speculative => Self::Guess,
+        }
     }
 }
 
@@ -49,8 +83,9 @@ pub(super) struct Window {
     link_bytes: u64,
     link_bytes_max: u64,
     memory_bytes: u64,
-    needed_bytes: u64,
-    speculative_bytes: u64,
+    calm_bytes: u64,
+    /// In flight, by lane.
+    lanes: [u64; Lane::ALL.len()],
     /// How many more reads may start, while the store throttles.
     places: Option<u64>,
     pub may_stretch: bool,
@@ -64,8 +99,8 @@ impl Window {
             link_bytes,
             link_bytes_max,
             memory_bytes: u64::MAX,
-            needed_bytes: 0,
-            speculative_bytes: 0,
+            calm_bytes: link_bytes,
+            lanes: Default::default(),
             places: None,
             may_stretch: true,
         }
@@ -84,7 +119,24 @@ impl Window {
     }
 
     pub fn in_flight_bytes(&self) -> u64 {
-        self.needed_bytes + self.speculative_bytes
+        self.lanes.iter().sum()
+    }
+
+    fn bytes_in(&self, lane: Lane) -> u64 {
+        self.lanes[lane as usize]
+    }
+
+    fn needed_bytes(&self) -> u64 {
+        self.bytes_in(Lane::Awaited) + self.bytes_in(Lane::Ahead)
+    }
+
+    fn calm_bytes_min(&self) -> u64 {
+        self.bytes() / CALM_PARTS_MAX
+    }
+
+    /// It leaves awaited reads some of the memory.
+    fn calm_bytes(&self) -> u64 {
+        self.calm_bytes.min(self.link_bytes).min(self.memory_bytes / 4 * 3).max(self.calm_bytes_min())
     }
 
     /// The last transfer may overshoot, so a large one is never passed over.
@@ -92,42 +144,56 @@ impl Window {
         match lane {
             // Only a read that ends makes the scheduler look at the line again.
             _ if self.places.is_some() && self.in_flight_bytes() == 0 => true,
-            Lane::Needed => self.needed_bytes < self.bytes() && self.places != Some(0),
-            Lane::Speculative => self.spare_bytes() > 0,
+            Lane::Guess => {
+                !self.is_throttled() && COPIES * self.needed_bytes() + self.bytes_in(lane) < self.calm_bytes()
+            }
+            Lane::WarmUp => self.spare_bytes() > 0,
+            // A checkpoint's reads free the memory and the log that writers wait for, so they never starve.
+            Lane::Ahead if self.bytes_in(lane) == 0 => true,
+            _ if self.places == Some(0) || self.needed_bytes() >= self.memory_bytes => false,
+            Lane::Awaited | Lane::Small => self.bytes_in(lane) < self.bytes(),
+            Lane::Ahead => {
+                self.needed_bytes() < self.calm_bytes() || self.bytes_in(lane) < self.calm_bytes_min()
+            }
         }
     }
 
-    pub fn has_room_for(&self, bytes: u64) -> bool {
-        self.places.is_none() && self.needed_bytes + bytes <= self.bytes()
+    pub fn is_throttled(&self) -> bool {
+        self.places.is_some()
     }
 
-    pub fn has_room_for_hedges(&self) -> bool {
-        COPIES * self.needed_bytes <= self.bytes()
+    /// Whether the store and the memory would take one more read, whatever the link would.
+    pub fn may_overfill(&self) -> bool {
+        !self.is_throttled() && self.needed_bytes() < self.memory_bytes
     }
 
-    /// What is left for speculation.
+    /// Whether it could carry a second copy of everything that counts against this lane.
+    pub fn has_room_for_hedges(&self, lane: Lane) -> bool {
+        match lane {
+            Lane::Awaited | Lane::Small => COPIES * self.bytes_in(lane) <= self.bytes(),
+            Lane::Ahead => COPIES * self.needed_bytes() <= self.calm_bytes(),
+            Lane::Guess => COPIES * (self.needed_bytes() + self.bytes_in(lane)) <= self.calm_bytes(),
+            Lane::WarmUp => false,
+        }
+    }
+
+    /// What is left for warm-ups.
     pub fn spare_bytes(&self) -> u64 {
-        if self.places.is_some() {
+        if self.is_throttled() {
             return 0;
         }
-        self.bytes().saturating_sub(COPIES * self.needed_bytes + self.speculative_bytes)
-    }
-
-    fn lane(&mut self, lane: Lane) -> &mut u64 {
-        match lane {
-            Lane::Needed => &mut self.needed_bytes,
-            Lane::Speculative => &mut self.speculative_bytes,
-        }
+        let others = COPIES * self.needed_bytes() + self.bytes_in(Lane::Guess);
+        self.calm_bytes().saturating_sub(others + self.bytes_in(Lane::WarmUp))
     }
 
     pub fn begin(&mut self, lane: Lane, bytes: u64) {
-        *self.lane(lane) += bytes;
+        self.lanes[lane as usize] += bytes;
         self.places = self.places.map(|places| places.saturating_sub(1));
     }
 
     pub fn end(&mut self, lane: Lane, bytes: u64) {
-        *self.lane(lane) -= bytes;
-        // Whatever made bodies late is over.
+        self.lanes[lane as usize] -= bytes;
+        // Whatever made bodies late is over. The calm part stays, since it is the next burst that would fill the link.
         if self.in_flight_bytes() == 0 {
             self.link_bytes = self.link_bytes.max(RESTING_BYTES).min(self.link_bytes_max);
         }
@@ -137,19 +203,32 @@ impl Window {
     /// was late. It keeps a size that it has reached for as long as nothing is late.
     pub fn note(&mut self, bytes: u64, body_time: Duration, lateness: Duration) {
         let (size, in_flight) = (self.link_bytes, self.in_flight_bytes());
-        let for_cores = if size > LATE_BYTES_MIN { lateness * LATENESS_WEIGHT } else { Duration::ZERO };
-        let delay = (body_time.as_secs_f64() - bytes as f64 / BODY_BYTES_PER_S).max(for_cores.as_secs_f64());
-        let target = DELAY_TARGET.as_secs_f64();
-        let step = |of: f64| (bytes as f64 * (target - delay).abs() / of) as u64;
+        let delay = |bytes_per_s: f64, lateness: Duration| {
+            (body_time.as_secs_f64() - bytes as f64 / bytes_per_s).max(lateness.as_secs_f64())
+        };
+        let next = |size: u64, delay: f64, target: Duration, unused_max: u64| {
+            let target = target.as_secs_f64();
+            let step = |of: f64| (bytes as f64 * (target - delay).abs() / of) as u64;
+            if delay > target {
+                // A window that isn't in use comes down quickly, or it would take long to have any effect.
+                let used = size.min((size / 2).max(COPIES * in_flight));
+                used.saturating_sub(step(delay + FIRST_BYTE_TIME.as_secs_f64()))
+            } else {
+                (size + step(DELAY_TARGET.as_secs_f64())).min(size.max(unused_max))
+            }
+        };
+        let unused_max = RESTING_BYTES.max(HEADROOM * in_flight);
         let stretch = if self.may_stretch { STRETCH_MAX } else { 1 };
-        let limit = (self.needed_bytes * 3 / 2).clamp(self.link_bytes_max, stretch * self.link_bytes_max);
-        self.link_bytes = if delay > target {
-            // A window that isn't in use comes down quickly, or it would take long to have any effect.
-            let used = size.min((size / 2).max(COPIES * in_flight));
-            used.saturating_sub(step(delay + FIRST_BYTE_TIME.as_secs_f64()))
-        } else {
-            (size + step(target)).min(size.max(RESTING_BYTES).max(HEADROOM * in_flight))
-        }
-        .clamp(BYTES_MIN, limit);
+        let limit = (self.needed_bytes() * 3 / 2).clamp(self.link_bytes_max, stretch * self.link_bytes_max);
+        let for_cores = if size > LATE_BYTES_MIN { lateness * LATENESS_WEIGHT } else { Duration::ZERO };
+        self.link_bytes =
+            next(size, delay(BODY_BYTES_PER_S, for_cores), DELAY_TARGET, unused_max).clamp(BYTES_MIN, limit);
+        let calm = next(
+            self.calm_bytes,
+            delay(CALM_BODY_BYTES_PER_S, lateness),
+            CALM_DELAY_TARGET,
+            COPIES * in_flight,
+        );
+        self.calm_bytes = calm.clamp(self.link_bytes / CALM_PARTS_MAX, self.link_bytes);
     }
 }

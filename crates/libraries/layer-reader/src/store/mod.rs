@@ -85,6 +85,7 @@ pub struct Store {
     hedges: bool,
     /// Whether the tier gets what it fetches.
     keeps: bool,
+    warms_up: bool,
     reads_whole_groups: bool,
     writes: Writes,
     reliance: Option<Arc<Reliance>>,
@@ -169,6 +170,7 @@ impl Store {
             class: ReadClass::Demand,
             hedges,
             keeps: true,
+            warms_up: false,
             reads_whole_groups: false,
             writes: Writes::Sent,
             reliance: None,
@@ -188,6 +190,11 @@ impl Store {
     #[must_use]
     pub fn in_class(&self, class: ReadClass) -> Self {
         Self { class, ..self.clone() }
+    }
+
+    /// The same store, for ranges that are worth only what even guesses leave of the link.
+    pub(crate) fn warming_up(&self) -> Self {
+        Self { warms_up: true, ..self.in_class(ReadClass::Speculative) }
     }
 
     pub(crate) fn unhedged(&self) -> Self {
@@ -323,9 +330,9 @@ impl Store {
         self.shared.options.manifest_bytes_max
     }
 
-    /// Whether a statement's read of this size would fit in the window now.
-    pub(crate) fn has_room_for(&self, bytes: u64) -> bool {
-        self.class.serves_a_statement() && self.shared.scheduler.has_room_for(self.tenant, bytes)
+    /// Whether a prefetch for this handle's statement would start now.
+    pub(crate) fn has_room_ahead(&self) -> bool {
+        self.class.serves_a_statement() && self.shared.scheduler.has_room_ahead()
     }
 
     pub fn work_bytes(&self) -> u64 {
@@ -423,7 +430,13 @@ impl Store {
 
     pub fn join(&self, class: ReadClass, database: DatabaseId, range: &Range<u64>) -> Ticket {
         let bytes = range.end - range.start;
-        self.shared.scheduler.join(Request { tenant: self.tenant, class, database, bytes })
+        self.shared.scheduler.join(Request {
+            tenant: self.tenant,
+            class,
+            is_warm_up: self.warms_up,
+            database,
+            bytes,
+        })
     }
 
     /// The ticket must have been called.
@@ -434,12 +447,13 @@ impl Store {
         key: &str,
         range: Range<u64>,
     ) -> Result<Bytes> {
-        let Shared { client, scheduler, .. } = &*self.shared;
+        let client = self.client();
         let urgency = match class {
-            _ if !self.hedges || !scheduler.has_slack(self.tenant) => Urgency::Background,
             ReadClass::Background => Urgency::Background,
-            ReadClass::Speculative => Urgency::Expected,
-            _ => Urgency::Awaited,
+            _ if !self.hedges => Urgency::Background,
+            _ if ticket.has_slack() => Urgency::Awaited,
+            ReadClass::Speculative if self.warms_up => Urgency::Expected,
+            _ => Urgency::Background,
         };
         let (request, joined, sent) = (Request { class, ..ticket.request }, ticket.joined, Instant::now());
         let mut succeeded = scopeguard::guard(false, |succeeded| {

@@ -14,6 +14,8 @@ use quick_cache::sync::Cache;
 use tidewell_core::{DatabaseId, PinId};
 use tidewell_layer_format::{Error, Extent, ObjectId, Result, SEAL_BYTES, database_of, upload_pin};
 
+use tokio::sync::Notify;
+
 use crate::Store;
 use crate::store::pieces::fetch_many;
 
@@ -64,6 +66,7 @@ struct Word {
     /// A word that gives less than this doesn't count.
     length_min: AtomicU64,
     asking: tokio::sync::Mutex<()>,
+    heard: Notify,
 }
 
 impl Word {
@@ -95,6 +98,7 @@ impl Store {
         let word = self.words().on(object);
         let mut at = word.at.lock();
         *at = Some(asked).max(*at);
+        word.heard.notify_waiters();
     }
 
     pub fn hear_length(&self, object: Object, length: Option<u64>) {
@@ -117,12 +121,22 @@ impl Store {
         self.words().0.get(&object).and_then(|word| word.at()).is_some_and(|at| at.elapsed() < age_max)
     }
 
-    /// Asks for the object, unless the store's word on it is younger than that. Callers share a request that succeeds.
+    /// Asks for the object, unless the store's word on it is younger than that. Any word that comes meanwhile will do,
+    /// such as that of the listing which began with the wake.
     pub async fn confirm(&self, object: Object, length_min: u64, age_max: Duration) -> Result<()> {
         let (word, called) = (self.words().on(object), Instant::now());
         self.expect_length(object, length_min);
-        let _turn = word.asking.lock().await;
-        if !self.has_word_on(object, age_max + called.elapsed()) {
+        let heard_otherwise = async {
+            loop {
+                let heard = word.heard.notified();
+                if self.has_word_on(object, age_max + called.elapsed()) {
+                    return Ok(());
+                }
+                heard.await;
+            }
+        };
+        let ask = async {
+            let _turn = word.asking.lock().await;
             let asked = Instant::now();
             let answer = self.length(&object.key()).await;
             if let Err(Error::Missing(_)) = answer {
@@ -134,8 +148,13 @@ impl Store {
             if length < length_min {
                 return Err(Error::cut_short(&object.key()));
             }
+            Ok(())
+        };
+        tokio::select! {
+            biased;
+            heard = heard_otherwise => heard,
+            answer = ask => answer,
         }
-        Ok(())
     }
 
     /// Reads a piece from the store itself, and checks its seal. An extent that begins in some other, sound piece is no piece.

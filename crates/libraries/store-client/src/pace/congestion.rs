@@ -1,8 +1,8 @@
 //! Whether reads are waiting for this node, and not for the store.
 //!
 //! A second copy of a read costs nearly as much CPU and network as the first. So reads note what the node adds to them:
-//! how late a timer fires, for want of a core, and how long their bytes take, for want of a network. While that is
-//! long, none is hedged.
+//! how late a timer fires, for want of a core, and how long their bytes take, for want of a network. While timers
+//! are late, none is hedged. Whose second copies a full network can carry is for the caller to say, by each read's urgency.
 
 use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -43,6 +43,10 @@ pub(crate) struct Congestion {
 impl Congestion {
     pub fn is_heavy(&self) -> bool {
         Duration::from_micros(self.lateness.0.load(Relaxed) + self.body_delay.0.load(Relaxed)) > DELAY_MAX
+    }
+
+    pub fn is_short_of_cores(&self) -> bool {
+        self.lateness() > DELAY_MAX
     }
 
     pub fn lateness(&self) -> Duration {

@@ -87,7 +87,7 @@ impl Pace {
         match urgency {
             Urgency::Background => None,
             _ if self.is_store_strained() => None,
-            Urgency::Awaited if !self.congestion.is_heavy() => self.latencies.timing().hedge,
+            Urgency::Awaited if !self.congestion.is_short_of_cores() => self.latencies.timing().hedge,
             Urgency::Awaited | Urgency::Expected => self.latencies.timing().stalled,
         }
     }
