@@ -276,6 +276,7 @@ mod tests {
         let [old, new] = [1, 2].map(|at| {
             let (position, timestamp, body) = (Position(at), Timestamp(1), Body::Pages(Vec::new()));
             let record = Record {
+                touched: None,
                 database: DatabaseId(1),
                 term: Term(3),
                 position,
