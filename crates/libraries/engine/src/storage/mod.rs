@@ -62,7 +62,7 @@ pub trait Snapshot: Send + Sync {
         self.prefetch(pages);
     }
 
-    /// The same, for pages that no running statement needs. They take only spare bandwidth.
+    /// The same, for pages that are as likely to go unread. They take only spare bandwidth.
     fn guess(&self, pages: &[PageNo]) {
         self.prefetch(pages);
     }

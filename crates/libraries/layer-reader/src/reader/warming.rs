@@ -5,6 +5,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use tidewell_core::ReadClass;
 use tidewell_layer_format::{Error, ObjectId};
 
 use crate::store::warm::WarmUp;
@@ -37,7 +38,8 @@ impl Reader {
 
     /// Does nothing the second time in a wake. It ends with the wake, or at the first failure.
     pub async fn copy_rest(self) -> Option<()> {
-        let (store, warm_up) = (self.store.warming_up(), self.store.warm_ups().get(self.database)?);
+        let (store, warm_up) =
+            (self.store.in_class(ReadClass::Speculative), self.store.warm_ups().get(self.database)?);
         let bytes = WARM_UPS_MAX * store.warm_bytes();
         let is_due = warm_up.was_cold.load(Relaxed) && warm_up.began.elapsed() > AWAKE_TIME_MIN;
         let has_room =

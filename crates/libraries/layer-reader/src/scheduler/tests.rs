@@ -21,7 +21,6 @@ fn request(tenant: u32, class: ReadClass, database: u128, bytes: u64) -> Request
     Request {
         tenant: team(tenant),
         class,
-        is_warm_up: false,
         database: DatabaseId(database),
         bytes: bytes - TRANSFER_OVERHEAD_BYTES,
     }
@@ -265,7 +264,7 @@ fn needed_reads_stretch_the_window_past_its_usual_limit_and_leave_no_room_for_ot
         for _ in 0..5000 {
             finish_one(&mut window, Some(load_mib << 20), Duration::ZERO, Duration::ZERO);
         }
-        assert!(!window.has_room_for_hedges(Lane::Awaited) && !window.has_room(Lane::Guess));
+        assert!(!window.has_room_for_hedges(Lane::Awaited) && !window.has_room(Lane::Speculative));
         window.bytes() >> 20
     });
     assert_eq!(mib, [180, 200, 100]);

@@ -46,7 +46,6 @@ const SMALL_BYTES_MAX: u64 = 24 << 10;
 pub struct Request {
     pub tenant: TeamId,
     pub class: ReadClass,
-    pub is_warm_up: bool,
     pub database: DatabaseId,
     pub bytes: u64,
 }
@@ -59,22 +58,19 @@ pub(super) enum Lane {
     Small,
     /// A larger prefetch, or background work.
     Ahead,
-    /// A larger guess at a query that is to come.
-    Guess,
-    /// A range that may be of no use at all.
-    WarmUp,
+    /// A larger read that is as likely to be of no use.
+    Speculative,
 }
 
 impl Lane {
-    pub const ALL: [Self; 5] = [Self::Awaited, Self::Small, Self::Ahead, Self::Guess, Self::WarmUp];
+    pub const ALL: [Self; 4] = [Self::Awaited, Self::Small, Self::Ahead, Self::Speculative];
 
-    pub fn of(Request { class, bytes, is_warm_up, .. }: Request) -> Self {
+    pub fn of(Request { class, bytes, .. }: Request) -> Self {
         match class {
-            ReadClass::Speculative if is_warm_up => Self::WarmUp,
             ReadClass::LockHolder | ReadClass::Demand => Self::Awaited,
             ReadClass::Prefetch | ReadClass::Speculative if bytes <= SMALL_BYTES_MAX => Self::Small,
             ReadClass::Prefetch | ReadClass::Background => Self::Ahead,
-            ReadClass::Speculative => Self::Guess,
+            ReadClass::Speculative => Self::Speculative,
         }
     }
 }
@@ -144,10 +140,7 @@ impl Window {
         match lane {
             // Only a read that ends makes the scheduler look at the line again.
             _ if self.places.is_some() && self.in_flight_bytes() == 0 => true,
-            Lane::Guess => {
-                !self.is_throttled() && COPIES * self.needed_bytes() + self.bytes_in(lane) < self.calm_bytes()
-            }
-            Lane::WarmUp => self.spare_bytes() > 0,
+            Lane::Speculative => self.spare_bytes() > 0,
             // A checkpoint's reads free the memory and the log that writers wait for, so they never starve.
             Lane::Ahead if self.bytes_in(lane) == 0 => true,
             _ if self.places == Some(0) || self.needed_bytes() >= self.memory_bytes => false,
@@ -172,18 +165,16 @@ impl Window {
         match lane {
             Lane::Awaited | Lane::Small => COPIES * self.bytes_in(lane) <= self.bytes(),
             Lane::Ahead => COPIES * self.needed_bytes() <= self.calm_bytes(),
-            Lane::Guess => COPIES * (self.needed_bytes() + self.bytes_in(lane)) <= self.calm_bytes(),
-            Lane::WarmUp => false,
+            Lane::Speculative => false,
         }
     }
 
-    /// What is left for warm-ups.
+    /// What is left for speculation.
     pub fn spare_bytes(&self) -> u64 {
         if self.is_throttled() {
             return 0;
         }
-        let others = COPIES * self.needed_bytes() + self.bytes_in(Lane::Guess);
-        self.calm_bytes().saturating_sub(others + self.bytes_in(Lane::WarmUp))
+        self.calm_bytes().saturating_sub(COPIES * self.needed_bytes() + self.bytes_in(Lane::Speculative))
     }
 
     pub fn begin(&mut self, lane: Lane, bytes: u64) {

@@ -85,7 +85,6 @@ pub struct Store {
     hedges: bool,
     /// Whether the tier gets what it fetches.
     keeps: bool,
-    warms_up: bool,
     reads_whole_groups: bool,
     writes: Writes,
     reliance: Option<Arc<Reliance>>,
@@ -170,7 +169,6 @@ impl Store {
             class: ReadClass::Demand,
             hedges,
             keeps: true,
-            warms_up: false,
             reads_whole_groups: false,
             writes: Writes::Sent,
             reliance: None,
@@ -190,11 +188,6 @@ impl Store {
     #[must_use]
     pub fn in_class(&self, class: ReadClass) -> Self {
         Self { class, ..self.clone() }
-    }
-
-    /// The same store, for ranges that are worth only what even guesses leave of the link.
-    pub(crate) fn warming_up(&self) -> Self {
-        Self { warms_up: true, ..self.in_class(ReadClass::Speculative) }
     }
 
     pub(crate) fn unhedged(&self) -> Self {
@@ -430,13 +423,7 @@ impl Store {
 
     pub fn join(&self, class: ReadClass, database: DatabaseId, range: &Range<u64>) -> Ticket {
         let bytes = range.end - range.start;
-        self.shared.scheduler.join(Request {
-            tenant: self.tenant,
-            class,
-            is_warm_up: self.warms_up,
-            database,
-            bytes,
-        })
+        self.shared.scheduler.join(Request { tenant: self.tenant, class, database, bytes })
     }
 
     /// The ticket must have been called.
@@ -452,7 +439,7 @@ impl Store {
             ReadClass::Background => Urgency::Background,
             _ if !self.hedges => Urgency::Background,
             _ if ticket.has_slack() => Urgency::Awaited,
-            ReadClass::Speculative if self.warms_up => Urgency::Expected,
+            ReadClass::Speculative => Urgency::Expected,
             _ => Urgency::Background,
         };
         let (request, joined, sent) = (Request { class, ..ticket.request }, ticket.joined, Instant::now());

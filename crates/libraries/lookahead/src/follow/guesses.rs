@@ -124,10 +124,17 @@ impl Follower {
             };
             fiber::run(&budget, &mut cpu, try_some).await.ok()?;
             allowance.spend_time(reach, cpu - cpu_before);
-            real.guess(&wanted);
+            // Rules that earlier wakes have borne out are nearly as sure as a scout. Most other guesses are in vain.
+            let class = if reach == Reach::ThisPage && self.following(|state| state.is_practised) {
+                real.prefetch(&wanted);
+                ReadClass::Prefetch
+            } else {
+                real.guess(&wanted);
+                ReadClass::Speculative
+            };
             for page in wanted {
                 let real = real.clone();
-                arriving.push(async move { real.read(page, ReadClass::Speculative).map(|_| page).await });
+                arriving.push(async move { real.read(page, class).map(|_| page).await });
             }
             tokio::task::yield_now().await;
         }

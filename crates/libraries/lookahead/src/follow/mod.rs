@@ -61,6 +61,8 @@ struct State {
     /// Those of the whole wake that it has seen.
     queries: u32,
     may_ask_schema: bool,
+    /// An earlier wake has left a playbook.
+    is_practised: bool,
 }
 
 /// What is kept only while the database is cold.
@@ -304,6 +306,7 @@ impl Follower {
         self.following(|state| {
             state.playbook.add_earlier(Playbook::decode(playbook).unwrap_or_default());
             state.may_ask_schema = may_ask_schema;
+            state.is_practised = !playbook.is_empty();
             state.spell.guessed.clear();
             state.guess_running();
         });

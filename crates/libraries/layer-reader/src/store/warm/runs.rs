@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use tidewell_core::{DatabaseId, HotObject};
+use tidewell_core::{DatabaseId, HotObject, ReadClass};
 use tidewell_layer_format::{Extent, ObjectId};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
@@ -169,7 +169,7 @@ impl WarmUp {
         store: &Store,
         ranges: impl Iterator<Item = (HotObject, Range<u64>)>,
     ) {
-        let store = store.warming_up();
+        let store = store.in_class(ReadClass::Speculative);
         let mut runs = self.runs.0.lock();
         for (pack, range) in ranges.filter(|(_, range)| !range.is_empty()) {
             let object = ObjectId::from(pack);
