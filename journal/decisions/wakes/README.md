@@ -14,6 +14,7 @@
 - [Hot sets: a first page in one to three rounds](hot-sets.md)
 - [Placing wakes, and refusing them](hot-spots.md)
 - [A cold join](joins.md)
+- [Lanes: nothing fetched ahead delays an awaited read](lanes.md)
 - [Overflow chains in the layout](overflow-chains.md)
 - [What each predictor gains, and long statements](predictors.md)
 - [One scheduler for the store's reads](read-scheduler.md)
