@@ -55,3 +55,35 @@ An awake database's commits are in no row, and each change should be listed once
 Each call first surveys the team's awake databases, so it misses no acknowledged commit. A wait holds one long poll for each 64 awake databases, shared by all the team's followers. I first planned to poll computes every 25 ms, which misses the 20 ms and costs the leader 40 calls a second for each followed team.
 
 The cursor also holds the rows' durable change number. A new leader has no bulletin, so the old pass over all rows takes over once, and may repeat changes. An erased database has no row for that pass to find. So deletions are the only durable part: two keys each, kept for 30 days. A member writes them only at version 9, as it applies the deletion, and no decision of the catalog reads them.
+
+## Not built: Electric's shapes
+
+A shape is one more `Sink` over `tidewell_feed::read`, with `tables` set to its table. What it needs to know:
+
+- Electric's clients hand `electric-offset` back as they got it. So a `Place` can travel as the digits after the underscore, and the handle can be a digest of the database, the feed's setting, the shape and the table's columns.
+- A filter sees both `before` and `after`, so a row that leaves the shape is a deletion and one that enters is an insert. A `t` after the snapshot is `must-refetch`.
+- `Column` doesn't keep its declared type yet, which `electric-schema` needs.
+- A token with a shape must not become an ordinary `Grant`, since every other endpoint would honour that. `read_claims` refuses `p` today.
+
+`tidewell follow` writes no Parquet. DuckDB's `COPY` makes that from its lines.
+
+## What it costs
+
+`tidewell-load feed --seconds 2 --databases 2000`, an `optimized` build, with the whole cluster and the load on four shared cores. A compiler ran on the same cores during the second run. Each column is one run.
+
+| | first | after the three changes below | wanted |
+| --- | --- | --- | --- |
+| from a commit's answer to a consumer, p50 and p99 | 8.5 and 13.2 ms | 8.9 and 10.8 ms | 20 ms |
+| the same to a team's follower | 0.6 and 3.6 ms | 0.3 and 0.7 ms | |
+| commits a second with the feed on, against off, in three rounds | 1.43, 1.00, 0.95 | 0.91, 1.15, 0.87 | 0.8 |
+| changes a second at a limit of 1,000 and of 10,000: a snapshot | 103,000 and 271,000 | 86,000 and 277,000 | 50,000 |
+| commits of 1,000 rows | | 42,000 and 197,000 | 50,000 |
+| one commit of 200,000 rows | | 29,000 and 101,000 | 50,000 |
+| commits of one row | 16,000 and 13,000 | **15,000 and 14,000** | 50,000 |
+| the same while the database sleeps | 625 | **11,000 and 28,000** | 50,000 |
+| a team's wait, over 3,000 and 2,000 sleeping databases | 0.004 cores of the gateway | 0.005 | 0.01 for 400,000 |
+| a gateway's memory for each of 2,000 waiters, each on its own database | 70 KB | **44 KB** | 30 KB |
+
+- A sleeping database was read through a pull's cache of 8 MB, which couldn't hold one epoch's records. It now gets up to 256 MB, which lingers while its consumer has more to read.
+- Boxing the steps around a wait saved 26 KB.
+- Stepping over shared children in a loop of its own showed no gain, though the profile had put those steps first. So the time for commits of one row is probably spent waiting for the page server, and not in the gateway. Each call fetches every page that it needs afresh, and a call of any size takes 8 ms or more. Keeping a consumer's pages from one call to the next is the thing to try.

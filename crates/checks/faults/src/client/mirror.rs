@@ -9,7 +9,7 @@ use rusqlite::Connection;
 use rusqlite::types::{Value as Stored, ValueRef};
 use serde_json::{Map, Value, json};
 
-use super::{Client, malformed, send};
+use super::{Client, malformed, position, send};
 use crate::record::Failure;
 
 const PLAIN_INTEGER_MAX: u64 = (1 << 53) - 1;
@@ -32,6 +32,18 @@ pub struct Mirror {
     pub cursor: String,
     /// The last transaction, and whether it was complete.
     last: Option<(u64, bool)>,
+    goal: Goal,
+}
+
+/// For [`Mirror::overtake`].
+#[derive(Clone, Default)]
+enum Goal {
+    #[default]
+    None,
+    /// The newest position at the next call.
+    Next,
+    At(u64),
+    Passed(Box<Mirror>),
 }
 
 /// serde_json has no infinity, so that becomes an object, as [`tables_of`] has it.
@@ -44,7 +56,11 @@ impl Mirror {
     /// Asks once, applies the answer, and gives that. `query` has any parameters but the cursor.
     pub async fn ask(&mut self, client: &Client, name: &str, query: &str) -> Result<Value, Failure> {
         let request = client.request("GET", &format!("/db/{name}/changes?cursor={}&{query}", self.cursor));
-        let answer = parse(&send(request).await?.bytes().await?).map_err(malformed)?;
+        let response = send(request).await?;
+        if let Goal::Next = self.goal {
+            self.goal = Goal::At(position(&response)?);
+        }
+        let answer = parse(&response.bytes().await?).map_err(malformed)?;
         self.take(&answer).map_err(|error| malformed(format!("{error:#}")))?;
         Ok(answer)
     }
@@ -53,6 +69,26 @@ impl Mirror {
     pub async fn catch_up(&mut self, client: &Client, name: &str, query: &str) -> Result<u64, Failure> {
         while self.ask(client, name, query).await?["more"] != false {}
         self.position.ok_or_else(|| malformed("a feed has no more, within a transaction"))
+    }
+
+    /// Gives itself as it was once it had every commit from before the call. A busy database may always have more.
+    pub async fn overtake(&mut self, client: &Client, name: &str, query: &str) -> Result<Self, Failure> {
+        self.goal = Goal::Next;
+        loop {
+            let has_more = self.ask(client, name, query).await?["more"] != false;
+            match std::mem::take(&mut self.goal) {
+                Goal::Passed(then) => return Ok(*then),
+                _ if !has_more => return Err(malformed("a feed has no more, short of its newest position")),
+                goal => self.goal = goal,
+            }
+        }
+    }
+
+    fn note_position(&mut self, position: Option<u64>) {
+        self.position = position;
+        if matches!(self.goal, Goal::At(goal) if position >= Some(goal)) {
+            self.goal = Goal::Passed(self.clone().into());
+        }
     }
 
     fn take(&mut self, answer: &Value) -> Result<()> {
@@ -64,7 +100,7 @@ impl Mirror {
             (None, Some((_, false))) => {}
             (position, last) => bail!("the position is {position:?} after {last:?}"),
         }
-        self.position = answer["position"].as_u64();
+        self.note_position(answer["position"].as_u64());
         self.cursor = answer["cursor"].as_str().context("no cursor")?.into();
         Ok(())
     }
@@ -77,11 +113,12 @@ impl Mirror {
             .last
             .is_none_or(|(last, was_complete)| if was_complete { position > last } else { position == last });
         ensure!(is_in_order, "position {position} follows {:?}", self.last);
-        (self.last, self.position) = (Some((position, is_complete)), is_complete.then_some(position));
+        self.last = Some((position, is_complete));
         for change in transaction["changes"].as_array().context("no changes")? {
             self.change(change)
                 .with_context(|| format!("at position {position}, {:.300}", change.to_string()))?;
         }
+        self.note_position(is_complete.then_some(position));
         Ok(())
     }
 

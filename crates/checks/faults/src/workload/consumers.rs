@@ -58,7 +58,7 @@ async fn follow(session: Session, family: Arc<Mutex<Family>>, history_ms: Option
             Consumer { session: session.clone(), database, mirror, made_in, current_at, history_ms };
         for _ in 0..ROUNDS_MAX {
             let query =
-                format!("limit={}&wait_ms={}", rng.choice([50, 1000, 10_000]).unwrap(), 500 * rng.u32(..2));
+                format!("limit={}&wait_ms={}", rng.choice([200, 1000, 10_000]).unwrap(), 500 * rng.u32(..2));
             let is_final = |it: Failure| (400..429).contains(&it.status) || it.code == Failure::MALFORMED;
             if consumer.round(&query).await.is_err_and(is_final) {
                 break;
@@ -73,11 +73,11 @@ impl Consumer {
     async fn round(&mut self, query: &str) -> Result<u64, Failure> {
         let (session, database) = (self.session.clone(), self.database.clone());
         let (start, statement) = (session.record.now(), model::view(0..KEYS, database.known(), true));
-        let seen = match self.mirror.catch_up(&session.client, &database.name, query).await {
+        let seen = match self.mirror.overtake(&session.client, &database.name, query).await {
             Err(failure) => Err(self.excuse(failure).await),
-            Ok(position) => {
+            Ok(mirror) => {
                 self.current_at = start;
-                let mirror = self.mirror.clone();
+                let position = mirror.position.expect("it has passed its goal");
                 let query = tokio::task::spawn_blocking(move || {
                     let file = tempfile::NamedTempFile::new()?;
                     let copy = rusqlite::Connection::open(&file)?;
