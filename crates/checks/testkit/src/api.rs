@@ -125,15 +125,20 @@ impl Api {
 
     /// Suspends the database, asking again while the answer is 503.
     pub async fn suspend(&self, name: &str) {
-        self.make_idle(name, false).await;
+        self.make_idle(name, json!(false)).await;
     }
 
     /// The same, and makes the next wake fully cold.
     pub async fn evict(&self, name: &str) {
-        self.make_idle(name, true).await;
+        self.make_idle(name, json!(true)).await;
     }
 
-    async fn make_idle(&self, name: &str, evict: bool) {
+    /// The same, but leaves its foothold, up to date.
+    pub async fn age(&self, name: &str) {
+        self.make_idle(name, json!("aged")).await;
+    }
+
+    async fn make_idle(&self, name: &str, evict: Value) {
         let path = format!("databases/{name}/suspend");
         eventually("the database is suspended", async || {
             let answer = self.call("POST", &path, json!({"evict": evict})).await;

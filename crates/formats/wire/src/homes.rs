@@ -76,7 +76,23 @@ impl Notice for Dismiss {
     const METHOD: u16 = 0x0353;
 }
 
+/// Tells the catalog that a page server has been out of service for so long that its databases need other homes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Departed(pub NodeName);
+
+/// Has a database housed, and dropped by every node but its homes. The answer is those of them that are alive.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AgeElsewhere(pub DatabaseId);
+
+/// Has one of a database's homes bring its foothold up to date, and drop all else of it. The answer is false if the copy is
+/// still under way after a moment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Age(pub DatabaseId);
+
 crate::calls! {
+    0x0132: Departed => Answer<()>;
+    0x0133: AgeElsewhere => Answer<Vec<NodeName>>;
+    0x0354: Age => Result<bool, PageError>;
     0x0129: FindHome => Answer<Option<NodeName>>;
     0x0350: Warm => Result<(), WarmError>;
     0x0351: ReadResidency => Option<Residency>;

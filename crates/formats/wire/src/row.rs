@@ -62,8 +62,12 @@ stored::extras! {
     7 => evicted_at: Option<Timestamp>,
     /// Digests of the latest tokens that turned foreign keys off on a stream which closed at once, the oldest first.
     8 => keys_off: Vec<u64>,
-    /// The page server that counts its wakes and may keep it on disk. A database has none before its first session.
+    /// The page server that counts its wakes and keeps its foothold. A small database has none before its first session.
     10 => home: Option<NodeName>,
+    /// Its homes are to keep a part of it on their disks. An eviction clears this until it has been awake again.
+    120 => has_foothold: bool,
+    /// A page server in another zone, which keeps the smallest part of its foothold.
+    121 => second_home: Option<NodeName>,
     /// The name that it takes once its computes have stopped.
     18 => next_name: Option<String>,
     /// Absent for its team's default group.

@@ -38,7 +38,7 @@ pub use budget::Share;
 pub use cache::{Cache, Cached, Key, StoredChunk};
 pub use changes::{changed_pages, past_commits, trace_stream};
 pub use head::{Head, Shelf};
-pub use holdings::Holdings;
+pub use holdings::{Holdings, Lack};
 pub use reader::{Reader, Recalled, Snapshot};
 pub use scheduler::Load;
 pub use store::pieces::{CacheKey, fetch_many};

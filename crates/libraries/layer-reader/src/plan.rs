@@ -137,11 +137,11 @@ impl<'a> Forest<'a> {
     }
 
     /// The sheets, and the blocks of each tree that sessions use or that is small beside the rest, the best first. Each has
-    /// a figure in proportion to the waits that it spares.
+    /// its worth.
     pub(crate) fn used(&self, heat: &Heat) -> Vec<(Extent, f32)> {
         let small = self.stacks.values().map(|stack| bytes_of(stack)).sum::<u64>() / SMALL_TREES_IN_ALL;
         let pieces = self.ranked(heat, |tree, bytes| bytes <= small || heat.may_use(tree));
-        pieces.into_iter().map(|(worth, extent, _)| (extent, worth * extent.length as f32)).collect()
+        pieces.into_iter().map(|(worth, extent, _)| (extent, worth)).collect()
     }
 
     /// Chooses up to `bytes` of pieces, and gives the ranges that hold those which are wanted.

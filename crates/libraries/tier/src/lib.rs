@@ -20,12 +20,12 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use tidewell_core::{DatabaseId, Timestamp};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use crate::entry::{Entry, Object};
+use crate::entry::Object;
 use crate::files::Files;
 use crate::index::{Index, Source};
 use crate::readers::Readers;
@@ -148,9 +148,8 @@ impl Shared {
 }
 
 impl State {
-    fn purge(&mut self, database: DatabaseId, goes: impl Fn(&Index, &Entry) -> bool) {
-        let going = self.index.of_database(database).filter(|(_, entry)| goes(&self.index, entry));
-        let slots: Vec<_> = going.map(|(slot, _)| slot).collect();
+    fn purge(&mut self, database: DatabaseId) {
+        let slots: Vec<_> = self.index.of_database(database).map(|(slot, _)| slot).collect();
         slots.iter().for_each(|&slot| self.index.remove(slot));
         // Entries that were evicted earlier have left their bytes too.
         self.is_soiled = true;
@@ -185,6 +184,10 @@ impl Tier {
     /// Has it give and take nothing until [`Self::enter_era`].
     pub fn withhold(&self) {
         self.shared.state.lock().is_withheld = true;
+    }
+
+    pub fn is_withheld(&self) -> bool {
+        self.shared.state.lock().is_withheld
     }
 
     /// Drops all that was kept in another era of the catalog. A rebuild begins one, and the store may have lost any object
@@ -356,10 +359,10 @@ impl Tier {
         self.shared.state.lock().index.protected.set(resident, Default::default());
     }
 
-    /// The residents that use what it holds of a database, in no order.
-    pub fn users_of(&self, database: DatabaseId) -> Vec<DatabaseId> {
-        let index = &self.shared.state.lock().index;
-        index.protected.users_of(index.of_database(database).map(|(_, entry)| entry.object))
+    /// The residents that may have lost protected bytes since the last call, in no order.
+    pub fn take_impaired(&self) -> Vec<DatabaseId> {
+        let Index { protected, impaired, .. } = &mut self.shared.state.lock().index;
+        protected.users_of(impaired.drain())
     }
 
     pub fn has_any(&self, key: &str) -> bool {
@@ -387,15 +390,17 @@ impl Tier {
     /// Drops all of a database's objects, and whatever of them is on its way here. The writer's next round wipes them.
     pub fn purge(&self, database: DatabaseId) {
         self.release(database);
-        self.purge_where(database, |_, _| true);
+        self.refuse_late_bytes(database).purge(database);
     }
 
-    /// The same, but for the objects that residents use.
+    /// The same, but for the ranges that residents use.
     pub fn purge_unless_used(&self, database: DatabaseId) {
-        self.purge_where(database, |index, entry| !index.protected.has(&entry.object));
+        let mut state = self.refuse_late_bytes(database);
+        state.index.trim(database);
+        state.is_soiled = true;
     }
 
-    fn purge_where(&self, database: DatabaseId, goes: impl Fn(&Index, &Entry) -> bool) {
+    fn refuse_late_bytes(&self, database: DatabaseId) -> MutexGuard<'_, State> {
         let mut state = self.shared.state.lock();
         if state.purged.len() == state.purged.capacity() {
             state.purged.retain(|_, at| at.elapsed() < READ_TIME_MAX);
@@ -403,7 +408,7 @@ impl Tier {
             state.purged.reserve(count);
         }
         state.purged.insert(database, Instant::now());
-        state.purge(database, goes);
+        state
     }
 
     /// Whether it holds anything of a database that it has held since before that time.

@@ -66,7 +66,7 @@ fn open(shared: &Shared) -> io::Result<&Files> {
     state.index.era.inspect(|&era| index.enter_era(era));
     (state.index, state.is_soiled) = (index, true);
     for database in Vec::from_iter(state.purged.keys().copied()) {
-        state.purge(database, |_, _| true);
+        state.purge(database);
     }
     Ok(shared.files.get_or_init(|| files))
 }

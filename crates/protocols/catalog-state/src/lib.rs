@@ -50,6 +50,7 @@ pub use ahead::likely_keys;
 pub use audit::{AUDIT_QUEUE_LENGTH, archive};
 pub use backup::Backup;
 pub use entry::{Duty, Entry, duties};
+pub use homes::Housing;
 pub use keys::is_dense;
 pub use nodes::NodeRecord;
 pub use op::{Op, Outcome, RowChange, apply};

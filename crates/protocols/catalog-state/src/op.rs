@@ -115,6 +115,7 @@ pub enum Op {
     Zones(crate::zones::Step),
     /// The backup has this [arrival](read::arrival) of a log node, which may now take work.
     Admit(NodeName, u64),
+    House(DatabaseId, crate::Housing),
 }
 
 impl From<Command> for Op {
@@ -210,9 +211,10 @@ impl<'a, T: TableMut> Machine<'a, T> {
                 Ok(())
             }),
             Op::Evicting(database) => self.edit(database, |machine, entry| {
-                entry.row.extras.evicted_at = Some(machine.now);
+                entry.note_eviction(machine.now);
                 Ok(())
             }),
+            Op::House(database, housing) => self.edit(database, |_, entry| entry.house(housing)),
             Op::Node { info, alive } => {
                 self.record_node(info, alive);
                 Ok(())

@@ -106,6 +106,13 @@ pub fn pins(table: &impl Table, database: DatabaseId) -> Vec<Pin> {
     collect(table, &keys::pins_on(database), |_, pin| decode::<StoredPin>(pin).0)
 }
 
+/// Up to `limit` rows, in order of id.
+pub fn entries(table: &impl Table, after: Option<DatabaseId>, limit: usize) -> Vec<Entry> {
+    let next = |id: &DatabaseId| crate::hours::database_after(table, *id);
+    let ids = std::iter::successors(next(&after.unwrap_or(DatabaseId(0))), next);
+    ids.filter_map(|id| entry(table, id)).take(limit).collect()
+}
+
 /// Up to `limit` of the rows that name a node, in order of id.
 pub fn entries_on(
     table: &impl Table,

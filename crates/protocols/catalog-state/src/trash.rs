@@ -75,7 +75,7 @@ impl<T: TableMut> Machine<'_, T> {
             let (at, from) = (machine.now, counts_from(machine.table, machine.now));
             let until = Timestamp(from.0.saturating_add(entry.row.settings.history_ms));
             entry.grave = Some(Grave::Trashed { at, until, has_name: true });
-            entry.row.extras.evicted_at = Some(at);
+            entry.note_eviction(at);
             entry.row.version += 1;
             Ok(())
         })

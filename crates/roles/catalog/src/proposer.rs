@@ -56,7 +56,7 @@ impl Lane {
 fn lane(op: &Op) -> Lane {
     let command = match op {
         Op::Command(command) => command.bare(),
-        Op::UsageMoved(_) => return Lane::Rest,
+        Op::UsageMoved(_) | Op::House(..) => return Lane::Rest,
         _ => return Lane::TakeOvers,
     };
     match command {

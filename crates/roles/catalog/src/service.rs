@@ -18,7 +18,7 @@ use tidewell_wire::crashes::ReadCrashes;
 use tidewell_wire::fleet::{
     DoZonesBind, FindProbe, Heartbeat, IsLogNeeded, ListNodes, ReadNode, Role, Suspect,
 };
-use tidewell_wire::homes::FindHome;
+use tidewell_wire::homes::{AgeElsewhere, Departed, FindHome};
 use tidewell_wire::keyring::{ReadKeyring, ReadRevocations};
 use tidewell_wire::log::{EndWakes, PollRows, ReadEndings, ReadStamp, RecordEnds, RecordStamp};
 use tidewell_wire::migrations::{ListRunning, ReadRound};
@@ -95,6 +95,11 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
             Ok(names.iter().map(|name| peek(name).map(|entry| entry.row)).collect())
         })
         .call(|leader, EvictEverywhere(database)| async move { leader.evict(database).await })
+        .call(|leader, AgeElsewhere(database)| async move { leader.age_elsewhere(database).await })
+        .call(|leader, Departed(server)| async move {
+            leader.note_departure(server);
+            Ok(())
+        })
         .call(|leader, FindHome(database)| async move { leader.find_home(database) })
         .call(|leader, heartbeat: Heartbeat| async move { Ok(leader.heartbeat(heartbeat)) })
         .call(|leader, report: Suspect| async move { Ok(leader.suspect(report).await) })

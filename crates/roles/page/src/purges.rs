@@ -28,9 +28,7 @@ impl Server {
     /// Drops all that it keeps of a database. The disk is wiped within about a second.
     pub fn purge(&self, id: DatabaseId) {
         self.residents.forget(&self.tier, id);
-        let branches = self.tier.users_of(id);
         self.store.evict(id);
-        self.residents.look_again(branches);
     }
 
     /// The same, but the disk keeps what its resident branches use.

@@ -45,6 +45,7 @@ pub fn router(server: &Arc<Server>) -> Router {
         })
         .call(handler(&server.residents, residency::warm::warm))
         .call(handler(&server.residents, residency::warm::read))
+        .call(handler(&server.residents, residency::aging::age))
         .call(handler(&server.residents, residency::moves::consider))
         .call(handler(server, wakes::room))
         .call(handler(server, reads::followed))

@@ -140,6 +140,9 @@ impl Server {
             return self.count(&mut databases);
         }
         if ours {
+            if row.owner.is_some() || !row.replicas.is_empty() {
+                self.residents.note_wake();
+            }
             self.guests.dismiss(row.id);
             let database = self.start(row, false);
             databases.insert(database.id, database);

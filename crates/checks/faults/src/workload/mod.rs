@@ -366,7 +366,8 @@ async fn manage(
                     }
                     (9..11, Some(point)) => _ = operator.restore(database, point).await,
                     (11, _) => operator.vacuum(database).await,
-                    (12..18, _) => _ = operator.session.suspend(database, action < 15).await,
+                    (12..17, _) => _ = operator.session.suspend(database, action < 15).await,
+                    (17, _) => operator.session.age(database).await,
                     (18, _) => {
                         let transport = if rng.bool() { Transport::Pipeline } else { Transport::Socket };
                         operator.session.trespass(database, rng.choice(&live).unwrap(), transport).await

@@ -261,6 +261,14 @@ impl Session {
         self.record.add(start, database.life, What::Call { call: "warm".into(), failure });
     }
 
+    /// Asks once for all but the database's foothold to be dropped, which an eviction may cut short.
+    pub async fn age(&self, database: &Database) {
+        let (start, path) = (self.record.now(), format!("databases/{}/suspend", database.name));
+        let failure = self.client.call("POST", &path, json!({"evict": "aged"})).await.err();
+        let failure = failure.filter(|failure| failure.code != "EVICTED");
+        self.record.add(start, database.life, What::Call { call: "evict".into(), failure });
+    }
+
     /// Asks once for the database to be suspended.
     pub async fn suspend(&self, database: &Database, evict: bool) -> bool {
         let (start, path) = (self.record.now(), format!("databases/{}/suspend", database.name));

@@ -2,6 +2,7 @@
 
 mod busy_link;
 mod erased_rows;
+mod footholds;
 mod garbled_packs;
 mod known_damage;
 mod lost_commits;

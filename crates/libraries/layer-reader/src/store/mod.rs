@@ -359,11 +359,16 @@ impl Store {
     /// Drops all that is cached of a database.
     pub fn evict(&self, database: DatabaseId) {
         self.evict_unless_used(database);
-        self.words().forget(database);
+        self.forget_words(database);
         self.tier().inspect(|tier| tier.purge(database));
     }
 
-    /// The same, but the tier keeps the objects that residents use.
+    /// Its next commit waits for the store to confirm what it builds on.
+    pub fn forget_words(&self, database: DatabaseId) {
+        self.words().forget(database);
+    }
+
+    /// The same, but the tier keeps the ranges that residents use.
     pub fn evict_unless_used(&self, database: DatabaseId) {
         self.transfers().disown(database);
         self.end_warm_up(database);

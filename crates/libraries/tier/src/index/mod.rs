@@ -48,6 +48,8 @@ pub struct Index {
     pub in_round: Vec<(Slot, Entry)>,
     pub unwritten_bytes: u64,
     pub protected: Protected,
+    /// Protected objects that have lost an entry.
+    pub impaired: HashSet<Object>,
     /// Objects that the store has lost. The hand passes over these too.
     pub last_copies: HashSet<Object>,
     pub era: Option<u64>,
@@ -237,14 +239,27 @@ impl Index {
             }
             passed_over = 0;
             match credit {
-                0 => self.cut_down(self.hand as Slot, &parts),
+                0 if spares_protected => self.cut_down(self.hand as Slot, &parts),
+                0 => self.remove(self.hand as Slot),
                 _ => *credit -= 1,
             }
         }
     }
 
     pub fn remove(&mut self, slot: Slot) {
+        let object = self.entry(slot).object;
+        self.impaired.extend(self.protected.has(&object).then_some(object));
         self.cut_down(slot, &[]);
+    }
+
+    /// Leaves only the protected parts of a database's entries.
+    pub fn trim(&mut self, database: DatabaseId) {
+        for slot in Vec::from_iter(self.of_database(database).map(|(slot, _)| slot)) {
+            let parts = self.protected.parts_of(self.entry(slot));
+            if parts != [*self.entry(slot)] {
+                self.cut_down(slot, &parts);
+            }
+        }
     }
 
     /// Replaces an entry with these parts of it, which are in order.

@@ -87,6 +87,7 @@ fn weigh(op: &Op) -> Weight {
         | Op::EndWake(..)
         | Op::BlindEnds(_)
         | Op::Evicting(_)
+        | Op::House(..)
         | Op::UsageMoved(_)
         | Op::ForgetUsage(_)
         | Op::Archive(..)

@@ -5,7 +5,7 @@
 //! a node that has just joined or is slow. A node is *fit* unless it is well above the fleet's mean on either, or
 //! answers the leader far later than its peers. The choice is the first of these that exists:
 //!
-//! 1. the database's home, if it is fit by looser limits, since a wake there is cheap and any other may be cold;
+//! 1. the database's home or else its second home, if it is fit by looser limits, since a wake there is cheap and any other may be cold;
 //! 2. the node that had it last, if it is fit;
 //! 3. the emptiest fit neighbour, in a window of the ring that doubles until it has one;
 //! 4. the node with the fewest drawbacks.
@@ -65,6 +65,7 @@ type Loads = ByName<Load>;
 pub struct Wish<'a> {
     pub role: Role,
     pub home: Option<&'a NodeName>,
+    pub second_home: Option<&'a NodeName>,
     /// The node that had it last, and may have it cached.
     pub last: Option<&'a NodeName>,
     /// Where the node that it will talk to stands.
@@ -77,7 +78,16 @@ pub struct Wish<'a> {
 
 impl Wish<'_> {
     pub fn any(role: Role) -> Self {
-        Self { role, home: None, last: None, near: None, avoid: &[], cut: &[], ill_linked: &[] }
+        Self {
+            role,
+            home: None,
+            second_home: None,
+            last: None,
+            near: None,
+            avoid: &[],
+            cut: &[],
+            ill_linked: &[],
+        }
     }
 }
 
@@ -224,7 +234,11 @@ pub fn choose(fleet: &Liveness, loads: &Loads, survey: &Survey, wish: &Wish) -> 
             wish.home.or(wish.last).map(|home| if home == one.name() { Reason::Home } else { Reason::Moved });
         (one.name().clone(), by_home.unwrap_or(reason))
     };
-    let home = wish.home.and_then(|home| fit(home, SLOW_AT_HOME_MARGIN_S, AT_HOME_FACTOR));
+    let home = wish
+        .home
+        .into_iter()
+        .chain(wish.second_home)
+        .find_map(|home| fit(home, SLOW_AT_HOME_MARGIN_S, AT_HOME_FACTOR));
     let last = || wish.last.filter(|last| wish.role != Role::Page || is_within_reach(fleet, wish, last));
     if let Some(one) = home.or_else(|| fit(last()?, limits.slow_if_cached_margin_s, 1.0)) {
         return Some(chosen(one, Reason::Home));

@@ -9,6 +9,7 @@ mod balancer;
 mod blame;
 mod choice;
 mod chores;
+mod housing;
 mod liveness;
 mod placer;
 
@@ -16,6 +17,7 @@ pub use awaited::{awaited, giving_up};
 pub use balancer::{Balancer, Move, Workers};
 pub use choice::Reason;
 pub use chores::{Chore, chores, copy_target, has_last_copy, lost_by, short_segment, still_commits};
+pub use housing::housing;
 pub use liveness::{Liveness, Peer, Probe, Standing, Tick};
 pub use placer::{Placer, Want};
 

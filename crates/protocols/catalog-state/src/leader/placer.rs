@@ -168,7 +168,9 @@ impl Placer {
     ) -> Option<NodeName> {
         let row = &entry.row;
         let near = || {
-            stretch(fleet, Role::Page, entry.page_servers().next())
+            entry
+                .page_servers()
+                .find_map(|server| stretch(fleet, Role::Page, Some(server)))
                 .or_else(|| stretch(fleet, Role::Gateway, gateway))
         };
 
@@ -230,8 +232,17 @@ impl Placer {
         cut.extend(unusable_page_servers(row, fleet));
         cut.extend(late.cloned());
         let (home, last) = (row.extras.home.as_ref(), entry.last_page_server.as_ref());
-        let wish =
-            Wish { role: Role::Page, home, last, near, avoid: &[], cut: &cut, ill_linked: &ill_linked };
+        let second_home = row.extras.second_home.as_ref().filter(|_| row.extras.has_foothold);
+        let wish = Wish {
+            role: Role::Page,
+            home,
+            second_home,
+            last,
+            near,
+            avoid: &[],
+            cut: &cut,
+            ill_linked: &ill_linked,
+        };
         self.place(fleet, (row.id, Slot::Pages), wish)
     }
 

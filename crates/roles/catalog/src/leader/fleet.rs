@@ -72,6 +72,7 @@ impl Leader {
         let Some(peer) = desk.fleet.peer(name) else { return };
         let NodeState { info, alive, draining, .. } = &peer.state;
         self.record(desk, peer);
+        desk.footholds.note_node(&peer.state);
         tracing::info!(node = %name, incarnation = %info.incarnation, alive, draining, "a node's standing");
         self.review_node(desk, name);
     }

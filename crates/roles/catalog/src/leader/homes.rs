@@ -1,4 +1,4 @@
-//! Keeps a database's home informed, although the row gives it no duty, and finds one for a database that is to be warmed.
+//! Keeps a database's homes informed, although the row gives them no duty, and finds one for a database that is to be warmed.
 
 use std::sync::Arc;
 
@@ -20,7 +20,7 @@ impl Leader {
     }
 
     pub(super) fn tell_home(self: &Arc<Self>, desk: &mut Desk, before: &Entry, after: &Entry) {
-        let (id, home) = (after.row.id, &before.row.extras.home);
+        let id = after.row.id;
         // An upload or a visit in the trash has filled that server's tier again.
         let visitor = before.row.page_server.as_ref();
         let visitor = visitor.filter(|_| after.is_trashed() && after.row.page_server.as_ref() != visitor);
@@ -31,11 +31,15 @@ impl Leader {
             for peer in peers.filter(|peer| peer.state.alive && peer.state.info.role == Role::Page) {
                 self.member.node.network.link_to(&peer.state.info).notify(&Dismiss(id));
             }
-        } else if let Some(node) = home {
-            let served_by = &before.row.page_server;
-            let was_away = served_by.is_some() && served_by != home && after.row.page_server.is_none();
-            if was_away || after.row.extras.home != *home {
-                self.tell(desk, node, [id]);
+        } else {
+            let served_by = before.row.page_server.as_ref().filter(|_| after.row.page_server.is_none());
+            let has_moved = !before.homes().eq(after.homes())
+                || before.row.extras.has_foothold != after.row.extras.has_foothold;
+            for home in before.homes().chain(after.homes()) {
+                let is_told = after.row.extras.has_foothold || Some(home) == before.row.extras.home.as_ref();
+                if has_moved || is_told && served_by.is_some_and(|server| server != home) {
+                    self.tell(desk, home, [id]);
+                }
             }
         }
     }

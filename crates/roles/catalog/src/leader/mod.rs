@@ -16,6 +16,7 @@ mod closings;
 mod evict;
 mod fleet;
 mod followers;
+mod footholds;
 mod health;
 mod homes;
 mod late_reads;
@@ -81,6 +82,7 @@ struct Desk {
     placer: Placer,
     recent: recent::Recent,
     closings: closings::Closings,
+    footholds: footholds::Footholds,
     moves: moves::Moves,
     running: HashSet<(DatabaseId, Chore)>,
     /// The rows that are short of copies, and the nodes that lost them.
@@ -155,6 +157,7 @@ async fn lead(member: &Arc<Member>, term: u64) -> anyhow::Result<()> {
             placer: Placer::new(read::duty_counts(table)),
             recent: recent::Recent::new(tokio::time::Instant::now()),
             closings: closings::Closings::default(),
+            footholds: footholds::Footholds::new(read::nodes(table).into_iter().map(|it| it.state)),
             moves: moves::Moves::default(),
             running: HashSet::new(),
             short: HashMap::new(),
@@ -196,6 +199,7 @@ async fn lead(member: &Arc<Member>, term: u64) -> anyhow::Result<()> {
     leader.spawn(leader.clone().scan_nodes(fleet::Scan::LogNodes));
     leader.spawn(leader.clone().scan_nodes(fleet::Scan::OtherNodes));
     leader.spawn(leader.clone().tend_fleet());
+    leader.spawn(leader.clone().tend_footholds());
     leader.spawn(leader.clone().balance());
     leader.spawn(crate::archive::keep(member.clone()));
     leader.spawn(leader.clone().settle());
@@ -376,6 +380,7 @@ impl Watcher for Leader {
                 if let Some(after) = &change.after {
                     self.announce(desk, change.before.as_ref().map(|before| &before.row), &after.row);
                     change.before.iter().for_each(|before| self.tell_home(desk, before, after));
+                    desk.footholds.note_row(change.before.as_ref(), after);
                     self.review(desk, after);
                 }
             }

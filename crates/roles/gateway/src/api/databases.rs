@@ -93,6 +93,8 @@ pub struct DatabaseDetail {
     page_server: Option<String>,
     /// The page server that its wakes go back to.
     home: Option<String>,
+    /// The page server that has the smallest part of its foothold, and takes its wakes when its home can't.
+    second_home: Option<String>,
     /// Present while its home keeps room on disk for it. Only a `GET` of the database and `warm` look this up.
     #[serde(skip_serializing_if = "Option::is_none")]
     resident: Option<Resident>,
@@ -256,6 +258,7 @@ impl DatabaseDetail {
             log_nodes: members.map(|member| member.node.to_string()).collect(),
             page_server: row.page_server.filter(|_| activity != Activity::Idle).map(|node| node.to_string()),
             home: row.extras.home.map(|node| node.to_string()),
+            second_home: row.extras.second_home.map(|node| node.to_string()),
             resident: None,
             replicas: row.replicas.iter().map(|replica| replica.process.node.to_string()).collect(),
             idle_timeout_ms: row.settings.idle_timeout_ms,

@@ -1,6 +1,7 @@
 //! The management API. Each handler carries its own OpenAPI description, so the two can't drift apart.
 
 mod activity;
+mod aging;
 mod answers;
 mod audit;
 mod backup;

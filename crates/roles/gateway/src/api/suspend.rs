@@ -11,6 +11,7 @@ use tidewell_wire::catalog::EvictEverywhere;
 use tidewell_wire::compute::{Halt, Target};
 use tidewell_wire::page::{Flush, IsWorking, Newest, PageError};
 use tidewell_wire::row::Row;
+use tidewell_wire::version::Version;
 use tokio::time::{Instant, timeout, timeout_at};
 use utoipa::ToSchema;
 
@@ -30,8 +31,22 @@ const USUAL_WAIT: Duration = Duration::from_secs(3);
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct SuspendRequest {
-    /// Also drop it from every node's caches, so that its next wake is fully cold.
-    evict: Option<bool>,
+    /// With `true`, also drop it from every node's caches, so that its next wake is fully cold. With `"aged"`, leave only its
+    /// foothold, as a long sleep would, and wait until that is up to date.
+    evict: Option<Eviction>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(untagged, expecting = "evict must be true, false or \"aged\"")]
+enum Eviction {
+    Whole(bool),
+    Partial(Aged),
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+enum Aged {
+    Aged,
 }
 
 /// Suspend a database
@@ -51,11 +66,18 @@ pub async fn suspend(
     let present = gateway.confirm(row).await?;
     let row = gateway.upload(present.row, present.inspection.position).await?;
     let row = gateway.release(row).await?;
-    if request.evict == Some(true) {
-        let evict = EvictEverywhere(row.id);
-        Backoff::new(gateway.hold_time())
-            .retry(async || Ok(gateway.node.catalog.call(&evict).await?))
-            .await?;
+    match request.evict {
+        None | Some(Eviction::Whole(false)) => {}
+        Some(Eviction::Partial(Aged::Aged)) if gateway.node.versions().may_use(Version::RELEASE_0_4) => {
+            gateway.age(&row).await?;
+        }
+        // Before that version, a long sleep leaves nothing.
+        Some(_) => {
+            let evict = EvictEverywhere(row.id);
+            Backoff::new(gateway.hold_time())
+                .retry(async || Ok(gateway.node.catalog.call(&evict).await?))
+                .await?;
+        }
     }
     gateway.routes.forget_database(&row);
     Ok(DatabaseDetail::new(gateway.glance(row).await?, &grant))

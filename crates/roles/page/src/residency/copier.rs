@@ -1,22 +1,26 @@
-//! Works out what each resident lacks, and copies that from the store in its team's turn, behind that team's statements.
+//! Works out what each database lacks of its room, and copies that from the store in its team's turn, behind that team's
+//! statements.
 //!
-//! One task looks at the databases that have news, so that it is never held up by a copy. The other copies, a helping at a
-//! time, and teams take turns. Each *visit* starts afresh from the catalog's row, so none depends on an earlier one.
+//! One task looks at the databases that have news, so that it is never held up by a copy. The others copy, a helping at a
+//! time, and teams take turns. Residents have their own, so that no foothold holds one up. Each *visit* starts afresh from
+//! the catalog's row, so none depends on an earlier one.
+//!
+//! A foothold that nobody has asked for is copied only while its database is idle and there is no storm.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use futures::future::select_all;
 use futures::{StreamExt, TryStreamExt};
 use tidewell_core::DatabaseId;
-use tidewell_layer_reader::{Head, Holdings, Store};
+use tidewell_layer_reader::{Head, Holdings, Lack, Store};
 use tidewell_wire::page::PageError;
 use tidewell_wire::row::Row;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use super::Residents;
-use super::{Copying, moves};
+use super::{Residents, State, moves};
 use crate::context::judge_by_row;
 use crate::failure::RETRY_PAUSE;
 
@@ -28,12 +32,14 @@ const YIELD_PAUSE: Duration = Duration::from_millis(50);
 const STRAINED_PAUSE: Duration = Duration::from_secs(2);
 /// The pause after a failure doubles so many times.
 const DOUBLINGS_MAX: u32 = 10;
+/// A survey has a cache of its own, so that no idle database takes room in the server's.
+const SURVEY_CACHE_BYTES: u64 = 16 << 20;
 
-#[derive(Clone, Copy, PartialEq)]
-enum Task {
-    Looking,
-    Copying,
-}
+/// The tasks, by number. The rest are for footholds that a caller waits for.
+const LOOKING: usize = 0;
+const RESIDENTS: usize = 1;
+const UNASKED: usize = 2;
+pub const TASKS: usize = 6;
 
 pub async fn look_at_news(residents: &Residents) -> ! {
     let mut last = DatabaseId(0);
@@ -47,76 +53,105 @@ pub async fn look_at_news(residents: &Residents) -> ! {
             continue;
         };
         last = id;
-        attend(residents, id, Task::Looking).await;
+        let cancelled = residents.state.lock().take_in_hand(id, LOOKING);
+        attend(residents, id, LOOKING, cancelled).await;
     }
 }
 
 pub async fn fill_gaps(residents: &Residents) -> ! {
+    select_all((RESIDENTS..TASKS).map(|task| Box::pin(keep_copying(residents, task)))).await.0
+}
+
+async fn keep_copying(residents: &Residents, task: usize) -> ! {
     let mut served_at = BTreeMap::new();
     loop {
+        let (has_gaps, mut may_come_due) = (residents.has_gaps.notified(), false);
         let next = {
-            let state = residents.state.lock();
-            let due = state.copies.iter().filter(|(_, copy)| copy.is_due());
-            let due: Vec<_> = due.map(|(id, copy)| (*id, &state.ranking.databases[id], copy)).collect();
+            let state = &mut *residents.state.lock();
+            let gaps = if task > UNASKED { &state.awaited } else { &state.gaps };
+            may_come_due |= !gaps.is_empty();
+            let is_put_off = task == UNASKED && state.wakes.is_storm();
+            let due = gaps.iter().filter(|id| !is_put_off && state.may_begin(**id, task));
+            let due: Vec<_> = due.map(|id| (*id, &state.ranking.databases[id], &state.copies[id])).collect();
             served_at =
                 due.iter().filter_map(|(_, it, _)| Some((it.team(), *served_at.get(&it.team())?))).collect();
-            // Somebody waits for a warmed one. Of the others, the one that is soonest done for its wakes goes first.
+            // Somebody waits for a warmed one. Cores go next, and then the one that is soonest done for its wakes.
             let first = due.into_iter().min_by_key(|(_, it, copy)| {
                 let bytes_a_wake = (copy.lacking_bytes as f64 / it.wakes.max(1.0)) as u64;
-                (served_at.get(&it.team()).copied(), it.warmed_at.is_none(), bytes_a_wake)
+                (served_at.get(&it.team()).copied(), it.warmed_at.is_none(), copy.has_core, bytes_a_wake)
             });
-            first.map(|(id, standing, _)| (id, standing.team()))
+            let first = first.map(|(id, standing, _)| (id, standing.team()));
+            first.map(|(id, team)| (id, team, state.take_in_hand(id, task)))
         };
         match next {
-            Some((id, team)) => {
+            Some((id, team, cancelled)) => {
                 served_at.insert(team, Instant::now());
-                attend(residents, id, Task::Copying).await;
+                attend(residents, id, task, cancelled).await;
             }
-            None => _ = timeout(RETRY_PAUSE, residents.has_gaps.notified()).await,
+            None if may_come_due => _ = timeout(RETRY_PAUSE, has_gaps).await,
+            None => has_gaps.await,
         }
     }
 }
 
-impl Copying {
-    pub(super) fn new(lacking_bytes: u64) -> Self {
-        Self {
-            lacking_bytes,
-            failure: None,
-            failures: 0,
-            retry_at: Instant::now(),
-            looked_at: Instant::now(),
-        }
+impl State {
+    /// Whether it has only a foothold, for which nobody waits.
+    fn is_unasked(&self, id: DatabaseId) -> bool {
+        self.ranking.databases.get(&id).is_some_and(|it| !it.is_resident())
+            && !self.awaited.contains(&id)
+            && !self.arriving.contains_key(&id)
     }
 
-    fn is_due(&self) -> bool {
-        (self.lacking_bytes > 0 || self.failures > 0) && self.retry_at <= Instant::now()
+    fn may_begin(&self, id: DatabaseId, task: usize) -> bool {
+        self.gaps.contains(&id)
+            && self.copies[&id].retry_at <= Instant::now()
+            && self.is_unasked(id) == (task == UNASKED)
+            && self.awaited.contains(&id) == (task > UNASKED)
+            && self.in_hand[RESIDENTS..].iter().flatten().all(|it| it.0 != id)
+    }
+
+    fn take_in_hand(&mut self, id: DatabaseId, task: usize) -> CancellationToken {
+        self.in_hand[task].insert((id, CancellationToken::new())).1.clone()
     }
 }
 
-/// Makes a visit, unless the database is forgotten meanwhile. If a resident's fails, the copying task tries again.
-async fn attend(residents: &Residents, id: DatabaseId, task: Task) {
-    let forgotten = CancellationToken::new();
-    residents.state.lock().in_hand[task as usize] = Some((id, forgotten.clone()));
+/// Makes a visit, unless it is cancelled meanwhile. If it fails, a copying task tries again.
+async fn attend(residents: &Residents, id: DatabaseId, task: usize, cancelled: CancellationToken) {
+    let must_yield = || {
+        let state = residents.state.lock();
+        task == UNASKED && (state.wakes.is_storm() || !state.is_unasked(id))
+    };
+    let yields = async {
+        while !must_yield() {
+            sleep(YIELD_PAUSE).await;
+        }
+    };
     let outcome = tokio::select! {
         biased;
-        () = forgotten.cancelled() => return,
+        () = cancelled.cancelled() => Ok(()),
+        () = yields => Ok(()),
         outcome = Box::pin(visit(residents, id, task)) => outcome,
     };
     let state = &mut *residents.state.lock();
-    let standing = state.ranking.databases.get(&id).filter(|it| it.is_resident());
-    match (outcome, standing.and_then(|it| it.bytes(it.levels))) {
-        (Ok(()), _) => {}
-        (Err(_), None) => _ = state.arriving.remove(&id),
-        (Err(error), Some(bytes)) => {
-            residents.metrics.copy_failures.inc();
-            let copy = state.copies.entry(id).or_insert(Copying::new(bytes));
-            copy.retry_at = Instant::now() + RETRY_PAUSE * (1 << copy.failures.min(DOUBLINGS_MAX));
-            (copy.failure, copy.failures) = (Some(error), copy.failures.saturating_add(1));
-        }
+    state.in_hand[task] = None;
+    residents.has_gaps.notify_waiters();
+    let Err(error) = outcome else { return };
+    if state.room_of(id) == 0 {
+        state.arriving.remove(&id);
+        return state.release(&residents.context.tier, id);
+    }
+    residents.metrics.copy_failures.inc();
+    // Damage lasts, and an idle database makes no requests. Its next wake brings another try.
+    let gives_up = matches!(error, PageError::Damaged(_)) && state.is_unasked(id);
+    let copy = residents.note_gap(state, id);
+    copy.retry_at = Instant::now() + RETRY_PAUSE * (1 << copy.failures.min(DOUBLINGS_MAX));
+    (copy.failure, copy.failures) = (Some(error), copy.failures.saturating_add(1));
+    if gives_up {
+        state.put_off(id);
     }
 }
 
-async fn visit(residents: &Residents, id: DatabaseId, task: Task) -> Result<(), PageError> {
+async fn visit(residents: &Residents, id: DatabaseId, task: usize) -> Result<(), PageError> {
     let row = residents.context.node.catalog.row(id).await;
     let Some(row) = row.map_err(|error| PageError::Unavailable(error.to_string()))? else {
         residents.forget(&residents.context.tier, id);
@@ -128,78 +163,134 @@ async fn visit(residents: &Residents, id: DatabaseId, task: Task) -> Result<(), 
     }
 }
 
-async fn visit_row(residents: &Residents, row: &Row, task: Task) -> anyhow::Result<()> {
+async fn visit_row(residents: &Residents, row: &Row, task: usize) -> anyhow::Result<()> {
     let (tier, id) = (&residents.context.tier, row.id);
-    let (is_candidate, is_arriving) = {
+    let (is_second, is_arriving) = {
         let state = &mut *residents.state.lock();
         state.check(residents, row);
         let Some(standing) = state.ranking.databases.get(&id) else { return Ok(()) };
-        (standing.is_candidate() && tier.capacity() > 0, state.arriving.contains_key(&id))
+        (standing.foothold.is_second, state.arriving.contains_key(&id))
     };
-    if !is_arriving {
+    if !is_arriving && !is_second {
         moves::become_home(residents, row).await?;
     }
-    let mut lacking = Vec::new();
-    if is_candidate {
+    let mut is_whole = true;
+    if wants_survey(residents, row, task) {
         let holdings = survey(residents, row).await?;
-        lacking = reckon(residents, id, &holdings);
-        if task == Task::Copying {
-            let before = bytes_of(&lacking);
-            copy(residents, residents.context.store_for(row.team.as_deref()), lacking).await?;
-            tier.until_synced(id).await;
-            lacking = reckon(residents, id, &holdings);
-            anyhow::ensure!(
-                bytes_of(&lacking) < before.max(1),
-                "the page server's disk loses what it is given"
-            );
-            residents.state.lock().copies.entry(id).and_modify(|it| *it = Copying::new(it.lacking_bytes));
+        let (room, lack) = reckon(residents, row, &holdings).await;
+        is_whole = lack.bytes() == 0;
+        if task != LOOKING && !is_whole {
+            help(residents, row, &holdings, room).await?;
         }
     }
-    if is_arriving && lacking.is_empty() {
+    if is_arriving && is_whole {
         tier.until_synced(id).await;
         moves::become_home(residents, row).await?;
     }
     Ok(())
 }
 
+/// A look at a foothold asks nothing of the store. If the disk lacks the head, the look is left to a copying task.
+fn wants_survey(residents: &Residents, row: &Row, task: usize) -> bool {
+    let (state, tier, id) = (&mut *residents.state.lock(), &residents.context.tier, row.id);
+    let head = row.head.as_ref().map(|head| &head.object);
+    let Some(standing) = state.ranking.databases.get(&id) else { return false };
+    if standing.is_candidate() && tier.capacity() > 0 {
+        return true;
+    }
+    let Some(head) =
+        head.filter(|head| head.length < state.ranking.foothold_room_max(standing).min(tier.capacity()))
+    else {
+        state.release(tier, id);
+        return false;
+    };
+    if task == LOOKING && !tier.has(&head.key, 0..head.length) {
+        residents.note_gap(state, id).has_core = false;
+        return state.arriving.contains_key(&id);
+    }
+    let must_wait = task != LOOKING && row.page_server.is_some() && state.is_unasked(id);
+    if must_wait {
+        state.put_off(id);
+    }
+    !must_wait
+}
+
 pub(super) async fn survey(residents: &Residents, row: &Row) -> anyhow::Result<Holdings> {
     let Some(head) = &row.head else { return Ok(Holdings::default()) };
     let store = residents.context.store_for(row.team.as_deref()).background();
+    let store = store.with_own_cache_of(SURVEY_CACHE_BYTES).with_tier(residents.context.tier.clone());
     Ok(Holdings::of(&Head::open(&store, row.id, head).await?).await?)
 }
 
-pub(super) fn bytes_of(requests: &[(String, Range<u64>)]) -> u64 {
-    requests.iter().map(|(_, range)| range.end - range.start).sum()
+/// Notes a database's sizes, and protects what the tier has of it. Gives its room, and what the tier lacks of that.
+pub(super) async fn reckon(residents: &Residents, row: &Row, holdings: &Holdings) -> (u64, Lack) {
+    let (tier, id) = (&residents.context.tier, row.id);
+    loop {
+        let room = {
+            let state = &mut *residents.state.lock();
+            let Some(standing) = state.ranking.databases.get_mut(&id) else { return Default::default() };
+            let before = standing.clone();
+            standing.sizes = Some(holdings.sizes());
+            standing.foothold.fit_to(holdings);
+            state.changes += u64::from(*standing != before);
+            state.room_of(id)
+        };
+        let (ranges, lack) = (holdings.ranges(room), holdings.lack(room).await);
+        let has_core = lack.bytes() == 0 || holdings.lack(room.min(holdings.core_bytes())).await.bytes() == 0;
+        let state = &mut *residents.state.lock();
+        if state.room_of(id) != room {
+            continue;
+        }
+        if room == 0 {
+            state.release(tier, id);
+            return Default::default();
+        }
+        tier.protect(id, ranges);
+        let copy = residents.note_gap(state, id);
+        (copy.bytes, copy.lacking_bytes, copy.has_core) =
+            (holdings.bytes_within(room), lack.bytes(), has_core);
+        (copy.head, copy.looked_at) = (row.head.clone(), Instant::now());
+        if lack.bytes() == 0 {
+            (copy.failure, copy.failures, copy.retry_at) = (None, 0, Instant::now());
+            state.gaps.remove(&id);
+        }
+        return (room, lack);
+    }
 }
 
-/// Notes a database's size. If it is a resident, this protects what the tier has of it, and gives the requests for the rest.
-pub(super) fn reckon(
-    residents: &Residents,
-    id: DatabaseId,
-    holdings: &Holdings,
-) -> Vec<(String, Range<u64>)> {
-    let (tier, sizes) = (&residents.context.tier, Some(holdings.sizes()));
-    let levels = residents.state.lock().ranking.databases.get(&id).map_or(0, |it| it.levels);
-    let (lacking, ranges) = (holdings.lacking(tier, levels), holdings.ranges(levels));
-    let mut state = residents.state.lock();
-    let Some(standing) = state.ranking.databases.get_mut(&id) else { return Vec::new() };
-    if standing.levels != levels {
-        drop(state);
-        return reckon(residents, id, holdings);
+/// Copies the core, or else some of the rest. The next visit sees what is left.
+async fn help(residents: &Residents, row: &Row, holdings: &Holdings, room: u64) -> anyhow::Result<()> {
+    let (id, store) = (row.id, residents.context.store_for(row.team.as_deref()));
+    let core = room.min(holdings.core_bytes());
+    let (room, lack) = match holdings.lack(core).await {
+        lack if lack.bytes() > 0 => (core, lack),
+        _ => (room, holdings.lack(room).await),
+    };
+    if room > core {
+        let state = &mut *residents.state.lock();
+        if let Some(claim) = state.ranking.databases.get(&id).map(|it| it.foothold.claim)
+            && state.is_unasked(id)
+        {
+            if let Some(wait) = state.upkeep.wait(&id) {
+                residents.note_gap(state, id).retry_at = Instant::now() + wait;
+                return Ok(());
+            }
+            state.upkeep.spend(id, lack.bytes().min(HELPING_BYTES), claim);
+        }
     }
-    state.changes += u64::from(std::mem::replace(&mut standing.sizes, sizes) != sizes);
-    if levels == 0 {
-        return Vec::new();
+    let (before, lacks_outlines) = (lack.bytes(), lack.outline_bytes > 0);
+    copy(residents, store, lack.requests).await?;
+    if lacks_outlines {
+        residents.metrics.copied_bytes.inc_by(holdings.keep_outlines().await?);
     }
-    tier.protect(id, ranges);
-    let copy = state.copies.entry(id).or_insert(Copying::new(0));
-    (copy.lacking_bytes, copy.looked_at) = (bytes_of(&lacking), Instant::now());
-    if lacking.is_empty() {
-        *copy = Copying::new(0);
-    } else {
-        residents.has_gaps.notify_one();
-    }
-    lacking
+    residents.context.tier.until_synced(id).await;
+    let after = holdings.lack(room).await;
+    anyhow::ensure!(
+        after.outline_bytes == 0 && after.bytes() < before.max(1),
+        "the page server's disk loses what it is given"
+    );
+    residents.state.lock().copies.entry(id).and_modify(|it| (it.failure, it.failures) = (None, 0));
+    Ok(())
 }
 
 async fn copy(

@@ -2,7 +2,7 @@
 //!
 //! Now and then a server offers one of its databases to a neighbour. That takes it if the sender is leaving or has no room
 //! for it, or if the sender's databases have lately woken far more than its own. So a new server fills by degrees. A
-//! server that has been out of service for long loses each home to whichever server next serves that database.
+//! server that has been out of service for long is reported to the catalog, which gives its databases other homes.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,18 +12,21 @@ use rand::seq::IteratorRandom;
 use tidewell_core::{DatabaseId, NodeName, Timestamp};
 use tidewell_wire::catalog::Command;
 use tidewell_wire::fleet::{Fleet, NodeState, Role};
-use tidewell_wire::homes::{Motive, Offer, Terms};
+use tidewell_wire::homes::{Departed, Motive, Offer, Terms};
 use tidewell_wire::ring::Ring;
 use tidewell_wire::row::Row;
+use tidewell_wire::version::Version;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Residents;
+use super::foothold::Foothold;
 use super::ranking::{FIRST_PAGE_LEVELS, LEVELS, Ranking, Standing};
+use super::{Residents, State};
 use crate::context::Context;
 
 /// How many offers a server makes in each `--rehome-after-ms`. One that is leaving makes several at a time.
 const OFFERS: u32 = 60;
 const NEIGHBOURS: usize = 8;
+const REPORTS_AT_ONCE: usize = 2;
 const ARRIVALS_AT_ONCE: usize = 2;
 const CALL_TIME: Duration = Duration::from_secs(5);
 /// A resident moves only if its old home would still have this many times the new one's wakes, and so many more.
@@ -87,6 +90,7 @@ pub(super) async fn make_offers(residents: &Residents) -> ! {
             absences.update(&residents.context.node.fleet());
             absences.has_left(residents, &residents.context.node.info.name)
         };
+        report_departures(residents).await;
         for neighbour in neighbours(residents, if is_leaving { NEIGHBOURS } else { 1 }) {
             let chosen = choose(&residents.state.lock().ranking, is_leaving, |id| !offered.contains_key(id));
             let Some((id, terms)) = chosen else { break };
@@ -94,6 +98,24 @@ pub(super) async fn make_offers(residents: &Residents) -> ! {
                 timeout(CALL_TIME, offer(residents, id, terms, &neighbour)).await == Ok(Some(true));
             offered.insert(id, Instant::now() + if is_taken { patience } else { patience / 8 });
         }
+    }
+}
+
+/// A drained server reports itself, once it has handed over its residents. Each report is repeated, for a new leader's sake.
+async fn report_departures(residents: &Residents) {
+    let (node, fleet) = (&residents.context.node, residents.context.node.fleet());
+    let departed: Vec<_> = {
+        let State { absences, ranking, .. } = &*residents.state.lock();
+        let is_ours_to_report = |it: &&NodeState| match it.info.name == node.info.name {
+            true => !ranking.databases.values().any(Standing::is_resident),
+            false => !it.alive && !it.is_retired(),
+        };
+        let gone = page_servers(&fleet).filter(|it| absences.has_left(residents, &it.info.name));
+        let gone = gone.filter(is_ours_to_report).map(|it| it.info.name.clone());
+        gone.sample(&mut rand::rng(), REPORTS_AT_ONCE)
+    };
+    for name in departed.into_iter().filter(|_| node.versions().may_use(Version::RELEASE_0_4)) {
+        timeout(CALL_TIME, node.catalog.call(&Departed(name))).await.ok();
     }
 }
 
@@ -124,14 +146,17 @@ fn choose(
         (residents.max_by(|a, b| a.1.wakes.total_cmp(&b.1.wakes))?, Motive::Leaving)
     } else {
         let rng = &mut rand::rng();
-        let kinds = [best(false).zip(Some(Motive::Full)), free(true).choose(rng).zip(Some(Motive::Busy))];
+        let sleepers =
+            ranking.databases.iter().filter(|(id, it)| !it.may_earn() && it.weight() >= 1.0 && may_go(id));
+        let busy = free(true).chain(sleepers).choose(rng);
+        let kinds = [best(false).zip(Some(Motive::Full)), busy.zip(Some(Motive::Busy))];
         kinds.into_iter().flatten().choose(rng)?
     };
     Some((
         *id,
         Terms {
             motive,
-            wakes: standing.wakes,
+            wakes: standing.weight(),
             all_wakes: ranking.all_wakes(),
             bytes: standing.bytes(standing.levels.max(FIRST_PAGE_LEVELS))?,
             warmed_at: standing.warmed_at,
@@ -146,7 +171,7 @@ async fn offer(residents: &Residents, id: DatabaseId, terms: Terms, to: &NodeNam
     };
     let is_ranked = {
         let state = &mut *residents.state.lock();
-        state.check(residents, &row) && state.ranking.databases.contains_key(&id)
+        state.check(residents, &row).is_some() && state.ranking.databases.contains_key(&id)
     };
     (is_ranked && row.extras.home.as_ref() == Some(&residents.context.node.info.name)).then_some(())?;
     residents.context.node.link(to).call(&Offer { row, terms }).await.ok()
@@ -165,7 +190,8 @@ fn is_fair(Terms { motive, wakes, all_wakes, .. }: Terms, own_wakes: f64) -> boo
 pub async fn consider(residents: Arc<Residents>, Offer { row, terms }: Offer) -> bool {
     let (Context { tier, node, .. }, id) = (&*residents.context, row.id);
     let Some(home) = row.extras.home.clone() else { return false };
-    let mut standing = Standing::new(&row, terms.wakes);
+    let mut standing = Standing::new(&row, 0);
+    (standing.wakes, standing.foothold) = (terms.wakes, Foothold::of(&row, false));
     (standing.sizes, standing.warmed_at) = (Some([terms.bytes; LEVELS]), terms.warmed_at);
     let mut trial = {
         let state = residents.state.lock();
@@ -174,14 +200,18 @@ pub async fn consider(residents: Arc<Residents>, Offer { row, terms }: Offer) ->
         }
         state.ranking.clone()
     };
-    trial.enter(id, standing.clone());
-    let has_room = trial.choose(tier.capacity(), Timestamp::now()).admitted.contains(&id);
+    trial.databases.insert(id, standing.clone());
+    trial.choose(tier.capacity(), Timestamp::now());
+    let has_room = match standing.is_candidate() {
+        true => trial.databases[&id].is_resident(),
+        false => tier.capacity() > 0 && trial.shrinkage == residents.state.lock().ranking.shrinkage,
+    };
     let note = Command::NoteCopier { database: id, node: node.info.name.clone() };
     let is_taken = (has_room || terms.motive == Motive::Leaving)
         && node.catalog.call(&note).await.is_ok_and(|applied| applied.verdict.is_ok());
     if is_taken {
         let state = &mut *residents.state.lock();
-        state.ranking.enter(id, standing);
+        state.ranking.databases.insert(id, standing);
         state.arriving.insert(id, home);
         state.news.insert(id);
         residents.choose(state, tier);

@@ -70,9 +70,10 @@ pub enum Command {
     /// Make a database idle now
     Suspend {
         name: String,
-        /// Also drop it from every cache, so that the next wake is fully cold
-        #[arg(long)]
-        evict: bool,
+        /// Also drop it from every cache, so that the next wake is fully cold. With =aged, leave only its foothold, as a
+        /// long sleep would
+        #[arg(long, require_equals = true, value_parser = ["aged"], value_name = "aged")]
+        evict: Option<Option<String>>,
     },
     /// Copy a database's used pages to its page server's disk, so that its next wakes are quick
     Warm { name: String },

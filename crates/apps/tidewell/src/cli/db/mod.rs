@@ -96,6 +96,7 @@ pub async fn run(command: Command, client: &Client) -> Result<Report> {
             client.json(client.api(Method::PATCH, &["databases", &name])?.json(&given(&settings))).await?,
         ),
         Command::Suspend { name, evict } => {
+            let evict = evict.map_or(json!(false), |how| how.map_or(json!(true), Into::into));
             let answer = client.post(&["databases", &name, "suspend"], json!({"evict": evict})).await?;
             Report::new(answer, format!("{name} is idle"))
         }

@@ -4,7 +4,7 @@ const DISK: u64 = 1000;
 
 impl Ranking {
     fn add(&mut self, id: u128, wakes: f64, bytes: u64) -> &mut Standing {
-        let standing = self.enter(DatabaseId(id), Standing::new(&Row::new(DatabaseId(id), "a".into()), 0.0));
+        let standing = self.enter(DatabaseId(id), Standing::new(&Row::new(DatabaseId(id), "a".into()), 0));
         (standing.wakes, standing.sizes) = (wakes, Some([bytes; LEVELS]));
         standing
     }
@@ -71,9 +71,9 @@ fn warming_takes_nothing_that_was_earned_nor_another_teams_even_share() {
 fn a_wake_counts_once_and_so_does_a_long_time_awake() {
     let mut row = Row::new(DatabaseId(1), "a".into());
     row.usage.wakes = 40;
-    let (mut standing, old) = (Standing::new(&row, 1.0), row.clone());
+    let (mut standing, old) = (Standing::new(&row, 1), row.clone());
     (row.usage.wakes, row.usage.active_us) = (42, 3 * ACTIVE_US_A_WAKE);
-    [&row, &old, &row].into_iter().for_each(|row| standing.count(row));
+    [&row, &old, &row].into_iter().for_each(|row| standing.count(row, true));
     assert_eq!(standing.wakes, 6.0);
 }
 
@@ -84,6 +84,8 @@ fn a_flood_of_databases_that_wake_once_displaces_neither_residents_nor_busier_on
     ranking.add(2, 3.0, 2 * DISK);
     assert_eq!(ranking.residents(0), [1]);
     (3..2 * DATABASES_MAX as u128).for_each(|id| _ = ranking.add(id, 1.0, 1));
+    let displaced = ranking.choose(DISK, Timestamp(1000)).displaced;
+    displaced.iter().for_each(|id| _ = ranking.databases.remove(id));
     assert!(ranking.databases.len() <= DATABASES_MAX);
     assert!(ranking.databases.keys().take(2).eq(&[DatabaseId(1), DatabaseId(2)]));
 }
@@ -101,4 +103,34 @@ fn it_has_its_fixed_bytes() {
     .concat();
     assert_eq!(ranking.encode(), stored);
     assert_eq!(Ranking::decode(&stored).unwrap(), ranking);
+}
+
+#[test]
+fn footholds_come_before_residents_and_all_shrink_alike_on_a_short_disk() {
+    let mut ranking = Ranking::default();
+    for (id, wakes, claim) in [(1, 0.0, 100_000), (2, 0.0, 300_000), (3, 900.0, 200_000)] {
+        ranking.add(id, wakes, 700_000).foothold = Foothold { claim, is_second: false, wanted: claim };
+    }
+    ranking.add(4, 0.0, 700_000).foothold = Foothold { claim: 300_000, is_second: true, wanted: 30_000 };
+    let mut rooms = |disk| {
+        ranking.choose(disk, Timestamp(1000));
+        Vec::from_iter(ranking.databases.values().map(|it| ranking.room(it) / 1000))
+    };
+    assert_eq!(rooms(1_300_000), [100, 300, 700, 30]);
+    assert_eq!(rooms(1_000_000), [100, 300, 200, 30]);
+    assert_eq!(rooms(500_000), [51, 153, 102, 30]);
+    assert_eq!(rooms(520_000), [51, 153, 102, 30], "a little more room isn't worth a copy");
+    assert_eq!(rooms(1_000_000), [100, 300, 200, 30]);
+}
+
+#[test]
+fn wakes_count_from_the_first_session_on_and_never_at_a_second_home() {
+    let mut row = Row::new(DatabaseId(1), "a".into());
+    let (mut home, mut second) = (Standing::new(&row, 1), Standing::new(&row, 1));
+    second.follow(Foothold { is_second: true, ..Foothold::default() });
+    for (wakes, has_sessions) in [(5, false), (6, false), (6, true), (7, false)] {
+        row.usage.wakes = wakes;
+        [&mut home, &mut second].map(|it| it.count(&row, has_sessions));
+    }
+    assert_eq!([home.wakes, second.wakes], [2.0, 0.0]);
 }
