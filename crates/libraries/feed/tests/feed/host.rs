@@ -16,14 +16,17 @@ use tidewell_hrana::{Error, StreamRequest};
 use tidewell_sql_text::SessionState;
 use tidewell_streams::{Database, Session, StreamStorage};
 
+/// A position, and the commit that led there.
+type State = (Arc<dyn Snapshot>, PastCommit);
+
 #[derive(Clone)]
 pub struct Host {
     storage: MemoryStorage,
-    past: Arc<Mutex<Vec<(Arc<dyn Snapshot>, PastCommit)>>>,
+    past: Arc<Mutex<Vec<State>>>,
     pub pages_read: Arc<AtomicUsize>,
 }
 
-fn unrecorded(snapshot: Arc<dyn Snapshot>) -> (Arc<dyn Snapshot>, PastCommit) {
+fn unrecorded(snapshot: Arc<dyn Snapshot>) -> State {
     let (timestamp, page_count) = (Timestamp(snapshot.position().0), snapshot.page_count());
     (snapshot, PastCommit { timestamp, page_count, touched: None, changes: None })
 }

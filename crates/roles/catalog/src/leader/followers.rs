@@ -36,7 +36,7 @@ fn new_bulletin(table: &impl Table) -> Bulletin {
 
 impl Leader {
     fn with_bulletin<T>(&self, work: impl FnOnce(&mut Bulletin) -> T) -> T {
-        work(self.bulletin.lock().get_or_insert_with(|| self.member.state.read(|table| new_bulletin(table))))
+        work(self.bulletin.lock().get_or_insert_with(|| self.member.state.read(new_bulletin)))
     }
 
     pub async fn await_changes(self: Arc<Self>, request: AwaitChanges) -> Answer<News> {
