@@ -32,6 +32,18 @@ pub struct Disk {
     stalled: Option<Vec<Waiter>>,
     slowness: Nanos,
     is_full: bool,
+    is_garbling: bool,
+}
+
+/// What goes wrong with one read or write in a batch.
+pub enum Garbling {
+    Failure,
+    /// It succeeds, and does nothing.
+    Omission,
+    /// A write changes the byte there.
+    Flip {
+        at: usize,
+    },
 }
 
 struct Unsynced {
@@ -62,7 +74,7 @@ impl Machine {
         self.with_disk(|disk| (disk.unsynced, disk.journal) = Default::default())
     }
 
-    /// Makes every sync wait.
+    /// Makes every sync wait, and every batch of reads or writes.
     pub fn stall_disk(self) {
         self.with_disk(|disk| _ = disk.stalled.get_or_insert_default())
     }
@@ -72,9 +84,14 @@ impl Machine {
         self.with_disk(|disk| disk.slowness = nanos(by))
     }
 
-    /// Ends a stall, and any slowness.
+    /// Makes some of the reads and writes in batches go wrong. Only caches make those.
+    pub fn garble_disk(self) {
+        self.with_disk(|disk| disk.is_garbling = true)
+    }
+
+    /// Ends a stall, and any slowness or garbling.
     pub fn hasten_disk(self) {
-        self.slow_disk(Duration::ZERO);
+        self.with_disk(|disk| (disk.slowness, disk.is_garbling) = (0, false));
         let stalled = self.with_disk(|disk| disk.stalled.take());
         kernel(|kernel| stalled.into_iter().flatten().for_each(|waiter| _ = kernel.wake(waiter)))
     }
@@ -91,8 +108,8 @@ pub fn borrow(fd: Fd) -> ManuallyDrop<File> {
     ManuallyDrop::new(unsafe { File::from_raw_fd(fd) })
 }
 
-/// Waits for the disk, and makes durable what had been written to the file before.
-pub fn sync(fd: Fd) {
+/// Waits for as long as a sync takes, and gives the count of writes before that.
+pub fn wait_for_turn() -> Option<u64> {
     let begin = |kernel: &mut Kernel| {
         let &mut Disk { writes, slowness, .. } = kernel.disk()?;
         Some((
@@ -100,13 +117,19 @@ pub fn sync(fd: Fd) {
             kernel.draw_time(nanos(kernel.config.sync_time_max)) + kernel.rng.u64(slowness / 2..=slowness),
         ))
     };
-    let Some((writes, time)) = kernel(begin) else { return };
+    let (writes, time) = kernel(begin)?;
     sleep(time);
     while kernel(|kernel| kernel.disk().is_some_and(|disk| disk.stalled.is_some())) {
         wait(None, |kernel, waiter| {
             kernel.disk().and_then(|disk| disk.stalled.as_mut()).unwrap().push(waiter)
         });
     }
+    Some(writes)
+}
+
+/// Waits for the disk, and makes durable what had been written to the file before.
+pub fn sync(fd: Fd) {
+    let Some(writes) = wait_for_turn() else { return };
     kernel(|kernel| {
         let metadata = borrow(fd).metadata().ok()?;
         let inode = metadata.ino();
@@ -128,6 +151,16 @@ impl Kernel {
 
     pub(crate) fn is_disk_full(&mut self) -> bool {
         self.disk().is_some_and(|disk| disk.is_full)
+    }
+
+    pub(crate) fn draw_garbling(&mut self, bytes: usize) -> Option<Garbling> {
+        self.disk().filter(|disk| disk.is_garbling)?;
+        match self.rng.u8(..16) {
+            0 => Some(Garbling::Failure),
+            1 => Some(Garbling::Omission),
+            2 => Some(Garbling::Flip { at: self.rng.usize(..bytes) }),
+            _ => None,
+        }
     }
 
     /// Makes a real change to which file is at `path`, in a way that a loss of power can take back.

@@ -163,6 +163,11 @@ impl lab::Volume for Volume {
         Ok(())
     }
 
+    fn garble(&self) -> Result<()> {
+        self.machine.garble_disk();
+        Ok(())
+    }
+
     fn hold_syncs(&self) -> Result<()> {
         self.stall()
     }

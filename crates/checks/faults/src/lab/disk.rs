@@ -86,6 +86,11 @@ impl Lab {
         self.nodes[id].volume.iter().for_each(|volume| volume.slow(by).expect("a volume can be slowed"));
     }
 
+    /// Has some of the reads and writes of the node's cache go wrong, if it has a volume.
+    pub fn garble_disk(&self, id: NodeId) {
+        self.nodes[id].volume.iter().for_each(|volume| volume.garble().expect("a volume can be garbled"));
+    }
+
     pub(super) fn end_stall(&self, id: NodeId) {
         self.nodes[id].volume.iter().for_each(|volume| volume.end_stall().expect("a volume can be thawed"));
     }

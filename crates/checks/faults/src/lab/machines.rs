@@ -90,7 +90,10 @@ pub trait Volume: Send + Sync {
     /// Makes every sync wait, until the loss of power that must follow.
     fn hold_syncs(&self) -> Result<()>;
 
-    /// Ends any of those three.
+    /// Has some of a cache's reads and writes fail, get lost or change a byte. Only the simulator can.
+    fn garble(&self) -> Result<()>;
+
+    /// Ends any of those four.
     fn end_stall(&self) -> Result<()>;
 
     /// Takes all the free space.

@@ -84,6 +84,10 @@ impl Volume for Image {
         bail!("only the simulator can slow a disk")
     }
 
+    fn garble(&self) -> Result<()> {
+        bail!("only the simulator can garble a disk")
+    }
+
     fn hold_syncs(&self) -> Result<()> {
         self.backing.as_ref().filter(|_| !self.is_stalled()).map_or(Ok(()), |backing| backing.stall())
     }

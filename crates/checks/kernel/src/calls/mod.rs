@@ -30,6 +30,7 @@ macro_rules! real {
     }};
 }
 
+mod batches;
 mod files;
 mod sockets;
 mod threads;

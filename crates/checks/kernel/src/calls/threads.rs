@@ -6,7 +6,7 @@ use std::slice;
 use libc::{clockid_t, pthread_t, timespec};
 use nix::errno::Errno;
 
-use super::{count, nanos_of};
+use super::{batches, count, nanos_of};
 use crate::scheduler::{now, sleep, wait};
 use crate::{Nanos, Result, kernel, process};
 
@@ -86,10 +86,11 @@ calls! {
     }
 
     fn syscall(number: c_long, a: usize, b: usize, c: usize, d: usize, e: usize, f: usize) -> c_long
-    where ([libc::SYS_futex, libc::SYS_getrandom].contains(&number)) {
+    where ([libc::SYS_futex, libc::SYS_getrandom].contains(&number) || batches::CALLS.contains(&number)) {
         match number {
             libc::SYS_futex => count(futex(a as _, b as _, c as _, d as _)) as c_long,
-            _ => getrandom(a as _, b, 0) as c_long,
+            libc::SYS_getrandom => getrandom(a as _, b, 0) as c_long,
+            _ => count(batches::call(number, [a, b, c, d])) as c_long,
         }
     }
 
