@@ -148,8 +148,14 @@ impl<'a> Work<'a> {
     }
 
     /// The statements from a place on, whatever their conditions.
-    pub fn rest(
+    pub fn rest(self, from: Place, stored: &'a BTreeMap<i32, Arc<str>>) -> Vec<(&'a str, &'a Stmt)> {
+        self.up_to(STATEMENTS_MAX, from, stored)
+    }
+
+    /// The same, with another limit on their count.
+    pub fn up_to(
         self,
+        count_max: usize,
         (first_request, first_step): Place,
         stored: &'a BTreeMap<i32, Arc<str>>,
     ) -> Vec<(&'a str, &'a Stmt)> {
@@ -159,7 +165,7 @@ impl<'a> Work<'a> {
             sql.as_deref().or_else(|| stored.get(&id?).copied())
         };
         let mut add = |text: Option<&'a str>, stmt: &'a Stmt| {
-            rest.extend(text.filter(|_| rest.len() < STATEMENTS_MAX).map(|text| (text, stmt)));
+            rest.extend(text.filter(|_| rest.len() < count_max).map(|text| (text, stmt)));
         };
         match self {
             Self::Cursor(batch) => {
@@ -169,7 +175,7 @@ impl<'a> Work<'a> {
             }
             Self::Pipeline(requests) => {
                 // A request may name a long text that holds no statement.
-                for (index, request) in requests.iter().enumerate().take(first_request + 2 * STATEMENTS_MAX) {
+                for (index, request) in requests.iter().enumerate().take(first_request + 2 * count_max) {
                     match request {
                         StreamRequest::StoreSql { sql_id, sql } => _ = stored.insert(*sql_id, sql),
                         _ if index < first_request => {}
@@ -185,7 +191,7 @@ impl<'a> Work<'a> {
                         StreamRequest::Sequence { sql, sql_id } => {
                             let done = if index == first_request { first_step } else { 0 };
                             let script = text_of(sql, *sql_id, &stored).unwrap_or_default();
-                            let texts = statements(script).skip(done).take(STATEMENTS_MAX);
+                            let texts = statements(script).skip(done).take(count_max);
                             texts.for_each(|text| add(Some(text), &NO_ARGUMENTS));
                         }
                         _ => {}

@@ -55,6 +55,12 @@ impl Interior {
         (0..count).map(|index| self.child(index).unwrap_or(0))
     }
 
+    /// The three children among which SQLite balances this one.
+    pub fn around(&self, index: usize) -> impl Iterator<Item = u32> {
+        let first = index.saturating_sub(1).min(self.child_count().saturating_sub(3));
+        (first..first + 3).filter_map(|index| self.child(index))
+    }
+
     /// Whether the two share their bytes, which says that the page hasn't changed between them.
     pub fn is_same_image(&self, other: &Self) -> bool {
         self.image.as_ptr() == other.image.as_ptr()

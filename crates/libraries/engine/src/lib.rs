@@ -36,7 +36,8 @@ mod usage;
 mod vector;
 
 pub use connection::{
-    Connection, Draw, Effects, Instruction, Lease, Numbering, Plan, Prepared, Reserved, argument, explain,
+    Connection, Draw, Effects, Instruction, Lease, Lookups, Numbering, Plan, Prepared, Reserved, argument,
+    explain,
 };
 pub use database::Engine;
 pub use files::{DatabaseFile, KeptPages};
@@ -44,10 +45,10 @@ pub use memory::MemoryStorage;
 pub use monitor::{Lookout, Monitor, Tracker};
 pub use policy::Mode;
 pub use pool::Spares;
-pub use prefetch::{InsertRoutes, Routes, existing, follow_route};
+pub use prefetch::{InsertRoutes, LeafSearch, Routes, existing, follow_route};
 pub use random::{Random, Seed};
 pub use report::{Access, Report, busy, is_hosts, maybe_committed, stale};
 pub use storage::{ChangedPage, Commit, recycle_page};
-pub use storage::{Snapshot, Storage, WriteLock};
+pub use storage::{Leaf, Snapshot, Storage, WriteLock};
 pub use usage::Counts;
 pub use vector::VectorIndex;

@@ -3,14 +3,16 @@
 //! Opening one parses the whole schema, which costs more than its passes, and a cold application sends a dozen requests
 //! in a row. So between requests it is one of the host's spares.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_budget::{Budget, Config, fiber};
-use tidewell_engine::{Access, Connection, DatabaseFile, Engine, Prepared, Snapshot};
+use tidewell_core::PageNo;
+use tidewell_engine::{Access, Connection, DatabaseFile, Engine, Prepared, Random, Routes, Seed, Snapshot};
 use tidewell_hrana::Stmt;
-use tidewell_sql_text::Kind;
-use tidewell_sqlite::Statement;
+use tidewell_sql_text::{self as sql, Kind};
+use tidewell_sqlite::{Statement, sys};
 
 use super::pretend::Pretend;
 
@@ -35,6 +37,29 @@ impl Rig {
         let connection = fiber::run(&budget, cpu, || pool.take_for_scout(file)).await.ok()?.ok()?;
         connection.file().access = Access::ReadWrite;
         Some(Self { connection, pretend, budget })
+    }
+
+    /// Has one do some work on a fiber. It holds no snapshot afterwards.
+    pub async fn lend<T: Send>(database: &Engine, work: impl FnOnce(&mut Self) -> T + Send) -> Option<T> {
+        let mut cpu = Duration::ZERO;
+        let mut rig = Self::take(database, &mut cpu).await?;
+        let outcome = fiber::run(&rig.budget.clone(), &mut cpu, || work(&mut rig)).await.ok()?;
+        rig.keep(database);
+        Some(outcome)
+    }
+
+    /// Gives a statement's routes, and the pages that it missed. `seed` is that of the first statement to be tried.
+    pub fn try_out(
+        &mut self,
+        real: &Arc<dyn Snapshot>,
+        trial: Trial<'_>,
+        seed: Seed,
+        window: usize,
+        rows_wanted: Option<usize>,
+    ) -> (Routes, Vec<PageNo>) {
+        self.connection.hooks().random.replace(Random::replaying(seed.later_by(trial.index)).into());
+        let routes = self.attempt(real, trial.kind, window, rows_wanted, |it| run_trial(it, trial));
+        (routes.unwrap_or_default(), self.pretend.take_missed())
     }
 
     /// Runs `work` as one statement on a new pretence of `real`, in which it may miss `window` pages.
@@ -97,4 +122,47 @@ fn budget_beside(own: &Budget) -> Arc<Budget> {
         scout_after: None,
         ..Config::clone(&own.config)
     }))
+}
+
+fn run_trial(rig: &mut Rig, Trial { text, sql, kind, stmt, .. }: Trial<'_>) -> Option<Routes> {
+    let connection = &mut rig.connection;
+    let mut prepared = connection.take_cached(text).or_else(|| {
+        set_lenient(connection, false);
+        connection.prepare(text, &past_constraints(sql), kind).ok()
+    })?;
+    let routes = prepared.routes(connection, sql, stmt);
+    if kind != Kind::Query {
+        set_lenient(connection, true);
+    }
+    rig.step_through(prepared, stmt, |_| {});
+    Some(routes)
+}
+
+/// While lenient, SQLite goes on when an index lacks a row's entry, as a made-up leaf does. It would then also
+/// accept writes to the schema, so a statement is always first prepared without it.
+fn set_lenient(connection: &Connection, on: bool) {
+    connection.handle().set_flag(sys::SQLITE_DBCONFIG_DEFENSIVE, !on);
+    connection.handle().set_flag(sys::SQLITE_DBCONFIG_WRITABLE_SCHEMA, on);
+}
+
+/// `sql` is the one statement within `text`.
+#[derive(Clone, Copy)]
+pub struct Trial<'a> {
+    pub text: &'a str,
+    pub sql: &'a str,
+    pub kind: Kind,
+    pub stmt: &'a Stmt,
+    /// How many statements come before it.
+    pub index: usize,
+}
+
+/// An empty row breaks `NOT NULL`, which would end an UPDATE at the first of them.
+fn past_constraints(sql: &str) -> Cow<'_, str> {
+    let mut tokens = sql::tokens(sql);
+    match tokens.next() {
+        Some(verb) if verb.is("UPDATE") && !tokens.accept("OR") => {
+            format!("UPDATE OR IGNORE {}", &sql[verb.end()..]).into()
+        }
+        _ => sql.into(),
+    }
 }

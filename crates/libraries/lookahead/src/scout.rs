@@ -9,7 +9,6 @@
 //!
 //! It has a connection, a storage and a budget of its own, and ends with the request.
 
-use std::borrow::Cow;
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -19,14 +18,13 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tidewell_budget::{Predictor, fiber};
 use tidewell_core::{PageNo, ReadClass};
-use tidewell_engine::{Connection, Engine, InsertRoutes, Lookout, Random, Routes, Seed, Snapshot};
+use tidewell_engine::{Engine, InsertRoutes, Lookout, Routes, Seed, Snapshot};
 use tidewell_hrana::Stmt;
 use tidewell_sql_text::{self as sql, Kind, Work};
-use tidewell_sqlite::sys;
 use tidewell_sqlite_file::TABLE_LEAF;
 use tokio::time::Instant;
 
-use super::rig::{Rig, STATEMENT_TIME};
+use super::rig::{Rig, STATEMENT_TIME, Trial};
 use crate::hints::{QueryHints, WINDOW_MIN};
 
 /// Each pass starts from a statement's beginning, so one that has been waiting for long gets this part of its wait too.
@@ -87,6 +85,7 @@ async fn explore(
             lookout,
             predictor,
             window: 0,
+            seed: lookout.random.seed(),
             routes: Routes::default(),
             hints: BTreeMap::new(),
             inserts: BTreeMap::new(),
@@ -162,6 +161,8 @@ struct Scout<'a> {
     predictor: Predictor,
     /// How many pages each statement may miss in this pass.
     window: usize,
+    /// That of the statement with which this pass began.
+    seed: Seed,
     /// Its request ended during a pass, which may have left the connection in any state.
     was_cut_short: bool,
     /// Of the statement that ran last.
@@ -183,7 +184,7 @@ impl Scout<'_> {
         let mut missed = Vec::new();
         // The fiber's clock includes the earlier passes.
         let ends = fiber::cpu_time() + PASS_TIME_MAX;
-        let seed = self.lookout.random.seed();
+        self.seed = self.lookout.random.seed();
         let (mut tried, mut by_routes) = (BTreeSet::new(), Vec::new());
         for (index, (text, stmt)) in statements.iter().enumerate() {
             if !tried.insert(*text) && self.follow_insert(&**real, text, stmt, &mut by_routes) {
@@ -195,7 +196,7 @@ impl Scout<'_> {
                 break;
             }
             if matches!(kind, Kind::Query | Kind::Insert | Kind::UpdateOrDelete) {
-                let trial = Trial { text, sql, kind, stmt, seed: seed.later_by(index) };
+                let trial = Trial { text, sql, kind, stmt, index };
                 missed.extend(self.prefetch_for(real, trial));
             }
         }
@@ -256,51 +257,8 @@ impl Scout<'_> {
     }
 
     fn run(&mut self, real: &Arc<dyn Snapshot>, trial: Trial<'_>, rows_wanted: Option<usize>) -> Vec<PageNo> {
-        self.rig.connection.hooks().random.replace(Random::replaying(trial.seed).into());
-        let routes = self.rig.attempt(real, trial.kind, self.window, rows_wanted, |it| run_trial(it, trial));
-        self.routes = routes.unwrap_or_default();
-        self.rig.pretend.take_missed()
-    }
-}
-
-fn run_trial(rig: &mut Rig, Trial { text, sql, kind, stmt, .. }: Trial<'_>) -> Option<Routes> {
-    let connection = &mut rig.connection;
-    let mut prepared = connection.take_cached(text).or_else(|| {
-        set_lenient(connection, false);
-        connection.prepare(text, &past_constraints(sql), kind).ok()
-    })?;
-    let routes = prepared.routes(connection, sql, stmt);
-    if kind != Kind::Query {
-        set_lenient(connection, true);
-    }
-    rig.step_through(prepared, stmt, |_| {});
-    Some(routes)
-}
-
-/// While lenient, SQLite goes on when an index lacks a row's entry, as a made-up leaf does. It would then also
-/// accept writes to the schema, so a statement is always first prepared without it.
-fn set_lenient(connection: &Connection, on: bool) {
-    connection.handle().set_flag(sys::SQLITE_DBCONFIG_DEFENSIVE, !on);
-    connection.handle().set_flag(sys::SQLITE_DBCONFIG_WRITABLE_SCHEMA, on);
-}
-
-/// `sql` is the one statement within `text`.
-#[derive(Clone, Copy)]
-struct Trial<'a> {
-    text: &'a str,
-    sql: &'a str,
-    kind: Kind,
-    stmt: &'a Stmt,
-    seed: Seed,
-}
-
-/// An empty row breaks `NOT NULL`, which would end an UPDATE at the first of them.
-fn past_constraints(sql: &str) -> Cow<'_, str> {
-    let mut tokens = sql::tokens(sql);
-    match tokens.next() {
-        Some(verb) if verb.is("UPDATE") && !tokens.accept("OR") => {
-            format!("UPDATE OR IGNORE {}", &sql[verb.end()..]).into()
-        }
-        _ => sql.into(),
+        let missed;
+        (self.routes, missed) = self.rig.try_out(real, trial, self.seed, self.window, rows_wanted);
+        missed
     }
 }

@@ -29,6 +29,7 @@ use crate::entry::Object;
 use crate::files::Files;
 use crate::index::{Index, Source};
 use crate::readers::Readers;
+pub use crate::size::Disk;
 
 /// Bytes that were asked for longer ago aren't kept, so a purge need be remembered no longer.
 const READ_TIME_MAX: Duration = Duration::from_secs(120);

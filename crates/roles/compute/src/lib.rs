@@ -55,7 +55,7 @@ use tidewell_wire::fleet::Role;
 use crate::context::Context;
 use crate::control::{departure, hog};
 use crate::host::Host;
-pub use crate::options::Options;
+pub use crate::options::{Options, cache_mb_of, memory_mb};
 use crate::requests::Desk;
 use crate::routes::routes;
 
@@ -81,7 +81,7 @@ pub async fn run(
     node.serve(host.context.log.routes(routes(&Desk::new(host.clone()))))?;
     let (reporter, paging) = (host.clone(), host.paging.clone());
     node.report(move || reporter.vitals());
-    tokio::spawn(async move { paging.cache.run_clock().await });
+    tokio::spawn(async move { paging.run().await });
     let mut is_rebuilt = false;
     let end = async {
         tokio::select! {

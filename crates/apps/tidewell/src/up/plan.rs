@@ -101,7 +101,14 @@ fn role_flags(role: Role, options: &Options) -> Vec<(&'static str, String)> {
             ("--store-latency-ms", format!("{min}..{max}")),
             ("--store-error-rate", options.store.store_error_rate.to_string()),
         ],
-        Role::Compute => vec![("--idle-timeout-ms", options.idle_timeout_ms.to_string())],
+        Role::Compute => {
+            // The computes divide half of the machine, and the other roles have the rest.
+            let memory_mb = tidewell_compute::memory_mb() / 2 / usize::from(options.computes).max(1);
+            vec![
+                ("--idle-timeout-ms", options.idle_timeout_ms.to_string()),
+                ("--cache-mb", tidewell_compute::cache_mb_of(memory_mb).to_string()),
+            ]
+        }
         Role::Log => vec![("--log-disk-limit-mb", options.log_disk_limit_mb.to_string())],
         Role::Catalog => {
             Vec::from_iter(options.give_up_after_ms.map(|ms| ("--give-up-after-ms", ms.to_string())))

@@ -14,6 +14,7 @@ mod damaged_records;
 mod deletions;
 mod departed_clients;
 mod detours;
+mod disk_caches;
 mod doubtful_wakes;
 mod expired_rewinds;
 mod five_members;

@@ -5,7 +5,7 @@ mod team;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU32, AtomicU64};
 
 use nix::sys::statvfs::statvfs;
 use tidewell_hrana::{Error, code};
@@ -29,6 +29,7 @@ const SPILL_PER_DATABASE_BYTE: u64 = 4;
 const SPILL_STEP_BYTES: u64 = 128 << 20;
 /// How many of a database's waiting writers scout at once. Each holds a connection.
 const SCOUTS_IN_LINE_MAX: usize = 256;
+const WARY_REQUESTS: u32 = 16;
 
 pub struct Budget {
     pub config: Arc<Config>,
@@ -44,6 +45,8 @@ pub struct Budget {
     /// Wakes the writers in line when the lock's holder is waiting for the store.
     pub writer_is_stuck: Notify,
     pub scouts_in_line: Semaphore,
+    /// So many more requests look for their leaves before they write, unless a writer misses a page meanwhile.
+    pub wary_requests: AtomicU32,
     pub guesses: Allowance,
     pub keepers: Keepers,
     /// What the turns that have ended took.
@@ -77,6 +80,7 @@ impl Budget {
             is_halting: false.into(),
             writer_is_stuck: Notify::new(),
             scouts_in_line: Semaphore::new(SCOUTS_IN_LINE_MAX),
+            wary_requests: WARY_REQUESTS.into(),
             guesses: Allowance::default(),
             keepers: Keepers::default(),
             cpu_ns: 0.into(),
@@ -87,6 +91,11 @@ impl Budget {
             is_over_spill_limit: false.into(),
             database_bytes: 0.into(),
         }
+    }
+
+    /// A writer has missed a page.
+    pub fn be_wary(&self) {
+        self.wary_requests.store(WARY_REQUESTS, Relaxed);
     }
 
     /// A budget with its own memory and spill space, whose work takes this one's seats.

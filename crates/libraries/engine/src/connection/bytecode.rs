@@ -26,8 +26,18 @@ pub fn explain(connection: &Connection, sql: &str) -> Option<(Statement, Vec<Ins
 /// The value of a parameter, which counts from one.
 pub fn argument<'a>(statement: &Statement, stmt: &'a Stmt, number: i64) -> Option<&'a Value> {
     let index = usize::try_from(number - 1).ok()?;
+    argument_at(stmt, index, || statement.parameter_name(index))
+}
+
+/// The same from zero, for a parameter that may have a name.
+pub(super) fn argument_at<N: AsRef<str>>(
+    stmt: &Stmt,
+    index: usize,
+    name: impl FnOnce() -> Option<N>,
+) -> Option<&Value> {
     stmt.args.get(index).or_else(|| {
-        let name = statement.parameter_name(index)?;
+        let name = name()?;
+        let name = name.as_ref();
         Some(&stmt.named_args.iter().find(|arg| arg.name == name || arg.name == name[1..])?.value)
     })
 }

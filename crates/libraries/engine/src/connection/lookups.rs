@@ -2,10 +2,9 @@
 
 use tidewell_hrana::{Stmt, Value};
 use tidewell_sql_text as sql;
-use tidewell_sqlite::Statement;
 use tidewell_sqlite_file::KeyPart;
 
-use super::bytecode::{Instruction, argument, explain};
+use super::bytecode::{Instruction, argument_at, explain};
 use crate::connection::Connection;
 use crate::prefetch::{Descent, Key, Order, Routes, RowOfEntry, Ties};
 
@@ -42,10 +41,14 @@ const SET_THIRD: [&str; 10] = [
 #[derive(Default)]
 pub struct Lookups {
     all: Vec<Lookup>,
+    /// Of the parameters, up to the last that is part of a key.
+    names: Vec<Option<String>>,
     /// It reads one row by a unique key. Each of its pages is named by the one before, so a scout could only follow.
     pub is_one_row: bool,
     /// It inserts one row, and its routes go into every tree that it searches.
     pub is_plain_insert: bool,
+    /// It changes one row that it finds by a key, and no index.
+    pub is_plain_update: bool,
     /// The roots of the trees that it will read from end to end, once it has begun, and whether backwards.
     pub whole_trees: Vec<(u32, bool)>,
 }
@@ -76,21 +79,38 @@ impl Lookups {
         let seeks = (0..own.0.len()).filter_map(|at| Some((at, own.ties(at)?))).take(4 * LOOKUPS_MAX);
         let searches = (0..own.0.len()).filter(|&at| INSERT_SEARCHES.contains(&&*own.0[at].name));
         let searches: Vec<_> = searches.take(LOOKUPS_MAX).collect();
+        let lookups = Vec::from_iter(seeks.filter_map(|(at, ties)| own.lookup(at, ties)).take(LOOKUPS_MAX));
+        let numbers = lookups.iter().flat_map(|it| &it.key).filter_map(|(source, _)| match source {
+            Source::Parameter(number) => usize::try_from(*number).ok(),
+            _ => None,
+        });
         Self {
+            names: (0..numbers.max().unwrap_or(0)).map(|index| statement.parameter_name(index)).collect(),
+            is_plain_update: count(&LOOPS) + count(&["Program", "IdxInsert", "IdxDelete", "VUpdate"]) == 0
+                && count(&["Insert"]) == 1
+                && count(&SEEKS) == 1
+                && !lookups.is_empty(),
             is_plain_insert: count(&LOOPS) + count(&["Program", "Delete", "IdxDelete", "VUpdate"]) == 0
                 && (1..LOOKUPS_MAX / 2).contains(&searches.len())
                 && !statement.is_readonly()
                 && searches.iter().all(|&at| own.lookup(at, Ties::Unknown).is_some()),
-            all: seeks.filter_map(|(at, ties)| own.lookup(at, ties)).take(LOOKUPS_MAX).collect(),
+            all: lookups,
             is_one_row: statement.is_readonly() && count(&SEEKS) == 1 && count(&LOOPS) == 0,
             whole_trees: (0..own.0.len()).filter_map(|at| own.whole_tree(at)).take(LOOKUPS_MAX).collect(),
         }
     }
 
-    pub fn routes(&self, statement: &Statement, stmt: &Stmt) -> Routes {
+    pub fn routes(&self, stmt: &Stmt) -> Routes {
+        self.routes_by(|index| argument_at(stmt, index, || self.names.get(index)?.as_deref()))
+    }
+
+    /// `argument` gives each parameter's value, counting from zero.
+    pub fn routes_by<'a>(&self, argument: impl Fn(usize) -> Option<&'a Value>) -> Routes {
         let part = |(source, order): &(Source, Order)| match source {
             Source::Constant(key) => Some((key.clone(), *order)),
-            Source::Parameter(number) => Some((key_of(argument(statement, stmt, *number)?)?, *order)),
+            Source::Parameter(number) => {
+                Some((key_of(argument(usize::try_from(number - 1).ok()?)?)?, *order))
+            }
             _ => None,
         };
         let descent = |lookup: &Lookup| {

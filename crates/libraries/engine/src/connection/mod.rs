@@ -19,6 +19,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 pub use bytecode::{Instruction, argument, explain};
 use hooks::Hooks;
+pub use lookups::Lookups;
 use programs::Programs;
 pub use programs::{Effects, Prepared};
 use rowids::Plans;

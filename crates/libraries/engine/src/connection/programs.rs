@@ -57,7 +57,7 @@ pub struct Prepared {
 impl Prepared {
     /// The first call prepares `text`, which is its own, a second time, and lists its program.
     pub fn routes(&mut self, connection: &Connection, text: &str, stmt: &Stmt) -> Routes {
-        self.lookups.get_or_insert_with(|| Lookups::of(connection, text).into()).routes(&self.statement, stmt)
+        self.lookups.get_or_insert_with(|| Lookups::of(connection, text).into()).routes(stmt)
     }
 
     pub fn whole_trees(&self) -> Vec<(u32, bool)> {

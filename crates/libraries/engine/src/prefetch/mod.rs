@@ -4,12 +4,14 @@
 //! Nothing here can change an answer: all that comes of it is calls to [`crate::storage::Snapshot::prefetch`] and
 //! [`crate::storage::Snapshot::fetch_along`].
 
+mod leaf_search;
 mod nearby;
 mod overflow;
 mod read_ahead;
 mod route;
 mod usage;
 
+pub use leaf_search::LeafSearch;
 pub use nearby::Nearby;
 pub use read_ahead::ReadAhead;
 pub use route::{Descent, Key, Order, Routes, Ties};

@@ -16,7 +16,7 @@ use super::{cached, existing};
 use crate::storage::Snapshot;
 
 /// Through an index and its table, at SQLite's greatest depth.
-const STEPS_MAX: usize = 40;
+pub(super) const STEPS_MAX: usize = 40;
 
 #[derive(Clone, Serialize, Deserialize)]
 enum Route {
@@ -98,6 +98,13 @@ impl Route {
 pub struct Routes(pub(crate) Vec<(u32, Descent)>);
 
 impl Routes {
+    /// An index is searched for a conflict, and then for the entry's place.
+    pub(super) fn one_for_each_tree(mut self) -> impl Iterator<Item = (u32, Descent)> {
+        self.0.sort_by_key(|(root, _)| *root);
+        self.0.dedup_by_key(|(root, _)| *root);
+        self.0.into_iter()
+    }
+
     /// Asks for page 1 with the rest of its tree, which a new connection reads whole.
     pub fn fetch_schema(snapshot: &dyn Snapshot, class: ReadClass) {
         snapshot.fetch_along(PageNo(1), class, Route::Whole.encode());
@@ -125,11 +132,8 @@ pub struct InsertRoutes(Vec<(u32, Descent, Option<Branch>)>);
 type Branch = (Interior, usize);
 
 impl From<Routes> for InsertRoutes {
-    fn from(Routes(mut descents): Routes) -> Self {
-        // An index is searched for a conflict, and then for the entry's place.
-        descents.sort_by_key(|(root, _)| *root);
-        descents.dedup_by_key(|(root, _)| *root);
-        Self(descents.into_iter().map(|(root, descent)| (root, descent, None)).collect())
+    fn from(routes: Routes) -> Self {
+        Self(routes.one_for_each_tree().map(|(root, descent)| (root, descent, None)).collect())
     }
 }
 
@@ -145,9 +149,7 @@ impl InsertRoutes {
                 };
                 let Some(interior) = Interior::new(*at, &image) else {
                     if let Some((parent, index)) = above.as_ref().filter(|_| !descent.fits_in(&image)) {
-                        let first = index.saturating_sub(1).min(parent.child_count().saturating_sub(3));
-                        let neighbours =
-                            (first..first + 3).filter_map(|index| existing(snapshot, parent.child(index)?));
+                        let neighbours = parent.around(*index).filter_map(|page| existing(snapshot, page));
                         missed.extend(neighbours.filter(|&page| snapshot.cached(page).is_none()));
                     }
                     break;
@@ -165,15 +167,19 @@ impl InsertRoutes {
 }
 
 impl Descent {
-    /// False if this is an index's leaf whose free space is too little for an entry with the key.
-    fn fits_in(&self, leaf: &[u8]) -> bool {
+    /// About what an index's entry with the key takes.
+    pub(super) fn entry_bytes(&self) -> usize {
         const NUMBER_BYTES: usize = 8;
         let bytes = |(key, _): &(Key, Order)| match key {
             Key::Integer(_) => NUMBER_BYTES,
             Key::Text(bytes) | Key::Blob(bytes) => bytes.len() + 1,
         };
-        let entry_bytes = self.key.iter().map(bytes).sum::<usize>() + 2 * NUMBER_BYTES;
-        IndexLeaf::new(leaf).is_none_or(|leaf| entry_bytes <= leaf.free_bytes())
+        self.key.iter().map(bytes).sum::<usize>() + 2 * NUMBER_BYTES
+    }
+
+    /// False if this is an index's leaf whose free space is too little for such an entry.
+    pub(super) fn fits_in(&self, leaf: &[u8]) -> bool {
+        IndexLeaf::new(leaf).is_none_or(|leaf| self.entry_bytes() <= leaf.free_bytes())
     }
 
     /// The page after this one.
@@ -182,7 +188,7 @@ impl Descent {
         interior.child(self.child_index(&interior, image)?)
     }
 
-    fn child_index(&self, interior: &Interior, image: &[u8]) -> Option<usize> {
+    pub(super) fn child_index(&self, interior: &Interior, image: &[u8]) -> Option<usize> {
         let cells = interior.child_count() - 1;
         match (interior.is_table(), &self.key[..]) {
             (true, [(Key::Integer(rowid), _)]) => {
@@ -194,7 +200,7 @@ impl Descent {
     }
 
     /// At an index's leaf, becomes the descent to its entry's row, and gives that table's root.
-    fn leave_index(&mut self, leaf: &[u8]) -> Option<u32> {
+    pub(super) fn leave_index(&mut self, leaf: &[u8]) -> Option<u32> {
         let (row, cells) = (self.row.take()?, IndexLeaf::new(leaf)?);
         let entry = |cell| record(cells.cell(cell)?, leaf);
         let after = search(cells.cell_count(), self.ties, |cell| self.compare(entry(cell)?))?;

@@ -24,6 +24,11 @@ pub trait Storage: Send + Sync {
     /// The newest version, with every commit that has been published. Called once for each transaction.
     fn snapshot(&self) -> Result<Arc<dyn Snapshot>, Error>;
 
+    /// Whether statements have lately missed so many pages that even a small write should gather its own first.
+    fn keeps_missing(&self) -> bool {
+        false
+    }
+
     /// Waits its turn for the one write lock. The engine then takes a snapshot, and finds out for itself whether
     /// its old one has gone stale.
     fn lock(&self) -> BoxFuture<'_, Result<Box<dyn WriteLock>, Error>>;
@@ -34,8 +39,15 @@ pub trait Storage: Send + Sync {
     }
 }
 
+/// A page that a write is about to need. One that isn't cached may turn out to be no leaf.
+#[derive(Clone, Copy)]
+pub struct Leaf {
+    pub page: PageNo,
+    pub parent: Option<PageNo>,
+}
+
 /// The database at one position. Its pages must stay readable until it is dropped.
-pub trait Snapshot: Send + Sync {
+pub trait Snapshot: Send + Sync + 'static {
     fn position(&self) -> Position;
 
     /// Zero for a new database. The engine asks for no page above it.
@@ -70,6 +82,19 @@ pub trait Snapshot: Send + Sync {
     /// Starts to fetch one page, with any that [`crate::prefetch::follow_route`] leads to from it. A `read` in the same class
     /// should join that fetch.
     fn fetch_along(&self, _page: PageNo, _class: ReadClass, _route: Bytes) {}
+
+    /// Brings pages into the cache for a write that will run on a later snapshot, and waits for them. False if some failed.
+    fn gather(self: Arc<Self>, leaves: Vec<Leaf>) -> BoxFuture<'static, bool> {
+        Box::pin(async move {
+            let pages = Vec::from_iter(
+                leaves.iter().map(|leaf| leaf.page).filter(|page| self.cached(*page).is_none()),
+            );
+            self.prefetch(&pages);
+            futures::future::try_join_all(pages.iter().map(|&page| self.read(page, ReadClass::Prefetch)))
+                .await
+                .is_ok()
+        })
+    }
 
     /// Says which pages a statement has read or written, without the guesses that were made for it. A scan lists none.
     fn note_statement(&self, _pages: &[PageNo], _writes: bool, _ends_transaction: bool) {}

@@ -8,7 +8,7 @@ use tidewell_allocator::prefetch;
 use tidewell_budget::{Budget, Config};
 use tidewell_core::Position;
 use tidewell_engine::{Engine, Spares};
-use tidewell_lookahead::Follower;
+use tidewell_lookahead::{Follower, Leaves};
 use tidewell_push::{Pushers, Target};
 use tidewell_schema_changes::rebuild::{Guarded, LoneCopy};
 use tidewell_sql_text::SessionState;
@@ -25,6 +25,7 @@ struct Shared {
     engine: Engine,
     storage: Arc<dyn StreamStorage>,
     follower: Follower,
+    leaves: Leaves,
     lone_copy: Mutex<Option<LoneCopy>>,
     notes: Notes,
     pushers: Pushers,
@@ -41,6 +42,7 @@ impl Database {
         let engine = Engine::new(spares, team, storage.clone());
         Self(Arc::new(Shared {
             follower: Follower::new(engine.clone()),
+            leaves: Leaves::default(),
             engine,
             storage,
             lone_copy: Mutex::default(),
@@ -57,6 +59,10 @@ impl Database {
 
     pub fn follower(&self) -> &Follower {
         &self.0.follower
+    }
+
+    pub(super) fn leaves(&self) -> &Leaves {
+        &self.0.leaves
     }
 
     pub(super) fn storage(&self) -> &Arc<dyn StreamStorage> {

@@ -34,7 +34,7 @@ use tidewell_engine::{Access, Connection, Counts, KeptPages, Lease, Lookout, Rep
 use tidewell_hrana::{
     Batch, CursorEntry, Error, Event, Manner, Standing, StreamRequest, StreamResult, StreamState, code,
 };
-use tidewell_lookahead::{scout, scout_in_line};
+use tidewell_lookahead::{Leaves, scout, scout_in_line};
 use tidewell_sql_text::{self as sql, Kind, SessionState, Work};
 use tokio::sync::mpsc;
 
@@ -214,12 +214,20 @@ impl Session {
             && work.first().is_some_and(|sql| {
                 Kind::of(sql).needs_lock() && !self.stream.takes_for_concurrent(sql, work)
             });
+        if locks_first {
+            self.stream.tracker.begin(work.first().unwrap_or_default(), Instant::now());
+        }
+        let Stream { database, lookout, state, .. } = &self.stream;
+        let has_leaves = access == Access::ReadWrite
+            && Leaves::are_worth_gathering(database)
+            && Box::pin(database.leaves().gather(database, lookout, work, &state.stored_sql)).await;
         let storage = self.stream.database.storage();
         let early_lock = if locks_first {
-            self.stream.tracker.begin(work.first().unwrap_or_default(), Instant::now());
             let (database, stored_sql) = (&self.stream.database, &self.stream.state.stored_sql);
             let scouting = async {
-                Box::pin(scout_in_line(database, &self.stream.lookout, work, stored_sql)).await;
+                if !has_leaves {
+                    Box::pin(scout_in_line(database, &self.stream.lookout, work, stored_sql)).await;
+                }
                 future::pending::<Infallible>().await
             };
             tokio::select! {

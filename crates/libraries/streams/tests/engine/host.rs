@@ -34,6 +34,8 @@ pub struct Conditions {
     /// While set, a page arrives this long after it is first asked for.
     pub latency: Option<Duration>,
     pub arrivals: HashMap<PageNo, Instant>,
+    /// How many pages the lock's holders have had to wait for.
+    pub waits_under_lock: usize,
     /// The next megabyte of a chain comes with a page that a statement waits for. A page server sends it as a rule, but
     /// not from an old layout, nor to a compute whose cache is full.
     pub sends_chains: bool,
@@ -128,6 +130,7 @@ impl Snapshot for Conditioned<Arc<dyn Snapshot>> {
                 self.1.lock().failing_prefetches -= 1;
                 injected(true)?;
             }
+            self.1.lock().waits_under_lock += usize::from(class == ReadClass::LockHolder);
             let has_sequel = class.blocks_a_statement() && self.1.lock().sends_chains;
             let next = |page: &PageNo| {
                 let next = TREE_SHAPE.next_in_chain(*page, &self.0.cached(*page)?)?;

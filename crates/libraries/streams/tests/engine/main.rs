@@ -18,6 +18,7 @@ mod giving_way;
 mod heap;
 mod host;
 mod kept_rows;
+mod leaves_first;
 mod limits;
 mod math;
 mod patterns;

@@ -73,7 +73,7 @@ impl Host {
     pub fn new(context: Arc<Context>) -> anyhow::Result<Arc<Self>> {
         Ok(Arc::new(Self {
             batches: Batches::start(&context.node),
-            paging: Paging::new(context.options.cache_mb << 20),
+            paging: Paging::new(&context)?,
             commons: Commons::new(&context)?,
             context,
             memory: Memory::default(),

@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use tokio::sync::Notify;
 
 const RESERVE_BYTES: usize = 32 << 20;
+const UNWRITTEN_BYTES_MIN: usize = 256 << 10;
 
 pub struct Budget {
     used_bytes: AtomicUsize,
@@ -14,8 +15,12 @@ pub struct Budget {
     recent_bytes: AtomicUsize,
     /// What the reserve covers, which `used_bytes` leaves out.
     pub(super) reserved_bytes: AtomicUsize,
+    /// The part of `used_bytes` that shelves take for their indexes and differences, and for pages that wait to be written.
+    shelved_bytes: AtomicUsize,
+    unwritten_bytes: AtomicUsize,
     bytes_max: usize,
     pub(super) exceeded: Notify,
+    pub(super) shelves_need_care: Notify,
 }
 
 impl Budget {
@@ -24,8 +29,11 @@ impl Budget {
             used_bytes: 0.into(),
             recent_bytes: 0.into(),
             reserved_bytes: 0.into(),
+            shelved_bytes: 0.into(),
+            unwritten_bytes: 0.into(),
             bytes_max,
             exceeded: Notify::new(),
+            shelves_need_care: Notify::new(),
         })
     }
 
@@ -42,6 +50,34 @@ impl Budget {
     pub fn change_recent(&self, added: usize, removed: usize) {
         self.recent_bytes.fetch_add(added.wrapping_sub(removed), Relaxed);
         self.change(added, removed);
+    }
+
+    pub fn change_shelved(&self, added: usize, removed: usize) {
+        self.shelved_bytes.fetch_add(added.wrapping_sub(removed), Relaxed);
+        self.change(added, removed);
+    }
+
+    pub fn change_unwritten(&self, added: usize, removed: usize) {
+        self.unwritten_bytes.fetch_add(added.wrapping_sub(removed), Relaxed);
+        self.change(added, removed);
+        if added > 0 {
+            self.shelves_need_care.notify_one();
+        }
+    }
+
+    /// How much of their part of the budget the shelves' indexes and differences have left, from one down to zero.
+    pub fn room_for_shelves(&self) -> f64 {
+        (1.0 - self.shelved_bytes.load(Relaxed) as f64 / (self.bytes_max / 16 * 7) as f64).max(0.0)
+    }
+
+    /// How much of their part of the budget the pages that wait to be written have taken.
+    pub fn unwritten_share(&self) -> f64 {
+        self.unwritten_bytes.load(Relaxed) as f64 / (self.bytes_max / 16).max(UNWRITTEN_BYTES_MIN) as f64
+    }
+
+    /// Another page would soon cost some page its place.
+    pub fn is_tight(&self) -> bool {
+        self.used_bytes() > self.bytes_max - self.bytes_max / 16
     }
 
     /// Changes one database's part of the reserve from `held` to `wanted`, or as near as it can, and gives the new part.

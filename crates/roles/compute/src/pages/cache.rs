@@ -5,11 +5,14 @@
 //!
 //! A page that a lock holder misses delays every writer behind it. So while a database has writers waiting, its pages
 //! are charged to a small *reserve* beside the budget, and the clock passes over those that the reserve covers.
+//!
+//! A database with a shelf can read thousands of pages a second, and would turn the clock too fast for everyone else. Its
+//! misses are cheap, too. So while such databases hold over a quarter of the cache, the clock visits only them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidewell_wire::row::History;
@@ -23,12 +26,16 @@ use crate::claim::Key;
 
 /// What a database's entry costs with no page in it.
 const DATABASE_BYTES: usize = 3 << 10;
+/// The clock still visits all databases this often, so that pages which nobody has read for minutes give way.
+const ROUND_EVERY: Duration = Duration::from_secs(10);
 
 /// What one stay of a database has cached, and in which history.
 type Stay = (History, Arc<Mutex<Versions>>);
 
 pub struct Cache {
     databases: Mutex<BTreeMap<Key, Stay>>,
+    /// Those that have a shelf, or had one when the clock last looked.
+    shelved: Mutex<BTreeSet<Key>>,
     budget: Arc<Budget>,
     /// The bytes that snapshots may yet keep [`ahead`].
     pub room_ahead: Arc<Semaphore>,
@@ -37,11 +44,25 @@ pub struct Cache {
 impl Cache {
     pub fn new(bytes_max: usize) -> Self {
         let room_ahead = Semaphore::new(ahead::ALL_BYTES_MAX).into();
-        Self { databases: Mutex::default(), budget: Budget::new(bytes_max), room_ahead }
+        Self {
+            databases: Mutex::default(),
+            shelved: Mutex::default(),
+            budget: Budget::new(bytes_max),
+            room_ahead,
+        }
     }
 
-    pub fn budget(&self) -> &Budget {
+    pub fn budget(&self) -> &Arc<Budget> {
         &self.budget
+    }
+
+    pub fn note_shelf(&self, key: Key) {
+        self.shelved.lock().insert(key);
+    }
+
+    /// The memory that a database which keeps missing can count on.
+    pub fn share_bytes(&self) -> usize {
+        self.budget.bytes_max() / 4 / self.shelved.lock().len().max(1)
     }
 
     /// The pages of a database that starts being served at `start`, which is committed.
@@ -82,21 +103,47 @@ impl Cache {
 
     /// Keeps the cache within its budget, for ever.
     pub async fn run_clock(&self) {
-        let mut hand = Bound::Unbounded;
+        let (mut hand, mut last_round) = (Bound::Unbounded, Instant::now());
         loop {
             self.budget.exceeded.notified().await;
             // Well below the limit, so that the clock isn't woken for every page.
             let goal_bytes = self.budget.bytes_max() - self.budget.bytes_max() / 32;
+            let is_over = || self.budget.used_bytes() > goal_bytes;
+            while is_over() && self.visit_greediest() {
+                tokio::task::consume_budget().await;
+            }
+            let (count, is_round_due) = (self.databases.lock().len(), last_round.elapsed() > ROUND_EVERY);
+            if is_round_due || is_over() {
+                last_round = Instant::now();
+            }
             // A page that was just read outlives one turn of its ring, which takes 16 visits.
-            let visits_max = 32 * self.databases.lock().len();
-            for _ in 0..visits_max {
-                if self.budget.used_bytes() <= goal_bytes {
+            for visit in 0..32 * count {
+                if !is_over() && (visit > count || !is_round_due || self.shelved.lock().is_empty()) {
                     break;
                 }
                 hand = self.visit_after(hand).map_or(Bound::Unbounded, Bound::Excluded);
                 tokio::task::consume_budget().await;
             }
         }
+    }
+
+    /// Visits the largest of the databases that use shelves, if together they have more than their part.
+    fn visit_greediest(&self) -> bool {
+        let mut sizes = Vec::new();
+        let keys = self.shelved.lock().clone();
+        for key in keys {
+            let versions = self.databases.lock().get(&key).map(|(_, versions)| versions.clone());
+            match versions.as_ref().and_then(|versions| versions.lock().resident().bytes_beside_shelf()) {
+                Some(bytes) => sizes.push((bytes, versions)),
+                None => _ = self.shelved.lock().remove(&key),
+            }
+        }
+        let is_too_much = sizes.iter().map(|(bytes, _)| bytes).sum::<usize>() > self.budget.bytes_max() / 4;
+        let largest = sizes.into_iter().max_by_key(|(bytes, _)| *bytes).filter(|_| is_too_much);
+        largest
+            .and_then(|(_, versions)| versions)
+            .map(|versions| versions.lock().sweep(Instant::now()))
+            .is_some()
     }
 
     fn visit_after(&self, hand: Bound<Key>) -> Option<Key> {

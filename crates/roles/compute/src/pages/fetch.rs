@@ -1,4 +1,4 @@
-//! Fetches of pages from the page server. Each runs in a task of its own, for all who want that version of the page.
+//! Fetches of pages from the disk cache or the page server. Each runs in a task of its own, for all who want that version of the page.
 //!
 //! A prefetch is one call, whose pages are streamed back and which is never repeated. A page that a statement is waiting
 //! for is asked for until it comes, even if a prefetch has it: that is what moves it up the server's queue.
@@ -41,6 +41,19 @@ impl Pages {
         room: usize,
         route: Option<Bytes>,
     ) {
+        let wanted = Self::list(fetching, versions, class, room);
+        if !wanted.is_empty() {
+            self.claim.context.spawn(self.clone().run(snapshot, wanted, class, route));
+        }
+    }
+
+    /// Lists those fetches, for the caller to carry out.
+    pub(super) fn list(
+        fetching: &mut Fetching,
+        versions: &[Version],
+        class: ReadClass,
+        room: usize,
+    ) -> Vec<(Version, Arc<Fetch>)> {
         let start = |&version: &Version| {
             let fetch = fetching.entry(version).or_default();
             let mut asked = fetch.class.lock();
@@ -49,13 +62,32 @@ impl Pages {
                 (version, fetch.clone())
             })
         };
-        let wanted: Vec<_> = versions.iter().filter_map(start).take(room).collect();
-        if !wanted.is_empty() {
-            self.claim.context.spawn(self.clone().run(snapshot, wanted, class, route));
-        }
+        versions.iter().filter_map(start).take(room).collect()
     }
 
     async fn run(
+        self: Arc<Self>,
+        snapshot: Snapshot,
+        mut wanted: Vec<(Version, Arc<Fetch>)>,
+        class: ReadClass,
+        route: Option<Bytes>,
+    ) {
+        if self.versions().resident().shelf().is_some() {
+            let take = |version, image| {
+                let mut fetching = self.fetching.lock();
+                if let Some(fetch) = fetching.get(&version).cloned() {
+                    end(&mut fetching, version, &fetch, Ok(image));
+                }
+            };
+            Box::pin(self.recall(snapshot, wanted.iter().map(|(version, _)| *version).collect(), take)).await;
+            wanted.retain(|(_, fetch)| !fetch.image.initialized());
+        }
+        if !wanted.is_empty() {
+            self.ask_server(snapshot, wanted, class, route).await;
+        }
+    }
+
+    pub(super) async fn ask_server(
         self: Arc<Self>,
         snapshot: Snapshot,
         wanted: Vec<(Version, Arc<Fetch>)>,
@@ -162,7 +194,10 @@ impl Pages {
             .collect();
         for (page, at, image) in reply.pages {
             if let Some(fetch) = wanted.remove(&(page, at)).filter(|fetch| !fetch.image.initialized()) {
-                versions.fetched(page, snapshot.position, at, &image);
+                match fetch.is_fill && *fetch.class.lock() == Some(ReadClass::Speculative) {
+                    true => versions.filled((page, at), snapshot.position, &image),
+                    false => versions.fetched(page, snapshot.position, at, &image),
+                }
                 *fetch.onward.lock() = std::mem::take(&mut onward);
                 end(&mut fetching, (page, at), &fetch, Ok(image));
             }

@@ -1,10 +1,12 @@
-//! A database's pages: their versions, the shared cache, and reads from its page server.
+//! A database's pages: their versions, the shared caches in memory and on disk, and reads from its page server.
 
 mod ahead;
 mod budget;
 mod cache;
+mod disk;
 mod fetch;
 mod fetching;
+mod gather;
 mod lateness;
 mod meter;
 mod outage;
@@ -12,6 +14,7 @@ mod paging;
 mod reader;
 mod resident;
 pub mod server;
+mod shelf;
 mod stand_in;
 mod trail;
 mod trust;

@@ -3,17 +3,35 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
 use super::cache::Cache;
+use super::disk::Disk;
+use super::gather::FILLING_BYTES_MAX;
 use super::lateness::Lateness;
+use crate::context::Context;
 
 pub struct Paging {
     pub cache: Cache,
+    pub(super) disk: Disk,
+    /// The bytes that fills may yet have on their way.
+    pub(super) room_for_fills: Arc<Semaphore>,
     pub(super) lateness: Mutex<Lateness>,
 }
 
 impl Paging {
-    pub fn new(cache_bytes: usize) -> Arc<Self> {
-        Arc::new(Self { cache: Cache::new(cache_bytes), lateness: Mutex::default() })
+    pub fn new(Context { node, options, .. }: &Context) -> std::io::Result<Arc<Self>> {
+        let (cache, limit) = (Cache::new(options.cache_mb() << 20), options.disk_cache_mb.map(|mb| mb << 20));
+        Ok(Arc::new(Self {
+            disk: Disk::new(node.args.data_dir.clone(), limit, cache.budget().clone(), &node.metrics)?,
+            cache,
+            room_for_fills: Semaphore::new(FILLING_BYTES_MAX).into(),
+            lateness: Mutex::default(),
+        }))
+    }
+
+    /// Keeps both caches within their limits, for ever.
+    pub async fn run(&self) {
+        tokio::join!(self.cache.run_clock(), self.disk.run());
     }
 }

@@ -9,10 +9,12 @@ use futures::future::BoxFuture;
 use parking_lot::{Mutex, MutexGuard};
 use tidewell_allocator::prefetch;
 use tidewell_core::{HeadRef, PageNo, PageSize, Position, ReadClass};
+use tidewell_engine::Leaf;
 use tidewell_hrana::Error;
 
 use super::ahead::Ahead;
 use super::fetching::{Fetch, Fetching, Version};
+use super::gather::Misses;
 use super::outage::Outages;
 use super::paging::Paging;
 use super::trail::Trail;
@@ -32,6 +34,7 @@ pub struct Pages {
     /// Locked before `versions`.
     pub(super) fetching: Mutex<Fetching>,
     pub(super) trail: Trail,
+    pub(super) misses: Mutex<Misses>,
     /// Pages that came with others, until the engine has counted them.
     pub(super) unasked: Mutex<Vec<PageNo>>,
     /// How many pages have come from page servers.
@@ -50,6 +53,7 @@ impl Pages {
             versions,
             fetching: Mutex::default(),
             trail: Trail::default(),
+            misses: Mutex::default(),
             unasked: Mutex::default(),
             fetched: AtomicU64::new(0),
             is_asking_ahead: AtomicBool::new(false),
@@ -176,6 +180,9 @@ impl tidewell_engine::Snapshot for View {
             if !self.is_small() {
                 self.pages.note_miss(page);
             }
+            if class.blocks_a_statement() && !fetching.contains_key(&version) {
+                self.pages.count_misses(1);
+            }
             self.pages.fetch(&mut fetching, self.at, &[version], class, 1, None);
             fetching[&version].clone()
         });
@@ -193,8 +200,15 @@ impl tidewell_engine::Snapshot for View {
     fn fetch_along(&self, page: PageNo, class: ReadClass, route: Bytes) {
         let mut fetching = self.pages.fetching.lock();
         if let Some(version) = self.missing([page].into_iter()).next() {
+            if class.blocks_a_statement() && !fetching.contains_key(&version) {
+                self.pages.count_misses(1);
+            }
             self.pages.fetch(&mut fetching, self.at, &[version], class, 1, Some(route));
         }
+    }
+
+    fn gather(self: Arc<Self>, leaves: Vec<Leaf>) -> BoxFuture<'static, bool> {
+        Box::pin(self.pages.clone().gather(leaves))
     }
 
     fn note_statement(&self, pages: &[PageNo], writes: bool, ends_transaction: bool) {

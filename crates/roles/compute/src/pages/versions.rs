@@ -15,13 +15,17 @@
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tidewell_core::{PageNo, Position};
 
-use super::resident::Resident;
+use super::fetching::Version;
+use super::resident::{Origin, Resident};
+use super::shelf::{Recipe, Shelf};
 use super::trust::Trust;
 
 const HELD_BACK_BYTES_MAX: usize = 8 << 20;
@@ -118,8 +122,13 @@ impl Versions {
         self.start
     }
 
+    /// In memory and on disk.
     pub fn cached_bytes(&self) -> usize {
-        self.resident.bytes()
+        self.resident.bytes() + self.resident.shelf().map_or(0, |shelf| shelf.lock().file_bytes() as usize)
+    }
+
+    pub fn resident(&mut self) -> &mut Resident {
+        &mut self.resident
     }
 
     /// The memory that unmerged changes take.
@@ -170,8 +179,49 @@ impl Versions {
         }
     }
 
+    /// A writer is about to need the page. If memory lacks it at the tip, gives the position to read it at.
+    pub fn want(&mut self, page: PageNo) -> Option<Position> {
+        self.resident.retain(page);
+        match self.find(page, self.tip.position) {
+            Found::At(at) => (1..=self.tip.page_count).contains(&page.0).then_some(at),
+            Found::Image(_) => None,
+        }
+    }
+
+    /// How to make those of the versions that the shelf has, in their order, unless it has none.
+    pub fn recall(&mut self, wanted: &[Version]) -> Option<(Arc<Mutex<Shelf>>, Vec<Recipe>)> {
+        let held = self.resident.shelf()?;
+        let mut shelf = held.lock();
+        let merged = wanted.iter().filter(|(_, at)| *at <= self.merged);
+        let recipes = Vec::from_iter(merged.filter_map(|&(page, at)| shelf.recall(page, at)));
+        (!recipes.is_empty()).then(|| (held.clone(), recipes))
+    }
+
     /// Keeps an image that a snapshot fetched at the position that [`Versions::find`] named.
     pub fn fetched(&mut self, page: PageNo, snapshot: Position, at: Position, image: &Bytes) {
+        self.arrive((page, at), snapshot, image, |resident| {
+            resident.admit(page, at, image.clone(), Origin::Fetched)
+        });
+    }
+
+    /// The same for one from the shelf.
+    pub fn recalled(&mut self, (page, at): Version, snapshot: Position, image: &Bytes, is_borrowed: bool) {
+        let origin = if is_borrowed { Origin::Borrowed } else { Origin::Fetched };
+        self.arrive((page, at), snapshot, image, |resident| resident.admit(page, at, image.clone(), origin));
+    }
+
+    /// The same for one that nothing needs yet.
+    pub fn filled(&mut self, (page, at): Version, snapshot: Position, image: &Bytes) {
+        self.arrive((page, at), snapshot, image, |resident| resident.admit_unneeded(page, at, image.clone()));
+    }
+
+    fn arrive(
+        &mut self,
+        (page, at): Version,
+        snapshot: Position,
+        image: &Bytes,
+        admit: impl FnOnce(&mut Resident),
+    ) {
         if self.is_outdated(page, snapshot, at) || !self.resident.has_room() {
             return;
         }
@@ -184,7 +234,7 @@ impl Versions {
                 self.account(image.len(), 0);
             }
             Some((_, Some(_))) => {}
-            None => self.resident.insert(page, at, image.clone()),
+            None => admit(&mut self.resident),
         }
     }
 
@@ -336,7 +386,7 @@ impl Versions {
         for page in pages {
             let Entry::Occupied(mut changes) = self.recent.entry(page) else { unreachable!("it was pushed") };
             match changes.get_mut().earlier.pop_front().unwrap_or_else(|| changes.remove().newest).1 {
-                Some(image) => self.resident.insert(page, position, image),
+                Some(image) => self.resident.change(page, position, image),
                 None => self.resident.forget(page, position),
             }
             self.last_changed[page.0 as usize % BUCKETS] = position;

@@ -315,6 +315,10 @@ impl<R: Requester> Storage for PrimaryStorage<R> {
         Ok(snapshot)
     }
 
+    fn keeps_missing(&self) -> bool {
+        self.0.pages.keeps_missing()
+    }
+
     fn lock(&self) -> BoxFuture<'_, Result<Box<dyn WriteLock>, Error>> {
         Box::pin(async {
             let turn = tokio::select! {

@@ -64,6 +64,9 @@ impl DatabaseFile {
                 }
                 let class = if self.holds_write_lock() { ReadClass::LockHolder } else { ReadClass::Demand };
                 self.cold_statements_left = COLD_STATEMENTS;
+                if self.holds_write_lock() || self.is_writing() {
+                    self.budget.be_wary();
+                }
                 match self.schema {
                     None if page == 1 => Routes::fetch_schema(snapshot, class),
                     _ => self.routes.fetch(snapshot, PageNo(page), class),

@@ -1,0 +1,309 @@
+//! One database's share of the disk cache: which slot of its file has each page. No I/O.
+//!
+//! A hot writer changes a few bytes of each leaf that it reads, and writing that back would wear a disk out in weeks. So a
+//! change is kept in memory as a difference, and the page is written again only when it has too many of those.
+//!
+//! A page here is right from its `since` up to the last merged change, because [`super::resident::Resident`] reports each.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use tidewell_core::{PageNo, PageSize, Position, checksum, diff};
+use tidewell_direct_io::SECTOR_BYTES;
+
+use super::budget::Budget;
+
+/// What a slot costs in memory, with its entry in the map.
+const SLOT_BYTES: usize = 64;
+/// What the allocator adds to a page's differences, on average.
+const ALLOCATION_BYTES: usize = 24;
+/// While memory is plentiful, a page's differences may take this part of its size.
+const PAGE_BYTES_A_DIFFERENCES_BYTE: usize = 4;
+/// The hand looks at this many slots for one to reuse.
+const STEPS_A_REPLACEMENT: usize = 8;
+
+struct Slot {
+    page: PageNo,
+    /// Of the page with its differences.
+    checksum: u32,
+    since: Position,
+    /// The shelf's count of recalls at this page's last, or zero. It wraps.
+    recalled_at: u32,
+    /// Written or recalled since the hand last passed.
+    is_used: bool,
+    /// The oldest first, each after its length as a `u16`.
+    differences: Box<[u8]>,
+}
+
+pub struct Shelf {
+    page_size: PageSize,
+    places: FxHashMap<PageNo, u32>,
+    slots: Vec<Option<Slot>>,
+    free: Vec<u32>,
+    /// What the file is yet to have in these slots.
+    unwritten: BTreeMap<u32, Bytes>,
+    hand: usize,
+    recalls: u32,
+    /// No page that has left had changed after this.
+    dropped_since: Position,
+    /// The file may grow to this.
+    pub bytes_max: u64,
+    /// Absent until the first write.
+    pub file: Option<Arc<File>>,
+    /// It takes no more pages, and a new shelf may take its place.
+    pub is_closed: bool,
+    memory_bytes: usize,
+    budget: Arc<Budget>,
+}
+
+/// How to make one version of a page. It stays right whatever becomes of the shelf.
+pub struct Recipe {
+    pub page: PageNo,
+    /// Where in the file its base is.
+    pub offset: u64,
+    /// The base itself, if the file may lack it.
+    pub unwritten: Option<Bytes>,
+    /// How many pages the shelf has recalled since it last recalled this one.
+    pub distance: u32,
+    checksum: u32,
+    differences: Box<[u8]>,
+}
+
+impl Recipe {
+    /// `None` unless the base is the one that was written.
+    pub fn make(&self, base: &[u8]) -> Option<Bytes> {
+        let (mut image, mut rest) = (None::<Vec<u8>>, &self.differences[..]);
+        while let Some((length, after)) = rest.split_first_chunk() {
+            let steps;
+            (steps, rest) = after.split_at(u16::from_le_bytes(*length).into());
+            image =
+                Some(diff::apply(steps, self.page, base.len(), |_| image.as_deref().or(Some(base))).ok()??);
+        }
+        let image = image.unwrap_or_else(|| base.to_vec());
+        (checksum(&image) == self.checksum).then(|| image.into())
+    }
+}
+
+fn cost_of(differences: &[u8]) -> usize {
+    if differences.is_empty() { 0 } else { differences.len() + ALLOCATION_BYTES }
+}
+
+impl Shelf {
+    pub fn new(page_size: PageSize, budget: Arc<Budget>) -> Self {
+        Self {
+            page_size,
+            places: FxHashMap::default(),
+            slots: Vec::new(),
+            free: Vec::new(),
+            unwritten: BTreeMap::new(),
+            hand: 0,
+            recalls: 0,
+            dropped_since: Position(0),
+            bytes_max: 0,
+            file: None,
+            is_closed: false,
+            memory_bytes: 0,
+            budget,
+        }
+    }
+
+    /// What a page takes in the file.
+    pub fn slot_bytes(&self) -> usize {
+        self.page_size.bytes().max(SECTOR_BYTES)
+    }
+
+    pub fn file_bytes(&self) -> u64 {
+        self.offset(self.slots.len() as u32)
+    }
+
+    pub fn offset(&self, slot: u32) -> u64 {
+        u64::from(slot) * self.slot_bytes() as u64
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.places.is_empty()
+    }
+
+    pub fn recalls(&self) -> u32 {
+        self.recalls
+    }
+
+    pub fn dropped_since(&self) -> Position {
+        self.dropped_since
+    }
+
+    /// If the page is here, the position since which it hasn't changed.
+    pub fn since(&self, page: PageNo) -> Option<Position> {
+        Some(self.slots[*self.places.get(&page)? as usize].as_ref()?.since)
+    }
+
+    pub fn has(&self, page: PageNo) -> bool {
+        self.places.contains_key(&page)
+    }
+
+    /// Whether it could take another page without dropping one.
+    pub fn has_room(&self) -> bool {
+        !self.free.is_empty() || self.file_bytes() < self.bytes_max && self.budget.room_for_shelves() > 0.0
+    }
+
+    /// Takes the newest merged image of a page, unless it has that. False if it has no room.
+    pub fn keep(&mut self, page: PageNo, since: Position, image: &Bytes) -> bool {
+        if self.has(page) {
+            return true;
+        }
+        if self.is_closed || self.budget.unwritten_share() >= 1.0 {
+            return false;
+        }
+        for _ in 0..STEPS_A_REPLACEMENT {
+            if !self.has_room() {
+                self.move_hand();
+            }
+        }
+        if !self.has_room() {
+            return false;
+        }
+        let slot = self.free.pop().unwrap_or_else(|| {
+            self.slots.push(None);
+            self.account(SLOT_BYTES, 0);
+            self.slots.len() as u32 - 1
+        });
+        let (checksum, differences) = (checksum(image), Box::default());
+        self.slots[slot as usize] =
+            Some(Slot { page, checksum, since, recalled_at: 0, is_used: true, differences });
+        self.places.insert(page, slot);
+        self.unwritten.insert(slot, image.clone());
+        self.budget.change_unwritten(image.len(), 0);
+        true
+    }
+
+    /// A change to the page has been merged. Its copy follows, if the old image is known and there is room, and else goes.
+    pub fn change(&mut self, page: PageNo, since: Position, old: &[u8], new: &[u8]) {
+        let Some(&place) = self.places.get(&page) else { return };
+        let slot = self.slots[place as usize].as_mut().expect("a page's slot is taken");
+        // As memory fills, pages are written sooner, which frees it.
+        let room = (new.len() / PAGE_BYTES_A_DIFFERENCES_BYTE) as f64 * self.budget.room_for_shelves();
+        let found = (!old.is_empty()).then(|| diff::between([(page, Some(old), new)].into_iter()).remove(0));
+        match found {
+            Some((checksum, Some(steps))) if slot.differences.len() + steps.len() <= room as usize => {
+                let differences =
+                    [&slot.differences[..], &(steps.len() as u16).to_le_bytes(), &steps].concat();
+                let (added, removed) = (cost_of(&differences), cost_of(&slot.differences));
+                (slot.checksum, slot.since, slot.differences) = (checksum, since, differences.into());
+                self.account(added, removed);
+            }
+            _ => self.forget(page),
+        }
+    }
+
+    /// Its owner has the page's newer image, or has noted that it lacks one.
+    pub fn forget(&mut self, page: PageNo) {
+        if let Some(&place) = self.places.get(&page) {
+            self.release(place);
+        }
+    }
+
+    /// `at` may not be above the last merged change.
+    pub fn recall(&mut self, page: PageNo, at: Position) -> Option<Recipe> {
+        let place = *self.places.get(&page)?;
+        let offset = self.offset(place);
+        let slot = self.slots[place as usize].as_mut().filter(|slot| slot.since <= at)?;
+        self.recalls = self.recalls.wrapping_add(1);
+        let distance =
+            if slot.recalled_at == 0 { u32::MAX } else { self.recalls.wrapping_sub(slot.recalled_at) };
+        (slot.recalled_at, slot.is_used) = (self.recalls, true);
+        let (unwritten, differences) = (self.unwritten.get(&place).cloned(), slot.differences.clone());
+        Some(Recipe { page, offset, unwritten, distance, checksum: slot.checksum, differences })
+    }
+
+    /// The recipe gave no page. Gives whether the disk is to blame, which it isn't if the slot has changed since.
+    pub fn reject(&mut self, recipe: &Recipe) -> bool {
+        let is_same = |place: &u32| {
+            let slot = self.slots[*place as usize].as_ref().expect("a page's slot is taken");
+            self.offset(*place) == recipe.offset && slot.checksum == recipe.checksum
+        };
+        let place = self.places.get(&recipe.page).copied().filter(is_same);
+        place.map(|place| self.evict(place)).is_some()
+    }
+
+    /// Some of the slots to be written, with their images. They must be [written](Self::written) before the next are taken.
+    pub fn to_write(&self, bytes_max: usize) -> Vec<(u32, Bytes)> {
+        let all = self.unwritten.iter().map(|(place, image)| (*place, image.clone()));
+        all.take(bytes_max / self.slot_bytes()).collect()
+    }
+
+    pub fn written(&mut self, batch: &[(u32, Bytes)], has_succeeded: bool) {
+        for (place, image) in batch {
+            // Otherwise the slot has been given to another image meanwhile.
+            if self.unwritten.get(place).is_some_and(|waiting| waiting.as_ptr() == image.as_ptr()) {
+                match has_succeeded {
+                    true => self.take_unwritten(*place),
+                    false => self.evict(*place),
+                }
+            }
+        }
+    }
+
+    /// Moves the hand past this part of the slots, dropping the pages that haven't been used since it last came by.
+    pub fn age(&mut self, part: f64) {
+        (0..(self.slots.len() as f64 * part).ceil() as usize).for_each(|_| self.move_hand());
+    }
+
+    /// Gives up all but the start of the file.
+    pub fn cut_to(&mut self, bytes: u64) {
+        let (kept, all) = ((bytes / self.slot_bytes() as u64) as usize, self.slots.len());
+        if kept < all {
+            (kept..all).for_each(|place| self.evict(place as u32));
+            self.free.retain(|&place| (place as usize) < kept);
+            self.slots.truncate(kept);
+            self.account(0, (all - kept) * SLOT_BYTES);
+            self.slots.shrink_to(2 * kept);
+            self.places.shrink_to(2 * kept);
+            self.free.shrink_to_fit();
+        }
+    }
+
+    fn move_hand(&mut self) {
+        self.hand = if self.hand + 1 < self.slots.len() { self.hand + 1 } else { 0 };
+        if let Some(Some(slot)) = self.slots.get_mut(self.hand)
+            && !std::mem::take(&mut slot.is_used)
+        {
+            self.evict(self.hand as u32);
+        }
+    }
+
+    fn evict(&mut self, place: u32) {
+        if let Some(since) = self.release(place) {
+            self.dropped_since = self.dropped_since.max(since);
+        }
+    }
+
+    fn release(&mut self, place: u32) -> Option<Position> {
+        let slot = self.slots[place as usize].take()?;
+        self.places.remove(&slot.page);
+        self.take_unwritten(place);
+        self.free.push(place);
+        self.account(0, cost_of(&slot.differences));
+        Some(slot.since)
+    }
+
+    fn take_unwritten(&mut self, place: u32) {
+        if let Some(image) = self.unwritten.remove(&place) {
+            self.budget.change_unwritten(0, image.len());
+        }
+    }
+
+    fn account(&mut self, added: usize, removed: usize) {
+        self.memory_bytes = self.memory_bytes + added - removed;
+        self.budget.change_shelved(added, removed);
+    }
+}
+
+impl Drop for Shelf {
+    fn drop(&mut self) {
+        self.account(0, self.memory_bytes);
+        self.budget.change_unwritten(0, self.unwritten.values().map(Bytes::len).sum());
+    }
+}
