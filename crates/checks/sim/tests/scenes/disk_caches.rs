@@ -17,7 +17,7 @@ const OPTIONS: &[&str] = &[AWAKE, "compute=--cache-mb=2", "page=--cache-mb=64"];
 const ROWS: u64 = 24_000;
 const ADDED_A_COMMIT: u64 = 40;
 const DELETED_A_COMMIT: u64 = 10;
-const COMMITS_A_ROUND: u64 = 30;
+const COMMITS_A_ROUND: u64 = 15;
 
 struct Writer<'a> {
     lab: &'a Lab,
@@ -67,7 +67,7 @@ impl<'a> Writer<'a> {
             let began = Instant::now();
             patiently(|| async { self.events.script(write).await.ok() }).await.expect("it commits");
             (self.live, longest) = (live, longest.max(began.elapsed()));
-            sleep_ms(30).await;
+            sleep_ms(100).await;
         }
         longest
     }
@@ -75,14 +75,16 @@ impl<'a> Writer<'a> {
     /// Writes until a round fetches few of its leaves from the page server.
     async fn settle_on_disk(&mut self) {
         self.round().await;
-        for _ in 0..60 {
+        let mut fetched = Vec::new();
+        for _ in 0..20 {
             let before = self.metric("fetched_pages_total").await;
             self.round().await;
-            if self.metric("fetched_pages_total").await - before < 150.0 {
+            fetched.push(self.metric("fetched_pages_total").await - before);
+            if fetched.last() < Some(&100.0) {
                 return assert!(self.metric("disk_cache_read_bytes_total").await > 0.0);
             }
         }
-        panic!("it keeps fetching its leaves");
+        panic!("it keeps fetching its leaves: {fetched:?}");
     }
 
     /// Reads every page of the table and of its index.

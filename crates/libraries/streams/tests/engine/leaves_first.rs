@@ -78,12 +78,12 @@ async fn many_rows_are_written_with_few_waits_under_the_lock_however_they_are_sp
         let (db, warm) = (cold_copy(&events).await, cold_copy(&events).await);
         warm.conditions.lock().latency = None;
         let (request, started) = (transaction(statements), Instant::now());
-        let answer = db.stream().request(request.clone()).await.unwrap();
+        db.stream().request(request.clone()).await.unwrap();
         let trips = started.elapsed().div_duration_f64(TRIP).round();
         let waits = db.conditions.lock().waits_under_lock;
         let pages = db.conditions.lock().arrivals.len();
-        assert_eq!(answer, warm.stream().request(request).await.unwrap());
-        assert!(db.storage.file() == warm.storage.file());
+        warm.stream().request(request).await.unwrap();
+        assert!(db.storage.file() == warm.storage.file() && db.position() == warm.position());
         let outcome = format!("{name}: {waits} waits under the lock, and {trips} trips for {pages} pages");
         println!("{outcome}");
         failures.extend((waits > 6 || trips > 20.0 || !(100..900).contains(&pages)).then_some(outcome));

@@ -194,7 +194,7 @@ impl Pages {
             .collect();
         for (page, at, image) in reply.pages {
             if let Some(fetch) = wanted.remove(&(page, at)).filter(|fetch| !fetch.image.initialized()) {
-                match fetch.is_fill && *fetch.class.lock() == Some(ReadClass::Speculative) {
+                match fetch.is_fill && *fetch.class.lock() == Some(ReadClass::Background) {
                     true => versions.filled((page, at), snapshot.position, &image),
                     false => versions.fetched(page, snapshot.position, at, &image),
                 }

@@ -6,6 +6,7 @@ mod cache;
 mod disk;
 mod fetch;
 mod fetching;
+mod fill;
 mod gather;
 mod lateness;
 mod meter;

@@ -7,15 +7,14 @@ use tokio::sync::Semaphore;
 
 use super::cache::Cache;
 use super::disk::Disk;
-use super::gather::FILLING_BYTES_MAX;
+use super::fill;
 use super::lateness::Lateness;
 use crate::context::Context;
 
 pub struct Paging {
     pub cache: Cache,
     pub(super) disk: Disk,
-    /// The bytes that fills may yet have on their way.
-    pub(super) room_for_fills: Arc<Semaphore>,
+    pub(super) fill_turns: Semaphore,
     pub(super) lateness: Mutex<Lateness>,
 }
 
@@ -25,7 +24,7 @@ impl Paging {
         Ok(Arc::new(Self {
             disk: Disk::new(node.args.data_dir.clone(), limit, cache.budget().clone(), &node.metrics)?,
             cache,
-            room_for_fills: Semaphore::new(FILLING_BYTES_MAX).into(),
+            fill_turns: Semaphore::new(fill::CALLS_MAX),
             lateness: Mutex::default(),
         }))
     }

@@ -14,6 +14,7 @@ use tidewell_hrana::Error;
 
 use super::ahead::Ahead;
 use super::fetching::{Fetch, Fetching, Version};
+use super::fill::Fill;
 use super::gather::Misses;
 use super::outage::Outages;
 use super::paging::Paging;
@@ -35,6 +36,8 @@ pub struct Pages {
     pub(super) fetching: Mutex<Fetching>,
     pub(super) trail: Trail,
     pub(super) misses: Mutex<Misses>,
+    /// Locked between `fetching` and `versions`.
+    pub(super) fill: Mutex<Fill>,
     /// Pages that came with others, until the engine has counted them.
     pub(super) unasked: Mutex<Vec<PageNo>>,
     /// How many pages have come from page servers.
@@ -54,6 +57,7 @@ impl Pages {
             fetching: Mutex::default(),
             trail: Trail::default(),
             misses: Mutex::default(),
+            fill: Mutex::default(),
             unasked: Mutex::default(),
             fetched: AtomicU64::new(0),
             is_asking_ahead: AtomicBool::new(false),

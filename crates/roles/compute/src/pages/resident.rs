@@ -125,7 +125,7 @@ impl Resident {
     pub fn has_room_to_fill(&self, share_bytes: usize, trusts_disk: bool) -> bool {
         match self.shelf.as_ref().map(|shelf| shelf.lock()).filter(|shelf| shelf.bytes_max > 0) {
             _ if !self.budget.is_tight() => true,
-            Some(shelf) => trusts_disk && shelf.has_room() && self.budget.unwritten_share() < 0.5,
+            Some(shelf) => trusts_disk && shelf.has_room(),
             None => self.bytes < share_bytes / 2,
         }
     }
