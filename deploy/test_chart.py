@@ -87,7 +87,8 @@ class Cluster:
             "spec.nodeName": f"machine-{index}",
             "metadata.labels['topology.kubernetes.io/zone']": "abc"[index % 3],
         }
-        variables = {it["name"]: fields[it["valueFrom"]["fieldRef"]["fieldPath"]] for it in container["env"]}
+        sources = {it["name"]: it["valueFrom"].get("fieldRef") for it in container["env"]}
+        variables = {name: fields[source["fieldPath"]] for name, source in sources.items() if source}
         volumes = {"data": self.folder / name, "credentials": self.credentials.parent}
 
         def expand(word):

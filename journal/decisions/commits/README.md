@@ -11,6 +11,7 @@
 - [SQLite on fibers](fibers.md)
 - [Hot writers: differences between pages](hot-writers.md)
 - [Splitting index pages in two](index-splits.md)
+- [Hot writers whose indexes outgrow memory: leaves first, the fill, and a disk cache on the compute](leaves-first-and-the-disk-cache.md)
 - [One database's writers, back to back](lines.md)
 - [Who slows when the log fills](log-admission.md)
 - [How a log node writes its files](log-files.md)

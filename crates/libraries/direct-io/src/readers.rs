@@ -1,57 +1,65 @@
-//! The threads that read a disk. While the disk is late with anything it is passed over, and it holds up no others.
+//! The threads that read the disk. While the disk is late with anything it is passed over, and it holds up no others.
 //!
-//! A read's time runs from when a thread begins it. So a queue, which means only that the disk is busy, isn't taken for a fault.
+//! Only the time that a read spends on the disk makes that late. A queue is load, which the store would carry worse.
 
+use std::collections::VecDeque;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
-use tokio::sync::oneshot;
 use tokio::time::timeout;
 
+/// Few, since the allocator keeps megabytes for every thread that a burst has started.
+const THREADS_MAX: usize = 8;
 /// By then the store would have answered.
 const PATIENCE: Duration = Duration::from_millis(250);
+/// A waiting read looks this often at whether the disk is late.
 const LOOK_EVERY: Duration = Duration::from_millis(50);
+/// A read that has queued for 2 s goes to the store. So a disk that is slow, but never late, bounds its queue too.
+const LOOKS_MAX: usize = 40;
 
 pub struct Readers {
-    /// Only its blocking threads are used. The process's own may all be busy, with more work in line.
+    /// Only its blocking threads are used. The process's own may all be busy with checkpoints, with more in line.
     threads: Option<Runtime>,
-    /// When each of the reads under way began.
-    begun: Arc<Mutex<Vec<Instant>>>,
+    /// When each read began that is on the disk now, the oldest first.
+    running: Arc<Mutex<VecDeque<Instant>>>,
 }
 
 impl Readers {
-    /// Threads start as they are needed. They should be few, since the allocator keeps megabytes for each.
-    pub fn new(name: &str, threads_max: usize) -> std::io::Result<Self> {
+    pub fn new(name: &str) -> std::io::Result<Self> {
         let threads =
-            Builder::new_current_thread().thread_name(name).max_blocking_threads(threads_max).build()?;
-        Ok(Self { threads: Some(threads), begun: Arc::default() })
+            Builder::new_current_thread().thread_name(name).max_blocking_threads(THREADS_MAX).build()?;
+        Ok(Self { threads: Some(threads), running: Arc::default() })
     }
 
     pub fn is_late(&self) -> bool {
-        self.begun.lock().iter().any(|begun| begun.elapsed() > PATIENCE)
+        self.running.lock().front().is_some_and(|began| began.elapsed() > PATIENCE)
     }
 
-    /// Gives nothing if the disk is late, with this read or another. A read that nobody waits for any more isn't begun.
+    /// Gives nothing if the disk is late, with this read or another.
     pub async fn run<T: Send + 'static>(&self, read: impl FnOnce() -> T + Send + 'static) -> Option<T> {
-        let ((sender, mut outcome), begun) = (oneshot::channel(), self.begun.clone());
-        self.threads.as_ref().filter(|_| !self.is_late())?.spawn_blocking(move || {
-            if !sender.is_closed() {
-                let now = Instant::now();
-                begun.lock().push(now);
-                let outcome = read();
-                begun.lock().extract_if(.., |at| *at == now).next();
-                sender.send(outcome).ok();
-            }
-        });
-        loop {
-            match timeout(LOOK_EVERY, &mut outcome).await {
+        let running = self.running.clone();
+        let timed = move || {
+            let began = Instant::now();
+            running.lock().push_back(began);
+            let outcome = read();
+            let mut running = running.lock();
+            running.iter().position(|it| *it == began).map(|at| running.remove(at));
+            outcome
+        };
+        let mut work = pin!(self.threads.as_ref().filter(|_| !self.is_late())?.spawn_blocking(timed));
+        for _ in 0..LOOKS_MAX {
+            match timeout(LOOK_EVERY, &mut work).await {
                 Ok(outcome) => return outcome.ok(),
-                Err(_) if self.is_late() => return None,
+                Err(_) if self.is_late() => break,
                 Err(_) => {}
             }
         }
+        // That stops it only if it is still queued.
+        work.abort();
+        None
     }
 }
 
@@ -71,14 +79,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_read_that_hangs_has_the_disk_passed_over_until_it_ends_and_no_read_waits_for_other_work() {
+    fn a_read_that_hangs_has_the_disk_passed_over_until_it_ends_and_no_read_waits_for_checkpoints() {
         let runtime = Builder::new_current_thread().enable_time().max_blocking_threads(1).build().unwrap();
         runtime.block_on(async {
-            let (_other_work_goes_on, other_work_ends) = channel::<()>();
-            tokio::task::spawn_blocking(move || other_work_ends.recv());
-            let (readers, (hang, ends)) = (Readers::new("read", 1).unwrap(), channel::<()>());
-            let (hung, queued) = tokio::join!(biased; readers.run(move || ends.recv()), readers.run(|| 1));
-            assert_eq!((hung, queued, readers.run(|| 1).await), (None, None, None));
+            let (_checkpoint_goes_on, checkpoint_ends) = channel::<()>();
+            tokio::task::spawn_blocking(move || checkpoint_ends.recv());
+            let (readers, (hang, ends)) = (Readers::new("read").unwrap(), channel::<()>());
+            assert_eq!(readers.run(move || ends.recv()).await, None);
+            assert_eq!(readers.run(|| 1).await, None);
             drop(hang);
             let read = async {
                 while readers.run(|| 1).await.is_none() {
@@ -87,5 +95,18 @@ mod tests {
             };
             timeout(Duration::from_secs(60), read).await.unwrap();
         });
+    }
+
+    #[tokio::test]
+    async fn a_queue_that_outlasts_the_patience_is_no_late_disk() {
+        const READ_TIME: Duration = Duration::from_millis(2);
+        let readers = Arc::new(Readers::new("read").unwrap());
+        let count = 2 * THREADS_MAX * PATIENCE.div_duration_f64(READ_TIME) as usize;
+        let mut reads = tokio::task::JoinSet::new();
+        for readers in std::iter::repeat_n(readers, count) {
+            reads.spawn(async move { readers.run(|| std::thread::sleep(READ_TIME)).await });
+        }
+        // A busy machine may stall a thread, which is lateness. Counting the queue would leave half of them undone.
+        assert!(reads.join_all().await.into_iter().flatten().count() > count * 6 / 10);
     }
 }

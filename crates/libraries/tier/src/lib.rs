@@ -7,7 +7,6 @@
 mod entry;
 mod files;
 mod index;
-mod readers;
 mod size;
 mod space;
 mod writer;
@@ -22,13 +21,13 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tidewell_core::{DatabaseId, Timestamp};
+use tidewell_direct_io::Readers;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::entry::Object;
 use crate::files::Files;
 use crate::index::{Index, Source};
-use crate::readers::Readers;
 pub use crate::size::Disk;
 
 /// Bytes that were asked for longer ago aren't kept, so a purge need be remembered no longer.
@@ -177,7 +176,7 @@ impl Tier {
         };
         let (files, has_work, progress, counters) = Default::default();
         let shared = Arc::new(Shared { options, files, state: state.into(), has_work, progress, counters });
-        let tier = Self { shared: shared.clone(), readers: Readers::new()? };
+        let tier = Self { shared: shared.clone(), readers: Readers::new("tier-read")? };
         std::thread::Builder::new().name("tier-write".into()).spawn(|| writer::run(shared))?;
         Ok(tier)
     }

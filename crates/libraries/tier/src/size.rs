@@ -2,6 +2,9 @@
 
 use std::fs::File;
 use std::io;
+use std::path::Path;
+
+use nix::sys::statvfs::{Statvfs, fstatvfs, statvfs};
 
 const GIB: u64 = 1 << 30;
 /// A log node takes no append on a disk with much less than this free.
@@ -15,9 +18,16 @@ pub struct Disk {
 
 impl Disk {
     pub fn of(file: &File) -> io::Result<Self> {
-        let space = nix::sys::statvfs::fstatvfs(file)?;
+        Ok(Self::with(fstatvfs(file)?))
+    }
+
+    pub fn at(folder: &Path) -> io::Result<Self> {
+        Ok(Self::with(statvfs(folder)?))
+    }
+
+    fn with(space: Statvfs) -> Self {
         let (used, free) = (space.blocks().saturating_sub(space.blocks_free()), space.blocks_available());
-        Ok(Self { bytes: (used + free) * space.fragment_size(), free_bytes: free * space.fragment_size() })
+        Self { bytes: (used + free) * space.fragment_size(), free_bytes: free * space.fragment_size() }
     }
 
     /// However many tiers share the disk, they leave a reserve free. One without a limit also leaves a third of what it

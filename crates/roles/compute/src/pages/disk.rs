@@ -23,7 +23,6 @@ use super::budget::Budget;
 use super::shelf::{Recipe, Shelf};
 
 const SHELVES_MAX: usize = 256;
-const READING_THREADS_MAX: usize = 8;
 /// With the wait for a thread. A disk that is only slow is never late, and its queue would have no end.
 const READ_TIME_MAX: Duration = Duration::from_millis(500);
 /// So that pages which are dropped at about the same time share a batch.
@@ -73,7 +72,7 @@ impl Disk {
             folder,
             limit_bytes,
             budget,
-            readers: Readers::new("cache-read", READING_THREADS_MAX)?,
+            readers: Readers::new("cache-read")?,
             shelves: Mutex::default(),
             failed_at: Mutex::default(),
             held_bytes: gauge("bytes", "The size of the disk cache"),
@@ -248,7 +247,7 @@ impl Disk {
             spawn_blocking(move || drop(ended));
         }
         let folder = self.folder.clone();
-        let disk = spawn_blocking(move || tidewell_tier::Disk::of(&File::open(folder)?));
+        let disk = spawn_blocking(move || tidewell_tier::Disk::at(&folder));
         let disk = disk.await.expect("looking doesn't panic").inspect_err(|error| self.fail(error)).ok();
         let own_bytes = all.iter().map(|kept| kept.file_bytes).sum();
         let capacity = disk.map_or(0, |disk| disk.capacity(own_bytes, self.limit_bytes));

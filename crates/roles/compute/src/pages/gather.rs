@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use tidewell_core::{PageNo, ReadClass};
+use tidewell_core::ReadClass;
 use tidewell_engine::Leaf;
 
 use super::Pages;
