@@ -77,7 +77,10 @@ pub async fn evict(server: Arc<Server>, Evict(id): Evict) {
         server.reread(id).await.ok();
     }
     server.purge(id);
-    ancestors(&server, id).await.into_iter().for_each(|ancestor| server.tier.purge_unless_used(ancestor));
+    for ancestor in ancestors(&server, id).await {
+        server.residents.give_up_foothold(ancestor);
+        server.tier.purge_unless_used(ancestor);
+    }
     server.tier.scrub().await;
 }
 

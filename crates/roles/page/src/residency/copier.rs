@@ -96,7 +96,7 @@ async fn keep_copying(residents: &Residents, task: usize) -> ! {
 
 impl State {
     /// Whether it has only a foothold, for which nobody waits.
-    fn is_unasked(&self, id: DatabaseId) -> bool {
+    pub(super) fn is_unasked(&self, id: DatabaseId) -> bool {
         self.ranking.databases.get(&id).is_some_and(|it| !it.is_resident())
             && !self.awaited.contains(&id)
             && !self.arriving.contains_key(&id)
@@ -262,8 +262,10 @@ pub(super) async fn reckon(residents: &Residents, row: &Row, holdings: &Holdings
 async fn help(residents: &Residents, row: &Row, holdings: &Holdings, room: u64) -> anyhow::Result<()> {
     let (id, store) = (row.id, residents.context.store_for(row.team.as_deref()));
     let core = room.min(holdings.core_bytes());
+    // A resident's outlines are made after its groups have come, mostly from the disk.
+    let is_resident = residents.state.lock().ranking.databases.get(&id).is_some_and(|it| it.is_resident());
     let (room, lack) = match holdings.lack(core).await {
-        lack if lack.bytes() > 0 => (core, lack),
+        lack if lack.bytes() > 0 && !is_resident => (core, lack),
         _ => (room, holdings.lack(room).await),
     };
     if room > core {

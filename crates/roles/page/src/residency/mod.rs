@@ -162,6 +162,16 @@ impl Residents {
         bytes.zip(state.copies.get(&id)).is_some_and(|(bytes, copy)| copy.lacking_bytes < bytes / 8)
     }
 
+    /// Does without a database's foothold until it has next been served, unless it is a resident.
+    pub fn give_up_foothold(&self, id: DatabaseId) {
+        let state = &mut *self.state.lock();
+        if state.is_unasked(id) {
+            state.cancel_visits(id);
+            state.news.remove(&id);
+            state.release(&self.context.tier, id);
+        }
+    }
+
     pub fn note_wake(&self) {
         self.state.lock().wakes.note();
     }

@@ -150,6 +150,8 @@ async fn commits_are_refused_while_the_tier_has_the_last_parts_of_a_pack() {
 async fn the_last_parts_of_a_pack_outlast_the_tier_and_their_owner_until_no_branch_uses_them() {
     let mut cluster = with_rows(2 * ROWS, &["--node-option", "page=--warm-mb=0"]).await;
     let (read, id) = ("SELECT hex(x) FROM t WHERE rowid = 3000", id_of(&cluster, "shop").await);
+    // Without its parent's outlines, the branch reads whole groups.
+    cluster.api().evict("shop").await;
     cluster.api().post("databases", json!({"name": "twig", "from": {"database": "shop"}})).await;
     let row = cluster.api().database("twig").value(read).await;
     cluster.api().suspend("twig").await;
@@ -167,6 +169,23 @@ async fn the_last_parts_of_a_pack_outlast_the_tier_and_their_owner_until_no_bran
     assert_eq!(twig.value(read).await, row);
     api.erase("twig").await;
     eventually("nothing is left", async || objects(&cluster, &id).await.is_empty()).await;
+}
+
+/// An open bug. Only whole blocks become remnants.
+#[tokio::test]
+#[should_panic(expected = "the leaf was not saved")]
+async fn a_single_leaf_of_a_lost_pack_outlasts_the_tier() {
+    let mut cluster = with_rows(2 * ROWS, &[]).await;
+    let read = "SELECT hex(x) FROM t WHERE rowid = 3000";
+    cluster.api().age("shop").await;
+    cluster.api().database("shop").run(read).await;
+    cluster.api().suspend("shop").await;
+    settle_over(&cluster, 0).await;
+    restart_and_lose_pack(&mut cluster).await;
+    let shop = cluster.api().database("shop");
+    assert_eq!(shop.script("UPDATE t SET x = 1 WHERE rowid = 3000").await.unwrap_err().code, "DAMAGED");
+    cluster.api().evict("shop").await;
+    shop.script(read).await.expect("the leaf was not saved");
 }
 
 #[tokio::test]
