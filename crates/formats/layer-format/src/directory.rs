@@ -5,10 +5,10 @@
 //!
 //! A `TWd1` sheet has no roles, and names no bucket. The top bit of a group marks an inner page there.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use rustc_hash::FxHashMap;
 use tidewell_core::{FormatError, PageNo, PageSize};
 
 use crate::{GroupKey, Result};
@@ -98,7 +98,7 @@ impl Sheet {
 #[derive(Clone)]
 pub struct Directory {
     pub size: PageSize,
-    pub sheets: BTreeMap<u32, Arc<Sheet>>,
+    pub sheets: FxHashMap<u32, Arc<Sheet>>,
 }
 
 impl Directory {

@@ -75,11 +75,14 @@ impl Entry {
         Ok(Self { kind, packed: tag & 1 == 1, checksum, bytes })
     }
 
+    pub fn may_shrink(&self) -> bool {
+        !self.packed && self.bytes.len() >= PACK_FROM_BYTES
+    }
+
     /// Compresses the entry, if that saves an eighth.
     #[must_use]
     pub fn pack(self) -> Self {
-        let may_gain = !self.packed && self.bytes.len() >= PACK_FROM_BYTES;
-        match may_gain.then(|| compression::compress(&self.bytes)).flatten() {
+        match self.may_shrink().then(|| compression::compress(&self.bytes)).flatten() {
             Some(bytes) => Self { packed: true, bytes, ..self },
             None => self,
         }

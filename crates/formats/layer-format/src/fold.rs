@@ -5,7 +5,7 @@
 
 use std::borrow::Cow;
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Deref;
 
 use rustc_hash::FxHashMap;
@@ -150,6 +150,25 @@ impl<'a> Draft<'a> {
     }
 }
 
+/// Whether no layer beneath a difference has any of its sources. Most have none, and need no folding.
+fn is_lowest<'a>(
+    (level, page): (u64, PageNo),
+    entry: &Entry,
+    size: PageSize,
+    newest: &impl Fn(PageNo, u64) -> Result<Found<'a>, FormatError>,
+) -> Result<bool, FormatError> {
+    if entry.kind == Kind::Ranges || newest(page, level)?.is_some() {
+        return Ok(false);
+    }
+    let sources = entry.sources(page, size)?;
+    for &source in sources.iter().filter(|&&source| source != page) {
+        if newest(source, level)?.is_some() {
+            return Ok(false);
+        }
+    }
+    Ok(!sources.is_empty())
+}
+
 /// One entry with the effect on a page of all the layers below a level, or `None` if none has the page. If it is a
 /// difference, it is from what lies beneath them all. `newest` gives a page's highest entry below a level.
 pub fn fold<'a>(
@@ -160,7 +179,7 @@ pub fn fold<'a>(
 ) -> Result<Option<Entry>> {
     let run = || {
         let Some((level, top)) = newest(page, below)? else { return Ok(None) };
-        if matches!(top.kind, Kind::Image | Kind::Gone) {
+        if matches!(top.kind, Kind::Image | Kind::Gone) || is_lowest((level, page), &top, size, &newest)? {
             return Ok(Some(top.into_owned()));
         }
         let (checksum, whole) = (top.checksum, Gap { start: 0, end: size.bytes() as u32, offset: 0 });
@@ -176,18 +195,12 @@ pub fn fold<'a>(
     run().map_err(Error::in_page(page))
 }
 
-/// A page's entry in the highest of the first `below` layers that has one.
-fn highest<'a, L>(layers: &'a [L], below: u64, get: impl Fn(&'a L) -> Option<Cow<'a, Entry>>) -> Found<'a> {
-    layers[..below as usize]
-        .iter()
-        .enumerate()
-        .rev()
-        .find_map(|(level, layer)| Some((level as u64, get(layer)?)))
-}
-
 /// A page's image, if it is in the group whose whole stack this is.
 pub fn find_in(stack: &[impl Deref<Target = Block>], page: PageNo, size: PageSize) -> Result<Option<Entry>> {
-    let newest = |page, below| Ok(highest(stack, below, |block| block.get(page).map(Cow::Owned)));
+    let newest = |page, below| {
+        let mut blocks = stack[..below as usize].iter().enumerate().rev();
+        Ok(blocks.find_map(|(level, block)| Some((level as u64, Cow::Owned(block.get(page)?)))))
+    };
     Ok(fold(page, stack.len() as u64, size, newest)?.filter(|entry| entry.kind != Kind::Gone))
 }
 
@@ -198,9 +211,17 @@ pub fn flatten(
     size: PageSize,
 ) -> Result<BTreeMap<PageNo, Entry>> {
     let top = layers.len() as u64;
+    let levels = (0..).zip(layers);
+    let mut versions: Vec<_> =
+        levels.flat_map(|(level, layer)| layer.iter().map(move |(&page, it)| ((page, level), it))).collect();
+    versions.sort_unstable_by_key(|&(place, _)| place);
+    let highest = |page, below| {
+        let &((of, level), entry) = versions[..versions.partition_point(|it| it.0 < (page, below))].last()?;
+        (of == page).then_some((level, Cow::Borrowed(entry)))
+    };
     // Neighbours copy from the same pages, which are expanded only once.
     let expanded = RefCell::new(FxHashMap::default());
-    let newest = |page, below| match highest(layers, below, |layer| layer.get(&page).map(Cow::Borrowed)) {
+    let newest = |page, below| match highest(page, below) {
         Some((level, entry)) if below < top && entry.packed => {
             let mut expanded = expanded.borrow_mut();
             let entry = expanded.entry((level, page)).or_insert_with(|| entry.expanded(size));
@@ -208,12 +229,12 @@ pub fn flatten(
         }
         found => Ok(found),
     };
-    let mut flat = BTreeMap::new();
-    for page in layers.iter().flat_map(BTreeMap::keys).copied().collect::<BTreeSet<_>>() {
+    let mut flat = Vec::new();
+    for page in versions.chunk_by(|a, b| a.0.0 == b.0.0).map(|versions| versions[0].0.0) {
         let entry = fold(page, top, size, newest)?.expect("some layer has it");
         if !(whole && entry.kind == Kind::Gone) {
-            flat.insert(page, entry);
+            flat.push((page, entry));
         }
     }
-    Ok(flat)
+    Ok(flat.into_iter().collect())
 }

@@ -75,27 +75,26 @@ pub(crate) fn blocks_kept(
     if waste * 100 > length(image) * allowed || hides_dead_bytes {
         return 0;
     }
-    match is_busy {
-        true if stack.len() < most => stack.len(),
-        // Room for two more, or it would be merged again at once.
-        true => beneath_small_blocks(stack, incoming, most - 3),
-        false => beneath(stack, incoming, most - 1, |merged, next| merged * 2 >= next),
+    if is_busy {
+        return if stack.len() < most { stack.len() } else { beneath_small_blocks(stack, incoming) };
     }
-}
-
-/// How many blocks stay, and at most `kept_max`, if those above are merged for as long as they `absorb` the next.
-fn beneath(stack: &[Layer], incoming: u64, kept_max: usize, absorb: fn(u64, u64) -> bool) -> usize {
     let (mut kept, mut merged) = (stack.len(), incoming);
-    while kept > 1 && (kept > kept_max || absorb(merged, length(&stack[kept - 1]))) {
+    while kept > 1 && (kept >= most || merged * 2 >= length(&stack[kept - 1])) {
         kept -= 1;
         merged += length(&stack[kept]);
     }
     kept
 }
 
-/// Blocks that have been merged are left alone while smaller ones can make room. That writes each change only twice.
-pub(crate) fn beneath_small_blocks(stack: &[Layer], incoming: u64, kept_max: usize) -> usize {
-    beneath(stack, incoming, kept_max, |merged, next| merged * 2 >= next * 3)
+/// How many blocks of a deep stack stay when it is merged: its bottom, and those on that which are large beside all that
+/// lies above them. They have been merged before, so a change is as a rule written only twice.
+pub(crate) fn beneath_small_blocks(stack: &[Layer], incoming: u64) -> usize {
+    let mut above = stack[1..].iter().map(length).sum::<u64>() + incoming;
+    let is_large = |layer: &&Layer| {
+        above -= length(layer);
+        4 * length(layer) > above
+    };
+    1 + stack[1..].iter().take(BLOCKS_ACTIVE / 2).take_while(is_large).count()
 }
 
 /// The emptiest of a database's own packs, as many as must go to bring dead bytes within bounds. If too many would

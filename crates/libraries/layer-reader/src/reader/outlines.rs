@@ -120,7 +120,7 @@ impl Reader {
         let deriver = Deriver {
             reader: self,
             store: self.store.keeping_nothing(),
-            directory: Directory { size: self.size(), sheets: BTreeMap::new() }.into(),
+            directory: Directory { size: self.size(), sheets: Default::default() }.into(),
             fetched: AtomicU64::new(0),
         };
         for blocks in self.live_blocks() {

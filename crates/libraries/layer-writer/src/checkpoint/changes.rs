@@ -23,15 +23,29 @@ pub(crate) enum Changes {
 
 #[derive(Default)]
 pub(crate) struct Folded {
-    /// Ascending.
-    pages: Vec<PageNo>,
-    pub entries: FxHashMap<PageNo, Entry>,
+    /// By ascending page. Most passes go in this order, which is also the directory's.
+    pub entries: Vec<(PageNo, Entry)>,
+    places: FxHashMap<PageNo, Place>,
     /// The differences among them that compress, as they will be stored unless they are merged.
     packed: FxHashMap<PageNo, Entry>,
     /// Of the images among them.
     links: Links,
     /// Each page whose difference *borrows*, which is to copy from another page, with all its sources.
     borrowers: FxHashMap<PageNo, Vec<PageNo>>,
+}
+
+/// It answers most questions about an entry, without a second miss of the processor's cache.
+#[derive(Clone, Copy)]
+struct Place {
+    index: u32,
+    length: u32,
+    is_image: bool,
+}
+
+impl Folded {
+    pub fn get(&self, page: PageNo) -> Option<&Entry> {
+        self.places.get(&page).map(|place| &self.entries[place.index as usize].1)
+    }
 }
 
 /// Compresses the images among some records that their checkpoint needn't look at again. It blocks.
@@ -84,7 +98,11 @@ impl Changes {
             folded.links.extend(links);
             folded.borrowers.extend(borrowers);
         }
-        Ok(Self::Memory(Folded { pages, entries: entries.into_iter().collect(), ..folded }))
+        let place = |(index, (page, entry)): (u32, &(PageNo, Entry))| {
+            (*page, Place { index, length: entry.bytes.len() as u32, is_image: entry.kind == Kind::Image })
+        };
+        let places = (0..).zip(&entries).map(place).collect();
+        Ok(Self::Memory(Folded { entries, places, ..folded }))
     }
 
     /// The links of the changed images. A spool gives its own up, so this is asked once.
@@ -98,51 +116,46 @@ impl Changes {
     /// Ascending.
     pub fn pages(&self) -> Vec<PageNo> {
         match self {
-            Self::Memory(folded) => folded.pages.clone(),
+            Self::Memory(folded) => folded.entries.iter().map(|&(page, _)| page).collect(),
             Self::Spool(spool) => spool.pages(),
         }
     }
 
     pub fn entry(&self, page: PageNo) -> Result<Option<Entry>> {
         match self {
-            Self::Memory(Folded { entries, .. }) => Ok(entries.get(&page).cloned()),
+            Self::Memory(folded) => Ok(folded.get(page).cloned()),
             Self::Spool(spool) => spool.entry(page),
         }
     }
 
     /// The compressed form of an entry, if that is the page's difference among these and has one.
     pub fn packed(&self, page: PageNo, entry: &Entry) -> Option<&Entry> {
-        let Self::Memory(Folded { entries, packed, .. }) = self else { return None };
-        packed.get(&page).filter(|_| entries[&page] == *entry)
+        let Self::Memory(folded) = self else { return None };
+        folded.packed.get(&page).filter(|_| folded.get(page) == Some(entry))
     }
 
     pub fn entry_bytes(&self, page: PageNo) -> Option<usize> {
         match self {
-            Self::Memory(Folded { entries, .. }) => entries.get(&page).map(|entry| entry.bytes.len()),
+            Self::Memory(folded) => folded.places.get(&page).map(|place| place.length as usize),
             Self::Spool(spool) => spool.entry_bytes(page),
         }
     }
 
     /// How much of a page its change replaces, and with how many bytes once those are compressed.
     pub fn replaces(&self, page: PageNo, size: PageSize) -> (f64, usize) {
+        let Some(bytes) = self.entry_bytes(page) else { return (0.0, 0) };
         match self {
-            Self::Memory(Folded { entries, packed, .. }) if !self.is_image(page) => {
-                entries.get(&page).map_or((0.0, 0), |it| {
-                    (
-                        (it.bytes.len() as f64 / size.bytes() as f64).min(1.0),
-                        packed.get(&page).unwrap_or(it).bytes.len(),
-                    )
-                })
-            }
-            _ => self.entry_bytes(page).map_or((0.0, 0), |bytes| (1.0, bytes)),
+            Self::Memory(folded) if !self.is_image(page) => (
+                (bytes as f64 / size.bytes() as f64).min(1.0),
+                folded.packed.get(&page).map_or(bytes, |it| it.bytes.len()),
+            ),
+            _ => (1.0, bytes),
         }
     }
 
     pub fn is_image(&self, page: PageNo) -> bool {
         match self {
-            Self::Memory(Folded { entries, .. }) => {
-                entries.get(&page).is_some_and(|entry| entry.kind == Kind::Image)
-            }
+            Self::Memory(folded) => folded.places.get(&page).is_some_and(|place| place.is_image),
             Self::Spool(spool) => spool.entry_bytes(page).is_some(),
         }
     }

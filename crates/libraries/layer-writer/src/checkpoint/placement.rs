@@ -1,7 +1,7 @@
 //! Reads what [`layout`] needs to know of the changed pages and their neighbours, and no more: most changes are
 //! differences, and replaying one may take a request.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -55,7 +55,7 @@ impl Checkpoint {
             return Err(Error::never_written(page));
         }
 
-        let mut directory = Directory { size: self.base.size(), sheets: BTreeMap::new() };
+        let mut directory = Directory { size: self.base.size(), sheets: Default::default() };
         let cut_off = (self.page_count..old_count).map(|before| PageNo(before + 1));
         let sources = self.changes.borrowers().values().flatten();
         self.load_sheets(&mut directory, sheets_of(pages.iter().chain(sources).copied().chain(cut_off)))
@@ -112,8 +112,8 @@ impl Checkpoint {
     /// Those that have come as images, and then those that haven't changed.
     fn keep_unread_interiors(&self, links: &Links) {
         let Changes::Memory(changes) = &self.changes else { return };
-        let changed = links.interiors.keys().filter_map(|page| changes.entries.get_key_value(page));
-        let stands = |page: &PageNo| page.0 <= self.page_count && !changes.entries.contains_key(page);
+        let changed = links.interiors.keys().filter_map(|page| Some((page, changes.get(*page)?)));
+        let stands = |page: &PageNo| page.0 <= self.page_count && changes.get(*page).is_none();
         let unchanged = self.interiors.before.iter().filter(|(page, _)| stands(page));
         for (&page, image) in changed.filter(|(_, entry)| entry.kind == Kind::Image).chain(unchanged) {
             self.interiors.keep(page, image);
@@ -187,7 +187,7 @@ impl Checkpoint {
             Changes::Memory(folded) => Some(&folded.entries),
             Changes::Spool(_) => None,
         };
-        let entries = entries.into_iter().flatten().map(|(&page, entry)| (page, entry));
+        let entries = entries.into_iter().flatten().map(|(page, entry)| (*page, entry));
         entries.filter(|(page, entry)| entry.kind != Kind::Image && page.0 <= self.page_count)
     }
 

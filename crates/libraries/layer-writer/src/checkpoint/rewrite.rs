@@ -98,30 +98,31 @@ impl Job {
     }
 
     fn build(&self, checkpoint: &Checkpoint, inputs: &Inputs) -> Result<Vec<u8>> {
-        let mut layers: Vec<BTreeMap<_, _>> =
-            self.merged.iter().map(|layer| inputs.blocks[&layer.extent].entries().collect()).collect();
-        let mut top: BTreeMap<_, _> = self.traffic.left.iter().map(|&page| (page, Entry::GONE)).collect();
+        let mut top = Vec::from_iter(self.traffic.left.iter().map(|&page| (page, Entry::GONE)));
         for &page in self.traffic.changed.iter().chain(&self.traffic.arrived) {
             let entry = match inputs.strangers.get(&page) {
-                Some(image) => Some(image.clone()),
+                Some(image) => Some(image.clone().pack()),
                 None => checkpoint.changes.entry(page)?,
             };
-            top.insert(page, entry.expect("a page that didn't move has changed"));
+            top.push((page, entry.expect("a page that didn't move has changed")));
         }
-        let is_whole = self.kept.is_empty();
-        layers.push(top);
-        let mut entries = match &layers[..] {
-            [only] if !is_whole => only.clone(),
-            layers => flatten(layers, is_whole, checkpoint.base.size())?,
-        };
-        for (page, entry) in &mut entries {
+        let (mut entries, is_whole) = (BTreeMap::from_iter(top), self.kept.is_empty());
+        if is_whole || !self.merged.is_empty() {
+            let stored = self.merged.iter().map(|layer| inputs.blocks[&layer.extent].entries().collect());
+            let layers: Vec<BTreeMap<_, _>> = stored.chain([entries]).collect();
+            entries = flatten(&layers, is_whole, checkpoint.base.size())?;
             // What was stored or has changed has had its chance to be compressed, unless it has been merged.
-            let is_from = |layer: &BTreeMap<_, Entry>| {
-                layer.get(page).is_some_and(|it| it.bytes.as_ptr() == entry.bytes.as_ptr())
-            };
-            if inputs.strangers.contains_key(page) || !layers.iter().any(is_from) {
-                *entry = entry.clone().pack();
-            } else if let Some(packed) = checkpoint.changes.packed(*page, entry) {
+            for (page, entry) in entries.iter_mut().filter(|(_, entry)| entry.may_shrink()) {
+                let is_from = |layer: &BTreeMap<_, Entry>| {
+                    layer.get(page).is_some_and(|it| it.bytes.as_ptr() == entry.bytes.as_ptr())
+                };
+                if !layers.iter().any(is_from) {
+                    *entry = entry.clone().pack();
+                }
+            }
+        }
+        for (page, entry) in &mut entries {
+            if let Some(packed) = checkpoint.changes.packed(*page, entry) {
                 *entry = packed.clone();
             }
         }
@@ -174,7 +175,7 @@ fn merge_together(jobs: &mut BTreeMap<GroupKey, Job>) {
     }
     for job in jobs.values_mut().filter(|job| job.merged.is_empty() && job.kept.len() > merge::BLOCKS_AT_REST)
     {
-        let kept = merge::beneath_small_blocks(&job.kept, job.incoming_bytes, job.kept.len() - 1);
+        let kept = merge::beneath_small_blocks(&job.kept, job.incoming_bytes);
         job.merged = job.kept.split_off(kept);
     }
 }
@@ -268,7 +269,7 @@ pub(super) async fn rewrite(
             let encoded = (!sheet.is_blank()).then(|| sheet.encode());
             (number, sheet, encoded)
         };
-        Ok(directory.sheets.into_iter().map(encode).collect::<Vec<_>>())
+        Ok(BTreeMap::from_iter(directory.sheets).into_iter().map(encode).collect::<Vec<_>>())
     });
     let build = |jobs| tokio::spawn(build_batch(checkpoint.clone(), jobs));
     let mut built = stream::iter(batches).map(build).buffered(BATCHES_IN_FLIGHT).map(joined).boxed();

@@ -96,8 +96,10 @@ mod tests {
     /// Groups 10 and 20 have traded leaders, and page 12 has gone over to the other. Page 29 is free, and isn't considered.
     fn traded() -> Layout {
         let directory = |groups: [(u32, &[u32]); 2]| {
-            let mut directory =
-                Directory { size: PageSize::DEFAULT, sheets: [(0, Arc::new(Sheet::blank()))].into() };
+            let mut directory = Directory {
+                size: PageSize::DEFAULT,
+                sheets: [(0, Arc::new(Sheet::blank()))].into_iter().collect(),
+            };
             for (leader, pages) in groups {
                 pages.iter().for_each(|&page| directory.assign(PageNo(page), GroupKey(leader), Role::Plain));
             }
