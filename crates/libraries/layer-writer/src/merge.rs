@@ -9,9 +9,9 @@ use tidewell_layer_format::{Extent, GroupKey, Layer, ObjectId, Pack};
 /// fewer requests for a wake, and more bytes rewritten.
 pub(crate) const BLOCKS_ACTIVE: usize = 12;
 pub(crate) const BLOCKS_AT_REST: usize = 3;
-/// The most that a stack's upper blocks may weigh once its database is at rest, in percent of its bottom block.
-const UPPER_PERCENT_MAX: u64 = 40;
-/// Until then they may weigh this many times as much.
+/// The most that a stack may waste once its database is at rest, in percent of its bottom block.
+const WASTE_PERCENT_MAX: u64 = 40;
+/// Until then it may waste this many times as much.
 const BUSY_WASTE_TIMES: u64 = 3;
 /// An object is worth this many dead bytes, since it lengthens every head and every copy.
 const OBJECT_COST_BYTES: u64 = 64 << 10;
@@ -40,12 +40,18 @@ fn length(layer: &Layer) -> u64 {
     layer.extent.length.into()
 }
 
+/// What a stack stores beyond its pages' first images: its upper blocks, and the images of pages that have left.
+fn waste(image: &Layer, deltas: &[Layer], members: usize) -> u64 {
+    let departed = u64::from(image.members).saturating_sub(members as u64);
+    deltas.iter().map(length).sum::<u64>() + departed * length(image) / u64::from(image.members.max(1))
+}
+
 /// Whether a stack must be merged even if nothing is laid over it. It may be left with `most` blocks.
 pub(crate) fn is_overgrown(stack: &[Layer], most: usize) -> bool {
-    let is_top_heavy = |(image, deltas): (_, &[Layer])| {
-        deltas.iter().map(length).sum::<u64>() * 100 > length(image) * UPPER_PERCENT_MAX
-    };
-    stack.len() > most || most == BLOCKS_AT_REST && stack.split_first().is_some_and(is_top_heavy)
+    let [image, deltas @ ..] = stack else { return false };
+    let members = deltas.last().unwrap_or(image).members.into();
+    stack.len() > most
+        || most == BLOCKS_AT_REST && waste(image, deltas, members) * 100 > length(image) * WASTE_PERCENT_MAX
 }
 
 /// How many blocks at the bottom of a stack stay as they are. The rest are merged with what is incoming. `chance` is
@@ -58,19 +64,19 @@ pub(crate) fn blocks_kept(
     most: usize,
 ) -> usize {
     let Some((image, deltas)) = stack.split_first() else { return 0 };
-    let departed = u64::from(image.members).saturating_sub(members as u64);
-    let waste = deltas.iter().map(length).sum::<u64>()
-        + incoming
-        + departed * length(image) / u64::from(image.members.max(1));
+    let waste = waste(image, deltas, members) + incoming;
     // From 25% to 40%, by group: under even traffic they would otherwise all fall due in one checkpoint.
-    let percent = UPPER_PERCENT_MAX - 15 + u64::from(group.0.wrapping_mul(0x9e37_79b9) >> 28);
+    let percent = WASTE_PERCENT_MAX - 15 + u64::from(group.0.wrapping_mul(0x9e37_79b9) >> 28);
     // Changes that compress far better than what they replace leave dead bytes that no block's length shows, and so no
     // later checkpoint would count. They bring on the rewrite by chance instead, as often as they would if they added up.
     let replaced = replaced_pages * length(image) as f64 / f64::from(image.members.max(1));
     let hides_dead_bytes = replaced > 2.0 * replacing_bytes as f64
         && replaced * 100.0 > chance * (length(image) * percent) as f64;
     // Until its database rests, a group that is changed little at a time may waste more, and fills its stack unmerged.
-    let is_busy = most > BLOCKS_AT_REST && incoming * 100 < length(image) * percent;
+    // It may have split in two, but have lost no more than that.
+    let is_busy = most > BLOCKS_AT_REST
+        && (1..length(image) * percent).contains(&(incoming * 100))
+        && members * 5 >= usize::from(image.members) * 2;
     let allowed = if is_busy { BUSY_WASTE_TIMES * percent } else { percent };
     if waste * 100 > length(image) * allowed || hides_dead_bytes {
         return 0;
@@ -179,6 +185,16 @@ mod tests {
         }
         assert_eq!(checkpoints, 50);
         assert!(written <= 2 * 1500 * checkpoints, "{written}");
+    }
+
+    #[test]
+    fn a_busy_group_keeps_the_images_of_the_half_that_has_split_off_until_it_rests() {
+        let kept = |bytes, members| {
+            let incoming = Incoming { bytes, replaced_pages: 0.0, replacing_bytes: 0 };
+            blocks_kept(GroupKey(0), &[layer(1000)], (incoming, 0.5), members, BLOCKS_ACTIVE)
+        };
+        assert_eq!([kept(10, 4), kept(10, 3), kept(0, 4)], [1, 0, 0]);
+        assert!(is_overgrown(&[layer(1000), Layer { members: 4, ..layer(10) }], BLOCKS_AT_REST));
     }
 
     #[test]
