@@ -15,4 +15,8 @@ Teams already [take turns](../../decisions/wakes/admission.md) at wakes, threads
 
 It was worse, and wasn't kept. Fewer turns at waking for one team would shed the load sooner, but a team's 500 wakes a second need about 250 at once.
 
+**The second attempt.** With [lanes](../../decisions/wakes/lanes.md), the quiet team's reads no longer queue for the window. On the test's one core, its slowest wake fell from 5.1, 5.2 and 6.8 s to 2.8 s in one run.
+A floor of 4 MiB beside the lanes gave 3.4 s. The computes still took over half of the core, and the page servers a third. On eight quiet cores the p99 was 1.2 to 2.4 s, against 1.2 to 3.5.
+What is left is probably the wait for a core, at each step of a wake. Pacing one team's scouts by the computes' lateness has not been tried.
+
 **Test.** `known-issues/cold_queries_starve_wakes.py`, which depends on timing.

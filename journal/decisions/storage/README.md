@@ -14,3 +14,4 @@
 - [Reads queue for a store that throttles, and give up on one that is down](throttled-store.md)
 - [An uncommitted position names nothing](uncommitted-positions-name-nothing.md)
 - [A restore can be undone, whatever its free pages hold](undoing-a-restore.md)
+- [A hot writer's checkpoints write and read less](writing-less.md)

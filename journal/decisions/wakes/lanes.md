@@ -38,5 +38,24 @@ One run each, with several clusters at once on a machine at a load of 30 to 90.
 
 With 8 ms nearly every blocked read was hedged, and those copies took a fifth of the link. That led to the rule on futile hedges.
 
+Making every guess speculative left a new user's median worse than 0.3.0's, and with 1 GB/s gave 1,721/2,763 beside its 1,593/2,462. Guesses for a next page then took the warm-ups' room, and the sure guesses for this page lost their hedges.
+So guesses from an earlier wake's playbook went back to the scouts' class. The commit "Keep prefetches and guesses from delaying the reads that statements wait for" has the design that lost, with a lane for guesses.
+
+## The result
+
+Three seeds, with the builds in turn on a quiet machine of 32 cores. Each run has 24 sessions of `tracker` and `market` at 8 GiB, fully cold, on the flat profile. The figures are each run's p99, which is its slowest.
+
+| | 0.3.0 | now | goal |
+| --- | --- | --- | --- |
+| first answer after an import, 200 MB/s | 1,721, 1,976, 1,514 | 948, 724, 708 | 900: **missed** in one run |
+| a new user's first answer | 1,661, 1,517, 2,111 | 800, 1,013, 805 | 900: **missed** in one run |
+| first page after an import | 13,197, 11,682, 12,820 | 6,881, 6,472, 8,221 | 10,000 |
+| a new user's first page | 9,388, 5,333, 9,486 | 8,569, 6,214, 8,397 | no worse: worse in one run |
+| a new user's later pages | 3,439, 2,769, 5,571 | 6,124, 3,437, 5,513 | worse in two runs |
+| a new user's first page, 1 GB/s | 1,989, 1,678, 1,825 | 1,671, 1,614, 1,979 | no worse: worse in one run |
+| another team's wakes beside 300 cold queries, with everything on eight cores | 3,503, 1,158, 1,329 | 2,365, 1,225, 1,570 | 1,000: **missed** |
+
+The last row is short of CPU, and [stays open](../../bugs/open/bug-cold-queries-slow-other-teams-wakes.md).
+
 **The roofline.** A fully cold session needs about 100 MB of groups, so the storm's peak of 3.4 a second needs 340 MB/s. No order of reads gives a p99 of 3 s on 200. That takes fewer bytes, which is what [outlines](single-leaves.md) are for.
 Fetching a group's slots first would make each level three rounds, and wasn't built. Three hedged rounds take 395/658 ms with no bytes at all.

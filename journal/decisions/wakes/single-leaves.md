@@ -33,3 +33,27 @@ A block begins with its *slots*, which say where each page lies. Whoever has a g
 | an erasure, a deletion or an eviction | The outline's key is under its owner's prefix, so the tier wipes it with the rest. Slots in memory go with the database's cache. Deleting a pack drops its outline |
 | a token | Nothing: no client names either |
 | a budget | Slots and leaves count in the cache, and their reads go through the scheduler. A block that is asked for many leaves is read whole, which bounds the requests |
+
+## When a block is read whole
+
+| case | why |
+| --- | --- |
+| more than one page in each 16 KiB of it is wanted at once, or has been fetched from the store | A request costs about that much. Pages of one call are counted before any is read |
+| a scan, a small tree or a region asks for it | Their read-ahead names one page of a group, and counts on getting the rest. They say so with an empty route, which earlier page servers ignore. Counting alone would leave a scan one round for each 2 MB |
+| the whole block is on its way | A signpost or a neighbour has paid for it |
+| the slots came from memory, and the tier lacks the page | Only an outline says which pages are overflow, and each would take a round |
+
+## First figures
+
+One run of 12 sessions at 8 GiB and 200 MB/s, with footholds of 6.3%, on a machine at a load of 90. These are idle figures, and not fully cold ones. Each p99 is the slowest.
+
+| | first page, p50/p99 | later page, p99 | requests | MB |
+| --- | --- | --- | --- | --- |
+| a new user | 651/1,024 | 687 | 561 | 1.0 |
+| after an import | 1,971/2,648 | 1,696 | 542 | 3.1 |
+
+Making a foothold took 18,000 to 19,000 requests, nearly all for its outlines. After an import, a first page waited for about five rounds, and a new user's for two.
+A session now uses a tenth of its budget of bytes or less, so wider guesses after an import are the next thing to try.
+
+**Hot pages were to be deleted, and stay.** Without them and the copy of the rest, a fully cold new user's first page took 6,877/10,355 ms against 4,026/5,784, where an import's, which has no hot pages, rose only from 5,001/7,975 to 6,410/8,245.
+That run also had [a tighter window](lanes.md#what-was-tried), so it doesn't show each part's share. The head's parts and habits were not measured.
