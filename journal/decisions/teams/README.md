@@ -7,6 +7,7 @@
 - [Tokens that are revoked singly, and the Platform API](keyring.md)
 - [Revoking a team, and sharing its quota](leases-and-reservations.md)
 - [One migration for every tenant](migrations.md)
+- [A whole meter, monthly budgets and the admin's block](monthly-budgets.md)
 - [Pacing a team's management calls](pace-of-calls.md)
 - [Resetting a branch](resets.md)
 - [Seeing why a database is slow, and teams' turns](slow-databases.md)

@@ -12,6 +12,7 @@ use tidewell_core::{
 };
 
 use crate::audit::{AuditEntry, CallKind};
+use crate::budget::{Halt, Sent, Terms};
 use crate::row::{Owner, Pin, Replica, Row, Segment, Settings, Usage};
 use crate::team::Quota;
 
@@ -54,6 +55,9 @@ pub enum CatalogError {
     /// Nothing was done, and nothing can be until a silent node is back or given up.
     #[error("{0}")]
     Awaits(String),
+    /// The database is idle, and may not wake.
+    #[error("{0}")]
+    Halted(Halt),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -413,6 +417,22 @@ pub enum Command {
         database: DatabaseId,
         version: u64,
     },
+    /// Superseded unless the team's tab has this `version`.
+    SetTerms {
+        team: String,
+        version: u32,
+        terms: Box<Terms>,
+    },
+    /// Brings the row's allowance up to date, as any change to it does.
+    Allot {
+        database: DatabaseId,
+    },
+    /// A gateway's report. `run` is drawn for each of its processes, and a `number` that isn't new counts for nothing.
+    CountSent {
+        run: u64,
+        number: u64,
+        sent: Vec<Sent>,
+    },
 }
 
 /// Asks for the nodes under which databases are [noted](Command::NoteAbsentees).
@@ -526,6 +546,8 @@ pub enum Refusal {
     TokenEnded,
     #[error("the database has {0} set")]
     Blocked(String),
+    #[error("{0}")]
+    Halted(Halt),
 }
 
 /// Reads rows by id, tombstones too.

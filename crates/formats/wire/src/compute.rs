@@ -109,8 +109,9 @@ pub struct Standpoint {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SqlOnce {
     pub sql: Sql,
-    /// Without one, this is just the [`Sql`].
     pub standpoint: Option<Standpoint>,
+    /// The client gets the answer in another form, whose bytes the gateway counts.
+    pub is_translated: bool,
 }
 
 /// Nobody waits for the answer to the [`Sql`] with this id, so it may be stopped if it only reads. A [`Restore`]

@@ -11,6 +11,7 @@ pub mod audit;
 pub mod awaited;
 pub mod balance;
 pub mod baton;
+pub mod budget;
 pub mod catalog;
 pub mod changes;
 pub mod compute;

@@ -13,6 +13,7 @@ use tidewell_core::{
 
 pub use self::unsettled::{DoubtedStep, Unsettled};
 pub use self::usage::Usage;
+use crate::budget::{Allowance, Budget, Figures, Month};
 use crate::rebuild::{LEAP, lineage};
 
 /// Its [stored form](stored) never changes. A new field goes into [`Extras`].
@@ -127,6 +128,10 @@ stored::extras! {
     112 => fences: u64,
     /// Only in the command that creates it: the era of the catalog that it was first sent to.
     141 => sent_in_era: Option<u64>,
+    /// Present while it is awake under a budget or a block.
+    160 => allowance: Option<Box<Allowance>>,
+    /// The last month that it was used in, and its usage before that. Absent while that is the month it was made in.
+    161 => month_start: Option<Box<(Month, Figures)>>,
 }
 
 /// A position names one state within a history. Each rewind and each rebuild begins a greater one.
@@ -249,6 +254,8 @@ pub struct Settings {
     // Off by default, since each commit then notes the paths to its rows. Turn it on to follow them. See
     // journal/decisions/clients/changed-rows.md.
     pub feed: Option<u32>,
+    /// Its own budget, if that has any limit.
+    pub monthly: Option<Box<Budget>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -277,6 +284,7 @@ impl Default for Settings {
             delete_protection: false,
             limits: Limits::default(),
             feed: None,
+            monthly: None,
         }
     }
 }
@@ -308,12 +316,23 @@ enum StoredSettings {
         limits: Limits,
         feed: u32,
     },
+    Budgeted(Box<Settings>, Box<Budget>),
 }
 
 impl From<Settings> for StoredSettings {
-    fn from(
-        Settings { idle_timeout_ms, history_ms, concurrent_transactions, delete_protection, limits, feed }: Settings,
-    ) -> Self {
+    fn from(mut settings: Settings) -> Self {
+        if let Some(monthly) = settings.monthly.take() {
+            return Self::Budgeted(settings.into(), monthly);
+        }
+        let Settings {
+            idle_timeout_ms,
+            history_ms,
+            concurrent_transactions,
+            delete_protection,
+            limits,
+            feed,
+            monthly: _,
+        } = settings;
         match idle_timeout_ms {
             _ if let Some(feed) = feed => Self::Fourth {
                 idle_timeout_ms,
@@ -371,6 +390,7 @@ impl From<StoredSettings> for Settings {
                 delete_protection,
                 limits,
                 feed: None,
+                monthly: None,
             },
             StoredSettings::Fourth {
                 idle_timeout_ms,
@@ -386,7 +406,9 @@ impl From<StoredSettings> for Settings {
                 delete_protection,
                 limits,
                 feed: Some(feed),
+                monthly: None,
             },
+            StoredSettings::Budgeted(rest, monthly) => Self { monthly: Some(monthly), ..*rest },
         }
     }
 }

@@ -117,7 +117,35 @@ pub struct HourlyUsage {
     pub stored_bytes: u64,
 }
 
+/// Whose usage [`SumUsage`] adds up.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Payers {
+    /// Deleted ones too.
+    Teams { after: Option<String> },
+    /// One team's or all, with those in the trash.
+    Databases { team: Option<String>, after: Option<DatabaseId> },
+}
+
+/// Adds up the hours that overlap `from..=to`, for the next few payers. Gives those to ask for next, too.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SumUsage {
+    pub of: Payers,
+    pub from: Timestamp,
+    pub to: Timestamp,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sum {
+    pub scope: Scope,
+    pub name: String,
+    /// The hours that come first, and that only the store has.
+    pub stored: std::ops::Range<u32>,
+    /// The later ones, with the stored bytes of the last.
+    pub recent: Option<crate::hours::Hour>,
+}
+
 crate::calls! {
+    0x01f2: SumUsage => Answer<(Vec<Sum>, Option<Payers>)>;
     0x0140: ReadTeam => Answer<Option<Team>>;
     0x0141: ListTeams => Answer<Vec<Team>>;
     0x0142: ReadTotals => Answer<Totals>;

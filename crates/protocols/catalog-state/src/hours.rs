@@ -8,11 +8,11 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use tidewell_core::{DatabaseId, Format, Timestamp};
 use tidewell_wire::hours::{Hour, Piece, RecentUsage, hour_of, key, report};
-use tidewell_wire::row::Usage;
-use tidewell_wire::team::{ReadUsage, Scope, USAGE_DAYS};
+use tidewell_wire::row::{Row, Usage};
+use tidewell_wire::team::{Payers, ReadUsage, Scope, Sum, SumUsage, USAGE_DAYS};
 
 use crate::backup::hold;
-use crate::ledger::combine;
+use crate::ledger::StoredTeam;
 use crate::op::{Verdict, require};
 use crate::table::{collect, collect_from, decode, keys_between, load};
 use crate::{Table, TableMut, keys, read};
@@ -24,6 +24,9 @@ const HOURS_RECENT: u32 = 25;
 const PIECE_RECORDS_MIN: usize = 16;
 /// Expired pieces gather for so long, and then share one listing and one deletion.
 const EXPIRY_SLACK_HOURS: u32 = 30 * 24;
+
+/// Each may have hundreds of hours to read.
+const SUMS_PER_CALL: usize = 256;
 
 /// What the store needs for one scope.
 pub struct Move {
@@ -66,7 +69,7 @@ pub(crate) fn add(table: &mut impl TableMut, scope: &Scope, now: Timestamp, used
         key = keys::usage(scope, begin(table, scope, hour_of(now)));
         load(table, &key).unwrap_or_default()
     });
-    table.put(&key, &Hour { usage: combine(so_far.usage, used, u64::saturating_add), stored_bytes }.encode());
+    table.put(&key, &Hour { usage: so_far.usage.with(used, u64::saturating_add), stored_bytes }.encode());
 }
 
 /// Prepares for an hour that has no record, and gives the one to count in. That is later only if the clock has gone
@@ -146,14 +149,68 @@ pub(crate) fn record_move(table: &mut impl TableMut, Moved { scope, hours, expir
     Ok(())
 }
 
-pub fn usage(table: &impl Table, now: Timestamp, request: &ReadUsage) -> RecentUsage {
+/// The scope's records, the hours of the span that only the store has, and the rest of the span.
+fn span(
+    table: &impl Table,
+    now: Timestamp,
+    request: &ReadUsage,
+) -> (Vec<(u32, Hour)>, Range<u32>, Range<u32>) {
     let records = records(table, &request.scope);
     let (Some(&(first, _)), Some(&(last, _))) = (records.first(), records.last()) else {
-        return RecentUsage::default();
+        return Default::default();
     };
     let earliest = first_stored(table, &request.scope).unwrap_or(first).min(first);
     let latest = hour_of(now).max(last);
     let from = hour_of(request.from).max(earliest).max(latest.saturating_sub(HOURS_KEPT));
     let until = hour_of(request.to).min(latest).saturating_add(1);
-    RecentUsage { stored: from..until.min(first), hours: report(&records, from.max(first)..until) }
+    (records, from..until.min(first), from.max(first)..until)
+}
+
+pub fn usage(table: &impl Table, now: Timestamp, request: &ReadUsage) -> RecentUsage {
+    let (records, stored, recent) = span(table, now, request);
+    RecentUsage { stored, hours: report(&records, recent) }
+}
+
+pub fn sums(
+    table: &impl Table,
+    now: Timestamp,
+    SumUsage { of, from, to }: SumUsage,
+) -> (Vec<Sum>, Option<Payers>) {
+    let sum = |scope: Scope, name| {
+        let (records, stored, hours) = span(table, now, &ReadUsage { scope: scope.clone(), from, to });
+        let records = &records[..records.partition_point(|(hour, _)| *hour < hours.end)];
+        let counted = records.iter().filter(|(hour, _)| hours.contains(hour));
+        let usage = counted.fold(Usage::default(), |sum, (_, it)| sum.with(it.usage, u64::saturating_add));
+        let last = records.last().filter(|_| !hours.is_empty());
+        Sum { scope, name, stored, recent: last.map(|(_, last)| Hour { usage, ..*last }) }
+    };
+    match of {
+        Payers::Teams { after } => {
+            let from = keys::after(keys::team(after.as_deref().unwrap_or_default()));
+            let names = collect_from(table, keys::TEAMS, &from, SUMS_PER_CALL, |_, it| {
+                decode::<StoredTeam>(it).0.name
+            });
+            let next = names.get(SUMS_PER_CALL - 1).map(|last| Payers::Teams { after: Some(last.clone()) });
+            (names.into_iter().map(|name| sum(Scope::Team(name.clone()), name)).collect(), next)
+        }
+        Payers::Databases { team, after } => {
+            let ids: Vec<_> = match &team {
+                Some(team) => read::owned(table, team)
+                    .into_iter()
+                    .filter(|id| Some(*id) > after)
+                    .take(SUMS_PER_CALL)
+                    .collect(),
+                None => {
+                    let next = |id: &DatabaseId| database_after(table, *id);
+                    std::iter::successors(next(&after.unwrap_or(DatabaseId(0))), next)
+                        .take(SUMS_PER_CALL)
+                        .collect()
+                }
+            };
+            let rows = ids.iter().filter_map(|id| read::row(table, *id)).filter(|row| !row.deleted);
+            let name = |row: &Row| if team.is_some() { row.own_name().to_owned() } else { row.full_name() };
+            let sums = rows.map(|row| sum(Scope::Database(row.id), name(&row))).collect();
+            (sums, ids.get(SUMS_PER_CALL - 1).map(|last| Payers::Databases { team, after: Some(*last) }))
+        }
+    }
 }

@@ -37,6 +37,9 @@
 //! | `G` 254, team or none, kind, time, number | the [piece](crate::archive) of that queue that ends with this call |
 //! | `G` 255, team or none, kind | that queue, if it has or needs pieces |
 //! | `T` team | the team. The one without a name holds the cluster's totals. A deleted one has the last epoch |
+//! | `yt` team | its [terms, and its usage this month](crate::budgets) |
+//! | `ya` team, database | nothing: the row has an allowance |
+//! | `yg` a gateway's run | the number of its last report of bytes sent |
 //! | `J` team | its keyring, unless that has only ever had the default group |
 //! | `J` team, `s` | the [secret](crate::secrets) that each of its keys rests on |
 //! | `J` 255 | the secrets that older keys may rest on |
@@ -332,6 +335,18 @@ pub fn team(name: &str) -> Vec<u8> {
 pub fn revoking(key: &[u8]) -> Option<&str> {
     let name = key.strip_prefix(TEAMS).or_else(|| key.strip_prefix(&[REVOKED])?.strip_suffix(b"\0"))?;
     str::from_utf8(name).ok()
+}
+
+pub fn tab(team: &str) -> Vec<u8> {
+    [b"yt", team.as_bytes()].concat()
+}
+
+pub fn allowed(team: &str) -> Vec<u8> {
+    [b"ya", team.as_bytes(), b"\0"].concat()
+}
+
+pub fn last_report(run: u64) -> Vec<u8> {
+    [&b"yg"[..], &run.to_be_bytes()].concat()
 }
 
 pub fn usage_of(scope: &Scope) -> Vec<u8> {

@@ -31,20 +31,6 @@ impl Format for StoredTeam {
     const VERSION: u16 = 1;
 }
 
-pub(crate) fn combine(a: Usage, b: Usage, each: fn(u64, u64) -> u64) -> Usage {
-    Usage {
-        active_us: each(a.active_us, b.active_us),
-        cpu_us: each(a.cpu_us, b.cpu_us),
-        wakes: each(a.wakes, b.wakes),
-        commits: each(a.commits, b.commits),
-        bytes_written: each(a.bytes_written, b.bytes_written),
-        rows_read: each(a.rows_read, b.rows_read),
-        rows_written: each(a.rows_written, b.rows_written),
-        requests: each(a.requests, b.requests),
-        errors: each(a.errors, b.errors),
-    }
-}
-
 fn new_team(name: &str, id: u64, quota: Quota) -> Team {
     Team { name: name.to_owned(), id, token_epoch: 0, quota, quota_version: 0, totals: Totals::default() }
 }
@@ -172,8 +158,7 @@ pub(crate) fn account(
         hours::erase(table, &Scope::Database(row.id));
     }
     let (old, new) = (share(table, before), share(table, after));
-    let used =
-        combine(row.usage, before.map(|entry| entry.row.usage).unwrap_or_default(), u64::saturating_sub);
+    let used = row.usage.with(before.map(|entry| entry.row.usage).unwrap_or_default(), u64::saturating_sub);
     let billable = used != Usage::default() || old.stored_bytes != new.stored_bytes;
     if old == new && !billable {
         return;

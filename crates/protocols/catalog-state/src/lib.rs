@@ -8,6 +8,7 @@ pub mod absentees;
 mod ahead;
 mod audit;
 pub mod backup;
+pub mod budgets;
 pub mod changes;
 mod crashes;
 mod ends;

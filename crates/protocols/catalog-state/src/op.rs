@@ -1,5 +1,7 @@
 //! What Raft replicates, and the one path by which every change reaches the table.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use tidewell_core::{
     ClusterId, DatabaseId, DiskId, Format, Generation, NodeName, SegmentId, Term, Timestamp,
@@ -148,6 +150,7 @@ pub(crate) fn require(condition: bool) -> Verdict {
 pub fn apply(table: &mut impl TableMut, now: Timestamp, op: Op) -> Outcome {
     let mut machine = Machine::new(table, now);
     let verdict = machine.run(op);
+    machine.renew_allowances();
     Outcome { applied: Applied { verdict, row: machine.row }, rows: machine.rows, node: machine.node }
 }
 
@@ -161,11 +164,21 @@ pub(crate) struct Machine<'a, T> {
     pub node: Option<crate::NodeRecord>,
     /// The row that it creates, if that [inherits a migration's script](migrations::inherits_script).
     pub inherits_script: Option<DatabaseId>,
+    /// The teams whose rows' allowances it has yet to renew.
+    pub stale_teams: BTreeSet<String>,
 }
 
 impl<'a, T: TableMut> Machine<'a, T> {
     pub fn new(table: &'a mut T, now: Timestamp) -> Self {
-        Self { table, now, row: None, rows: Vec::new(), node: None, inherits_script: None }
+        Self {
+            table,
+            now,
+            row: None,
+            rows: Vec::new(),
+            node: None,
+            inherits_script: None,
+            stale_teams: BTreeSet::new(),
+        }
     }
 
     fn run(&mut self, op: Op) -> Verdict {
@@ -443,6 +456,9 @@ impl<'a, T: TableMut> Machine<'a, T> {
             Command::SetExpiry { database, version, at } => {
                 self.edit(database, |_, entry| entry.set_expiry(version, at))
             }
+            Command::SetTerms { team, version, terms } => self.set_terms(&team, version, *terms),
+            Command::Allot { database } => self.edit(database, |_, _| Ok(())),
+            Command::CountSent { run, number, sent } => self.count_sent(run, number, sent),
             Command::DeleteTeam { name } => ledger::delete_team(self.table, &name),
             Command::CreateTeam { name, id, quota } => ledger::create_team(self.table, name, id, quota),
             Command::ConfigureTeam { name, quota_version, quota } => {
@@ -477,6 +493,7 @@ impl<'a, T: TableMut> Machine<'a, T> {
                 self.finish_renaming(&mut entry);
             }
             quota::release(self.table, &before, &mut entry);
+            crate::budgets::stamp(self.table, self.now, &before.row, &mut entry);
         }
         if verdict.is_err() || entry == before {
             self.row = Some(before.row);
@@ -494,6 +511,7 @@ impl<'a, T: TableMut> Machine<'a, T> {
         }
         entry::store(self.table, before.as_ref(), after.as_ref());
         ledger::account(self.table, self.now, before.as_ref(), after.as_ref());
+        self.keep_tab(before.as_ref(), after.as_ref());
         if let Some(after) = &after {
             let is_rewound = before.as_ref().is_some_and(|it| it.row.history() != after.row.history());
             if after.has_come_to_its_name_since(before.as_ref()) || is_rewound && is_0_3(self.table) {

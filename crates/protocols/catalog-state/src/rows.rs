@@ -52,6 +52,7 @@ impl<T: TableMut> Machine<'_, T> {
         row.extras.made_at = is_0_3(self.table).then_some(self.now);
         row.extras.has_only_muted_copies = crate::version::is_0_4(self.table);
         row.extras.owed_marks = extras.owed_marks;
+        crate::budgets::admit(self.table, &mut row, branch_of.is_some())?;
         row.position = row.uploaded();
         row.page_count = row.head.as_ref().map_or(row.page_count, |head| head.page_count);
         let last_page_server = intended.as_ref().and_then(|it| it.last_page_server.clone());
@@ -422,9 +423,9 @@ impl Entry {
         require(self.has_claim(claim))?;
         let known = self.meters.iter().position(|(known, _)| *known == claim);
         let counted = known.map(|at| self.meters.remove(at).1).unwrap_or_default();
-        let new = ledger::combine(total, counted, u64::saturating_sub);
-        self.row.usage = ledger::combine(self.row.usage, new, u64::saturating_add);
-        self.meters.push((claim, ledger::combine(total, counted, u64::max)));
+        let new = total.with(counted, u64::saturating_sub);
+        self.row.usage = self.row.usage.with(new, u64::saturating_add);
+        self.meters.push((claim, total.with(counted, u64::max)));
         self.meters.sort_by_key(|(claim, _)| *claim);
         Ok(())
     }

@@ -102,6 +102,8 @@ fn lane(op: &Op) -> Lane {
         | Command::RevokeTokens { .. }
         | Command::RevokeTeamTokens { .. }
         | Command::ChangeKeyring { .. }
+        | Command::SetTerms { .. }
+        | Command::Allot { .. }
         | Command::ConfigureTeam { .. } => Lane::Suspends,
         Command::AddReplica { .. } => Lane::Wakes,
         Command::Guarded { .. } => unreachable!("a bare command has no guard"),
@@ -110,6 +112,7 @@ fn lane(op: &Op) -> Lane {
         | Command::CreateBranch { .. }
         | Command::Configure { .. }
         | Command::Meter { .. }
+        | Command::CountSent { .. }
         | Command::NoteKeysOff { .. }
         | Command::RaiseFramesFrom { .. }
         | Command::ChangeStops { .. }

@@ -6,10 +6,11 @@ use std::time::Duration;
 use futures::future::join_all;
 use tidewell_catalog_state::backup::{hold, recovered_name};
 use tidewell_catalog_state::leader::{Probe, Want};
-use tidewell_catalog_state::{Op, read, terms};
+use tidewell_catalog_state::{Op, budgets, hours, read, terms};
 use tidewell_core::{DatabaseId, DiskId, NodeName, Timestamp};
 use tidewell_net::Router;
 use tidewell_wire::Call;
+use tidewell_wire::budget::{ReadAllowances, ReadTabs};
 use tidewell_wire::catalog::{
     Answer, Applied, CatalogError, Command, Commands, EvictEverywhere, List, Lookup, Peek, Placement,
     ReadBorrowed, ReadPins, ReadRemains, ReadRows, Refusal, Route, Spread,
@@ -210,6 +211,15 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
         .read(|table, list: ListTeams| read::teams(table, &list))
         .read(|table, ReadRebuild| hold::report(table).map(|report| (report, hold::hold(table))))
         .read(|table, ReadRecoveries| hold::recoveries(table))
+        .read(|table, request| hours::sums(table, Timestamp::now(), request))
+        .read(|table, ReadTabs(teams)| {
+            teams.iter().map(|team| budgets::tab(table, Timestamp::now(), team)).collect()
+        })
+        .read(|table, ReadAllowances(ids)| {
+            ids.into_iter()
+                .map(|id| budgets::allowance(table, Timestamp::now(), &read::row(table, id)?))
+                .collect()
+        })
         .read(|table, ReadTotals| read::totals(table))
         .read(|table, usage: ReadUsage| read::usage(table, Timestamp::now(), &usage));
     let (seals, slot) = (slot.clone(), slot.clone());

@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use tidewell_core::{DatabaseId, NodeName};
+use tidewell_wire::budget::Allowance;
 use tidewell_wire::row::{History, Row};
 use tokio::sync::watch;
 
@@ -32,6 +34,8 @@ pub struct Claim {
     /// That of all its positions.
     pub history: History,
     row: watch::Sender<Arc<Row>>,
+    /// The row has an allowance. It spares other databases' requests a look.
+    is_capped: AtomicBool,
     pub ownership: Arc<Ownership>,
     /// It has asked for another page server, which it may do once.
     pub has_left_page_server: AtomicBool,
@@ -53,6 +57,7 @@ impl Claim {
             key,
             id,
             history: row.history(),
+            is_capped: row.extras.allowance.is_some().into(),
             row: watch::Sender::new(Arc::new(row)),
             ownership,
             has_left_page_server: false.into(),
@@ -82,6 +87,15 @@ impl Claim {
         self.row.borrow().settings.feed.is_some()
     }
 
+    #[inline]
+    pub fn is_capped(&self) -> bool {
+        self.is_capped.load(Relaxed)
+    }
+
+    pub fn allowance(&self) -> Option<Allowance> {
+        self.row.borrow().extras.allowance.as_deref().copied()
+    }
+
     pub fn token_epoch(&self) -> u32 {
         self.row.borrow().token_epoch
     }
@@ -97,6 +111,7 @@ impl Claim {
             let newer = row.version > known.version;
             if newer {
                 *known = Arc::new(row.clone());
+                self.is_capped.store(row.extras.allowance.is_some(), Relaxed);
             }
             newer
         });

@@ -42,7 +42,7 @@ pub fn routes(desk: &Arc<Desk>) -> Router {
     Router::new()
         .call_in_line(place.clone(), {
             let serve = serve.clone();
-            move |sql, link| serve(SqlOnce { sql, standpoint: None }, link)
+            move |sql, link| serve(SqlOnce { sql, standpoint: None, is_translated: false }, link)
         })
         .call_in_line(move |call: &SqlOnce| place(&call.sql), serve)
         .call(on(desk, |desk, Abandon(id)| async move { desk.abandoned.note(id) }))

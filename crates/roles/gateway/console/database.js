@@ -10,7 +10,7 @@ import { link } from "./listing.js";
 import { point } from "./point.js";
 import { connect } from "./sql.js";
 import { tablesCard } from "./tables.js";
-import { usageCard } from "./usage.js";
+import { budgetLeft, usageCard } from "./usage.js";
 
 const DAY_S = 86400;
 
@@ -98,6 +98,7 @@ export function databasePage({ signal, name }) {
       History: `${duration(database.history_ms)}, from ${count(database.oldest_position)}`,
       "Active time": duration(usage.active_ms),
       Wakes: count(usage.wakes),
+      ...budgetLeft(database.monthly, database.monthly_left),
     });
   });
   const suspend = button("button.push", "Suspend", outcome, async () => {

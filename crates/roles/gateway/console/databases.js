@@ -4,7 +4,7 @@ import { call, explain, send } from "./api.js";
 import { card, field, figures, form, h, live } from "./dom.js";
 import { bytes, count, outOf } from "./format.js";
 import { link, listingCard } from "./listing.js";
-import { usageCard } from "./usage.js";
+import { standing, usageCard } from "./usage.js";
 
 const CLOSED = "It is closed, and has no -wal file";
 
@@ -28,12 +28,14 @@ function importCard() {
 
 export function databasesPage({ signal, isAdmin }) {
   const totals = live(signal, async () => {
-    const { totals, quota, charged_bytes } = await call("GET", "account");
+    const account = await call("GET", "account");
+    const { totals, quota, charged_bytes } = account;
     return figures({
       Databases: outOf(count, totals.databases, quota.databases),
       Awake: outOf(count, totals.awake, quota.awake),
       Stored: bytes(totals.stored_bytes),
       ...(quota.stored_bytes != null && { "Storage quota": outOf(bytes, charged_bytes, quota.stored_bytes) }),
+      ...standing(account),
     });
   });
   const create = form("Create", field("New database's name", { name: "name", required: true }), async ({ name }) => {

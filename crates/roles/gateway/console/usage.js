@@ -2,11 +2,12 @@
 
 import { call, query, send } from "./api.js";
 import { button, choice, h, live, note, save } from "./dom.js";
-import { bytes, count, duration, hour } from "./format.js";
+import { bytes, count, duration, hour, outOf } from "./format.js";
 
 const HOUR_MS = 3600_000;
 const MEASURES = {
   active_ms: ["Active time", duration],
+  awake_ms: ["Time awake", duration],
   cpu_ms: ["CPU time", duration],
   requests: ["Requests", count],
   errors: ["Errors", count],
@@ -15,6 +16,7 @@ const MEASURES = {
   rows_written: ["Rows written", count],
   wakes: ["Wakes", count],
   bytes_written: ["Written", bytes],
+  bytes_sent: ["Sent", bytes],
   stored_bytes: ["Stored", bytes],
 };
 
@@ -55,3 +57,24 @@ export function usageCard(signal, scope, by = send) {
   measure.classList.add("push");
   return h("section.card", h("div.row", h("h2", "Usage"), measure, span, download), plot, outcome);
 }
+
+const BUDGETS = ["cpu_ms", "rows_read", "rows_written", "bytes_written", "bytes_sent"];
+
+/** The figures that a monthly budget can limit, each with its label. */
+export const budgetLabels = BUDGETS.map((key) => [key, MEASURES[key][0]]);
+
+/** What is left of each limit of a monthly budget, by label. @type {(monthly: object | undefined, left: object) => object} */
+export const budgetLeft = (monthly, left) =>
+  Object.fromEntries(
+    BUDGETS.filter((key) => monthly?.[key] != null).map((key) => {
+      const [label, format] = MEASURES[key];
+      return [`${label} left`, outOf(format, left[key], monthly[key])];
+    }),
+  );
+
+/** A team's block and budget, as figures. */
+export const standing = ({ blocked, quota, monthly_left, quota_reset_at }) => ({
+  ...(blocked && { Blocked: "by the admin" }),
+  ...budgetLeft(quota.monthly, monthly_left),
+  ...(quota.monthly && { "Budget renews": hour(quota_reset_at) }),
+});

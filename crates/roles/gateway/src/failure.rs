@@ -199,6 +199,7 @@ impl From<CatalogError> for Failure {
             CatalogError::Damaged(cause) => Self::damaged(cause),
             CatalogError::AmbiguousHost(_) => Self::conflict("AMBIGUOUS_HOST", error),
             CatalogError::Awaits(_) => Self { awaits_node: true, ..Self::unavailable(error) },
+            CatalogError::Halted(halt) => Self::conflict(code::BLOCKED, halt),
             CatalogError::SetAside => Self::conflict("SET_ASIDE", error),
             CatalogError::NotLeader { .. }
             | CatalogError::Unavailable(_)
@@ -214,7 +215,7 @@ impl From<Refusal> for Failure {
             Refusal::Damaged(cause) => Self::damaged(cause),
             Refusal::NotFound => Self::not_found(refusal),
             Refusal::Protected => Self::conflict("PROTECTED", refusal),
-            Refusal::Blocked(_) => Self::conflict(code::BLOCKED, refusal),
+            Refusal::Blocked(_) | Refusal::Halted(_) => Self::conflict(code::BLOCKED, refusal),
             Refusal::TokenEnded => Self::unauthorized(code::AUTH_JWT_INVALID, refusal),
             Refusal::NameTaken => Self::conflict("NAME_TAKEN", refusal),
             Refusal::OutsideHistory { .. } => Self::outside_history(refusal),

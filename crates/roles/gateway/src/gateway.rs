@@ -16,6 +16,7 @@ use crate::Options;
 use crate::api::{Pace, Transfers};
 use crate::auth::Authority;
 use crate::body::Bodies;
+use crate::meter::Meter;
 use crate::metrics::Metrics;
 use crate::routing::{Peers, Routes};
 
@@ -31,6 +32,7 @@ pub struct Gateway {
     pub copies: crate::api::sync::Copies,
     pub departures: crate::sql::Departures,
     pub pace: Pace,
+    pub meter: Arc<Meter>,
     pub reviews: crate::server::Reviews,
     /// Turns at visiting all of a team's databases, to tell them of a revocation.
     pub revocations: Shares,
@@ -74,6 +76,7 @@ impl Gateway {
             copies: Default::default(),
             departures: Default::default(),
             pace: Pace::in_fleet_of(node.clone()),
+            meter: Meter::start(node.clone()),
             reviews: Default::default(),
             revocations: Shares::new(16, 2),
             queries_on_each: Shares::new(32, 2),

@@ -10,6 +10,7 @@ mod body;
 mod console;
 mod failure;
 mod gateway;
+mod meter;
 mod metrics;
 mod names;
 mod routing;
@@ -17,6 +18,7 @@ mod server;
 mod sql;
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use tidewell_net::Router;
 use tidewell_node::{Node, NodeArgs};
@@ -24,6 +26,8 @@ use tidewell_wire::baton::IsServing;
 use tidewell_wire::fleet::Role;
 
 use crate::gateway::Gateway;
+
+const LAST_REPORT_TIME_MAX: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
@@ -117,6 +121,9 @@ pub async fn run(
     tokio::spawn(async move { keeper.authority.recoveries.keep().await });
     let keeper = gateway.clone();
     tokio::spawn(async move { keeper.authority.teams.keep(&keeper.node).await });
+    let meter = gateway.meter.clone();
     node.report(move || gateway.vitals());
-    server.run(node.drained_after(terminated)).await
+    server.run(node.drained_after(terminated)).await?;
+    tokio::time::timeout(LAST_REPORT_TIME_MAX, meter.report_all()).await.ok();
+    Ok(())
 }

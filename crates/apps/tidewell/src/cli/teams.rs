@@ -26,6 +26,10 @@ pub enum Command {
         #[command(flatten)]
         quota: Limits,
     },
+    /// Refuse a team's new transactions, exports, syncs, branches and copies. Its data and tokens stay
+    Block { name: String },
+    /// Lift a team's block
+    Unblock { name: String },
     /// Delete a team whose databases have all been erased. Its name can't be used again
     Delete { name: String },
     /// Make another token for a team
@@ -55,6 +59,41 @@ pub struct Limits {
     #[arg(long, value_name = "N", value_parser = limit)]
     #[serde(skip_serializing_if = "Option::is_none")]
     awake: Option<Limit>,
+    /// The longest idle timeout that a database may be given, or `none`
+    #[arg(long, value_name = "MS", value_parser = limit)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    idle_timeout_ms: Option<Limit>,
+    /// The longest history that a database may be given, or `none`
+    #[arg(long, value_name = "MS", value_parser = limit)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    history_ms: Option<Limit>,
+    #[command(flatten)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    monthly: Option<Monthly>,
+}
+
+#[derive(clap::Args, serde::Serialize)]
+pub struct Monthly {
+    /// The most CPU time in a UTC month, or `none`
+    #[arg(long = "monthly-cpu-ms", value_name = "MS", value_parser = limit)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    cpu_ms: Option<Limit>,
+    /// The most rows read in a UTC month, or `none`
+    #[arg(long = "monthly-rows-read", value_name = "N", value_parser = limit)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    rows_read: Option<Limit>,
+    /// The most rows written in a UTC month, or `none`
+    #[arg(long = "monthly-rows-written", value_name = "N", value_parser = limit)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    rows_written: Option<Limit>,
+    /// The most bytes written in a UTC month, or `none`
+    #[arg(long = "monthly-bytes-written", value_name = "BYTES", value_parser = limit)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    bytes_written: Option<Limit>,
+    /// The most bytes sent in a UTC month, or `none`
+    #[arg(long = "monthly-bytes-sent", value_name = "BYTES", value_parser = limit)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    bytes_sent: Option<Limit>,
 }
 
 /// Holds nothing for no limit.
@@ -72,8 +111,14 @@ pub async fn run(command: Command, client: &Client) -> Result<Report> {
             token(client.post(&["teams"], json!({"name": name, "quota": quota})).await?)
         }
         Command::List => {
-            let columns =
-                ["name", "totals/databases", "totals/awake", "totals/stored_bytes", "charged_bytes"];
+            let columns = [
+                "name",
+                "totals/databases",
+                "totals/awake",
+                "totals/stored_bytes",
+                "charged_bytes",
+                "blocked",
+            ];
             Report::list(client.list(["teams"; 2], &[], None, usize::MAX).await?, "teams", &columns)
         }
         Command::Show { name } => Report::fields(client.get(&["teams", &name]).await?),
@@ -81,6 +126,14 @@ pub async fn run(command: Command, client: &Client) -> Result<Report> {
             let request = client.api(Method::PUT, &["teams", &name, "quota"])?;
             Report::fields(client.json(request.json(&quota)).await?)
         }
+        Command::Block { name } => Report::new(
+            client.json(client.api(Method::POST, &["teams", &name, "block"])?).await?,
+            format!("Blocked {name}"),
+        ),
+        Command::Unblock { name } => Report::new(
+            client.json(client.api(Method::DELETE, &["teams", &name, "block"])?).await?,
+            format!("Unblocked {name}"),
+        ),
         Command::Token { name } => token(client.post(&["teams", &name, "tokens"], json!({})).await?),
         Command::RevokeTokens { name, keep_database_tokens } => {
             let request = client.api(Method::DELETE, &["teams", &name, "tokens"])?;

@@ -32,6 +32,9 @@ struct Scope {
     /// The end
     #[arg(long, value_name = "TIME", value_parser = moment_or_day)]
     to: Option<String>,
+    /// Give the span's totals for each team or each database, in place of its hours
+    #[arg(long, value_parser = ["team", "database"], conflicts_with = "database")]
+    by: Option<String>,
 }
 
 pub async fn run(Options { mut scope, json, csv, target }: Options) -> Result<()> {
@@ -41,8 +44,9 @@ pub async fn run(Options { mut scope, json, csv, target }: Options) -> Result<()
     if csv {
         return line(client.send(request.query(&[("format", "csv")])).await?.text().await?.trim_end());
     }
+    let (list, label) = if scope.by.is_some() { ("totals", "name") } else { ("hours", "hour") };
     let columns = [
-        "hour",
+        label,
         "active_ms",
         "cpu_ms",
         "wakes",
@@ -53,6 +57,8 @@ pub async fn run(Options { mut scope, json, csv, target }: Options) -> Result<()
         "rows_written",
         "requests",
         "errors",
+        "awake_ms",
+        "bytes_sent",
     ];
-    Report::list(client.json(request).await?, "hours", &columns).print(json)
+    Report::list(client.json(request).await?, list, &columns).print(json)
 }

@@ -36,7 +36,10 @@ pub fn is_replayed(command: &Command) -> bool {
 pub fn is_about_a_team(command: &Command) -> bool {
     matches!(
         command,
-        Command::CreateTeam { .. } | Command::ConfigureTeam { .. } | Command::ChangeKeyring { .. }
+        Command::CreateTeam { .. }
+            | Command::ConfigureTeam { .. }
+            | Command::SetTerms { .. }
+            | Command::ChangeKeyring { .. }
     )
 }
 

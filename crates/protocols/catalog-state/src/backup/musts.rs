@@ -122,6 +122,7 @@ fn weigh_command(command: &Command) -> Weight {
         | Command::SetExpiry { .. }
         | Command::CreateTeam { .. }
         | Command::ConfigureTeam { .. }
+        | Command::SetTerms { .. }
         | Command::ChangeKeyring { change: KeyChange::Add(_) | KeyChange::AddUnder { .. }, .. }
         | Command::AcceptRebuild(_)
         | Command::AcceptLoss { .. }
@@ -155,6 +156,8 @@ fn weigh_command(command: &Command) -> Weight {
         | Command::AddReplica { .. }
         | Command::RemoveReplica { .. }
         | Command::Meter { .. }
+        | Command::CountSent { .. }
+        | Command::Allot { .. }
         | Command::Reserve { .. }
         | Command::ReserveExactly { .. }
         | Command::Overdraw { .. }

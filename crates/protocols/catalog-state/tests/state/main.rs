@@ -3,6 +3,7 @@
 mod arrivals;
 mod audit;
 mod balance;
+mod budgets;
 mod chain;
 mod crashes;
 mod deletions;

@@ -150,6 +150,8 @@ impl Fleet {
         let took = started.elapsed();
 
         let usage = Usage {
+            awake_ms: 30_000,
+            bytes_sent: 2000,
             active_us: 5000,
             cpu_us: 900,
             wakes: 1,

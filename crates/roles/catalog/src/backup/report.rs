@@ -182,7 +182,9 @@ pub fn refusal(table: &impl Table, command: &Command, refusal: &Refusal) -> Opti
         Command::ChangeKeyring { team, .. } => ("change to the groups or tokens", format!("team {team}")),
         Command::DeleteTeam { name } => ("deletion", format!("team {name}")),
         Command::Rename { database: id, .. } => ("renaming", database(id)?),
-        Command::ConfigureTeam { name, .. } => ("change to the quota", format!("team {name}")),
+        Command::ConfigureTeam { name, .. } | Command::SetTerms { team: name, .. } => {
+            ("change to the quota", format!("team {name}"))
+        }
         Command::Configure { database: id, .. } => ("change to the settings", database(id)?),
         Command::Undelete { database: id, .. } | Command::UndeleteAsNew { database: id, .. } => {
             ("undeletion", database(id)?)

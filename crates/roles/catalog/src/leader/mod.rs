@@ -40,7 +40,7 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::metrics::RaftServerMetrics;
 use parking_lot::Mutex;
 use tidewell_catalog_state::leader::{Chore, Liveness, Placer, Want, awaited, lost_by, still_commits};
-use tidewell_catalog_state::{Entry, Op, Outcome, read};
+use tidewell_catalog_state::{Entry, Op, Outcome, budgets, read};
 use tidewell_core::{DatabaseId, NodeName, Timestamp};
 use tidewell_wire::catalog::{Answer, CatalogError, Change, Command, Placement};
 use tidewell_wire::fleet::Role;
@@ -306,6 +306,16 @@ impl Leader {
     ) -> Answer<Placement> {
         if (want == Want::Primary || entry.row.extras.unsettled.is_some()) && gateway.is_some() {
             self.require_log_nodes(desk, &entry.row)?;
+        }
+        // An awake one may have a transaction to finish, and its compute refuses the rest.
+        let would_start = match want {
+            Want::Primary => entry.row.owner.is_none() && gateway.is_some(),
+            Want::Replica => entry.row.replicas.is_empty() && gateway.is_some(),
+            Want::AnotherReplica => true,
+        };
+        let allowance = |table: &_| budgets::allowance(table, Timestamp::now(), &entry.row);
+        if would_start && let Some(halt) = self.member.state.read(allowance).and_then(|it| it.halt) {
+            return Err(CatalogError::Halted(halt));
         }
         let (admitted, storage_room) = self.member.state.read(|table| {
             let kept = desk.moves.kept_from(table, &entry);

@@ -4,6 +4,7 @@ mod activity;
 mod commons;
 mod known_team;
 mod scales;
+mod spending;
 
 use std::ops::Deref;
 use std::sync::Arc;
@@ -26,6 +27,7 @@ pub use self::commons::Commons;
 use self::known_team::KnownTeam;
 pub use self::scales::Counts;
 use self::scales::Scales;
+use self::spending::Spending;
 use crate::claim::Claim;
 use crate::context::Context;
 use crate::failure;
@@ -51,6 +53,8 @@ pub struct Database {
     pub tenant: Arc<Tenant>,
     pub team: KnownTeam,
     pub activity: Mutex<Activity>,
+    pub spending: Spending,
+    woke_at: tokio::time::Instant,
     pub scales: Mutex<Scales>,
     named: Mutex<Named>,
     pub marks: Marks,
@@ -97,6 +101,8 @@ impl Database {
             heir: Mutex::default(),
             marks: Marks::default(),
             activity: Mutex::new(Activity::new()),
+            spending: Spending::default(),
+            woke_at: tokio::time::Instant::now(),
             scales: Mutex::new(Scales::new(tokio::time::Instant::now())),
             named: Mutex::new(Named { at: Timestamp::default(), version: 0, known_since: Instant::now() }),
         })
@@ -155,8 +161,13 @@ impl Database {
         let cpu_us = self.engine.cpu_time().as_micros() as u64;
         let tidewell_engine::Counts { requests, rows_read, rows_written, failures } = self.engine.counts();
         let mut usage = Usage { cpu_us, rows_read, rows_written, ..self.activity.lock().usage() };
-        if self.context().node.versions().may_use(Version::COUNTS_REQUESTS) {
+        let versions = self.context().node.versions();
+        if versions.may_use(Version::COUNTS_REQUESTS) {
             (usage.requests, usage.errors) = (requests, failures);
+        }
+        if versions.may_use(Version::RELEASE_0_4) {
+            usage.awake_ms = self.woke_at.elapsed().as_millis() as u64;
+            usage.bytes_sent = self.spending.sent_bytes(false);
         }
         self.primary().map_or(usage, |primary| primary.with_writes(usage))
     }

@@ -92,6 +92,7 @@ impl Host {
         self: &Arc<Self>,
         target: &Target,
         stream: Option<u64>,
+        is_in_transaction: bool,
     ) -> Result<Visit, ComputeError> {
         let (database, is_confirmed) = self.reach(target).await?;
         // Beside a busy line, a prefetch would take the database's state from the core that is using it.
@@ -101,6 +102,8 @@ impl Host {
             database.prefetch();
         }
         database.check_name(target)?;
+        // Before it enters, so that refused requests don't keep the database awake.
+        database.spending.admit(database.claim(), is_in_transaction)?;
         loop {
             match database.enter(stream, is_confirmed) {
                 Err(ComputeError::NotHere) => Box::pin(self.unless_ending(until_reopened(&database))).await?,

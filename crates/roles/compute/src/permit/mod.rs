@@ -183,7 +183,12 @@ impl Permit {
     }
 
     fn require_unblocked(&self) -> Result<(), ComputeError> {
-        if self.database.claim().limits().block_reads { Err(blocked("block_reads")) } else { Ok(()) }
+        let claim = self.database.claim();
+        if claim.limits().block_reads {
+            Err(blocked("block_reads"))
+        } else {
+            self.database.spending.admit(claim, true)
+        }
     }
 
     async fn check(&self) -> Result<(), ComputeError> {

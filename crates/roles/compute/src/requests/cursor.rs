@@ -62,9 +62,9 @@ pub async fn answer(
     let (kept, (first, reply)) = (desk.clone(), oneshot::channel());
     let responding = Box::pin(async move {
         let response = Response {
+            outlet: exchange.outlet(&kept.parts, first),
             exchange,
             desk: &kept,
-            outlet: kept.parts.outlet(first),
             outcome: None,
             unsent: Vec::new(),
             counted: None,

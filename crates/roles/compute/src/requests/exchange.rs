@@ -19,6 +19,7 @@ use tokio::time::timeout;
 use super::arrival::Arrival;
 use super::desk::Desk;
 use super::lone_commit::LoneCommit;
+use super::parts::{Demand, Outlet, Parts};
 use super::repeats;
 use super::resume::{Resumed, resume};
 use crate::database::{Side, Visit};
@@ -44,6 +45,7 @@ pub struct Exchange {
     writable: bool,
     /// An earlier copy of the request went unanswered.
     is_resent: bool,
+    is_translated: bool,
     dialect: Dialect,
     /// For the baton of this request's answer.
     pub ticket: Ticket,
@@ -70,7 +72,7 @@ impl Exchange {
     pub async fn begin(
         desk @ Desk { host, batons, .. }: &Desk,
         arrival: &Arrival,
-        SqlOnce { sql, standpoint }: &SqlOnce,
+        SqlOnce { sql, standpoint, is_translated }: &SqlOnce,
         gateway: Link,
         (baton, form): (Option<&str>, Form<'_>),
         likely_to_commit: impl FnOnce(bool) -> bool,
@@ -92,7 +94,8 @@ impl Exchange {
             && baton.as_ref().is_some_and(|baton| baton.state.standing == Standing::Open);
         let manner = Manner { no_url: manner.no_url.filter(|_| can_write && !is_excused), ..manner };
         let held = baton.as_ref().filter(|baton| baton.held_by.as_ref() == Some(context.node.process()));
-        let mut visit = host.visit(&sql.target, held.map(|baton| baton.stream)).await?;
+        let is_in_transaction = baton.as_ref().is_some_and(Baton::in_transaction);
+        let mut visit = host.visit(&sql.target, held.map(|baton| baton.stream), is_in_transaction).await?;
         if let Some(bound) = standpoint.as_ref().filter(|_| !sql.resent) {
             repeats::require_within(&visit, bound)?;
         }
@@ -173,6 +176,7 @@ impl Exchange {
             access,
             writable,
             is_resent: sql.resent,
+            is_translated: *is_translated,
             dialect: manner.dialect,
             ticket,
             listed,
@@ -292,6 +296,16 @@ impl Exchange {
             self.visit.streams.park(Ticket { sequence: self.ticket.sequence - 1, ..self.ticket }, *session);
         }
         failure
+    }
+
+    /// Counts an answer that leaves in one part.
+    pub fn count_sent(&self, bytes: usize) {
+        self.visit.spending.count_sent(bytes, self.is_translated);
+    }
+
+    /// For an answer that may leave in many. `first` is the request's own call.
+    pub fn outlet<'a>(&self, parts: &'a Parts, first: Demand) -> Outlet<'a> {
+        parts.outlet(first, self.visit.clone(), self.is_translated)
     }
 
     pub fn gateway_lost(&self) -> impl Future<Output = ()> {

@@ -84,7 +84,7 @@ pub async fn restore(
     gateway: Link,
 ) -> Result<Option<Position>, ComputeError> {
     let Restore { id, target, position, token } = call;
-    let visit = desk.host.visit(&target, None).await?;
+    let visit = desk.host.visit(&target, None, false).await?;
     let work = visit.restore(position, || desk.abandoned.has(id) || gateway.is_closed());
     Permit::new(id, token, visit.clone()).over(blamed(target.database, work)).await?
 }

@@ -1,6 +1,8 @@
 //! Answers that leave in parts. The gateway asks for each part when its client has taken the one before, so a
 //! slow reader holds up only its own request.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -9,6 +11,7 @@ use tidewell_core::activity::Spent;
 use tidewell_wire::compute::{ComputeError, SqlAnswer, SqlMore};
 use tokio::sync::{mpsc, oneshot};
 
+use crate::database::Database;
 use crate::failure;
 
 pub const PART_BYTES: usize = 256 << 10;
@@ -31,9 +34,15 @@ impl Parts {
         reply.await.unwrap_or_else(|_| Err(failure::unavailable("the rest of the answer has been dropped")))
     }
 
-    /// `first` is the request's own call.
-    pub fn outlet(&self, first: Demand) -> Outlet<'_> {
-        Outlet { parts: self, next: Some(first), later: None, spent: Spent::default() }
+    pub fn outlet(&self, first: Demand, database: Arc<Database>, is_translated: bool) -> Outlet<'_> {
+        Outlet {
+            parts: self,
+            next: Some(first),
+            later: None,
+            database,
+            is_translated,
+            spent: Spent::default(),
+        }
     }
 }
 
@@ -41,6 +50,8 @@ pub struct Outlet<'a> {
     parts: &'a Parts,
     next: Option<Demand>,
     later: Option<(u64, mpsc::Receiver<Demand>)>,
+    database: Arc<Database>,
+    is_translated: bool,
     /// Leaves with the next part.
     pub spent: Spent,
 }
@@ -70,6 +81,9 @@ impl Outlet<'_> {
 
     pub fn reply(&mut self, reply: Reply) {
         if let Some(demand) = self.next.take() {
+            self.database
+                .spending
+                .count_sent(reply.as_ref().map_or(0, |part| part.body.len()), self.is_translated);
             demand.send(reply).ok();
         }
     }

@@ -127,13 +127,14 @@ pub async fn answer(desk: &Arc<Desk>, arrival: Arrival, call: Box<SqlOnce>, gate
     let spent = session.spent();
     let body = response(exchange.hand_on(&desk.batons, session, position)?, &encoded);
     if body.len() <= PART_BYTES {
+        exchange.count_sent(body.len());
         return Ok(SqlAnswer { position, body, more: None, spent });
     }
     drop(encoded);
     let (kept, (first, reply)) = (desk.clone(), oneshot::channel());
     desk.host.context.spawn(async move {
         exchange.visit.buffer(body.len());
-        let mut outlet = kept.parts.outlet(first);
+        let mut outlet = exchange.outlet(&kept.parts, first);
         outlet.spent = spent;
         if !outlet.finish(position, body).await {
             exchange

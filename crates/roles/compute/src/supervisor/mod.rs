@@ -2,17 +2,17 @@
 //!
 //! Requests don't signal it. It sleeps until the earliest moment at which anything could be due, and looks.
 
+mod meter;
 mod playbook;
 
-use std::sync::LazyLock;
 use std::time::Duration;
 
 use futures::future::OptionFuture;
 use tidewell_log_client::End;
 use tidewell_wire::balance::Inherit;
-use tidewell_wire::catalog::{Command, Placement};
-use tidewell_wire::row::{Row, Usage};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tidewell_wire::catalog::Placement;
+use tidewell_wire::row::Row;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::batches::Batches;
 use crate::database::{Database, Side};
@@ -20,9 +20,6 @@ use crate::ownership::{Event, Phase};
 use crate::permit::team;
 use crate::replica::Replica;
 
-/// The most usage that a crash can leave uncounted.
-const METER_EVERY: Duration = Duration::from_secs(60);
-const METER_BEAT: Duration = Duration::from_millis(250);
 const STREAM_CHECK_EVERY: Duration = Duration::from_millis(250);
 /// A database that was taken over for no client waits this long for one.
 const UNWANTED_STAY: Duration = Duration::from_secs(2);
@@ -47,7 +44,7 @@ pub async fn supervise(database: &Database, batches: &Batches) -> bool {
         () = life => Event::Drained,
         () = database.claim().ended() => Event::Superseded,
         () = follow_log(database) => Event::Superseded,
-        () = meter(database) => Event::Superseded,
+        never = meter::run(database) => never,
         never = playbook::follow(database) => match never {},
         never = team::follow(database) => never,
     };
@@ -138,36 +135,6 @@ async fn follow_log(database: &Database) {
         () = run => {}
         () = forward => {}
     }
-}
-
-/// Reports the claim's total whenever it has grown. The catalog adds what is new, so a repeat counts nothing.
-async fn meter(database: &Database) {
-    let (claim, mut reported) = (database.claim(), Usage::default());
-    // Spread out, since a storm wakes many at once.
-    sleep_until(on_the_beat(Instant::now() + METER_EVERY.mul_f32(rand::random_range(0.5..1.0)))).await;
-    loop {
-        let (usage, next) = (database.usage(), on_the_beat(Instant::now() + METER_EVERY));
-        if usage != reported {
-            let command = Command::Meter { database: claim.database(), claim: claim.id, usage };
-            if let Ok(applied) = Box::pin(claim.context.node.catalog.call(&command)).await {
-                applied.row.inspect(|row| claim.observe(row));
-                reported = usage;
-            }
-            if let Some(primary) = database.primary() {
-                primary.catch_up();
-                if usage.commits > 0 && claim.row().team.is_some() {
-                    Box::pin(primary.refresh_quota()).await;
-                }
-            }
-        }
-        sleep_until(next).await;
-    }
-}
-
-/// Rounds a time down, so that a compute's reports share their packets to the catalog.
-fn on_the_beat(time: Instant) -> Instant {
-    static START: LazyLock<Instant> = LazyLock::new(Instant::now);
-    *START + METER_BEAT * (time - *START).div_duration_f64(METER_BEAT) as u32
 }
 
 /// Takes this compute out of the row, unless it is lost. Gives whether it left on its own terms.

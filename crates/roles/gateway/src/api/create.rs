@@ -13,6 +13,7 @@ use tidewell_core::{DatabaseId, HeadRef, Loans, Position, Timestamp};
 use tidewell_layer_reader::Head;
 use tidewell_layer_writer::copy_to;
 use tidewell_node::{Catalog, Delivered, Uploading};
+use tidewell_wire::budget::Halt;
 use tidewell_wire::catalog::{Applied, CatalogError, Command, Lookup, Refusal};
 use tidewell_wire::guard::{Guard, Named};
 use tidewell_wire::migrations::ReadRound;
@@ -25,6 +26,7 @@ use utoipa::ToSchema;
 
 use super::Shared;
 use super::backup::{IDLE_WAITS_MAX, require_saved};
+use super::budgets::MonthlyChange;
 use super::databases::{DatabaseDetail, SettingsChange};
 use super::extract::{Input, Manager, Time};
 use super::history::{Pinned, Point};
@@ -51,6 +53,8 @@ pub struct NewDatabase {
     group: Option<String>,
     #[serde(default, deserialize_with = "super::teams::given")]
     size_limit_bytes: Option<Option<u64>>,
+    #[serde(default, deserialize_with = "super::teams::given")]
+    monthly: Option<Option<MonthlyChange>>,
     /// It runs no SQL until `POST /v1/upload` has brought its file.
     awaits_upload: Option<bool>,
     /// It is deleted after so long, unless it is protected.
@@ -90,6 +94,7 @@ pub async fn create(
         from,
         group,
         size_limit_bytes,
+        monthly,
         awaits_upload,
         expires_in_s,
     } = new;
@@ -100,6 +105,7 @@ pub async fn create(
         row_changes,
         delete_protection,
         size_limit_bytes,
+        monthly,
         ..SettingsChange::default()
     };
     let row = gateway.new_row(&grant, name, team, settings).await?;
@@ -190,6 +196,7 @@ impl Gateway {
         }
         let team = grant.acting_for(team.map(Into::into))?;
         settings.require_version(self).await?;
+        self.require_allowed(team.as_deref(), settings).await?;
         let row = Row::new(DatabaseId::drawn_at(Timestamp::now()), names::join(name, team.as_deref()));
         Ok(Row { team, settings: settings.applied_to(&row.settings)?, ..row })
     }
@@ -248,6 +255,10 @@ impl Gateway {
         copy: bool,
     ) -> Result<Row> {
         let source = Named::from(&parent);
+        // The catalog refuses a branch for its own team's block.
+        if (copy || row.team != parent.team) && self.halt(&parent).await? == Some(Halt::Blocked) {
+            return Err(Refusal::Halted(Halt::Blocked).into());
+        }
         loop {
             if let (Point::Now, None) = (point, row.extras.round) {
                 let read = ReadRound { team: row.team.clone(), source: parent.name.clone() };

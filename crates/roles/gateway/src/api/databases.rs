@@ -4,7 +4,8 @@ use axum::Json;
 use axum::extract::State;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tidewell_core::HeadRef;
+use tidewell_core::{HeadRef, Timestamp};
+use tidewell_wire::budget::Month;
 use tidewell_wire::catalog::{Command, List, Refusal};
 use tidewell_wire::crashes::ReadCrashes;
 use tidewell_wire::keyring::{DEFAULT_GROUP, Reach};
@@ -13,6 +14,7 @@ use tidewell_wire::row::{Limits, Row, Settings};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
+use super::budgets::{Monthly, MonthlyChange, changed};
 use super::extract::{Database, Input, Manager, Query, cut_page, page_length, rfc3339};
 use super::losses::LossKind;
 use super::state::{Activity, Present};
@@ -151,6 +153,9 @@ pub struct Rules {
     size_limit_bytes: Option<u64>,
     block_reads: bool,
     block_writes: bool,
+    /// Its own budget, and what is left of that as of its compute's last report.
+    monthly: Monthly,
+    monthly_left: Monthly,
 }
 
 impl Rules {
@@ -163,6 +168,8 @@ impl Rules {
             size_limit_bytes,
             block_reads,
             block_writes,
+            monthly: row.budget().into(),
+            monthly_left: row.budget().left(row.spent_in(Month::of(Timestamp::now()))).into(),
         }
     }
 }
@@ -188,6 +195,9 @@ pub struct SettingsChange {
     pub block_reads: Option<bool>,
     /// Whether commits are refused.
     pub block_writes: Option<bool>,
+    /// Its own budget, beside its team's.
+    #[serde(default, deserialize_with = "super::teams::given")]
+    pub monthly: Option<Option<MonthlyChange>>,
 }
 
 impl SettingsChange {
@@ -206,7 +216,9 @@ impl SettingsChange {
         if let Some((field, _, max)) = limits.into_iter().find(|(_, value, max)| *value > Some(*max)) {
             return Err(Failure::bad_request(format_args!("{field} must be at most {max}")));
         }
+        let monthly = changed(settings.monthly.as_deref().copied().unwrap_or_default(), self.monthly);
         Ok(Settings {
+            monthly: monthly.is_set().then(|| monthly.into()),
             idle_timeout_ms: self.idle_timeout_ms.or(settings.idle_timeout_ms),
             history_ms: self.history_ms.unwrap_or(settings.history_ms),
             concurrent_transactions: self.concurrent_transactions.unwrap_or(settings.concurrent_transactions),
@@ -336,8 +348,10 @@ pub async fn configure(
     Input(change): Input<SettingsChange>,
 ) -> Result<Json<DatabaseDetail>> {
     change.require_version(&gateway).await?;
-    let sets_limit =
-        change.size_limit_bytes.is_some() || change.block_reads.or(change.block_writes).is_some();
+    gateway.require_allowed(row.team.as_deref(), change).await?;
+    let sets_limit = change.size_limit_bytes.is_some()
+        || change.monthly.is_some()
+        || change.block_reads.or(change.block_writes).is_some();
     let change = async |row: Row| {
         let settings = change.applied_to(&row.settings)?;
         let command =

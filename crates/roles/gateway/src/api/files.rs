@@ -31,6 +31,7 @@ use crate::auth::Grant;
 use crate::body::Lingering;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
+use crate::meter::Till;
 use crate::routing::Meant;
 
 const FILE_BYTES_MAX: u64 = 256 << 30;
@@ -175,6 +176,7 @@ pub async fn export(
         return Err(Failure::forbidden("a read-only token can't read history, which has deleted rows"));
     }
     require_unblocked(&grant, &row)?;
+    gateway.require_unhalted(&row).await?;
     let turn = gateway.transfer_turn(&row).await?;
     gateway.at_point(row, point, |pinned| gateway.export(grant, pinned, turn)).await
 }
@@ -204,7 +206,9 @@ impl Gateway {
         ];
         self.check_still(&grant).await?;
         let chunks = self.while_granted(grant, row, export.stream.map_err(io::Error::other));
-        Ok((headers, Body::from_stream(chunks.inspect(move |_| _ = &room))).into_response())
+        let (chunks, till) = (self.until_halted(row, chunks), Till::default());
+        self.meter.aim(&till, row.id, row.team.as_deref());
+        Ok(till.count_body((headers, Body::from_stream(chunks.inspect(move |_| _ = &room))).into_response()))
     }
 
     /// Whether a token still stands. No compute checks a database's for a transfer, so this asks the catalog.

@@ -6,6 +6,7 @@ mod answers;
 mod audit;
 mod backup;
 mod branch;
+mod budgets;
 mod changes;
 mod create;
 mod databases;
@@ -108,6 +109,7 @@ pub fn router(gateway: Arc<Gateway>) -> anyhow::Result<Router> {
         .routes(routes!(teams::list_teams, teams::create_team))
         .routes(routes!(teams::show_team, teams::delete_team))
         .routes(routes!(teams::set_quota))
+        .routes(routes!(budgets::block_team, budgets::unblock_team))
         .routes(routes!(tokens::issue_for_team, tokens::revoke_for_team))
         .routes(routes!(teams::account))
         .routes(routes!(groups::list_groups, groups::create_group))

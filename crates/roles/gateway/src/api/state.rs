@@ -95,6 +95,10 @@ impl Gateway {
     /// Has the catalog count what the database's computes have used so far, and gives the row after that. Only the
     /// catalog knows how much of a compute's total it has counted already.
     pub(super) async fn read_meters(&self, mut row: Row) -> Result<Row> {
+        if self.meter.has_counted(row.id) {
+            self.meter.report(&[row.id]).await?;
+            row = self.node.catalog.row(row.id).await?.unwrap_or(row);
+        }
         let backoff = Backoff::new(GLANCE_TIME);
         loop {
             let asked =

@@ -8,7 +8,9 @@ use axum::http::StatusCode;
 use futures::StreamExt;
 use futures::future::{join, ready};
 use serde::{Deserialize, Serialize};
+use tidewell_core::Timestamp;
 use tidewell_hrana::code;
+use tidewell_wire::budget::{Month, Tab, Terms};
 use tidewell_wire::catalog::{Command, ReadRows, Refusal};
 use tidewell_wire::names::ListOwned;
 use tidewell_wire::row::Row;
@@ -17,7 +19,8 @@ use tokio::time::timeout_at;
 use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
-use super::extract::{Admin, Caller, Input, Name, PAGE_LENGTH_MAX, Query, cut_page, page_length};
+use super::budgets::{Monthly, MonthlyChange, changed};
+use super::extract::{Admin, Caller, Input, Name, PAGE_LENGTH_MAX, Query, cut_page, page_length, rfc3339};
 use crate::auth::{Grant, Secret};
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
@@ -26,18 +29,24 @@ use crate::routing::Backoff;
 
 const VISITS_AT_ONCE: usize = 256;
 
-/// Each limit is null for none.
-#[derive(Clone, Copy, Default, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
+/// Each limit is null or absent for none.
+#[derive(Serialize, ToSchema)]
 pub struct Quota {
     databases: Option<u64>,
     stored_bytes: Option<u64>,
     /// How many databases may be awake at once.
     awake: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    monthly: Option<Monthly>,
+    /// The most that a database's setting may be.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    idle_timeout_ms: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    history_ms: Option<u64>,
 }
 
 /// A limit that is left out stays as it is, and one that is null is lifted.
-#[derive(Deserialize, ToSchema)]
+#[derive(Default, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewQuota {
     #[serde(default, deserialize_with = "given")]
@@ -46,9 +55,17 @@ pub struct NewQuota {
     stored_bytes: Option<Option<u64>>,
     #[serde(default, deserialize_with = "given")]
     awake: Option<Option<u64>>,
+    #[serde(default, deserialize_with = "given")]
+    monthly: Option<Option<MonthlyChange>>,
+    #[serde(default, deserialize_with = "given")]
+    idle_timeout_ms: Option<Option<u64>>,
+    #[serde(default, deserialize_with = "given")]
+    history_ms: Option<Option<u64>>,
 }
 
-pub(super) fn given<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Option<Option<u64>>, D::Error> {
+pub(super) fn given<'de, D: serde::Deserializer<'de>, T: Deserialize<'de>>(
+    from: D,
+) -> Result<Option<Option<T>>, D::Error> {
     Option::deserialize(from).map(Some)
 }
 
@@ -75,13 +92,20 @@ pub struct Account {
     /// What counts against `quota.stored_bytes`: each database's size or its stored bytes, whichever is more, and
     /// the room set aside for it to grow into.
     charged_bytes: u64,
+    /// What is left of `quota.monthly`.
+    monthly_left: Monthly,
+    /// When the next month starts.
+    #[schema(format = DateTime)]
+    quota_reset_at: String,
+    /// Whether the admin has blocked it.
+    blocked: bool,
 }
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewTeam {
     name: String,
-    quota: Option<Quota>,
+    quota: Option<NewQuota>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -103,28 +127,74 @@ pub struct TeamList {
     next: Option<String>,
 }
 
-impl From<Quota> for team::Quota {
-    fn from(Quota { databases, stored_bytes, awake }: Quota) -> Self {
-        Self { databases, stored_bytes, awake }
-    }
-}
-
 impl From<team::Totals> for Totals {
     fn from(team::Totals { databases, stored_bytes, awake, .. }: team::Totals) -> Self {
         Self { databases, stored_bytes, awake }
     }
 }
 
-impl From<Team> for Account {
-    fn from(Team { name, quota: team::Quota { databases, stored_bytes, awake }, totals, .. }: Team) -> Self {
-        Self::new(Some(name), Quota { databases, stored_bytes, awake }, totals)
+impl Account {
+    pub(super) fn of(Team { name, quota, totals, .. }: Team, tab: Tab) -> Self {
+        Self::new(Some(name), quota, totals, tab)
+    }
+
+    fn new(
+        name: Option<String>,
+        quota: team::Quota,
+        totals: team::Totals,
+        Tab { terms, month, spent, .. }: Tab,
+    ) -> Self {
+        let team::Quota { databases, stored_bytes, awake } = quota;
+        let Terms { monthly, idle_timeout_ms, history_ms, is_blocked } = terms;
+        Self {
+            name,
+            quota: Quota {
+                databases,
+                stored_bytes,
+                awake,
+                monthly: monthly.is_set().then(|| monthly.into()),
+                idle_timeout_ms,
+                history_ms,
+            },
+            charged_bytes: totals.charged_bytes(),
+            totals: totals.into(),
+            monthly_left: monthly.left(spent).into(),
+            quota_reset_at: rfc3339(month.max(Month::of(Timestamp::now())).end()),
+            blocked: is_blocked,
+        }
     }
 }
 
-impl Account {
-    fn new(name: Option<String>, quota: Quota, totals: team::Totals) -> Self {
-        Self { name, quota, charged_bytes: totals.charged_bytes(), totals: totals.into() }
+impl NewQuota {
+    fn applied_to(&self, quota: team::Quota, terms: Terms) -> (team::Quota, Terms) {
+        let quota = team::Quota {
+            databases: self.databases.unwrap_or(quota.databases),
+            stored_bytes: self.stored_bytes.unwrap_or(quota.stored_bytes),
+            awake: self.awake.unwrap_or(quota.awake),
+        };
+        let terms = Terms {
+            monthly: changed(terms.monthly, self.monthly),
+            idle_timeout_ms: self.idle_timeout_ms.unwrap_or(terms.idle_timeout_ms),
+            history_ms: self.history_ms.unwrap_or(terms.history_ms),
+            ..terms
+        };
+        (quota, terms)
     }
+}
+
+/// For the second of a call's two commands, whose failure can't say that nothing was done.
+fn unfinished(Failure { message, .. }: Failure) -> Failure {
+    let message = format_args!(
+        "the team's monthly budget and bounds may not hold yet ({message}); set its quota again"
+    );
+    Failure::new(StatusCode::INTERNAL_SERVER_ERROR, code::OUTCOME_UNKNOWN, message)
+}
+
+/// For a change that is recorded.
+pub(super) fn unheard(Failure { message, .. }: Failure) -> Failure {
+    let message =
+        format_args!("the change is made, but a database may not have heard ({message}); repeat the call");
+    Failure::new(StatusCode::INTERNAL_SERVER_ERROR, code::OUTCOME_UNKNOWN, message)
 }
 
 impl Gateway {
@@ -133,6 +203,11 @@ impl Gateway {
         let team = self.node.catalog.call(&ReadTeam(name.to_owned())).await?;
         team.filter(|team| grant.team().is_none_or(|own| own == team.name))
             .ok_or_else(|| Failure::not_found(format_args!("there is no team named {name:?}")))
+    }
+
+    async fn account(&self, grant: &Grant, name: &str) -> Result<Json<Account>> {
+        let (team, tab) = tokio::try_join!(self.team(grant, name), self.tab(name))?;
+        Ok(Json(Account::of(team, tab)))
     }
 
     /// Refuses early what the catalog would refuse after long work: a new database of this size.
@@ -242,8 +317,19 @@ pub async fn create_team(
 ) -> Result<(StatusCode, Json<CreatedTeam>)> {
     check_name(&name)?;
     let id = rand::random();
-    let command = Command::CreateTeam { name: name.clone(), id, quota: quota.unwrap_or_default().into() };
-    gateway.durably(gateway.command(&command)).await?;
+    let (quota, terms) = quota.unwrap_or_default().applied_to(team::Quota::default(), Terms::default());
+    if terms != Terms::default() {
+        gateway.require_budgets().await?;
+    }
+    let create = async {
+        gateway.command(&Command::CreateTeam { name: name.clone(), id, quota }).await?;
+        if terms != Terms::default() {
+            let set = Command::SetTerms { team: name.clone(), version: 0, terms: terms.into() };
+            gateway.command(&set).await.map_err(unfinished)?;
+        }
+        Ok(())
+    };
+    gateway.durably(create).await?;
     let token = gateway.authority.issue(&secret, &Grant::for_team(&name, id, 0)).await?;
     Ok((StatusCode::CREATED, Json(CreatedTeam { name, token })))
 }
@@ -259,7 +345,11 @@ pub async fn list_teams(
     let list = ListTeams { after: paging.after, limit: length + 1 };
     let (mut teams, _) = gateway.read_many(&Grant::Admin, &list).await?;
     let next = cut_page(&mut teams, length, |team| &team.name);
-    Ok(Json(TeamList { teams: teams.into_iter().map(Into::into).collect(), next }))
+    let tabs = gateway.tabs(teams.iter().map(|team| team.name.clone()).collect()).await?;
+    Ok(Json(TeamList {
+        teams: teams.into_iter().zip(tabs).map(|(team, tab)| Account::of(team, tab)).collect(),
+        next,
+    }))
 }
 
 /// Show a team's quota and totals
@@ -270,7 +360,7 @@ pub async fn show_team(
     Caller(grant): Caller,
     Name(name): Name,
 ) -> Result<Json<Account>> {
-    Ok(Json(gateway.team(&grant, &name).await?.into()))
+    gateway.account(&grant, &name).await
 }
 
 /// Delete a team that has no databases
@@ -294,38 +384,39 @@ pub async fn set_quota(
 ) -> Result<Json<Account>> {
     let team = gateway.team(&Grant::Admin, &name).await?;
     // The catalog refuses the command if this has changed meanwhile.
-    let rest = if merge.unwrap_or(true) { team.quota } else { team::Quota::default() };
-    let quota = team::Quota {
-        databases: new.databases.unwrap_or(rest.databases),
-        stored_bytes: new.stored_bytes.unwrap_or(rest.stored_bytes),
-        awake: new.awake.unwrap_or(rest.awake),
+    let tab = gateway.tab(&name).await?;
+    let (quota, terms) = match merge {
+        Some(false) => new.applied_to(
+            team::Quota::default(),
+            Terms { is_blocked: tab.terms.is_blocked, ..Terms::default() },
+        ),
+        _ => new.applied_to(team.quota, tab.terms),
     };
+    // The same again too, since that is how a call that was cut short is repeated.
+    let sets_terms = terms != tab.terms || tab.version > 0 && (new.monthly.is_some() || merge == Some(false));
+    if sets_terms {
+        gateway.require_budgets().await?;
+    }
     let change = async {
         gateway.command(&Command::ConfigureTeam { name, quota_version: team.quota_version, quota }).await?;
-        // The same again too, since that is how a call that was cut short is repeated.
+        if sets_terms {
+            gateway.set_terms(&team.name, tab, terms).await.map_err(unfinished)?;
+        }
         if quota.stored_bytes.is_some_and(|new| team.quota.stored_bytes.is_none_or(|old| new <= old)) {
-            gateway.for_each_database(&team.name, |row| gateway.tell_of_quota(row)).await.map_err(
-                |failure| {
-                    let why = failure.message;
-                    let message = format_args!(
-                        "the quota is set, but a database may not have heard ({why}); repeat the call"
-                    );
-                    Failure::new(StatusCode::INTERNAL_SERVER_ERROR, code::OUTCOME_UNKNOWN, message)
-                },
-            )?;
+            gateway.for_each_database(&team.name, |row| gateway.tell_of_quota(row)).await.map_err(unheard)?;
         }
         Ok(())
     };
     gateway.durably(change).await?;
-    Ok(Json(Team { quota, ..team }.into()))
+    Ok(Json(Account::of(Team { quota, ..team }, Tab { terms, ..tab })))
 }
 
 /// Show the caller's own team, or for the admin the whole cluster
 #[utoipa::path(get, path = "/api/v1/account", responses((status = 200, body = Account)))]
 pub async fn account(State(gateway): Shared, Caller(grant): Caller) -> Result<Json<Account>> {
     if let Some(name) = grant.team() {
-        return Ok(Json(gateway.team(&grant, name).await?.into()));
+        return gateway.account(&grant, name).await;
     }
     let totals = gateway.node.catalog.call(&ReadTotals).await?;
-    Ok(Json(Account::new(None, Quota::default(), totals)))
+    Ok(Json(Account::new(None, team::Quota::default(), totals, Tab::default())))
 }

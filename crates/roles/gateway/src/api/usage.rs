@@ -1,5 +1,6 @@
 //! What databases and teams have used: totals, and hour by hour.
 
+use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::ops::Range;
 
@@ -11,20 +12,39 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tidewell_core::{Format as _, Timestamp};
 use tidewell_layer_reader::Store;
-use tidewell_wire::hours::{Piece, RecentUsage, cover, folder, report, start_of};
+use tidewell_wire::hours::{self, Piece, RecentUsage, cover, folder, report, start_of};
 use tidewell_wire::names::join;
 use tidewell_wire::row;
-use tidewell_wire::team::{HourlyUsage, ReadUsage, Scope, USAGE_DAYS};
+use tidewell_wire::team::{HourlyUsage, Payers, ReadUsage, Scope, Sum, SumUsage, USAGE_DAYS};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
 use super::extract::{Caller, Database, Query, Time, rfc3339};
 use crate::failure::{Failure, Result};
+use crate::gateway::Gateway;
 use crate::names::parse_name_in;
 use crate::routing::Meant;
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 const PIECES_IN_FLIGHT: usize = 64;
+const SUMS_IN_FLIGHT: usize = 8;
+/// Stands for all the erased databases, whose names are gone. No database can be named so.
+const ERASED: &str = "(erased)";
+/// The columns of CSV. New ones go last.
+const FIGURES: [&str; 12] = [
+    "active_ms",
+    "cpu_ms",
+    "wakes",
+    "commits",
+    "bytes_written",
+    "stored_bytes",
+    "rows_read",
+    "rows_written",
+    "requests",
+    "errors",
+    "awake_ms",
+    "bytes_sent",
+];
 
 #[derive(Serialize, ToSchema)]
 pub struct Usage {
@@ -45,6 +65,10 @@ pub struct Usage {
     requests: u64,
     /// Its statements that failed.
     errors: u64,
+    /// Time on a compute, the idle timeout included. Each replica counts too.
+    awake_ms: u64,
+    /// The bodies of its SQL answers, exports, dumps, syncs and changed rows.
+    bytes_sent: u64,
 }
 
 impl Usage {
@@ -64,6 +88,8 @@ impl Usage {
             rows_written: usage.rows_written,
             requests: usage.requests,
             errors: usage.errors,
+            awake_ms: usage.awake_ms,
+            bytes_sent: usage.bytes_sent,
         }
     }
 }
@@ -83,6 +109,16 @@ pub struct Span {
     to: Option<Time>,
     #[param(inline)]
     format: Option<Format>,
+    /// Gives the span's totals for each team or each database, in place of its hours.
+    #[param(inline)]
+    by: Option<By>,
+}
+
+#[derive(Clone, Copy, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum By {
+    Team,
+    Database,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -93,8 +129,17 @@ enum Format {
 }
 
 #[derive(Serialize, ToSchema)]
-pub struct Hours {
-    hours: Vec<Hour>,
+#[serde(untagged)]
+pub enum UsageReport {
+    Hours { hours: Vec<Hour> },
+    Totals { totals: Vec<Total> },
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Total {
+    name: String,
+    #[serde(flatten)]
+    usage: Usage,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -116,9 +161,9 @@ pub async fn totals(State(gateway): Shared, Database { row, .. }: Database) -> R
     Ok(Json(Usage::of(&row)))
 }
 
-/// Show usage by the hour, as JSON or CSV
+/// Show usage by the hour, by team or by database, as JSON or CSV
 #[utoipa::path(get, path = "/api/v1/usage", params(Span),
-    responses((status = 200, content((Hours = "application/json"), (String = "text/csv")))))]
+    responses((status = 200, content((UsageReport = "application/json"), (String = "text/csv")))))]
 pub async fn hours(
     State(gateway): Shared,
     meant: Meant,
@@ -140,6 +185,23 @@ pub async fn hours(
             "`to` must follow `from` by at most {USAGE_DAYS} days"
         )));
     }
+    if let Some(by) = span.by {
+        gateway.require_budgets().await?;
+        let _turn = gateway.history_turn(&grant).await?;
+        let totals = if from < to {
+            gateway.totals_by(by, scope, (from, last_moment(to))).await?
+        } else {
+            BTreeMap::new()
+        };
+        let totals = totals.into_iter().map(|(name, it)| (name, Usage::new(it.usage, it.stored_bytes)));
+        return Ok(match span.format {
+            Some(Format::Csv) => csv("name", totals),
+            _ => Json(UsageReport::Totals {
+                totals: totals.map(|(name, usage)| Total { name, usage }).collect(),
+            })
+            .into_response(),
+        });
+    }
     let RecentUsage { stored, mut hours } = if from < to {
         gateway.node.catalog.call(&ReadUsage { scope: scope.clone(), from, to: last_moment(to) }).await?
     } else {
@@ -149,11 +211,13 @@ pub async fn hours(
         let _turn = gateway.history_turn(&grant).await?;
         hours = [stored_hours(&gateway.transfers.store(), &scope, stored).await?, hours].concat();
     }
-    let hours =
-        hours.iter().map(|it| Hour { hour: rfc3339(it.hour), usage: Usage::new(it.usage, it.stored_bytes) });
+    let hours = hours.iter().map(|it| (rfc3339(it.hour), Usage::new(it.usage, it.stored_bytes)));
     Ok(match span.format {
-        Some(Format::Csv) => ([(header::CONTENT_TYPE, "text/csv")], csv(hours)).into_response(),
-        Some(Format::Json) | None => Json(Hours { hours: hours.collect() }).into_response(),
+        Some(Format::Csv) => csv("hour", hours),
+        Some(Format::Json) | None => {
+            Json(UsageReport::Hours { hours: hours.map(|(hour, usage)| Hour { hour, usage }).collect() })
+                .into_response()
+        }
     })
 }
 
@@ -178,14 +242,80 @@ async fn stored_hours(store: &Store, scope: &Scope, hours: Range<u32>) -> Result
     stream::iter(pieces).map(read).buffered(PIECES_IN_FLIGHT).try_concat().await
 }
 
-/// Every field is a time or a number, so none needs quoting.
-fn csv(hours: impl Iterator<Item = Hour>) -> String {
-    let mut text = String::from("hour,active_ms,cpu_ms,wakes,commits,bytes_written,stored_bytes\r\n");
-    for Hour { hour, usage: Usage { active_ms, cpu_ms, wakes, commits, bytes_written, stored_bytes, .. } } in
-        hours
-    {
-        write!(text, "{hour},{active_ms},{cpu_ms},{wakes},{commits},{bytes_written},{stored_bytes}\r\n")
+/// Every field is a time, a name or a number, so none needs quoting.
+fn csv(label: &str, lines: impl Iterator<Item = (String, Usage)>) -> Response {
+    let mut text = format!("{label},{}\r\n", FIGURES.join(","));
+    for (label, usage) in lines {
+        let usage = serde_json::json!(usage);
+        write!(text, "{label},{}\r\n", FIGURES.map(|name| usage[name].to_string()).join(","))
             .expect("a string can grow");
     }
-    text
+    ([(header::CONTENT_TYPE, "text/csv")], text).into_response()
+}
+
+impl Gateway {
+    async fn whole_sum(&self, Sum { scope, name, stored, recent }: Sum) -> Result<(String, hours::Hour)> {
+        let old = if stored.is_empty() {
+            Vec::new()
+        } else {
+            stored_hours(&self.transfers.store(), &scope, stored).await?
+        };
+        let old = old.iter().map(|it| hours::Hour { usage: it.usage, stored_bytes: it.stored_bytes });
+        let add = |sum: hours::Hour, next: hours::Hour| hours::Hour {
+            usage: sum.usage.with(next.usage, u64::saturating_add),
+            ..next
+        };
+        Ok((name, old.chain(recent).fold(hours::Hour::default(), add)))
+    }
+
+    /// Databases that have had one name, as across a reset, share an entry.
+    async fn sums(
+        &self,
+        of: Payers,
+        (from, to): (Timestamp, Timestamp),
+    ) -> Result<BTreeMap<String, hours::Hour>> {
+        let (mut totals, mut next) = (BTreeMap::<_, hours::Hour>::new(), Some(of));
+        while let Some(of) = next {
+            let sums;
+            (sums, next) = self.node.catalog.call(&SumUsage { of, from, to }).await?;
+            let mut sums = stream::iter(sums).map(|sum| self.whole_sum(sum)).buffer_unordered(SUMS_IN_FLIGHT);
+            while let Some((name, sum)) = sums.try_next().await? {
+                let total = totals.entry(name).or_default();
+                total.usage = total.usage.with(sum.usage, u64::saturating_add);
+                total.stored_bytes += sum.stored_bytes;
+            }
+        }
+        Ok(totals)
+    }
+
+    async fn totals_by(
+        &self,
+        by: By,
+        scope: Scope,
+        span: (Timestamp, Timestamp),
+    ) -> Result<BTreeMap<String, hours::Hour>> {
+        let team = match (by, &scope) {
+            (_, Scope::Database(_)) => return Err(Failure::bad_request("`by` can't go with `database`")),
+            (By::Team, Scope::All) => return self.sums(Payers::Teams { after: None }, span).await,
+            (_, Scope::Team(team)) => Some(team.clone()),
+            (By::Database, Scope::All) => None,
+        };
+        let read = ReadUsage { scope: scope.clone(), from: span.0, to: span.1 };
+        let RecentUsage { stored, hours } = self.node.catalog.call(&read).await?;
+        let usage =
+            hours.iter().fold(row::Usage::default(), |sum, it| sum.with(it.usage, u64::saturating_add));
+        let recent = hours.last().map(|last| hours::Hour { usage, stored_bytes: last.stored_bytes });
+        let (name, whole) =
+            self.whole_sum(Sum { scope, name: team.clone().unwrap_or_default(), stored, recent }).await?;
+        if matches!(by, By::Team) {
+            return Ok([(name, whole)].into());
+        }
+        // The whole was read first, so work that goes on meanwhile can't pass for an erased database's.
+        let mut totals = self.sums(Payers::Databases { team, after: None }, span).await?;
+        let usage = totals.values().fold(whole.usage, |rest, it| rest.with(it.usage, u64::saturating_sub));
+        totals.extend(
+            (usage != row::Usage::default()).then(|| (ERASED.into(), hours::Hour { usage, stored_bytes: 0 })),
+        );
+        Ok(totals)
+    }
 }

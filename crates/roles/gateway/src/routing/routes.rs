@@ -262,6 +262,7 @@ impl Routes {
             Err(
                 refusal @ (CatalogError::Quota(_)
                 | CatalogError::SetAside
+                | CatalogError::Halted(_)
                 | CatalogError::Damaged(_)
                 | CatalogError::Awaits(_)),
             ) => {

@@ -22,6 +22,7 @@ use tokio_util::sync::CancellationToken;
 use super::stranded;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
+use crate::meter::Till;
 use crate::routing::{Destination, Errand, Pending};
 
 /// The position may never come, and the client can fall back on the primary.
@@ -40,6 +41,8 @@ pub struct Query<'a> {
     pub body: Bytes,
     pub min_position: Option<Position>,
     pub sender: Sender<'a>,
+    /// Present if the client gets the answer in another form, which is then counted in its place.
+    pub till: Option<&'a Till>,
 }
 
 #[derive(Clone, Copy)]
@@ -127,7 +130,16 @@ impl Gateway {
     /// This is an ordinary request, so it needs the same authority as the client's own `close`.
     async fn send_close(self: &Arc<Self>, to: Destination<'_>, baton: &Baton) -> Result<()> {
         let ((id, manner), body, sender) = (Default::default(), self.closing(baton), Sender::Gateway);
-        let query = &Query { id, to, endpoint: Endpoint::Pipeline, manner, body, min_position: None, sender };
+        let query = &Query {
+            id,
+            to,
+            endpoint: Endpoint::Pipeline,
+            manner,
+            body,
+            min_position: None,
+            sender,
+            till: None,
+        };
         self.deliver(to, &Forwarding::new(self, query)).await.map(drop)
     }
 
@@ -165,6 +177,10 @@ impl Errand for Forwarding<'_> {
         let Query { id: request, to, endpoint, manner, ref body, min_position, .. } = *self.query;
         let read_only = to.grant.access() == tidewell_wire::keyring::Access::ReadOnly;
         let token = self.gateway.authority.token(to.grant);
+        let is_translated = self
+            .query
+            .till
+            .is_some_and(|till| self.gateway.meter.aim(till, target.database, to.grant.owner()));
         let sql = Sql {
             id: self.id,
             request,
@@ -177,12 +193,16 @@ impl Errand for Forwarding<'_> {
             resent,
             min_position,
         };
-        SqlOnce { sql, standpoint }
+        SqlOnce { sql, standpoint, is_translated }
     }
 
-    /// Until an upgrade is final there are no standpoints, and some computes know only the older call.
+    /// Until an upgrade is final there are no standpoints or tills, and some computes know only the older call.
     fn send(link: &Link, call: &SqlOnce) -> Pending<SqlOnce> {
-        if call.standpoint.is_some() { Box::pin(link.call(call)) } else { Box::pin(link.call(&call.sql)) }
+        if call.standpoint.is_some() || call.is_translated {
+            Box::pin(link.call(call))
+        } else {
+            Box::pin(link.call(&call.sql))
+        }
     }
 
     fn position(answer: &SqlAnswer) -> Position {

@@ -30,6 +30,7 @@ use crate::auth::{Grant, bearer};
 use crate::body::{Allowance, Lingering, Payer, SMALL_BYTES, SQL_BYTES_MAX, Unread, chew};
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
+use crate::meter::Till;
 use crate::routing::Destination;
 use crate::server::Place;
 
@@ -139,7 +140,8 @@ async fn post(
                 && seems_a_push(&start) =>
         {
             let (manner, allowance, sender) = (Manner::default(), &Allowance::default(), Sender::Http);
-            let translator = Translator { id, gateway, to, manner, min_position: None, allowance, sender };
+            let translator =
+                Translator { id, gateway, to, manner, min_position: None, allowance, sender, till: None };
             return Box::pin(translator.large_push(start, rest)).await.map(pass_through);
         }
         Err(Unread { failure, start, .. }) => (start, Err(failure)),
@@ -160,7 +162,7 @@ async fn post(
         }
         return Ok(respond(answer.position, JSON, whole.into()));
     }
-    let to = destination(address, &grant);
+    let (to, till) = (destination(address, &grant), Till::default());
     let translated = async {
         let allowance = &Allowance::default();
         let translator = Translator {
@@ -171,6 +173,7 @@ async fn post(
             min_position: reading?,
             allowance,
             sender: Sender::Http,
+            till: Some(&till),
         };
         match address.endpoint {
             Endpoint::ProtobufPipeline => protobuf::pipeline(translator, &body).await,
@@ -184,7 +187,8 @@ async fn post(
             }
         }
     };
-    Box::pin(translated).await.or_else(|failure| match address.endpoint {
+    let answered = Box::pin(translated).await;
+    answered.map(|response| till.count_body(response)).or_else(|failure| match address.endpoint {
         Endpoint::ProtobufPipeline => {
             protobuf::stranded(gateway, to.ok(), compute::Endpoint::Pipeline, &body, failure)
         }
@@ -251,7 +255,8 @@ pub async fn relay(
                 (gateway.clone(), address.clone(), to.grant.clone(), root.clone());
             let begun = async move {
                 let to = address.destination(&grant)?;
-                let query = Query { id, to, endpoint, manner, body, min_position, sender: Sender::Http };
+                let query =
+                    Query { id, to, endpoint, manner, body, min_position, sender: Sender::Http, till: None };
                 let mut answer = departures::begin(&owner, query).await?;
                 mark::direct(&owner, &address, (&root, to.name), &mut answer);
                 Ok(answer)
@@ -260,7 +265,16 @@ pub async fn relay(
         }
         Ok(min_position) => {
             gateway
-                .forward(Query { id, to, endpoint, manner, body, min_position, sender: Sender::Http })
+                .forward(Query {
+                    id,
+                    to,
+                    endpoint,
+                    manner,
+                    body,
+                    min_position,
+                    sender: Sender::Http,
+                    till: None,
+                })
                 .await?
         }
         Err(failure) => stranded::answer(gateway, Some(to), (endpoint, manner), &body, failure)?,

@@ -38,6 +38,7 @@ impl<'a> OwnClient<'a> {
             min_position: None,
             allowance: &self.allowance,
             sender: Sender::Http,
+            till: None,
         }
     }
 }

@@ -24,6 +24,7 @@ use super::{django, stranded};
 use crate::body::{Allowance, Charge, Payer, chew};
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
+use crate::meter::Till;
 use crate::routing::Destination;
 
 /// For a request and for a pipeline's answer. Escapes can make a text six times as long, and a request must fit in a
@@ -42,6 +43,8 @@ pub struct Translator<'a> {
     pub min_position: Option<Position>,
     pub allowance: &'a Allowance,
     pub sender: Sender<'a>,
+    /// Without one, the compute counts its own answer.
+    pub till: Option<&'a Till>,
 }
 
 /// A cursor's lines, which the compute's parts may split anywhere.
@@ -121,8 +124,8 @@ impl Translator<'_> {
     }
 
     async fn send(self, endpoint: Endpoint, body: Bytes) -> Result<Answer> {
-        let Self { id, gateway, to, manner, min_position, sender, .. } = self;
-        gateway.forward(Query { id, to, endpoint, manner, body, min_position, sender }).await
+        let Self { id, gateway, to, manner, min_position, sender, till, .. } = self;
+        gateway.forward(Query { id, to, endpoint, manner, body, min_position, sender, till }).await
     }
 
     /// `charge` is the request's, and then the answer's. The caller must [end its parsing](Charge::end_parsing).

@@ -200,6 +200,8 @@ pub struct Settings {
     #[arg(long, value_name = "BYTES", value_parser = teams::limit)]
     #[serde(skip_serializing_if = "Option::is_none")]
     size_limit_bytes: Option<teams::Limit>,
+    #[command(flatten)]
+    monthly: Option<teams::Monthly>,
 }
 
 #[derive(clap::Args, serde::Serialize)]

@@ -2,6 +2,7 @@
 
 mod access;
 mod activity;
+mod budgets;
 mod clocks;
 mod connections;
 mod crashes;
@@ -77,6 +78,17 @@ fn execute(sql: &str) -> Value {
 async fn every_variant_of_the_protocol_works_through_a_real_client() {
     let cluster = start(&[]).await;
     succeeds(&mut script("variants.js", include_str!("variants.js"), &cluster).await).await;
+}
+
+#[tokio::test]
+async fn the_meter_agrees_with_a_counting_proxy() {
+    let cluster = start(&[]).await;
+    succeeds(&mut script("meter.js", include_str!("meter.js"), &cluster).await).await;
+}
+
+#[tokio::test]
+async fn the_console_sets_a_budget_and_shows_what_is_left() {
+    in_a_browser("console-budgets.js", include_str!("console-budgets.js")).await;
 }
 
 #[tokio::test]

@@ -1,5 +1,6 @@
 //! What a database and its team are billed for.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use serde_json::json;
@@ -43,7 +44,15 @@ async fn usage_is_what_the_client_did_in_totals_hours_and_csv() {
     }
     let csv = Api::send(team.request("GET", "/api/v1/usage?format=csv")).await.unwrap().text().await.unwrap();
     let rows: Vec<Vec<&str>> = csv.lines().map(|line| line.split(',').collect()).collect();
-    assert_eq!(rows[0], ["hour", "active_ms", "cpu_ms", "wakes", "commits", "bytes_written", "stored_bytes"]);
+    assert_eq!(
+        rows[0][..7],
+        ["hour", "active_ms", "cpu_ms", "wakes", "commits", "bytes_written", "stored_bytes"]
+    );
+    assert_eq!(
+        BTreeSet::from_iter(rows[0][1..].iter().copied()),
+        totals.as_object().unwrap().keys().map(|it| &it[..]).collect()
+    );
+    assert!(total("awake_ms") >= 1500, "{totals}");
     assert_eq!(
         rows[1..].iter().map(|row| row[5].parse::<u64>().unwrap()).sum::<u64>(),
         total("bytes_written")
@@ -88,6 +97,48 @@ async fn an_erasure_that_meets_a_suspend_drops_no_usage() {
             assert_eq!(billed_commits(&team).await, before + 1, "in round {round}");
         }
     }
+}
+
+#[tokio::test]
+async fn one_call_gives_the_totals_of_each_team_or_database() {
+    let cluster = start(&[]).await;
+    let admin = cluster.api();
+    let red = with_new_token(&admin, "teams", json!({"name": "red"})).await;
+    let blue = with_new_token(&admin, "teams", json!({"name": "blue"})).await;
+    for (team, name, commits) in [(&red, "a", 1), (&red, "gone", 2), (&red, "erased", 4), (&blue, "a", 8)] {
+        team.create(name)
+            .await
+            .run(&"PRAGMA user_version = 1; CREATE TABLE t (n); DROP TABLE t;".repeat(commits))
+            .await;
+        team.suspend(name).await;
+    }
+    let each = red.get("databases/a/usage").await["commits"].as_u64().unwrap();
+    red.delete("gone").await;
+    red.erase("erased").await;
+    let commits = async |api: &Api, query: &str| {
+        let totals = api.get(&format!("usage?{query}")).await["totals"].take();
+        let entry = |it: &serde_json::Value| {
+            (it["name"].as_str().unwrap().into(), json!(it["commits"].as_u64().unwrap() / each))
+        };
+        serde_json::Value::Object(totals.as_array().unwrap().iter().map(entry).collect())
+    };
+    assert_eq!(commits(&admin, "by=team").await, json!({"red": 7, "blue": 8}));
+    assert_eq!(commits(&red, "by=team").await, json!({"red": 7}));
+    assert_eq!(commits(&red, "by=database").await, json!({"a": 1, "gone": 2, "(erased)": 4}));
+    assert_eq!(
+        commits(&admin, "by=database").await,
+        json!({"a.red": 1, "gone.red": 2, "(erased)": 4, "a.blue": 8})
+    );
+    assert_eq!(
+        commits(&admin, "by=team&from=2020-01-01T00:00:00Z&to=2020-02-01T00:00:00Z").await,
+        json!({"red": 0, "blue": 0})
+    );
+    assert!(red.call("GET", "usage?by=database&team=blue", json!(null)).await.is_err());
+    let csv = crate::succeeds(&mut cluster.command(&["usage", "--by", "team", "--csv"])).await;
+    assert_eq!(
+        Vec::from_iter(csv.lines().map(|line| line.split(',').next().unwrap())),
+        ["name", "blue", "red"]
+    );
 }
 
 async fn billed_commits(team: &Api) -> u64 {

@@ -32,6 +32,7 @@ use crate::auth::{Grant, bearer};
 use crate::body::Lingering;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
+use crate::meter::Till;
 use crate::routing::Destination;
 use crate::server::Place;
 use crate::sql::{Address, admit};
@@ -94,7 +95,9 @@ pub async fn answer(
     head: &Parts,
     body: Lingering,
 ) -> Result<Response> {
-    serve(gateway, place, (address, endpoint), head, body).await.map_err(|mut failure| {
+    let till = Till::default();
+    let served = serve(gateway, (place, &till), (address, endpoint), head, body).await;
+    served.map(|response| till.count_body(response)).map_err(|mut failure| {
         // libSQL asks again only after a status above 500. It reports any other as the failure of the write before the pull.
         if matches!(endpoint, Endpoint::Frames { .. }) && may_pass(&failure) && !failure.is_strangers {
             failure.status = StatusCode::SERVICE_UNAVAILABLE;
@@ -105,7 +108,7 @@ pub async fn answer(
 
 async fn serve(
     gateway: &Arc<Gateway>,
-    place: &Place,
+    (place, till): (&Place, &Till),
     (address, endpoint): (&Address, Endpoint),
     head: &Parts,
     body: Lingering,
@@ -124,7 +127,7 @@ async fn serve(
     let to = address.destination(grant)?;
     let body = Box::pin(gateway.bodies.read(gateway.bodies.payer(to), body, REQUEST_BYTES_MAX)).await;
     let body = body.map_err(|unread| unread.failure)?;
-    let puller = Puller { gateway, place, grant, to, version: head.version };
+    let puller = Puller { gateway, place, till, grant, to, version: head.version };
     if endpoint == Endpoint::PullUpdates {
         return Box::pin(puller.pull_updates(body)).await;
     }
@@ -201,12 +204,20 @@ impl Gateway {
 struct Puller<'a> {
     gateway: &'a Arc<Gateway>,
     place: &'a Place,
+    till: &'a Till,
     grant: &'a Grant,
     to: Destination<'a>,
     version: Version,
 }
 
 impl Puller<'_> {
+    /// The answer's bytes count for the database that this last found.
+    async fn find_row(self) -> Result<Row> {
+        let row = self.gateway.routes.row(self.to).await?;
+        self.gateway.meter.aim(self.till, row.id, row.team.as_deref());
+        Ok(row)
+    }
+
     async fn tip(self, row: Row) -> Result<Tip> {
         self.gateway.require_readable(self.grant, &row).await?;
         self.gateway.tip(row).await

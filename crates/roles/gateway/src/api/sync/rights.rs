@@ -19,6 +19,7 @@ impl Gateway {
     pub(super) async fn require_readable(&self, grant: &Grant, row: &Row) -> Result<()> {
         grant.check(&row.name, &row.into())?;
         self.authority.check(grant).await?;
+        self.require_unhalted(row).await?;
         if row.settings.limits.block_reads {
             Err(Failure::conflict(code::BLOCKED, "the database has block_reads set"))
         } else if row.extras.awaits_upload {
@@ -32,7 +33,7 @@ impl Gateway {
 impl Puller<'_> {
     /// The row of the database that a local copy asks for.
     pub(super) async fn row(self) -> Result<Row> {
-        let row = self.gateway.routes.row(self.to).await?;
+        let row = self.find_row().await?;
         let has = row.page_size.bytes();
         if has != PAGE_BYTES {
             self.gateway.require_readable(self.grant, &row).await?;

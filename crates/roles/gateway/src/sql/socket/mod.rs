@@ -45,6 +45,7 @@ use super::translate::Counter;
 use crate::body::{Allowance, Charge, Payer, chew};
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
+use crate::meter::Till;
 use crate::server::Place;
 
 /// The best first. Each JSON version takes the later ones' requests too.
@@ -73,6 +74,7 @@ struct Socket {
     /// The client didn't wait for its latest stream to open before it sent a request on it.
     is_ahead: Arc<AtomicBool>,
     allowance: Allowance,
+    till: Till,
     /// Has room for a few, so a client that doesn't read stops its own streams.
     outbox: mpsc::Sender<Outgoing>,
     /// Cancelled once no further answer can reach the client.
@@ -112,6 +114,7 @@ pub async fn upgrade(
         pong: watch::Sender::new(0),
         is_ahead: Arc::default(),
         allowance: Allowance::default(),
+        till: Till::default(),
         outbox,
         closed: CancellationToken::new(),
     });

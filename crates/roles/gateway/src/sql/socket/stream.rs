@@ -162,6 +162,7 @@ impl Stream {
                 Err(error) => encode(Err(error)),
             };
             share.1.end_parsing();
+            self.socket.till.count(message.len());
             if self.state.standing.is_forfeited() {
                 self.forfeited_at = self.socket.ping().await;
             }
@@ -369,5 +370,6 @@ fn translator<'a>(
         min_position: socket.min_position,
         allowance: &socket.allowance,
         sender: Sender::Socket(&socket.closed),
+        till: Some(&socket.till),
     })
 }

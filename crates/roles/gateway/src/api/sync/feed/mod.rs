@@ -122,7 +122,7 @@ impl Puller<'_> {
     }
 
     async fn first_tip(self) -> Result<Arc<Tip>> {
-        let row = self.gateway.routes.row(self.to).await?;
+        let row = self.find_row().await?;
         self.gateway.require_readable(self.grant, &row).await?;
         feed_of(&row)?;
         self.gateway.tip(row).await.map(Arc::new)

@@ -1,0 +1,49 @@
+//! Holds a database to the allowance in its row. The supervisor does the sums, so a request only looks at a flag.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use tidewell_hrana::code;
+use tidewell_wire::compute::ComputeError;
+
+use crate::claim::Claim;
+use crate::failure;
+
+#[derive(Default)]
+pub struct Spending {
+    /// The bytes of answers that gateways pass on, and of those that they translate and count themselves.
+    sent_bytes: [AtomicU64; 2],
+    /// It has used its share, and the catalog hasn't taken its report.
+    pub is_overdrawn: AtomicBool,
+    /// Work has gone on for too long since the database stopped taking new transactions.
+    pub has_overstayed: AtomicBool,
+}
+
+impl Spending {
+    #[inline]
+    pub fn count_sent(&self, bytes: usize, is_translated: bool) {
+        self.sent_bytes[usize::from(is_translated)].fetch_add(bytes as u64, Relaxed);
+    }
+
+    pub fn sent_bytes(&self, is_translated: bool) -> u64 {
+        self.sent_bytes[usize::from(is_translated)].load(Relaxed)
+    }
+
+    /// Refuses a new transaction, or if `has_begun`, more work in an old one.
+    #[inline]
+    pub fn admit(&self, claim: &Claim, has_begun: bool) -> Result<(), ComputeError> {
+        if claim.is_capped() { self.admit_capped(claim, has_begun) } else { Ok(()) }
+    }
+
+    #[cold]
+    fn admit_capped(&self, claim: &Claim, has_begun: bool) -> Result<(), ComputeError> {
+        match claim.allowance().map(|allowance| allowance.halt) {
+            _ if has_begun && !self.has_overstayed.load(Relaxed) => Ok(()),
+            Some(Some(halt)) => Err(failure::invalid(409, code::BLOCKED, halt)),
+            Some(None) if self.is_overdrawn.load(Relaxed) => {
+                Err(failure::unavailable("the catalog can't say whether the monthly budget has room"))
+            }
+            _ => Ok(()),
+        }
+    }
+}

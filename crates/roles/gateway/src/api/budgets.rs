@@ -1,0 +1,201 @@
+//! Monthly budgets and the admin's block, as calls set them and as transfers meet them. Computes hold SQL to them.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use futures::{Stream, TryStreamExt};
+use serde::{Deserialize, Serialize};
+use tidewell_core::DatabaseId;
+use tidewell_wire::budget::{Budget, Halt, ReadAllowances, ReadTabs, Tab, Terms};
+use tidewell_wire::catalog::{Command, Refusal, RowsChanged};
+use tidewell_wire::names::ReadAllOusted;
+use tidewell_wire::row::Row;
+use tidewell_wire::version::Version;
+use tokio::time::Instant;
+use utoipa::ToSchema;
+
+use super::Shared;
+use super::databases::SettingsChange;
+use super::extract::{Admin, Name};
+use super::state::computes_of;
+use super::teams::{Account, given, unheard};
+use crate::auth::Grant;
+use crate::failure::{Failure, Result};
+use crate::gateway::{Gateway, is_0_4};
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+/// An amount of each figure for a UTC month, or null for no limit.
+#[derive(Serialize, ToSchema)]
+pub struct Monthly {
+    cpu_ms: Option<u64>,
+    rows_read: Option<u64>,
+    rows_written: Option<u64>,
+    bytes_written: Option<u64>,
+    bytes_sent: Option<u64>,
+}
+
+impl From<Budget> for Monthly {
+    fn from(Budget([cpu_ms, rows_read, rows_written, bytes_written, bytes_sent]): Budget) -> Self {
+        Self { cpu_ms, rows_read, rows_written, bytes_written, bytes_sent }
+    }
+}
+
+/// The most that a UTC month may use. A limit that is left out stays as it is, and one that is null is lifted.
+#[derive(Clone, Copy, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct MonthlyChange {
+    #[serde(default, deserialize_with = "given")]
+    cpu_ms: Option<Option<u64>>,
+    #[serde(default, deserialize_with = "given")]
+    rows_read: Option<Option<u64>>,
+    #[serde(default, deserialize_with = "given")]
+    rows_written: Option<Option<u64>>,
+    #[serde(default, deserialize_with = "given")]
+    bytes_written: Option<Option<u64>>,
+    #[serde(default, deserialize_with = "given")]
+    bytes_sent: Option<Option<u64>>,
+}
+
+/// A null in place of the whole change lifts every limit.
+pub(super) fn changed(budget: Budget, change: Option<Option<MonthlyChange>>) -> Budget {
+    match change {
+        None => budget,
+        Some(None) => Budget::default(),
+        Some(Some(MonthlyChange { cpu_ms, rows_read, rows_written, bytes_written, bytes_sent })) => {
+            let new = [cpu_ms, rows_read, rows_written, bytes_written, bytes_sent];
+            Budget(std::array::from_fn(|at| new[at].unwrap_or(budget.0[at])))
+        }
+    }
+}
+
+impl Gateway {
+    pub(super) async fn tabs(&self, teams: Vec<String>) -> Result<Vec<Tab>> {
+        Ok(match is_0_4(&self.node).await? {
+            true => self.node.catalog.call(&ReadTabs(teams)).await?,
+            false => vec![Tab::default(); teams.len()],
+        })
+    }
+
+    pub(super) async fn tab(&self, team: &str) -> Result<Tab> {
+        Ok(self.tabs(vec![team.into()]).await?.pop().unwrap_or_default())
+    }
+
+    pub(super) async fn require_budgets(&self) -> Result<()> {
+        let why = "budgets, blocks and totals need the upgrade to 0.4.0 to be final";
+        is_0_4(&self.node).await?.then_some(()).ok_or_else(|| Failure::conflict("CONFLICT", why))
+    }
+
+    /// Why nothing new may start on the database, as of when its row was read or later.
+    pub(super) async fn halt(&self, row: &Row) -> Result<Option<Halt>> {
+        if computes_of(row).next().is_some() || row.team.is_none() && row.settings.monthly.is_none() {
+            return Ok(row.extras.allowance.as_ref().and_then(|allowance| allowance.halt));
+        } else if !is_0_4(&self.node).await? {
+            return Ok(None);
+        }
+        self.read_halt(row.id).await
+    }
+
+    async fn read_halt(&self, database: DatabaseId) -> Result<Option<Halt>> {
+        let allowance = self.node.catalog.call(&ReadAllowances(vec![database])).await?.pop().flatten();
+        Ok(allowance.and_then(|allowance| allowance.halt))
+    }
+
+    pub(super) async fn require_unhalted(&self, row: &Row) -> Result<()> {
+        self.halt(row).await?.map_or(Ok(()), |halt| Err(Refusal::Halted(halt).into()))
+    }
+
+    /// Breaks a long export off.
+    pub(super) fn until_halted<T, S: Stream<Item = io::Result<T>>>(
+        self: &Arc<Self>,
+        row: &Row,
+        chunks: S,
+    ) -> impl Stream<Item = io::Result<T>> + use<T, S> {
+        let (gateway, id, mut looked) = (self.clone(), row.id, Instant::now());
+        let may_halt = (row.team.is_some() || row.settings.monthly.is_some())
+            && self.node.versions().may_use(Version::RELEASE_0_4);
+        chunks.and_then(move |chunk| {
+            let due = (may_halt && looked.elapsed() >= LOOK_EVERY).then(|| gateway.clone());
+            due.as_ref().inspect(|_| looked = Instant::now());
+            async move {
+                let Some(gateway) = due else { return Ok(chunk) };
+                let halt =
+                    gateway.read_halt(id).await.map_err(|failure| io::Error::other(failure.message))?;
+                halt.map_or(Ok(chunk), |halt| Err(io::Error::other(halt)))
+            }
+        })
+    }
+
+    /// Refuses settings that the cluster's version or the team's quota doesn't allow.
+    pub(super) async fn require_allowed(&self, team: Option<&str>, change: SettingsChange) -> Result<()> {
+        if changed(Budget::default(), change.monthly).is_set() {
+            self.require_budgets().await?;
+        }
+        let Some(team) = team.filter(|_| change.idle_timeout_ms.or(change.history_ms).is_some()) else {
+            return Ok(());
+        };
+        let terms = self.tab(team).await?.terms;
+        let bounds = [
+            ("idle_timeout_ms", change.idle_timeout_ms, terms.idle_timeout_ms),
+            ("history_ms", change.history_ms, terms.history_ms),
+        ];
+        bounds.into_iter().try_for_each(|(field, value, max)| match value.zip(max) {
+            Some((value, max)) if value > max => {
+                Err(Refusal::Quota(format!("team `{team}` may set {field} to at most {max}")).into())
+            }
+            _ => Ok(()),
+        })
+    }
+
+    /// Returns once every compute that can answer for one of the team's databases goes by these terms.
+    pub(super) async fn set_terms(&self, team: &str, before: Tab, terms: Terms) -> Result<()> {
+        self.command(&Command::SetTerms { team: team.into(), version: before.version, terms: terms.into() })
+            .await?;
+        let told = parking_lot::Mutex::new(Vec::new());
+        let tell = async |row: Row| {
+            // An idle one gets its allowance as it wakes.
+            if computes_of(&row).next().is_none() {
+                return Ok(row);
+            }
+            let row = self.command(&Command::Allot { database: row.id }).await?.unwrap_or(row);
+            let row = self.tell_primary(row, |row| RowsChanged(vec![row.clone()])).await?;
+            told.lock().push(row.clone());
+            Ok(row)
+        };
+        let tell_all = async {
+            self.for_each_database(team, |row| tell(row)).await?;
+            let ousted = self.node.catalog.call(&ReadAllOusted).await?;
+            let rows = std::mem::take(&mut *told.lock());
+            self.tell_or_outwait(rows, ousted).await;
+            Ok(())
+        };
+        tell_all.await.map_err(unheard)
+    }
+
+    async fn set_block(&self, name: &str, is_blocked: bool) -> Result<Json<Account>> {
+        self.require_budgets().await?;
+        let (team, tab) = (self.team(&Grant::Admin, name).await?, self.tab(name).await?);
+        let terms = Terms { is_blocked, ..tab.terms };
+        self.durably(self.set_terms(name, tab, terms)).await?;
+        Ok(Json(Account::of(team, Tab { terms, ..tab })))
+    }
+}
+
+/// Block a team
+///
+/// Its databases take no new transaction, export, dump, sync, feed, branch or copy. Its data and its tokens stay.
+#[utoipa::path(post, path = "/api/v1/teams/{name}/block", params(("name" = String, Path)),
+    responses((status = 200, body = Account)))]
+pub async fn block_team(State(gateway): Shared, _: Admin, Name(name): Name) -> Result<Json<Account>> {
+    gateway.set_block(&name, true).await
+}
+
+/// Lift a team's block
+#[utoipa::path(delete, path = "/api/v1/teams/{name}/block", params(("name" = String, Path)),
+    responses((status = 200, body = Account)))]
+pub async fn unblock_team(State(gateway): Shared, _: Admin, Name(name): Name) -> Result<Json<Account>> {
+    gateway.set_block(&name, false).await
+}
