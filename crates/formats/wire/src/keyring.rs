@@ -31,14 +31,34 @@ pub enum Reach {
     Group(String),
     Prefix(String),
     Database(String),
+    /// A prefix, with more to it.
+    Previews(Box<Previews>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Previews {
+    pub prefix: String,
+    /// A database outside the prefix, whose present state it may branch and compare with.
+    pub branch_from: Option<String>,
+    /// It adds no database while so many have the prefix.
+    pub databases_max: Option<u64>,
 }
 
 impl Reach {
+    pub fn prefix(&self) -> Option<&str> {
+        match self {
+            Self::Prefix(prefix) => Some(prefix),
+            Self::Previews(previews) => Some(&previews.prefix),
+            Self::All | Self::Group(_) | Self::Database(_) => None,
+        }
+    }
+
     pub fn covers(&self, name: &str, group: Option<&str>) -> bool {
         match self {
             Self::All => true,
             Self::Group(own) => own == group.unwrap_or(DEFAULT_GROUP),
             Self::Prefix(prefix) => name.starts_with(prefix),
+            Self::Previews(previews) => name.starts_with(&previews.prefix),
             Self::Database(own) => own == name,
         }
     }

@@ -1,10 +1,13 @@
 //! A call by name takes effect on the database that its caller found, while the caller's token stands, or is refused.
 
+use tidewell_core::Timestamp;
 use tidewell_wire::catalog::{Command, Refusal};
 use tidewell_wire::guard::{Guard, Named, TeamToken};
+use tidewell_wire::keyring::{Key, Purpose, Reach, Terms};
 
 use crate::op::{Machine, Verdict};
-use crate::{Table, TableMut, read};
+use crate::table::collect_from;
+use crate::{Table, TableMut, keys, read};
 
 fn stands(table: &impl Table, TeamToken { team, team_id, epoch, serial }: &TeamToken) -> bool {
     read::revocations(table, team)
@@ -23,6 +26,33 @@ fn has_moved(table: &impl Table, named: &Named, command: &Command) -> bool {
     }
 }
 
+fn adds_database(table: &impl Table, command: &Command) -> bool {
+    match command {
+        Command::Create { row, .. } | Command::CreateBranch { row, .. } => row.extras.replaces.is_none(),
+        Command::Undelete { database, .. } => read::trashed(table, *database).is_some(),
+        _ => false,
+    }
+}
+
+/// Holds a token to its `databases_max`.
+fn require_room(table: &impl Table, now: Timestamp, TeamToken { team, serial, .. }: &TeamToken) -> Verdict {
+    let key = serial.and_then(|serial| {
+        read::keyring(table, now, team)?.1.keys.into_iter().find(|key| key.serial == serial)
+    });
+    let Some(Key { purpose: Purpose::Token(Terms { reach: Reach::Previews(previews), .. }), .. }) = key
+    else {
+        return Ok(());
+    };
+    let (prefix, Some(most)) = (&previews.prefix, previews.databases_max) else { return Ok(()) };
+    let names = keys::name(Some(team), prefix);
+    if collect_from(table, &names, &names, most as usize, |_, _| ()).len() < most as usize {
+        return Ok(());
+    }
+    Err(Refusal::Quota(format!(
+        "the token allows at most {most} databases whose names start with `{prefix}`"
+    )))
+}
+
 impl<T: TableMut> Machine<'_, T> {
     pub(crate) fn require_guard(
         &self,
@@ -38,6 +68,8 @@ impl<T: TableMut> Machine<'_, T> {
             Err(Refusal::TokenEnded)
         } else if named.as_ref().is_some_and(|named| has_moved(self.table, named, command)) {
             Err(Refusal::Moved)
+        } else if adds_database(self.table, command) {
+            tokens.iter().try_for_each(|token| require_room(self.table, self.now, token))
         } else {
             Ok(())
         }

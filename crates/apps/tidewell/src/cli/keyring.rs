@@ -42,6 +42,12 @@ pub enum Tokens {
         /// Open only the databases whose names start with this
         #[arg(long)]
         prefix: Option<String>,
+        /// Let it branch this database's present state into the prefix, and reset and compare those branches
+        #[arg(long, value_name = "NAME", requires = "prefix")]
+        branch_from: Option<String>,
+        /// Let it add no database while so many have the prefix
+        #[arg(long, value_name = "N", requires = "prefix")]
+        databases_max: Option<u64>,
         /// [default: never]
         #[arg(long, value_name = "SECONDS")]
         expires_in_s: Option<u64>,
@@ -112,13 +118,22 @@ pub async fn groups(command: Groups, client: &Client) -> Result<Report> {
 
 pub async fn tokens(command: Tokens, client: &Client) -> Result<Report> {
     match command {
-        Tokens::Create { name, access, group, prefix, expires_in_s } => {
+        Tokens::Create { name, access, group, prefix, branch_from, databases_max, expires_in_s } => {
             let access = access.replace('-', "_");
-            let body = json!({"name": name, "access": access, "group": group, "prefix": prefix, "expires_in_s": expires_in_s});
+            let mut body = json!({"name": name, "access": access, "group": group, "prefix": prefix, "expires_in_s": expires_in_s});
+            // An earlier release's gateway refuses these even as nulls.
+            if branch_from.is_some() || databases_max.is_some() {
+                (body["branch_from"], body["databases_max"]) = (json!(branch_from), json!(databases_max));
+            }
             post(client, &["tokens"], body).await.map(token)
         }
         Tokens::List => {
-            list(client, "tokens", &["name", "access", "group", "prefix", "created_at", "expires_at"]).await
+            list(
+                client,
+                "tokens",
+                &["name", "access", "group", "prefix", "branch_from", "created_at", "expires_at"],
+            )
+            .await
         }
         Tokens::Revoke { name } => delete(client, &["tokens", &name], "Revoked").await,
     }

@@ -86,6 +86,7 @@ pub async fn record(
         grant if is_file && method != Method::PUT && grant.may_export() => {
             gateway.check_still(&grant).await.map(|()| grant)?
         }
+        grant if route == "queries" && grant.may_query_each() => grant,
         grant if grant.access() != Access::Manage => return Ok(next.run(request).await),
         grant => grant,
     };

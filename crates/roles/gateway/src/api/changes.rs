@@ -13,7 +13,6 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tidewell_wire::catalog::List;
 use tidewell_wire::changes::{AwaitChanges, Changed, Followed, Mark, News};
-use tidewell_wire::keyring::Reach;
 use tidewell_wire::names::split;
 use tidewell_wire::row::Row;
 use tidewell_wire::sync::ReadLastChange;
@@ -133,7 +132,7 @@ struct Found {
 
 fn followed(grant: &Grant, team: Option<String>, group: Option<String>) -> Result<Followed> {
     let team = grant.acting_for(team)?;
-    let prefix = if let Reach::Prefix(own) = grant.reach() { own.clone() } else { String::new() };
+    let prefix = grant.reach().prefix().unwrap_or_default().into();
     Ok(Followed { group: grant.group_to_list(team.as_deref(), group)?, team, prefix })
 }
 

@@ -218,8 +218,12 @@ impl Gateway {
         let point = Point::new(source.position, source.timestamp)?;
         let copy = source.copy == Some(true);
         let read_round = ReadRound { team: row.team.clone(), source: grant.full_name(&source.database)? };
+        let brancher = grant.as_brancher_of(&source.database);
+        if brancher.is_some() && !matches!(point, Point::Now) {
+            return Err(Failure::forbidden("the token may branch only the present state of that database"));
+        }
         let (parent, is_free, round) = tokio::join!(
-            self.lookup(&grant, &source.database, meant),
+            self.lookup(brancher.as_ref().unwrap_or(&grant), &source.database, meant),
             self.check_name_is_free(&row.name),
             self.node.catalog.call(&read_round),
         );

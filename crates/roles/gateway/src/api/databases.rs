@@ -8,7 +8,7 @@ use tidewell_core::{HeadRef, Timestamp};
 use tidewell_wire::budget::Month;
 use tidewell_wire::catalog::{Command, List, Refusal};
 use tidewell_wire::crashes::ReadCrashes;
-use tidewell_wire::keyring::{DEFAULT_GROUP, Reach};
+use tidewell_wire::keyring::DEFAULT_GROUP;
 use tidewell_wire::names::split;
 use tidewell_wire::row::{Limits, Row, Settings};
 use utoipa::{IntoParams, ToSchema};
@@ -295,9 +295,9 @@ pub async fn list(
     // A team's list is in the order of the names that the team knows.
     let in_list = |name: String| if team.is_some() { split(&name).0.to_owned() } else { name };
     let after = after.map(in_list);
-    let prefix = match (grant.reach(), prefix.unwrap_or_default()) {
-        (Reach::Prefix(own), asked) if own.starts_with(&asked) => own.clone(),
-        (Reach::Prefix(own), asked) if !asked.starts_with(own) => {
+    let prefix = match (grant.reach().prefix(), prefix.unwrap_or_default()) {
+        (Some(own), asked) if own.starts_with(&asked) => own.into(),
+        (Some(own), asked) if !asked.starts_with(own) => {
             return Ok(Json(DatabaseList { databases: Vec::new(), next: None }));
         }
         (_, asked) => asked,

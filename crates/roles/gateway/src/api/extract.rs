@@ -35,6 +35,9 @@ pub struct Exporter(pub Grant);
 /// The admin, or a token that manages or only reads many of a team's databases. The call must keep to its reach.
 pub struct Follower(pub Grant);
 
+/// A token that [may query each](Grant::may_query_each) of the databases that it opens.
+pub struct Querier(pub Grant);
+
 pub struct Admin;
 
 /// A valid name from the path.
@@ -105,6 +108,19 @@ impl FromRequestParts<Arc<Gateway>> for Follower {
             _ => {
                 Err(Failure::forbidden("this call needs a team's token that manages, or one that only reads"))
             }
+        }
+    }
+}
+
+impl FromRequestParts<Arc<Gateway>> for Querier {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Result<Self> {
+        match gateway.authority.authenticate(bearer(&parts.headers)).await? {
+            grant if grant.may_query_each() => gateway.authority.confirm(&grant).await.map(|()| Self(grant)),
+            _ => Err(Failure::forbidden(
+                "this call needs a token that manages, or a read-only one for many databases",
+            )),
         }
     }
 }

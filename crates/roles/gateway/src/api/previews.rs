@@ -51,7 +51,13 @@ impl Gateway {
             // One that is in the trash has lost its name, perhaps to its own reset, which may have been renamed since.
             let named = self.node.catalog.call(&Lookup(parent.full_name())).await?;
             if let Some(found) = named.filter(|it| first(it) == first(&parent)) {
-                return Ok(grant.check(&found.name, &(&found).into()).is_ok().then_some(found));
+                let brancher = grant.as_brancher_of(&found.name);
+                return Ok(brancher
+                    .as_ref()
+                    .unwrap_or(grant)
+                    .check(&found.name, &(&found).into())
+                    .is_ok()
+                    .then_some(found));
             }
             next = parent.successor();
         }
@@ -177,7 +183,9 @@ pub async fn diff(
 ) -> Result<(Source, Json<SchemaDiff>)> {
     let other = match against {
         Some(name) => {
-            let other = gateway.lookup(&grant, &name, Meant::now()).await?;
+            let other = gateway
+                .lookup(grant.as_brancher_of(&name).as_ref().unwrap_or(&grant), &name, Meant::now())
+                .await?;
             // One that has no team has no other name.
             if other.team.is_some() {
                 gateway.require_no_namesake(&name, &other, row.team.as_deref()).await?;
@@ -187,7 +195,8 @@ pub async fn diff(
         None => gateway.require_parent(&grant, &row).await?,
     };
     let against = grant.name_of(&other);
-    let read = async |row| {
+    let read = async |row: Row| {
+        let grant = grant.as_brancher_of(&row.name).unwrap_or_else(|| grant.clone());
         let (batch, mut charge) =
             (Batch::transaction("BEGIN READONLY", [Stmt::new(SCHEMA)]), Charge::default());
         let (_, result) =

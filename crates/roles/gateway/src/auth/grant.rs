@@ -191,6 +191,18 @@ impl Grant {
         self.scope().map_or(&Reach::All, |scope| &scope.terms.reach)
     }
 
+    /// What it may do with the database that it may `branch_from`, if this name is that one's. Nothing that is read under
+    /// this may leave but the schema, or a branch of the present state.
+    pub fn as_brancher_of(&self, name: &str) -> Option<Self> {
+        let Reach::Previews(previews) = self.reach() else { return None };
+        let parent = previews.branch_from.as_ref().filter(|parent| *parent == split(name).0)?;
+        let mut brancher = self.clone();
+        if let Self::Team { scope: Some(scope), .. } = &mut brancher {
+            (scope.terms.access, scope.terms.reach) = (Access::ReadOnly, Reach::Database(parent.clone()));
+        }
+        Some(brancher)
+    }
+
     pub fn access(&self) -> Access {
         match self {
             Self::Database { read_only: true, .. } => Access::ReadOnly,
@@ -202,6 +214,11 @@ impl Grant {
     /// An application's token and its users' may not, since a team has only a few turns at exports.
     pub fn may_export(&self) -> bool {
         self.access() != Access::ReadWrite && !matches!(self.reach(), Reach::Database(_))
+    }
+
+    /// As with exports, a team has only a few turns at that.
+    pub fn may_query_each(&self) -> bool {
+        self.may_export() && !matches!(self, Self::Database { .. })
     }
 
     /// When it was issued, unless it may read all history. That is 0 for one from before any local copy could be made.

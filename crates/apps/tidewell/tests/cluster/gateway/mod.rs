@@ -11,6 +11,7 @@ mod history;
 mod lost;
 mod mistakes;
 mod operations;
+mod preview_tokens;
 mod protection;
 mod quotas;
 mod revocation;

@@ -41,8 +41,7 @@ fn reaches(grant: &Grant, selection: &Selection) -> bool {
     match grant.reach() {
         Reach::All => true,
         Reach::Group(own) => selection.group.as_ref() == Some(own),
-        Reach::Prefix(own) => selection.prefix.starts_with(own),
-        Reach::Database(_) => false,
+        other => other.prefix().is_some_and(|own| selection.prefix.starts_with(own)),
     }
 }
 

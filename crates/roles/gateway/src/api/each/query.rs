@@ -24,7 +24,7 @@ use utoipa::ToSchema;
 
 use super::{AT_ONCE_MAX, GROWTH, UNTIL_SERVED};
 use crate::api::Shared;
-use crate::api::extract::{Input, Manager};
+use crate::api::extract::{Input, Querier};
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
@@ -134,7 +134,7 @@ impl Visits {
     responses((status = 200, body = String, content_type = "application/x-ndjson")))]
 pub async fn query_each(
     State(gateway): Shared,
-    Manager(grant): Manager,
+    Querier(grant): Querier,
     Input(QueryOnEach { sql, group, prefix, team }): Input<QueryOnEach>,
 ) -> Result<Response> {
     if verb(&sql) != Verb::Read {

@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
-use tidewell_wire::keyring::{Access, Key, Kind, Purpose, Reach, Terms};
+use tidewell_wire::keyring::{Access, Key, Kind, Previews, Purpose, Reach, Terms};
 use utoipa::ToSchema;
 
 use super::{Ring, Whose};
@@ -13,7 +13,11 @@ use crate::api::extract::{Input, Name, rfc3339};
 use crate::api::tokens::{Token, expiry};
 use crate::auth::{Grant, Scope, Secret};
 use crate::failure::{Failure, Result};
+use crate::gateway::{Gateway, is_0_4};
 use crate::names::{check_name, is_protocol_version};
+
+/// The catalog counts up to so many names at each creation.
+const DATABASES_MAX: u64 = 1000;
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -26,6 +30,10 @@ pub struct NewToken {
     group: Option<String>,
     /// It opens only the databases whose names start with this.
     prefix: Option<String>,
+    /// With a prefix and `manage`: a database outside the prefix, whose present state it may branch, reset to and compare with.
+    branch_from: Option<String>,
+    /// With a prefix and `manage`: it adds no database while so many have the prefix.
+    databases_max: Option<u64>,
     /// Without it, the token lasts until it is revoked.
     expires_in_s: Option<u64>,
 }
@@ -38,6 +46,10 @@ pub struct NamedToken {
     access: Access,
     group: Option<String>,
     prefix: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    branch_from: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    databases_max: Option<u64>,
     #[schema(format = DateTime)]
     created_at: String,
     #[schema(format = DateTime)]
@@ -59,10 +71,11 @@ pub struct CreatedToken {
 
 fn describe(Key { id, name, made, purpose, .. }: Key) -> Option<NamedToken> {
     let Purpose::Token(Terms { access, reach, expires }) = purpose else { return None };
-    let (group, prefix) = match reach {
-        Reach::Group(group) => (Some(group), None),
-        Reach::Prefix(prefix) => (None, Some(prefix)),
-        Reach::All | Reach::Database(_) => (None, None),
+    let prefix = reach.prefix().map(Into::into);
+    let (group, branch_from, databases_max) = match reach {
+        Reach::Group(group) => (Some(group), None, None),
+        Reach::Previews(previews) => (None, previews.branch_from, previews.databases_max),
+        Reach::All | Reach::Prefix(_) | Reach::Database(_) => (None, None, None),
     };
     Some(NamedToken {
         name,
@@ -70,9 +83,32 @@ fn describe(Key { id, name, made, purpose, .. }: Key) -> Option<NamedToken> {
         access,
         group,
         prefix,
+        branch_from,
+        databases_max,
         created_at: rfc3339(made),
         expires_at: expires.map(rfc3339),
     })
+}
+
+async fn for_previews(gateway: &Gateway, previews: Previews) -> Result<Reach> {
+    if let Some(parent) = &previews.branch_from {
+        check_name(parent)?;
+        if parent.starts_with(&previews.prefix) {
+            return Err(Failure::bad_request(
+                "branch_from must be outside the prefix, or the token could erase it",
+            ));
+        }
+    }
+    if previews.databases_max > Some(DATABASES_MAX) {
+        Err(Failure::bad_request(format_args!("databases_max must be at most {DATABASES_MAX}")))
+    } else if is_0_4(&gateway.node).await? {
+        Ok(Reach::Previews(previews.into()))
+    } else {
+        Err(Failure::conflict(
+            "CONFLICT",
+            "branch_from and databases_max need the upgrade to 0.4.0 to be final",
+        ))
+    }
 }
 
 /// List a team's named tokens that still work
@@ -87,7 +123,9 @@ pub async fn create_token(
     State(gateway): Shared,
     ring: Ring,
     secret: Secret,
-    Input(NewToken { name, access, group, prefix, expires_in_s }): Input<NewToken>,
+    Input(NewToken { name, access, group, prefix, branch_from, databases_max, expires_in_s }): Input<
+        NewToken,
+    >,
 ) -> Result<(StatusCode, Json<CreatedToken>)> {
     ring.require_unscoped()?;
     let reach = match (group, prefix) {
@@ -102,6 +140,17 @@ pub async fn create_token(
             ));
         }
         (Some(_), Some(_)) => return Err(Failure::bad_request("give a group or a prefix, not both")),
+    };
+    let reach = match reach {
+        reach if branch_from.is_none() && databases_max.is_none() => reach,
+        Reach::Prefix(prefix) if access == Access::Manage => {
+            for_previews(&gateway, Previews { prefix, branch_from, databases_max }).await?
+        }
+        _ => {
+            return Err(Failure::bad_request(
+                "branch_from and databases_max need a prefix, and the access `manage`",
+            ));
+        }
     };
     let terms = Terms { access, reach, expires: expiry(expires_in_s)? };
     let Key { id, name, serial, .. } =
