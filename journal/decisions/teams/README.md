@@ -13,5 +13,6 @@
 - [Seeing why a database is slow, and teams' turns](slow-databases.md)
 - [Names within a team](team-names.md)
 - [One id for teams, and one type for their shares](team-shares.md)
+- [A token for previews](tokens-for-previews.md)
 - [Undelete and the audit log](undelete.md)
 - [What one request can make a node hold](what-one-request-can-hold.md)

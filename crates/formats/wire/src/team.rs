@@ -145,7 +145,7 @@ pub struct Sum {
 }
 
 crate::calls! {
-    0x01f2: SumUsage => Answer<(Vec<Sum>, Option<Payers>)>;
+    0x01ca: SumUsage => Answer<(Vec<Sum>, Option<Payers>)>;
     0x0140: ReadTeam => Answer<Option<Team>>;
     0x0141: ListTeams => Answer<Vec<Team>>;
     0x0142: ReadTotals => Answer<Totals>;

@@ -3,6 +3,7 @@
 mod arrivals;
 mod balance;
 mod beginnings;
+mod budgets;
 mod busy_database;
 mod busy_pulls;
 mod catalog_outages;

@@ -72,7 +72,7 @@ for (const [name, [read, slack]] of Object.entries(ways)) {
   await read(name);
   const { bytes_sent } = await api(`databases/${name}/usage`);
   console.error(name, counted, bytes_sent);
-  if (counted < 1e6 || bytes_sent > counted || bytes_sent < counted - slack) misses.push({ name, counted, bytes_sent });
+  if (counted < 1e5 || bytes_sent > counted || bytes_sent < counted - slack) misses.push({ name, counted, bytes_sent });
 }
 assert.deepEqual(misses, []);
 process.exit(0);

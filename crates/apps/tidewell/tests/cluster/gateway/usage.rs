@@ -106,10 +106,7 @@ async fn one_call_gives_the_totals_of_each_team_or_database() {
     let red = with_new_token(&admin, "teams", json!({"name": "red"})).await;
     let blue = with_new_token(&admin, "teams", json!({"name": "blue"})).await;
     for (team, name, commits) in [(&red, "a", 1), (&red, "gone", 2), (&red, "erased", 4), (&blue, "a", 8)] {
-        team.create(name)
-            .await
-            .run(&"PRAGMA user_version = 1; CREATE TABLE t (n); DROP TABLE t;".repeat(commits))
-            .await;
+        team.create(name).await.run(&"CREATE TABLE t (n); DROP TABLE t;".repeat(commits)).await;
         team.suspend(name).await;
     }
     let each = red.get("databases/a/usage").await["commits"].as_u64().unwrap();
