@@ -26,12 +26,9 @@ fn has_moved(table: &impl Table, named: &Named, command: &Command) -> bool {
     }
 }
 
-fn adds_database(table: &impl Table, command: &Command) -> bool {
-    match command {
-        Command::Create { row, .. } | Command::CreateBranch { row, .. } => row.extras.replaces.is_none(),
-        Command::Undelete { database, .. } => read::trashed(table, *database).is_some(),
-        _ => false,
-    }
+/// A reset or an upload takes another's place, and a token with a prefix can't undelete.
+fn adds_database(command: &Command) -> bool {
+    matches!(command, Command::Create { row, .. } | Command::CreateBranch { row, .. } if row.extras.replaces.is_none())
 }
 
 /// Holds a token to its `databases_max`.
@@ -68,7 +65,7 @@ impl<T: TableMut> Machine<'_, T> {
             Err(Refusal::TokenEnded)
         } else if named.as_ref().is_some_and(|named| has_moved(self.table, named, command)) {
             Err(Refusal::Moved)
-        } else if adds_database(self.table, command) {
+        } else if adds_database(command) {
             tokens.iter().try_for_each(|token| require_room(self.table, self.now, token))
         } else {
             Ok(())

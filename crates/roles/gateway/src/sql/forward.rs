@@ -16,6 +16,7 @@ use tidewell_wire::baton::Baton;
 use tidewell_wire::compute::{
     Abandon, ComputeError, Endpoint, Sql, SqlAnswer, SqlMore, SqlOnce, Standpoint, Target, Token,
 };
+use tidewell_wire::version::Version;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
@@ -177,10 +178,14 @@ impl Errand for Forwarding<'_> {
         let Query { id: request, to, endpoint, manner, ref body, min_position, .. } = *self.query;
         let read_only = to.grant.access() == tidewell_wire::keyring::Access::ReadOnly;
         let token = self.gateway.authority.token(to.grant);
-        let is_translated = self
-            .query
-            .till
-            .is_some_and(|till| self.gateway.meter.aim(till, target.database, to.grant.owner()));
+        let is_translated = match self.query.till {
+            Some(till) => self.gateway.meter.aim(till, target.database, to.grant.owner()),
+            // No client gets such an answer.
+            None => {
+                matches!(self.query.sender, Sender::Gateway)
+                    && self.gateway.node.versions().may_use(Version::RELEASE_0_4)
+            }
+        };
         let sql = Sql {
             id: self.id,
             request,

@@ -28,7 +28,8 @@ async fn require_blocked(team: &Api, name: &str) {
     refused(database.script("SELECT 1").await, 409, "BLOCKED");
     refused(database.replica(None).script("SELECT 1").await, 409, "BLOCKED");
     refused(team.export(name).await, 409, "BLOCKED");
-    for (method, path) in [("GET", "dump"), ("GET", "info"), ("GET", "changes"), ("POST", "pull-updates")] {
+    for (method, path) in [("GET", "dump"), ("GET", "export/1"), ("GET", "changes"), ("POST", "pull-updates")]
+    {
         refused(Api::send(team.request(method, &format!("/db/{name}/{path}"))).await, 409, "BLOCKED");
     }
 }

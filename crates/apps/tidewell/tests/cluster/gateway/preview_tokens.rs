@@ -50,11 +50,8 @@ async fn a_token_for_previews_branches_only_its_parents_present() {
     let codes = Vec::from_iter(racing.into_iter().filter_map(|made| Some(made.err()?.code)));
     assert_eq!(codes, ["QUOTA_EXCEEDED"; 2]);
     ci.post("databases/pr-1/reset", json!({})).await;
-    let id = ci.show("pr-2").await["id"].take();
     ci.delete("pr-2").await;
     ci.create("pr-6").await;
-    let undelete = format!("deleted/{}/undelete", id.as_str().unwrap());
-    refused(ci.call("POST", &undelete, json!({})).await, 403, "QUOTA_EXCEEDED");
 }
 
 #[tokio::test]
