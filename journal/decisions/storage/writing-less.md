@@ -24,7 +24,16 @@ For each byte of rows, from 72 to 687 MB:
 | a full stack is cut from its bottom up | 2.36 | 1.39 | |
 | a difference with nothing beneath it isn't folded; passes go in page order | 2.36 | 1.39 | 66 |
 
-@@RUN@@
+Over all 1.4 GB the last row uploads 2.25 and reads 1.65. The last change to the rules, which counts departed pages at rest and rewrites a busy group that has lost over three fifths of its pages, wasn't replayed.
+
+Two runs of `tidewell-load hot --size-mb 8192` on a saturated machine, once each. The writers didn't get their rate in either, and the PUTs are the whole cluster's.
+
+| | rows, MB/s | uploaded | PUTs a MB | upload lag in the second half, p50 and longest |
+| --- | --- | --- | --- | --- |
+| ten writers from cold and 100 neighbours, default memory, for under a minute, without the last two changes | 13.2 | 2.03 | 0.44 | 1.8 s, 5.1 s |
+| three writers on four shared cores, with three tenths of that memory, which holds packs to 11 MiB, for 290 s | 4.3 | 2.47 | 0.54 | 3.5 s, 12.8 s |
+
+In the second, the compute didn't yet fill its cache, and each leaf that it missed read about 140 KB of the tier. So neither run shows what checkpoints alone read, or their CPU. **Ten writers at their full rate for five minutes remain to be measured.**
 
 **Deep stacks.** With five blocks, small ones were merged again and again. And when a group split, the half that stayed was rewritten at once, since half of its bottom block was waste. Now a busy group fills twelve blocks,
 and is rewritten at 75 to 120% of waste. Between 1.1 and 1.4 GB of rows, when few groups split, a checkpoint that merges nothing uploads 1.9. Records are 0.82 of that, new table pages 0.5, and the index's differences and new leaves 0.3.
@@ -59,7 +68,7 @@ No format has changed, and 937884c9 reads any depth and any length of pack or ch
 
 - No answer depends on where a page is placed. A leaf that is misplaced costs a cold read a round. It leaves two groups' sizes wrong, so their parents are read when they next gain a child.
 - A database at rest has at most three blocks in a stack, and 40% of waste. That now counts the images of pages that have left.
-- **A suspend** pays for what was put off. @@SETTLE@@
+- **A suspend** pays for what was put off. After 1.4 GB it uploaded 790 MB, read 1.2 GB and took 22 s of CPU, which brings 2.25 to 2.8 for that run. With five blocks, a suspend after 0.7 GB uploaded 14 MB. The cost is bounded by the index's size.
 - **A fail-over** of the page server reads up to twelve blocks for a group, in one round. Only a head's maker knew that its stacks were deep, so a successor could leave them so for ever. It now looks when it tidies a head that is due at once.
 - **A branch** or a **restore** takes its source's stacks as they are, and no checkpoint before it rests merges those that it doesn't touch. A branch that is then written and suspended merges them all, as it did with five blocks. Its source's records may take 0.2 s longer to flush.
 - **An erasure** and **a token** are untouched: objects have the same names and owners.
