@@ -29,4 +29,4 @@ Each miss was found under the write lock, and cost a call to the page server. Th
 | a fail-over | The new compute starts with nothing. The old one's shelf has only committed pages, and passes to a later stay only under the rule for memory: the same history, the same position, and the store's word still good |
 | an erasure, a deletion or an eviction | The `Resident` is dropped, which closes the file, and the file system frees its blocks |
 | a token | Nothing. Leaves first runs after the request is admitted, only for requests that may write, and its trials run on the scout's connection, which can't commit |
-| a budget | Trials use the scout's budget. Fills are background reads, which a wake's reads pass on the page server, and a compute has about 24 MiB of them under way. The shelves shrink as others fill the disk, by the rule for tiers |
+| a budget | Trials use the scout's budget. Fills are background reads, which a wake's reads pass on the page server, and a compute has about 32 MiB of them under way. The shelves shrink as others fill the disk, by the rule for tiers |

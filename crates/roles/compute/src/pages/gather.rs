@@ -16,6 +16,8 @@ use super::versions::Snapshot;
 /// A database keeps missing once it has missed this many pages in a window, or a sixteenth of the cache if that is less.
 const MISSES_MIN: usize = 512;
 const WINDOW: Duration = Duration::from_secs(10);
+/// A few misses don't wait behind other databases' cold starts.
+const GROUPS_WITHOUT_A_TURN: usize = 16;
 /// No more is asked for while a database has this much on its way.
 const GATHERING_BYTES_MAX: usize = 64 << 20;
 
@@ -89,41 +91,37 @@ impl Pages {
     pub(super) async fn gather(self: Arc<Self>, mut leaves: Vec<Leaf>) -> bool {
         leaves.sort_unstable_by_key(|leaf| leaf.page);
         leaves.dedup_by_key(|leaf| leaf.page);
-        let (tip, missing) = {
-            let mut versions = self.versions();
-            let tip = versions.tip();
-            let missing = leaves.iter().filter_map(|leaf| Some((leaf.page, versions.want(leaf.page)?)));
-            (tip, Vec::from_iter(missing))
-        };
+        let (mut tip, mut missing) = self.missing(&mut leaves);
         if missing.is_empty() {
             return true;
         }
         self.count_misses(missing.len());
-        let missing = self.recall(tip, missing, |_, _| {}).await;
+        missing = self.recall(tip, missing, |_, _| {}).await;
         if missing.is_empty() {
             return true;
         }
         leaves.retain(|leaf| missing.binary_search_by_key(&leaf.page, |version| version.0).is_ok());
-        let parents = self.claim_fill(leaves.iter().filter_map(|leaf| leaf.parent));
-        let (mut in_groups, mut alone) = (Vec::new(), Vec::new());
-        for (leaf, &version) in leaves.iter().zip(&missing) {
-            let is_filled = leaf.parent.is_some_and(|parent| parents.binary_search(&parent).is_ok());
-            if is_filled { &mut in_groups } else { &mut alone }.push(version);
+        let (is_filling, mut turn) = (self.is_filling(), None);
+        if is_filling && self.unread_groups(&leaves) > (leaves.len() / 4).max(GROUPS_WITHOUT_A_TURN) {
+            turn = Some(self.turn_to_read_groups().await);
+            (tip, missing) = self.missing(&mut leaves);
         }
+        let reading = is_filling.then(|| self.paging.fills.reading(self.unread_groups(&leaves)));
+        drop(turn);
+        // The fill may have put some on the shelf meanwhile.
+        missing = self.recall(tip, missing, |_, _| {}).await;
         let fetches = {
             let mut fetching = self.fetching.lock();
-            let mut call = |versions: &[Version], wants_groups| {
-                let room = (GATHERING_BYTES_MAX / self.page_size.bytes()).saturating_sub(fetching.len());
-                let wanted = Self::list(&mut fetching, versions, ReadClass::Prefetch, room);
-                self.clone().fetch_expected(tip, wanted, ReadClass::Prefetch, wants_groups)
-            };
-            let (in_groups, alone, pages) = (call(&in_groups, true), call(&alone, false), self.clone());
+            let room = (GATHERING_BYTES_MAX / self.page_size.bytes()).saturating_sub(fetching.len());
+            let wanted = Self::list(&mut fetching, &missing, ReadClass::Prefetch, room);
+            let (call, pages) =
+                (self.clone().fetch_expected(tip, wanted, ReadClass::Prefetch, is_filling), self.clone());
             self.claim.context.spawn(async move {
-                let filling = async {
-                    in_groups.await;
-                    pages.start_fill(parents);
-                };
-                tokio::join!(filling, alone);
+                call.await;
+                if is_filling {
+                    pages.start_fill(&leaves);
+                }
+                drop(reading);
             });
             Vec::from_iter(missing.iter().map(|version| fetching.get(version).cloned()))
         };
@@ -135,6 +133,13 @@ impl Pages {
             }
         }
         true
+    }
+
+    /// Keeps only the leaves that memory lacks, and gives their versions at the tip.
+    fn missing(&self, leaves: &mut Vec<Leaf>) -> (Snapshot, Vec<Version>) {
+        let (mut versions, mut missing) = (self.versions(), Vec::new());
+        leaves.retain(|leaf| versions.want(leaf.page).map(|at| missing.push((leaf.page, at))).is_some());
+        (versions.tip(), missing)
     }
 
     /// Nothing waits for these pages, and the cache takes them however many commits go by meanwhile.

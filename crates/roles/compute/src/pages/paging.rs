@@ -3,18 +3,17 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 
 use super::cache::Cache;
 use super::disk::Disk;
-use super::fill;
+use super::fill::Fills;
 use super::lateness::Lateness;
 use crate::context::Context;
 
 pub struct Paging {
     pub cache: Cache,
     pub(super) disk: Disk,
-    pub(super) fill_turns: Semaphore,
+    pub(super) fills: Arc<Fills>,
     pub(super) lateness: Mutex<Lateness>,
 }
 
@@ -24,7 +23,7 @@ impl Paging {
         Ok(Arc::new(Self {
             disk: Disk::new(node.args.data_dir.clone(), limit, cache.budget().clone(), &node.metrics)?,
             cache,
-            fill_turns: Semaphore::new(fill::CALLS_MAX),
+            fills: Arc::default(),
             lateness: Mutex::default(),
         }))
     }
