@@ -67,7 +67,7 @@ async fn no_checkpoint_reads_a_random_index_to_place_the_leaves_that_have_split(
         shop.store.cache().evict(ID);
         shop.upload(Depth::Checkpoint).await;
     }
-    // Reading the index each time would take 20 MB.
+    // Reading the index each time would take 15 MB.
     let read_bytes = shop.store.counters().bytes_read.load(Relaxed) - before;
     assert!(read_bytes < 10 << 20, "{read_bytes}");
     assert_eq!(depth_and_strays(&shop).await.1, 0);
