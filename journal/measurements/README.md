@@ -15,6 +15,7 @@ The figures here are of their day. [Performance](../../docs/performance.md) has 
 - [Hot writers on many machines](hot-writers-on-many-machines.md)
 - [Every route and function, on large inputs](large-inputs.md)
 - [Runs on many machines](many-machines.md)
+- [Repeated writes, stand-ins, leases and retirements under test](outages-and-repeats-tested.md)
 - [Can one database make a page server panic?](panics-in-checkpoints.md)
 - [Failures that nobody had explained](unexplained-failures.md)
 - [Tests that waited, or died, for no known reason](waiting-tests.md)

@@ -24,3 +24,8 @@ The leader's zone, but for its gateway, was paused three times. The new build wa
 | now | 0.98, 2.35, 2.58 | 0.6, 1.0, 1.1 | 0, 0, 0 |
 
 The p99 has halved, but a few databases still wait for over 2 s. That tail has not been traced.
+
+## The second reading
+
+A second reader agrees that a wrong verdict costs only time, and [measured how often it comes](../../measurements/outages-and-repeats-tested.md).
+A compute that stalled for 0.9 s at a time, which a settled leader bore, was declared dead after 6 elections of 6. Under 937884c9 it was after 2 of 6. No write failed.

@@ -82,3 +82,10 @@ On real processes, two members of three and one page server of three were killed
 The scenes in `catalog_outages.rs` run for minutes with a killed or silent majority and page server, and compare the store's keys
 before and after. `team_leases.rs` revokes a token while its gateway is cut off, under the same leader, a new one and a restarted catalog.
 The fault run has the episode `catalog-outages`.
+
+## The second reading
+
+A second reader found [no stale read, and no revoked token that outlived its bound](../../measurements/outages-and-repeats-tested.md), but one fault of the budget.
+A single heavy guest could take all that the stuck databases may have. Every other guest's ingest then stopped too, so their reads of
+new pages hung until the catalog was back. Large holders now stop at five eighths of `--ingest-mb`, and the next eighth is for those that hold under 1/256 of it.
+The heavy guest's own reads still wait, and so do those of a guest that has grown past that size.

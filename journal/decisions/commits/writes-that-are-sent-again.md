@@ -69,3 +69,8 @@ The guess that 9,000 instructions lay in such moves was too high for these few c
 The scenes in `repeated_writes.rs` count rows after a paused compute has resumed with the first copies in its socket, after a zombie's
 record has reached none, one or all of its log nodes, after half a script, and after a reset. One holds a first copy up until its compute has
 the database again. Every fault run checks that a write happens at most once.
+
+## The second reading
+
+A second reader found no hole in the argument, and [no write that ran twice](../../measurements/outages-and-repeats-tested.md) on real processes.
+The argument rests on one record having one origin. A change that puts several requests' commits into one record must give it none, or all of theirs.

@@ -14,3 +14,9 @@ A process that starts on a retired disk already begins again as a new node, with
 its first answer stays retired. So the leader ignores a name's heartbeats from when its retirement is due until that is recorded.
 
 The last heartbeat is only in the leader's memory. If the leader changes within the minute, the compute stays listed, as before.
+
+## The second reading
+
+A second reader found no way to retire a compute that still holds something. The heartbeat that starts the minute also makes the compute dead, so its databases are taken over at once.
+[On real processes](../../measurements/outages-and-repeats-tested.md), computes came back to work from either side of the minute's end.
+Each retirement adds a disk's id to the name's record for good, so a name that is scaled away often has a record that grows by that much each time.

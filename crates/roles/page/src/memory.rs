@@ -6,7 +6,8 @@
 //! readers are waiting, and no database may take more than half unless its own are.
 //!
 //! A database whose uploads fail while the store is well is *stuck*, and frees nothing. All those together get no more than
-//! one database would, and never the last quarter. The others share what is left as if it were the whole.
+//! one database would, and never the last quarter. Large ones stop an eighth sooner, so that one heavy writer can't
+//! hold up the readers of all the small ones. The others share what is left as if it were the whole.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -84,7 +85,10 @@ impl Memory {
         let stuck = if is_outage { 0 } else { self.0.stuck.load(Relaxed) };
         let is_stuck = !is_outage && share.is_stuck();
         match (awaited, is_stuck) {
-            (true, true) => own == 0 || total < budget && stuck < budget * 3 / 4,
+            (true, true) => {
+                let eighths = if share.is_large() { 5 } else { 6 };
+                own == 0 || total < budget && stuck < budget * eighths / 8
+            }
             (true, false) => own == 0 || total < budget,
             (false, true) => total < budget * 3 / 4 && stuck < budget / 2,
             (false, false) => {

@@ -97,3 +97,53 @@ fn a_transaction_that_begins_while_a_suspend_waits_still_times_out() {
         shop.run("UPDATE t SET i = 0 WHERE rowid = 1").await;
     });
 }
+
+/// A replica has to ask the page server for each new page, so its reads wait for the guest's ingest.
+#[test]
+fn a_heavy_writer_leaves_room_for_a_stand_ins_other_guests() {
+    const HEAVY_MB: u64 = 60;
+    const SIZES: &[&str] = &[
+        "compute=--idle-timeout-ms=600000",
+        "page=--cache-mb=256",
+        "page=--ingest-mb=64",
+        "log=--log-disk-limit-mb=1024",
+    ];
+    play_with(SIZES, async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        let [spare, server] = lab.role("page")[..] else { panic!("there are two page servers") };
+        lab.kill(spare);
+        let (heavy, light) = (api.create("heavy").await, api.create("light").await);
+        for database in [&heavy, &light] {
+            database.run("CREATE TABLE t (v)").await;
+            database.replica(None).value("SELECT count(*) FROM t").await;
+        }
+        lab.start_node(spare).await;
+        sleep_ms(5000).await;
+        [&lab.role("catalog")[..2], &[server]].concat().into_iter().for_each(|node| lab.kill(node));
+
+        let add = async |database: &Database, bytes: u64| {
+            database.run(&format!("INSERT INTO t VALUES (randomblob({bytes}))")).await;
+        };
+        let read = |database: &Database| {
+            let replica = database.replica(None);
+            async move {
+                sleep_ms(3000).await;
+                replica.execute("SELECT sum(length(hex(v))) / 2 FROM t", &[]).await
+            }
+        };
+        add(&light, 20_000).await;
+        assert_eq!(read(&light).await.unwrap().rows, json!([[20_000]]));
+        for _ in 0..HEAVY_MB {
+            add(&heavy, 1 << 20).await;
+        }
+        let waiting = tokio::spawn(read(&heavy));
+        sleep_ms(10_000).await;
+        assert_eq!(guests(lab, spare).await, Some(2.0));
+        assert!(!waiting.is_finished(), "the heavy writer's records have all found room");
+
+        add(&light, 20_000).await;
+        assert_eq!(read(&light).await.unwrap().rows, json!([[40_000]]));
+        scene.heal().await;
+        assert_eq!(waiting.await.unwrap().unwrap().rows, json!([[HEAVY_MB << 20]]));
+    });
+}
