@@ -34,3 +34,44 @@ A foothold is the prefix that fits in 7% of the database's size, a resident's is
 | a token | nothing. `aged` needs the same token as a suspend |
 | a budget | nothing is charged, and a blocked database keeps its foothold. A team's copies take its turn at the link, and one database fetches about one foothold a day unasked |
 | a rebuild of the catalog | empties every tier. The leader's pass has them filled again |
+
+## Figures
+
+These come from a build at the lowest level of optimization, on a 32-core machine with a load average of 60 to 80, so the times are too long. Each row is one run, and its p99 is the slowest session. Times are p50 / p99 in ms, with 200 MB/s for each of two page servers.
+
+`sessions --apps tracker,market --sizes-mb 8192 --databases 16 --days 1 --rate 1.7 --cases idle,lost-disk,lost-zone`, on packs that 937884c9 stored:
+
+| a new user | sessions | first page | later page | write | requests, MB a session |
+| --- | --- | --- | --- | --- | --- |
+| idle | 16 | 832 / 1,171 | 16 / 802 | 402 / 731 | 316, 3.7 |
+| its home is paused | 9 | 1,939 / 2,636 | 19 / 840 | 689 / 1,007 | 485, 12, with the 7 other sessions |
+| its home has just lost its disk | 11 | 2,556 / 4,481 | 158 / 1,441 | 620 / 1,019 | 584, 335, with the 5 others and the refill |
+
+The goal for an idle first page is 600 / 950, and 2,500 at p99 for a lost zone. **Both were missed here.** The first round of a page's waits is 280 ms wide, so 600 allows two rounds, and this run took about three.
+Both disks together held 7.11% of the databases' size. That includes the footholds of three templates of 1 GiB, which the generator had not evicted, or about 0.27%. A database took 292 of the tier's ranges, so 1,333 would take a fifth of its index.
+
+| upkeep, for each database | requests | MB |
+| --- | --- | --- |
+| making both copies from nothing | 36,078 | 556 |
+| the next day, after a session and a night's writes | 6.5 | 2.6 |
+
+Nearly all of those requests make outlines, which each home does by itself.
+
+`storm --idle --sizes-mb 64 --wakes 300 --seconds 12` shared its four cores with a test suite. A row by its key took 216 / 497, one through an index 237 / 610, and a transaction 316 / 654, with 9.8% on disk. The medians show one round of the store where a fully cold wake has two. The tails were not taken again on quiet cores.
+
+At 1 GiB, with one page server and 24 sessions, 937884c9 took 2,134 / 3,006 for a new user and 3,969 / 5,333 after an import. An idle database is fully cold there.
+
+## What went wrong
+
+- The pass over the rows read every key under the rows' prefix as a row. Hours of usage lie there too, and the leader stopped on one.
+- Residents and footholds first shared one copying task. I blamed that for a slow warming on a full link, which the next item turned out to explain. Residents have kept their own task, since one foothold's copy could hold them up.
+- A resident's outlines were made before its groups were copied, which took many small requests on a full link. They are now made afterwards, from the disk.
+- Reads for a foothold counted as the store's word on their pack. That is the likely reason why one run of a test had a commit accepted on a pack that was deleted just after a restart. They no longer count.
+- Evicting a branch first left its parent's foothold, so the branch's next wake was not fully cold.
+
+## Not tried
+
+- **A better guess after an import.** Groups are ranked by the heat that warm-ups use, whose guess gives a large table almost nothing and can't tell a used index from an unused one. An import's first page took 1,971 / 2,648 in a run of 12 sessions, against a goal of 900 / 1,300.
+- **Copying outlines between the two homes.** It would halve the requests, and refill a lost disk's cores in minutes. From the store, that takes about 25 s for each database of 8 GiB by arithmetic, or most of a day for a server.
+- **Sending wakes to the second home while the first refills.**
+- A week of wakes, databases of 50 GiB, and databases that grew through SQL beyond the simulator's 37 MB.

@@ -260,10 +260,11 @@ pub(super) async fn templates(
             .collect::<Result<_>>()
     })?;
     let existing = admin.names("template-").await?;
+    for_each(&existing, SET_UP_WIDTH, async |name| admin.suspend(name, true).await).await?;
     for_each(&templates, 4, async |template| {
         let name = format!("template-{}", template.name);
         if existing.contains(&name) {
-            return admin.suspend(&name, true).await;
+            return Ok(());
         }
         let (ratio, bytes) = (template.image.compression_ratio()?, template.image.bytes());
         bench.say(format!("importing {name}, of {} MiB, which compresses {ratio:.1} to 1", bytes >> 20));

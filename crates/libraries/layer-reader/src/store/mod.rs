@@ -83,6 +83,8 @@ pub struct Store {
     tenant: TeamId,
     class: ReadClass,
     hedges: bool,
+    /// Its transfers count as the store's word on their objects.
+    is_heard: bool,
     /// Whether the tier gets what it fetches.
     keeps: bool,
     reads_whole_groups: bool,
@@ -168,6 +170,7 @@ impl Store {
             tenant: TeamId::NONE,
             class: ReadClass::Demand,
             hedges,
+            is_heard: true,
             keeps: true,
             reads_whole_groups: false,
             writes: Writes::Sent,
@@ -228,6 +231,12 @@ impl Store {
     #[must_use]
     pub fn with_own_cache_of(&self, bytes: u64) -> Self {
         Self { caches: Caches::new(Cache::new(bytes).into()), ..self.past_tier() }
+    }
+
+    /// The same store with an empty cache of its own, for copying ahead. A later commit asks the store about its objects afresh.
+    #[must_use]
+    pub fn for_copying(&self, cache_bytes: u64) -> Self {
+        Self { tier: self.tier.clone(), is_heard: false, ..self.background().with_own_cache_of(cache_bytes) }
     }
 
     /// The same store, for an attempt whose objects must be found again if it fails.

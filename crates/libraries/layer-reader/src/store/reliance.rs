@@ -112,7 +112,7 @@ impl Store {
 
     /// Transfers past the tier serve no wake, so they spare none its question.
     pub(crate) fn hear_of_transfer(&self, key: &str, asked: Instant) {
-        if let Some(object) = self.tier().and_then(|_| Object::at(key)) {
+        if let Some(object) = self.tier().filter(|_| self.is_heard).and_then(|_| Object::at(key)) {
             self.hear_of(object, asked);
         }
     }

@@ -217,8 +217,7 @@ fn wants_survey(residents: &Residents, row: &Row, task: usize) -> bool {
 
 pub(super) async fn survey(residents: &Residents, row: &Row) -> anyhow::Result<Holdings> {
     let Some(head) = &row.head else { return Ok(Holdings::default()) };
-    let store = residents.context.store_for(row.team.as_deref()).background();
-    let store = store.with_own_cache_of(SURVEY_CACHE_BYTES).with_tier(residents.context.tier.clone());
+    let store = residents.context.store_for(row.team.as_deref()).for_copying(SURVEY_CACHE_BYTES);
     Ok(Holdings::of(&Head::open(&store, row.id, head).await?).await?)
 }
 
