@@ -166,7 +166,7 @@ impl Gateway {
             Ok(row)
         };
         let tell_all = async {
-            self.for_each_database(team, |row| tell(row)).await?;
+            self.for_each_database(team, &tell).await?;
             let ousted = self.node.catalog.call(&ReadAllOusted).await?;
             let rows = std::mem::take(&mut *told.lock());
             self.tell_or_outwait(rows, ousted).await;
