@@ -6,6 +6,7 @@ use std::any::{Any, TypeId};
 use std::collections::VecDeque;
 use std::future::Future;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -17,12 +18,24 @@ const ENTRY_OVERHEAD_BYTES: u64 = 256;
 const SHARD_BYTES_MIN: u64 = 128 << 20;
 /// A smaller cache keeps this many such entries beside it. An old snapshot would otherwise load one for each page.
 const OUTSIZED_MAX: usize = 4;
+/// Maps may take one part in this many of the cache. The other entries have whatever they leave.
+const MAP_PARTS: u64 = 4;
+const MAP_BYTES_USUALLY: u64 = 2 << 10;
 
 pub trait Cached: Any + Send + Sync {
     fn bytes(&self) -> usize;
 
     /// Whether it stays for as long as a read holds it. Evicting it then would free nothing.
     fn stays_while_held(&self) -> bool {
+        false
+    }
+
+    /// Whether it is a small guide to a large piece. Only other maps push those out, since it is when large pieces flood the
+    /// cache that they are needed.
+    fn is_map() -> bool
+    where
+        Self: Sized,
+    {
         false
     }
 }
@@ -82,8 +95,13 @@ impl quick_cache::Lifecycle<TypedKey, Entry> for Hold {
     }
 }
 
+type Entries = quick_cache::sync::Cache<TypedKey, Entry, Weigh, quick_cache::DefaultHashBuilder, Hold>;
+
 pub struct Cache {
-    entries: quick_cache::sync::Cache<TypedKey, Entry, Weigh, quick_cache::DefaultHashBuilder, Hold>,
+    entries: Entries,
+    maps: Entries,
+    /// Of both together.
+    capacity: AtomicU64,
     /// The last used is first.
     outsized: Mutex<VecDeque<(TypedKey, Entry)>>,
 }
@@ -102,48 +120,73 @@ pub fn downcast<T: Cached>(value: Arc<dyn Cached>) -> Arc<T> {
     value.downcast().expect("the key names the type")
 }
 
+fn entries(bytes: u64, usual_bytes: u64) -> Entries {
+    let options = quick_cache::OptionsBuilder::new()
+        .weight_capacity(bytes)
+        .estimated_items_capacity((bytes / usual_bytes).max(64) as usize)
+        .shards(1 << (bytes / SHARD_BYTES_MIN).clamp(1, 16).ilog2())
+        // A wake reads a block twice within milliseconds, so new entries need room while old ones are hot.
+        .hot_allocation(0.7)
+        .build()
+        .expect("the options are valid");
+    Entries::with_options(options, Weigh, Default::default(), Default::default())
+}
+
 impl Cache {
     pub fn new(bytes: u64) -> Self {
-        let options = quick_cache::OptionsBuilder::new()
-            .weight_capacity(bytes)
-            .estimated_items_capacity((bytes >> 16).max(64) as usize)
-            .shards(1 << (bytes / SHARD_BYTES_MIN).clamp(1, 16).ilog2())
-            // A wake reads a block twice within milliseconds, so new entries need room while old ones are hot.
-            .hot_allocation(0.7)
-            .build()
-            .expect("the options are valid");
-        let entries =
-            quick_cache::sync::Cache::with_options(options, Weigh, Default::default(), Default::default());
-        Self { entries, outsized: Mutex::default() }
+        Self {
+            entries: entries(bytes, 64 << 10),
+            maps: entries(bytes / MAP_PARTS, MAP_BYTES_USUALLY),
+            capacity: bytes.into(),
+            outsized: Mutex::default(),
+        }
     }
 
     pub fn bytes(&self) -> u64 {
-        self.entries.weight()
+        self.entries.weight() + self.maps.weight()
     }
 
     pub fn capacity(&self) -> u64 {
-        self.entries.capacity()
+        self.capacity.load(Relaxed)
     }
 
     pub fn resize(&self, bytes: u64) {
-        self.entries.set_capacity(bytes);
+        self.capacity.store(bytes, Relaxed);
+        self.maps.set_capacity(bytes / MAP_PARTS);
+        self.fit_entries();
+    }
+
+    fn fit_entries(&self) {
+        // In steps, since each change of size locks every shard.
+        let for_maps = self.maps.weight().next_multiple_of((self.capacity() / 64).max(1));
+        let (bytes, shards) = (self.capacity().saturating_sub(for_maps), self.entries.num_shards() as u64);
+        if self.entries.capacity() != bytes.next_multiple_of(shards) {
+            self.entries.set_capacity(bytes);
+        }
+    }
+
+    fn holding<T: Cached>(&self) -> &Entries {
+        if T::is_map() { &self.maps } else { &self.entries }
     }
 
     pub fn get<T: Cached>(&self, key: Key) -> Option<Arc<T>> {
-        self.entries.get(&key.of::<T>()).map(typed)
+        self.holding::<T>().get(&key.of::<T>()).map(typed)
     }
 
     /// Doesn't count as a use.
     pub fn has<T: Cached>(&self, key: Key) -> bool {
-        self.entries.contains_key(&key.of::<T>())
+        self.holding::<T>().contains_key(&key.of::<T>())
     }
 
     pub fn insert<T: Cached>(&self, key: Key, value: Arc<T>) {
-        self.entries.insert(key.of::<T>(), weighed(value));
+        self.holding::<T>().insert(key.of::<T>(), weighed(value));
+        if T::is_map() {
+            self.fit_entries();
+        }
     }
 
     pub fn remove<T: Cached>(&self, key: Key) {
-        self.entries.remove(&key.of::<T>());
+        self.holding::<T>().remove(&key.of::<T>());
     }
 
     /// For a value that is made from stored pieces, and may be large. Concurrent misses make it once.
@@ -186,6 +229,8 @@ impl Cache {
     pub(crate) fn evict_where(&self, goes: impl Fn(&Key) -> bool) {
         self.outsized.lock().retain(|((key, _), _)| !goes(key));
         self.entries.retain(|(key, _), _| !goes(key));
+        self.maps.retain(|(key, _), _| !goes(key));
+        self.fit_entries();
     }
 }
 
@@ -206,6 +251,32 @@ mod tests {
 
     use super::*;
     use crate::{Snapshot, StoredChunk};
+
+    #[test]
+    fn maps_outlast_a_flood_of_large_pieces_and_take_their_room_from_those() {
+        struct Map;
+
+        impl Cached for Map {
+            fn bytes(&self) -> usize {
+                1000
+            }
+
+            fn is_map() -> bool {
+                true
+            }
+        }
+
+        let (cache, object) = (Cache::new(1 << 20), ObjectId::new(Generation(0)));
+        let key = |offset| Key { database: DatabaseId(1), object, offset };
+        for offset in 0..100 {
+            cache.insert(key(offset), Arc::new(Map));
+            cache.insert(key(offset), Arc::new(StoredChunk(Bytes::from(vec![0; 100_000]))));
+            cache.get::<StoredChunk>(key(offset));
+        }
+        assert!((0..100).all(|offset| cache.has::<Map>(key(offset))) && cache.bytes() <= 1 << 20);
+        cache.evict(DatabaseId(1));
+        assert_eq!(cache.bytes(), 0);
+    }
 
     #[test]
     fn a_snapshot_that_a_read_holds_outlasts_a_flood() {

@@ -52,6 +52,10 @@ impl Cached for Mapped {
     fn bytes(&self) -> usize {
         self.map.memory_bytes()
     }
+
+    fn is_map() -> bool {
+        true
+    }
 }
 
 impl Cached for PackOutline {
