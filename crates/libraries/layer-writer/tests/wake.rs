@@ -251,7 +251,8 @@ mod outlined {
         let head = Head::open(&shop.store, ID, shop.head.as_ref().unwrap()).await.unwrap();
         let (holdings, sheet) =
             (Holdings::of(&head).await.unwrap(), wake(&shop).await.reader.snapshot.sheet_extent(0).unwrap());
-        assert!(holdings.ranges(1)[&*sheet.key(ID)].contains(&sheet.range()));
+        let first_level = holdings.ranges(holdings.sizes()[0]);
+        assert!(first_level.iter().any(|(key, held)| *key == sheet.key(ID) && held.contains(&sheet.range())));
     }
 
     #[tokio::test(start_paused = true)]

@@ -130,7 +130,7 @@ fn wakes_count_from_the_first_session_on_and_never_at_a_second_home() {
     second.follow(Foothold { is_second: true, ..Foothold::default() });
     for (wakes, has_sessions) in [(5, false), (6, false), (6, true), (7, false)] {
         row.usage.wakes = wakes;
-        [&mut home, &mut second].map(|it| it.count(&row, has_sessions));
+        [&mut home, &mut second].into_iter().for_each(|it| it.count(&row, has_sessions));
     }
     assert_eq!([home.wakes, second.wakes], [2.0, 0.0]);
 }
