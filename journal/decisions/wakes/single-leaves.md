@@ -57,3 +57,19 @@ A session now uses a tenth of its budget of bytes or less, so wider guesses afte
 
 **Hot pages were to be deleted, and stay.** Without them and the copy of the rest, a fully cold new user's first page took 6,877/10,355 ms against 4,026/5,784, where an import's, which has no hot pages, rose only from 5,001/7,975 to 6,410/8,245.
 That run also had [a tighter window](lanes.md#what-was-tried), so it doesn't show each part's share. The head's parts and habits were not measured.
+
+## A hot writer's leaves
+
+One writer inserted 12,000 random keys into an index of 135 MB, with 8 MB of cache on its compute and 16 MB on its page server. The goal is under 16 KiB read for each row, and is **missed**.
+
+| | KiB for each row |
+| --- | --- |
+| slots in the one cache | 108 |
+| slots in a part of their own, and the compute's fill and disk cache; two runs | 34, 41 |
+| the same without the compute's disk cache | 46 |
+| and with 40 MB on the page server | 31 |
+
+**Wrong guess.** We expected small, often used slots to outlast large blocks in one cache. A flood of blocks seems to push them out before their second use.
+
+About 2,000 whole groups are still read in each run, however many single pages are. They fall only as the cache holds more groups, so some reader probably asks for them whole. It was not found.
+The suspects are those in the background class: the compute's fill, and the survey for signposts.
