@@ -3,6 +3,7 @@
 The figures here are of their day. [Performance](../../docs/performance.md) has the current ones.
 
 - [The baseline: e808f55](baseline.md)
+- [Changed rows, tried from outside](changed-rows-from-outside.md)
 - [Tests that an independent reader checked](checked-tests.md)
 - [Checks of the whole system for 0.3.0](checks-of-0.3.0.md)
 - [What the fixes of 0.3.0 cost](cost-of-0.3.0.md)

@@ -87,3 +87,7 @@ A shape is one more `Sink` over `tidewell_feed::read`, with `tables` set to its 
 - A sleeping database was read through a pull's cache of 8 MB, which couldn't hold one epoch's records. It now gets up to 256 MB, which lingers while its consumer has more to read.
 - Boxing the steps around a wait saved 26 KB.
 - Stepping over shared children in a loop of its own showed no gain, though the profile had put those steps first. So the time for commits of one row is probably spent waiting for the page server, and not in the gateway. Each call fetches every page that it needs afresh, and a call of any size takes 8 ms or more. Keeping a consumer's pages from one call to the next is the thing to try.
+
+## A second reading
+
+The row feed's argument held, and its copies equalled the exports in [every trial](../../measurements/changed-rows-from-outside.md). Invariant 3 overlooked that a token with a prefix, or one that a team signs, reaches a *name*. The team's wait was silent in four cases. All are mended, as that file says. The bulletin's marks, and their hand-over to a pass, are sound, because the state is always at or ahead of the bulletin.

@@ -116,6 +116,8 @@ stored::extras! {
     75 => suspects: Vec<tidewell_core::Suspect>,
     /// The latest names that it has given up, the oldest first.
     90 => former_names: Vec<String>,
+    /// When it last took another name, and how many first bytes all its names have in common.
+    173 => renamed: Option<(Timestamp, u8)>,
     /// A [namesake](crate::trash::ListNamesakes) had its name before it, and copies may have pushed to that one.
     91 => has_namesakes: bool,
     /// It was made under the cluster's version 9 or later, so no copy of Turso's sync has had triggers that write.

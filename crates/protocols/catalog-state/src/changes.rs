@@ -1,10 +1,11 @@
 //! Numbers the changes to databases' contents and names, so that a team can ask which have changed since it last did.
 //!
 //! A row is written anyway when it gets its number, and no index leads to it, so a wake pays nothing for this.
-//! A deletion outlasts its row, so it has a record of its own.
+//! A deletion outlasts its row, so it has a record of its own. So has a rename, which deletes the database for those who
+//! follow only its old name.
 
 use serde::{Deserialize, Serialize};
-use tidewell_core::{Format, Timestamp};
+use tidewell_core::{DatabaseId, Format, Timestamp};
 use tidewell_wire::changes::{Changed, Deletions, Followed};
 use tidewell_wire::row::Row;
 
@@ -24,7 +25,8 @@ pub fn last_change(table: &impl Table) -> u64 {
 pub(crate) fn number(table: &mut impl TableMut, now: Timestamp, before: Option<&Entry>, after: &mut Entry) {
     let is_same = |before: &Entry| {
         let (old, new) = (&before.row, &after.row);
-        (before.name(), old.position, old.history()) == (after.name(), new.position, new.history())
+        (before.name(), old.position, old.history(), old.settings.feed)
+            == (after.name(), new.position, new.history(), new.settings.feed)
     };
     let was_in_use = before.is_some_and(Entry::is_in_use);
     let has_come_or_gone = was_in_use != after.is_in_use() && is_0_4(table);
@@ -32,7 +34,8 @@ pub(crate) fn number(table: &mut impl TableMut, now: Timestamp, before: Option<&
         after.row.extras.change = (last_change(table) + 1).max(now.0.saturating_mul(NUMBERS_A_MS));
         table.put(keys::LAST_CHANGE, &after.row.extras.change.to_be_bytes());
     }
-    if let Some(before) = before.filter(|_| has_come_or_gone && was_in_use) {
+    let has_left = |before: &&Entry| !after.is_in_use() || before.name() != after.name();
+    if let Some(before) = before.filter(|it| was_in_use && has_left(it) && is_0_4(table)) {
         note_deletion(table, &before.row, after.row.extras.change);
     }
 }
@@ -70,8 +73,14 @@ fn note_deletion(table: &mut impl TableMut, row: &Row, number: u64) {
     deletion.keys().for_each(|key| table.put(&key, &deletion.encode()));
 }
 
-/// Looks at up to `limit` deletions from this number on, and leaves out those that have been undone. Gives nothing if some
-/// may have been forgotten.
+/// Whether one of the team's databases is in use now, under a name that is followed.
+pub fn is_followed(table: &impl Table, followed: &Followed, id: DatabaseId) -> bool {
+    read::entry(table, id)
+        .is_some_and(|it| it.is_in_use() && followed.covers(&Changed::of(&it.row, it.row.position)))
+}
+
+/// Looks at up to `limit` deletions from this number on, and leaves out those whose databases are followed all the same. Gives
+/// nothing if some may have been forgotten.
 pub fn deletions(table: &impl Table, followed: &Followed, from: u64, limit: usize) -> Option<Deletions> {
     if table.get(keys::FORGOTTEN_DELETION).is_some_and(|last| last[..] >= from.to_be_bytes()[..]) {
         return None;
@@ -86,8 +95,7 @@ pub fn deletions(table: &impl Table, followed: &Followed, from: u64, limit: usiz
         }
     };
     let left = found.split_off(limit.min(found.len())).pop().map(|it: Deletion| it.number);
-    let stands =
-        |it: &Changed| followed.covers(it) && !read::entry(table, it.id).is_some_and(|it| it.is_in_use());
+    let stands = |it: &Changed| followed.covers(it) && !is_followed(table, followed, it.id);
     let deleted = found.into_iter().map(|it| it.database).filter(stands).collect();
     Some(Deletions { deleted, next: left.unwrap_or(last_change(table) + 1), has_more: left.is_some() })
 }

@@ -4,13 +4,13 @@
 //! keeps what it got. So the admin's URLs never pass to another database while theirs has its name.
 //! A command that asks for plain `NAME`, as all did up to 3674eee, needs that to be free in the cluster.
 
-use tidewell_core::DatabaseId;
+use tidewell_core::{DatabaseId, Timestamp};
 use tidewell_wire::catalog::Refusal;
 use tidewell_wire::names::{host_label, join, name_in_label, split};
 use tidewell_wire::row::Row;
 
 use crate::op::{Machine, Verdict, require};
-use crate::version::is_0_3;
+use crate::version::{is_0_3, is_0_4};
 use crate::{Entry, Table, TableMut, keys};
 
 /// The name that a row gets if it asks for this one.
@@ -83,5 +83,14 @@ impl<T: TableMut> Machine<'_, T> {
             entry.row.name = name;
             self.table.put(&keys::named(entry.row.id), &self.now.0.to_be_bytes());
         }
+    }
+}
+
+/// A token that reaches the database by its new name may read none of the history from before.
+pub(crate) fn note_renaming(table: &impl Table, now: Timestamp, before: Option<&Entry>, after: &mut Entry) {
+    if let Some(before) = before.filter(|it| it.row.name != after.row.name && is_0_4(table)) {
+        let shared = before.row.name.bytes().zip(after.row.name.bytes()).take_while(|(a, b)| a == b).count();
+        let earlier = before.row.extras.renamed.map_or(u8::MAX, |(_, shared)| shared);
+        after.row.extras.renamed = Some((now, shared.min(earlier.into()) as u8));
     }
 }

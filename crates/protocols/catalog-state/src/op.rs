@@ -507,6 +507,7 @@ impl<'a, T: TableMut> Machine<'a, T> {
     pub fn save(&mut self, before: Option<Entry>, mut after: Option<Entry>) {
         if let Some(after) = &mut after {
             crate::namesakes::note(self.table, before.as_ref(), after);
+            crate::names::note_renaming(self.table, self.now, before.as_ref(), after);
             crate::changes::number(self.table, self.now, before.as_ref(), after);
         }
         entry::store(self.table, before.as_ref(), after.as_ref());

@@ -251,3 +251,28 @@ async fn a_cursor_ends_with_its_feed_its_database_or_its_history() {
     consumer.equals_the_export(&api, "").await;
     assert_eq!(during(consumer.refusal("wait_ms=60000"), api.erase("shop")).await, "404 NOT_FOUND");
 }
+
+#[tokio::test]
+async fn a_token_gets_no_change_from_while_the_name_was_beyond_its_prefix() {
+    let cluster = start(&[]).await;
+    let team = cluster.api().post("teams", json!({"name": "acme"})).await;
+    let api = cluster.api().with_token(team["token"].as_str().unwrap());
+    let (database, whole) = shop(&api).await;
+    let follow = async |prefix: &str| {
+        let token =
+            api.post("tokens", json!({"name": prefix, "access": "read_only", "prefix": prefix})).await;
+        let mut consumer = whole.with_token(token["token"].as_str().unwrap());
+        consumer.equals_the_export(&api, "").await;
+        consumer
+    };
+    let (mut wide, mut narrow) = (follow("sh").await, follow("shop").await);
+    api.post("databases/shop/rename", json!({"name": "shed"})).await;
+    api.database("shed").run("UPDATE docs SET n = 'secret'; DELETE FROM docs").await;
+    api.post("databases/shed/rename", json!({"name": "shop"})).await;
+    wide.equals_the_export(&api, "").await;
+    assert_eq!(narrow.refusal("").await, "410 START_AFRESH");
+    narrow.mirror = Mirror::default();
+    narrow.equals_the_export(&api, "").await;
+    database.run("INSERT INTO docs VALUES (8, 1)").await;
+    narrow.equals_the_export(&api, "").await;
+}

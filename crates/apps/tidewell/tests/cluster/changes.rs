@@ -4,6 +4,7 @@ use futures::{StreamExt, stream};
 use serde_json::{Value, json};
 use tidewell_testkit::{Api, eventually};
 
+use crate::catalog::{rebuild_from, whole_backup};
 use crate::changed_rows::during;
 use crate::start;
 
@@ -162,4 +163,56 @@ async fn a_read_only_token_follows_just_what_it_reaches_until_it_is_revoked() {
     let wait = format!("changes?cursor={}&wait_ms=60000", of_group.cursor);
     let revoke = api.call("DELETE", "tokens/reader", Value::Null);
     assert_eq!(during(reader.call("GET", &wait, Value::Null), revoke).await.unwrap_err().status, 401);
+}
+
+#[tokio::test]
+async fn a_database_that_leaves_a_tokens_prefix_is_deleted_for_that_token_alone() {
+    let cluster = start(&[]).await;
+    let mut whole = Follower::of_team(&cluster.api()).await;
+    let api = whole.api.clone();
+    let token = api.post("tokens", json!({"name": "reader", "access": "read_only", "prefix": "pr-"})).await;
+    let mut narrow =
+        Follower { api: api.with_token(token["token"].as_str().unwrap()), cursor: String::new() };
+    for name in ["pr-1", "pr-2", "pr-3"] {
+        api.create(name).await;
+    }
+    assert_eq!((whole.next(false).await.len(), narrow.next(false).await.len()), (3, 3));
+    let rename = api.post("databases/pr-1/rename", json!({"name": "kept"}));
+    assert_eq!(during(narrow.wait(), rename).await, ["-pr-1"]);
+    api.post("databases/pr-2/rename", json!({"name": "pr-4"})).await;
+    let undelete = format!("deleted/{}/undelete", api.show("pr-3").await["id"].as_str().unwrap());
+    api.delete("pr-3").await;
+    api.post(&undelete, json!({"name": "saved"})).await;
+    assert_eq!(narrow.next(false).await, ["-pr-3", "pr-4@0"]);
+    assert_eq!(whole.next(false).await, ["kept@0", "pr-4@0", "saved@0"]);
+}
+
+#[tokio::test]
+async fn a_cursor_from_before_a_rebuild_must_start_afresh() {
+    let mut cluster = start(&[]).await;
+    let mut follower = Follower { api: cluster.api(), cursor: String::new() };
+    cluster.api().create("shop").await;
+    assert_eq!(follower.next(false).await, ["shop@0"]);
+    let backup = whole_backup(&cluster).await;
+    let _first = rebuild_from(&mut cluster, &backup).await;
+    cluster.api().wait_until_healthy().await;
+    let path = format!("changes?cursor={}", std::mem::take(&mut follower.cursor));
+    assert_eq!(follower.api.call("GET", &path, Value::Null).await.unwrap_err().status, 410);
+    assert_eq!(follower.next(false).await, ["shop@0"]);
+    assert_eq!(follower.next(false).await, [""; 0]);
+}
+
+#[tokio::test]
+async fn a_database_is_listed_when_its_feed_is_turned_on_or_its_compute_is_silent() {
+    let cluster = start(&[]).await;
+    let mut follower = Follower::of_team(&cluster.api()).await;
+    let api = follower.api.clone();
+    let shop = api.create("shop").await;
+    assert_eq!(follower.next(false).await, ["shop@0"]);
+    api.call("PATCH", "databases/shop", json!({"row_changes": true})).await.unwrap();
+    assert_eq!(follower.next(false).await, ["shop@0"]);
+
+    shop.run("CREATE TABLE t (x)").await;
+    cluster.kill(api.show("shop").await["compute"].as_str().unwrap()).await;
+    assert!(matches!(&follower.next(false).await[..], [told] if told.starts_with("shop@")));
 }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use tidewell_catalog_state::{Entry, RowChange};
 use tidewell_core::{DatabaseId, NodeName, Position};
 use tidewell_wire::changes::{Changed, Followed, Mark};
+use tidewell_wire::row::Row;
 use tokio::sync::{Mutex, watch};
 use tokio::time::Instant;
 
@@ -36,6 +37,8 @@ struct Awake {
     /// With the last position that was told.
     told: Changed,
     compute: NodeName,
+    /// It has been listed because its compute missed the latest survey.
+    is_doubted: bool,
 }
 
 #[derive(Default)]
@@ -93,7 +96,8 @@ impl Bulletin {
         let is_same_history = before.is_some_and(|it| it.history() == row.history());
         let told = told.or(before.map(|it| it.position)).filter(|_| is_same_history);
         let position = row.position.max(told.unwrap_or_default());
-        if told != Some(position) || before.is_some_and(|it| it.name != row.name) {
+        let is_other = |it: &Row| (&it.name, it.settings.feed) != (&row.name, row.settings.feed);
+        if told != Some(position) || before.is_some_and(is_other) {
             self.post(row.team.clone(), Changed::of(row, position));
         }
         self.note_awake(after, position);
@@ -103,8 +107,12 @@ impl Bulletin {
         let Some(compute) = row.owner.as_ref().map(|owner| owner.process.node.clone()) else {
             return self.note_asleep(row.id);
         };
-        let awake =
-            Awake { team: row.team.clone(), told: Changed::of(row, position), compute: compute.clone() };
+        let awake = Awake {
+            team: row.team.clone(),
+            told: Changed::of(row, position),
+            compute: compute.clone(),
+            is_doubted: false,
+        };
         if self.awake.insert(row.id, awake).is_none_or(|earlier| earlier.compute != compute) {
             self.on_boards(&row.team, |board| {
                 board.awake.insert(row.id);
@@ -153,6 +161,18 @@ impl Bulletin {
             let Some(awake) = self.awake.get_mut(&id) else { continue };
             if awake.compute == *compute && position > awake.told.position {
                 awake.told.position = position;
+                let (team, told) = (awake.team.clone(), awake.told.clone());
+                self.post(team, told);
+            }
+        }
+    }
+
+    /// A silent compute may have acknowledged commits, so its databases are listed, once for as long as it stays silent.
+    pub fn surveyed(&mut self, ids: impl Iterator<Item = DatabaseId>, has_answered: bool) {
+        for id in ids {
+            let Some(awake) = self.awake.get_mut(&id) else { continue };
+            let was_doubted = std::mem::replace(&mut awake.is_doubted, !has_answered);
+            if awake.is_doubted && !was_doubted {
                 let (team, told) = (awake.team.clone(), awake.told.clone());
                 self.post(team, told);
             }

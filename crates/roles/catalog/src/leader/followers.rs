@@ -21,7 +21,7 @@ const DATABASES_AN_ANSWER: usize = 1000;
 /// A watch ends with the first commit of any of its databases, and the rest are then asked about again.
 const DATABASES_A_WATCH: usize = 64;
 const DATABASES_A_SURVEY: usize = 4096;
-/// What a compute doesn't say in this time is told later.
+/// If a compute says nothing in this time, its databases count as changed.
 const SURVEY_TIME: Duration = Duration::from_secs(1);
 /// After news, so that a busy database costs its compute and the leader only so many calls.
 const WATCH_REST: Duration = Duration::from_millis(2);
@@ -47,9 +47,13 @@ impl Leader {
             self.survey(scope).await;
         }
         loop {
-            let (mut stirred, (changed, next, changes_from)) =
+            let (mut stirred, (mut changed, next, changes_from)) =
                 self.with_bulletin(|it| (it.subscribe(scope), it.read(&followed, mark, DATABASES_AN_ANSWER)));
             let deletions = self.member.state.read(|table| {
+                // One that has gone since the bulletin was read must not be listed after its deletion.
+                if let Some(changed) = &mut changed {
+                    changed.retain(|it| changes::is_followed(table, &followed, it.id));
+                }
                 let from = deletions_from.unwrap_or_else(|| changes::last_change(table) + 1);
                 changes::deletions(table, &followed, from, DATABASES_AN_ANSWER)
             });
@@ -78,8 +82,13 @@ impl Leader {
         let parts = questions
             .iter()
             .flat_map(|(compute, all)| all.chunks(DATABASES_A_SURVEY).map(move |it| (compute, it)));
-        join_all(parts.map(|(compute, known)| self.find_commits(compute, known, false))).await;
+        join_all(parts.map(|(compute, known)| self.survey_part(compute, known))).await;
         *last = Some(began);
+    }
+
+    async fn survey_part(&self, compute: &NodeName, known: &[(DatabaseId, Position)]) {
+        let has_answered = self.find_commits(compute, known, false).await;
+        self.with_bulletin(|it| it.surveyed(known.iter().map(|it| it.0), has_answered));
     }
 
     /// Has each awake database's next commit reach the bulletin.

@@ -105,11 +105,21 @@ impl Cursor {
         })
     }
 
-    fn enter(&mut self, era: u64) {
+    /// A rebuilt catalog can't list the databases that it has lost. Only a cursor with a mark has been promised deletions.
+    fn enter(&mut self, era: u64) -> Result<()> {
         if self.era != era {
+            if self.mark != Mark::default() {
+                return Err(start_afresh("the catalog has been rebuilt since the cursor was given"));
+            }
             (self.era, self.from, self.pass) = (era, 0, None);
         }
+        Ok(())
     }
+}
+
+fn start_afresh(why: &str) -> Failure {
+    let message = format!("{why}, so deletions may be forgotten: ask without a cursor");
+    Failure::new(StatusCode::GONE, "START_AFRESH", message)
 }
 
 impl fmt::Display for Cursor {
@@ -157,7 +167,7 @@ pub async fn list_changes(
             gateway.take_news(&grant, &followed, &mut cursor, news).await?
         } else {
             let (era, last) = gateway.node.catalog.call(&ReadLastChange).await?;
-            cursor.enter(era);
+            cursor.enter(era)?;
             gateway.go_on_with_pass(&grant, &followed, &mut cursor, last + 1).await?
         };
         let is_over = Instant::now() >= deadline || gateway.leaving.is_cancelled();
@@ -193,9 +203,8 @@ impl Gateway {
         news: News,
     ) -> Result<Found> {
         let News { era, changed, mark, changes_from, deletions } = news;
-        let why = "the cursor is over 30 days old, and some deletions are forgotten: ask without a cursor";
-        let deletions = deletions.ok_or_else(|| Failure::new(StatusCode::GONE, "START_AFRESH", why))?;
-        cursor.enter(era);
+        cursor.enter(era)?;
+        let deletions = deletions.ok_or_else(|| start_afresh("the cursor is over 30 days old"))?;
         (cursor.mark, cursor.deletions_from) = (mark, Some(deletions.next));
         let found = match changed {
             Some(changed) => {

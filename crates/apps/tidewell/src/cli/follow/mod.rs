@@ -149,7 +149,7 @@ impl Follower {
             Failure::StartAfresh => self.folder.borrow_mut().start_afresh(name).map(|()| true),
             Failure::Gone(_) if is_listed => self.folder.borrow_mut().forget(name).map(|()| true),
             Failure::FeedOff(why) if is_listed => {
-                eprintln!("warning: {name} is left out until it next changes, since {why}");
+                eprintln!("warning: {name} is left out, since {why}");
                 self.folder.borrow_mut().forget(name).map(|()| true)
             }
             Failure::Lasting(why) if is_listed && !self.options.once => {

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt};
 use tidewell_core::{Position, Timestamp};
 use tidewell_hrana::code;
+use tidewell_wire::keyring::Reach;
 use tidewell_wire::row::Row;
 
 use super::{PAGE_BYTES, Puller, Tip};
@@ -46,10 +47,20 @@ impl Puller<'_> {
         Ok(row)
     }
 
-    /// When the token was issued, unless it may read all history.
+    /// When the token was issued, or a later rename brought the database within its reach. Absent if it may read all history.
     pub(super) fn issued(self, row: &Row) -> Option<Timestamp> {
-        self.grant
-            .exact_history_from(row.extras.made_at.or(row.extras.stops_since).unwrap_or(Timestamp(u64::MAX)))
+        let upgraded = row.extras.made_at.or(row.extras.stops_since).unwrap_or(Timestamp(u64::MAX));
+        self.grant.exact_history_from(upgraded).map(|it| it.max(self.reached_since(row).unwrap_or_default()))
+    }
+
+    /// The time of the latest rename, if the token may not have reached all the database's names.
+    pub(super) fn reached_since(self, row: &Row) -> Option<Timestamp> {
+        let (at, shared_bytes) = row.extras.renamed?;
+        match self.grant.reach() {
+            Reach::All | Reach::Group(_) => None,
+            Reach::Prefix(prefix) => (prefix.len() > shared_bytes.into()).then_some(at),
+            Reach::Database(_) => Some(at),
+        }
     }
 
     /// The first position that the token may read, from `position` on.

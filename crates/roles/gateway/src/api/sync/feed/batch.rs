@@ -26,8 +26,10 @@ use crate::gateway::Gateway;
 const READS_AT_ONCE_MAX: usize = 64;
 const HELD_BYTES_MAX: usize = 512 << 20;
 const TEAMS_SERVED_MIN: usize = 4;
-/// A row is held as it was and as it is, and each again in JSON.
-const COPIES_OF_A_ROW: usize = 6;
+/// A row is held as it was and as it is, and each again in JSON, where a control character takes six bytes.
+const COPIES_OF_A_ROW: usize = 14;
+/// Only a large row makes a longer one.
+const USUAL_ANSWER_BYTES_MAX: usize = 8 << 20;
 /// A sleeping database's records are expanded an epoch at a time, so a cache that can't hold those reads them for each page.
 const CACHED_BYTES_A_STORED_BYTE: u64 = 32;
 /// The first is what a local copy's pull has anyway.
@@ -148,6 +150,8 @@ impl Gateway {
         let place =
             tidewell_feed::read(&past, definitions, &wanted, asked.from.clone(), &mut transactions).await?;
         let Transactions { mut json, first_at, .. } = transactions;
+        // A large answer keeps its row's room, or else each read in turn could make one, and then wait with it in hand.
+        let kept = past.room.lock().take().filter(|_| json.len() > USUAL_ANSWER_BYTES_MAX);
         drop(past);
         if let Some(cache) = cache.filter(|_| !place.is_at(to)) {
             tokio::spawn(async move {
@@ -156,7 +160,10 @@ impl Gateway {
             });
         }
         json.shrink_to_fit();
-        let _room = self.room_for_changes(row, json.len()).await?;
+        let _room = match kept {
+            Some((_, room)) => room,
+            None => self.room_for_changes(row, json.len()).await?,
+        };
         drop(turn);
         let row = self.reread(row).await?.into();
         Ok(Batch { transactions: Bytes::from_owner(Held { json, _room }), first_at, place, row })

@@ -13,7 +13,6 @@ use tidewell_wire::row::{History, Row};
 
 use super::{expired_cursor, feed_of, foreign_cursor, start_afresh};
 use crate::api::sync::{Puller, Tip};
-use crate::auth::Grant;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
 
@@ -41,8 +40,11 @@ fn digest_of_tables(tables: Option<&[String]>) -> u32 {
     tables.map_or(0, |names| fingerprint(names.join(",").as_bytes()))
 }
 
-fn digest_of_token(grant: &Grant) -> Option<[u8; 16]> {
-    grant.history_from().and_then(|_| Sha256::digest(grant.encode()).first_chunk().copied())
+/// It changes with a rename that may have taken the database out of the token's reach.
+fn digest_of_token(puller: Puller<'_>, row: &Row) -> Option<[u8; 16]> {
+    puller.grant.history_from()?;
+    let since = puller.reached_since(row).unwrap_or_default().0.to_be_bytes();
+    Sha256::new_with_prefix(since).chain_update(puller.grant.encode()).finalize().first_chunk().copied()
 }
 
 impl Cursor {
@@ -54,7 +56,7 @@ impl Cursor {
         earlier: Option<Self>,
         place: Place,
     ) -> Result<Self> {
-        let follower = earlier.map_or_else(|| digest_of_token(puller.grant), |earlier| earlier.follower);
+        let follower = earlier.map_or_else(|| digest_of_token(puller, row), |earlier| earlier.follower);
         let (feed, tables) = (feed_of(row)?, digest_of_tables(tables));
         Ok(Self { database: row.id, history: row.history(), feed, tables, follower, place })
     }
@@ -75,8 +77,8 @@ impl Cursor {
         gateway.authority.revisions.sign(URL_SAFE_NO_PAD.encode(self.encode()))
     }
 
-    pub fn is_own(&self, grant: &Grant) -> bool {
-        self.follower.is_some() && self.follower == digest_of_token(grant)
+    pub fn is_own(&self, puller: Puller<'_>, row: &Row) -> bool {
+        self.follower.is_some() && self.follower == digest_of_token(puller, row)
     }
 
     /// For a row within whose history it has been found.

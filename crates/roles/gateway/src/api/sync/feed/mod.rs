@@ -152,7 +152,7 @@ impl Puller<'_> {
         cursor: Option<&Cursor>,
         asked: Asked,
     ) -> Result<(Bytes, Place)> {
-        let issued = cursor.filter(|cursor| !cursor.is_own(self.grant)).and(self.issued(&tip.row));
+        let issued = cursor.filter(|cursor| !cursor.is_own(self, &tip.row)).and(self.issued(&tip.row));
         let snapshot = asked.from.as_ref().filter(|place| place.is_in_snapshot()).map(|place| place.position);
         if let Some(position) = snapshot.filter(|_| issued.is_some())
             && self.first_readable(tip, position).await? > position
