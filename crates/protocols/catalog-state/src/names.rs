@@ -63,7 +63,7 @@ impl<T: TableMut> Machine<'_, T> {
         (new.name, new.settings, new.token_epoch) = (old.name.clone(), old.settings.clone(), old.token_epoch);
         (new.extras.group, new.extras.expires_at) = (old.extras.group.clone(), old.extras.expires_at);
         (new.extras.replaces, new.extras.keys_off) = (Some(old.token_id()), old.extras.keys_off.clone());
-        if crate::version::is_0_4(self.table) {
+        if is_0_4(self.table) {
             crate::budgets::carry(self.now, old, new);
         }
         // If it were undeleted with those tokens, it would lack their later revocations. No token has the new id.

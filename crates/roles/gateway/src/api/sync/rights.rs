@@ -56,11 +56,9 @@ impl Puller<'_> {
     /// The time of the latest rename, if the token may not have reached all the database's names.
     pub(super) fn reached_since(self, row: &Row) -> Option<Timestamp> {
         let (at, shared_bytes) = row.extras.renamed?;
-        match self.grant.reach() {
-            Reach::All | Reach::Group(_) => None,
-            Reach::Prefix(prefix) => (prefix.len() > shared_bytes.into()).then_some(at),
-            Reach::Database(_) => Some(at),
-        }
+        let reach = self.grant.reach();
+        let may_have_missed = reach.prefix().is_some_and(|prefix| prefix.len() > shared_bytes.into());
+        (may_have_missed || matches!(reach, Reach::Database(_))).then_some(at)
     }
 
     /// The first position that the token may read, from `position` on.
