@@ -28,6 +28,6 @@ A consumer in Python, written only from the interface, applied each change stric
 | `follow` never copied a database whose feed was turned on later, until its next commit | A setting wasn't a change | That setting is one |
 | With a paused compute, `follow --once` ended with status 0 and without three acknowledged commits | A failed survey said nothing | Its databases are listed once, and their own feeds then wait or refuse |
 | An answer could list a database after its deletion (found by reading) | The bulletin and the deletions are read at two moments | Notices are checked against the state that gives the deletions |
-| Four reads of one row with 20 MB of control characters took a gateway to 1,119 MB, with a share of 128 MB | A read gave its row's room back before it asked for the answer's, and JSON takes six bytes for such a character | A large answer keeps that room, which now allows for escapes |
+| Four reads of one row with 20 MB of control characters took a gateway to 1,119 MB, with a share of 128 MB | A read gave its row's room back before it asked for the answer's, and JSON takes six bytes for such a character | A large answer keeps that room, which now allows for escapes. The same trial then took 495 MB, since one answer alone is 240 MB |
 
 A cursor outlives `history_ms` for as long as a branch can still be made at its position. It gives the right changes meanwhile.
