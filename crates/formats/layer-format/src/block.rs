@@ -12,7 +12,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use tidewell_core::{FormatError, PageNo};
 
-use crate::{Entry, Extent, Kind, Result, SEAL_BYTES};
+use crate::{Entry, Extent, Kind, Result, SEAL_BYTES, word};
 
 const MAGIC: &[u8; 4] = b"TWb2";
 /// Its layout is the same, and its differences are all of the first format.
@@ -77,11 +77,6 @@ impl Slots {
         let slot = &self.0.slots()[index];
         Entry::tagged(slot[12], word(slot, 8), bytes).expect("the tags were checked")
     }
-}
-
-/// The little-endian `u32` at `offset`.
-pub fn word(bytes: &[u8], offset: usize) -> u32 {
-    u32::from_le_bytes(*bytes[offset..].first_chunk().expect("the length was checked"))
 }
 
 impl Block {

@@ -34,7 +34,7 @@ mod records;
 pub mod signposts;
 mod table;
 
-pub use block::{Block, SLOT_BYTES, Slots, word};
+pub use block::{Block, SLOT_BYTES, Slots};
 pub use directory::{Directory, Role, Sheet};
 pub use entry::{Byte, Entry, Kind};
 pub use error::{Error, ObjectName, Result};
@@ -46,7 +46,7 @@ pub use large::LargeManifest;
 pub use ledger::{Ledger, Retention, Volume};
 pub use manifest::{Crown, Manifest, Outline, Pack, WakeSet};
 pub use names::{ObjectId, ROOT, database_of, prefix, upload_pin, upload_prefix, uploaded_under, written_by};
-pub use object::{Extent, SEAL_BYTES, in_object};
+pub use object::{Extent, SEAL_BYTES, in_object, word};
 pub use outline::{BlockMap, PackOutline};
 pub use pointer::{LogPart, Pointer};
 pub use records::{Chunk, Records};

@@ -14,6 +14,11 @@ use crate::{Error, ObjectId, ObjectName, Result};
 /// `| the object's nonce: u64 | the piece's offset: u32 | CRC-32C of all before it: u32 |`
 pub const SEAL_BYTES: usize = 16;
 
+/// The little-endian `u32` at `offset`.
+pub fn word(bytes: &[u8], offset: usize) -> u32 {
+    u32::from_le_bytes(*bytes[offset..].first_chunk().expect("the length was checked"))
+}
+
 /// A sealed piece of an object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Extent {
@@ -59,7 +64,7 @@ impl Extent {
     /// The first piece whose seal lies in these bytes of an object, which start at `at`. Nothing is checked yet.
     pub fn first_sealed_in(bytes: &[u8], at: u64, object: ObjectId) -> Option<Self> {
         bytes.windows(SEAL_BYTES).zip(at + SEAL_BYTES as u64..).find_map(|(seal, end)| {
-            let offset = seal.starts_with(&object.nonce.to_le_bytes()).then(|| crate::word(seal, 8))?;
+            let offset = seal.starts_with(&object.nonce.to_le_bytes()).then(|| word(seal, 8))?;
             Some(Self { owner: None, object, offset, length: u32::try_from(end).ok()?.checked_sub(offset)? })
         })
     }

@@ -154,7 +154,7 @@ impl Scheduler {
     /// Whether a prefetch would start at once.
     pub fn has_room_ahead(&self) -> bool {
         let state = self.0.lock();
-        state.window.has_room(Lane::Ahead) && !state.window.is_throttled()
+        state.window.is_calm() && !state.window.is_throttled()
     }
 
     pub fn spare_bytes(&self) -> u64 {

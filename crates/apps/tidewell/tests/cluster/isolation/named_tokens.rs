@@ -34,6 +34,13 @@ async fn a_scoped_token_makes_no_call_beyond_its_scope() {
     for (path, methods) in red.get("openapi.json").await["paths"].as_object().unwrap() {
         let path = path.replace("{name}", "red").replace("{id}", "1");
         for method in methods.as_object().unwrap().keys().map(|method| method.to_uppercase()) {
+            // Any named token may follow the databases that it opens, and only those.
+            if path == "/api/v1/changes" {
+                for api in [&by_prefix, &by_group] {
+                    assert_eq!(api.get("changes").await["databases"], json!([]));
+                }
+                continue;
+            }
             // What these give a token with a scope is checked below.
             let is_open_to_scopes =
                 path == "/api/v1/databases" || path == "/api/v1/migrations" && method == "GET";
