@@ -87,12 +87,15 @@ impl<'a> Writer<'a> {
         panic!("it keeps fetching its leaves: {fetched:?}");
     }
 
-    /// Reads every page of the table and of its index.
+    /// Compares every row with its entry in the index. `integrity_check` would miss a page for each row, and take minutes.
     async fn check(&self) {
-        let check = "SELECT count(*), min(id), max(id), (SELECT * FROM pragma_integrity_check) FROM t";
+        let check = "WITH entries AS (SELECT id, key FROM t INDEXED BY sqlite_autoindex_t_1 WHERE key > '')
+            SELECT count(*), min(id), max(id), (SELECT * FROM pragma_quick_check), (SELECT count(*) FROM entries),
+                (SELECT count(*) FROM (SELECT id, key FROM t NOT INDEXED EXCEPT SELECT * FROM entries))
+            FROM t NOT INDEXED";
         let found = patiently(|| async { self.events.execute(check, &[]).await.ok() }).await.unwrap();
         let Range { start, end } = self.live;
-        assert_eq!(found.rows, json!([[end - start, start, end - 1, "ok"]]));
+        assert_eq!(found.rows, json!([[end - start, start, end - 1, "ok", end - start, 0]]));
     }
 
     async fn conclude(&self) {
