@@ -64,8 +64,14 @@ async fn signposts_lead_to_rows_however_the_database_was_made() {
     }
     api.post("databases", json!({"name": "copy", "from": {"database": "written", "copy": true}})).await;
     api.post("databases", json!({"name": "branch", "from": {"database": "imported"}})).await;
-    for name in ["imported", "written", "copy", "branch"] {
+    // The making of one's foothold would count among another's requests.
+    let names = ["imported", "written", "copy", "branch"];
+    for name in names {
+        api.evict(name).await;
+    }
+    for name in names {
         assert_signposted(&cluster, name).await;
+        api.evict(name).await;
     }
 
     // Signposts that lead astray change no answer.
