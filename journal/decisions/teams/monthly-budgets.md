@@ -42,3 +42,9 @@ A property test checks the first three against random wakes, suspends, reports a
 ## Open transactions
 
 Letting an open transaction run on would let a client loop inside one, or chain `COMMIT; BEGIN`. A grace in wall time would roll back a transaction that merely waited. So the grace is one second of *active* time on the database, after which the permit cuts all work off.
+
+## The second reading
+
+A second reader read the catalog's `budgets.rs` and `guard.rs`, and found no fault in either. [Tests on real processes](../../measurements/budgets-and-preview-tokens-tested.md) found no split transaction, and no way for a team to lift a block.
+
+Two gaps are on the compute. A request's rows count only as it ends, so one pipeline can pass a budget of rows by far more than 5 s. And the grace above admits new transactions too, on a stream that chains them.
