@@ -3,8 +3,8 @@
 The figures here are of their day. [Performance](../../docs/performance.md) has the current ones.
 
 - [The baseline: e808f55](baseline.md)
-- [Changed rows, tried from outside](changed-rows-from-outside.md)
 - [The meter, budgets, blocks and tokens for previews under test](budgets-and-preview-tokens-tested.md)
+- [Changed rows, tried from outside](changed-rows-from-outside.md)
 - [Tests that an independent reader checked](checked-tests.md)
 - [Checks of the whole system for 0.3.0](checks-of-0.3.0.md)
 - [What the fixes of 0.3.0 cost](cost-of-0.3.0.md)
