@@ -29,6 +29,7 @@
 - [A proxy's page was taken for a damaged object](bug-proxy-page-is-called-damage.md)
 - [A restore to damaged history stopped every later upload](bug-restore-to-damaged-history-stops-uploads.md)
 - [A second restore to one position skipped its rehearsal](bug-second-restore-skips-its-rehearsal.md)
+- [A commit to a leaf that was read alone went with the tier](bug-single-leaves-are-not-saved.md)
 - [A restore was refused if its rehearsal took over 25 s](bug-slow-rehearsal-refuses-a-restore.md)
 - [A slow store behind deep buffers counted as stalled](bug-slow-store-behind-buffers-counts-as-stalled.md)
 - [Behind a slow store, changes of settings kept getting `OUTCOME_UNKNOWN`](bug-slow-store-fails-changes-of-settings.md)

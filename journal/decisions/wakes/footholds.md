@@ -75,3 +75,7 @@ At 1 GiB, with one page server and 24 sessions, 937884c9 took 2,134 / 3,006 for 
 - **Copying outlines between the two homes.** It would halve the requests, and refill a lost disk's cores in minutes. From the store, that takes about 25 s for each database of 8 GiB by arithmetic, or most of a day for a server.
 - **Sending wakes to the second home while the first refills.**
 - A week of wakes, databases of 50 GiB, and databases that grew through SQL beyond the simulator's 37 MB.
+
+## A second reading
+
+A second reader [tested the invariants on real processes](../../measurements/footholds-tested.md), and found no wrong answer, leak or request at rest. The reader found no hole in the order to house a row: it names the eviction and the home that its sender saw, and each home that it replaces joins the nodes that an eviction tells.

@@ -73,3 +73,7 @@ One writer inserted 12,000 random keys into an index of 135 MB, with 8 MB of cac
 
 About 2,000 whole groups are still read in each run, however many single pages are. They fall only as the cache holds more groups, so some reader probably asks for them whole. It was not found.
 The suspects are those in the background class: the compute's fill, and the survey for signposts.
+
+## A second reading
+
+A second reader found no way to a wrong page, and [saw none](../../measurements/footholds-tested.md). Two things rested on whole reads, which the invariants overlook: [remnants](../../bugs/storage/bug-single-leaves-are-not-saved.md), now mended, and [the refusal of a commit to a garbled block](../../bugs/open/bug-outline-hides-a-garbled-block.md), which is open.

@@ -253,7 +253,10 @@ impl Reader {
     async fn search(&self, group: GroupKey, page: PageNo) -> Result<Option<Entry>> {
         self.load_rows(group).await?;
         let found = match self.pick(group, page).await {
-            None => self.find_in(&self.stack(group).await?, page)?,
+            None => match self.stack(group).await {
+                Ok(stack) => self.find_in(&stack, page)?,
+                Err(failure) => Box::pin(self.pick_saved_or(group, page, failure)).await?,
+            },
             Some(picked) => picked,
         };
         if found.is_some() {

@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use futures::future::join_all;
 use tidewell_core::{PageNo, ReadClass};
-use tidewell_layer_format::{Block, Entry, Extent, GroupKey, Kind, fold};
+use tidewell_layer_format::{Block, Entry, Error, Extent, GroupKey, Kind, Result, fold};
 
 use crate::store::maps::{Cut, Mapped, PICK_BYTES};
 use crate::store::transfers::Transfer;
@@ -50,6 +50,32 @@ impl Reader {
             false => (extent, self.store.mapped(self.database, extent).await),
         };
         let stack: Vec<Level> = join_all(self.extents(group).map(level).collect::<Vec<_>>()).await;
+        self.pick_in(stack, group, page).await
+    }
+
+    /// For a group that can't be read whole. Reads past the tier, and checkpoints, pass over saved pages.
+    pub(crate) async fn pick_saved_or(
+        &self,
+        group: GroupKey,
+        page: PageNo,
+        failure: Error,
+    ) -> Result<Option<Entry>> {
+        if !failure.is_damage() || self.store.tier().is_none() || self.store.class() == ReadClass::Background
+        {
+            return Err(failure);
+        }
+        let mut stack = Vec::new();
+        for extent in Vec::from_iter(self.extents(group)) {
+            match self.store.saved_map(&extent.key(self.database), extent, self.size()).await {
+                Ok(map) => stack.push((extent, map.map(|map| Arc::new(map.into())))),
+                Err(error) if error.is_damage() => return Err(failure),
+                Err(_) => return Err(Error::Unsure(failure.into())),
+            }
+        }
+        self.pick_in(stack, group, page).await.ok_or(failure)
+    }
+
+    async fn pick_in(&self, stack: Vec<Level>, group: GroupKey, page: PageNo) -> Option<Option<Entry>> {
         stack.iter().any(|(_, mapped)| mapped.is_some()).then_some(())?;
 
         // A difference may copy from other pages, which are known only once it has come.

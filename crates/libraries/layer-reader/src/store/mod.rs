@@ -7,6 +7,7 @@ pub(crate) mod pieces;
 mod recent;
 pub(crate) mod reliance;
 pub(crate) mod remnants;
+mod saved_pages;
 mod tiered;
 pub(crate) mod transfers;
 pub(crate) mod warm;

@@ -14,7 +14,7 @@ use tidewell_layer_format::{Block, Error, Extent, ObjectId, Result, SEAL_BYTES, 
 
 use crate::{CacheKey, Object, Store, StoredChunk};
 
-const FOLDER: &str = ".saved/";
+pub(super) const FOLDER: &str = ".saved/";
 const REMNANT_BYTES_MAX: u64 = 4 << 20;
 const UPLOADS_AT_ONCE: usize = 8;
 

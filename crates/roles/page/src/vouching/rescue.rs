@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewell_layer_format::Error;
+use tidewell_layer_format::{Error, Extent};
 use tidewell_layer_reader::Object;
 use tidewell_layer_writer::put_back;
 use tidewell_wire::page::PageError;
@@ -44,20 +44,30 @@ impl Questions<'_> {
         }
         // Other pieces may be garbled too, and no read meets them while a cache serves them.
         let is_head = self.head.iter().flat_map(heads_of).any(|head| head == object);
-        server.store.save_remnants(object, is_head).await.map_err(page_error)?;
-        match self.save_remnants_in_memory(object).await {
-            Err(error) if !error.is_damage() => Err(page_error(error)),
-            _ => Err(loss),
-        }
+        let save_whole_pieces = async {
+            server.store.save_remnants(object, is_head).await.map_err(page_error)?;
+            unless_damage(self.save_remnants_in_memory(object).await)
+        };
+        let save_pages = async {
+            let save = async { server.store.save_pages((database.id, &self.pieces().await?), object).await };
+            unless_damage(save.await)
+        };
+        // Side by side, since a commit waits for its refusal.
+        let (whole_pieces, pages) = tokio::join!(save_whole_pieces, save_pages);
+        whole_pieces.and(pages).and(Err(loss))
     }
 
-    async fn save_remnants_in_memory(&self, object: Object) -> Result<(), Error> {
+    async fn pieces(&self) -> Result<Vec<Extent>, Error> {
         let large = self.timeline.large_transactions().await?;
         let mut pieces: Vec<_> = large.iter().flat_map(|it| &it.blocks).map(|&(.., block)| block).collect();
         if let Some(head) = &self.head {
             pieces.extend(head.pieces().await?);
         }
-        self.server.store.save_remnants_in_memory((self.database.id, pieces), object).await
+        Ok(pieces)
+    }
+
+    async fn save_remnants_in_memory(&self, object: Object) -> Result<(), Error> {
+        self.server.store.save_remnants_in_memory((self.database.id, self.pieces().await?), object).await
     }
 
     async fn length_of(&self, object: Object) -> Option<u64> {
@@ -69,4 +79,9 @@ impl Questions<'_> {
             _ => Some(self.present[&object]),
         }
     }
+}
+
+/// Damage only limits what can be saved.
+fn unless_damage(outcome: Result<(), Error>) -> Result<(), PageError> {
+    outcome.or_else(|error| if error.is_damage() { Ok(()) } else { Err(page_error(error)) })
 }

@@ -171,9 +171,7 @@ async fn the_last_parts_of_a_pack_outlast_the_tier_and_their_owner_until_no_bran
     eventually("nothing is left", async || objects(&cluster, &id).await.is_empty()).await;
 }
 
-/// An open bug. Only whole blocks become remnants.
 #[tokio::test]
-#[should_panic(expected = "the leaf was not saved")]
 async fn a_single_leaf_of_a_lost_pack_outlasts_the_tier() {
     let mut cluster = with_rows(2 * ROWS, &[]).await;
     let read = "SELECT hex(x) FROM t WHERE rowid = 3000";
