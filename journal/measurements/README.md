@@ -16,6 +16,7 @@ The figures here are of their day. [Performance](../../docs/performance.md) has 
 - [An independent test of footholds and single leaves](footholds-tested.md)
 - [The whole, at full size](full-size.md)
 - [Hot writers on many machines](hot-writers-on-many-machines.md)
+- [The disk cache, the fill and deep stacks, tested on real processes](hot-writers-tested.md)
 - [Every route and function, on large inputs](large-inputs.md)
 - [Runs on many machines](many-machines.md)
 - [Repeated writes, stand-ins, leases and retirements under test](outages-and-repeats-tested.md)

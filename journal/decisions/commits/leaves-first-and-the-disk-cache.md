@@ -27,7 +27,7 @@ Each miss was found under the write lock, and cost a call to the page server. Th
 | a restore | The versions jump, which replaces the whole `Resident`, and the shelf is part of that. A read that is under way still gives the version that it was asked for, and the cache refuses it as outdated |
 | a large transaction | Its pages are forgotten one by one in memory and on the shelf, or else it jumps as a restore does |
 | a fail-over | The new compute starts with nothing. The old one's shelf has only committed pages, and passes to a later stay only under the rule for memory: the same history, the same position, and the store's word still good |
-| an erasure, a deletion or an eviction | The `Resident` is dropped, which closes the file, and the file system frees its blocks |
+| an erasure or an eviction | The `Resident` is dropped. The file is closed within about a second, and the file system frees its blocks. A sleeping database that only goes to the trash keeps its file for up to five minutes |
 | a token | Nothing. Leaves first runs after the request is admitted, only for requests that may write, and its trials run on the scout's connection, which can't commit |
 | a budget | Trials use the scout's budget. Fills are background reads, which a wake's reads pass on the page server, and a compute has about 32 MiB of them under way. The shelves shrink as others fill the disk, by the rule for tiers |
 
@@ -77,3 +77,5 @@ Sending and shelving pages still compressed would halve both the bytes on the li
 | io_uring | Containers' default profiles refuse it |
 | One file for all databases | An erasure would have to wipe scattered slots |
 | A trial run for an insert of many rows | It costs as much as the real run. Its text is taken apart instead, and one row's program gives the routes |
+
+A second reader found no stale page, by reading or [on real processes](../../measurements/hot-writers-tested.md), but the fill noted no reliance on the objects that it read. That is fixed.

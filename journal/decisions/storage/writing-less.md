@@ -73,3 +73,5 @@ No format has changed, and 937884c9 reads any depth and any length of pack or ch
 - **A branch** or a **restore** takes its source's stacks as they are, and no checkpoint before it rests merges those that it doesn't touch. A branch that is then written and suspended merges them all, as it did with five blocks. Its source's records may take 0.2 s longer to flush.
 - **An erasure** and **a token** are untouched: objects have the same names and owners.
 - **Budgets.** Records that wait for their upload count against `--ingest-mb`, as before. A pack takes at most a sixteenth of that, and a checkpoint has no more bytes under way than it had.
+
+A second reader found the replaced tests as strict as before, and [no wrong answer](../../measurements/hot-writers-tested.md) after kills, branches, restores or a return to 937884c9.

@@ -2,13 +2,14 @@
 
 mod shop;
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use rand::prelude::*;
 use shop::*;
-use tidewell_core::{PageNo, PageSize, Timestamp};
+use tidewell_core::{PageNo, PageSize, ReadClass, Timestamp};
 use tidewell_layer_format::{GroupKey, Retention, Sheet};
-use tidewell_layer_reader::{Head, StoreOptions};
+use tidewell_layer_reader::{Head, Reliance, StoreOptions};
 use tidewell_layer_writer::{Depth, Timeline};
 
 async fn bytes_read_by_three_checkpoints(shop: &mut Shop) -> Vec<u64> {
@@ -154,4 +155,25 @@ async fn pages_are_compressed_though_their_record_was_not() {
     shop.upload(Depth::Checkpoint).await;
     let page_bytes = written(&shop) - record_bytes;
     assert!(record_bytes > 1_000_000 && page_bytes < 900_000, "{record_bytes} and {page_bytes}");
+}
+
+/// Otherwise a commit could build on a page that only a disk still has.
+#[tokio::test(start_paused = true)]
+async fn a_fill_relies_on_the_objects_that_it_reads_and_a_checkpoint_does_not() {
+    let mut shop = Shop::new(4096, Some(SHAPE), true);
+    shop.write(100_000, 0);
+    shop.import().await;
+    let head = shop.head.as_ref().unwrap();
+    let relied_on = async |class, is_fill| {
+        let reliance = Arc::<Reliance>::default();
+        let opened = Head::open(&shop.store.background().relying(&reliance), ID, head).await.unwrap();
+        let view = opened.view(head.position).await.unwrap().in_class(class);
+        let view = if is_fill { view.reading_whole_groups() } else { view };
+        view.read(PageNo(view.page_count() / 2)).await.unwrap();
+        Vec::from_iter(reliance.all().into_keys())
+    };
+    let by_a_miss = relied_on(ReadClass::Demand, false).await;
+    assert!(!by_a_miss.is_empty());
+    assert_eq!(relied_on(ReadClass::Background, true).await, by_a_miss);
+    assert!(relied_on(ReadClass::Background, false).await.is_empty());
 }

@@ -262,9 +262,10 @@ impl Store {
         Self { reliance: Some(reliance.clone()), ..self.clone() }
     }
 
-    /// No commit builds on what a checkpoint or a survey reads.
+    /// No commit builds on what a checkpoint or a survey reads. A compute's fill is in their class, and is told from them by
+    /// asking for whole groups.
     pub(crate) fn reliance(&self) -> Option<&Reliance> {
-        self.reliance.as_deref().filter(|_| self.class != ReadClass::Background)
+        self.reliance.as_deref().filter(|_| self.class != ReadClass::Background || self.reads_whole_groups)
     }
 
     pub(crate) fn words(&self) -> &Words {
