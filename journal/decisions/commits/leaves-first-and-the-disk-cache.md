@@ -29,7 +29,7 @@ Each miss was found under the write lock, and cost a call to the page server. Th
 | a fail-over | The new compute starts with nothing. The old one's shelf has only committed pages, and passes to a later stay only under the rule for memory: the same history, the same position, and the store's word still good |
 | an erasure or an eviction | The `Resident` is dropped. The file is closed within about a second, and the file system frees its blocks. A sleeping database that only goes to the trash keeps its file for up to five minutes |
 | a token | Nothing. Leaves first runs after the request is admitted, only for requests that may write, and its trials run on the scout's connection, which can't commit |
-| a budget | Trials use the scout's budget. Fills are background reads, which a wake's reads pass on the page server, and a compute has about 32 MiB of them under way. The shelves shrink as others fill the disk, by the rule for tiers |
+| a budget | Trials use the scout's budget. Fills are sent as prefetches, which a wake's reads pass on the page server. (The runs below sent them as background reads, whose objects the page server doesn't confirm before a commit.) They rank below prefetches on the compute, and a compute has about 32 MiB of them under way. The shelves shrink as others fill the disk, by the rule for tiers |
 
 ## Result
 

@@ -108,6 +108,8 @@ impl Pages {
             let left = wanted.iter().filter(|(_, fetch)| !fetch.image.initialized());
             let (pages, wanted) = left.map(|wanted| (wanted.0, wanted.clone())).unzip();
             let (database, history, route) = (claim.database(), claim.history, route.clone());
+            // Commits build on a fill's pages, and a page server doesn't note which objects a background read relies on.
+            let class = if class == ReadClass::Background { ReadClass::Prefetch } else { class };
             let request = ReadPages { database, history, pages, unchanged_until, class, patience, route };
             self.receive(link, request, snapshot, wanted)
         };
