@@ -49,6 +49,12 @@ After a fail-over the four had a p99 of 5.5 s. Their neighbours' p99 was 16 ms a
 So once the fill has ended, the goals for CPU and for reads are met by four writers. **The goals for a cold start, for the neighbours and for ten writers are missed, and on an idle machine with a large tier four writers start more slowly than before.**
 The ten fell 30 s behind during their fill, and were still catching up at the end, so their steady state is unmeasured. So are 50 GiB, five minutes, and fat link-time optimization.
 
+## The table's last leaf
+
+At first only keys led to leaves, so a row with no rowid left its table's right edge to the lock's holder, which read it a level at a time. The scout had fetched that edge beside the indexes' leaves.
+So a cold batch of 199 inserts took 11 trips to the store, where its test allows 10: four to gather, two for that edge, and five for pages of the index that splits needed. The edge is now gathered too, once for each table.
+The first guess, that a complete gather kept the scout from the neighbours of full leaves, was wrong: those are gathered, and only the scout in line is left out.
+
 ## Three fills
 
 The first two ran on a machine with a load average of 60, with a tier of 2 GB, so they can't be compared with the table above. There, at a load of about 30 and with a tier of 3 GB, 937884c9 carried 2.2 of the 8 MB/s, and had a p99 of 38 s from cold.

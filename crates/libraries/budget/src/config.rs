@@ -41,7 +41,8 @@ pub struct Config {
     /// The rows of one pipeline's answer. A cursor has no such limit.
     pub response_bytes_max: usize,
     pub database_bytes_max: u64,
-    /// How long a page fault lasts before the scout looks for the faults that will follow it. `None` is never.
+    /// How long a page fault lasts before the scout looks for the faults that will follow it. `None` is never,
+    /// and then a write's leaves aren't gathered either.
     pub scout_after: Option<Duration>,
     pub prefetch_meter: Option<Arc<dyn PrefetchMeter>>,
     /// Lets SQL write the tables behind virtual ones. It is only for a host that runs no client's statements.

@@ -68,9 +68,11 @@ impl Write<'_> {
 
 impl Leaves {
     /// Whether a request should [gather](Self::gather): the database has just woken, or its writers have lately missed pages.
+    /// A host that has turned the scout off gets no lookahead at all.
     #[inline]
     pub fn are_worth_gathering(database: &Engine) -> bool {
-        database.budget().wary_requests.load(Relaxed) > 0
+        let budget = database.budget();
+        budget.wary_requests.load(Relaxed) > 0 && budget.config.scout_after.is_some()
     }
 
     /// Gives whether that has left nothing for a scout to find.
@@ -124,10 +126,10 @@ impl Leaves {
         for (write, lookups) in writes.iter().zip(self.lookups(database, writes).await?) {
             match (&write.rows, &lookups) {
                 (_, None) => {}
-                (None, Some(lookups)) => search.add(lookups.routes(write.trial.stmt)),
+                (None, Some(lookups)) => search.add(lookups.routes(write.trial.stmt), lookups.appends_to),
                 (Some(rows), Some(lookups)) => {
                     for row in rows.values.chunks(rows.width).take(ROWS_MAX) {
-                        search.add(lookups.routes_by(|index| Some(&**row.get(index)?)));
+                        search.add(lookups.routes_by(|index| Some(&**row.get(index)?)), lookups.appends_to);
                     }
                 }
             }

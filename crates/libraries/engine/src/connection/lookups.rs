@@ -51,6 +51,8 @@ pub struct Lookups {
     pub is_plain_update: bool,
     /// The roots of the trees that it will read from end to end, once it has begun, and whether backwards.
     pub whole_trees: Vec<(u32, bool)>,
+    /// The root of the table at whose end it puts a row that is given no rowid.
+    pub appends_to: Option<u32>,
 }
 
 struct Lookup {
@@ -97,6 +99,7 @@ impl Lookups {
             all: lookups,
             is_one_row: statement.is_readonly() && count(&SEEKS) == 1 && count(&LOOPS) == 0,
             whole_trees: (0..own.0.len()).filter_map(|at| own.whole_tree(at)).take(LOOKUPS_MAX).collect(),
+            appends_to: (0..own.0.len()).find_map(|at| own.appended_table(at)),
         }
     }
 
@@ -157,6 +160,12 @@ impl Program<'_> {
         let [_, root, schema] = open.operands;
         let is_stored = schema == 0 && ["OpenRead", "OpenWrite"].contains(&&*open.name);
         Some((root.try_into().ok().filter(|_| is_stored)?, self.0[at].name == "Last"))
+    }
+
+    /// The table's root, if the instruction looks for its last rowid.
+    fn appended_table(&self, at: usize) -> Option<u32> {
+        let Instruction { name, operands: [cursor, ..], .. } = &self.0[at];
+        Some((name == "NewRowid").then(|| self.tree(at, *cursor))??.0)
     }
 
     /// `None` unless the instruction descends a tree by a key.

@@ -5,7 +5,7 @@ use tidewell_core::PageNo;
 use tidewell_sqlite_file::Interior;
 
 use super::existing;
-use super::route::{Descent, Routes, STEPS_MAX};
+use super::route::{Descent, Key, Order, Routes, STEPS_MAX, Ties};
 use crate::storage::{Leaf, Snapshot};
 
 /// Once a transaction has changed this many pages, it splits a full leaf of short entries in two, and leaves the neighbours alone.
@@ -16,6 +16,8 @@ const SHORT_ENTRY_BYTES_MAX: usize = 100;
 pub struct LeafSearch {
     ways: Vec<Way>,
     rows: usize,
+    /// The tables whose last leaf is among those sought.
+    ends: Vec<u32>,
 }
 
 struct Way {
@@ -30,8 +32,16 @@ struct Way {
 }
 
 impl LeafSearch {
-    /// Takes one row's routes.
-    pub fn add(&mut self, routes: Routes) {
+    /// Takes one row's routes, and the table at whose end it goes unless one of those leads there.
+    pub fn add(&mut self, mut routes: Routes, appends_to: Option<u32>) {
+        if let Some(root) = appends_to
+            && !self.ends.contains(&root)
+            && routes.0.iter().all(|(at, _)| *at != root)
+        {
+            let key = vec![(Key::Integer(i64::MAX), Order::default())];
+            routes.0.push((root, Descent { key, ties: Ties::Unknown, row: None }));
+            self.ends.push(root);
+        }
         self.rows += 1;
         self.ways.extend(routes.one_for_each_tree().map(|(at, descent)| Way {
             may_share: self.rows <= ROWS_BEFORE_SPLITS || descent.entry_bytes() > SHORT_ENTRY_BYTES_MAX,
