@@ -64,7 +64,8 @@ pub fn write_all(file: &File, mut pieces: &[(u64, &[u8])]) -> io::Result<()> {
 }
 
 fn split_off_batch<'a, T>(items: &mut &'a [T], length: impl Fn(&T) -> usize) -> Option<&'a [T]> {
-    let fits = |item: &T| (1..=BATCH_BYTES_MAX).contains(&length(item)) && length(item) % SECTOR_BYTES == 0;
+    let fits =
+        |item: &T| (1..=BATCH_BYTES_MAX).contains(&length(item)) && length(item).is_multiple_of(SECTOR_BYTES);
     assert!(fits(items.first()?), "a read or write is of whole sectors, and fits a batch");
     let mut bytes = 0;
     let has_room = |item: &&T| {
