@@ -162,6 +162,11 @@ async fn go_on_without_both_copies(lab: &Lab, zones: usize) {
     let mut old = members(lab, "shop").await;
     let spread = old.clone();
     old.sort_by_key(|node| spread.iter().filter(|it| zone(it) == zone(node)).count());
+    // Only one spare is left until the power cut, so that the roll-over keeps the other two members.
+    let mut spares = Vec::from_iter(lab.role("log").into_iter().filter(|node| !old.contains(node)));
+    spares.sort_by_key(|node| zone(node) != zone(&old[2]));
+    spares[1..].iter().for_each(|node| lab.kill(*node));
+    sleep_ms(1000).await;
     let lagging = blind_the_witnesses(lab).await;
     api(lab, 0).post(&format!("nodes/{}/drain", lab.nodes[old[2]].name), Value::Null).await;
     eventually("it rolls over", async || !members(lab, "shop").await.contains(&old[2])).await;

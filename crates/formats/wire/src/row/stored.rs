@@ -186,7 +186,7 @@ mod tests {
 
     #[test]
     fn a_later_releases_fields_are_passed_on() {
-        assert!(read(&[2, 2, 1, 4, 1, 3, 2, 4, 120, 3, 1, 2, 3]).unwrap().extras.rewind.is_some());
+        assert!(read(&[2, 2, 1, 4, 1, 3, 2, 4, 127, 3, 1, 2, 3]).unwrap().extras.rewind.is_some());
     }
 
     #[test]
