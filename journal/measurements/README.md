@@ -13,6 +13,7 @@ The figures here are of their day. [Performance](../../docs/performance.md) has 
 - [What the differential test found](differential-test.md)
 - [Earlier figures](earlier-figures.md)
 - [The figures of 834c3bd](final-figures.md)
+- [The first whole run with footholds, deep stacks and the feed](first-runs-with-footholds.md)
 - [An independent test of footholds and single leaves](footholds-tested.md)
 - [The whole, at full size](full-size.md)
 - [Hot writers on many machines](hot-writers-on-many-machines.md)
