@@ -17,8 +17,10 @@ const CONTENT: &str = "
     INSERT INTO people SELECT i, 'p' || i || '@example.com', 't' || (i % 90), i / 90, zeroblob(400) FROM n;
     INSERT INTO readings SELECT 's' || (id % 7), id, id * 1000003, pad FROM people;";
 
+/// A `HEAD` may confirm an object that a wake has read, and no read waits for that.
 async fn gets(cluster: &Cluster) -> u64 {
-    cluster.store().total("get").await
+    let stats = cluster.store().stats().await;
+    stats["get"].as_u64().unwrap() - stats["head"].as_u64().unwrap()
 }
 
 /// A wake whose statement only mentions a key must fetch that key's row.
@@ -89,26 +91,19 @@ async fn the_hot_set_learns_from_wakes_that_only_read_one_row() {
     let cluster = start(&NO_WARM_UP).await;
     let api = cluster.api();
     let database = api.import("shop", sqlite_file(CONTENT)).await.unwrap();
-    let read = async || {
-        api.evict("shop").await;
-        let before = gets(&cluster).await;
-        assert_eq!(database.value("SELECT length(pad) FROM people WHERE rowid IN (3000)").await, 400);
-        gets(&cluster).await - before
-    };
     let stored = async || api.get("databases/shop/usage").await["stored_bytes"].clone();
     let imported = stored().await;
     for _ in 0..4 {
-        assert_eq!(read().await, 2);
+        api.evict("shop").await;
+        let before = gets(&cluster).await;
+        assert_eq!(database.value("SELECT length(pad) FROM people WHERE rowid IN (3000)").await, 400);
+        // The store counts a `HEAD` in two steps. The true count never falls.
+        eventually("it has fetched the head and a group", async || gets(&cluster).await == before + 2).await;
     }
     eventually("the fourth wake teaches", async || stored().await != imported).await;
     // The head and the hot set, in one round.
     api.evict("shop").await;
-    // A `HEAD` may confirm the page's pack, and no read waits for that.
-    let fetches = async || {
-        let stats = cluster.store().stats().await;
-        stats["get"].as_u64().unwrap() - stats["head"].as_u64().unwrap()
-    };
-    let before = fetches().await;
+    let before = gets(&cluster).await;
     database.rows("SELECT n FROM small").await;
     let landed = async || {
         let mut bytes = 0.0;
@@ -119,10 +114,9 @@ async fn the_hot_set_learns_from_wakes_that_only_read_one_row() {
     };
     eventually("the hot set comes with the head", landed).await;
     assert_eq!(database.value("SELECT length(pad) FROM people WHERE rowid IN (3000)").await, 400);
-    // The store counts a `HEAD` in two steps. The true count never falls.
-    eventually("it has fetched just those two", async || fetches().await == before + 2).await;
+    eventually("it has fetched just those two", async || gets(&cluster).await == before + 2).await;
     tokio::time::sleep(std::time::Duration::from_millis(300)).await;
-    eventually("it fetches no more", async || fetches().await == before + 2).await;
+    eventually("it fetches no more", async || gets(&cluster).await == before + 2).await;
 }
 
 #[tokio::test]
