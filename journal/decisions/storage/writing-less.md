@@ -51,6 +51,7 @@ The first rule merged from the top down for as long as the next block was smalle
 
 **Larger uploads.** Uploads of 12 MiB had been [taken back](../commits/ten-hot-writers.md#back-to-4-mib), because a lone transaction of 7 MB then waited two minutes. Now the first 4 MiB go at once, and only the next wait, for 16 MiB or 10 s.
 A log node that is short of room, or a slow store, brings back the small sizes. Packs have up to 32 MiB when the store is quick.
+A server with under 64 MiB for records gathers none, and a checkpoint has no more packs under way than its memory holds.
 
 ## Not built
 

@@ -18,7 +18,7 @@ use crate::scan::copy_pages;
 
 /// A checkpoint leaves the next one interior pages of up to this part of its records' size.
 const RECORD_BYTES_AN_INTERIOR_BYTE: usize = 4;
-/// The most that one checkpoint's packs of one kind have under way.
+/// The most that one checkpoint's packs of one kind have under way, if the memory for checkpoints is as large.
 const SENDING_BYTES_MAX: usize = 112 << 20;
 
 /// Large packs save a busy database requests, where the store is quick and there is memory for them.
@@ -127,7 +127,8 @@ impl Timeline {
         };
         let blocks_max = if upload.depth == Depth::Settle { BLOCKS_AT_REST } else { BLOCKS_ACTIVE };
         let pack_bytes = pack_bytes(&base.store, span, upload);
-        base.store.packs_in_flight = base.store.packs_in_flight.min(SENDING_BYTES_MAX / pack_bytes);
+        let packs_max = SENDING_BYTES_MAX.min(base.store.work_bytes() as usize) / pack_bytes;
+        base.store.packs_in_flight = base.store.packs_in_flight.min(packs_max.max(1));
         let (page_count, generation) = (span.end().page_count, upload.generation);
         let interiors = Arc::new(self.interiors_for(span, upload.depth));
         let checkpoint = Checkpoint {
