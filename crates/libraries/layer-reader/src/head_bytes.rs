@@ -28,7 +28,7 @@ impl HeadBytes {
         let cut = if head.length > 3 * end_bytes { head.length - end_bytes } else { 0 };
         // A short front costs about what a group does, and nearly every wake needs some of it.
         let is_short = cut <= 4 * end_bytes && transfer.store.class().serves_a_statement();
-        let front = (cut > 0 && (is_short || transfer.store.has_room_ahead())).then(|| {
+        let front = (cut > 0 && (is_short || transfer.store.has_room_ahead(cut))).then(|| {
             let class = if is_short { transfer.store.class() } else { ReadClass::Prefetch };
             let (store, key) = (transfer.store.in_class(class), head.key.clone());
             let front = tokio::spawn(async move { store.get_range(&key, 0..cut).await });

@@ -151,10 +151,10 @@ impl Scheduler {
         (room(None), tenants.map(Some).map(room).collect())
     }
 
-    /// Whether a prefetch would start at once.
-    pub fn has_room_ahead(&self) -> bool {
+    /// Whether a prefetch of this size would start at once, and delay nothing.
+    pub fn has_room_ahead(&self, bytes: u64) -> bool {
         let state = self.0.lock();
-        state.window.is_calm() && !state.window.is_throttled()
+        state.window.stays_calm_with(bytes) && !state.window.is_throttled()
     }
 
     pub fn spare_bytes(&self) -> u64 {

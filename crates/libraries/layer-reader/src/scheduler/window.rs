@@ -145,13 +145,13 @@ impl Window {
             Lane::Ahead if self.bytes_in(lane) == 0 => true,
             _ if self.places == Some(0) || self.needed_bytes() >= self.memory_bytes => false,
             Lane::Awaited | Lane::Small => self.bytes_in(lane) < self.bytes(),
-            Lane::Ahead => self.is_calm() || self.bytes_in(lane) < self.calm_bytes_min(),
+            Lane::Ahead => self.stays_calm_with(0) || self.bytes_in(lane) < self.calm_bytes_min(),
         }
     }
 
-    /// Whether a read ahead would queue behind nothing on the wire.
-    pub fn is_calm(&self) -> bool {
-        self.needed_bytes() < self.calm_bytes()
+    /// Whether nothing would queue on the wire with so many more bytes in flight.
+    pub fn stays_calm_with(&self, bytes: u64) -> bool {
+        self.needed_bytes() + bytes < self.calm_bytes()
     }
 
     pub fn is_throttled(&self) -> bool {

@@ -335,8 +335,8 @@ impl Store {
     }
 
     /// Whether a prefetch for this handle's statement would start now.
-    pub(crate) fn has_room_ahead(&self) -> bool {
-        self.class.serves_a_statement() && self.shared.scheduler.has_room_ahead()
+    pub(crate) fn has_room_ahead(&self, bytes: u64) -> bool {
+        self.class.serves_a_statement() && self.shared.scheduler.has_room_ahead(bytes)
     }
 
     pub fn work_bytes(&self) -> u64 {
