@@ -216,9 +216,10 @@ async fn several_bodies_that_stick_together_are_fetched_again() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn slow_bodies_stop_the_hedges_of_all_but_awaited_reads() {
+async fn slow_bodies_are_reported_and_leave_hedging_to_the_caller() {
     let store = Store { body_time: ms(200), ..Store::new(flat) };
     store.series(10, Urgency::Awaited).await;
+    assert!(store.pace.is_strained());
     assert!(store.series(200, Urgency::Expected).await.0 < 1.05);
     assert!(store.series(200, Urgency::Awaited).await.0 > 1.5);
 }

@@ -34,16 +34,9 @@ async fn a_scoped_token_makes_no_call_beyond_its_scope() {
     for (path, methods) in red.get("openapi.json").await["paths"].as_object().unwrap() {
         let path = path.replace("{name}", "red").replace("{id}", "1");
         for method in methods.as_object().unwrap().keys().map(|method| method.to_uppercase()) {
-            // Any named token may follow the databases that it opens, and only those.
-            if path == "/api/v1/changes" {
-                for api in [&by_prefix, &by_group] {
-                    assert_eq!(api.get("changes").await["databases"], json!([]));
-                }
-                continue;
-            }
             // What these give a token with a scope is checked below.
-            let is_open_to_scopes =
-                path == "/api/v1/databases" || path == "/api/v1/migrations" && method == "GET";
+            let is_open_to_scopes = ["/api/v1/databases", "/api/v1/changes"].contains(&&*path)
+                || path == "/api/v1/migrations" && method == "GET";
             for api in [&sql, &by_prefix, &by_group].into_iter().take(if is_open_to_scopes { 1 } else { 3 }) {
                 let request = match (api.request(&method, &path), &*path) {
                     (request, "/api/v1/migrations") if method == "POST" => request.json(&migration),
@@ -63,6 +56,7 @@ async fn a_scoped_token_makes_no_call_beyond_its_scope() {
     }
     for (api, name) in [(&by_prefix, "pr-1"), (&by_group, "preview")] {
         assert_eq!(api.get("migrations").await["migrations"], json!([]));
+        assert_eq!(api.get("changes").await["databases"], json!([]));
         api.create(name).await.run("CREATE TABLE t (x)").await;
         assert_eq!((names(api).await, status(api, "red").await), (vec![name.into()], 404));
         for (body, status) in [
