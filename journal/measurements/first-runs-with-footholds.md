@@ -11,6 +11,8 @@ The tests of fa155c3b8 ran on a machine with a load of over 100, and 17 of 2,800
 | `nor_one_of_a_forgotten_roll_over…` | Its set-up needs a roll-over that keeps an old member in another zone than the new one. That depended on the database's random id, so any shift of the draws could break it | two spare log nodes are down from before the roll-over until the power cut. It and its twin pass eight seeds of eight |
 | the checks of shapes, layers and weakenings | a magic that wasn't listed, a circle of two modules, and a renamed call | each was mended |
 
+The next run failed `a_database_is_listed_when…`, which then failed four times in nine. A take-over could begin before the follower's call, and the new compute then answered that it knew of no commit. A database is now listed as its take-over begins.
+
 Seventeen failures at once came from landing work after only its nearest tests. A build of all the tests takes 25 minutes on four cores, so nobody ran them.
 
 ## Idle databases on a quiet machine

@@ -97,7 +97,10 @@ impl Bulletin {
         let told = told.or(before.map(|it| it.position)).filter(|_| is_same_history);
         let position = row.position.max(told.unwrap_or_default());
         let is_other = |it: &Row| (&it.name, it.settings.feed) != (&row.name, row.settings.feed);
-        if told != Some(position) || before.is_some_and(is_other) {
+        // Until a take-over ends, neither the row nor the new compute knows of the old one's last commits.
+        let is_taken_over = |it: &Row| it.owner.as_ref().is_some_and(|owner| owner.taking_over);
+        let is_in_doubt = is_taken_over(row) && !before.is_some_and(is_taken_over);
+        if told != Some(position) || before.is_some_and(is_other) || is_in_doubt {
             self.post(row.team.clone(), Changed::of(row, position));
         }
         self.note_awake(after, position);
