@@ -56,7 +56,7 @@ impl Shapes {
             return;
         }
         let part = |part: &ImplItem| match part {
-            ImplItem::Const(it) if it.ident != "NAME" => Some(text(&it.expr)),
+            ImplItem::Const(it) if it.ident != "NAME" && it.ident != "CALLERS" => Some(text(&it.expr)),
             ImplItem::Type(it) => Some(text(&it.ty)),
             ImplItem::Fn(it) if is_encoder && it.sig.ident != "expecting" => {
                 Some(format!("{} {}", it.sig.ident, digest(&it.block)))
@@ -89,7 +89,13 @@ impl Shapes {
                         line.push(token);
                     }
                 }
-                for line in lines {
+                for mut line in lines {
+                    // Who may call is no part of a message's bytes.
+                    let is_from =
+                        |token: &TokenTree| matches!(token, TokenTree::Ident(word) if word == "from");
+                    if let Some(from) = line.iter().position(is_from).filter(|_| name == "calls") {
+                        line.drain(from - 1..line.len() - 1);
+                    }
                     self.record(format!("{name}! {}", text(&quote::quote!(#(#line)*))));
                 }
             }

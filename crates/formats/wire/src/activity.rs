@@ -65,11 +65,11 @@ pub struct ReadStoreReads {
 }
 
 crate::calls! {
-    0x0470: ReadStatements => Vec<StatementCost>;
-    0x0471: ReadRunning => Vec<Running>;
-    0x0472: Cancel => bool;
-    0x0473: ReadLoad => Vec<Load>;
-    0x0475: ReadSlowRequests => Vec<SlowRequest>;
-    0x0476: ReadStoreReads => Vec<StoreRead>;
-    0x0477: KeepSlowRequest => ();
+    0x0470: ReadStatements => Vec<StatementCost>, from [Gateway];
+    0x0471: ReadRunning => Vec<Running>, from [Gateway];
+    0x0472: Cancel => bool, from [Gateway];
+    0x0473: ReadLoad => Vec<Load>, from [Gateway];
+    0x0475: ReadSlowRequests => Vec<SlowRequest>, from [Gateway];
+    0x0476: ReadStoreReads => Vec<StoreRead>, from [Gateway];
+    0x0477: KeepSlowRequest => (), from [Gateway];
 }

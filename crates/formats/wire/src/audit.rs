@@ -85,5 +85,5 @@ pub struct ReadAudit {
 }
 
 crate::calls! {
-    0x01d2: ReadAudit => Answer<Vec<AuditEntry>>;
+    0x01d2: ReadAudit => Answer<Vec<AuditEntry>>, from [Gateway];
 }

@@ -109,10 +109,10 @@ pub struct MoveLog {
 }
 
 crate::calls! {
-    0x04d1: Weigh => Option<Burdens>;
-    0x04d2: MovePrimary => Result<(), ComputeError>;
-    0x04d3: MoveLog => bool;
-    0x04d4: Bequeath => Result<(), ComputeError>;
-    0x04d5: AskHeir => Result<(), ComputeError>;
-    0x04d6: Inherit => Result<Row, ComputeError>;
+    0x04d1: Weigh => Option<Burdens>, from [Catalog];
+    0x04d2: MovePrimary => Result<(), ComputeError>, from [Catalog];
+    0x04d3: MoveLog => bool, from [Catalog];
+    0x04d4: Bequeath => Result<(), ComputeError>, from [Catalog];
+    0x04d5: AskHeir => Result<(), ComputeError>, from [Compute];
+    0x04d6: Inherit => Result<Row, ComputeError>, from [Compute];
 }

@@ -14,7 +14,7 @@ use tidewell_core::{DatabaseId, Position};
 use tidewell_hrana::{Dialect, Error, StreamState, code};
 
 use crate::row::Process;
-use crate::signed::Signer;
+use crate::signed::{DerivedKey, Signer};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Baton {
@@ -77,7 +77,7 @@ pub struct IsServing;
 pub const SERVING_NOTICE: Duration = Duration::from_millis(100);
 
 crate::calls! {
-    0x0480: IsServing => bool;
+    0x0480: IsServing => bool, from [Compute];
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -89,8 +89,14 @@ pub struct InvalidBaton;
 pub struct BatonKey(Signer);
 
 impl BatonKey {
+    pub const PURPOSE: &str = "tidewell baton";
+
     pub fn new(secrets: &[&str]) -> Self {
-        Self(Signer::new(secrets, "tidewell baton"))
+        Self(Signer::new(secrets, Self::PURPOSE))
+    }
+
+    pub fn with_keys(keys: impl IntoIterator<Item = DerivedKey>) -> Self {
+        Self(Signer::with_keys(keys))
     }
 
     pub fn seal(&self, baton: &Baton) -> String {

@@ -165,8 +165,8 @@ pub struct ReadTabs(pub Vec<String>);
 pub struct ReadAllowances(pub Vec<DatabaseId>);
 
 crate::calls! {
-    0x01c8: ReadTabs => Answer<Vec<Tab>>;
-    0x01c9: ReadAllowances => Answer<Vec<Option<Allowance>>>;
+    0x01c8: ReadTabs => Answer<Vec<Tab>>, from [Gateway];
+    0x01c9: ReadAllowances => Answer<Vec<Option<Allowance>>>, from [Gateway];
 }
 
 #[test]

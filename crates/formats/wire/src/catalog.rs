@@ -13,6 +13,7 @@ use tidewell_core::{
 
 use crate::audit::{AuditEntry, CallKind};
 use crate::budget::{Halt, Sent, Terms};
+use crate::callers::{Callers, callers};
 use crate::row::{Owner, Pin, Replica, Row, Segment, Settings, Usage};
 use crate::team::Quota;
 
@@ -649,21 +650,103 @@ pub struct LeavePageServer {
     pub generation: Generation,
 }
 
+impl Command {
+    /// The roles whose job needs this command.
+    fn senders(&self) -> Callers {
+        match self {
+            Self::Create { .. }
+            | Self::Configure { .. }
+            | Self::RevokeTokens { .. }
+            | Self::Intend { .. }
+            | Self::Retire { .. }
+            | Self::CreateTeam { .. }
+            | Self::ConfigureTeam { .. }
+            | Self::RevokeTeamTokens { .. }
+            | Self::Reinstate { .. }
+            | Self::Erase { .. }
+            | Self::Discount { .. }
+            | Self::Undelete { .. }
+            | Self::CreateBranch { .. }
+            | Self::Trash { .. }
+            | Self::RecordCall { .. }
+            | Self::AcceptLoss { .. }
+            | Self::AcceptRebuild(..)
+            | Self::Rename { .. }
+            | Self::DeleteTeam { .. }
+            | Self::BeginBranch { .. }
+            | Self::ChangeKeyring { .. }
+            | Self::RaiseFramesFrom { .. }
+            | Self::ChangeMigration { .. }
+            | Self::SetExpiry { .. }
+            | Self::ChangeStops { .. }
+            | Self::ForgetNamesakes { .. }
+            | Self::SetTerms { .. }
+            | Self::Allot { .. }
+            | Self::CountSent { .. } => callers!([Gateway]),
+            Self::RaiseTerm { .. }
+            | Self::Switch(..)
+            | Self::AnchoredSwitch(..)
+            | Self::HandOver { .. }
+            | Self::AddReplica { .. }
+            | Self::RemoveReplica { .. }
+            | Self::Reserve { .. }
+            | Self::Overdraw { .. }
+            | Self::Crashed { .. }
+            | Self::NoteKeysOff { .. }
+            | Self::OweMarks { .. } => callers!([Compute]),
+            Self::SwapHead { .. }
+            | Self::BorrowOnly { .. }
+            | Self::Trimmed { .. }
+            | Self::MoveHome { .. }
+            | Self::NoteCopier { .. }
+            | Self::NoteLostObject { .. }
+            | Self::NoteAbsentees { .. }
+            | Self::RecallAbsentee { .. } => callers!([Page]),
+            Self::Pin(..) | Self::Meter { .. } | Self::Settle { .. } => callers!([Gateway, Compute]),
+            Self::NoteSuspect { .. } => callers!([Gateway, Page]),
+            Self::Lose { .. } => callers!([Compute, Page]),
+            Self::Unpin { .. } | Self::Purge { generation: Generation(0), .. } => {
+                callers!([Gateway, Compute, Page])
+            }
+            Self::Purge { .. } => callers!([Page]),
+            // A node drains itself before it stops.
+            Self::Drain { .. } => Callers::ANY,
+            Self::Guarded { command, .. } => command.senders().and(callers!([Gateway])),
+            // Only stored logs and backups hold these.
+            Self::Delete { .. }
+            | Self::SwapHeadUnchecked { .. }
+            | Self::ReserveExactly { .. }
+            | Self::IntendBranch { .. }
+            | Self::GiveBack { .. }
+            | Self::TrashAndEvict { .. }
+            | Self::UndeleteAsNew { .. }
+            | Self::Audit(..)
+            | Self::HandOnLosses { .. } => Callers::NONE,
+        }
+    }
+}
+
+impl Commands {
+    fn senders(&self) -> Callers {
+        self.0.iter().map(Command::senders).fold(Callers::ANY, Callers::and)
+    }
+}
+
 crate::calls! {
-    0x0128: LeavePageServer => Answer<Option<Row>>;
-    0x0160: PlaceBranch => Answer<Option<NodeName>>;
-    0x010e: ReadBorrowed => Answer<Borrowed>;
-    0x0175: ListAbsentees => Answer<Vec<NodeName>>;
-    0x010f: ReadRemains => Answer<Option<Remains>>;
-    0x0100: Command => Answer<Applied>;
-    0x0107: Commands => Answer<Vec<Applied>>;
-    0x0101: ReadRows => Answer<Vec<Option<Row>>>;
-    0x0102: ReadPins => Answer<Vec<Pin>>;
-    0x0103: Lookup => Answer<Option<Row>>;
-    0x0104: List => Answer<Vec<Row>>;
-    0x0105: Route => Answer<Option<Placement>>;
-    0x0106: Spread => Answer<Option<Placement>>;
-    0x0111: Peek => Answer<Vec<Option<Row>>>;
-    0x0110: EvictEverywhere => Answer<()>;
-    0x0002: RowsChanged => ();
+    0x0128: LeavePageServer => Answer<Option<Row>>, from [Compute, Page];
+    0x0160: PlaceBranch => Answer<Option<NodeName>>, from [Gateway];
+    0x010e: ReadBorrowed => Answer<Borrowed>, from [Page];
+    0x0175: ListAbsentees => Answer<Vec<NodeName>>, from [Page];
+    0x010f: ReadRemains => Answer<Option<Remains>>, from [Page];
+    0x0100: Command => Answer<Applied>, from any by Command::senders;
+    0x0107: Commands => Answer<Vec<Applied>>, from [Compute] by Commands::senders;
+    0x0101: ReadRows => Answer<Vec<Option<Row>>>, from [Gateway, Compute, Page];
+    0x0102: ReadPins => Answer<Vec<Pin>>, from [Gateway, Compute, Page];
+    0x0103: Lookup => Answer<Option<Row>>, from [Gateway];
+    0x0104: List => Answer<Vec<Row>>, from [Gateway];
+    0x0105: Route => Answer<Option<Placement>>, from [Gateway, Log];
+    0x0106: Spread => Answer<Option<Placement>>, from [Gateway];
+    0x0111: Peek => Answer<Vec<Option<Row>>>, from [Gateway];
+    0x0110: EvictEverywhere => Answer<()>, from [Gateway];
+    0x0002: RowsChanged => (), from [Gateway, Compute, Catalog];
 }

@@ -92,6 +92,6 @@ pub struct FindCommits {
 }
 
 crate::calls! {
-    0x01ad: AwaitChanges => Answer<News>;
-    0x04c0: FindCommits => Vec<(DatabaseId, Position)>;
+    0x01ad: AwaitChanges => Answer<News>, from [Gateway];
+    0x04c0: FindCommits => Vec<(DatabaseId, Position)>, from [Catalog];
 }

@@ -230,18 +230,18 @@ pub struct ReadOldestSnapshot(pub DatabaseId);
 pub struct ListAwaited;
 
 crate::calls! {
-    0x0490: ReadOldestSnapshot => Option<Position>;
-    0x0491: ListAwaited => Vec<tidewell_core::NodeName>;
-    0x0420: PingWakes => ();
-    0x0410: Survey => Result<Option<Signposts>, ComputeError>;
-    0x0400: Sql => Result<SqlAnswer, ComputeError>;
-    0x0407: SqlOnce => Result<SqlAnswer, ComputeError>;
-    0x0401: SqlMore => Result<SqlAnswer, ComputeError>;
-    0x0430: Abandon => ();
-    0x0402: Inspect => Result<Inspection, ComputeError>;
-    0x0406: Vouch => Result<(Position, Row), ComputeError>;
-    0x0403: Suspend => Result<(), ComputeError>;
-    0x0474: Halt => Result<(), ComputeError>;
-    0x0404: Recover => Result<(), ComputeError>;
-    0x0405: Restore => Result<Option<Position>, ComputeError>;
+    0x0490: ReadOldestSnapshot => Option<Position>, from [Page];
+    0x0491: ListAwaited => Vec<tidewell_core::NodeName>, from [Catalog];
+    0x0420: PingWakes => (), from [Gateway];
+    0x0410: Survey => Result<Option<Signposts>, ComputeError>, from [Page];
+    0x0400: Sql => Result<SqlAnswer, ComputeError>, from [Gateway];
+    0x0407: SqlOnce => Result<SqlAnswer, ComputeError>, from [Gateway];
+    0x0401: SqlMore => Result<SqlAnswer, ComputeError>, from [Gateway];
+    0x0430: Abandon => (), from [Gateway];
+    0x0402: Inspect => Result<Inspection, ComputeError>, from [Gateway, Catalog];
+    0x0406: Vouch => Result<(Position, Row), ComputeError>, from [Compute];
+    0x0403: Suspend => Result<(), ComputeError>, from [Catalog];
+    0x0474: Halt => Result<(), ComputeError>, from [Gateway];
+    0x0404: Recover => Result<(), ComputeError>, from [Log, Catalog];
+    0x0405: Restore => Result<Option<Position>, ComputeError>, from [Gateway];
 }

@@ -18,5 +18,5 @@ pub struct Crashes {
 pub struct ReadCrashes(pub DatabaseId);
 
 crate::calls! {
-    0x0150: ReadCrashes => Answer<Crashes>;
+    0x0150: ReadCrashes => Answer<Crashes>, from [Gateway, Compute];
 }

@@ -6,20 +6,12 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidewell_core::{ClusterId, DiskId, Incarnation, NodeName, Timestamp};
 
+pub use crate::callers::Role;
+use crate::callers::{Callers, callers};
 use crate::catalog::Answer;
 use crate::compute::{ComputeError, Target};
 use crate::links::{BadLinks, Measure};
 use crate::version::{ClusterVersion, Versions};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Role {
-    Gateway,
-    Compute,
-    Log,
-    Page,
-    Catalog,
-    Store,
-}
 
 impl Role {
     /// How many others of the role must take work for the cluster to serve without one of them.
@@ -222,6 +214,7 @@ pub struct Summon(pub NodeName);
 
 impl crate::Notice for Summon {
     const METHOD: u16 = 0x0184;
+    const CALLERS: Callers = callers!([Catalog]);
 }
 
 /// Reports a node that didn't answer. The leader tries it at once, decides for itself, and says whether it answered.
@@ -337,17 +330,31 @@ pub struct ClockReading {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct HandOn(pub Target);
 
+impl Greet {
+    /// A node greets only in the role that its credentials have.
+    fn senders(&self) -> Callers {
+        Callers::of(&[self.info.role])
+    }
+}
+
+impl Heartbeat {
+    /// A node joins only in the role that its credentials have.
+    fn senders(&self) -> Callers {
+        Callers::of(&[self.info.role])
+    }
+}
+
 crate::calls! {
-    0x04d0: HandOn => Result<(), ComputeError>;
-    0x018c: Greet => Option<ClusterId>;
-    0x018d: FindProbe => Answer<bool>;
-    0x018e: ReadProgress => Option<Progress>;
-    0x018f: ReadClock => ClockReading;
-    0x0180: Heartbeat => Answer<HeartbeatReply>;
-    0x0181: Suspect => Answer<bool>;
-    0x0183: Attend => Summons;
-    0x0182: ListNodes => Answer<Vec<NodeReport>>;
-    0x0172: ReadNode => Answer<Option<NodeReport>>;
-    0x017b: IsLogNeeded => Answer<bool>;
-    0x017d: DoZonesBind => Answer<bool>;
+    0x04d0: HandOn => Result<(), ComputeError>, from [Catalog];
+    0x018c: Greet => Option<ClusterId>, from any by Greet::senders;
+    0x018d: FindProbe => Answer<bool>, from [Gateway, Compute, Page];
+    0x018e: ReadProgress => Option<Progress>, from [Catalog];
+    0x018f: ReadClock => ClockReading, from any;
+    0x0180: Heartbeat => Answer<HeartbeatReply>, from any by Heartbeat::senders;
+    0x0181: Suspect => Answer<bool>, from any;
+    0x0183: Attend => Summons, from any;
+    0x0182: ListNodes => Answer<Vec<NodeReport>>, from [Gateway];
+    0x0172: ReadNode => Answer<Option<NodeReport>>, from any;
+    0x017b: IsLogNeeded => Answer<bool>, from [Log];
+    0x017d: DoZonesBind => Answer<bool>, from [Gateway];
 }

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use tidewell_core::{DatabaseId, NodeName, Timestamp};
 
 use crate::Notice;
+use crate::callers::{Callers, callers};
 use crate::catalog::Answer;
 use crate::page::PageError;
 use crate::row::Row;
@@ -74,6 +75,7 @@ pub struct Dismiss(pub DatabaseId);
 
 impl Notice for Dismiss {
     const METHOD: u16 = 0x0353;
+    const CALLERS: Callers = callers!([Catalog]);
 }
 
 /// Tells the catalog that a page server has been out of service for so long that its databases need other homes.
@@ -90,11 +92,11 @@ pub struct AgeElsewhere(pub DatabaseId);
 pub struct Age(pub DatabaseId);
 
 crate::calls! {
-    0x0132: Departed => Answer<()>;
-    0x0133: AgeElsewhere => Answer<Vec<NodeName>>;
-    0x0354: Age => Result<bool, PageError>;
-    0x0129: FindHome => Answer<Option<NodeName>>;
-    0x0350: Warm => Result<(), WarmError>;
-    0x0351: ReadResidency => Option<Residency>;
-    0x0352: Offer => bool;
+    0x0132: Departed => Answer<()>, from [Page];
+    0x0133: AgeElsewhere => Answer<Vec<NodeName>>, from [Gateway];
+    0x0354: Age => Result<bool, PageError>, from [Gateway];
+    0x0129: FindHome => Answer<Option<NodeName>>, from [Gateway];
+    0x0350: Warm => Result<(), WarmError>, from [Gateway];
+    0x0351: ReadResidency => Option<Residency>, from [Gateway];
+    0x0352: Offer => bool, from [Page];
 }

@@ -258,10 +258,10 @@ pub struct Renewal {
 }
 
 crate::calls! {
-    0x014c: RenewLeases => Answer<Renewal>;
-    0x0148: ReadKeyring => Answer<Option<(crate::team::Team, Keyring)>>;
-    0x014b: ReadKeyringUnder => Answer<Option<(crate::team::Team, Keyring)>>;
-    0x0149: ReadRevocations => Answer<Option<(u64, Revocations)>>;
+    0x014c: RenewLeases => Answer<Renewal>, from [Gateway, Compute];
+    0x0148: ReadKeyring => Answer<Option<(crate::team::Team, Keyring)>>, from [Gateway];
+    0x014b: ReadKeyringUnder => Answer<Option<(crate::team::Team, Keyring)>>, from [Gateway];
+    0x0149: ReadRevocations => Answer<Option<(u64, Revocations)>>, from [Gateway, Compute];
 }
 
 #[test]

@@ -6,12 +6,15 @@
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::callers::Callers;
+
 pub mod activity;
 pub mod audit;
 pub mod awaited;
 pub mod balance;
 pub mod baton;
 pub mod budget;
+pub mod callers;
 pub mod catalog;
 pub mod changes;
 pub mod compute;
@@ -46,12 +49,26 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Message for T {}
 /// A request with one reply. Calls on one connection may be handled and answered in any order.
 pub trait Call: Message {
     const METHOD: u16;
+    /// The roles whose job needs it. The receiver refuses it from any other.
+    const CALLERS: Callers;
     type Reply: Message;
+
+    /// Those of the [callers](Self::CALLERS) that may send this very message.
+    fn callers(&self) -> Callers {
+        Self::CALLERS
+    }
 }
 
 /// A one-way message, lost if its connection breaks.
 pub trait Notice: Message {
     const METHOD: u16;
+    /// The roles whose job needs it. The receiver refuses it from any other.
+    const CALLERS: Callers;
+
+    /// Those of the [callers](Self::CALLERS) that may send this very message.
+    fn callers(&self) -> Callers {
+        Self::CALLERS
+    }
 
     /// Notices with the same flow arrive in the order sent. Others may overtake a large one.
     fn flow(&self) -> u64 {
@@ -59,11 +76,16 @@ pub trait Notice: Message {
     }
 }
 
+/// Each line ends with the roles that may make the call, or `any`. `by` names a function that narrows them for one request.
 macro_rules! calls {
-    ($($method:literal: $request:ty => $reply:ty;)*) => {$(
+    ($($method:literal: $request:ty => $reply:ty, from $callers:tt $(by $narrow:path)?;)*) => {$(
         impl $crate::Call for $request {
             const METHOD: u16 = $method;
+            const CALLERS: $crate::callers::Callers = $crate::callers::callers!($callers);
             type Reply = $reply;
+            $(fn callers(&self) -> $crate::callers::Callers {
+                $narrow(self)
+            })?
         }
     )*};
 }
@@ -74,5 +96,5 @@ pub(crate) use calls;
 pub struct Ping;
 
 calls! {
-    0x0001: Ping => tidewell_core::Incarnation;
+    0x0001: Ping => tidewell_core::Incarnation, from any;
 }

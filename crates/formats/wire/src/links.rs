@@ -81,6 +81,6 @@ pub struct ProbeStore(pub Duration);
 pub struct Echo(pub Vec<u8>);
 
 crate::calls! {
-    0x0009: Echo => Vec<u8>;
-    0x0005: ProbeStore => bool;
+    0x0009: Echo => Vec<u8>, from any;
+    0x0005: ProbeStore => bool, from any;
 }

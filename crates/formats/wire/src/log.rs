@@ -13,6 +13,7 @@ use tidewell_core::{
 };
 
 use crate::Notice;
+use crate::callers::{Callers, callers};
 use crate::catalog::Answer;
 use crate::rebuild::Uploaded;
 use crate::row::{Row, Segment};
@@ -136,6 +137,24 @@ pub struct SealAnswer {
 
 impl Notice for ToLog {
     const METHOD: u16 = 0x0200;
+    const CALLERS: Callers = callers!([Compute, Log, Page, Catalog]);
+
+    #[inline]
+    fn callers(&self) -> Callers {
+        match self.request {
+            Request::Open { .. }
+            | Request::Append { .. }
+            | Request::Probe { .. }
+            | Request::Commit { .. }
+            | Request::Confirm { .. }
+            | Request::Want { .. }
+            | Request::Hurry => callers!([Compute]),
+            Request::Closed { .. } => callers!([Compute, Catalog]),
+            // A follower that searches for a lost record asks so what each node holds.
+            Request::Seal { .. } => callers!([Compute, Page, Catalog]),
+            Request::Read { .. } => callers!([Compute, Log, Page]),
+        }
+    }
 
     fn flow(&self) -> u64 {
         self.tag
@@ -144,6 +163,7 @@ impl Notice for ToLog {
 
 impl Notice for FromLog {
     const METHOD: u16 = 0x0003;
+    const CALLERS: Callers = callers!([Log]);
 
     fn flow(&self) -> u64 {
         self.tag
@@ -157,6 +177,7 @@ pub struct Trim(pub Vec<(DatabaseId, Uploaded)>);
 
 impl Notice for Trim {
     const METHOD: u16 = 0x0201;
+    const CALLERS: Callers = callers!([Page]);
 }
 
 /// Asks a log node to hold a closed segment's records above `uploaded`, fetching what it lacks from the holders.
@@ -242,15 +263,15 @@ pub struct RecordStamp {
 pub struct EndWakes(pub Vec<(DatabaseId, Term)>);
 
 crate::calls! {
-    0x0190: EndWakes => Answer<()>;
-    0x012a: ReadStamp => Answer<Timestamp>;
-    0x012b: RecordStamp => Answer<()>;
-    0x012c: ReadEndings => Answer<Vec<Ending>>;
-    0x012d: RecordEnds => Answer<()>;
-    0x0203: ReadFollowed => Option<Position>;
-    0x0390: KeepReceipts => bool;
-    0x04d7: ListLeft => Vec<SegmentId>;
-    0x0391: ReadReceipts => Vec<(SegmentId, Position)>;
-    0x0120: PollRows => Answer<Vec<Option<Row>>>;
-    0x0202: CopySegment => Result<(), String>;
+    0x0190: EndWakes => Answer<()>, from [Log];
+    0x012a: ReadStamp => Answer<Timestamp>, from [Log];
+    0x012b: RecordStamp => Answer<()>, from [Log];
+    0x012c: ReadEndings => Answer<Vec<Ending>>, from [Compute, Page];
+    0x012d: RecordEnds => Answer<()>, from [Compute, Page];
+    0x0203: ReadFollowed => Option<Position>, from [Compute];
+    0x0390: KeepReceipts => bool, from [Compute];
+    0x04d7: ListLeft => Vec<SegmentId>, from [Log];
+    0x0391: ReadReceipts => Vec<(SegmentId, Position)>, from [Compute];
+    0x0120: PollRows => Answer<Vec<Option<Row>>>, from [Compute, Log, Page];
+    0x0202: CopySegment => Result<(), String>, from [Catalog];
 }

@@ -131,9 +131,9 @@ pub struct Newcomers {
 pub struct AwaitRestores(pub DatabaseId);
 
 crate::calls! {
-    0x04c4: AwaitRestores => ();
-    0x01e8: ReadMigrations => Answer<(u64, Vec<Migration>)>;
-    0x01e9: ReadRound => Answer<(u64, Option<Row>)>;
-    0x01ea: ListRunning => Answer<Vec<(Option<String>, String, u64)>>;
-    0x01eb: ReadNewcomers => Answer<Newcomers>;
+    0x04c4: AwaitRestores => (), from [Gateway];
+    0x01e8: ReadMigrations => Answer<(u64, Vec<Migration>)>, from [Gateway];
+    0x01e9: ReadRound => Answer<(u64, Option<Row>)>, from [Gateway];
+    0x01ea: ListRunning => Answer<Vec<(Option<String>, String, u64)>>, from [Gateway];
+    0x01eb: ReadNewcomers => Answer<Newcomers>, from [Gateway];
 }

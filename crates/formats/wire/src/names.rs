@@ -136,10 +136,10 @@ pub struct FindAwake {
 }
 
 crate::calls! {
-    0x04e0: FindAwake => Option<(Row, Naming)>;
-    0x01e0: Resolve => Answer<Option<(Row, Naming)>>;
-    0x01e1: ListOwned => Answer<Vec<DatabaseId>>;
-    0x01e2: ReadOusted => Answer<Vec<(NodeName, Duration)>>;
-    0x014a: ReadAllOusted => Answer<Vec<(NodeName, Duration)>>;
-    0x01e3: ReadUnnamed => Answer<Unnamed>;
+    0x04e0: FindAwake => Option<(Row, Naming)>, from [Gateway];
+    0x01e0: Resolve => Answer<Option<(Row, Naming)>>, from [Gateway];
+    0x01e1: ListOwned => Answer<Vec<DatabaseId>>, from [Gateway];
+    0x01e2: ReadOusted => Answer<Vec<(NodeName, Duration)>>, from [Gateway, Compute];
+    0x014a: ReadAllOusted => Answer<Vec<(NodeName, Duration)>>, from [Gateway];
+    0x01e3: ReadUnnamed => Answer<Unnamed>, from [Gateway];
 }

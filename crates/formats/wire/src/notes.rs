@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidewell_core::DatabaseId;
 
 use crate::audit::{AuditEntry, CallKind};
+use crate::callers::{Callers, callers};
 use crate::fleet::Progress;
 use crate::rebuild::Uploaded;
 use crate::row::Row;
@@ -89,6 +90,16 @@ impl Mark {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AddNotes(pub Vec<Note>);
 
+impl AddNotes {
+    /// A rebuild believes these notes, so a compute may only say how far the catalog had come.
+    fn senders(&self) -> Callers {
+        match self.0.iter().all(|note| note.fact == Fact::Mark(Mark::Heard)) {
+            true => callers!([Gateway, Compute, Log, Catalog]),
+            false => callers!([Gateway, Log, Catalog]),
+        }
+    }
+}
+
 crate::calls! {
-    0x02e1: AddNotes => Result<(), String>;
+    0x02e1: AddNotes => Result<(), String>, from [Gateway, Compute, Log, Catalog] by AddNotes::senders;
 }

@@ -9,6 +9,7 @@ use tidewell_core::{
 };
 
 use crate::Notice;
+use crate::callers::{Callers, callers};
 use crate::row::{History, Row};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -60,6 +61,7 @@ pub struct Clues {
 
 impl Notice for Clues {
     const METHOD: u16 = 0x0320;
+    const CALLERS: Callers = callers!([Compute]);
 }
 
 /// What a wake's statements have read. The first of these says that the wake may be a session.
@@ -71,6 +73,7 @@ pub struct Trail {
 
 impl Notice for Trail {
     const METHOD: u16 = 0x0321;
+    const CALLERS: Callers = callers!([Compute]);
 }
 
 /// The playbook in a head's hot set, which says which of its database's queries follow which.
@@ -90,6 +93,7 @@ pub struct Learned {
 
 impl Notice for Learned {
     const METHOD: u16 = 0x032b;
+    const CALLERS: Callers = callers!([Compute]);
 }
 
 /// A wake that may have something to teach is about to be suspended at this position. Answers once what it taught is safe.
@@ -255,6 +259,7 @@ pub struct UploadSoon(pub Vec<DatabaseId>);
 
 impl Notice for UploadSoon {
     const METHOD: u16 = 0x0302;
+    const CALLERS: Callers = callers!([Log]);
 }
 
 /// Tells a page server or a compute to drop all that it has cached of an idle database.
@@ -272,22 +277,22 @@ pub struct WakeRoom {
 }
 
 crate::calls! {
-    0x0330: RoomForWakes => WakeRoom;
-    0x032c: Vouch => Result<(), PageError>;
-    0x0375: VouchForHeads => Result<(), PageError>;
-    0x0322: EndWake => ();
-    0x032a: ReadPlaybook => Bytes;
-    0x0300: Prepare => ();
-    0x0303: ReadPages => Result<Pages, PageError>;
-    0x0304: Describe => Result<Description, PageError>;
-    0x0312: RehearseRestore => Result<Rehearsed, PageError>;
-    0x0305: Flush => Result<Row, PageError>;
-    0x0306: Newest => Result<(Position, Description), PageError>;
-    0x0309: IsWorking => bool;
-    0x0313: IsLost => Result<bool, PageError>;
-    0x0367: TraceStream => Result<Trace, PageError>;
-    0x0368: StandIn => Result<bool, PageError>;
-    0x0310: FindTime => Result<Option<Position>, PageError>;
-    0x0311: Branch => Result<(HeadRef, Loans), PageError>;
-    0x0004: Evict => ();
+    0x0330: RoomForWakes => WakeRoom, from [Gateway];
+    0x032c: Vouch => Result<(), PageError>, from [Compute];
+    0x0375: VouchForHeads => Result<(), PageError>, from [Compute];
+    0x0322: EndWake => (), from [Compute];
+    0x032a: ReadPlaybook => Bytes, from [Compute];
+    0x0300: Prepare => (), from [Compute];
+    0x0303: ReadPages => Result<Pages, PageError>, from [Gateway, Compute];
+    0x0304: Describe => Result<Description, PageError>, from [Gateway, Compute];
+    0x0312: RehearseRestore => Result<Rehearsed, PageError>, from [Compute];
+    0x0305: Flush => Result<Row, PageError>, from [Gateway, Catalog];
+    0x0306: Newest => Result<(Position, Description), PageError>, from [Gateway, Compute];
+    0x0309: IsWorking => bool, from [Gateway];
+    0x0313: IsLost => Result<bool, PageError>, from [Gateway];
+    0x0367: TraceStream => Result<Trace, PageError>, from [Compute];
+    0x0368: StandIn => Result<bool, PageError>, from [Compute];
+    0x0310: FindTime => Result<Option<Position>, PageError>, from [Gateway];
+    0x0311: Branch => Result<(HeadRef, Loans), PageError>, from [Gateway];
+    0x0004: Evict => (), from [Catalog];
 }

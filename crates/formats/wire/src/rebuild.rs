@@ -265,17 +265,17 @@ pub enum OldTokens {
 }
 
 crate::calls! {
-    0x01b9: ReadRebuild => Answer<Option<(RebuildReport, Hold)>>;
-    0x01bd: ReadRecoveries => Answer<Vec<Recovery>>;
-    0x01b8: ReadBackup => Answer<BackupReach>;
-    0x0121: AwaitBackup => Answer<bool>;
-    0x012f: ReadEra => Answer<u64>;
-    0x01b0: NameStore => String;
-    0x01b1: CheckProbe => Option<bool>;
-    0x02e0: ListWritten => Written;
-    0x0290: ReadDiskStamp => Timestamp;
-    0x0203: SealAll => Result<Sealed, String>;
-    0x04f0: EndEra => ();
-    0x03f0: ListRows => Vec<Row>;
-    0x03f9: ListVersions => Vec<(DatabaseId, u64)>;
+    0x01b9: ReadRebuild => Answer<Option<(RebuildReport, Hold)>>, from [Gateway];
+    0x01bd: ReadRecoveries => Answer<Vec<Recovery>>, from [Gateway];
+    0x01b8: ReadBackup => Answer<BackupReach>, from [Gateway, Compute, Log];
+    0x0121: AwaitBackup => Answer<bool>, from [Gateway, Log, Page];
+    0x012f: ReadEra => Answer<u64>, from any;
+    0x01b0: NameStore => String, from [Gateway, Compute, Page, Catalog];
+    0x01b1: CheckProbe => Option<bool>, from [Gateway, Compute, Page, Catalog];
+    0x02e0: ListWritten => Written, from [Catalog];
+    0x0290: ReadDiskStamp => Timestamp, from [Catalog];
+    0x0203: SealAll => Result<Sealed, String>, from [Catalog];
+    0x04f0: EndEra => (), from [Catalog];
+    0x03f0: ListRows => Vec<Row>, from [Catalog];
+    0x03f9: ListVersions => Vec<(DatabaseId, u64)>, from [Catalog];
 }

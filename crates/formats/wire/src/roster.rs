@@ -54,5 +54,5 @@ impl Roster {
 pub struct ReadRoster;
 
 crate::calls! {
-    0x0296: ReadRoster => Roster;
+    0x0296: ReadRoster => Roster, from [Log, Catalog];
 }

@@ -24,6 +24,17 @@ impl Fingerprint {
     }
 }
 
+/// What a secret gives for one purpose. It tells nothing of the secret, or of another purpose's key.
+pub type DerivedKey = [u8; 32];
+
+pub fn derive_key(secret: &str, purpose: &str) -> DerivedKey {
+    keyed(secret.as_bytes()).chain_update(purpose).finalize().into_bytes().into()
+}
+
+fn keyed(key: &[u8]) -> Hmac<Sha256> {
+    Hmac::new_from_slice(key).expect("HMAC takes a key of any length")
+}
+
 #[derive(Clone)]
 pub struct Signer(Vec<Hmac<Sha256>>);
 
@@ -31,9 +42,12 @@ impl Signer {
     /// Each purpose gets a key of its own, so that a value signed for one is worthless for another.
     /// The first secret signs, and any of them opens.
     pub fn new(secrets: &[&str], purpose: &str) -> Self {
-        let keyed = |key: &[u8]| Hmac::<Sha256>::new_from_slice(key).expect("HMAC takes a key of any length");
-        let derived = |secret: &&str| keyed(secret.as_bytes()).chain_update(purpose).finalize().into_bytes();
-        Self(secrets.iter().map(|secret| keyed(&derived(secret))).collect())
+        Self::with_keys(secrets.iter().map(|secret| derive_key(secret, purpose)))
+    }
+
+    /// For a node that holds only this purpose's keys.
+    pub fn with_keys(keys: impl IntoIterator<Item = DerivedKey>) -> Self {
+        Self(keys.into_iter().map(|key| keyed(&key)).collect())
     }
 
     pub fn seal<T: Format>(&self, value: &T) -> String {

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tidewell_core::NodeName;
 
+use crate::callers::{Callers, callers};
 use crate::fleet::NodeReport;
 
 /// Asks a member why the catalog doesn't serve.
@@ -42,9 +43,16 @@ pub struct Standstill {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CallRoll;
 
+impl Unstall {
+    /// An operator's word comes through a gateway, and members relay it.
+    fn senders(&self) -> Callers {
+        if self.word.is_some() { callers!([Gateway, Catalog]) } else { Callers::ANY }
+    }
+}
+
 crate::calls! {
-    0x01ce: Unstall => Outlook;
-    0x01cd: CallRoll => Vec<NodeReport>;
+    0x01ce: Unstall => Outlook, from any by Unstall::senders;
+    0x01cd: CallRoll => Vec<NodeReport>, from [Gateway];
 }
 
 /// What an operator can do about silent nodes. `can_give_up` says that giving them up would end the wait.

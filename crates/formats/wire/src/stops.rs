@@ -98,6 +98,6 @@ pub struct StopsAhead {
 pub struct AwaitWitnesses;
 
 crate::calls! {
-    0x01e4: ReadStops => Answer<Option<StopsAhead>>;
-    0x01e5: AwaitWitnesses => Answer<Timestamp>;
+    0x01e4: ReadStops => Answer<Option<StopsAhead>>, from [Gateway];
+    0x01e5: AwaitWitnesses => Answer<Timestamp>, from [Gateway];
 }

@@ -105,11 +105,11 @@ impl OwedMark {
 pub struct ReadLastChange;
 
 crate::calls! {
-    0x01a9: ReadLastChange => Answer<(u64, u64)>;
-    0x01a8: AwaitRow => Answer<()>;
-    0x03a8: ChangedPages => Result<Option<Vec<PageNo>>, PageError>;
-    0x03c0: ReadCommits => Result<Vec<PastCommit>, PageError>;
-    0x03a9: CopyPages => Result<Vec<Bytes>, PageError>;
-    0x04a9: NotePull => Result<(), ComputeError>;
-    0x04a8: AwaitCommit => Result<(), ComputeError>;
+    0x01a9: ReadLastChange => Answer<(u64, u64)>, from [Gateway];
+    0x01a8: AwaitRow => Answer<()>, from [Gateway];
+    0x03a8: ChangedPages => Result<Option<Vec<PageNo>>, PageError>, from [Gateway];
+    0x03c0: ReadCommits => Result<Vec<PastCommit>, PageError>, from [Gateway];
+    0x03a9: CopyPages => Result<Vec<Bytes>, PageError>, from [Gateway, Compute];
+    0x04a9: NotePull => Result<(), ComputeError>, from [Gateway];
+    0x04a8: AwaitCommit => Result<(), ComputeError>, from [Gateway];
 }

@@ -145,12 +145,12 @@ pub struct Sum {
 }
 
 crate::calls! {
-    0x01ca: SumUsage => Answer<(Vec<Sum>, Option<Payers>)>;
-    0x0140: ReadTeam => Answer<Option<Team>>;
-    0x0141: ListTeams => Answer<Vec<Team>>;
-    0x0142: ReadTotals => Answer<Totals>;
-    0x0143: ReadUsage => Answer<crate::hours::RecentUsage>;
-    0x0440: QuotaSet => bool;
-    0x0448: TeamRevoked => ();
-    0x0449: VouchForTeam => Option<Revocations>;
+    0x01ca: SumUsage => Answer<(Vec<Sum>, Option<Payers>)>, from [Gateway];
+    0x0140: ReadTeam => Answer<Option<Team>>, from [Gateway, Compute];
+    0x0141: ListTeams => Answer<Vec<Team>>, from [Gateway];
+    0x0142: ReadTotals => Answer<Totals>, from [Gateway];
+    0x0143: ReadUsage => Answer<crate::hours::RecentUsage>, from [Gateway];
+    0x0440: QuotaSet => bool, from [Gateway];
+    0x0448: TeamRevoked => (), from [Gateway];
+    0x0449: VouchForTeam => Option<Revocations>, from [Compute];
 }

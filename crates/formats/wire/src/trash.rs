@@ -36,7 +36,7 @@ pub struct ListNamesakes {
 }
 
 crate::calls! {
-    0x01dc: ListNamesakes => Answer<Vec<Row>>;
-    0x01d0: ListTrash => Answer<Vec<Trashed>>;
-    0x01d1: ReadTrashed => Answer<Option<Trashed>>;
+    0x01dc: ListNamesakes => Answer<Vec<Row>>, from [Gateway];
+    0x01d0: ListTrash => Answer<Vec<Trashed>>, from [Gateway];
+    0x01d1: ReadTrashed => Answer<Option<Trashed>>, from [Gateway, Page];
 }

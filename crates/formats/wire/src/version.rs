@@ -129,8 +129,8 @@ pub struct Laggards {
 }
 
 crate::calls! {
-    0x0170: ReadVersion => Answer<ClusterVersion>;
-    0x0171: Finalize => Answer<Result<ClusterVersion, Laggards>>;
+    0x0170: ReadVersion => Answer<ClusterVersion>, from [Gateway];
+    0x0171: Finalize => Answer<Result<ClusterVersion, Laggards>>, from [Gateway];
 }
 
 #[cfg(test)]

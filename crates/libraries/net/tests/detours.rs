@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use tidewell_core::Incarnation;
 use tidewell_net::{Atlas, CallError, Identity, Link, Network, Router};
 use tidewell_relay::Way;
+use tidewell_wire::callers::Callers;
 use tidewell_wire::row::Process;
 use tidewell_wire::{Call, Ping};
 use tokio::net::TcpListener;
@@ -24,6 +25,7 @@ struct Count(Bytes);
 
 impl Call for Count {
     const METHOD: u16 = 0xff00;
+    const CALLERS: Callers = Callers::ANY;
     type Reply = (u32, Bytes);
 }
 
@@ -33,6 +35,7 @@ struct Wait;
 
 impl Call for Wait {
     const METHOD: u16 = 0xff01;
+    const CALLERS: Callers = Callers::ANY;
     type Reply = ();
 }
 

@@ -2,6 +2,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewell_core::Incarnation;
 use tidewell_net::{CallError, Identity, Network, Router};
+use tidewell_wire::callers::Callers;
 use tidewell_wire::row::Process;
 use tidewell_wire::version::{ClusterVersion, Version};
 use tidewell_wire::{Call, Notice, Ping};
@@ -12,6 +13,7 @@ struct Echo(Bytes);
 
 impl Call for Echo {
     const METHOD: u16 = 0xff00;
+    const CALLERS: Callers = Callers::ANY;
     type Reply = Bytes;
 }
 
@@ -20,6 +22,7 @@ struct Numbered(u64, u32, Bytes);
 
 impl Notice for Numbered {
     const METHOD: u16 = 0xff01;
+    const CALLERS: Callers = Callers::ANY;
 
     fn flow(&self) -> u64 {
         self.0
@@ -95,6 +98,7 @@ async fn a_call_that_cannot_be_read_fails_alone() {
 
     impl Call for CutEcho {
         const METHOD: u16 = Echo::METHOD;
+        const CALLERS: Callers = Callers::ANY;
         type Reply = Bytes;
     }
 
@@ -121,6 +125,7 @@ struct Zeros(usize);
 
 impl Call for Zeros {
     const METHOD: u16 = 0xff02;
+    const CALLERS: Callers = Callers::ANY;
     type Reply = Bytes;
 }
 

@@ -17,6 +17,7 @@ use tidewell_net::Router;
 use tidewell_node::{CHECK_FOLDER, probe_key, refuse};
 use tidewell_store_client::{CheckError, Client, Error};
 use tidewell_wire::Call;
+use tidewell_wire::callers::Callers;
 use tidewell_wire::catalog::{Answer, CatalogError};
 use tidewell_wire::fleet::Progress;
 use tidewell_wire::rebuild::{CheckProbe, NameStore};
@@ -43,6 +44,7 @@ struct SeeProbe(u128);
 
 impl Call for SeeProbe {
     const METHOD: u16 = 0x01c7;
+    const CALLERS: Callers = Callers::MEMBERS;
     type Reply = Option<bool>;
 }
 
@@ -52,6 +54,7 @@ struct HasPassed;
 
 impl Call for HasPassed {
     const METHOD: u16 = 0x01b2;
+    const CALLERS: Callers = Callers::MEMBERS;
     type Reply = bool;
 }
 

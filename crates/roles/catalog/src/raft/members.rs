@@ -11,6 +11,7 @@ use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use tidewell_core::ClusterId;
 use tidewell_net::{Link, Network};
+use tidewell_wire::callers::Callers;
 use tidewell_wire::catalog::{Answer, CatalogError};
 use tidewell_wire::{Call, Notice};
 
@@ -55,6 +56,7 @@ pub struct Introduce {
 
 impl Notice for Introduce {
     const METHOD: u16 = 0x01f1;
+    const CALLERS: Callers = Callers::MEMBERS;
 }
 
 /// Answered with the id of the member of that name: `id` if there was none.
@@ -66,6 +68,7 @@ pub struct Join {
 
 impl Call for Join {
     const METHOD: u16 = 0x01c0;
+    const CALLERS: Callers = Callers::MEMBERS;
     type Reply = Answer<u64>;
 }
 

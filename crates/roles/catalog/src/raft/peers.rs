@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use tidewell_core::ClusterId;
 use tidewell_net::{Network, Router};
 use tidewell_wire::Call;
+use tidewell_wire::callers::Callers;
 use tokio::task::spawn_blocking;
 
 use super::behind::Behind;
@@ -98,6 +99,7 @@ macro_rules! calls {
     ($($method:literal: $request:ty => $reply:ty;)*) => {$(
         impl Call for $request {
             const METHOD: u16 = $method;
+            const CALLERS: Callers = Callers::MEMBERS;
             type Reply = Option<$reply>;
         }
     )*};

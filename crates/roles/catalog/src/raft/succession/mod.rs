@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewell_net::Router;
 use tidewell_wire::Call;
+use tidewell_wire::callers::Callers;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use self::board::{Board, Move, Pulse, TICK};
@@ -33,6 +34,7 @@ struct TakePulse(u64);
 
 impl Call for TakePulse {
     const METHOD: u16 = 0x01d8;
+    const CALLERS: Callers = Callers::MEMBERS;
     type Reply = Option<Pulse>;
 }
 

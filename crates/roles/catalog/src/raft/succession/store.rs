@@ -13,6 +13,7 @@ use tidewell_net::Router;
 use tidewell_node::probe_key;
 use tidewell_store_client::Client;
 use tidewell_wire::Call;
+use tidewell_wire::callers::Callers;
 use tokio::time::{sleep, timeout};
 
 use super::Succession;
@@ -29,6 +30,7 @@ struct TryStore(u64);
 
 impl Call for TryStore {
     const METHOD: u16 = 0x01b3;
+    const CALLERS: Callers = Callers::MEMBERS;
     type Reply = bool;
 }
 
