@@ -25,4 +25,4 @@ Once the position has expired, the mark `unmarked copies` stops every copy that 
 - A restore whose query for the marks failed for good, as by damage, went on with none. It now reads them from the history, or counts them as lost.
 - A reset deleted `unmarked copies` even if it had barred only the latest 250,000, or could no longer read the old branch. It now leaves it. No test shows this one.
 
-**Still open.** A restore that can't read the schema, or a reset that can't read the marks, doesn't know that there are copies. Leaving `unmarked copies` then would give a table of marks to every database that recovers from such damage.
+A restore that can't read the schema, or a reset that can't read the marks, doesn't know whether there are copies. Writing `unmarked copies` then would give a table of marks to every database that recovers from such damage. So that mark stays owed in the catalog's row until a copy pushes. The tests are `a_push_undoes_no_reset_of_a_damaged_branch` and `a_push_undoes_no_restore_from_a_damaged_schema`.

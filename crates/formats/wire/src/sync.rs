@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewell_core::{DatabaseId, PageNo, PastCommit, Position};
-use tidewell_hrana::push::CLIENT_BYTES_MAX;
+use tidewell_hrana::push::{CLIENT_BYTES_MAX, Mark, UNMARKED};
 
 use crate::catalog::Answer;
 use crate::compute::ComputeError;
@@ -92,6 +92,16 @@ impl OwedMark {
     /// The position, if it stands for [all](Self::all_at).
     pub fn position(&self) -> Option<Position> {
         self.client.is_empty().then_some(Position(self.generation as u64))
+    }
+
+    /// Stands for marks that can't be read. It stops every copy whose mark isn't certain.
+    pub fn unknown() -> Self {
+        Self { client: UNMARKED.into(), generation: Mark::BAR.generation, change: Mark::BAR.change }
+    }
+
+    /// Whether these are written before a copy pushes. [`Self::unknown`] alone waits, since there may be no copy at all.
+    pub fn are_due(marks: &[Self]) -> bool {
+        marks.iter().any(|it| it.client != UNMARKED)
     }
 
     /// As many of the last as a row may hold.

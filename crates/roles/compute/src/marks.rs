@@ -4,7 +4,8 @@
 //! first noted in the catalog's row as *owed*. While they are, no push runs. Whichever request next needs them writes them,
 //! on whichever primary, and then clears the note. Writing them twice does no harm, since no mark is lowered.
 //! If the row has no room for them all, it also names the position before the restore, where the others are.
-//! That position will expire, so a primary then waits for no request. If it has, the mark [`UNMARKED`] stands for them.
+//! That position will expire, so a primary then waits for no request. If it has, or if the schema is too damaged to say
+//! whether there are any, [`OwedMark::unknown`] stands for them.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -13,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewell_core::{PageNo, Position};
 use tidewell_engine::Access;
-use tidewell_hrana::push::{CREATE_MARKS, MARKS_TABLE, Mark, UNMARKED, WRITE_MARK};
+use tidewell_hrana::push::{CREATE_MARKS, MARKS_TABLE, Mark, WRITE_MARK};
 use tidewell_hrana::{Batch, Stmt, StreamRequest, StreamResponse, Value, to_json};
 use tidewell_push::claim_marks;
 use tidewell_sql_text::SessionState;
@@ -47,7 +48,8 @@ impl Database {
         let (_turn, mut marks) = (self.marks.turn.lock().await, Vec::new());
         let note = async {
             if self.context().node.versions().may_use(Version::RELEASE_0_3) {
-                marks = self.read_marks().await.or_else(unless_lasting)?;
+                let read = self.read_marks().await.map(Some).or_else(unless_lasting)?;
+                marks = read.unwrap_or_else(|| vec![OwedMark::unknown()]);
             }
             if !marks.is_empty() {
                 marks.extend_from_slice(&self.claim().row().extras.owed_marks);
@@ -62,7 +64,7 @@ impl Database {
         };
         let restored = primary.restore::<Running>(target, is_abandoned, note).await?;
         // The restore stands even if this fails.
-        if self.pay(marks).await.is_err() {
+        if OwedMark::are_due(&marks) && self.pay(marks).await.is_err() {
             self.save_expiring_marks();
         }
         Ok(restored)
@@ -102,7 +104,9 @@ impl Database {
     pub async fn tip_for_a_copy(self: &Arc<Self>) -> Result<Snapshot, ComputeError> {
         loop {
             let notes = self.marks.notes.load(SeqCst);
-            self.settle_marks().await.or_else(unless_lasting)?;
+            if OwedMark::are_due(&self.claim().row().extras.owed_marks) {
+                self.settle_marks().await.or_else(unless_lasting)?;
+            }
             let tip = self.confirmed_tip().await?;
             if notes == self.marks.notes.load(SeqCst) {
                 self.engine.note_pull(tip.position);
@@ -131,13 +135,13 @@ impl Database {
         if marks.is_empty() {
             return Ok(());
         }
-        let mut are_lost = false;
+        let mut are_lost = marks.contains(&OwedMark::unknown());
         for position in Vec::from_iter(marks.iter().filter_map(OwedMark::position)) {
             let earlier = Earlier(self, position).marks().await.or_else(unless_lasting)?;
             are_lost |= earlier.is_none();
             marks.extend(earlier.into_iter().flatten());
         }
-        marks.extend(OwedMark::new(UNMARKED, Mark::BAR.generation, Mark::BAR.change).filter(|_| are_lost));
+        marks.extend(are_lost.then(OwedMark::unknown));
         marks.retain(|it| it.position().is_none());
         let raise =
             format!("{WRITE_MARK} WHERE (pull_gen, change_id) < (excluded.pull_gen, excluded.change_id)");

@@ -34,11 +34,13 @@ impl Gateway {
         if !self.node.versions().may_use(Version::RELEASE_0_3) {
             return Ok(Vec::new());
         }
-        let mut marks = self.clients(branch, &|_| true).await?;
+        let Some(mut marks) = self.clients(branch, &|_| true).await? else {
+            return Ok(vec![OwedMark::unknown()]);
+        };
         if marks.len() > OwedMark::IN_A_ROW_MAX {
             self.require_room(branch, parent, &marks).await?;
             // It stands for the others, until they are barred too.
-            marks.extend(OwedMark::new(UNMARKED, 0, 0));
+            marks.push(OwedMark::unknown());
         }
         Ok(OwedMark::for_a_row(&marks)
             .into_iter()
@@ -72,7 +74,7 @@ impl Gateway {
         if new.extras.owed_marks.len() < OwedMark::IN_A_ROW_MAX {
             return Ok(());
         }
-        let all = self.clients(&self.reread(old).await?, &|_| true).await?;
+        let all = self.clients(&self.reread(old).await?, &|_| true).await?.unwrap_or_default();
         let bar = |it: &OwedMark| {
             Stmt::new(WRITE_MARK).with_args([
                 it.client.as_str().into(),
@@ -133,7 +135,7 @@ impl Gateway {
         loop {
             let former = self.node.catalog.call(&list).await?;
             for former in former.iter().filter(|it| it.team == row.team && it.id != row.id) {
-                if !self.clients(former, is_wanted).await?.is_empty() {
+                if self.clients(former, is_wanted).await?.is_some_and(|it| !it.is_empty()) {
                     return Ok(true);
                 }
             }
@@ -142,8 +144,12 @@ impl Gateway {
         }
     }
 
-    /// The wanted copies that have pushed to a database, the latest last. It wakes nothing.
-    async fn clients(&self, row: &Row, is_wanted: &(dyn Fn(&str) -> bool + Sync)) -> Result<Vec<OwedMark>> {
+    /// The wanted copies that have pushed to a database, the latest last, unless damage hides them. It wakes nothing.
+    async fn clients(
+        &self,
+        row: &Row,
+        is_wanted: &(dyn Fn(&str) -> bool + Sync),
+    ) -> Result<Option<Vec<OwedMark>>> {
         let read = |row: Row| async move {
             let tip = self.confirmed_tip(row).await?;
             let (source, mut marks) =
@@ -160,14 +166,14 @@ impl Gateway {
         };
         match self.patiently(row, read).await {
             // A reset or a deletion is a way out of damage.
-            Err(failure) if failure.code == code::DAMAGED => Ok(Vec::new()),
-            marks => marks,
+            Err(failure) if failure.code == code::DAMAGED => Ok(None),
+            marks => marks.map(Some),
         }
     }
 
-    /// Has the marks that are owed written, which wakes the database.
+    /// Has the marks that are due written, which wakes the database.
     pub(in crate::api) async fn settle_marks(self: &Arc<Self>, row: &Row) -> Result<()> {
-        if !row.extras.owed_marks.is_empty() {
+        if OwedMark::are_due(&row.extras.owed_marks) {
             let read = Batch::chain([Stmt::new(READ_MARK).with_args(["".into()])]);
             Box::pin(self.run_batch(&Grant::Admin, row, read, &mut Charge::default())).await?;
         }

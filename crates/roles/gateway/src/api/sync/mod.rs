@@ -26,6 +26,7 @@ use axum::http::{Method, StatusCode, Version, header};
 use axum::response::{IntoResponse, Response};
 use tidewell_core::Position;
 use tidewell_wire::row::Row;
+use tidewell_wire::sync::OwedMark;
 
 use super::state::Present;
 use crate::auth::{Grant, bearer};
@@ -177,7 +178,7 @@ impl Gateway {
     async fn tip(self: &Arc<Self>, row: Row) -> Result<Tip> {
         let tip = self.confirmed_tip(row).await?;
         // A primary writes them before it gives its tip.
-        if tip.row.extras.owed_marks.is_empty() || tip.row.owner.is_some() {
+        if !OwedMark::are_due(&tip.row.extras.owed_marks) || tip.row.owner.is_some() {
             return Ok(tip);
         }
         match self.settle_marks(&tip.row).await {

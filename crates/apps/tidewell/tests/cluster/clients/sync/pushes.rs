@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 
+use object_store::ObjectStoreExt;
 use tidewell_hrana::push::{CREATE_MARKS, MARKS_TABLE, UNMARKED, WRITE_MARK};
 use tidewell_hrana::{Batch, Stmt};
 
@@ -203,6 +204,60 @@ async fn no_copy_without_a_mark_pushes_if_an_outage_has_cut_a_reset_short() {
         replica.fails("push", "could not keep every copy's mark").await;
     }
     assert_eq!(shop.rows(ALL).await, json!([[1, 100]]));
+}
+
+async fn lose_the_head(cluster: &Cluster, api: &Api) {
+    api.evict("shop").await;
+    let key = api.show("shop").await["head"]["object"]["key"].clone();
+    cluster.store().bucket().delete(&key.as_str().unwrap().into()).await.unwrap();
+}
+
+async fn no_copy_pushes_and_no_table_shows_until_one_tries(api: &Api, replicas: &mut [Replica]) {
+    let shop = api.database("shop");
+    assert_eq!(shop.rows(ALL).await, json!([[1, 100]]));
+    api.show("shop").await;
+    shop.script(&format!("SELECT * FROM {MARKS_TABLE}")).await.unwrap_err();
+    for replica in replicas {
+        replica.fails("push", "could not keep every copy's mark").await;
+    }
+    assert_eq!(shop.rows(ALL).await, json!([[1, 100]]));
+}
+
+#[tokio::test]
+async fn a_push_undoes_no_reset_of_a_damaged_branch() {
+    let cluster = start(&[]).await;
+    let api = cluster.api();
+    api.create("parent").await.run(PRICES).await;
+    api.post("databases", json!({"name": "shop", "from": {"database": "parent"}})).await;
+    let mut replicas = pushers(&api).await;
+    lose_the_head(&cluster, &api).await;
+    api.post("databases/shop/reset", Value::Null).await;
+    no_copy_pushes_and_no_table_shows_until_one_tries(&api, &mut replicas).await;
+}
+
+#[tokio::test]
+async fn a_push_undoes_no_restore_from_a_damaged_schema() {
+    let (cluster, api, shop) = open_shop().await;
+    let before = shop.run(PRICES).await;
+    api.evict("shop").await;
+    let mut replicas = pushers(&api).await;
+    // A schema that outgrows the head has pages in a pack of its own.
+    let noise = shop.value("SELECT hex(randomblob(125000))").await;
+    let view = |n| format!("CREATE VIEW wide_{n} AS SELECT '{}';", noise.as_str().unwrap());
+    let bucket = cluster.store().bucket();
+    api.evict("shop").await;
+    let earlier = crate::catalog::keys(&bucket, "db").await;
+    shop.run(&format!("BEGIN; {} COMMIT", String::from_iter((0..40).map(view)))).await;
+    api.evict("shop").await;
+    let head = api.show("shop").await["head"]["object"]["key"].clone();
+    for key in crate::catalog::keys(&bucket, "db").await {
+        if !earlier.contains(&key) && head != key.as_ref() {
+            bucket.delete(&key).await.unwrap();
+        }
+    }
+    assert_eq!(shop.script(ALL).await.unwrap_err().code, "DAMAGED");
+    api.post("databases/shop/restore", json!({"position": before})).await;
+    no_copy_pushes_and_no_table_shows_until_one_tries(&api, &mut replicas).await;
 }
 
 /// Each step of that form names the one before it, which a piece may not have.
