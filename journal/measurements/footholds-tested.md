@@ -11,7 +11,7 @@ A tester who wrote neither ran [footholds](../decisions/wakes/footholds.md) and 
 | leaks | a mark in every index key, sought in all files of three page servers after an eviction, a deletion and an erasure. Also with a home killed, paused or put back from a copy, for aged branches, during the copy, and after restarts | none was left, and none came back |
 | lost objects | each of a database's 10 objects removed in turn | each commit was refused, or outlived an eviction |
 | a loss after the read | a pack removed between a row's read and its update | [the commit went with the tier](../bugs/storage/bug-single-leaves-are-not-saved.md), now fixed |
-| a garbled block | a bit flipped beside the leaf that a commit changes | [the commit is accepted](../bugs/open/bug-outline-hides-a-garbled-block.md), still open |
+| a garbled block | a bit flipped beside the leaf that a commit changes | [the commit is accepted](../bugs/storage/bug-outline-hides-a-garbled-block.md), now fixed |
 | rest | 93 databases on two tiers of 16 MB, so that footholds shrank to 11%; then scans, restarts, and a wiped disk while the store failed | no request at rest, and no copy after a restart. The outage drew about 8 reads a second from the whole cluster, and the disk was full again within 16 s of its end |
 | an upgrade | from 937884c9 a node at a time, back, forward again, and finalized, with writes and comparisons between the steps | all right. Its databases got footholds, but for one that was evicted and one that was deleted |
 

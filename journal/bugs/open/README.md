@@ -25,7 +25,6 @@ Each file says how far its bug was mended at the time. [Known issues](../../../d
 - [Lone settings ended with their stream (open in part)](bug-lone-settings-end-with-their-stream.md)
 - [A move for balance strands a database](bug-move-strands-a-database.md)
 - [A `libsql-experimental` replica fails after a restart at a generation's start (open)](bug-older-replica-fails-after-a-restart-at-a-start.md)
-- [An outline hides a garbled block from a commit (open)](bug-outline-hides-a-garbled-block.md)
 - [An overload failed a replica's committed write](bug-overload-fails-a-replicas-committed-write.md)
 - [The JavaScript package misses a task that throws unawaited (open)](bug-package-misses-a-task-that-throws.md)
 - [A pull never ended beside a busy writer](bug-pull-never-ends-beside-a-writer.md)

@@ -24,6 +24,7 @@
 - [One bad read kept a large transaction from becoming a record](bug-one-bad-read-ends-an-unpacking.md)
 - [One damaged database took all of a page server's memory for records](bug-one-damaged-database-stops-its-neighbours.md)
 - [One update crashed every page server that was given its database](bug-one-update-crashes-every-page-server.md)
+- [An outline hid a garbled block from a commit](bug-outline-hides-a-garbled-block.md)
 - [Values that were overwritten with zeros stayed in the store](bug-overwritten-pages-stay-stored.md)
 - [A flipped bit in a spool was stored](bug-page-server-scratch-damage-is-stored.md)
 - [A proxy's page was taken for a damaged object](bug-proxy-page-is-called-damage.md)

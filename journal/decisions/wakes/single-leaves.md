@@ -76,4 +76,4 @@ The suspects are those in the background class: the compute's fill, and the surv
 
 ## A second reading
 
-A second reader found no way to a wrong page, and [saw none](../../measurements/footholds-tested.md). Two things rested on whole reads, which the invariants overlook: [remnants](../../bugs/storage/bug-single-leaves-are-not-saved.md), now mended, and [the refusal of a commit to a garbled block](../../bugs/open/bug-outline-hides-a-garbled-block.md), which is open.
+A second reader found no way to a wrong page, and [saw none](../../measurements/footholds-tested.md). Two things rested on whole reads, which the invariants overlook: [remnants](../../bugs/storage/bug-single-leaves-are-not-saved.md), now mended, and [the refusal of a commit to a garbled block](../../bugs/storage/bug-outline-hides-a-garbled-block.md), mended too.

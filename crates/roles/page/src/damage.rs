@@ -25,7 +25,7 @@ pub async fn judge(
     head: Option<ObjectRef>,
     error: Error,
 ) -> PageError {
-    database.verdict.hear_of(&error);
+    database.verdict.reliance().hear_of(&error);
     weigh(server, database, head, error).await
 }
 

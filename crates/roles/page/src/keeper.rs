@@ -80,7 +80,7 @@ impl<'a> Keeper<'a> {
             };
             match outcome.as_ref().err().and_then(|error| error.downcast_ref()) {
                 Some(Error::Scratch(_)) => Box::pin(station.server.give_away(&row)).await,
-                Some(error) => station.database.verdict.hear_of(error),
+                Some(error) => station.database.verdict.reliance().hear_of(error),
                 None => {}
             }
             let failure = outcome.err().map(chore_error);

@@ -1,12 +1,11 @@
 //! What is known of each database's stored objects: which ones its reads rely on, and which are lost or suspected.
 
 use quick_cache::sync::Cache;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidewell_core::{DatabaseId, Suspect};
-use tidewell_layer_format::Error;
 use tidewell_layer_reader::{Object, Reliance, Store};
 use tidewell_wire::page::{Doubt, PageError, Vouch};
 use tokio::sync::{Mutex, Notify, watch};
@@ -50,7 +49,6 @@ pub struct Verdict {
     pub lost: watch::Sender<BTreeMap<Object, PageError>>,
     /// Why some commits that the present state needs can't be loaded.
     pub unread: watch::Sender<Option<PageError>>,
-    pub suspects: watch::Sender<BTreeSet<Suspect>>,
     /// Whether a look has had the store's word on every object.
     pub has_looked: watch::Sender<bool>,
     pub look_is_wanted: Notify,
@@ -72,8 +70,8 @@ impl Vouching {
         let before = earlier.iter().flat_map(Stay::objects).filter(|(_, since)| since.elapsed() < WORD_TIME);
         let stay = Stay { reliance: Arc::default(), before: Arc::new(before.collect()) };
         self.earlier.insert(id, stay.clone());
-        let (lost, unread, suspects, has_looked, look_is_wanted) = Default::default();
-        Verdict { stay, lost, unread, suspects, has_looked, look_is_wanted }
+        let (lost, unread, has_looked, look_is_wanted) = Default::default();
+        Verdict { stay, lost, unread, has_looked, look_is_wanted }
     }
 }
 
@@ -85,7 +83,9 @@ impl Verdict {
     pub fn doubt(&self, store: &Store) -> Doubt {
         if self.loss().is_some() {
             Doubt::Loss
-        } else if self.reliance().unconfirmed(store, WORD_TIME).is_empty() {
+        } else if self.reliance().unconfirmed(store, WORD_TIME).is_empty()
+            && self.reliance().suspects.borrow().is_empty()
+        {
             Doubt::None
         } else {
             Doubt::Unchecked
@@ -100,16 +100,6 @@ impl Verdict {
         if !*self.has_looked.borrow() {
             self.look_is_wanted.notify_one();
         }
-    }
-}
-
-impl Verdict {
-    pub fn hear_of(&self, error: &Error) {
-        error.suspect().inspect(|&suspect| self.suspect(suspect));
-    }
-
-    pub fn suspect(&self, suspect: Suspect) {
-        self.suspects.send_if_modified(|all| all.len() < Suspect::KEPT_MAX && all.insert(suspect));
     }
 
     pub fn is_confirmed(&self, suspect: Suspect) -> bool {

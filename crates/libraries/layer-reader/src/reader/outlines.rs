@@ -41,8 +41,13 @@ struct Placed {
 
 impl Placed {
     fn is_read_whole(&self) -> bool {
-        !self.is_bottom || self.layer.extent.length <= REQUEST_BYTES || self.layer.extent.offset == 0
+        needs_its_seal(self.layer.extent, self.is_bottom)
     }
+}
+
+/// Whether a block is only ever taken from the store whole. Any other can be [salvaged](Reader::salvage_bottom).
+pub(super) fn needs_its_seal(block: Extent, is_bottom: bool) -> bool {
+    !is_bottom || block.length <= REQUEST_BYTES || block.offset == 0
 }
 
 impl Reader {
@@ -117,12 +122,7 @@ impl Reader {
 
     /// Derives and keeps whatever the tier lacks of the outlines. Gives how many bytes that has read from the store.
     pub async fn keep_outlines(&self) -> Result<u64> {
-        let deriver = Deriver {
-            reader: self,
-            store: self.store.keeping_nothing(),
-            directory: Directory { size: self.size(), sheets: Default::default() }.into(),
-            fetched: AtomicU64::new(0),
-        };
+        let deriver = Deriver::new(self);
         for blocks in self.live_blocks() {
             let old = self.whole_outline(&blocks).await;
             let lacking = lacking(old.as_ref(), &blocks);
@@ -131,6 +131,26 @@ impl Reader {
             }
         }
         Ok(deriver.fetched.into_inner())
+    }
+
+    /// A map with every entry of a group's bottom block, whatever its seal says, if an outline would accept its slots.
+    /// Each entry must still match its own checksum.
+    pub(super) async fn salvage_bottom(&self, group: GroupKey) -> Result<Option<BlockMap>> {
+        let deriver = Deriver::new(self);
+        let bottom = self.snapshot.table.stack(group).next();
+        let placed = bottom.map(|row| Placed { group, layer: self.snapshot.layer(row), is_bottom: true });
+        let Some(placed) = placed.filter(|it| !it.is_read_whole()) else { return Ok(None) };
+        let salvage = async {
+            let Some(slots) = deriver.checked_slots(&placed).await? else { return Ok(None) };
+            let block = placed.layer.extent;
+            let bytes = deriver.read(&block.key(self.database), block.range()).await?;
+            let entry = |(index, (page, _))| {
+                Some((page, slots.entry(index, bytes.slice_ref(bytes.get(slots.range(index))?))))
+            };
+            let entries = slots.pages().enumerate().filter_map(entry).collect();
+            Ok(BlockMap::decode(block, deriver.encode(block, &slots, &entries).into()).ok())
+        };
+        salvage.await.or_else(|error: Error| if error.is_damage() { Ok(None) } else { Err(error) })
     }
 }
 
@@ -147,7 +167,12 @@ struct Deriver<'a> {
     fetched: AtomicU64,
 }
 
-impl Deriver<'_> {
+impl<'a> Deriver<'a> {
+    fn new(reader: &'a Reader) -> Self {
+        let directory = Directory { size: reader.size(), sheets: Default::default() }.into();
+        Self { reader, store: reader.store.keeping_nothing(), directory, fetched: AtomicU64::new(0) }
+    }
+
     /// Replaces a pack's outline with one that has these blocks too. A branch may still need the old one's.
     async fn keep(&self, old: Option<PackOutline>, mut blocks: Vec<Placed>) -> Result<()> {
         let (Reader { store, database, .. }, asked) = (self.reader, Instant::now());
@@ -252,8 +277,8 @@ impl Deriver<'_> {
         Ok(maps)
     }
 
-    /// Gives nothing if what it has read fails a check.
-    async fn map_by_slots(&self, &Placed { group, layer, .. }: &Placed) -> Result<Option<Vec<u8>>> {
+    /// A bottom block's slots, unless they fail a check.
+    async fn checked_slots(&self, &Placed { group, layer, .. }: &Placed) -> Result<Option<Slots>> {
         let (block, start) = (layer.extent, layer.extent.range().start);
         let key = &block.key(self.reader.database);
         let end = start + Slots::bytes_for(layer.members.into()) as u64;
@@ -267,9 +292,14 @@ impl Deriver<'_> {
             return Ok(None);
         }
         self.load_sheets(&slots).await?;
-        if !self.agrees_with_directory(group, &slots).await? {
-            return Ok(None);
-        }
+        Ok(self.agrees_with_directory(group, &slots).await?.then_some(slots))
+    }
+
+    /// Gives nothing if what it has read fails a check.
+    async fn map_by_slots(&self, placed @ &Placed { group, layer, .. }: &Placed) -> Result<Option<Vec<u8>>> {
+        let Some(slots) = self.checked_slots(placed).await? else { return Ok(None) };
+        let (block, start) = (layer.extent, layer.extent.range().start);
+        let key = &block.key(self.reader.database);
         let (interior, mut kept) = (self.interior(group, &slots), BTreeMap::new());
         let is_near = |a: &(usize, _), b: &(usize, _)| {
             slots.range(b.0).start - slots.range(a.0).end <= REQUEST_BYTES as usize

@@ -2,7 +2,7 @@
 //! groups, and a hot writer one leaf of each of thousands.
 //!
 //! Such a *pick* can't check its block's seal. So it goes only by slots that have been checked, and counts only if its page
-//! matches its checksum. Otherwise the group is read whole, which has the last word on damage.
+//! matches its checksum. Otherwise the group is read whole. If that meets damage, the page is picked from what is left.
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,6 +15,7 @@ use futures::future::join_all;
 use tidewell_core::{PageNo, ReadClass};
 use tidewell_layer_format::{Block, Entry, Error, Extent, GroupKey, Kind, Result, fold};
 
+use super::outlines::needs_its_seal;
 use crate::store::maps::{Cut, Mapped, PICK_BYTES};
 use crate::store::transfers::Transfer;
 use crate::{CacheKey, Cached, Key, Reader};
@@ -67,12 +68,19 @@ impl Reader {
         let mut stack = Vec::new();
         for extent in Vec::from_iter(self.extents(group)) {
             match self.store.saved_map(&extent.key(self.database), extent, self.size()).await {
-                Ok(map) => stack.push((extent, map.map(|map| Arc::new(map.into())))),
+                Ok(map) => stack.push((extent, map)),
                 Err(error) if error.is_damage() => return Err(failure),
                 Err(_) => return Err(Error::Unsure(failure.into())),
             }
         }
-        self.pick_in(stack, group, page).await.ok_or(failure)
+        // An outline would let this leaf be read, and take a commit. So it can be read without one, too.
+        if let Some((_, bottom @ None)) = stack.first_mut() {
+            *bottom = self.salvage_bottom(group).await?;
+        }
+        let stack = stack.into_iter().map(|(extent, map)| (extent, map.map(|map| Arc::new(map.into()))));
+        let Some(found) = self.pick_in(stack.collect(), group, page).await else { return Err(failure) };
+        self.store.reliance().inspect(|reliance| reliance.hear_of(&failure));
+        Ok(found)
     }
 
     async fn pick_in(&self, stack: Vec<Level>, group: GroupKey, page: PageNo) -> Option<Option<Entry>> {
@@ -85,7 +93,7 @@ impl Reader {
             let mut places: Vec<_> = wanted.drain(..).flat_map(|it| places_of(&stack, it)).collect();
             places.retain(|&place| asked.insert(place));
             let reads: Vec<_> =
-                places.iter().map(|&(page, level)| self.entry_in(&stack[level], page)).collect();
+                places.iter().map(|&(page, level)| self.entry_in(&stack[level], level == 0, page)).collect();
             for ((page, level), entry) in places.into_iter().zip(join_all(reads).await) {
                 let Some(entry) = entry? else { continue };
                 if has_sources(entry.kind) {
@@ -112,7 +120,12 @@ impl Reader {
     }
 
     /// A page's entry in one block. Gives nothing after a failure.
-    async fn entry_in(&self, (extent, mapped): &Level, page: PageNo) -> Option<Option<Entry>> {
+    async fn entry_in(
+        &self,
+        (extent, mapped): &Level,
+        is_bottom: bool,
+        page: PageNo,
+    ) -> Option<Option<Entry>> {
         let from_whole = async { Some(self.block(*extent).await.ok()?.get(page)) };
         let Some(mapped) = mapped else { return from_whole.await };
         let slots = &mapped.map.slots;
@@ -129,7 +142,7 @@ impl Reader {
             mapped.wanted.fetch_add(1, Relaxed);
             scopeguard::defer!(_ = mapped.wanted.fetch_sub(1, Relaxed));
             tokio::task::yield_now().await;
-            cut = mapped.cut_with(&own).or_else(|| self.choose_cut(*extent, mapped, index));
+            cut = mapped.cut_with(&own).or_else(|| self.choose_cut(*extent, mapped, is_bottom, index));
             if cut.is_none() {
                 return from_whole.await;
             }
@@ -142,7 +155,7 @@ impl Reader {
     }
 
     /// The range of a block to read for this slot, unless the whole block is the better buy.
-    fn choose_cut(&self, block: Extent, mapped: &Mapped, index: usize) -> Option<Cut> {
+    fn choose_cut(&self, block: Extent, mapped: &Mapped, is_bottom: bool, index: usize) -> Option<Cut> {
         let own = mapped.map.slots.range(index);
         let (range, has_more) = mapped.map.with_overflow(index, OVERFLOW_REACH_BYTES);
         let is_kept = self.store.has_kept(&block.key(self.database), within(block, &range));
@@ -151,10 +164,16 @@ impl Reader {
         let is_long_chain = has_more && mapped.map.is_overflow(index);
         // Only an outline says where overflow pages are. Without one, each of them would take a round of its own.
         let is_blind = !is_kept && !mapped.map.is_from_outline();
+        let needs_seal = !is_kept && needs_its_seal(block, is_bottom);
 
         let (mut cuts, cuts_max) = (mapped.cuts.lock(), block.length as usize / PICK_BYTES);
         let fetched = if is_kept { 0 } else { cuts.iter().filter(|cut| cut.is_fetched).count() };
-        if mapped.wanted.load(Relaxed) + fetched > cuts_max || is_coming || is_long_chain || is_blind {
+        if mapped.wanted.load(Relaxed) + fetched > cuts_max
+            || is_coming
+            || is_long_chain
+            || is_blind
+            || needs_seal
+        {
             return None;
         }
         let cut = Cut { range, made_for: own.start, is_fetched: !is_kept };

@@ -11,10 +11,10 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
-use tidewell_core::{DatabaseId, PinId};
+use tidewell_core::{DatabaseId, PinId, Suspect};
 use tidewell_layer_format::{Error, Extent, ObjectId, Result, SEAL_BYTES, database_of, upload_pin};
 
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 
 use crate::Store;
 use crate::store::pieces::fetch_many;
@@ -191,7 +191,11 @@ impl Store {
 
 /// The objects that hold the pages which were read through [some handles](Store::relying).
 #[derive(Default)]
-pub struct Reliance(Mutex<Relied>);
+pub struct Reliance {
+    relied: Mutex<Relied>,
+    /// The damage that those reads have met, whether or not it failed them.
+    pub suspects: watch::Sender<BTreeSet<Suspect>>,
+}
 
 #[derive(Default)]
 struct Relied {
@@ -200,8 +204,16 @@ struct Relied {
 }
 
 impl Reliance {
+    pub fn hear_of(&self, error: &Error) {
+        error.suspect().inspect(|&suspect| self.suspect(suspect));
+    }
+
+    pub fn suspect(&self, suspect: Suspect) {
+        self.suspects.send_if_modified(|all| all.len() < Suspect::KEPT_MAX && all.insert(suspect));
+    }
+
     pub fn add(&self, objects: impl IntoIterator<Item = Object>) {
-        let Relied { since, unconfirmed } = &mut *self.0.lock();
+        let Relied { since, unconfirmed } = &mut *self.relied.lock();
         for object in objects {
             since.entry(object).or_insert_with(|| {
                 unconfirmed.insert(object);
@@ -212,19 +224,19 @@ impl Reliance {
 
     /// For an object that a later head has replaced.
     pub fn remove(&self, object: Object) {
-        let mut relied = self.0.lock();
+        let mut relied = self.relied.lock();
         relied.since.remove(&object);
         relied.unconfirmed.remove(&object);
     }
 
     /// With the time of each one's first use.
     pub fn all(&self) -> BTreeMap<Object, Instant> {
-        self.0.lock().since.clone()
+        self.relied.lock().since.clone()
     }
 
     /// Those that have had no word younger than that, at any call since their first use.
     pub fn unconfirmed(&self, store: &Store, age_max: Duration) -> BTreeSet<Object> {
-        let unconfirmed = &mut self.0.lock().unconfirmed;
+        let unconfirmed = &mut self.relied.lock().unconfirmed;
         unconfirmed.retain(|&object| !store.has_word_on(object, age_max));
         unconfirmed.clone()
     }

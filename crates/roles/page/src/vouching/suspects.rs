@@ -20,7 +20,15 @@ use crate::server::Server;
 
 /// This server's own, and the row's.
 pub fn all(database: &Database) -> BTreeSet<Suspect> {
-    database.verdict.suspects.borrow().iter().chain(&database.row().extras.suspects).copied().collect()
+    database
+        .verdict
+        .reliance()
+        .suspects
+        .borrow()
+        .iter()
+        .chain(&database.row().extras.suspects)
+        .copied()
+        .collect()
 }
 
 /// Branches share packs.
@@ -30,7 +38,7 @@ pub fn tell_all_who_rely_on(server: &Server, finder: &Database, lost: Object) {
     suspects.insert(lost.id.suspected(None));
     for database in server.all_attached() {
         if database.verdict.stay.objects().any(|(object, _)| object == lost) {
-            suspects.iter().for_each(|&suspect| database.verdict.suspect(suspect));
+            suspects.iter().for_each(|&suspect| database.verdict.reliance().suspect(suspect));
         }
     }
 }
@@ -38,7 +46,7 @@ pub fn tell_all_who_rely_on(server: &Server, finder: &Database, lost: Object) {
 pub async fn keep_asking(server: &Arc<Server>, database: &Database, timeline: &Timeline) -> ! {
     let verdict = &database.verdict;
     let (mut own, mut lost, mut rows) =
-        (verdict.suspects.subscribe(), verdict.lost.subscribe(), database.row.subscribe());
+        (verdict.reliance().suspects.subscribe(), verdict.lost.subscribe(), database.row.subscribe());
     let is_open =
         |&suspect: &Suspect| !verdict.is_confirmed(suspect) || lacks_note(server, database, suspect);
     loop {
@@ -84,7 +92,7 @@ async fn settle(
     if let Some(object) = questions.object(suspect.into()) {
         questions.ask(object, Duration::ZERO).await?;
     }
-    database.verdict.suspects.send_if_modified(|all| all.remove(&suspect));
+    database.verdict.reliance().suspects.send_if_modified(|all| all.remove(&suspect));
     if database.row().extras.suspects.contains(&suspect) {
         tell(true).await;
     }

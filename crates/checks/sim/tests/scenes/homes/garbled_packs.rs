@@ -17,8 +17,13 @@ impl Shop<'_> {
         (50..70).map(|at| u8::from_str_radix(&hex.as_str().unwrap()[2 * at..][..2], 16).unwrap()).collect()
     }
 
-    /// Flips a bit of these bytes wherever the store has them, and empties the caches.
     async fn garble(&self, part: &[u8]) {
+        self.flip(part).await;
+        self.lose_every_cache().await;
+    }
+
+    /// Flips a bit of these bytes wherever the store has them.
+    async fn flip(&self, part: &[u8]) {
         let mut is_found = false;
         for (key, mut bytes) in self.objects().await {
             if let Some(at) = bytes.windows(part.len()).position(|it| it == part) {
@@ -28,7 +33,6 @@ impl Shop<'_> {
             }
         }
         assert!(is_found, "the row is in no object");
-        self.lose_every_cache().await;
     }
 
     /// Gives the code of its refusal.
@@ -36,6 +40,28 @@ impl Shop<'_> {
         let path = format!("databases/{NAME}/restore");
         self.api.call("POST", &path, json!({"position": position})).await.err().map(|it| it.code)
     }
+}
+
+#[test]
+fn a_commit_beside_a_garbled_leaf_outlives_the_foothold_that_hid_the_damage() {
+    play(PATIENT, async |shop| {
+        let database = shop.api.database(NAME);
+        database
+            .run(
+                "CREATE TABLE wide (id INTEGER PRIMARY KEY, n, pad);
+                 INSERT INTO wide SELECT value, 0, randomblob(900) FROM generate_series(-5300, 6700)",
+            )
+            .await;
+        let row = shop.part_of_a_row("wide").await;
+        shop.api.age(NAME).await;
+        shop.flip(&row).await;
+        database.run("UPDATE wide SET n = 1 WHERE id = 680").await;
+        shop.lose_every_cache().await;
+        assert_eq!(database.value("SELECT n FROM wide WHERE id = 680").await, 1);
+        for sql in ["UPDATE wide SET n = 2 WHERE id = 680", "SELECT pad FROM wide WHERE id = 700"] {
+            assert_eq!(database.script(sql).await.unwrap_err().code, "DAMAGED", "{sql}");
+        }
+    });
 }
 
 #[test]
