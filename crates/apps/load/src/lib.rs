@@ -57,6 +57,8 @@ enum Command {
     Strain(strain::Options),
     /// Run storms in which a node, a link or a disk fails at the peak
     Faults(faults::Options),
+    /// Run the whole brief at once: a storm, sessions and hot writers, with stalled uploads and a lost zone
+    Peak(peak::Options),
     /// Commit at a steady rate, or as fast as possible
     Writers(writers::Options),
     /// Send 2 MB/s of indexed rows or blobs to each database, and count what each MB costs
@@ -135,6 +137,10 @@ impl Cli {
             Command::Strain(options) => strain::run(options, &bench().await?).await,
             Command::Faults(options) => {
                 faults::run(options, &Bench::open(&options.target(&self.target), &self.plan, report).await?)
+                    .await
+            }
+            Command::Peak(options) => {
+                peak::run(options, &Bench::open(&options.target(&self.target), &self.plan, report).await?)
                     .await
             }
             Command::Writers(options) => writers::run(options, &bench().await?).await,

@@ -3,13 +3,16 @@
 use std::{
     collections::HashSet,
     path::Path,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use reqwest::{Method, StatusCode};
+use reqwest::{Method, RequestBuilder, StatusCode};
 use serde::Deserialize;
 use serde_json::{Value as Json, json};
+
+use super::http::Pool;
 
 const PATIENCE: Duration = Duration::from_secs(300);
 
@@ -19,14 +22,22 @@ pub fn http_client() -> reqwest::ClientBuilder {
 
 pub struct Admin {
     http: reqwest::Client,
-    base: String,
-    token: String,
+    gateways: Arc<Pool>,
 }
 
 impl Admin {
     pub fn new(url: &str, token: &str) -> Result<Self> {
-        let base = format!("{}/api/v1", url.trim_end_matches('/'));
-        Ok(Self { http: http_client().build()?, base, token: token.to_owned() })
+        Self::through(Pool::new(&[url.into()], token, 0)?.into())
+    }
+
+    /// Its calls leave a gateway that the pool has found to fail.
+    pub fn through(gateways: Arc<Pool>) -> Result<Self> {
+        Ok(Self { http: http_client().build()?, gateways })
+    }
+
+    fn request(&self, method: Method, path: &str) -> RequestBuilder {
+        let url = format!("http://{}/api/v1/{path}", self.gateways.passing_address());
+        self.http.request(method, url).bearer_auth(self.gateways.token())
     }
 
     /// Makes a call, again and again while the cluster is too busy for it.
@@ -34,9 +45,9 @@ impl Admin {
         let start = Instant::now();
         let (mut maybe_done, mut maybe_deleted) = (false, false);
         loop {
-            let request = self.http.request(method.clone(), format!("{}/{path}", self.base));
+            let request = self.request(method.clone(), path);
             let request = body.iter().fold(request, |request, body| request.json(body));
-            let response = request.bearer_auth(&self.token).timeout(PATIENCE).send().await?;
+            let response = request.timeout(PATIENCE).send().await?;
             let (status, text) = (response.status(), response.text().await?);
             let was_done = status == StatusCode::CONFLICT && maybe_done
                 || status == StatusCode::NOT_FOUND && maybe_deleted;
@@ -96,7 +107,7 @@ impl Admin {
     }
 
     pub async fn import_body(&self, name: &str, body: reqwest::Body, length: u64) -> Result<()> {
-        let request = self.http.put(format!("{}/databases/{name}/file", self.base)).bearer_auth(&self.token);
+        let request = self.request(Method::PUT, &format!("databases/{name}/file"));
         let response = request.header("content-length", length).body(body).send().await?;
         let status = response.status();
         ensure!(status.is_success(), "importing {name} gave {status}: {}", response.text().await?);
@@ -177,6 +188,10 @@ impl Store {
 
     pub fn is_known(&self) -> bool {
         !self.urls.is_empty()
+    }
+
+    pub fn count(&self) -> usize {
+        self.urls.len()
     }
 
     pub async fn stats(&self) -> Result<StoreStats> {

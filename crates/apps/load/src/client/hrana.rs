@@ -38,6 +38,10 @@ pub struct Refusals {
 #[error("refused, and not tried again")]
 pub struct GaveUp;
 
+#[derive(Debug, thiserror::Error)]
+#[error("after a try whose outcome was unknown")]
+pub struct AfterDoubt;
+
 #[derive(Clone)]
 pub struct Database {
     pub name: Arc<str>,
@@ -148,6 +152,9 @@ impl Database {
                 let sent = Instant::now();
                 reason = match attempt().await {
                     Ok(answer) => return Ok(Answer { unknown_attempts, conflicts, ..answer }),
+                    Err(Failure::Fatal(error)) if unknown_attempts > 0 => {
+                        return Err(error.context(AfterDoubt));
+                    }
                     Err(Failure::Fatal(error)) => return Err(error),
                     Err(Failure::Conflict(why)) => {
                         (conflicts, reason) = (conflicts + 1, why);

@@ -75,6 +75,11 @@ impl Pool {
         &self.addresses[0]
     }
 
+    /// The first that a balancer would send requests to.
+    pub fn passing_address(&self) -> &str {
+        &self.addresses[self.failing.borrow().iter().position(|fails| !fails).unwrap_or(0)]
+    }
+
     /// Another pool, which dials the address that `detour` gives for each gateway's.
     pub fn through(&self, mut detour: impl FnMut(SocketAddr) -> Result<SocketAddr>) -> Result<Self> {
         let url = |address: &String| {

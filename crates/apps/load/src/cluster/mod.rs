@@ -133,6 +133,10 @@ impl Node {
         Ok(text.lines().find_map(|line| line.strip_prefix(&start)).map_or(Ok(0.0), str::parse)?)
     }
 
+    pub fn zone(&self) -> Option<&str> {
+        self.command.iter().find_map(|word| word.strip_prefix("--zone="))
+    }
+
     pub fn signal(&self, signal: Signal) -> Result<()> {
         // The node may have died since cluster.json was read, and its pid gone to another program.
         let running = std::fs::read_to_string(format!("/proc/{}/cmdline", self.pid)).unwrap_or_default();
@@ -273,7 +277,7 @@ impl Cluster {
         let port = reqwest::Url::parse(first)?.port().unwrap_or(80);
         let store = Store::new(&stores, target.store_key.as_deref())?;
         let mut cluster = Self {
-            admin: Admin::new(first, &token)?,
+            admin: Admin::through(pool.clone())?,
             gateways: urls.clone(),
             store,
             pool,
@@ -303,6 +307,16 @@ impl Cluster {
             set.context("this store has no such profile: give --store-from a newer binary")?;
         }
         Ok(cluster)
+    }
+
+    pub fn is_own(&self) -> bool {
+        self.own.is_some()
+    }
+
+    /// Signals a `tidewell up` of our own, and none of its nodes.
+    pub fn signal_supervisor(&self, signal: Signal) -> Result<()> {
+        let pid = self.own.as_ref().and_then(|own| Some(own.process.lock().as_ref()?.0.id()));
+        Ok(kill(Pid::from_raw(pid.context("this needs --tidewell")? as i32), signal)?)
     }
 
     pub fn rig(&self) -> Option<&Rig> {

@@ -13,7 +13,10 @@ use super::{
     tree::Entries,
 };
 use crate::{
-    client::{Statement, Value, hrana::Database},
+    client::{
+        Statement, Value,
+        hrana::{AfterDoubt, Database},
+    },
     pace::mix,
 };
 
@@ -167,8 +170,20 @@ impl Events {
             work.push((delete, deleted.end - deleted.start));
         }
         let (statements, changed): (Vec<_>, Vec<_>) = work.into_iter().unzip();
-        let answer = database.transact(&statements).await?;
-        changed.iter().enumerate().try_for_each(|(index, &rows)| answer.expect_changed(index, rows))?;
+        let answer = match database.transact(&statements).await {
+            // The try whose outcome was unknown has committed. The audit will look for its rows.
+            Err(error) if error.is::<AfterDoubt>() && format!("{error:#}").contains("UNIQUE constraint") => {
+                database.execute(Statement::new("SELECT 1", [])).await?
+            }
+            answer => {
+                let answer = answer?;
+                changed
+                    .iter()
+                    .enumerate()
+                    .try_for_each(|(index, &rows)| answer.expect_changed(index, rows))?;
+                answer
+            }
+        };
         if self.is_mixed {
             let quarter = inserted.start..inserted.start + (inserted.end - inserted.start) / 4;
             self.state.lock().to_revise.push_back(quarter);
@@ -189,6 +204,16 @@ impl Events {
         database.execute(Statement::new(sql, [fields[0].clone()])).await?.expect_rows(0, &[fields])
     }
 
+    /// Like [`Self::audit`], for a table that has only grown. It counts what was added, and so reads none of the import.
+    pub async fn audit_new_rows(&self, database: &Database) -> Result<()> {
+        let (imported, end) = (self.table.rows(), self.state.lock().live.end);
+        let sources = [
+            format!("NOT INDEXED WHERE id > {imported}"),
+            format!("INDEXED BY events_by_created WHERE created >= {}", FIRST_MS + imported),
+        ];
+        self.audit_in(database, sources, end - imported).await
+    }
+
     /// Checks that the table and its indexes hold every acknowledged row, and compares a sample.
     pub async fn audit(&self, database: &Database) -> Result<()> {
         let live = self.state.lock().live.clone();
@@ -197,12 +222,20 @@ impl Events {
             "INDEXED BY events_by_uuid WHERE uuid > ''",
             "INDEXED BY events_by_created WHERE created > 0",
         ];
-        for source in sources
-            .into_iter()
-            .chain(self.table.has_feeds.then_some("INDEXED BY events_by_account WHERE account >= 0"))
-        {
+        let feeds = self.table.has_feeds.then_some("INDEXED BY events_by_account WHERE account >= 0");
+        self.audit_in(database, sources.into_iter().chain(feeds).map(String::from), live.end - live.start)
+            .await
+    }
+
+    async fn audit_in(
+        &self,
+        database: &Database,
+        sources: impl IntoIterator<Item = String>,
+        expected: u64,
+    ) -> Result<()> {
+        for source in sources {
             let count = Statement::new(format!("SELECT count(*) FROM events {source}"), []);
-            let (found, expected) = (database.execute(count).await?.number(0)?, live.end - live.start);
+            let found = database.execute(count).await?.number(0)?;
             ensure!(found == expected, "events {source} has {found} rows, expected {expected}");
         }
         for _ in 0..ROWS_COMPARED {

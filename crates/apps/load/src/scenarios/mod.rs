@@ -21,6 +21,7 @@ pub mod interfaces;
 mod meeting;
 pub mod migrate;
 mod overload;
+pub mod peak;
 mod platform;
 mod population;
 pub mod sessions;
@@ -142,15 +143,18 @@ impl Bench {
             let mut ticks = tokio::time::interval(Duration::from_millis(500));
             while self.plan.shard.index == 0 && self.meeting.is_some() {
                 ticks.tick().await;
-                let Ok(listed) = self.cluster.admin.get("nodes").await else { continue };
-                let logs =
-                    listed["nodes"].as_array().into_iter().flatten().filter(|node| node["role"] == "log");
-                let fullest = logs.filter_map(|node| node["backlog_bytes"].as_f64()).fold(0.0, f64::max);
-                self.report.gauge("fullest log MiB", fullest / f64::from(1 << 20));
+                let Ok(fullest) = self.fullest_log_mib().await else { continue };
+                self.report.gauge("fullest log MiB", fullest);
             }
             std::future::pending().await
         };
         tokio::select! { done = work => done, never = watch => never }
+    }
+
+    async fn fullest_log_mib(&self) -> Result<f64> {
+        let listed = self.cluster.admin.get("nodes").await?;
+        let logs = listed["nodes"].as_array().into_iter().flatten().filter(|node| node["role"] == "log");
+        Ok(logs.filter_map(|node| node["backlog_bytes"].as_f64()).fold(0.0, f64::max) / f64::from(1 << 20))
     }
 
     fn cpu_s(&self) -> Result<ByRole> {

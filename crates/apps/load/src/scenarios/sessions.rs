@@ -34,7 +34,7 @@ use crate::{
 };
 
 /// How many databases are awake at once on a day that isn't measured.
-const DAY_WIDTH: usize = 32;
+pub(super) const DAY_WIDTH: usize = 32;
 /// Page servers have finished copying when the store sends under a MB in this time.
 const QUIET_TIME: Duration = Duration::from_secs(4);
 
@@ -198,9 +198,7 @@ async fn live_through(
             tenant.night(day).await?;
             admin.suspend(&tenant.database.name, !keeps).await?;
             if case.is_none() {
-                for session in &tenant.history.days[day].sessions {
-                    tenant.session(session, Instant::now(), Duration::ZERO, &Default::default()).await?;
-                }
+                tenant.day(day).await?;
                 admin.suspend(&tenant.database.name, !keeps).await?;
             }
             Ok(())

@@ -114,7 +114,12 @@ impl Visit {
         bench.cluster.admin.suspend(&database.name, true).await
     }
 
-    fn labels(&self, case: &str) -> Vec<String> {
+    pub fn writes(&self) -> bool {
+        self.request == Request::Transaction
+    }
+
+    /// By its request, its schema and its size.
+    pub fn labels(&self, case: &str) -> [String; 3] {
         let request = match self.request {
             Request::Key => "key",
             Request::Index => "index",
@@ -122,7 +127,7 @@ impl Visit {
             Request::Join => "join",
         };
         let Dataset { schema, size_mb, .. } = self.dataset;
-        vec![
+        [
             format!("{case} {request}"),
             format!("by schema, {} {request}", schema.layout().name),
             format!("by size, {size_mb} MiB {request}"),
@@ -182,7 +187,7 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
     bench.say("storm");
     let (cpu, store, start) = (bench.cpu_s()?, bench.cluster.store.stats().await?, Instant::now());
     tokio::try_join!(
-        visit_all(bench, &storm, options.seconds, rng, |visit| visit.labels(case)),
+        visit_all(bench, &storm, options.seconds, rng, |visit| visit.labels(case).into()),
         writers.steady(bench, 1.0, options.seconds, report.waits("writers during")),
     )?;
     let (each, elapsed) = (1.0 / options.wakes as f64, start.elapsed());
@@ -202,7 +207,7 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
     bench.say("joins and warm wakes");
     let length = options.seconds.min(Duration::from_secs(5));
     let store = bench.cluster.store.stats().await?;
-    visit_all(bench, &joins, length, rng, |visit| visit.labels(case)).await?;
+    visit_all(bench, &joins, length, rng, |visit| visit.labels(case).into()).await?;
     report_store(bench, &format!("store per {case} join"), store, 1.0 / options.follow_ups as f64).await?;
     visit_all(bench, &seconds, length, rng, |_| Vec::new()).await?;
     let join_elsewhere =

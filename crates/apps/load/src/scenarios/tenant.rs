@@ -155,6 +155,14 @@ impl Tenant {
         Ok(())
     }
 
+    /// A day's sessions, as fast as they go.
+    pub async fn day(&self, day: usize) -> Result<()> {
+        for session in &self.history.days[day].sessions {
+            self.session(session, Instant::now(), Duration::ZERO, &Timing::default()).await?;
+        }
+        Ok(())
+    }
+
     /// Looks for the row that each session's write inserted, up to this day.
     pub async fn audit(&self, last: usize) -> Result<()> {
         let sessions = self.history.days[..=last].iter().flat_map(|day| &day.sessions);

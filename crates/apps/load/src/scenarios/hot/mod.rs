@@ -30,7 +30,7 @@ use crate::{
     report::Waits,
 };
 
-const BYTES_PER_S: f64 = 2e6;
+pub(super) const BYTES_PER_S: f64 = 2e6;
 const COLD_TIME: Duration = Duration::from_secs(15);
 /// How many commits one database's application has under way at most.
 const CONNECTIONS: usize = 32;
@@ -103,14 +103,29 @@ enum Contents {
 }
 
 #[derive(Clone)]
-struct Writer {
-    database: Database,
+pub(super) struct Writer {
+    pub database: Database,
     contents: Contents,
     written_bytes: Arc<AtomicU64>,
     unuploaded: Arc<Unuploaded>,
 }
 
 impl Writer {
+    fn new(database: Database, contents: Contents) -> Self {
+        Self { database, contents, written_bytes: Arc::default(), unuploaded: Arc::default() }
+    }
+
+    pub fn written_bytes(&self) -> u64 {
+        self.written_bytes.load(Relaxed)
+    }
+
+    pub async fn audit_new_rows(&self) -> Result<()> {
+        match &self.contents {
+            Contents::Events(events) => events.audit_new_rows(&self.database).await,
+            Contents::Blobs(ledger) => ledger.audit(&mut self.database.clone()).await,
+        }
+    }
+
     fn draw_bytes(&self) -> u64 {
         match self.contents {
             Contents::Events(_) => fastrand::u64(COMMIT_BYTES),
@@ -129,7 +144,7 @@ impl Writer {
     }
 
     /// Open loop. A commit's wait goes to the first of `periods` that hasn't ended when it is due.
-    async fn steady(&self, bench: &Bench, periods: &[(Duration, Waits)]) -> Result<()> {
+    pub async fn steady(&self, bench: &Bench, periods: &[(Duration, Waits)]) -> Result<()> {
         let length = periods.last().map_or(Duration::ZERO, |(end, _)| *end);
         let (sizes, periods, mut sent) = (self.clone(), periods.to_vec(), self.draw_bytes());
         let schedule = std::iter::from_fn(move || {
@@ -165,24 +180,31 @@ impl Writer {
 }
 
 async fn create(options: &Options, bench: &Bench) -> Result<Vec<Writer>> {
-    let writer = |database, contents| Writer {
-        database,
-        contents,
-        written_bytes: Arc::default(),
-        unuploaded: Arc::default(),
-    };
     let count = bench.plan.shard.share(options.databases as usize);
     if options.rows == Rows::Blobs {
         let crowd = Crowd::create(bench, count, 1000, Work::Bulk).await?;
         let members = crowd.members.iter().cloned();
-        return Ok(members.map(|(database, ledger)| writer(database, Contents::Blobs(ledger))).collect());
+        return Ok(members
+            .map(|(database, ledger)| Writer::new(database, Contents::Blobs(ledger)))
+            .collect());
     }
-    let (admin, _fast) = (&bench.cluster.admin, bench.fast_store().await?);
     let table = Table {
         size_mb: options.size_mb,
         compressibility: options.compressibility,
         has_feeds: options.rows == Rows::Feeds,
     };
+    let (is_mixed, rows) = (options.rows == Rows::Mixed, options.rows_a_statement as usize);
+    copies(bench, table, count, || Events::new(table, is_mixed, rows)).await
+}
+
+/// Imports the table if the cluster lacks it, and gives a writer for each of so many copies.
+pub(super) async fn copies(
+    bench: &Bench,
+    table: Table,
+    count: usize,
+    events: impl Fn() -> Events,
+) -> Result<Vec<Writer>> {
+    let (admin, _fast) = (&bench.cluster.admin, bench.fast_store().await?);
     let template = format!("template-{}", table.name());
     if bench.plan.shard.index == 0 && !admin.names(&template).await?.contains(&template) {
         bench.say(format!("importing {template}"));
@@ -193,8 +215,7 @@ async fn create(options: &Options, bench: &Bench) -> Result<Vec<Writer>> {
     let copy = async |_| {
         let name = fresh_name("events");
         admin.copy(&name, &template).await?;
-        let events = Events::new(table, options.rows == Rows::Mixed, options.rows_a_statement as usize);
-        Ok(writer(bench.cluster.database(&name), Contents::Events(events.into())))
+        Ok(Writer::new(bench.cluster.database(&name), Contents::Events(events().into())))
     };
     stream::iter(0..count).map(copy).buffered(COPIES_AT_ONCE).try_collect().await
 }

@@ -1,0 +1,176 @@
+//! The whole brief in one run: a storm of idle databases and sessions, beside ordinary and hot writers.
+//!
+//! Each *phase* has the same load and another fault. It begins with a long sleep, and ends with a check of every commit
+//! from cold, while its fault still lasts.
+
+mod fleet;
+mod stall;
+mod zone;
+
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use clap::ValueEnum;
+use serde_json::json;
+use tokio::time::sleep;
+
+use self::{
+    fleet::{Fleet, Periods},
+    zone::LostZone,
+};
+use super::{Bench, failover::heal, population::Population, positive, seconds};
+use crate::{client::admin::FaultsGuard, cluster::Target};
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum Phase {
+    /// No fault
+    Calm,
+    /// Uploads fail until the logs are full
+    Stall,
+    /// The zone of the catalog's leader is killed at the storm's peak
+    Killed,
+    /// That zone is paused instead, and resumed later
+    Paused,
+    /// Its computes come back as zombies at the storm's peak. It follows `paused`
+    Resumed,
+}
+
+#[derive(clap::Args)]
+pub struct Options {
+    #[command(flatten)]
+    population: Population,
+    #[arg(long, value_enum, value_delimiter = ',', default_value = "calm,stall,killed,paused,resumed")]
+    phases: Vec<Phase>,
+    /// How many storage machines' shares of the brief to send. The next four counts are for each share
+    #[arg(long, default_value_t = 1, value_parser = positive())]
+    shares: u64,
+    /// Wakes in each storm, of which a tenth are fully cold
+    #[arg(long, default_value_t = 100)]
+    wakes: usize,
+    /// How many of those are a new user's whole session
+    #[arg(long, default_value_t = 20)]
+    sessions: usize,
+    /// Databases that commit about once a second
+    #[arg(long, default_value_t = 57)]
+    writers: usize,
+    /// Databases that are each sent 2 MB/s
+    #[arg(long, default_value_t = 10)]
+    hot: usize,
+    /// The size of each session's database, in MiB
+    #[arg(long, default_value_t = 8192, value_parser = positive())]
+    session_mb: u64,
+    /// The size of each hot writer's database, in MiB
+    #[arg(long, default_value_t = 8192, value_parser = positive())]
+    hot_mb: u64,
+    /// What the store sends in a second for each page server, in MB
+    #[arg(long, default_value_t = 200, value_parser = positive())]
+    link_mb: u64,
+    /// Seconds for which the writers run before each storm
+    #[arg(long, default_value = "45", value_parser = seconds)]
+    warm_up: Duration,
+    /// The length of a storm
+    #[arg(long, default_value = "60", value_parser = seconds)]
+    seconds: Duration,
+    /// The length of the storm in the phase `stall`. Uploads go on for its last third, if not before
+    #[arg(long, default_value = "300", value_parser = seconds)]
+    stall_seconds: Duration,
+    /// Have the only phase's storm peak at this Unix time, and leave its zone's fault to you, on other machines
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    peak_at: Option<Duration>,
+    /// Import the templates, make the population and stop
+    #[arg(long)]
+    set_up_only: bool,
+}
+
+impl Options {
+    pub fn target(&self, given: &Target) -> Target {
+        given.with_flags(&zone::layout())
+    }
+
+    /// This shard's members of a count for each share.
+    fn members(&self, bench: &Bench, each: usize) -> impl ExactSizeIterator<Item = usize> + use<> {
+        bench.plan.shard.members(each * self.shares as usize)
+    }
+
+    fn validate(&self, bench: &Bench) -> Result<()> {
+        ensure!(self.sessions <= self.wakes, "--sessions are among --wakes, so they can't be more");
+        let needed = (self.wakes - self.sessions) * self.shares as usize;
+        ensure!(self.population.count >= needed, "--population must be at least {needed}");
+        let loses_a_zone = self.phases.iter().any(|phase| ![Phase::Calm, Phase::Stall].contains(phase));
+        match self.peak_at {
+            Some(_) => ensure!(self.phases.len() == 1, "--peak-at is for one phase: give one of --phases"),
+            None => ensure!(
+                !loses_a_zone || self.set_up_only || bench.cluster.is_own() && bench.plan.shard.count == 1,
+                "give --tidewell to have a zone lost on this machine, or --peak-at to lose it yourself"
+            ),
+        }
+        let earlier = [None].into_iter().chain(self.phases.iter().map(Some));
+        for (before, phase) in earlier.zip(&self.phases).filter(|_| self.peak_at.is_none()) {
+            ensure!(*phase != Phase::Resumed || before == Some(&Phase::Paused), "resumed must follow paused");
+        }
+        Ok(())
+    }
+}
+
+pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
+    options.validate(bench)?;
+    let _balancer = bench.cluster.watch_gateways();
+    options.population.ensure(bench).await?;
+    let Some(fleet) = Fleet::create(options, bench).await? else { return Ok(()) };
+    let mut lost = None;
+    for (turn, &phase) in options.phases.iter().enumerate() {
+        if phase != Phase::Resumed {
+            drop(lost.take());
+        }
+        if lost.is_none() && options.peak_at.is_none() {
+            heal(bench).await?;
+        }
+        let name = phase.to_possible_value().expect("every phase has a name").get_name().to_owned();
+        let storm = fleet.sleep(&name, turn, lost.is_none()).await?;
+        bench.meet().await?;
+
+        let length = if phase == Phase::Stall { options.stall_seconds } else { options.seconds };
+        let (periods, link) =
+            (Periods::new(&name, phase, options.warm_up, length), cap_link(options, bench).await?);
+        if let Some(peak_at) = options.peak_at {
+            bench.say("ready");
+            let wait = (SystemTime::UNIX_EPOCH + peak_at - periods.peak()).duration_since(SystemTime::now());
+            sleep(wait.context("too late for the peak: give a later --peak-at")?).await;
+        }
+        bench.say(format!("{name}: warming up, and then a storm"));
+        let fault = async {
+            sleep(options.warm_up).await;
+            match phase {
+                Phase::Stall => return stall::stop_uploads(bench, &fleet, length * 2 / 3).await,
+                Phase::Calm => return Ok(()),
+                _ if options.peak_at.is_some() => return Ok(()),
+                _ => sleep(length / 2).await,
+            }
+            lost = match phase {
+                Phase::Resumed => None,
+                _ => Some(LostZone::of_the_leader(bench, phase == Phase::Killed).await?),
+            };
+            Ok(())
+        };
+        tokio::try_join!(fleet.work(&storm, &periods), fault)?;
+        drop(link);
+        periods.summarize(bench);
+
+        bench.meet().await?;
+        bench.say(format!("{name}: checking every commit from cold"));
+        fleet.check(&storm).await?;
+        bench.meet().await?;
+    }
+    drop(lost);
+    fleet.delete().await
+}
+
+/// Each stand-in store has an equal part of the bandwidth.
+async fn cap_link(options: &Options, bench: &Bench) -> Result<FaultsGuard> {
+    let store = &bench.cluster.store;
+    if bench.plan.shard.index > 0 || !store.is_known() {
+        return Ok(FaultsGuard::default());
+    }
+    let bytes = options.link_mb as usize * 1_000_000 * bench.page_servers().await?.len() / store.count();
+    store.with_faults(json!({"get_bytes_per_s": bytes})).await
+}
