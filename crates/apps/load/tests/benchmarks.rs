@@ -258,6 +258,22 @@ async fn hot_writers_count_their_bytes_and_check_their_rows() {
 }
 
 #[tokio::test]
+async fn a_peak_passes_a_right_server_and_catches_a_lost_commit() {
+    let peak = "peak --population 20 --sizes-mb 1 --amendments 0 --wakes 20 --sessions 0 --writers 40 --hot 1 --hot-mb 1 \
+                --warm-up 0.1 --seconds 1 --phases";
+    let figures = load(&*Mock::start(Flaw::None).await, &format!("{peak} calm")).await.unwrap();
+    for line in ["calm, first answer: n 20 ", "calm, fully cold ", "calm, hot commit: n ", "calm, commit: n "]
+    {
+        assert!(figures.contains(line), "{line} is not in {figures}");
+    }
+    let mock = Mock::start(Flaw::LosesUpdates).await;
+    let complaints = load(&mock, &format!("{peak} calm")).await.unwrap_err();
+    assert!(complaints.contains("checking ledger-"), "{complaints}");
+    let complaints = load(&mock, &format!("{peak} killed")).await.unwrap_err();
+    assert!(complaints.contains("--peak-at to lose it yourself"), "{complaints}");
+}
+
+#[tokio::test]
 async fn hot_writers_are_shared_out_among_shards() {
     let (mock, dir) = (Mock::start(Flaw::None).await, tempfile::tempdir().unwrap());
     let files = [0, 1].map(|shard| dir.path().join(format!("{shard}.json")).display().to_string());
