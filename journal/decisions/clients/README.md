@@ -14,6 +14,7 @@
 - [A driver of our own for Python](python-driver.md)
 - [A lost `COMMIT` can be repeated](repeated-commits.md)
 - [A held request, and a name that is used again](reused-names.md)
+- [A shape is a filter over the feed, and the server keeps nothing for it](shapes.md)
 - [Stops: a frame never changes](stops.md)
 - [Triggers fire only on the server](triggers-fire-only-on-the-server.md)
 - [Programs that no server can tell apart](twin-programs.md)

@@ -56,16 +56,13 @@ Each call first surveys the team's awake databases, so it misses no acknowledged
 
 The cursor also holds the rows' durable change number. A new leader has no bulletin, so the old pass over all rows takes over once, and may repeat changes. An erased database has no row for that pass to find. So deletions are the only durable part: two keys each, kept for 30 days. A member writes them only at version 9, as it applies the deletion, and no decision of the catalog reads them.
 
-## Not built: Electric's shapes
+## Shapes and Parquet
 
-A shape is one more `Sink` over `tidewell_feed::read`, with `tables` set to its table. What it needs to know:
+[Electric's shapes](shapes.md) have a file of their own.
 
-- Electric's clients hand `electric-offset` back as they got it. So a `Place` can travel as the digits after the underscore, and the handle can be a digest of the database, the feed's setting, the shape and the table's columns.
-- A filter sees both `before` and `after`, so a row that leaves the shape is a deletion and one that enters is an insert. A `t` after the snapshot is `must-refetch`.
-- `Column` doesn't keep its declared type yet, which `electric-schema` needs.
-- A token with a shape must not become an ordinary `Grant`, since every other endpoint would honour that. `read_claims` refuses `p` today.
+`tidewell follow` saves a Parquet file just as it does one of JSON lines, so the argument about kills is the same. Rows stay JSON inside it. A column for each of a table's would need a folder for each table and version of its schema, a type that SQLite doesn't enforce, and a save that names many files at once.
 
-`tidewell follow` writes no Parquet. DuckDB's `COPY` makes that from its lines.
+I tried the crate `parquet` without Arrow. It still brings eight crates, and turns on features of `twox-hash` and `num-traits`, which nearly all our crates are built on, the servers' included. `polars-parquet-format` has only the format's Thrift structures, and no dependency. Ten flat columns of plain values take 150 lines beside it, and DuckDB reads them in two tests.
 
 ## What it costs
 

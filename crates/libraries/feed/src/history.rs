@@ -12,6 +12,9 @@ pub enum Error {
     NoSuchPlace,
     #[error("{0}")]
     Schema(String),
+    /// It doesn't fit its table.
+    #[error("{0}")]
+    Shape(String),
 }
 
 impl Error {

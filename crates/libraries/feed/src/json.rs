@@ -12,9 +12,9 @@ use crate::table::{Row, Table};
 use crate::value::Value;
 
 /// No change is added to an answer of this size.
-const BYTES_MAX: usize = 4 << 20;
+pub const BYTES_MAX: usize = 4 << 20;
 /// JavaScript reads any larger number as the nearest real.
-const PLAIN_INTEGER_MAX: u64 = (1 << 53) - 1;
+pub const PLAIN_INTEGER_MAX: u64 = (1 << 53) - 1;
 
 /// The elements of a JSON array, without its brackets.
 pub struct Transactions {

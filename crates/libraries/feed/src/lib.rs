@@ -6,6 +6,8 @@
 //!
 //! | modules | job |
 //! | --- | --- |
+//! | `shape`, `filter` | writes the rows that pass a filter as Electric's messages |
+//! | `rows` | keeps one table's changes, for all its shapes |
 //! | `json` | writes changes as clients get them |
 //! | `read` | goes through commits and their tables, and stops at a place from which any reader can go on |
 //! | `compare` | the rows in which two trees differ |
@@ -15,11 +17,14 @@
 //! | `history` | what is read, and how that fails |
 
 mod compare;
+mod filter;
 mod history;
 mod json;
 mod pages;
 mod read;
+mod rows;
 mod schema;
+mod shape;
 mod table;
 mod value;
 mod walk;
@@ -27,6 +32,8 @@ mod walk;
 pub use history::{Error, History};
 pub use json::Transactions;
 pub use read::{Change, Place, Sink, Wanted, read};
+pub use rows::Rows;
 pub use schema::Definitions;
+pub use shape::{Messages, Selection, Shape, identifiers};
 pub use table::{Row, Table};
 pub use value::Value;

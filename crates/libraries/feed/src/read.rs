@@ -41,6 +41,8 @@ pub enum Change<'a> {
 
 /// Hears of a commit only if that has changed something that is wanted.
 pub trait Sink: Send {
+    /// Hears of each wanted table that exists where the read starts.
+    fn start(&mut self, _table: &Arc<Table>) {}
     fn is_full(&self) -> bool;
     /// A transaction begins, or goes on from an earlier call.
     fn begin(&mut self, position: Position, committed_at: Timestamp);
@@ -79,6 +81,11 @@ enum Stage {
 }
 
 impl Place {
+    /// The position of the snapshot that a read from this place is in.
+    pub fn snapshot(from: Option<&Self>, to: Position) -> Option<Position> {
+        from.map_or(Some(to), |place| place.is_in_snapshot().then_some(place.position))
+    }
+
     /// The position that the changes so far lead to. Absent within a transaction.
     pub fn reached(&self) -> Option<Position> {
         self.part.as_ref().is_none_or(|part| !part.has_begun).then(|| self.oldest_needed())
@@ -117,6 +124,7 @@ pub async fn read<H: History>(
     let (page_count, committed_at) = history.describe(base).await?;
     let mut pages = Pages::new(history, base, page_count);
     let mut schema = Arc::new(Schema::at(&mut pages, base, definitions, wanted.tables).await?);
+    schema.tables.iter().for_each(|(_, table)| sink.start(table));
     let snapshot = Part { is_snapshot: true, ..Part::default() };
     let place = from.unwrap_or(Place { position: base, committed_at, part: Some(snapshot) });
     let mut reader = Reader { pages, sink, place, is_open: false };

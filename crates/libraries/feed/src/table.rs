@@ -26,8 +26,8 @@ pub struct Column {
     pub name: String,
     /// Its place in a record. Absent if it is the rowid.
     field: Option<usize>,
-    /// SQLite stores its whole numbers as integers.
-    is_real: bool,
+    pub(crate) affinity: &'static str,
+    pub(crate) collation: Collation,
     /// Its value in a record that is older than it.
     default: Value<'static>,
 }
@@ -65,10 +65,13 @@ impl Table {
                 let affinity = affinity(&row.get::<_, String>("type")?, is_strict);
                 let default = row.get::<_, Option<String>>("dflt_value")?;
                 key.extend((in_key > 0).then_some((in_key, columns.len())));
+                let column: String = row.get("name")?;
+                let collation = schema.column_metadata(None, name, &column)?.1.unwrap_or_default();
                 columns.push(Column {
-                    name: row.get("name")?,
+                    name: column,
                     field: (in_key == 0 || has_key_index).then_some(field),
-                    is_real: affinity == "REAL",
+                    affinity,
+                    collation: Collation::named(&collation.to_string_lossy()),
                     default: default.map_or(Ok(Value::Null), |default| implied(affinity, &default))?,
                 });
             }
@@ -99,7 +102,8 @@ impl Table {
                 },
             };
             match value {
-                Value::Integer(whole) if column.is_real => Value::Real((whole as f64).to_bits()),
+                // SQLite stores a whole real as an integer.
+                Value::Integer(whole) if column.affinity == "REAL" => Value::Real((whole as f64).to_bits()),
                 value => value,
             }
         };

@@ -58,6 +58,16 @@ impl<'a> Value<'a> {
         }
     }
 
+    pub(crate) fn owned(&self) -> Value<'static> {
+        match *self {
+            Self::Null => Value::Null,
+            Self::Integer(integer) => Value::Integer(integer),
+            Self::Real(bits) => Value::Real(bits),
+            Self::Text(ref bytes) => Value::Text(bytes.to_vec().into()),
+            Self::Blob(ref bytes) => Value::Blob(bytes.to_vec().into()),
+        }
+    }
+
     /// `encoding` is as in SQLite's header.
     pub(crate) fn in_utf8(self, encoding: u32) -> Self {
         let (Self::Text(bytes), 2..) = (&self, encoding) else { return self };
@@ -103,6 +113,14 @@ impl Collation {
             "NOCASE" => Self::NoCase,
             "RTRIM" => Self::RightTrim,
             _ => Self::Binary,
+        }
+    }
+
+    pub(crate) fn name(self) -> &'static str {
+        match self {
+            Self::Binary => "BINARY",
+            Self::NoCase => "NOCASE",
+            Self::RightTrim => "RTRIM",
         }
     }
 

@@ -18,6 +18,7 @@ use std::time::Duration;
 
 use axum::http::{HeaderMap, header};
 use tidewell_core::Timestamp;
+use tidewell_feed::Selection;
 use tidewell_hrana::code::{AUTH_JWT_INVALID, AUTH_JWT_MISSING};
 use tidewell_node::{Node, TeamEpochs};
 use tidewell_wire::compute::Token;
@@ -89,14 +90,29 @@ impl Authority {
     }
 
     pub async fn authenticate(&self, token: &str) -> Result<Grant> {
-        let grant = self.verify(token).await?;
+        let grant = self.verify(token, None).await?;
         self.check(&grant).await.map(|()| grant)
     }
 
     /// The same for SQL, whose compute checks the token again. So a team's may pass unchecked if the catalog is silent, and
     /// one with a scope waits for the catalog only before it is refused.
-    pub async fn authenticate_sql(&self, from: &Place, token: &str) -> Result<Grant> {
-        let grant = self.verify(token).await;
+    pub fn authenticate_sql(&self, from: &Place, token: &str) -> impl Future<Output = Result<Grant>> {
+        self.authenticate_from(from, token, None)
+    }
+
+    /// The same for a shape, with what the token fixes of that. The grant alone would open more, so it must serve nothing else.
+    pub async fn authenticate_shape(&self, from: &Place, token: &str) -> Result<(Grant, Option<Selection>)> {
+        let mut shape = None;
+        Ok((self.authenticate_from(from, token, Some(&mut shape)).await?, shape))
+    }
+
+    async fn authenticate_from(
+        &self,
+        from: &Place,
+        token: &str,
+        shape: Option<&mut Option<Selection>>,
+    ) -> Result<Grant> {
+        let grant = self.verify(token, shape).await;
         if grant.as_ref().is_err_and(|it| [AUTH_JWT_INVALID, AUTH_JWT_MISSING].contains(&&*it.code)) {
             Box::pin(from.count_stranger()).await?;
         }
@@ -113,9 +129,11 @@ impl Authority {
     }
 
     /// Checks the signature, be it the cluster's or a team's.
-    async fn verify(&self, token: &str) -> Result<Grant> {
+    async fn verify(&self, token: &str, shape: Option<&mut Option<Selection>>) -> Result<Grant> {
         match self.secrets.open(token) {
-            Err(_) if token.contains('.') => Box::pin(self.own_signed.open(token.trim(), &self.teams)).await,
+            Err(_) if token.contains('.') => {
+                Box::pin(self.own_signed.open(token.trim(), &self.teams, shape)).await
+            }
             Ok((grant, _, Some(recovery))) => self.recoveries.require(recovery).await.map(|()| grant),
             opened => Ok(opened?.0),
         }

@@ -3,6 +3,7 @@
 //! The applications run side by side. Each pauses three times: for a suspend, for a fail-over, and for another
 //! fail-over, through which some hold a transaction open. Each ends with six rows in its table `notes`.
 
+mod electric;
 mod failures;
 pub mod install;
 mod lost_gateway;

@@ -16,6 +16,7 @@ use reqwest::Url;
 use serde::Deserialize;
 use serde_json::Value;
 use tidewell_core::Timestamp;
+use tidewell_feed::Selection;
 use tidewell_hrana::code::AUTH_JWT_INVALID;
 use tidewell_node::{Node, TeamEpochs};
 use tidewell_wire::keyring::{Access, Key, PublicKeys, Purpose, Reach, Signer, Terms};
@@ -86,8 +87,15 @@ fn time_in(claims: &Value, claim: &str) -> Option<Timestamp> {
     claims[claim].as_f64().map(|seconds| Timestamp((seconds * 1000.0) as u64))
 }
 
-/// The team that a token claims to be of, and what it claims to open.
-fn read_claims(claims: &Value) -> Result<(&str, Terms)> {
+/// The claim `p`. Releases that know no shapes refuse any token that has it.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Permissions {
+    shape: Selection,
+}
+
+/// The team that a token claims to be of, what it claims to open, and the shape that it keeps to.
+fn read_claims(claims: &Value) -> Result<(&str, Terms, Option<Selection>)> {
     let name = |claim: &str| {
         let name = claims[claim].as_str().filter(|name| check_name(name).is_ok());
         name.ok_or_else(|| {
@@ -101,10 +109,14 @@ fn read_claims(claims: &Value) -> Result<(&str, Terms)> {
         Some("rw") => Access::ReadWrite,
         _ => return Err(refused("the token's claim `a` must be \"ro\" or \"rw\"")),
     };
-    if let Some(claim) = ["p", "perm"].into_iter().find(|claim| !claims[claim].is_null()) {
-        return Err(refused(format_args!(
-            "the token has permissions in `{claim}`, which Tidewell can't enforce"
-        )));
+    if !claims["perm"].is_null() {
+        return Err(refused("the token has permissions in `perm`, which Tidewell can't enforce"));
+    }
+    let permissions = Option::<Permissions>::deserialize(&claims["p"]).map_err(|error| {
+        refused(format_args!("the token has permissions in `p`, which Tidewell can't enforce: {error}"))
+    })?;
+    if permissions.is_some() && access != Access::ReadOnly {
+        return Err(refused("a token with a shape only reads, so its claim `a` must be \"ro\""));
     }
     if time("nbf").is_none() && !claims["nbf"].is_null() {
         return Err(refused("the token's claim `nbf` must be a number of seconds"));
@@ -114,7 +126,7 @@ fn read_claims(claims: &Value) -> Result<(&str, Terms)> {
         return Err(refused("the token is not valid yet"));
     }
     let expires = time("exp").ok_or_else(|| refused("the token must have a time in the claim `exp`"))?;
-    Ok((team, Terms { access, reach, expires: Some(expires) }))
+    Ok((team, Terms { access, reach, expires: Some(expires) }, permissions.map(|it| it.shape)))
 }
 
 impl Verifier {
@@ -140,12 +152,25 @@ impl OwnSigned {
         Self(Arc::new(Shared { node, allowed, http: OnceLock::new(), teams, reads }))
     }
 
-    pub(super) async fn open(&self, token: &str, epochs: &TeamEpochs) -> Result<Grant> {
+    /// A grant knows nothing of a shape. So a token that has one is refused, unless the caller has a `place_for_shape`.
+    pub(super) async fn open(
+        &self,
+        token: &str,
+        epochs: &TeamEpochs,
+        place_for_shape: Option<&mut Option<Selection>>,
+    ) -> Result<Grant> {
         let unchecked = Some(token)
             .filter(|it| it.len() <= TOKEN_BYTES_MAX)
             .map(jsonwebtoken::dangerous::insecure_decode::<Value>);
         let unchecked = unchecked.and_then(Result::ok).ok_or_else(invalid)?;
-        let (team, terms) = read_claims(&unchecked.claims)?;
+        let (team, terms, shape) = read_claims(&unchecked.claims)?;
+        match place_for_shape {
+            Some(place) => *place = shape,
+            None if shape.is_some() => {
+                return Err(refused("the token has a shape, so it opens only v1/shape"));
+            }
+            None => {}
+        }
         let issued = time_in(&unchecked.claims, "iat").unwrap_or(Timestamp(u64::MAX));
         let grant = |Reading { team_id, verifiers, .. }: &Reading| {
             let Key { name, serial, epoch, .. } =

@@ -184,7 +184,10 @@ impl Site {
         if from_browser {
             let headers = response.headers_mut();
             headers.insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, HeaderValue::from_static("*"));
-            let exposed = HeaderValue::from_static("Tidewell-Position, Tidewell-Request-Id, Retry-After");
+            let exposed = HeaderValue::from_static(
+                "Tidewell-Position, Tidewell-Request-Id, Retry-After, Electric-Handle, Electric-Offset, Electric-Schema, \
+                 Electric-Cursor, Electric-Up-To-Date",
+            );
             headers.insert(header::ACCESS_CONTROL_EXPOSE_HEADERS, exposed);
         }
         Ok(response)

@@ -45,7 +45,7 @@ impl Endpoint {
     pub fn ignores(self, query: &str) -> bool {
         match self {
             Self::Health | Self::Version | Self::Probe | Self::MissingSlash | Self::Unknown => false,
-            Self::Sync(sync::Endpoint::Changes) => false,
+            Self::Sync(sync::Endpoint::Changes | sync::Endpoint::Shape) => false,
             // A dump always keeps rowids.
             Self::Dump if matches!(query, "preserve_row_ids=true" | "preserve_row_ids=false") => false,
             _ => !query.is_empty(),

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 use reqwest::{Method, RequestBuilder};
+use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use serde_json::value::RawValue;
 
@@ -42,17 +42,14 @@ pub struct Transaction {
     pub changes: Vec<Change>,
 }
 
-/// Its values stay as they were written, so that no number is rounded.
-#[derive(Deserialize, Serialize)]
+#[derive(Deserialize)]
 pub struct Change {
-    #[serde(skip_serializing)]
     pub source: Source,
-    op: String,
-    key: Option<Box<RawValue>>,
-    before: Option<Box<RawValue>>,
-    after: Option<Box<RawValue>>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    columns: Option<Vec<String>>,
+    pub op: String,
+    pub key: Option<Box<RawValue>>,
+    pub before: Option<Box<RawValue>>,
+    pub after: Option<Box<RawValue>>,
+    pub columns: Option<Box<RawValue>>,
 }
 
 #[derive(Deserialize)]

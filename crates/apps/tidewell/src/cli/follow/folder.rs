@@ -1,15 +1,15 @@
-//! A folder of numbered files of JSON lines, and the cursors that they lead to.
+//! A folder of numbered files of changes, and the cursors that they lead to.
 //!
 //! Lines go to a partial file, and cursors into an open transaction of `follow.db`. Saving syncs the file, commits, and then
 //! gives the file its name. After a kill, a partial file whose commit is there gets its name, and any other is dropped.
 
 use std::fs::{self, File};
-use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use rusqlite::{Connection, OptionalExtension};
-use serde::Serialize;
+
+use super::lines::{Format, Line, Lines};
 
 /// A larger file is saved even within a transaction, so that a kill loses little work.
 const FILE_BYTES_MAX: usize = 256 << 20;
@@ -21,12 +21,12 @@ const SCHEMA: &str = "PRAGMA locking_mode = EXCLUSIVE; BEGIN EXCLUSIVE;
 
 pub struct Folder {
     path: PathBuf,
+    format: Format,
     state: Connection,
     /// How many are saved.
     files: i64,
     lines: i64,
-    /// With its length.
-    partial: Option<(BufWriter<File>, usize)>,
+    partial: Option<Lines>,
 }
 
 /// One database that is followed.
@@ -37,17 +37,9 @@ pub struct Feed {
     pub cursor: Option<String>,
 }
 
-#[derive(Serialize)]
-struct Line<'a, T> {
-    line: i64,
-    database: &'a str,
-    #[serde(flatten)]
-    change: T,
-}
-
 impl Folder {
     /// `source` says what is followed, and must be the same each time.
-    pub fn open(path: &Path, source: &str) -> Result<Self> {
+    pub fn open(path: &Path, format: Format, source: &str) -> Result<Self> {
         fs::create_dir_all(path).with_context(|| format!("can't make {}", path.display()))?;
         let state = Connection::open(path.join("follow.db"))?;
         state
@@ -61,12 +53,12 @@ impl Folder {
             "{} follows {earlier}, so use another folder for {source}",
             path.display()
         );
-        let folder = Self { path: path.into(), state, files, lines, partial: None };
+        let folder = Self { path: path.into(), format, state, files, lines, partial: None };
         if folder.file(files, "partial").exists() {
             folder.name_last_file()?;
         }
         ensure!(
-            !folder.file(files + 1, "jsonl").exists(),
+            !folder.file(files + 1, format.extension()).exists(),
             "{} has files that its follow.db knows nothing of",
             path.display()
         );
@@ -78,21 +70,19 @@ impl Folder {
     }
 
     fn name_last_file(&self) -> Result<()> {
-        Ok(fs::rename(self.file(self.files, "partial"), self.file(self.files, "jsonl"))?)
+        Ok(fs::rename(self.file(self.files, "partial"), self.file(self.files, self.format.extension()))?)
     }
 
-    pub fn write(&mut self, database: &str, change: impl Serialize) -> Result<()> {
-        let (file, bytes) = match self.partial {
+    /// Gives the line its number.
+    pub fn write(&mut self, line: Line<'_>) -> Result<()> {
+        let file = match self.partial {
             Some(ref mut partial) => partial,
-            None => {
-                self.partial.insert((BufWriter::new(File::create(self.file(self.files + 1, "partial"))?), 0))
-            }
+            None => self
+                .partial
+                .insert(Lines::new(File::create(self.file(self.files + 1, "partial"))?, self.format)?),
         };
         self.lines += 1;
-        let mut line = serde_json::to_vec(&Line { line: self.lines, database, change })?;
-        line.push(b'\n');
-        *bytes += line.len();
-        Ok(file.write_all(&line)?)
+        file.write(&Line { line: self.lines, ..line })
     }
 
     pub fn has_unsaved_lines(&self) -> bool {
@@ -100,8 +90,8 @@ impl Folder {
     }
 
     pub fn save(&mut self) -> Result<()> {
-        if let Some((file, _)) = self.partial.take() {
-            file.into_inner()?.sync_all()?;
+        if let Some(file) = self.partial.take() {
+            file.finish()?.sync_all()?;
             // This also keeps the name of the file before.
             File::open(&self.path)?.sync_all()?;
             self.files += 1;
@@ -163,11 +153,7 @@ impl Folder {
     pub fn advance(&mut self, name: &str, cursor: &str, has_more: bool) -> Result<()> {
         let update = "UPDATE feeds SET cursor = ?, due = iif(?, coalesce(due, 0), NULL) WHERE name = ?";
         self.state.prepare_cached(update)?.execute((cursor, has_more, name))?;
-        if self.partial.as_ref().is_some_and(|(_, bytes)| *bytes > FILE_BYTES_MAX) {
-            self.save()
-        } else {
-            Ok(())
-        }
+        if self.partial.as_ref().is_some_and(|it| it.bytes() > FILE_BYTES_MAX) { self.save() } else { Ok(()) }
     }
 
     /// Says that the database's lines so far no longer hold, if it has any.
@@ -177,7 +163,7 @@ impl Folder {
             .execute("UPDATE feeds SET cursor = NULL WHERE name = ? AND cursor IS NOT NULL", [name])?
             > 0
         {
-            self.write(name, serde_json::json!({"op": "x"}))?;
+            self.write(Line { database: name, op: "x", ..Line::default() })?;
         }
         Ok(())
     }

@@ -4,6 +4,8 @@
 
 mod calls;
 mod folder;
+mod lines;
+mod parquet;
 
 use std::cell::RefCell;
 use std::collections::HashSet;
@@ -12,11 +14,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use futures::{StreamExt, TryStreamExt, stream};
-use serde::Serialize;
 use serde_json::json;
 
-use self::calls::{Change, Failure, Rows};
+use self::calls::{Failure, Rows};
 use self::folder::{Feed, Folder};
+use self::lines::{Format, Line};
 use super::{Client, Target};
 
 const DATABASES_A_ROUND: u32 = 1000;
@@ -36,6 +38,9 @@ pub struct Options {
     /// The folder for the files, and for what a later run needs to go on
     #[arg(long, value_name = "DIR")]
     into: PathBuf,
+    /// The files' format
+    #[arg(long, value_enum, default_value_t = Format::Jsonl)]
+    format: Format,
     /// Only these tables
     #[arg(long, value_name = "A,B")]
     tables: Option<String>,
@@ -44,15 +49,6 @@ pub struct Options {
     once: bool,
     #[command(flatten)]
     target: Target,
-}
-
-#[derive(Serialize)]
-struct Line<'a> {
-    position: u64,
-    committed_at: &'a str,
-    table: &'a str,
-    #[serde(flatten)]
-    change: &'a Change,
 }
 
 struct Follower {
@@ -65,9 +61,9 @@ struct Follower {
 
 pub async fn run(options: Options) -> Result<()> {
     let client = options.target.connect()?;
-    let Options { database, group, tables, into, .. } = &options;
-    let source = json!({"team": client.team, "group": group, "database": database, "tables": tables});
-    let folder = Folder::open(into, &source.to_string())?.into();
+    let Options { database, group, tables, into, format, .. } = &options;
+    let source = json!({"team": client.team, "group": group, "database": database, "tables": tables, "format": format.extension()});
+    let folder = Folder::open(into, *format, &source.to_string())?.into();
     let follower = Follower { options, client, folder, said: RefCell::default() };
     let (mut wait, mut saved) = (Duration::ZERO, Instant::now());
     loop {
@@ -167,8 +163,18 @@ impl Follower {
         let mut folder = self.folder.borrow_mut();
         for it in &rows.transactions {
             for change in &it.changes {
-                let (position, committed_at, table) = (it.position, &*it.committed_at, &*change.source.table);
-                folder.write(name, Line { position, committed_at, table, change })?;
+                folder.write(Line {
+                    database: name,
+                    position: Some(it.position),
+                    committed_at: Some(&it.committed_at),
+                    table: Some(&change.source.table),
+                    op: &change.op,
+                    key: change.key.as_deref(),
+                    before: change.before.as_deref(),
+                    after: change.after.as_deref(),
+                    columns: change.columns.as_deref(),
+                    ..Line::default()
+                })?;
             }
         }
         folder.advance(name, &rows.cursor, rows.more).map(|()| rows.position.is_some())

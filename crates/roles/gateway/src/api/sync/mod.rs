@@ -56,6 +56,8 @@ pub enum Endpoint {
     PullUpdates,
     /// The feed of changed rows.
     Changes,
+    /// The same in Electric's protocol.
+    Shape,
     /// libSQL's older protocol, which a client tries if `/info` fails.
     Grpc,
 }
@@ -63,6 +65,9 @@ pub enum Endpoint {
 impl Endpoint {
     pub fn parse<'a>(mut segments: impl Iterator<Item = &'a str>) -> Option<Self> {
         let name = segments.next()?;
+        if name == "v1" {
+            return segments.eq(["shape"]).then_some(Self::Shape);
+        }
         let mut number = || segments.next()?.parse().ok();
         let endpoint = match name {
             "info" => Self::Info,
@@ -123,6 +128,15 @@ async fn serve(
             return Err(Failure::new(StatusCode::METHOD_NOT_ALLOWED, "METHOD_NOT_ALLOWED", why));
         }
         _ => {}
+    }
+    if endpoint == Endpoint::Shape {
+        let token = bearer(&head.headers);
+        let (grant, fixed) = Box::pin(gateway.authority.authenticate_shape(place, token)).await?;
+        Box::pin(gateway.claim(place, &grant)).await?;
+        let (grant, to) = (&grant, address.destination(&grant)?);
+        return Puller { gateway, place, till, grant, to, version: head.version }
+            .shape(&head.uri, fixed)
+            .await;
     }
     let grant = &Box::pin(admit(gateway, place, bearer(&head.headers))).await??;
     let to = address.destination(grant)?;

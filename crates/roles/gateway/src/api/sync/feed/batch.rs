@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tidewell_core::{DatabaseId, PageNo, PageSize, PastCommit, Position, TeamId, Timestamp};
-use tidewell_feed::{Definitions, Error, Place, Transactions, Wanted};
+use tidewell_feed::{Definitions, Error, Messages, Place, Rows, Shape, Transactions, Wanted};
 use tidewell_layer_reader::Store;
 use tidewell_shares::{Permit, Shares};
 use tidewell_wire::compute::OUTSIDE_HISTORY;
@@ -24,6 +24,8 @@ use crate::gateway::Gateway;
 
 /// Each takes up to about 25 MB, beside its large rows.
 const READS_AT_ONCE_MAX: usize = 64;
+/// Each has a thread to itself.
+const FILTERS_AT_ONCE_MAX: usize = 16;
 const HELD_BYTES_MAX: usize = 512 << 20;
 const TEAMS_SERVED_MIN: usize = 4;
 /// A row is held as it was and as it is, and each again in JSON, where a control character takes six bytes.
@@ -46,14 +48,19 @@ pub struct Asked {
     pub from: Option<Place>,
     pub tables: Option<Arc<[String]>>,
     pub limit: u32,
+    pub is_for_shapes: bool,
+}
+
+#[derive(Clone)]
+pub enum Content {
+    /// In JSON, with commas between, and when the first was committed.
+    Transactions(Bytes, Option<Timestamp>),
+    Rows(Arc<(Rows, Permit)>),
 }
 
 #[derive(Clone)]
 pub struct Batch {
-    /// In JSON, with commas between.
-    pub transactions: Bytes,
-    /// When the first was committed.
-    pub first_at: Option<Timestamp>,
+    pub content: Content,
     pub place: Place,
     /// From after the read.
     pub row: Arc<Row>,
@@ -68,22 +75,28 @@ pub struct Feeds {
     batches: Sharing<Key, OnceCell<Result<Batch>>>,
     definitions: Definitions,
     reads: Shares,
+    filters: Shares,
     /// Large rows while they are read, and answers until their clients have taken them.
     held_bytes: Shares,
+    /// Rows that wait to be filtered. Those that hold this wait for `held_bytes`, and never the other way round.
+    row_bytes: Shares,
     caches: Sharing<CacheKey, Cache>,
     cache_bytes: Shares,
 }
 
 impl Default for Feeds {
     fn default() -> Self {
-        let [reads, held_bytes, cache_bytes] = [READS_AT_ONCE_MAX, HELD_BYTES_MAX, ALL_CACHES_BYTES_MAX]
-            .map(|all| Shares::new(all, all / TEAMS_SERVED_MIN));
+        let [reads, filters, held_bytes, row_bytes, cache_bytes] =
+            [READS_AT_ONCE_MAX, FILTERS_AT_ONCE_MAX, HELD_BYTES_MAX, HELD_BYTES_MAX, ALL_CACHES_BYTES_MAX]
+                .map(|all| Shares::new(all, all / TEAMS_SERVED_MIN));
         Self {
             batches: Sharing::default(),
             definitions: Definitions::default(),
             caches: Sharing::default(),
             reads,
+            filters,
             held_bytes,
+            row_bytes,
             cache_bytes,
         }
     }
@@ -93,7 +106,7 @@ impl From<Error> for Failure {
     fn from(error: Error) -> Self {
         match error {
             Error::Damaged(_) => Self::damaged(error),
-            Error::NoSuchPlace => Self::bad_request(error),
+            Error::NoSuchPlace | Error::Shape(_) => Self::bad_request(error),
             Error::Schema(_) => Self::conflict("CONFLICT", error),
         }
     }
@@ -144,29 +157,64 @@ impl Gateway {
         let turn = self.turn(reads.of(tenant_of(row)), "reads of changed rows").await?;
         let past =
             Past { gateway: self, row, source: self.source_with(row, store).await?, room: Mutex::default() };
-        let mut transactions =
-            Transactions::new(asked.limit as usize, row.extras.made_at.unwrap_or(row.id.time()));
-        let wanted = Wanted { tables: asked.tables.as_deref(), to };
-        let place =
-            tidewell_feed::read(&past, definitions, &wanted, asked.from.clone(), &mut transactions).await?;
-        let Transactions { mut json, first_at, .. } = transactions;
-        // A large answer keeps its row's room, or else each read in turn could make one, and then wait with it in hand.
-        let kept = past.room.lock().take().filter(|_| json.len() > USUAL_ANSWER_BYTES_MAX);
-        drop(past);
-        if let Some(cache) = cache.filter(|_| !place.is_at(to)) {
+        let (wanted, from) = (Wanted { tables: asked.tables.as_deref(), to }, asked.from.clone());
+        let (content, place) = if asked.is_for_shapes {
+            let mut rows = Rows::new(asked.limit as usize, Place::snapshot(from.as_ref(), to));
+            let place = tidewell_feed::read(&past, definitions, &wanted, from, &mut rows).await?;
+            drop(past);
+            let room = self.room_in(&self.copies.feeds.row_bytes, row, rows.bytes).await?;
+            (Content::Rows(Arc::new((rows, room))), place)
+        } else {
+            let mut transactions =
+                Transactions::new(asked.limit as usize, row.extras.made_at.unwrap_or(row.id.time()));
+            let place = tidewell_feed::read(&past, definitions, &wanted, from, &mut transactions).await?;
+            let Transactions { json, first_at, .. } = transactions;
+            // A large answer keeps its row's room, or else each read in turn could make one, and then wait with it in hand.
+            let kept = past.room.into_inner().filter(|_| json.len() > USUAL_ANSWER_BYTES_MAX);
+            (Content::Transactions(self.hold_answer(row, json, kept.map(|it| it.1)).await?, first_at), place)
+        };
+        if let Some(cache) = cache.clone().filter(|_| !place.is_at(to)) {
             tokio::spawn(async move {
                 sleep(CACHE_LINGERS).await;
                 drop(cache);
             });
         }
+        drop(turn);
+        Ok(Batch { content, place, row: self.reread(row).await?.into() })
+    }
+
+    /// Counts an answer until its client has taken it.
+    async fn hold_answer(&self, row: &Row, mut json: Vec<u8>, room: Option<Permit>) -> Result<Bytes> {
         json.shrink_to_fit();
-        let _room = match kept {
-            Some((_, room)) => room,
+        let _room = match room {
+            Some(room) => room,
             None => self.room_for_changes(row, json.len()).await?,
         };
-        drop(turn);
-        let row = self.reread(row).await?.into();
-        Ok(Batch { transactions: Bytes::from_owner(Held { json, _room }), first_at, place, row })
+        Ok(Bytes::from_owner(Held { json, _room }))
+    }
+
+    /// What a shape makes of the rows.
+    pub(super) async fn filter(
+        &self,
+        row: &Row,
+        shape: &Arc<Shape>,
+        rows: Arc<(Rows, Permit)>,
+    ) -> Result<Messages<Bytes>> {
+        let turn = self.turn(self.copies.feeds.filters.of(tenant_of(row)), "filters of shapes").await?;
+        let room = match rows.0.bytes {
+            ..=USUAL_ANSWER_BYTES_MAX => None,
+            bytes => Some(self.room_for_changes(row, bytes * COPIES_OF_A_ROW / 2).await?),
+        };
+        let shape = shape.clone();
+        // The thread keeps the turn and the room, since it goes on if the client leaves.
+        let filtered = tokio::task::spawn_blocking(move || (shape.messages(&rows.0), turn, room));
+        let (Messages { first_at, json, schema }, _turn, room) =
+            filtered.await.map_err(Failure::unavailable)?;
+        let json = match json {
+            Ok(json) => Ok(self.hold_answer(row, json, room).await?),
+            Err(error) => Err(error),
+        };
+        Ok(Messages { first_at, json, schema })
     }
 
     /// Absent if the database has a page server, or is small.
@@ -193,9 +241,13 @@ impl Gateway {
         Ok(Some(cache))
     }
 
-    /// What is too large for a team's share takes all of it.
     async fn room_for_changes(&self, row: &Row, bytes: usize) -> Result<Permit> {
-        let share = self.copies.feeds.held_bytes.of(tenant_of(row));
+        self.room_in(&self.copies.feeds.held_bytes, row, bytes).await
+    }
+
+    /// What is too large for a team's share takes all of it.
+    async fn room_in(&self, shares: &Shares, row: &Row, bytes: usize) -> Result<Permit> {
+        let share = shares.of(tenant_of(row));
         let room = timeout(self.hold_time(), share.take(bytes.min(HELD_BYTES_MAX / TEAMS_SERVED_MIN))).await;
         room.map_err(|_| {
             Failure::overloaded("too many answers with changed rows are being read slowly", 5000)

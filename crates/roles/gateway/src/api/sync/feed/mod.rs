@@ -1,9 +1,11 @@
 //! `GET /db/NAME/changes`: the rows that each commit has changed, from a cursor on. Nothing is kept for a consumer.
 //!
 //! A call finds the database's tip, and has a [`batch`] read up to there. While that comes out empty, it waits for a newer tip.
+//! [`shape`] serves the same changes in Electric's protocol.
 
 mod batch;
 mod cursor;
+mod shape;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,13 +15,13 @@ use axum::response::Response;
 use bytes::Bytes;
 use futures::stream;
 use serde::Deserialize;
-use tidewell_feed::Place;
+use tidewell_feed::{Messages, Place, Shape};
 use tidewell_wire::compute::OUTSIDE_HISTORY;
 use tidewell_wire::row::Row;
 use tokio::time::Instant;
 
-use self::batch::Asked;
 pub use self::batch::Feeds;
+use self::batch::{Asked, Content};
 use self::cursor::Cursor;
 use super::{Puller, Tip};
 use crate::api::extract::{Query, wait_time};
@@ -41,10 +43,33 @@ struct Parameters {
     wait_ms: Option<u64>,
 }
 
+/// What one call wants.
+struct Call {
+    tables: Option<Arc<[String]>>,
+    limit: u32,
+    /// For a shape.
+    shape: Option<Arc<Shape>>,
+    /// Read even if the cursor is current.
+    needs_schema: bool,
+    wait: Duration,
+}
+
+/// What it gets.
+struct Outcome {
+    tip: Arc<Tip>,
+    cursor: Cursor,
+    /// The elements of a JSON array.
+    elements: Bytes,
+    /// A shape's, if anything was read.
+    schema: Option<String>,
+}
+
+const START_AFRESH: &str = "START_AFRESH";
+
 fn start_afresh(why: &str) -> Failure {
     Failure::new(
         StatusCode::GONE,
-        "START_AFRESH",
+        START_AFRESH,
         format_args!("{why}: drop the copy, and ask without a cursor"),
     )
 }
@@ -83,35 +108,46 @@ impl Puller<'_> {
             Some(limit.unwrap_or(CHANGES_BY_DEFAULT)).filter(|limit| (1..=CHANGES_MAX).contains(limit));
         let limit = limit
             .ok_or_else(|| Failure::bad_request(format_args!("limit must be from 1 to {CHANGES_MAX}")))?;
-        let (tables, began) = (table_names(tables), Instant::now());
-        let deadline = began + wait_time(wait_ms)?;
+        let (tables, wait) = (table_names(tables), wait_time(wait_ms)?);
+        let call = Call { tables, limit, shape: None, needs_schema: false, wait };
+        let Outcome { tip, cursor, elements, .. } = self.read_on(&call, cursor).await?;
+        let (position, more) = (serde_json::json!(cursor.place.reached()), !cursor.place.is_at(tip.newest));
+        let end =
+            format!(r#"],"position":{position},"cursor":"{}","more":{more}}}"#, cursor.text(self.gateway));
+        Ok(answer(&tip, [Bytes::from_static(br#"{"transactions":["#), elements, end.into()]))
+    }
+
+    /// Reads on from the cursor until something is found, or the call's time is up.
+    async fn read_on(self, call: &Call, cursor: Option<String>) -> Result<Outcome> {
+        let (tables, began) = (call.tables.as_deref(), Instant::now());
+        let (deadline, mut schema) = (began + call.wait, None);
         let mut tip = Box::pin(self.first_tip()).await?;
         let mut cursor = match cursor {
-            Some(text) => Some(Box::pin(Cursor::open(&text, self, &tip, tables.as_deref())).await?),
+            Some(text) => Some(Box::pin(Cursor::open(&text, self, &tip, tables)).await?),
             None => None,
         };
         loop {
             let known = match cursor {
-                Some(cursor) if cursor.place.is_at(tip.newest) => cursor,
+                Some(cursor)
+                    if cursor.place.is_at(tip.newest) && (schema.is_some() || !call.needs_schema) =>
+                {
+                    cursor
+                }
                 _ => {
-                    let asked = Asked {
-                        from: cursor.as_ref().map(|it| it.place.clone()),
-                        tables: tables.clone(),
-                        limit,
-                    };
-                    let (transactions, place) =
-                        Box::pin(self.next_changes(&tip, cursor.as_ref(), asked)).await?;
-                    let next = Cursor::new(self, &tip.row, tables.as_deref(), cursor, place)?;
-                    if !transactions.is_empty() {
-                        return Ok(self.answer(&tip, transactions, &next));
+                    let (elements, place);
+                    (elements, place, schema) =
+                        Box::pin(self.next_changes(&tip, cursor.as_ref(), call)).await?;
+                    let cursor = Cursor::new(self, &tip.row, tables, cursor, place)?;
+                    if !elements.is_empty() {
+                        return Ok(Outcome { tip, cursor, elements, schema });
                     }
-                    next
+                    cursor
                 }
             };
             let (is_current, now) = (known.place.is_at(tip.newest), Instant::now());
             let time_is_up = now >= deadline && (is_current || now >= began + SEARCH_TIME_MAX);
             if time_is_up || self.gateway.leaving.is_cancelled() {
-                return Ok(self.answer(&tip, Bytes::new(), &known));
+                return Ok(Outcome { tip, cursor: known, elements: Bytes::new(), schema });
             }
             if is_current {
                 tip = self.later_tip(&tip, deadline - now).await?;
@@ -145,13 +181,15 @@ impl Puller<'_> {
         }
     }
 
-    /// The next transactions, if this token may have them, and the place after them.
+    /// The next transactions, if this token may have them, the place after them, and a shape's schema.
     async fn next_changes(
         self,
         tip: &Arc<Tip>,
         cursor: Option<&Cursor>,
-        asked: Asked,
-    ) -> Result<(Bytes, Place)> {
+        Call { tables, limit, shape, needs_schema, .. }: &Call,
+    ) -> Result<(Bytes, Place, Option<String>)> {
+        let from = cursor.map(|it| it.place.clone());
+        let asked = Asked { from, tables: tables.clone(), limit: *limit, is_for_shapes: shape.is_some() };
         let issued = cursor.filter(|cursor| !cursor.is_own(self, &tip.row)).and(self.issued(&tip.row));
         let snapshot = asked.from.as_ref().filter(|place| place.is_in_snapshot()).map(|place| place.position);
         if let Some(position) = snapshot.filter(|_| issued.is_some())
@@ -164,23 +202,32 @@ impl Puller<'_> {
             OUTSIDE_HISTORY => super::update::overtaken(),
             _ => failure,
         })?;
+        let (first_at, elements, schema) = match batch.content {
+            Content::Transactions(json, first_at) => (first_at, Ok(json), None),
+            Content::Rows(rows) if rows.0.is_redefined => {
+                return Err(start_afresh("the table's columns have changed"));
+            }
+            Content::Rows(rows) if rows.0.is_empty() && !needs_schema => (None, Ok(Bytes::new()), None),
+            Content::Rows(rows) => {
+                let shape = shape.as_ref().expect("rows are read for shapes");
+                let Messages { first_at, json, schema } =
+                    self.gateway.filter(&batch.row, shape, rows).await?;
+                (first_at, json, Some(schema))
+            }
+        };
         self.gateway.require_readable(self.grant, &batch.row).await?;
         // Times never fall, and a snapshot that may be read is followed only by commits that may.
-        if snapshot.is_none() && batch.first_at.zip(issued).is_some_and(|(first, issued)| first < issued) {
+        if snapshot.is_none() && first_at.zip(issued).is_some_and(|(first, issued)| first < issued) {
             return Err(older_than_token());
         }
-        Ok((batch.transactions, batch.place))
+        Ok((elements?, batch.place, schema))
     }
+}
 
-    fn answer(self, tip: &Tip, transactions: Bytes, cursor: &Cursor) -> Response {
-        let (position, more) = (serde_json::json!(cursor.place.reached()), !cursor.place.is_at(tip.newest));
-        let end =
-            format!(r#"],"position":{position},"cursor":"{}","more":{more}}}"#, cursor.text(self.gateway));
-        let parts = [Bytes::from_static(br#"{"transactions":["#), transactions, end.into()];
-        let length: usize = parts.iter().map(Bytes::len).sum();
-        let mut response = respond(tip.newest, "application/json", streamed(stream::iter(parts.map(Ok))));
-        response.headers_mut().insert(header::CONTENT_LENGTH, length.into());
-        response.headers_mut().insert(header::CACHE_CONTROL, header::HeaderValue::from_static("no-store"));
-        response
-    }
+fn answer(tip: &Tip, parts: [Bytes; 3]) -> Response {
+    let length: usize = parts.iter().map(Bytes::len).sum();
+    let mut response = respond(tip.newest, "application/json", streamed(stream::iter(parts.map(Ok))));
+    response.headers_mut().insert(header::CONTENT_LENGTH, length.into());
+    response.headers_mut().insert(header::CACHE_CONTROL, header::HeaderValue::from_static("no-store"));
+    response
 }

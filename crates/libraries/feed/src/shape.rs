@@ -1,0 +1,279 @@
+//! Writes the changes of some rows and columns of a table as the messages of Electric's protocol. `docs/screens.md`
+//! describes them, and `journal/decisions/clients/shapes.md` has the invariants.
+
+use std::borrow::Cow;
+use std::fmt::Write as _;
+use std::io::Write;
+use std::time::{Duration, Instant};
+
+use data_encoding::HEXLOWER;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use tidewell_budget::Config;
+use tidewell_core::Timestamp;
+use tidewell_sql_text::{quoted, tokens};
+
+use crate::filter::{Condition, Filter, scratch};
+use crate::history::Error;
+use crate::json::PLAIN_INTEGER_MAX;
+use crate::rows::{RowChange, Rows};
+use crate::table::{Column, Row, Table};
+use crate::value::Value;
+
+/// For the filters of one answer.
+const TIME_MAX: Duration = Duration::from_secs(10);
+const MEMORY_BYTES_MAX: u64 = 64 << 20;
+
+/// Some rows and columns of a table.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Selection {
+    pub table: String,
+    #[serde(rename = "where")]
+    pub filter: Option<String>,
+    #[serde(default)]
+    pub params: Vec<serde_json::Value>,
+    /// Absent for all of them.
+    pub columns: Option<Vec<String>>,
+}
+
+#[derive(Serialize)]
+pub struct Shape {
+    /// What the token opens. The client's own filter and columns can only narrow that.
+    pub allowed: Selection,
+    pub asked: Selection,
+    /// Updates and deletions have whole rows.
+    pub has_whole_rows: bool,
+}
+
+pub struct Messages<T = Vec<u8>> {
+    /// The time of the first change to a row that the token opens, even if the client's filter leaves that out or fails on it.
+    pub first_at: Option<Timestamp>,
+    /// With commas between.
+    pub json: Result<T, Error>,
+    /// The columns' types, in JSON that has only ASCII.
+    pub schema: String,
+}
+
+/// Names that may each be in quotes, with a separator between them.
+pub fn identifiers(list: &str, separator: &str) -> Vec<String> {
+    let mut names = vec![None::<(usize, String)>];
+    for token in tokens(list) {
+        match names.last_mut().expect("it starts with one") {
+            _ if token.is(separator) => names.push(None),
+            Some((start, name)) => *name = list[*start..token.end()].into(),
+            last => *last = Some((token.start, token.name())),
+        }
+    }
+    names.into_iter().map(|it| it.unwrap_or_default().1).collect()
+}
+
+impl Selection {
+    fn condition(&self) -> Option<Condition<'_>> {
+        self.filter.as_deref().map(|sql| Condition { sql, params: &self.params })
+    }
+
+    /// Its columns among those, in the table's order.
+    fn columns_among(&self, table: &Table, those: &[usize]) -> Result<Vec<usize>, Error> {
+        let Some(names) = &self.columns else { return Ok(those.into()) };
+        let is = |column: usize, name: &String| table.columns[column].name.eq_ignore_ascii_case(name);
+        if let Some(name) = names.iter().find(|name| !those.iter().any(|&it| is(it, name))) {
+            return Err(Error::Shape(format!("the shape has no column {name:?}")));
+        }
+        let chosen =
+            Vec::from_iter(those.iter().copied().filter(|&it| names.iter().any(|name| is(it, name))));
+        match chosen.is_empty() || table.key.iter().any(|it| !chosen.contains(it)) {
+            true => Err(Error::Shape("a shape needs some columns, and the primary key's among them".into())),
+            false => Ok(chosen),
+        }
+    }
+}
+
+impl Shape {
+    /// It blocks.
+    pub fn messages(&self, rows: &Rows) -> Messages {
+        let (mut first_at, mut schema) = (None, String::new());
+        // SQLite holds a row a few times over.
+        let database_memory_bytes_max = MEMORY_BYTES_MAX + 4 * rows.bytes as u64;
+        let limits =
+            Config { database_memory_bytes_max, statement_time_max: Duration::MAX, ..Config::new("") };
+        let json = limits.confine(|| self.write(rows, &mut first_at, &mut schema));
+        Messages { first_at, json, schema }
+    }
+
+    fn write(
+        &self,
+        rows: &Rows,
+        first_at: &mut Option<Timestamp>,
+        schema: &mut String,
+    ) -> Result<Vec<u8>, Error> {
+        let table = rows.table.as_deref().ok_or_else(|| {
+            Error::Shape(format!(
+                "there is no table {:?}, and a view or a virtual table has no shape",
+                self.asked.table
+            ))
+        })?;
+        let (all, deadline) = (Vec::from_iter(0..table.columns.len()), Instant::now() + TIME_MAX);
+        let allowed = self.allowed.columns_among(table, &all)?;
+        let columns = self.asked.columns_among(table, &allowed)?;
+        *schema = schema_of(table, &columns);
+        let open = |selection: &Selection, visible| {
+            selection.filter.as_ref().map(|_| scratch(table, visible, deadline))
+        };
+        let mut scratches =
+            [open(&self.allowed, &all).transpose()?, open(&self.asked, &allowed).transpose()?];
+        let mut filters = Vec::new();
+        for (scratch, selection) in scratches.iter_mut().zip([&self.allowed, &self.asked]) {
+            let filter = scratch.as_mut().zip(selection.condition());
+            filters
+                .push(filter.map(|(scratch, condition)| Filter::new(scratch, table, condition)).transpose()?);
+        }
+        let prefix = format!("\"public\".{}", quoted(&table.name));
+        let mut writer =
+            Writer { json: Vec::new(), table, columns, prefix, has_whole_rows: self.has_whole_rows };
+        for change in &rows.changes {
+            let mut pair = change.rows.each_ref().map(Option::as_ref);
+            for (number, filter) in filters.iter_mut().enumerate() {
+                let narrowed = filter.as_mut().map_or(Ok(()), |filter| narrow(&mut pair, filter));
+                if number == 0 && pair.iter().any(Option::is_some) {
+                    first_at.get_or_insert(change.committed_at);
+                }
+                narrowed?;
+            }
+            writer.change(change, pair, rows.snapshot == Some(change.position));
+        }
+        Ok(writer.json)
+    }
+}
+
+fn narrow(pair: &mut [Option<&Row<'_>>; 2], filter: &mut Filter<'_>) -> Result<(), Error> {
+    for row in pair {
+        if !row.map_or(Ok(true), |row| filter.passes(row))? {
+            *row = None;
+        }
+    }
+    Ok(())
+}
+
+/// Any other column may hold numbers and texts side by side, which only the type `json` keeps apart.
+fn is_text(column: &Column) -> bool {
+    column.affinity == "TEXT"
+}
+
+fn schema_of(table: &Table, columns: &[usize]) -> String {
+    let describe = |&number: &usize| {
+        let column = &table.columns[number];
+        let mut about = json!({"type": if is_text(column) { "text" } else { "json" }});
+        table.key.iter().position(|it| *it == number).inspect(|index| about["pk_index"] = (*index).into());
+        (column.name.clone(), about)
+    };
+    let text = serde_json::Value::from_iter(columns.iter().map(describe)).to_string();
+    let escape = |unit: u16| match char::from_u32(unit.into()) {
+        Some(plain @ ' '..='~') => plain.to_string(),
+        _ => format!("\\u{unit:04x}"),
+    };
+    text.encode_utf16().map(escape).collect()
+}
+
+/// The value's text, and whether that is a number in JSON. Absent for null.
+fn text_of<'a>(value: &'a Value<'_>) -> Option<(Cow<'a, str>, bool)> {
+    Some(match *value {
+        Value::Null => return None,
+        Value::Integer(integer) => (integer.to_string().into(), integer.unsigned_abs() <= PLAIN_INTEGER_MAX),
+        Value::Real(bits) => match f64::from_bits(bits) {
+            f64::INFINITY => ("1e999".into(), true),
+            f64::NEG_INFINITY => ("-1e999".into(), true),
+            real => (json!(real).to_string().into(), true),
+        },
+        Value::Text(ref bytes) if let Ok(text) = str::from_utf8(bytes) => (text.into(), false),
+        Value::Text(ref bytes) | Value::Blob(ref bytes) => {
+            (format!("\\x{}", HEXLOWER.encode(bytes)).into(), false)
+        }
+    })
+}
+
+struct Writer<'a> {
+    json: Vec<u8>,
+    table: &'a Table,
+    columns: Vec<usize>,
+    /// Of each key.
+    prefix: String,
+    has_whole_rows: bool,
+}
+
+impl Writer<'_> {
+    fn plain(&mut self, value: impl Serialize) {
+        serde_json::to_writer(&mut self.json, &value).expect("it is written to memory");
+    }
+
+    /// The rows are those before and after the change, each if it is in the shape.
+    fn change(&mut self, change: &RowChange, [before, after]: [Option<&Row<'_>>; 2], is_in_snapshot: bool) {
+        let Some(row) = after.or(before) else { return };
+        let differs =
+            |column: usize| before.is_some_and(|before| before.values[column] != row.values[column]);
+        let operation = match (before, after) {
+            (None, _) => "insert",
+            (_, None) => "delete",
+            _ if self.columns.iter().any(|&it| differs(it)) => "update",
+            _ => return,
+        };
+        let (table, position) = (self.table, change.position.0);
+        self.json.extend(if self.json.is_empty() { &b"{\"key\":"[..] } else { b",{\"key\":" });
+        self.plain(self.key(row));
+        // Without a key in its columns, a client knows a row only by all of them.
+        let is_whole = self.has_whole_rows || before.is_none() || table.rowid_as_key(row).is_some();
+        self.object("value", row, |column| is_whole || table.key.contains(&column) || differs(column));
+        if let Some(before) = before.filter(|_| self.has_whole_rows && after.is_some()) {
+            self.object("old_value", before, differs);
+        }
+        self.json.extend(br#","headers":{"operation":"#);
+        self.plain(operation);
+        self.json.extend(br#","relation":"#);
+        self.plain(["public", &table.name]);
+        if !is_in_snapshot {
+            write!(self.json, r#","lsn":"{position}","txids":[{position}]"#)
+                .expect("it is written to memory");
+        }
+        self.json.extend(b"}}");
+    }
+
+    /// It differs for any two rows, so it marks a value that another kind of value could be written like.
+    fn key(&self, row: &Row<'_>) -> String {
+        let mut key = self.prefix.clone();
+        if let Some(rowid) = self.table.rowid_as_key(row) {
+            return format!("{key}/{rowid}");
+        }
+        for &column in &self.table.key {
+            let mark = match &row.values[column] {
+                Value::Integer(_) | Value::Real(_) if self.table.columns[column].affinity == "BLOB" => "n",
+                Value::Real(_) => "r",
+                Value::Blob(_) => "b",
+                Value::Text(bytes) if str::from_utf8(bytes).is_err() => "t",
+                _ => "",
+            };
+            let text = text_of(&row.values[column]).unwrap_or_default().0;
+            write!(key, "/{mark}{}", quoted(&text)).expect("it is written to memory");
+        }
+        key
+    }
+
+    fn object(&mut self, name: &str, row: &Row<'_>, is_wanted: impl Fn(usize) -> bool) {
+        write!(self.json, r#","{name}":{{"#).expect("it is written to memory");
+        for index in 0..self.columns.len() {
+            let (table, column) = (self.table, self.columns[index]);
+            if !is_wanted(column) {
+                continue;
+            }
+            self.json.extend((self.json.last() != Some(&b'{')).then_some(b','));
+            self.plain(&table.columns[column].name);
+            self.json.push(b':');
+            match text_of(&row.values[column]) {
+                Some((text, false)) if !is_text(&table.columns[column]) => {
+                    self.plain(json!(text).to_string())
+                }
+                text => self.plain(text.map(|it| it.0)),
+            }
+        }
+        self.json.push(b'}');
+    }
+}
