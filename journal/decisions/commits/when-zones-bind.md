@@ -79,3 +79,8 @@ The wait after a zone's return is needed too, but no scene had that history. `go
 **Tried without a find,** on real processes: a zone's loss under load, then a power cut, `go-on`, that zone's return and another's loss; the same after an upgrade from 0.3.0 a node at a time; writes in one zone at the moment that zones bind; and creations, suspends and revocations beside a zone that is down, drained, retired or renamed, or beside nodes with no zone.
 
 Log nodes that name three zones but one machine can no longer take a creation's note. No database could wake on them before either.
+
+## A check that asks too much
+
+An outside script cuts a compute from the catalog, names a third zone, waits 20 s, and expects no commit in one zone. It still fails, and must: that compute can't tell its cluster from one of two zones without a catalog, where it has to go on.
+The promise hasn't started there, since `zones_bind` stays false. `zones_do_not_bind_while_a_compute_that_cannot_hear_of_the_third_may_commit` makes the same cut, checks that status, and then makes the script's own check once it is true.

@@ -18,7 +18,6 @@ const LARGE_LINES: usize = 3000;
 /// The large crates that still have a circle.
 const TANGLED: &[&str] = &[
     "checks/faults",
-    "checks/log-sim",
     "formats/wire",
     "libraries/node",
     "protocols/catalog-state",

@@ -8,7 +8,7 @@ use rand::seq::IteratorRandom;
 use tidewell_core::{DiskId, Timestamp};
 use tidewell_log_state::{DiskOp, FileId, frame};
 
-use crate::env::Rng;
+use crate::basics::Rng;
 
 /// What a crash leaves either old or new.
 const SECTOR_BYTES: usize = 64;

@@ -9,14 +9,11 @@ use tidewell_wire::catalog::CatalogError;
 use tidewell_wire::fleet::{Fleet, NodeInfo};
 use tidewell_wire::row::Process;
 
+use crate::basics::{NodeId, Rng};
 use crate::marks::Mark;
 use crate::message::{Asker, Call, Message, Question};
 use crate::oracle::Oracle;
 use crate::weather::Weather;
-
-pub type Rng = rand::rngs::Xoshiro256PlusPlus;
-/// A node's place in the world's list.
-pub type NodeId = usize;
 
 pub const CATALOG: NodeId = 0;
 const CALL_TIME_MAX: Duration = Duration::from_millis(600);

@@ -13,79 +13,17 @@ use tidewell_catalog_state::read;
 use tidewell_core::{DatabaseId, SegmentId, Term};
 use tidewell_wire::catalog::Command;
 
+use crate::basics::NodeId;
 use crate::disk::Disk;
-use crate::env::{CATALOG, Event, Io, NodeId};
+use crate::env::{CATALOG, Event, Io};
 use crate::marks::Mark;
 use crate::message::Message;
+use crate::weather::Fault;
 use crate::world::World;
 
 const STRANDED_FOR: Duration = Duration::from_secs(5);
 /// The mean by which a zone's fault outlasts another.
 const OUTAGE: Duration = Duration::from_secs(2);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Fault {
-    CrashLog,
-    CrashCompute,
-    CrashAny,
-    CrashAll,
-    PauseLog,
-    PauseCompute,
-    PauseAny,
-    /// One direction between a compute and a log node.
-    CutLink,
-    Isolate,
-    /// A node can't reach the catalog, and so seems dead while it works.
-    CutFromCatalog,
-    StoreDown,
-    Drain,
-    /// Old requests reach a log node once more. In a run that has this fault, they do after each restart too.
-    Echo,
-    OldDisk,
-    EmptyDisk,
-    /// Bits flip, under a running node or just before it restarts.
-    Damage,
-    /// A machine is gone for good, and an operator retires it.
-    Destroy,
-    /// Every log node, compute and page server of one zone, for long enough that writers do without it.
-    CrashZone,
-    PauseZone,
-}
-
-impl Fault {
-    /// Those that need no zones.
-    pub const ALL: &[Self] = &[
-        Self::CrashLog,
-        Self::CrashCompute,
-        Self::CrashAny,
-        Self::CrashAll,
-        Self::PauseLog,
-        Self::PauseCompute,
-        Self::PauseAny,
-        Self::CutLink,
-        Self::Isolate,
-        Self::CutFromCatalog,
-        Self::StoreDown,
-        Self::Drain,
-        Self::Echo,
-        Self::OldDisk,
-        Self::EmptyDisk,
-        Self::Damage,
-        Self::Destroy,
-    ];
-}
-
-/// What the last fault that lost data may still put at risk.
-#[derive(Default)]
-pub struct Losses {
-    /// The segments that the node had a part in.
-    segments: Vec<(DatabaseId, SegmentId, Term)>,
-    /// The node kept running, so nothing tells the catalog.
-    silent: bool,
-    count: u32,
-    pub has_two_old_disks: bool,
-    pub destroyed: Option<NodeId>,
-}
 
 impl World {
     pub fn inject_any(&mut self) {

@@ -6,16 +6,21 @@
 //! has a stormy phase and then a healed one, in which every database must commit, read and go back to being one
 //! row. A broken promise panics, at the step that broke it.
 //!
-//! | module | job |
+//! | modules | job |
 //! | --- | --- |
-//! | `world` | the event loop, and the check that everything has converged |
-//! | `env` | time, the network, and what a node can do to them |
+//! | `events` | the event loop, and the check that everything has converged |
+//! | `faults` | faults, and healing |
+//! | `world` | the nodes |
 //! | `hosts` | each role's thin driver around its state machines |
-//! | `weather`, `faults`, `disk` | what goes wrong |
-//! | `oracle` | the promises |
+//! | `env` | time, the network, and what a node can do to them |
+//! | `oracle`, `weather`, `disk` | the promises, what one seed's run is like, and a log node's disk |
+//! | `witnesses`, `message`, `marks` | which disks know of a commit, what nodes send, and the rare states that runs reach |
+//! | `basics` | types that all of them need |
 
+mod basics;
 mod disk;
 mod env;
+mod events;
 mod faults;
 mod hosts;
 mod marks;
@@ -29,6 +34,7 @@ use std::cell::Cell;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
+pub use events::Report;
 pub use marks::Mark;
 pub use weather::{
     FORGETFUL_SEEDS_FROM, HAND_OVER_SEEDS_FROM, HARSH_SEEDS_FROM, LATE_ZONES_SEEDS_FROM, MOVES_SEEDS_FROM,
@@ -37,29 +43,6 @@ pub use weather::{
 
 thread_local! {
     static SEED: Cell<Option<u64>> = const { Cell::new(None) };
-}
-
-/// What one run, or many together, went through.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Report {
-    pub runs: u64,
-    pub steps: u64,
-    /// Differs if any step happened at another time or place.
-    pub fingerprint: u64,
-    /// How many runs reached each of [`Mark::ALL`].
-    pub marks: Vec<u64>,
-}
-
-impl Report {
-    #[must_use]
-    pub fn merge(mut self, other: Self) -> Self {
-        self.runs += other.runs;
-        self.steps += other.steps;
-        self.fingerprint ^= other.fingerprint;
-        self.marks.resize(Mark::ALL.len(), 0);
-        self.marks.iter_mut().zip(other.marks).for_each(|(sum, count)| *sum += count);
-        self
-    }
 }
 
 /// Runs one seed, and prints every step if `trace`. Panics if a promise is broken.

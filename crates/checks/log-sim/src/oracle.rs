@@ -10,7 +10,7 @@ use bytes::Bytes;
 use tidewell_core::{DatabaseId, Generation, Position, Record, SegmentId, Term};
 use tidewell_log_state::frame::Frame;
 
-use crate::env::NodeId;
+use crate::basics::NodeId;
 use crate::witnesses::Witnesses;
 
 /// Names a record.

@@ -7,8 +7,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use tidewell_log_state::Config;
 
-use crate::env::Rng;
-use crate::faults::Fault;
+use crate::basics::Rng;
 
 /// Seeds from here on also have slow disks, slow records and aimed damage. Those below are as they would be without.
 pub const HARSH_SEEDS_FROM: u64 = 1_000_000_000;
@@ -30,6 +29,58 @@ pub const LATE_ZONES_SEEDS_FROM: u64 = 6_000_000_000;
 
 /// Seeds from here on have a catalog that forgets wakes, and fences their writers.
 pub const FORGETFUL_SEEDS_FROM: u64 = 7_000_000_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    CrashLog,
+    CrashCompute,
+    CrashAny,
+    CrashAll,
+    PauseLog,
+    PauseCompute,
+    PauseAny,
+    /// One direction between a compute and a log node.
+    CutLink,
+    Isolate,
+    /// A node can't reach the catalog, and so seems dead while it works.
+    CutFromCatalog,
+    StoreDown,
+    Drain,
+    /// Old requests reach a log node once more. In a run that has this fault, they do after each restart too.
+    Echo,
+    OldDisk,
+    EmptyDisk,
+    /// Bits flip, under a running node or just before it restarts.
+    Damage,
+    /// A machine is gone for good, and an operator retires it.
+    Destroy,
+    /// Every log node, compute and page server of one zone, for long enough that writers do without it.
+    CrashZone,
+    PauseZone,
+}
+
+impl Fault {
+    /// Those that need no zones.
+    pub const ALL: &[Self] = &[
+        Self::CrashLog,
+        Self::CrashCompute,
+        Self::CrashAny,
+        Self::CrashAll,
+        Self::PauseLog,
+        Self::PauseCompute,
+        Self::PauseAny,
+        Self::CutLink,
+        Self::Isolate,
+        Self::CutFromCatalog,
+        Self::StoreDown,
+        Self::Drain,
+        Self::Echo,
+        Self::OldDisk,
+        Self::EmptyDisk,
+        Self::Damage,
+        Self::Destroy,
+    ];
+}
 
 #[derive(Debug)]
 pub struct Weather {

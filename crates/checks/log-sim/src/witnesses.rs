@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use tidewell_core::{DatabaseId, Position, SegmentId};
 use tidewell_wire::row::Row;
 
-use crate::env::NodeId;
+use crate::basics::NodeId;
 
 #[derive(Default)]
 pub struct Witnesses {

@@ -1,31 +1,20 @@
-//! One run: the nodes, the event loop, and the check that everything converges after healing.
+//! One run's nodes, and the delivery of a message to one.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use rand::RngExt;
 use tidewell_catalog_state::{Op, apply};
-use tidewell_core::{DiskId, Incarnation};
+use tidewell_core::{DatabaseId, DiskId, Incarnation, SegmentId, Term};
 use tidewell_wire::fleet::{Fleet, NodeInfo, Role, log_zones_min};
 
-use crate::Report;
-use crate::env::{CATALOG, Env, Event, Io, Link, Node, NodeId};
-use crate::faults::Losses;
+use crate::basics::NodeId;
+use crate::env::{CATALOG, Env, Event, Io, Link, Node};
 use crate::hosts::{CatalogHost, ComputeHost, Host, LogHost, PageHost};
-use crate::marks::Mark;
 use crate::message::Message;
 
 const PAGE_SERVERS: usize = 2;
 const HEARTBEAT_EVERY: Duration = Duration::from_millis(400);
-const INSPECT_EVERY: Duration = Duration::from_millis(250);
-/// The longest back-offs, one after another, fit well within this.
-const CONVERGENCE_TIME_MAX: Duration = Duration::from_secs(180);
-/// Where disks or links stay slow, a record can take seconds, and each database has dozens waiting.
-const SLOW_CONVERGENCE_TIME_MAX: Duration = Duration::from_secs(900);
-/// How long a run is watched in which two old disks may have stopped a database.
-const STOPPED_TIME: Duration = Duration::from_secs(10);
-/// A machine that asks to be woken now, for ever, stops time.
-const STEPS_MAX: u64 = 5_000_000;
 
 pub struct World {
     pub env: Env,
@@ -33,9 +22,21 @@ pub struct World {
     pub nodes: Vec<Node>,
     pub catalog: CatalogHost,
     pub logs: Vec<LogHost>,
-    computes: Vec<ComputeHost>,
+    pub computes: Vec<ComputeHost>,
     pages: Vec<PageHost>,
     pub losses: Losses,
+}
+
+/// What the last fault that lost data may still put at risk.
+#[derive(Default)]
+pub struct Losses {
+    /// The segments that the node had a part in.
+    pub segments: Vec<(DatabaseId, SegmentId, Term)>,
+    /// The node kept running, so nothing tells the catalog.
+    pub silent: bool,
+    pub count: u32,
+    pub has_two_old_disks: bool,
+    pub destroyed: Option<NodeId>,
 }
 
 impl World {
@@ -122,80 +123,6 @@ impl World {
         self.log_ids().end..self.log_ids().end + self.computes.len()
     }
 
-    pub fn run(mut self) -> Report {
-        self.env.note(format_args!("{:#?}", self.env.weather));
-        let mut report = Report { runs: 1, ..Report::default() };
-        loop {
-            let event = self.env.next();
-            report.steps += 1;
-            report.fingerprint =
-                (report.fingerprint ^ self.env.now.as_nanos() as u64).wrapping_mul(0x100_0000_01b3);
-            assert!(report.steps < STEPS_MAX, "no progress: time stands still at {event:?}");
-            match event {
-                Event::Deliver { to: node, .. } | Event::Timer { node, .. }
-                    if self.nodes[node].paused_until > self.env.now =>
-                {
-                    self.env.schedule(self.nodes[node].paused_until, event);
-                }
-                Event::Deliver { from, to, message } => self.deliver(from, to, message),
-                Event::Timer { node, life, message } if life == self.nodes[node].life => {
-                    self.deliver(node, node, message)
-                }
-                Event::Timer { .. } => {}
-                Event::Start(node) => self.start(node),
-                Event::Fault => self.inject_any(),
-                Event::Ambush(node) => self.ambush(node),
-                Event::Strand { compute, holders } => self.strand(compute, holders),
-                Event::Fence(members) => self.fence(members),
-                Event::Heal => {
-                    self.heal();
-                    self.env.schedule(self.env.now, Event::Inspect);
-                }
-                Event::Inspect => match self.unfinished() {
-                    None => break,
-                    Some(_)
-                        if self.losses.has_two_old_disks
-                            && self.env.now >= self.env.weather.storm + STOPPED_TIME =>
-                    {
-                        return Report { marks: self.env.marks, ..report };
-                    }
-                    Some(what) => {
-                        assert!(!self.is_late(), "no progress: {what}");
-                        self.env.schedule(self.env.now + INSPECT_EVERY, Event::Inspect);
-                    }
-                },
-            }
-        }
-        let has_stopped = self.env.marks[Mark::HoleFound as usize] > 0;
-        assert!(!has_stopped || self.losses.has_two_old_disks, "one bad disk has stopped a database");
-        for entry in self.catalog.entries.values().filter(|entry| !entry.row.deleted) {
-            assert_eq!(entry.row.uploaded(), entry.row.position, "an idle database isn't all in the store");
-            self.env.oracle.idle_at(entry.row.id, entry.row.position);
-        }
-        Report { marks: self.env.marks, ..report }
-    }
-
-    /// What keeps the cluster from being idle, with every database proven to work.
-    fn unfinished(&self) -> Option<String> {
-        for row in self.catalog.entries.values().map(|entry| &entry.row) {
-            let unproven = !row.deleted && !self.env.oracle.histories[&row.id].recovered;
-            if row.page_server.is_some() || row.owner.is_some() || unproven {
-                return Some(if self.is_late() { format!("{row:?}") } else { String::new() });
-            }
-        }
-        if !self.computes.iter().all(ComputeHost::is_idle) {
-            return Some("a compute still holds a database".into());
-        }
-        let holding = self.log_ids().zip(&self.logs).find(|(id, log)| self.nodes[*id].up && !log.is_idle());
-        holding.map(|(id, _)| format!("log-{id} still holds something"))
-    }
-
-    fn is_late(&self) -> bool {
-        let weather = &self.env.weather;
-        let is_slow = !(weather.sync_time_min + weather.record_byte_time).is_zero();
-        self.env.now >= weather.storm + if is_slow { SLOW_CONVERGENCE_TIME_MAX } else { CONVERGENCE_TIME_MAX }
-    }
-
     fn host(&mut self, id: NodeId) -> (&mut dyn Host, Io<'_>) {
         let (logs, computes) = (self.log_ids(), self.compute_ids());
         let host: &mut dyn Host = match self.nodes[id].info.role {
@@ -224,7 +151,7 @@ impl World {
         }
     }
 
-    fn deliver(&mut self, from: NodeId, to: NodeId, message: Message) {
+    pub fn deliver(&mut self, from: NodeId, to: NodeId, message: Message) {
         let node = &mut self.nodes[to];
         if !node.up || matches!(&message, Message::Answer(call, _) if !self.env.calls.remove(&call.id)) {
             return;

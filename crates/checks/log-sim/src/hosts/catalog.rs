@@ -21,7 +21,8 @@ use tidewell_wire::version::{ClusterVersion, Version};
 
 use super::Host;
 use super::pages::head_key;
-use crate::env::{Event, Io, NodeId};
+use crate::basics::NodeId;
+use crate::env::{Event, Io};
 use crate::marks::Mark;
 use crate::message::{Message, Question};
 

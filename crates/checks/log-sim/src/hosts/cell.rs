@@ -8,7 +8,8 @@ use tidewell_core::{DatabaseId, Position};
 use tidewell_wire::log::ToLog;
 use tidewell_writer::{Context, Followed, Follower, Input, Machine, Output};
 
-use crate::env::{Io, NodeId};
+use crate::basics::NodeId;
+use crate::env::Io;
 use crate::marks::Mark;
 use crate::message::{Asker, Call, Message, Question};
 

@@ -12,7 +12,8 @@ use tidewell_writer::{Follower, Writer};
 use super::Host;
 use super::cell::Cell;
 use super::primary::Primary;
-use crate::env::{Io, NodeId};
+use crate::basics::NodeId;
+use crate::env::Io;
 use crate::marks::Mark;
 use crate::message::{Asker, Call, Message, Question};
 

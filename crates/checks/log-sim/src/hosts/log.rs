@@ -13,8 +13,9 @@ use tidewell_wire::log::{CopySegment, FromLog, Reply, Request, ToLog, Until};
 use tidewell_wire::row::Row;
 
 use super::Host;
+use crate::basics::NodeId;
 use crate::disk::Disk;
-use crate::env::{CATALOG, Env, Io, NodeId};
+use crate::env::{CATALOG, Env, Io};
 use crate::marks::Mark;
 use crate::message::{Asker, Message, Question};
 

@@ -12,7 +12,8 @@ pub use compute::ComputeHost;
 pub use log::LogHost;
 pub use pages::PageHost;
 
-use crate::env::{Io, NodeId};
+use crate::basics::NodeId;
+use crate::env::Io;
 use crate::message::Message;
 
 pub trait Host {

@@ -12,7 +12,8 @@ use tidewell_writer::Follower;
 
 use super::Host;
 use super::cell::Cell;
-use crate::env::{Io, NodeId};
+use crate::basics::NodeId;
+use crate::env::Io;
 use crate::message::{Asker, Message, Question};
 
 #[derive(Default)]

@@ -11,7 +11,8 @@ use tidewell_wire::row::{Row, Usage};
 use tidewell_writer::{Start, Status, Writer};
 
 use super::cell::Cell;
-use crate::env::{Event, Io, NodeId};
+use crate::basics::NodeId;
+use crate::env::{Event, Io};
 use crate::marks::Mark;
 use crate::message::Message;
 use crate::oracle::Serial;
