@@ -7,7 +7,7 @@
 //!
 //! | modules | job |
 //! | --- | --- |
-//! | `changes`, `holdings`, `pointers`, `signposts` | what else a head or a view can tell |
+//! | `changes`, `fill`, `holdings`, `pointers`, `signposts` | what else a head or a view can tell |
 //! | `head` | finds the snapshot and the records of any position |
 //! | `view` | lays commits over a snapshot |
 //! | `reader`, `large` | find a page in a snapshot, or in a large transaction |
@@ -20,6 +20,7 @@
 mod budget;
 mod cache;
 mod changes;
+mod fill;
 mod head;
 mod head_bytes;
 mod holdings;
@@ -37,6 +38,7 @@ mod view;
 pub use budget::Share;
 pub use cache::{Cache, Cached, Key, StoredChunk};
 pub use changes::{changed_pages, past_commits, trace_stream};
+pub use fill::Siblings;
 pub use head::{Head, Shelf};
 pub use holdings::{Holdings, Lack};
 pub use reader::{Reader, Recalled, Snapshot};

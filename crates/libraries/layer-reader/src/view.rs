@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use tidewell_core::{ObjectRef, PageNo, PageSize, Position, ReadClass};
-use tidewell_layer_format::{Entry, Epoch, Error, LargeManifest, Point, Records, Result};
+use tidewell_layer_format::{Block, Entry, Epoch, Error, LargeManifest, Point, Records, Result};
 
 use crate::{Reader, large};
 
@@ -110,12 +110,17 @@ impl View {
     }
 
     pub async fn read(&self, page: PageNo) -> Result<Bytes> {
+        let image = self.read_over(&[], page).await?;
+        self.reader.remember(page, &image);
+        Ok(image)
+    }
+
+    /// The same, but it looks first in these blocks, which are none or the whole stack of one of the snapshot's groups.
+    pub(crate) async fn read_over(&self, stack: &[Arc<Block>], page: PageNo) -> Result<Bytes> {
         if !(1..=self.page_count()).contains(&page.0) {
             return Err(Error::NoSuchPage { page, page_count: self.page_count() });
         }
-        let image = self.image(page).await?.page(self.page_size()).map_err(Error::in_page(page))?;
-        self.reader.remember(page, &image);
-        Ok(image)
+        self.image_in(&self.spans, stack, page).await?.page(self.page_size()).map_err(Error::in_page(page))
     }
 
     /// The page that follows this one, if it is part of a chain.
@@ -125,11 +130,11 @@ impl View {
 
     /// A page's image, perhaps still compressed.
     pub async fn image(&self, page: PageNo) -> Result<Entry> {
-        self.image_in(&self.spans, page).await
+        self.image_in(&self.spans, &[], page).await
     }
 
     /// The same, after only these spans.
-    fn image_in<'a>(&'a self, spans: &'a [Span], page: PageNo) -> BoxFuture<'a, Result<Entry>> {
+    fn image_in<'a>(&'a self, spans: &'a [Span], stack: &'a [Arc<Block>], page: PageNo) -> BoxFuture<'a, Result<Entry>> {
         Box::pin(async move {
             for (at, span) in spans.iter().enumerate().rev() {
                 let entry = match span {
@@ -140,16 +145,19 @@ impl View {
                     Span::Unread(_, unread) => return Err(unread.damage.clone()),
                     Span::Restore(_, target) => {
                         let target = Box::new(target.view.clone()?.in_class(self.reader.store.class()));
-                        Some(target.image_in(&target.spans, page).await?)
+                        Some(target.image_in(&target.spans, &[], page).await?)
                     }
                 };
                 if let Some(entry) = entry {
                     return entry
-                        .over(page, self.page_size(), |source| self.image_in(&spans[..at], source))
+                        .over(page, self.page_size(), |source| self.image_in(&spans[..at], stack, source))
                         .await;
                 }
             }
-            self.reader.image(page).await
+            match self.reader.find_in(stack, page)? {
+                Some(entry) => Ok(entry),
+                None => self.reader.image(page).await,
+            }
         })
     }
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_core::{Guide, TeamId, TreeShape};
+use tidewell_executor::Executor;
 use tidewell_layer_reader::{Store, StoreOptions, Tier, TierOptions};
 use tidewell_log_client::LogClient;
 use tidewell_node::Node;
@@ -32,6 +33,8 @@ pub struct Context {
     pub memory: Memory,
     pub metrics: Metrics,
     pub turns: Turns,
+    /// Threads that give way to all others.
+    pub fillers: Executor,
     pub unawaited_loads: Semaphore,
 }
 
@@ -68,6 +71,7 @@ impl Context {
             memory: Memory::new(ingest_bytes as usize),
             metrics: Metrics::new(&node.metrics),
             turns: Turns::new(),
+            fillers: Executor::start_giving_way(node.args.thread_count()?.get().div_ceil(2))?,
             unawaited_loads: Semaphore::new(UNAWAITED_LOADS_AT_ONCE),
             node,
             options,

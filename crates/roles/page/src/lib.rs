@@ -10,7 +10,7 @@
 //! | --- | --- | --- |
 //! | `routes`, `assignment` | hands each call to the part that answers it; runs each attached database's task | |
 //! | `pages`, `changes`, `history`, `playbooks`, `wakes` | answer other nodes' calls | |
-//! | `keeper`, `remains`, `ingest`, `onward` | a database's uploads, deletions and records; the pages that follow a read | |
+//! | `keeper`, `remains`, `ingest`, `onward`, `fills` | a database's uploads, deletions and records; the pages that follow a read, and those of a fill | |
 //! | `station`, `reads`, `reports`, `reclaim`, `purges` | what a keeper or a read needs of the server; work on all databases | |
 //! | `vouching`, `lessons`, `loans`, `survey` | keep a database's objects confirmed, and its hot set, loans and signposts current | |
 //! | `damage` | tells damage from a read that came too late | |
@@ -31,6 +31,7 @@ mod context;
 mod damage;
 mod database;
 mod failure;
+mod fills;
 mod footprint;
 mod guests;
 mod history;

@@ -4,12 +4,11 @@ use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tidewell_core::{PageNo, Position};
+use tidewell_core::{PageNo, Position, ReadClass};
 use tidewell_layer_reader::View;
 use tidewell_net::Replies;
 use tidewell_node::metrics::Gauge;
@@ -18,18 +17,13 @@ use tokio::time::{Instant, sleep};
 
 use crate::context::within;
 use crate::database::Database;
-use crate::reads::with_view;
+use crate::reads::{REPLY_BYTES_MAX, UNSENT_BYTES_MAX, UNSENT_PAUSE, with_view};
 use crate::server::Server;
 
-/// One reply's worth. Other requests get the thread between two.
-const REPLY_BYTES_MAX: usize = 128 << 10;
 /// A page that waits takes a few KB. So a request has this many under way, and more only while the server has few.
 const UNDER_WAY_MIN: usize = 32;
 const UNDER_WAY_MAX: usize = 1024;
 const ALL_UNDER_WAY_MAX: i64 = 16_384;
-/// Prefetches pause while a compute has this much unread, so that a page which a statement needs isn't behind it.
-const UNSENT_BYTES_MAX: usize = 1 << 20;
-const UNSENT_PAUSE: Duration = Duration::from_millis(1);
 
 /// Counts a page for as long as it is being read.
 struct UnderWay<'a>(&'a Gauge);
@@ -41,7 +35,7 @@ impl Drop for UnderWay<'_> {
 }
 
 pub async fn read_pages(server: Arc<Server>, request: ReadPages, replies: Replies<ReadPages>) {
-    let began = Instant::now();
+    let (began, replies) = (Instant::now(), Arc::new(replies));
     if let Err(error) = serve(&server, &request, &replies).await {
         if let PageError::Damaged(error) = &error {
             tracing::error!(database = %request.database, error, "a read found damage");
@@ -55,13 +49,16 @@ pub async fn read_pages(server: Arc<Server>, request: ReadPages, replies: Replie
 async fn serve(
     server: &Arc<Server>,
     request: &ReadPages,
-    replies: &Replies<ReadPages>,
+    replies: &Arc<Replies<ReadPages>>,
 ) -> Result<(), PageError> {
     let database =
         within(request.patience, server, server.find_to_read(request.database, Some(request.history)))
             .await?;
     if let (Some(route), &[page], false) = (&request.route, &request.pages[..], request.wants_groups()) {
         return crate::onward::serve(server, &database, request, page, route.clone(), replies).await;
+    }
+    if request.class == ReadClass::Background && request.wants_groups() {
+        return crate::fills::serve(server, &database, request, replies).await;
     }
 
     let all_under_way = server.metrics.pages_under_way.inner();

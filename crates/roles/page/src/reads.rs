@@ -19,6 +19,11 @@ use crate::database::{Database, Loaded};
 use crate::failure::{PATIENCE, RETRY_PAUSE};
 use crate::server::Server;
 
+/// One reply's worth of pages. Other requests get the thread between two.
+pub const REPLY_BYTES_MAX: usize = 128 << 10;
+/// Prefetches pause while a compute has this much unread, so that a page which a statement needs isn't behind it.
+pub const UNSENT_BYTES_MAX: usize = 1 << 20;
+pub const UNSENT_PAUSE: Duration = Duration::from_millis(1);
 /// A checkpoint is stuck if no bytes go to or from the store for this long.
 const STILL_TIME_MAX: Duration = Duration::from_secs(3);
 

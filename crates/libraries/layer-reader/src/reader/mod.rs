@@ -230,7 +230,7 @@ impl Reader {
     }
 
     /// Fetches a group's whole stack in one round.
-    async fn stack(&self, group: GroupKey) -> Result<Vec<Arc<Block>>> {
+    pub(crate) async fn stack(&self, group: GroupKey) -> Result<Vec<Arc<Block>>> {
         let extents: Vec<_> = self.extents(group).collect();
         try_join_all(extents.into_iter().map(|extent| self.block(extent))).await
     }
