@@ -24,6 +24,3 @@ def values(C, db, **k):
     """The set of x in table t, or the error as text."""
     rows = C.read(db, "SELECT x FROM t", **k)
     return rows if isinstance(rows, str) else {r[0] for r in rows}
-
-
-TABLE = "CREATE TABLE t (x, pad)"

@@ -1,6 +1,6 @@
 # A reader's overdraft passed a page server's budget
 
-An independent tester found it, in [the fix for very small servers](../open/bug-small-page-server-cannot-replay-without-uploads.md). While uploads failed, a read of 300 MB of records took a server to 611 MiB, on a budget of 400.
+An independent tester found it, in [the fix for very small servers](../storage/bug-small-page-server-cannot-replay-without-uploads.md). While uploads failed, a read of 300 MB of records took a server to 611 MiB, on a budget of 400.
 
 **Cause.** Records could overdraw to all of `--ingest-mb` at any size, which left no room for their checkpoint.
 

@@ -19,7 +19,6 @@ Each file says how far its bug was mended at the time. [Known issues](../../../d
 - [An import over HTTP left a WAL's commits behind (open in part)](bug-import-call-leaves-a-wal-behind.md)
 - [A replica that was killed as it saved a pull failed every later one](bug-killed-replica-fails-every-pull.md)
 - [Knex failed for good after a large pipeline](bug-knex-dies-after-a-large-pipeline.md)
-- [A large update takes a page server past a small budget (open)](bug-large-update-passes-a-page-servers-budget.md)
 - [A late replica erased another's local write](bug-late-replica-erases-anothers-local-write.md)
 - [The only writer was refused for good by its triggers (open in part)](bug-lone-copy-is-refused-for-good-by-its-triggers.md)
 - [Lone settings ended with their stream (open in part)](bug-lone-settings-end-with-their-stream.md)
@@ -66,7 +65,6 @@ Each file says how far its bug was mended at the time. [Known issues](../../../d
 - [A serverless connection forgets its last rowid (open in part)](bug-serverless-forgets-its-rowid.md)
 - [The serverless drivers forgot their PRAGMAs and temporary tables (open in part)](bug-serverless-forgets-its-settings.md)
 - [A write that waits for cold pages starves the other writers](bug-slow-lock-holder-starves-other-writers.md)
-- [A very small page server can't serve a wake while uploads fail (open)](bug-small-page-server-cannot-replay-without-uploads.md)
 - [SQLAlchemy's pool keeps an aborted stream (open)](bug-sqlalchemy-pool-keeps-an-aborted-stream.md)
 - [Python's threads abort each other (open)](bug-sqlalchemy-threads-abort-each-other.md)
 - [SQLAlchemy's replica stopped after a few writes](bug-sqlalchemys-replica-stops-after-a-few-writes.md)

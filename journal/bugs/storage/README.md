@@ -15,6 +15,7 @@
 - [A hung large upload outlasted its 20 s beside other transfers](bug-hung-large-upload-outlasts-its-limit.md)
 - [Uploads that hung raised no alert](bug-hung-uploads-raise-no-alert.md)
 - [Another large transaction's manifest passed for the right one](bug-large-manifest-of-another-transaction-is-taken.md)
+- [Checkpoints took a page server past a small budget](bug-large-update-passes-a-page-servers-budget.md)
 - [A leader that was cut from the store kept leading](bug-leader-cut-from-the-store-keeps-leading.md)
 - [A lone late read stayed on a slow page server](bug-lone-late-read-stays-on-its-page-server.md)
 - [A missing volume stopped uploads when its history expired](bug-missing-history-stops-uploads-when-it-expires.md)
@@ -39,6 +40,7 @@
 - [A slow store had large commits refused](bug-slow-store-refuses-large-commits.md)
 - [A slow store stopped pledges](bug-slow-store-stops-catalog-pledges.md)
 - [Slow wakes of large databases passed a page server's budget](bug-slow-wakes-pass-the-page-servers-budget.md)
+- [A very small page server couldn't serve a wake while uploads failed](bug-small-page-server-cannot-replay-without-uploads.md)
 - [A restore whose reads hung wasn't refused](bug-stuck-restore-is-not-refused.md)
 - [A suspend waited for a page server that couldn't read the head](bug-suspend-waits-for-an-unreadable-head.md)
 - [Under systemd, nodes never saw new keys for the store](bug-systemd-unit-never-sees-new-store-keys.md)

@@ -80,4 +80,4 @@ A second reader found the replaced tests as strict as before, and [no wrong answ
 **A very small budget.** On a loaded machine, `writers_of_random_keys_fit_in_a_very_small_budget` once peaked at 222 MB, where it allows 192. Four more runs passed, with 160 to 179 in their first half minute.
 With no gathering and one pack under way, six passed, and five that were sampled gave 157 to 179, so larger uploads were not the main cause.
 With packs of 2.7 MiB, which weren't kept, three of six failed. Those runs took over 50 s, so the first database may have gone idle, been settled and had its foothold copied beside the last one's writes. That is a guess.
-The same statements from the command line gave 206 and 219 before those limits, and 162 to 211 in six runs after. A release build from before deep stacks gave 188 and 196. What holds the excess is not known.
+The same statements from the command line gave 206 and 219 before those limits, and 162 to 211 in six runs after. A release build from before deep stacks gave 188 and 196. [The excess was whole groups](../../bugs/storage/bug-large-update-passes-a-page-servers-budget.md) that checkpoints had read.

@@ -134,7 +134,12 @@ impl View {
     }
 
     /// The same, after only these spans.
-    fn image_in<'a>(&'a self, spans: &'a [Span], stack: &'a [Arc<Block>], page: PageNo) -> BoxFuture<'a, Result<Entry>> {
+    fn image_in<'a>(
+        &'a self,
+        spans: &'a [Span],
+        stack: &'a [Arc<Block>],
+        page: PageNo,
+    ) -> BoxFuture<'a, Result<Entry>> {
         Box::pin(async move {
             for (at, span) in spans.iter().enumerate().rev() {
                 let entry = match span {

@@ -16,11 +16,11 @@ use tokio::task::JoinHandle;
 use crate::Spool;
 use crate::multipart::PART_BYTES;
 use crate::pack::Packer;
+use crate::room::{BATCHES_AT_ONCE, Room};
 
 pub(crate) const BLOCK_BYTES: usize = 1 << 20;
 const BLOCKS_COMPRESSING: usize = 4;
 const BLOCKS_A_FETCH: usize = 8;
-const FETCHES_IN_FLIGHT: usize = 8;
 
 type Compression = JoinHandle<Result<Vec<u8>>>;
 
@@ -130,9 +130,11 @@ pub(crate) async fn to_spool(
     shape: Option<TreeShape>,
 ) -> Result<Arc<Spool>> {
     let spool = Arc::new(Spool::new(folder, size, shape));
+    let (room, bytes) = (Room::of(store), (manifest.blocks.len() * BLOCK_BYTES) as u64);
+    let _memory = store.reserve_work((3 * bytes).min(room.bytes())).await;
     let batches: Vec<Vec<_>> = manifest
         .blocks
-        .chunks(BLOCKS_A_FETCH)
+        .chunks((room.batch_bytes() as usize).div_ceil(BLOCK_BYTES))
         .map(|blocks| blocks.iter().map(|block| block.2).collect())
         .collect();
     let copy = |extents| {
@@ -142,6 +144,6 @@ pub(crate) async fn to_spool(
             blocking(move || spool.write_entries(blocks.iter().flat_map(|(_, block)| block.entries()))).await
         }
     };
-    stream::iter(batches).map(copy).buffer_unordered(FETCHES_IN_FLIGHT).try_collect::<()>().await?;
+    stream::iter(batches).map(copy).buffer_unordered(BATCHES_AT_ONCE).try_collect::<()>().await?;
     Ok(spool)
 }

@@ -18,6 +18,7 @@ mod merge;
 mod multipart;
 mod pack;
 mod returning;
+mod room;
 mod scan;
 mod scratch;
 mod signposts;

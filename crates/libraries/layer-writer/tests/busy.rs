@@ -9,7 +9,7 @@ use rand::prelude::*;
 use shop::*;
 use tidewell_core::{PageNo, PageSize, ReadClass, Timestamp};
 use tidewell_layer_format::{GroupKey, Retention, Sheet};
-use tidewell_layer_reader::{Head, Reliance, StoreOptions};
+use tidewell_layer_reader::{Head, Object, Reliance, StoreOptions};
 use tidewell_layer_writer::{Depth, Timeline};
 
 async fn bytes_read_by_three_checkpoints(shop: &mut Shop) -> Vec<u64> {
@@ -176,4 +176,34 @@ async fn a_fill_relies_on_the_objects_that_it_reads_and_a_checkpoint_does_not() 
     assert!(!by_a_miss.is_empty());
     assert_eq!(relied_on(ReadClass::Background, true).await, by_a_miss);
     assert!(relied_on(ReadClass::Background, false).await.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fill_reads_each_block_once_through_deep_stacks_and_records_and_relies_on_it() {
+    let mut shop = Shop::new(4096, Some(SHAPE), true);
+    shop.write(60_000, 0);
+    shop.import().await;
+    for depth in [Depth::Checkpoint, Depth::Checkpoint, Depth::Checkpoint, Depth::Log] {
+        shop.write(2000, 100);
+        shop.apply().await;
+        shop.upload(depth).await;
+    }
+    let (head, reliance) = (shop.head.as_ref().unwrap(), Arc::<Reliance>::default());
+    let opened = Head::open(&shop.store.with_own_cache().background().relying(&reliance), ID, head).await;
+    let view = opened.unwrap().view(head.position).await.unwrap().reading_whole_groups();
+    let pages = Vec::from_iter((1..=view.page_count()).map(PageNo));
+    let groups = view.siblings(&pages).await.unwrap();
+    let (before, mut count) = (shop.store.counters().requests.load(Relaxed), 0);
+    for mut siblings in groups {
+        view.load_siblings(&mut siblings).await.unwrap();
+        for &page in &siblings.pages {
+            shop.check(page, &view.read_among(&siblings, page).await.unwrap());
+            count += 1;
+        }
+    }
+    let snapshot = &view.reader.snapshot;
+    let blocks = Vec::from_iter(snapshot.groups().into_values().flatten().map(|layer| layer.extent));
+    assert!(count == pages.len() && snapshot.table.deeper_than(3));
+    assert_eq!(shop.store.counters().requests.load(Relaxed) - before, blocks.len() as u64);
+    assert!(blocks.iter().all(|&block| reliance.all().contains_key(&Object::holding(block, ID))));
 }

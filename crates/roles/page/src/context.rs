@@ -45,12 +45,11 @@ impl Context {
         shape: TreeShape,
         guide: Guide,
     ) -> anyhow::Result<Arc<Self>> {
-        let ingest_bytes = options.ingest_bytes();
         let limits = StoreOptions {
             hedge: !options.no_hedge,
             memory_bytes: options.budget_bytes(),
             cache_bytes: options.cache_mb << 20,
-            work_bytes: ingest_bytes / 2,
+            work_bytes: options.work_bytes(),
             warm_bytes: options.warm_mb << 20,
             ..StoreOptions::default()
         };
@@ -68,7 +67,7 @@ impl Context {
             log: LogClient::new(node.clone()),
             store: Store::new(client, limits).with_tier(tier.clone()),
             tier,
-            memory: Memory::new(ingest_bytes as usize),
+            memory: Memory::new(options.ingest_bytes() as usize),
             metrics: Metrics::new(&node.metrics),
             turns: Turns::new(),
             fillers: Executor::start_giving_way(node.args.thread_count()?.get().div_ceil(2))?,

@@ -273,7 +273,7 @@ impl<'a> Keeper<'a> {
             demands.upload_by = waiting.then_some(Timestamp(now + upload_age_ms));
             (demands.log_pressure, demands.sweep_at) = (false, sweep_at);
             demands.memory_pressure &= depth == Depth::Log && backlog.checkpointed == before.checkpointed;
-            if station.terms().store.work_bytes() >= schedule::GATHER_WORK_BYTES_MIN {
+            if station.server.options.ingest_bytes() >= schedule::GATHER_MEMORY_BYTES_MIN {
                 demands.gather_after(bytes, Timestamp(now));
             }
             if depth == Depth::Log {

@@ -2,8 +2,8 @@
 
 /// What the process takes for its code, threads and connections.
 const OWN_BYTES: u64 = 64 << 20;
-/// A checkpoint's peak is several times its records, and a server this small has no cache that could make way for it.
-const TINY_BYTES_MAX: u64 = 128 << 20;
+/// The process needs about this much whatever its budget, so it divides a smaller one as if it were this.
+const BUDGET_BYTES_MIN: u64 = 128 << 20;
 const INGEST_MB_MIN: u64 = 4;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -47,9 +47,16 @@ impl Options {
 
     /// A record is copied for its upload, and again for its checkpoint.
     pub(crate) fn ingest_bytes(&self) -> u64 {
-        let parts = if self.budget_bytes() <= TINY_BYTES_MAX { 6 } else { 3 };
-        (self.budget_bytes().saturating_sub(OWN_BYTES) / parts)
-            .clamp(INGEST_MB_MIN << 20, self.ingest_mb << 20)
+        (self.spare_bytes() / 3).min(self.ingest_mb << 20)
+    }
+
+    /// For what checkpoints read and write.
+    pub(crate) fn work_bytes(&self) -> u64 {
+        self.spare_bytes() / 6
+    }
+
+    fn spare_bytes(&self) -> u64 {
+        self.budget_bytes().max(BUDGET_BYTES_MIN) - OWN_BYTES
     }
 
     /// Half an hour by default. S3 refuses a request 15 minutes after it was signed.

@@ -22,8 +22,8 @@ const UPLOAD_BYTES: usize = 4 << 20;
 /// A database that has just uploaded that much gathers more for a while, to save requests.
 const GATHERED_BYTES: usize = 16 << 20;
 const GATHER_MS: u64 = 10_000;
-/// An upload copies its records, so a server with less memory for such work gathers none.
-pub const GATHER_WORK_BYTES_MIN: u64 = 2 * GATHERED_BYTES as u64;
+/// An upload copies its records, so a server with less memory for those gathers none.
+pub const GATHER_MEMORY_BYTES_MIN: u64 = 4 * GATHERED_BYTES as u64;
 /// An upload of records is sized to take about this long, within these bounds.
 const UPLOAD_MS: u64 = 2000;
 const UPLOAD_BYTES_MIN: usize = 256 << 10;

@@ -232,6 +232,11 @@ impl Reader {
     /// Fetches a group's whole stack in one round.
     pub(crate) async fn stack(&self, group: GroupKey) -> Result<Vec<Arc<Block>>> {
         let extents: Vec<_> = self.extents(group).collect();
+        let is_missing = |block: &&Extent| {
+            !self.is_cached(**block) && !self.store.is_loading::<Block>(block.cache_key(self.database))
+        };
+        let missing_bytes = || extents.iter().filter(is_missing).map(|block| u64::from(block.length)).sum();
+        let _room = self.store.room_for_group(missing_bytes).await;
         try_join_all(extents.into_iter().map(|extent| self.block(extent))).await
     }
 

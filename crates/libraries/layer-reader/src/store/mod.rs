@@ -24,7 +24,7 @@ use tidewell_core::activity::StoreRead;
 use tidewell_core::{DatabaseId, ReadClass, TeamId};
 use tidewell_layer_format::{Error, ObjectName, Result, database_of};
 use tidewell_store_client::{self as client, Client, Counters, Urgency};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::budget::Budget;
 use crate::scheduler::{Request, Scheduler, Ticket};
@@ -91,6 +91,8 @@ pub struct Store {
     reads_whole_groups: bool,
     writes: Writes,
     reliance: Option<Arc<Reliance>>,
+    /// Bounds the groups that its reads hold at once, with its size.
+    group_kib: Option<(Arc<Semaphore>, u32)>,
     pub packs_in_flight: usize,
 }
 
@@ -176,6 +178,7 @@ impl Store {
             reads_whole_groups: false,
             writes: Writes::Sent,
             reliance: None,
+            group_kib: None,
             packs_in_flight: PACKS_IN_FLIGHT_MAX,
         }
     }
@@ -211,6 +214,21 @@ impl Store {
 
     pub(crate) fn reads_whole_groups(&self) -> bool {
         self.reads_whole_groups
+    }
+
+    /// The same store, whose reads of pages have no more than this of whole groups under way. A disk gives those faster than
+    /// they are used, and one that has left the cache is counted by nobody.
+    #[must_use]
+    pub fn holding_groups_of(&self, bytes: u64) -> Self {
+        let kib = u32::try_from(bytes >> 10).unwrap_or(u32::MAX);
+        Self { group_kib: Some((Semaphore::new(kib as usize).into(), kib)), ..self.clone() }
+    }
+
+    /// Waits for room for a group whose missing blocks take so many bytes. Another read may send for them meanwhile.
+    pub(crate) async fn room_for_group(&self, bytes: impl Fn() -> u64) -> Option<SemaphorePermit<'_>> {
+        let (room, most) = self.group_kib.as_ref()?;
+        let kib = || (bytes() >> 10).min((*most).into()) as u32;
+        room.acquire_many(Some(kib()).filter(|&kib| kib > 0)?).await.ok().filter(|_| kib() > 0)
     }
 
     pub(crate) fn hedges(&self) -> bool {

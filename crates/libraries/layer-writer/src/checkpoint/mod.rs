@@ -23,6 +23,7 @@ use tidewell_layer_reader::{CacheKey, Reader, Snapshot, blocking, fetch_many};
 pub(crate) use self::changes::{Changes, pack};
 pub(crate) use self::interiors::{Images, Interiors};
 use crate::layout::Layout;
+use crate::room::Room;
 use crate::wake_set;
 
 const READS_IN_FLIGHT: usize = 32;
@@ -52,7 +53,8 @@ struct Contents {
 
 impl Checkpoint {
     /// Uploads the new snapshot's packs. The snapshot itself goes into a head.
-    pub async fn run(self) -> Result<Snapshot> {
+    pub async fn run(mut self) -> Result<Snapshot> {
+        self.base.store = self.base.store.holding_groups_of(Room::of(&self.base.store).group_bytes());
         self.base.load_parts().await?;
         let this = Arc::new(self);
         let layout = this.clone().place().await?;

@@ -16,17 +16,13 @@ use super::{Changes, Checkpoint, Contents};
 use crate::layout::{Heirs, Traffic};
 use crate::merge::{self, Incoming};
 use crate::pack::{LARGE_OBJECT_BYTES, Packer};
+use crate::room::{BATCHES_AT_ONCE, Room};
 
-/// Within these bounds, a batch takes a quarter of the memory for checkpoints.
-const BATCH_BYTES_MIN: u64 = 1 << 20;
-const BATCH_BYTES_MAX: u64 = 8 << 20;
-const BATCHES_IN_FLIGHT: usize = 6;
 /// Of one batch, while it reads the pages that move.
 const GROUPS_IN_FLIGHT: usize = 16;
 /// A checkpoint smaller than this makes one object. A larger one keeps deltas, which die young, apart from images,
 /// and waits for a share of the memory.
 const SMALL_BYTES: u64 = 2 << 20;
-const MEMORY_BYTES_MAX: u64 = 160 << 20;
 /// Of the pages that a checkpoint adds to the file, the cache takes only this many bytes at the end. Their compute has them
 /// all, and they would push out the groups that it misses.
 const CACHED_END_BYTES: usize = 4 << 20;
@@ -240,15 +236,14 @@ pub(super) async fn rewrite(
     checkpoint.load_sheets(&mut directory, moving_sheets).await?;
 
     let total_bytes: u64 = jobs.values().map(Job::bytes).sum();
-    let small = total_bytes < SMALL_BYTES;
+    let (small, memory) = (total_bytes < SMALL_BYTES, Room::of(store));
     let _memory =
-        if small { None } else { Some(store.reserve_work((total_bytes * 2).min(MEMORY_BYTES_MAX)).await) };
+        if small { None } else { Some(store.reserve_work((total_bytes * 2).min(memory.bytes())).await) };
     let bulk = matches!(checkpoint.changes, Changes::Spool(_));
     let packer = |bytes| Packer::new(store, prefix(database), checkpoint.generation, bytes);
     let image_bytes = if bulk && !store.is_rehearsing() { LARGE_OBJECT_BYTES } else { checkpoint.pack_bytes };
     let (mut images, mut deltas) = (packer(image_bytes), packer(checkpoint.pack_bytes));
 
-    let batch_bytes = (store.work_bytes() / 4).clamp(BATCH_BYTES_MIN, BATCH_BYTES_MAX);
     let (mut batches, mut room) = (Vec::<Vec<Job>>::new(), 0);
     let mut jobs: Vec<_> = jobs.into_values().collect();
     if !small {
@@ -258,7 +253,7 @@ pub(super) async fn rewrite(
     for job in jobs {
         if room == 0 {
             batches.push(Vec::new());
-            room = batch_bytes;
+            room = memory.batch_bytes();
         }
         room = room.saturating_sub(job.bytes());
         batches.last_mut().expect("there is a batch").push(job);
@@ -272,7 +267,7 @@ pub(super) async fn rewrite(
         Ok(BTreeMap::from_iter(directory.sheets).into_iter().map(encode).collect::<Vec<_>>())
     });
     let build = |jobs| tokio::spawn(build_batch(checkpoint.clone(), jobs));
-    let mut built = stream::iter(batches).map(build).buffered(BATCHES_IN_FLIGHT).map(joined).boxed();
+    let mut built = stream::iter(batches).map(build).buffered(BATCHES_AT_ONCE).map(joined).boxed();
     while let Some(batch) = built.try_next().await? {
         for (job, block) in batch {
             let packer = if small || job.kept.is_empty() { &mut images } else { &mut deltas };

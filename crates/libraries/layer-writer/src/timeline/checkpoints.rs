@@ -14,19 +14,17 @@ use crate::checkpoint::{Changes, Checkpoint, Interiors, pack};
 use crate::merge::{BLOCKS_ACTIVE, BLOCKS_AT_REST};
 use crate::multipart::PART_BYTES;
 use crate::pack::PACK_BYTES_MAX;
+use crate::room::Room;
 use crate::scan::copy_pages;
 
 /// A checkpoint leaves the next one interior pages of up to this part of its records' size.
 const RECORD_BYTES_AN_INTERIOR_BYTE: usize = 4;
-/// The most that one checkpoint's packs of one kind have under way, if the memory for checkpoints is as large.
-const SENDING_BYTES_MAX: usize = 112 << 20;
 
 /// Large packs save a busy database requests, where the store is quick and there is memory for them.
 fn pack_bytes(store: &Store, span: &Span, upload: &Upload) -> usize {
-    if upload.depth == Depth::Settle || !matches!(span, Span::Records(_)) {
-        return PART_BYTES;
-    }
-    (upload.log_bytes_max / 2).min(store.work_bytes() as usize / 8).clamp(PART_BYTES, PACK_BYTES_MAX)
+    let is_busy = upload.depth != Depth::Settle && matches!(span, Span::Records(_));
+    let wanted = if is_busy { upload.log_bytes_max / 2 } else { 0 };
+    Room::of(store).pack_bytes(wanted.clamp(PART_BYTES, PACK_BYTES_MAX))
 }
 
 fn own_shape(base: &Reader) -> Option<TreeShape> {
@@ -127,8 +125,8 @@ impl Timeline {
         };
         let blocks_max = if upload.depth == Depth::Settle { BLOCKS_AT_REST } else { BLOCKS_ACTIVE };
         let pack_bytes = pack_bytes(&base.store, span, upload);
-        let packs_max = SENDING_BYTES_MAX.min(base.store.work_bytes() as usize) / pack_bytes;
-        base.store.packs_in_flight = base.store.packs_in_flight.min(packs_max.max(1));
+        let packs_max = Room::of(&base.store).packs_at_once(pack_bytes);
+        base.store.packs_in_flight = base.store.packs_in_flight.min(packs_max);
         let (page_count, generation) = (span.end().page_count, upload.generation);
         let interiors = Arc::new(self.interiors_for(span, upload.depth));
         let checkpoint = Checkpoint {

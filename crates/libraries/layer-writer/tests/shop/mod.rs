@@ -162,8 +162,12 @@ impl Shop {
 
     pub async fn checked(&self, view: &View, page: PageNo) -> Bytes {
         let image = view.read(page).await.unwrap();
-        assert!(Some(&image[..]) == self.file.chunks(self.size.bytes()).nth(page.0 as usize - 1));
+        self.check(page, &image);
         image
+    }
+
+    pub fn check(&self, page: PageNo, image: &[u8]) {
+        assert!(Some(image) == self.file.chunks(self.size.bytes()).nth(page.0 as usize - 1));
     }
 
     /// Wakes the database with nothing cached, and descends to a random leaf of each tree in turn.

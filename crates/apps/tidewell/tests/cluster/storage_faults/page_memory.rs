@@ -4,7 +4,7 @@ use futures::{StreamExt, stream};
 use serde_json::json;
 use tidewell_testkit::{Cluster, eventually};
 
-use super::fill;
+use super::{fill, random_file};
 use crate::{sqlite_file, start};
 
 const BUDGET_MB: u64 = 384;
@@ -49,6 +49,36 @@ async fn writers_of_random_keys_fit_in_a_very_small_budget() {
         }
     }
     assert!(peak_mb(&cluster) <= 128 * 3 / 2, "{} MB", peak_mb(&cluster));
+}
+
+#[tokio::test]
+async fn the_checkpoint_of_a_large_transaction_fits_beside_a_full_cache() {
+    let budget = ["--node-option", "page=--cache-mb=100", "--node-option", "page=--ingest-mb=100"];
+    let cluster =
+        start(&[&budget[..], &["--page-servers", "1", "--node-option", "page=--threads=2"]].concat()).await;
+    let shop = cluster.api().import("shop", random_file(240_000)).await.unwrap();
+    assert_eq!(shop.value("SELECT count(x) FROM t").await, 240_000);
+    let position = shop.run("UPDATE t SET x = randomblob(1000) WHERE rowid % 4 = 0").await;
+    cluster.api().suspend("shop").await;
+    assert_eq!(cluster.api().show("shop").await["uploaded_position"], position);
+    assert!(peak_mb(&cluster) <= 200 * 11 / 10, "{} MB", peak_mb(&cluster));
+}
+
+#[tokio::test]
+async fn the_smallest_server_holds_a_few_mb_of_records_for_a_wake_while_uploads_fail() {
+    let budget = ["--node-option", "page=--cache-mb=16", "--node-option", "page=--ingest-mb=48"];
+    let mut cluster = start(&[&budget[..], &["--page-servers", "1", "--computes", "1"]].concat()).await;
+    let (shop, compute) = (cluster.api().create("shop").await, &cluster.names("compute")[0]);
+    shop.run("CREATE TABLE t (x)").await;
+    cluster.store().set_faults(json!({"put_error_rate": 1})).await;
+    for _ in 0..12 {
+        shop.run(&fill(1000, "randomblob(900)")).await;
+    }
+    cluster.kill(compute).await;
+    cluster.restart(compute).await;
+    let count = async || shop.script("SELECT count(x) FROM t").await.is_ok();
+    eventually("the database can be read", count).await;
+    assert_eq!(shop.value("SELECT count(x) FROM t").await, 12_000);
 }
 
 #[tokio::test]
