@@ -26,7 +26,7 @@ OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
 def helm(verb, *words, public_url):
-    values = f"image=tidewell,credentialsSecret=keys,publicUrl={public_url},store.url=http://{STORE}"
+    values = f"image=tidewell,roleSecrets=keys,publicUrl={public_url},store.url=http://{STORE}"
     values += ",store.bucket=pages,roles.gateway.drainSeconds=1"
     command = ["helm", verb, "--set", values, *words]
     return subprocess.run(command, check=True, capture_output=True, text=True).stdout
@@ -42,6 +42,10 @@ def refusal(setting):
 
 def check_refusals():
     assert "set store.bucket" in refusal("store.bucket=")
+    assert "set roleSecrets" in refusal("roleSecrets=")
+    assert not refusal("roleSecrets=,credentialsSecret=keys")
+    accounts = helm("template", "tw", CHART, "--set", "serviceAccountName=keys", public_url="http://tw")
+    assert [accounts.count(f'serviceAccountName: "{name}"') for name in ("keys", "default")] == [4, 1]
     for unsafe in "serviceType=LoadBalancer", "serviceType=NodePort":
         assert "plain HTTP" in refusal(unsafe), unsafe
         assert not refusal(f"{unsafe},tlsSecret=certificate"), unsafe
@@ -57,7 +61,8 @@ def pods(public_url):
     for document in yaml.safe_load_all(helm("template", "tw", CHART, public_url=public_url)):
         if document and document["kind"] == "StatefulSet":
             for index in range(document["spec"]["replicas"]):
-                container = document["spec"]["template"]["spec"]["containers"][0]
+                pod = document["spec"]["template"]["spec"]
+                container = pod["containers"][0] | {"secret": pod["volumes"][0]["secret"]["secretName"]}
                 yield f"{document['metadata']['name']}-{index}", index, container
 
 
@@ -89,7 +94,8 @@ class Cluster:
         }
         sources = {it["name"]: it["valueFrom"].get("fieldRef") for it in container["env"]}
         variables = {name: fields[source["fieldPath"]] for name, source in sources.items() if source}
-        volumes = {"data": self.folder / name, "credentials": self.credentials.parent}
+        secret = self.credentials.with_suffix(".roles") / container["secret"].removeprefix("keys-")
+        volumes = {"data": self.folder / name, "credentials": secret}
 
         def expand(word):
             word = re.sub(r"\$\((\w+)\)", lambda found: variables[found[1]], word)
@@ -117,7 +123,7 @@ class Cluster:
 
 
 def check(cluster):
-    subprocess.run([BINARY, "credentials", cluster.credentials], check=True, stdout=subprocess.DEVNULL)
+    subprocess.run([BINARY, "credentials", "--roles", cluster.credentials], check=True, stdout=subprocess.DEVNULL)
     store = f"node store --name store --listen {STORE} --credentials {cluster.credentials}"
     cluster.spawn("store", [*store.split(), "--data-dir", cluster.folder / "store"])
     for step in cluster.start, cluster.wait_for:

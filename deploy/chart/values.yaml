@@ -1,13 +1,16 @@
 # Built from the Dockerfile, such as registry.example.com/tidewell:0.3.0. Required.
 image: ""
-# A Secret whose key credentials.json holds the file that `tidewell credentials` makes. Required.
+# Each role's pods read the Secret of this name plus a hyphen and the role. Its key credentials.json holds that role's
+# file from `tidewell credentials --roles`. Required.
+roleSecrets: ""
+# In place of roleSecrets, only until an upgrade from 0.3.0 is final: one Secret with the cluster's own file, for all pods.
 credentialsSecret: ""
 # The URL by which clients reach the gateways. Required.
 publicUrl: ""
 # A Secret of type kubernetes.io/tls. Without one the gateways serve plain HTTP, for an ingress that ends TLS.
 # The chart then refuses a serviceType other than ClusterIP, and an http:// publicUrl on a public address.
 tlsSecret: ""
-# The pods' ServiceAccount, for keys to the store that come from a role.
+# The pods' ServiceAccount, for keys to the store that come from a role. A role's own serviceAccountName overrides it.
 serviceAccountName: default
 serviceType: ClusterIP
 storageClassName: ""
@@ -44,6 +47,8 @@ roles:
   log:
     # Two in each of three zones, so that three are left when a zone is lost.
     replicas: 6
+    # A log node needs no keys to the store.
+    serviceAccountName: default
     disk: 50Gi
     drainSeconds: 120
     options: [--log-disk-limit-mb=40000]

@@ -47,7 +47,7 @@ spec:
               labelSelector:
                 matchLabels: {{ toJson $labels }}
       {{- end }}
-      serviceAccountName: {{ quote $.Values.serviceAccountName }}
+      serviceAccountName: {{ $values.serviceAccountName | default $.Values.serviceAccountName | quote }}
       topologySpreadConstraints:
         - topologyKey: topology.kubernetes.io/zone
           maxSkew: 1
@@ -127,7 +127,11 @@ spec:
       volumes:
         - name: credentials
           secret:
-            secretName: {{ required "set credentialsSecret" $.Values.credentialsSecret | quote }}
+            {{- if $.Values.roleSecrets }}
+            secretName: {{ printf "%s-%s" $.Values.roleSecrets $role | quote }}
+            {{- else }}
+            secretName: {{ required "set roleSecrets" $.Values.credentialsSecret | quote }}
+            {{- end }}
             defaultMode: 288
         {{- if $hasTls }}
         - name: tls

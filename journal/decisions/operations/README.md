@@ -9,6 +9,7 @@
 - [Admitting requests by their wait](overload.md)
 - [Promises that changed, and pages that disagreed](promises-that-changed.md)
 - [A compute that has ended in order is retired unasked](retiring-a-compute-that-has-ended.md)
+- [Credentials and methods for each role](roles.md)
 - [Defaults where a note stood in for a fix](safe-defaults.md)
 - [Keys to the store from a provider](store-keys.md)
 - [Probes, orderly stops and rotated secrets](supervisors.md)

@@ -31,6 +31,8 @@ pub enum Kind {
     Unserved,
     /// Answers a call that has run, but whose reply there was no room for.
     Withheld,
+    /// Answers a call that its sender's role may not make. Only a peer that has named a role gets it.
+    Forbidden,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -99,7 +101,8 @@ impl Decoder {
             if frame.get_u32_le() != checksum(&frame) {
                 return Err(invalid("a frame fails its checksum"));
             }
-            let kinds = [Kind::Notice, Kind::Call, Kind::Reply, Kind::Unserved, Kind::Withheld];
+            let kinds =
+                [Kind::Notice, Kind::Call, Kind::Reply, Kind::Unserved, Kind::Withheld, Kind::Forbidden];
             let kind =
                 *kinds.get(usize::from(frame.get_u8())).ok_or_else(|| invalid("unknown frame kind"))?;
             let piece = [Piece::Whole, Piece::More, Piece::Last].get(usize::from(frame.get_u8())).copied();
@@ -135,8 +138,8 @@ mod tests {
         encode(&mut bytes, Header { kind: Kind::Call, method: 0x0304, call: 5 }, Piece::Last, b"x");
         let rest = b"\x01\x02\x04\x03\x05\0\0\0\0\0\0\0x";
         assert_eq!(bytes, [&[1, 0, 0, 0], &checksum(rest).to_le_bytes(), &rest[..]].concat());
-        let kinds = [Kind::Notice, Kind::Call, Kind::Reply, Kind::Unserved, Kind::Withheld];
-        assert_eq!(kinds.map(|kind| kind as u8), [0, 1, 2, 3, 4]);
+        let kinds = [Kind::Notice, Kind::Call, Kind::Reply, Kind::Unserved, Kind::Withheld, Kind::Forbidden];
+        assert_eq!(kinds.map(|kind| kind as u8), [0, 1, 2, 3, 4, 5]);
         assert_eq!([Piece::Whole, Piece::More, Piece::Last].map(|piece| piece as u8), [0, 1, 2]);
     }
 

@@ -1,25 +1,27 @@
-//! Opens a connection: TLS if it leaves the machine, then proof from each end that it knows the cluster's secret.
+//! Opens a connection: TLS if it leaves the machine, then proof from each end of its role in the cluster.
 //!
-//! The dialer sends one byte that says whether TLS follows. Every node derives the same TLS key from the secret, so
-//! there are no certificates to hand out. Each end then sends a hello with a fresh nonce, and signs both hellos.
+//! The dialer sends one byte that says whether TLS follows. Every node has the same TLS key, so there are no
+//! certificates to hand out. Each end then sends a hello with a fresh nonce and its role, and signs both hellos and the
+//! TLS session with [its role's key](crate::Keys). If either names no role, both prove that they know the secret itself.
 //! A hello also says which versions its sender can run, and each end refuses a peer that its cluster has no place for.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hmac::{Hmac, KeyInit, Mac};
 use rustls::pki_types::{PrivatePkcs8KeyDer, ServerName};
 use serde::{Deserialize, Serialize};
-use sha2::Sha256;
 use tidewell_core::Format;
 use tidewell_executor::Executor;
+use tidewell_wire::fleet::Role;
 use tidewell_wire::row::Process;
 use tidewell_wire::version::Versions;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, Join};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+use crate::keys::{Accepted, Keys};
 
 const TLS_NAME: &str = "node.tidewell";
 /// Wraps a 32-byte Ed25519 seed as PKCS #8 (RFC 8410).
@@ -34,8 +36,7 @@ pub type Writer = Box<dyn AsyncWrite + Send + Unpin>;
 #[derive(Clone)]
 pub struct Identity {
     pub process: Process,
-    /// It proves that it knows the first, and takes a proof of any.
-    pub secrets: Vec<Vec<u8>>,
+    pub keys: Keys,
     /// Skips TLS even between machines.
     pub plaintext: bool,
     /// Rises with the cluster's version.
@@ -43,29 +44,49 @@ pub struct Identity {
 }
 
 impl Identity {
-    /// A process of this release that has no folder, and encrypts between machines.
-    pub fn new(process: Process, secret: impl Into<Vec<u8>>) -> Self {
-        Self { process, secrets: vec![secret.into()], plaintext: false, versions: watch::Sender::default() }
+    /// A tool of this release, which has no role and no folder, and encrypts between machines.
+    pub fn new(process: Process, secret: &str) -> Self {
+        let keys = Keys::of_secrets(&[secret], None);
+        Self { process, keys, plaintext: false, versions: watch::Sender::default() }
     }
 }
 
-fn mac(secret: &[u8], parts: &[&[u8]]) -> Hmac<Sha256> {
-    let mut mac = Hmac::<Sha256>::new_from_slice(secret).expect("HMAC takes a key of any length");
-    for part in parts {
-        mac.update(&(part.len() as u64).to_le_bytes());
-        mac.update(part);
+/// What a handshake has shown of the other end.
+pub struct Peer {
+    /// It is the peer's own word. Only the role is proved.
+    pub process: Process,
+    /// Absent if it has proved that it knows the secret itself.
+    pub role: Option<Role>,
+}
+
+/// A connection whose ends have yet to greet.
+struct Channel {
+    reader: Reader,
+    writer: Writer,
+    /// The same at both ends of one TLS session, and at no other's. Zeros without TLS.
+    session: [u8; 32],
+}
+
+impl Channel {
+    fn plain((reader, writer): (Reader, Writer)) -> Self {
+        Self { reader, writer, session: [0; 32] }
     }
-    mac
-}
 
-/// HMAC-SHA-256 of `parts`. Make the first part name the purpose.
-fn sign(secret: &[u8], parts: &[&[u8]]) -> [u8; 32] {
-    mac(secret, parts).finalize().into_bytes().into()
-}
-
-/// Checks a signature from [`sign`] in constant time.
-fn verify(secret: &[u8], parts: &[&[u8]], signature: &[u8]) -> bool {
-    mac(secret, parts).verify_slice(signature).is_ok()
+    fn encrypted(
+        stream: TlsStream<impl AsyncRead + AsyncWrite + Send + Unpin + 'static>,
+    ) -> io::Result<Self> {
+        const LABEL: &[u8] = b"EXPORTER-tidewell-node";
+        let session = match &stream {
+            TlsStream::Client(stream) => stream.get_ref().1.export_keying_material([0; 32], LABEL, None),
+            TlsStream::Server(stream) => stream.get_ref().1.export_keying_material([0; 32], LABEL, None),
+        };
+        let (reader, writer) = tokio::io::split(stream);
+        Ok(Self {
+            reader: Box::new(reader),
+            writer: Box::new(writer),
+            session: session.map_err(io::Error::other)?,
+        })
+    }
 }
 
 /// Every release must read this, so its bytes never change.
@@ -82,6 +103,16 @@ impl Format for Hello {
     const VERSION: u16 = 6;
 }
 
+/// A release that knows no roles reads this as the [`Hello`] alone.
+#[derive(Serialize, Deserialize)]
+struct HelloAs(Hello, Role);
+
+impl Format for HelloAs {
+    const NAME: &'static str = Hello::NAME;
+    const MAGIC: [u8; 4] = Hello::MAGIC;
+    const VERSION: u16 = Hello::VERSION;
+}
+
 pub struct Handshaker {
     pub identity: Identity,
     executor: Executor,
@@ -91,21 +122,17 @@ pub struct Handshaker {
 
 impl Handshaker {
     pub fn new(identity: Identity, executor: Executor) -> Self {
-        let (connector, acceptor) = tls(&identity.secrets).expect("any seed makes a valid key");
+        let (connector, acceptor) = tls(&identity.keys.accepted).expect("any seed makes a valid key");
         Self { identity, executor, connector, acceptor }
     }
 
-    pub async fn dial(&self, socket: TcpStream) -> io::Result<(Process, Reader, Writer)> {
+    pub async fn dial(&self, socket: TcpStream) -> io::Result<(Peer, Reader, Writer)> {
         let socket = self.executor.adopt(tune(socket)?)?;
         self.open(self.needs_tls(&socket)?, socket, split_plain).await
     }
 
     /// The same on a connection that a go-between passes on, perhaps to another machine.
-    pub async fn dial_through(
-        &self,
-        reader: Reader,
-        writer: Writer,
-    ) -> io::Result<(Process, Reader, Writer)> {
+    pub async fn dial_through(&self, reader: Reader, writer: Writer) -> io::Result<(Peer, Reader, Writer)> {
         self.open(!self.identity.plaintext, tokio::io::join(reader, writer), Join::into_inner).await
     }
 
@@ -114,26 +141,26 @@ impl Handshaker {
         encrypt: bool,
         mut socket: S,
         split_plain: fn(S) -> (Reader, Writer),
-    ) -> io::Result<(Process, Reader, Writer)> {
+    ) -> io::Result<(Peer, Reader, Writer)> {
         socket.write_u8(encrypt.into()).await?;
         socket.flush().await?;
-        let halves = if encrypt {
+        let channel = if encrypt {
             let name = ServerName::try_from(TLS_NAME).map_err(io::Error::other)?;
-            split_tls(self.connector.connect(name, socket).await.map_err(explain)?.into())
+            Channel::encrypted(self.connector.connect(name, socket).await.map_err(explain)?.into())?
         } else {
-            split_plain(socket)
+            Channel::plain(split_plain(socket))
         };
-        self.greet(halves, b"dialer", b"acceptor").await
+        self.greet(channel, b"dialer", b"acceptor").await
     }
 
-    pub async fn accept(&self, socket: TcpStream) -> io::Result<(Process, Reader, Writer)> {
+    pub async fn accept(&self, socket: TcpStream) -> io::Result<(Peer, Reader, Writer)> {
         let mut socket = self.executor.adopt(tune(socket)?)?;
-        let halves = match socket.read_u8().await? {
-            1 => split_tls(self.acceptor.accept(socket).await.map_err(explain)?.into()),
-            0 if !self.needs_tls(&socket)? => split_plain(socket),
+        let channel = match socket.read_u8().await? {
+            1 => Channel::encrypted(self.acceptor.accept(socket).await.map_err(explain)?.into())?,
+            0 if !self.needs_tls(&socket)? => Channel::plain(split_plain(socket)),
             _ => return Err(io::Error::other("the peer is not a node, or it doesn't encrypt")),
         };
-        self.greet(halves, b"acceptor", b"dialer").await
+        self.greet(channel, b"acceptor", b"dialer").await
     }
 
     fn needs_tls(&self, socket: &TcpStream) -> io::Result<bool> {
@@ -142,29 +169,49 @@ impl Handshaker {
 
     async fn greet(
         &self,
-        (mut reader, mut writer): (Reader, Writer),
+        Channel { mut reader, mut writer, session }: Channel,
         my_side: &[u8],
         their_side: &[u8],
-    ) -> io::Result<(Process, Reader, Writer)> {
-        let versions = *self.identity.versions.borrow();
-        let mine = Hello { process: self.identity.process.clone(), nonce: rand::random(), versions }.encode();
+    ) -> io::Result<(Peer, Reader, Writer)> {
+        let (versions, keys) = (*self.identity.versions.borrow(), &self.identity.keys);
+        let mine = Hello { process: self.identity.process.clone(), nonce: rand::random(), versions };
+        let mine = match keys.role() {
+            Some(role) => HelloAs(mine, role).encode(),
+            None => mine.encode(),
+        };
         writer.write_all(&[&(mine.len() as u16).to_be_bytes()[..], &mine].concat()).await?;
         writer.flush().await?;
         let mut theirs = vec![0; reader.read_u16().await?.into()];
         reader.read_exact(&mut theirs).await?;
         let hello = Hello::decode(&theirs).map_err(io::Error::other)?;
+        let role =
+            HelloAs::decode(&theirs).ok().filter(|_| keys.role().is_some()).map(|HelloAs(_, role)| role);
 
-        writer.write_all(&sign(&self.identity.secrets[0], &[my_side, &mine, &theirs])).await?;
+        let proof = match role {
+            Some(_) => keys.prove_role(&[my_side, &mine, &theirs, &session]),
+            None => keys.prove_secret(&[my_side, &mine, &theirs]),
+        };
+        let mut proof = proof.ok_or_else(|| {
+            io::Error::other(format!(
+                "{} names no role, as a node of 0.3.0 doesn't, and this node holds only its role's credentials. \
+                 Upgrade every node before you give any its role's file",
+                hello.process.node
+            ))
+        })?;
+        writer.write_all(&proof).await?;
         writer.flush().await?;
-        let mut proof = [0; 32];
         reader.read_exact(&mut proof).await?;
-        if !self.identity.secrets.iter().any(|secret| verify(secret, &[their_side, &theirs, &mine], &proof)) {
+        let is_proved = match role {
+            Some(role) => keys.is_proof_of_role(role, &[their_side, &theirs, &mine, &session], &proof),
+            None => keys.is_proof_of_secret(&[their_side, &theirs, &mine], &proof),
+        };
+        if !is_proved {
             return Err(io::Error::other("the peer has other credentials"));
         }
         let refusal = |node, misfit| io::Error::other(format!("{node} can't take part: {misfit}"));
         versions.fit_beside(&hello.versions).map_err(|it| refusal(&self.identity.process.node, it))?;
         hello.versions.fit_beside(&versions).map_err(|it| refusal(&hello.process.node, it))?;
-        Ok((hello.process, reader, writer))
+        Ok((Peer { process: hello.process, role }, reader, writer))
     }
 }
 
@@ -176,13 +223,13 @@ fn explain(error: io::Error) -> io::Error {
     }
 }
 
-fn certify(secret: &[u8]) -> Result<(rcgen::Certificate, PrivatePkcs8KeyDer<'static>), rcgen::Error> {
-    let key = PrivatePkcs8KeyDer::from([&ED25519_PREFIX[..], &sign(secret, &[b"tls key"])].concat());
+fn certify(secret: &Accepted) -> Result<(rcgen::Certificate, PrivatePkcs8KeyDer<'static>), rcgen::Error> {
+    let key = PrivatePkcs8KeyDer::from([&ED25519_PREFIX[..], &secret.tls_key].concat());
     let pair = rcgen::KeyPair::from_pkcs8_der_and_sign_algo(&key, &rcgen::PKCS_ED25519)?;
     Ok((rcgen::CertificateParams::new([TLS_NAME.to_owned()])?.self_signed(&pair)?, key))
 }
 
-fn tls(secrets: &[Vec<u8>]) -> Result<(TlsConnector, TlsAcceptor), Box<dyn std::error::Error>> {
+fn tls(secrets: &[Accepted]) -> Result<(TlsConnector, TlsAcceptor), Box<dyn std::error::Error>> {
     let (certificate, key) = certify(&secrets[0])?;
     let mut roots = rustls::RootCertStore::empty();
     for secret in secrets {
@@ -215,17 +262,12 @@ fn split_plain(socket: TcpStream) -> (Reader, Writer) {
     (Box::new(reader), Box::new(writer))
 }
 
-fn split_tls(stream: TlsStream<impl AsyncRead + AsyncWrite + Send + Unpin + 'static>) -> (Reader, Writer) {
-    let (reader, writer) = tokio::io::split(stream);
-    (Box::new(reader), Box::new(writer))
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
     async fn tls_connects(client: &[&str], server: &[&str]) -> bool {
-        let tls = |secrets: &[&str]| tls(&secrets.iter().map(|&it| it.into()).collect::<Vec<_>>());
+        let tls = |secrets: &[&str]| tls(&Keys::of_secrets(secrets, None).accepted);
         let (near, far) = tokio::io::duplex(1 << 16);
         let dial = tls(client).unwrap().0.connect(TLS_NAME.try_into().unwrap(), near);
         let (dialed, _accepted) = tokio::join!(dial, tls(server).unwrap().1.accept(far));
@@ -247,6 +289,63 @@ mod tests {
         // Only this kind is logged.
         assert_eq!(error.kind(), io::ErrorKind::Other);
         assert!(error.to_string().contains("other credentials"), "{error}");
+    }
+
+    fn node(secrets: &[&str], role: Role, change: impl FnOnce(&mut Keys)) -> Handshaker {
+        let process = Process { node: "n".into(), incarnation: tidewell_core::Incarnation(1) };
+        let mut keys = Keys::of_secrets(secrets, Some(role));
+        change(&mut keys);
+        Handshaker::new(Identity { keys, ..Identity::new(process, "") }, Executor::tokio())
+    }
+
+    fn own_file(keys: &mut Keys) {
+        keys.secrets.clear();
+    }
+
+    /// The role that each end finds the other to have. Their TLS sessions differ if somebody sits between them.
+    async fn meet(ends: [&Handshaker; 2], sessions: [u8; 2]) -> [Option<Option<Role>>; 2] {
+        let channel = |end, session| {
+            let (reader, writer) = tokio::io::split(end);
+            Channel { reader: Box::new(reader), writer: Box::new(writer), session: [session; 32] }
+        };
+        let (near, far) = tokio::io::duplex(1 << 16);
+        let met = tokio::join!(
+            ends[0].greet(channel(near, sessions[0]), b"dialer", b"acceptor"),
+            ends[1].greet(channel(far, sessions[1]), b"acceptor", b"dialer")
+        );
+        [met.0, met.1].map(|end| Some(end.ok()?.0.role))
+    }
+
+    #[tokio::test]
+    async fn a_roles_key_proves_that_role_and_no_other() {
+        for (role, claimed) in Role::ALL.into_iter().flat_map(|role| Role::ALL.map(|claimed| (role, claimed)))
+        {
+            let claimant = node(&["one"], role, |keys| {
+                own_file(keys);
+                keys.own.as_mut().unwrap().0 = claimed;
+            });
+            let [_, found] = meet([&claimant, &node(&["one"], Role::Catalog, own_file)], [1, 1]).await;
+            assert_eq!(found, (role == claimed).then_some(Some(role)), "{role:?} as {claimed:?}");
+        }
+    }
+
+    #[tokio::test]
+    async fn a_proof_of_a_role_is_good_for_one_session_and_for_accepted_secrets() {
+        let gateway = node(&["one", "two"], Role::Gateway, own_file);
+        let compute = node(&["two", "one"], Role::Compute, own_file);
+        assert_eq!(
+            meet([&gateway, &compute], [1, 1]).await,
+            [Some(Some(Role::Compute)), Some(Some(Role::Gateway))]
+        );
+        assert_eq!(meet([&gateway, &compute], [1, 2]).await, [None, None]);
+        assert_eq!(meet([&gateway, &node(&["two"], Role::Compute, own_file)], [1, 1]).await[1], None);
+    }
+
+    #[tokio::test]
+    async fn only_a_node_that_holds_the_secret_takes_a_peer_without_a_role() {
+        let older = node(&["one"], Role::Log, |keys| keys.own = None);
+        assert_eq!(meet([&older, &node(&["one"], Role::Compute, |_| ())], [1, 1]).await, [Some(None); 2]);
+        assert_eq!(meet([&older, &node(&["one"], Role::Compute, own_file)], [1, 1]).await, [None, None]);
     }
 
     #[test]

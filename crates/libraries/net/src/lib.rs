@@ -2,7 +2,8 @@
 //!
 //! A process has one [`Network`], which keeps one [`Link`] to each node that it talks to. A message for a node
 //! reaches that node or fails, whoever has its address. Links are symmetric:
-//! either end can send calls and notices, and the process's one [`Router`] handles whatever arrives.
+//! either end can send calls and notices, and the process's one [`Router`] handles whatever arrives. It refuses
+//! a message from a role that is not among that message's callers.
 //!
 //! Sending never waits. A message is queued, and one task writes out every link that has something queued, so
 //! messages for many databases share a system call. A large message goes in pieces, which small ones overtake.
@@ -12,6 +13,7 @@
 
 mod frame;
 mod handshake;
+mod keys;
 mod link;
 mod network;
 mod outbox;
@@ -20,6 +22,7 @@ mod rope;
 mod router;
 
 pub use handshake::Identity;
+pub use keys::{Accepted, Keys};
 pub use link::{CallError, Link, Traffic};
 pub use network::Network;
 pub use path::Atlas;

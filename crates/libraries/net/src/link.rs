@@ -19,18 +19,19 @@ use serde::de::DeserializeOwned;
 use tidewell_core::NodeName;
 use tidewell_core::format::append_postcard;
 use tidewell_executor::Executor;
+use tidewell_wire::callers::{Callers, Role};
 use tidewell_wire::row::Process;
 use tidewell_wire::{Call, Notice, Ping};
 use tokio::io::AsyncReadExt;
 use tokio::sync::{Notify, mpsc, oneshot};
 
-use crate::Router;
 use crate::frame::{Decoder, Header, Kind, PIECE_BYTES};
-use crate::handshake::Reader;
+use crate::handshake::{Peer, Reader};
 use crate::network::Flusher;
 use crate::outbox::Outbox;
 use crate::path::{Sender, Way};
 use crate::rope::Rope;
+use crate::router::{Rejection, Router};
 
 /// A call may wait longer than this to be written, so a hang-up that is so recent could be missed anyway.
 const HANG_UP_LOOK_LASTS: Duration = Duration::from_micros(300);
@@ -46,6 +47,9 @@ pub enum CallError {
     /// The node serves no such call, or can't read it. The call did not run, and the link carries on.
     #[error("the node doesn't know the call")]
     Unsupported,
+    /// This process's role may not make the call. The call did not run, and the link carries on.
+    #[error("this node's role may not make the call")]
+    Forbidden,
     /// The call may have run.
     #[error("the node didn't answer")]
     Lost,
@@ -75,7 +79,7 @@ pub struct Link(Arc<Shared>);
 
 struct Shared {
     dialed: Option<Target>,
-    peer: OnceLock<Process>,
+    peer: OnceLock<Peer>,
     flusher: Arc<Flusher>,
     state: Mutex<State>,
     /// Locked before `state`, and held across a write, so that senders don't wait for the system call.
@@ -172,7 +176,32 @@ impl Link {
 
     /// Who is at the other end. Always known inside a handler.
     pub fn peer(&self) -> Option<&Process> {
-        self.0.peer.get()
+        Some(&self.0.peer.get()?.process)
+    }
+
+    /// The role that the other end has proved. Absent if it holds the cluster's secret itself, and names none.
+    pub fn peer_role(&self) -> Option<Role> {
+        self.0.peer.get()?.role
+    }
+
+    /// Whether the other end may act in one of these roles.
+    #[inline]
+    pub fn is_with(&self, roles: Callers) -> bool {
+        self.0.peer.get().is_some_and(|peer| peer.role.is_none_or(|role| roles.has(role)))
+    }
+
+    /// The receiver would refuse the message. In a test, this names the declaration that lacks the role.
+    fn debug_check_caller<M>(&self, callers: impl Fn() -> Callers) {
+        if cfg!(debug_assertions)
+            && let Some(role) = self.0.flusher.role
+        {
+            assert!(
+                callers().has(role),
+                "a {} node may not send this {}",
+                role.as_str(),
+                std::any::type_name::<M>()
+            );
+        }
     }
 
     /// The address of the node that it passes through, if this end dialed and can't reach its peer directly.
@@ -225,6 +254,7 @@ impl Link {
 
     /// Queues a notice, from any thread. Gives false if the link is already broken, or the notice is too large.
     pub fn notify<N: Notice>(&self, notice: &N) -> bool {
+        self.debug_check_caller::<N>(|| notice.callers());
         self.send(Header { kind: Kind::Notice, method: N::METHOD, call: 0 }, Some(notice.flow()), notice)
     }
 
@@ -252,7 +282,26 @@ impl Link {
         })
     }
 
+    /// Sends anything under any method's number, with no check at this end, to see what the other end refuses.
+    pub fn try_method<T: Serialize>(
+        &self,
+        method: u16,
+        message: &T,
+    ) -> impl Future<Output = Result<(), CallError>> + use<T> {
+        let (sender, reply) = oneshot::channel();
+        let waiting = self.begin_method(method, message, Caller::Once(sender));
+        async move {
+            let _listed = waiting;
+            reply.await.unwrap_or(Err(CallError::Lost)).map(drop)
+        }
+    }
+
     fn begin<C: Call>(&self, request: &C, caller: Caller) -> Waiting {
+        self.debug_check_caller::<C>(|| request.callers());
+        self.begin_method(C::METHOD, request, caller)
+    }
+
+    fn begin_method<T: Serialize>(&self, method: u16, request: &T, caller: Caller) -> Waiting {
         let call = {
             let mut state = self.0.state.lock();
             state.last_call += 1;
@@ -263,7 +312,7 @@ impl Link {
             }
             call
         };
-        self.send(Header { kind: Kind::Call, method: C::METHOD, call }, None, request);
+        self.send(Header { kind: Kind::Call, method, call }, None, request);
         Waiting { link: self.clone(), call, is_answered: false }
     }
 
@@ -317,7 +366,7 @@ impl Link {
         match header.kind {
             Kind::Call => self.answer(header.call, Err(CallError::NotSent)),
             Kind::Reply => drop(self.send(Header { kind: Kind::Withheld, ..header }, None, &())),
-            Kind::Notice | Kind::Unserved | Kind::Withheld => {}
+            Kind::Notice | Kind::Unserved | Kind::Withheld | Kind::Forbidden => {}
         }
     }
 
@@ -345,7 +394,7 @@ impl Link {
     }
 
     /// Carries the link's traffic until it breaks.
-    pub(crate) async fn run(&self, (peer, reader, writer): (Process, Reader, Sender), router: &Router) {
+    pub(crate) async fn run(&self, (peer, reader, writer): (Peer, Reader, Sender), router: &Router) {
         self.0.peer.get_or_init(|| peer);
         let link = self.clone();
         let mut writer = Some(writer);
@@ -395,24 +444,36 @@ impl Link {
         }
     }
 
-    fn dispatch(&self, header: Header, payload: Bytes, router: &Router) -> postcard::Result<()> {
-        let handle = || router.handlers.get(&header.method).map(|it| it(self, header.call, &payload));
+    fn dispatch(&self, header: Header, payload: Bytes, router: &Router) -> Result<(), Rejection> {
+        let handle = || {
+            let handled = router.handlers.get(&header.method)?(self, header.call, &payload);
+            Some(handled.inspect_err(|error| self.log_rejection(header, error)))
+        };
         let outcome = match header.kind {
             Kind::Reply => Ok(payload),
             Kind::Unserved => Err(CallError::Unsupported),
             Kind::Withheld => Err(CallError::Lost),
+            Kind::Forbidden => Err(CallError::Forbidden),
             // Its sender learns of a lost notice only by the link's end.
             Kind::Notice => return handle().unwrap_or(Ok(())),
             Kind::Call => {
-                let log = |error: &_| tracing::error!(header.method, %error, "a call is malformed");
-                if handle().is_none_or(|handled| handled.inspect_err(log).is_err()) {
-                    self.send(Header { kind: Kind::Unserved, ..header }, None, &());
-                }
+                let kind = match handle() {
+                    Some(Ok(())) => return Ok(()),
+                    Some(Err(Rejection::Forbidden)) => Kind::Forbidden,
+                    Some(Err(Rejection::Malformed(_))) | None => Kind::Unserved,
+                };
+                self.send(Header { kind, ..header }, None, &());
                 return Ok(());
             }
         };
         self.answer(header.call, outcome);
         Ok(())
+    }
+
+    #[cold]
+    fn log_rejection(&self, Header { method, .. }: Header, error: &Rejection) {
+        let (peer, role) = (self.peer().map(|peer| peer.node.as_str()), self.peer_role().map(Role::as_str));
+        tracing::error!(method = format!("{method:#06x}"), peer, role, %error, "a message is refused");
     }
 
     fn answer(&self, call: u64, outcome: Outcome) {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, RwLock};
 use tidewell_core::NodeName;
 use tidewell_executor::Executor;
-use tidewell_wire::fleet::NodeInfo;
+use tidewell_wire::fleet::{NodeInfo, Role};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, SetOnce};
 use tokio::time::timeout;
@@ -38,6 +38,8 @@ struct Shared {
 /// The links that have something to write.
 pub(crate) struct Flusher {
     pub executor: Executor,
+    /// This process's.
+    pub role: Option<Role>,
     due: Mutex<Vec<Link>>,
     wake: Notify,
 }
@@ -83,7 +85,12 @@ impl Network {
     }
 
     fn start(executor: Executor, identity: Identity, bearings: Arc<Bearings>) -> Self {
-        let flusher = Arc::new(Flusher { executor, due: Mutex::default(), wake: Notify::new() });
+        let flusher = Arc::new(Flusher {
+            executor,
+            role: identity.keys.role(),
+            due: Mutex::default(),
+            wake: Notify::new(),
+        });
         let task = flusher.clone();
         flusher.executor.spawn_patient(async move {
             loop {

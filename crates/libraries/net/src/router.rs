@@ -1,4 +1,4 @@
-//! Maps a message's method to the code that handles it.
+//! Maps a message's method to the code that handles it, if its sender's role may send it.
 
 use std::collections::hash_map::Entry;
 use std::marker::PhantomData;
@@ -6,12 +6,38 @@ use std::marker::PhantomData;
 use futures::FutureExt;
 use rustc_hash::FxHashMap;
 use tidewell_executor::Place;
-use tidewell_wire::{Call, Notice};
+use tidewell_wire::callers::Callers;
+use tidewell_wire::{Call, Message, Notice};
 
 use crate::Link;
 
-type Handler = Box<dyn Fn(&Link, u64, &[u8]) -> postcard::Result<()> + Send + Sync>;
+type Handler = Box<dyn Fn(&Link, u64, &[u8]) -> Result<(), Rejection> + Send + Sync>;
 type LinkHook = Box<dyn Fn(&Link) + Send + Sync>;
+
+/// Why a message didn't reach its handler.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Rejection {
+    #[error("it is malformed: {0}")]
+    Malformed(#[from] postcard::Error),
+    #[error("its sender's role may not send it")]
+    Forbidden,
+}
+
+/// Decodes nothing from a role that may send no such message.
+#[inline]
+fn admit<M: Message>(
+    link: &Link,
+    payload: &[u8],
+    callers: Callers,
+    of: impl Fn(&M) -> Callers,
+) -> Result<M, Rejection> {
+    if !link.is_with(callers) {
+        return Err(Rejection::Forbidden);
+    }
+    let message = postcard::from_bytes(payload)?;
+    let narrowed = of(&message);
+    if narrowed == callers || link.is_with(narrowed) { Ok(message) } else { Err(Rejection::Forbidden) }
+}
 
 #[derive(Default)]
 pub struct Router {
@@ -62,7 +88,7 @@ impl Router {
         self.add(
             C::METHOD,
             Box::new(move |link, call, payload| {
-                let request = postcard::from_bytes(payload)?;
+                let request = admit(link, payload, C::CALLERS, C::callers)?;
                 let (place, caller) = (place(&request), link.clone());
                 // Not an async block, which would hold two copies of a large future.
                 let task = handler(request, link).map(move |reply| caller.reply(C::METHOD, call, &reply));
@@ -83,7 +109,7 @@ impl Router {
             C::METHOD,
             Box::new(move |link, call, payload| {
                 let replies = Replies { link: link.clone(), call, method: PhantomData };
-                link.executor().spawn(handler(postcard::from_bytes(payload)?, replies));
+                link.executor().spawn(handler(admit(link, payload, C::CALLERS, C::callers)?, replies));
                 Ok(())
             }),
         )
@@ -95,7 +121,7 @@ impl Router {
         self.add(
             N::METHOD,
             Box::new(move |link, _, payload| {
-                postcard::from_bytes(payload).map(|notice| handler(notice, link))
+                admit(link, payload, N::CALLERS, N::callers).map(|notice| handler(notice, link))
             }),
         )
     }

@@ -22,7 +22,7 @@ pub struct NodeArgs {
     /// The node's own folder, created if it is missing
     #[arg(long, value_name = "DIR")]
     pub data_dir: PathBuf,
-    /// The cluster's credentials file
+    /// The credentials file of the node's role, or the cluster's own
     #[arg(long, value_name = "FILE")]
     pub credentials: PathBuf,
     /// The addresses of the catalog's members

@@ -14,6 +14,7 @@ use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use tidewell_core::{ClusterId, DiskId, Format, Incarnation};
 use tidewell_net::Link;
+use tidewell_wire::callers::Callers;
 use tidewell_wire::fleet::{Greet, NodeInfo};
 
 use crate::store_check::StoreCheck;
@@ -74,6 +75,10 @@ impl Allegiance {
 
     /// Whether the catalog member at the other end is known to be of this node's cluster, and to have its store.
     pub async fn admits(&self, link: &Link) -> bool {
+        // Another role may have got hold of a member's address.
+        if link.peer().is_some() && !link.is_with(Callers::MEMBERS) {
+            return false;
+        }
         if let Some(ours) = link.peer().and_then(|peer| self.greeted.read().get(&peer.incarnation).copied()) {
             return ours;
         }
@@ -81,6 +86,9 @@ impl Allegiance {
         let (Ok(Some(theirs)), Some(peer)) = (link.call(&greeting).await, link.peer()) else {
             return false;
         };
+        if !link.is_with(Callers::MEMBERS) {
+            return false;
+        }
         let ours = *self.cluster.get_or_init(|| self.join(theirs));
         if ours == theirs && !self.store.admits(link).await {
             return false;

@@ -32,7 +32,7 @@ use crate::store_check::StoreCheck;
 use crate::supervision::Supervision;
 use crate::view::Stamp;
 use crate::witness::Witness;
-use crate::{Catalog, Credentials, NodeArgs, disk, heartbeat, joined, name, version};
+use crate::{Catalog, NodeArgs, RoleCredentials, StoreAccess, disk, heartbeat, joined, name, version};
 
 /// Deep enough for a storm of clients that all connect at once.
 const BACKLOG: u32 = 8192;
@@ -45,7 +45,8 @@ pub struct Node {
     pub info: NodeInfo,
     /// Its folder had recorded its name before this start.
     pub(crate) has_named_folder: bool,
-    pub credentials: Credentials,
+    pub credentials: RoleCredentials,
+    store_access: Option<StoreAccess>,
     pub network: Network,
     pub catalog: Catalog,
     pub metrics: Metrics,
@@ -91,7 +92,8 @@ impl Node {
             "this node has no zone, and --zone-required says that the others have one. Give it --zone, which the Helm chart \
              takes from the pod's label topology.kubernetes.io/zone. For a cluster without zones, set the chart's zones=false"
         );
-        let credentials = Credentials::load(&args.credentials)?;
+        let credentials = RoleCredentials::load(&args.credentials, role)?;
+        let store_access = RoleCredentials::store_access(&args.credentials, role)?;
         let unusable = || format!("can't use the data folder {}", args.data_dir.display());
         let (disk, folder_lock) = disk::claim(&args.data_dir).with_context(unusable)?;
         let (name, has_named_folder) = name::load(&args).with_context(unusable)?;
@@ -126,7 +128,7 @@ impl Node {
             executor,
             Identity {
                 process: Process { node: info.name.clone(), incarnation: info.incarnation },
-                secrets: credentials.node_secrets().into_iter().map(Into::into).collect(),
+                keys: credentials.link_keys()?,
                 plaintext: args.plaintext,
                 versions: watch::Sender::new(versions),
             },
@@ -145,6 +147,12 @@ impl Node {
             "Lines of its log that their reader was too slow for",
             logs::DROPPED.clone(),
         );
+        metrics
+            .gauge(
+                "holds_every_secret",
+                "1 if it was given the cluster's own credentials file, and not its role's",
+            )
+            .set(credentials.holds_every_secret().into());
         tracing::info!(name = %info.name, role = role.as_str(), address = info.address, %disk, "starting");
         let members =
             [args.catalog.clone(), joined::remembered(&args.data_dir).with_context(unusable)?].concat();
@@ -161,6 +169,7 @@ impl Node {
             info,
             has_named_folder,
             credentials,
+            store_access,
             network,
             metrics,
             fleet,
@@ -313,9 +322,16 @@ impl Node {
         });
     }
 
+    pub fn store_access(&self) -> anyhow::Result<&StoreAccess> {
+        self.store_access.as_ref().context("this role holds no keys to the store")
+    }
+
     /// A new client of the store. It only reads until the store is known to be the cluster's.
     pub fn store(&self) -> anyhow::Result<Client> {
-        Client::connect_guarded(&self.args.store.bucket(&self.credentials)?, self.store_check.guard.clone())
+        Client::connect_guarded(
+            &self.args.store.bucket(self.store_access()?)?,
+            self.store_check.guard.clone(),
+        )
     }
 }
 

@@ -4,7 +4,7 @@ use clap::ValueEnum;
 use clap::builder::NonEmptyStringValueParser;
 use tidewell_store_client::{Bucket, Client, Encryption, Style};
 
-use crate::Credentials;
+use crate::StoreAccess;
 use crate::store_keys::KeySource;
 
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -56,13 +56,13 @@ impl StoreArgs {
         self.store_bucket.as_deref().unwrap_or("tidewell")
     }
 
-    pub fn connect(&self, credentials: &Credentials) -> anyhow::Result<Client> {
-        Client::connect(&self.bucket(credentials)?)
+    pub fn connect(&self, access: &StoreAccess) -> anyhow::Result<Client> {
+        Client::connect(&self.bucket(access)?)
     }
 
     /// Fails with the provider's reason if it gives no keys. A node logs that instead, and asks again.
-    pub async fn require_keys(&self, credentials: &Credentials) -> anyhow::Result<()> {
-        (self.bucket(credentials)?.keys)().await.map(drop).map_err(anyhow::Error::msg)
+    pub async fn require_keys(&self, access: &StoreAccess) -> anyhow::Result<()> {
+        (self.bucket(access)?.keys)().await.map(drop).map_err(anyhow::Error::msg)
     }
 
     pub fn has_keys_in_file(&self) -> bool {
@@ -83,17 +83,15 @@ impl StoreArgs {
         words.into_iter().flatten()
     }
 
-    pub(crate) fn bucket<'a>(&'a self, credentials: &'a Credentials) -> anyhow::Result<Bucket<'a>> {
+    pub(crate) fn bucket<'a>(&'a self, access: &'a StoreAccess) -> anyhow::Result<Bucket<'a>> {
         let encryption = match (self.store_encryption, self.store_kms_key.clone()) {
             (Some(EncryptionKind::Kms), key) => Some(Encryption::KeyService(key)),
             (_, Some(_)) => anyhow::bail!("--store-kms-key needs --store-encryption kms"),
             (kind, None) => kind.map(|_| Encryption::StoresKey),
         };
         let keys = match self.store_keys {
-            KeySource::File => credentials.store_keys(),
-            source => {
-                credentials.provided_keys.get_or_init(|| source.start(self.store_region.clone())).clone()
-            }
+            KeySource::File => access.keys_in_file(),
+            source => access.provided_keys.get_or_init(|| source.start(self.store_region.clone())).clone(),
         };
         Ok(Bucket {
             urls: &self.store_url,

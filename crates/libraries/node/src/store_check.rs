@@ -142,7 +142,7 @@ impl StoreCheck {
 
 impl Node {
     pub(crate) fn check_store_with_leader(self: &Arc<Self>) -> anyhow::Result<()> {
-        let (node, store) = (self.clone(), self.args.store.connect(&self.credentials)?);
+        let (node, store) = (self.clone(), self.args.store.connect(self.store_access()?)?);
         tokio::spawn(async move {
             node.witness.until_heard().await;
             let catalog = &node.catalog;

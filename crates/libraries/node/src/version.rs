@@ -1,6 +1,7 @@
 //! The cluster's version, as this node's folder records it. An older release refuses the folder by that record, before
 //! it could take newer files for damaged ones.
 
+use std::path::Path;
 use std::sync::Arc;
 
 use tidewell_wire::version::{ClusterVersion, Version, Versions};
@@ -10,10 +11,14 @@ use crate::{Node, NodeArgs, read_label, refuse};
 
 const FILE: &str = "version";
 
+pub fn recorded_version(folder: &Path) -> std::io::Result<Option<ClusterVersion>> {
+    read_label(&folder.join(FILE))
+}
+
 pub fn load(args: &NodeArgs) -> std::io::Result<Versions> {
     let versions = Versions {
         newest: args.newest_version.map_or(Version::NEWEST, Version),
-        cluster: read_label(&args.data_dir.join(FILE))?,
+        cluster: recorded_version(&args.data_dir)?,
         ..Versions::default()
     };
     if let Some(cluster) = versions.cluster {

@@ -53,14 +53,30 @@ impl Routes<'_> {
         T: 'static,
         F: Future<Output = Answer<T>> + Send + 'static,
     {
+        self.call_from(move |leader, _, request| handler(leader, request))
+    }
+
+    /// Tells the handler the sender's role, unless that holds every secret.
+    fn call_from<C, T, F>(
+        self,
+        handler: impl Fn(Arc<Leader>, Option<Role>, C) -> F + Copy + Send + Sync + 'static,
+    ) -> Self
+    where
+        C: Call<Reply = Answer<T>>,
+        T: 'static,
+        F: Future<Output = Answer<T>> + Send + 'static,
+    {
         let slot = self.1.clone();
-        let router = self.0.call(move |request| {
-            let leader = slot.leader();
-            async move {
-                let leader = leader?;
-                leader.answer(handler(leader.clone(), request)).await
-            }
-        });
+        let router = self.0.call_in_line(
+            |_| Default::default(),
+            move |request, link| {
+                let (leader, sender) = (slot.leader(), link.peer_role());
+                async move {
+                    let leader = leader?;
+                    leader.answer(handler(leader.clone(), sender, request)).await
+                }
+            },
+        );
         Self(router, self.1)
     }
 
@@ -83,9 +99,9 @@ impl Routes<'_> {
 
 pub fn routes(router: Router, slot: &Slot) -> Router {
     let Routes(router, _) = Routes(router, slot)
-        .call(command)
-        .call(|leader, Commands(commands)| async move {
-            as_one(join_all(commands.into_iter().map(|each| command(leader.clone(), each))).await)
+        .call_from(command)
+        .call_from(|leader, sender, Commands(commands)| async move {
+            as_one(join_all(commands.into_iter().map(|each| command(leader.clone(), sender, each))).await)
         })
         .call(|leader, Route { name, replica, gateway }| {
             route(leader, name, if replica { Want::Replica } else { Want::Primary }, gateway)
@@ -233,7 +249,13 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
     })
 }
 
-async fn command(leader: Arc<Leader>, mut command: Command) -> Answer<Applied> {
+async fn command(leader: Arc<Leader>, sender: Option<Role>, mut command: Command) -> Answer<Applied> {
+    if let (Command::Drain { node, .. }, Some(role)) =
+        (&command, sender.filter(|role| *role != Role::Gateway))
+        && !leader.nodes(role).iter().any(|it| it.info.name == *node)
+    {
+        return Err(CatalogError::Unavailable("a node may drain no node of another role".into()));
+    }
     if let Command::RevokeTokens { epoch, .. } | Command::RevokeTeamTokens { epoch, .. } = command.bare_mut()
     {
         *epoch =

@@ -78,7 +78,7 @@ impl Authority {
     pub fn new(node: &Arc<Node>, options: &crate::Options) -> Self {
         Self {
             secrets: Secrets::new(&node.credentials),
-            revisions: Signer::new(&node.credentials.signing_secrets(), "tidewell revision"),
+            revisions: node.credentials.revisions(),
             own_signed: OwnSigned::new(node.clone(), options.jwks_allow.clone()),
             teams: TeamEpochs::new(node.catalog.clone()),
             recoveries: Recoveries::new(node.clone()),

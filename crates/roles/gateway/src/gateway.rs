@@ -68,7 +68,7 @@ impl Gateway {
         let metrics = Arc::new(Metrics::new(&node.metrics));
         Ok(Arc::new(Self {
             authority: Authority::new(&node, &options),
-            batons: BatonKey::new(&node.credentials.signing_secrets()),
+            batons: node.credentials.batons(),
             bodies: Bodies::new(Duration::from_millis(options.client_stall_ms)),
             routes: Routes::new(node.clone(), &options, metrics.clone()),
             peers: Peers::new(node.clone(), metrics.clone()),

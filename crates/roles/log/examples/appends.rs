@@ -148,7 +148,7 @@ async fn main() -> anyhow::Result<()> {
     });
     let writers = Arc::new(Mutex::new(writers.collect::<Vec<_>>()));
     let process = Process { node: "writer".into(), incarnation: Incarnation(0) };
-    let network = Network::new(Identity { plaintext: true, ..Identity::new(process, credentials.secret) });
+    let network = Network::new(Identity { plaintext: true, ..Identity::new(process, &credentials.secret) });
     let heard = writers.clone();
     network.route(Router::new().notice(move |FromLog { tag, segment, reply }, link: &Link| {
         heard.lock()[tag as usize]

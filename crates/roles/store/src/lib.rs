@@ -48,8 +48,8 @@ fn parse_error_rate(text: &str) -> anyhow::Result<f64> {
 pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
     let node = Node::start(args, Role::Store).await?;
     let keys = Keys {
-        access_key: node.credentials.store_access_key.clone(),
-        secret_key: node.credentials.store_secret_key.clone(),
+        access_key: node.store_access()?.keys.store_access_key.clone(),
+        secret_key: node.store_access()?.keys.store_secret_key.clone(),
     };
     let faults = Faults {
         profile: options.store_profile,

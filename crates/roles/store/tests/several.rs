@@ -20,11 +20,11 @@ async fn copies_reach_every_store_and_each_fetches_the_source_once() {
         store_region: "r".into(),
         ..StoreArgs::default()
     };
-    let s3 = args.connect(&credentials).unwrap();
+    let s3 = args.connect(&credentials.store.clone().into()).unwrap();
     for (n, listener) in listeners.into_iter().enumerate() {
         let keys = Keys {
-            access_key: credentials.store_access_key.clone(),
-            secret_key: credentials.store_secret_key.clone(),
+            access_key: credentials.store.store_access_key.clone(),
+            secret_key: credentials.store.store_secret_key.clone(),
         };
         let mirror = Some(Mirror::new(s3.clone()));
         tokio::spawn(

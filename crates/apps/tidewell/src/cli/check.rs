@@ -9,7 +9,7 @@ use tidewell_core::{DatabaseId, HeadRef};
 use tidewell_layer_format::{Error as Layers, ObjectId, ROOT};
 use tidewell_layer_reader::{Head, Store, StoreOptions};
 use tidewell_layer_writer::{Audit, loans};
-use tidewell_node::{Credentials, StoreArgs};
+use tidewell_node::{StoreAccess, StoreArgs};
 use tidewell_transfer::Error;
 
 use super::print::Report;
@@ -119,7 +119,7 @@ pub async fn run(Options { name, json, mut credentials, mut store, target }: Opt
         }
         credentials.get_or_insert(credentials_path(&dir));
     }
-    let credentials = Credentials::load(&credentials.context("--credentials is needed")?)?;
+    let credentials = StoreAccess::load(&credentials.context("--credentials is needed")?)?;
     store.require_keys(&credentials).await?;
     let store = Store::new(store.connect(&credentials)?, StoreOptions::default());
     let (mut subject, mut audit) = (Subject::find(target.connect()?, &store, &name).await?, Audit::default());

@@ -3,6 +3,7 @@
 //! ```text
 //! DIR/cluster.json       there while the cluster answers
 //! DIR/credentials.json   the secrets
+//! DIR/credentials.roles/ what each role holds of them
 //! DIR/ports.json         the ports of the last run
 //! DIR/logs/NODE.log      and NODE.log.1 before it
 //! DIR/NODE/              each node's data
@@ -30,11 +31,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use clap::value_parser;
 use serde_json::Value;
-use tidewell_node::{Credentials, StoreArgs};
+use tidewell_node::{Credentials, StoreAccess, StoreArgs};
 use tidewell_wire::fleet::Role;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::sleep_until;
 
+use crate::credentials::write_role_files;
 use crate::manifest::{DEFAULT_DIR, Manifest, credentials_path};
 use logs::{Logs, ROTATION_PERIOD};
 use ports::Ports;
@@ -42,6 +44,7 @@ use supervisor::{Death, Supervisor};
 
 /// After this long, a cluster that answers is announced even though some nodes are not healthy.
 const HEALTH_PATIENCE: Duration = Duration::from_secs(20);
+const CREDENTIALS_PERIOD: Duration = Duration::from_millis(250);
 /// The status with which a command refuses its options.
 const USAGE_STATUS: i32 = 2;
 
@@ -124,9 +127,10 @@ async fn supervise(options: &Options, dir: &Path) -> Result<()> {
     }
     let mut ports = Ports::load(dir);
     let is_new = ports.count(Role::Catalog) == 0;
-    let credentials = Credentials::load(&credentials)?;
+    let (file, credentials) = (credentials.clone(), Credentials::load(&credentials)?);
+    write_role_files(&file)?;
     if !options.s3.store_url.is_empty() {
-        let store = options.s3.connect(&credentials)?;
+        let store = options.s3.connect(&StoreAccess::load(&file)?)?;
         // Nodes take a refusal for an outage, which they outwait with only a line in their logs.
         tokio::spawn(async move {
             if let Err(trouble) = store.check_access(tidewell_node::CHECK_FOLDER).await {
@@ -146,6 +150,7 @@ async fn supervise(options: &Options, dir: &Path) -> Result<()> {
     let mut supervisor = Supervisor::start(manifest.clone(), &logs)?;
     let mut answering = std::pin::pin!(wait_until_answering(&manifest));
     let mut announced = false;
+    let mut following = std::pin::pin!(keep_role_files(&file));
     loop {
         let restart = supervisor.next_restart().filter(|_| !options.no_restart);
         tokio::select! {
@@ -169,6 +174,7 @@ async fn supervise(options: &Options, dir: &Path) -> Result<()> {
                 let next = if options.no_restart { "stays dead" } else { "is being started again" };
                 say!("{name} ended ({status}) and {next}. Its log is {}", log.display());
             },
+            () = &mut following => {}
             _ = rotation.tick() => for node in &manifest.nodes {
                 // A log that can't be rotated is no reason to stop a cluster, or to fill the terminal.
                 let _ = logs.rotate(&node.name);
@@ -179,6 +185,21 @@ async fn supervise(options: &Options, dir: &Path) -> Result<()> {
                     say!("cluster.json is out of date: {error:#}");
                 }
             }
+        }
+    }
+}
+
+/// Passes each change of the cluster's file on to the roles' files, so that new keys to the store need no restart.
+async fn keep_role_files(file: &Path) {
+    let mut passed_on = None;
+    loop {
+        tokio::time::sleep(CREDENTIALS_PERIOD).await;
+        let text = fs::read(file).ok();
+        if text != passed_on {
+            if let Err(error) = write_role_files(file) {
+                say!("The nodes keep their last credentials: {error:#}");
+            }
+            passed_on = text;
         }
     }
 }

@@ -3,10 +3,13 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use tidewell_node::recorded_version;
 use tidewell_wire::fleet::Role;
+use tidewell_wire::version::Version;
 
 use super::Options;
 use super::ports::Ports;
+use crate::credentials::role_file;
 use crate::manifest::{Manifest, NodeEntry, credentials_path};
 
 const CATALOG_NODES: u16 = 3;
@@ -53,7 +56,11 @@ pub fn plan(options: &Options, dir: &Path, ports: &mut Ports, admin_token: Strin
         (urls(Role::Gateway), [urls(Role::Store), options.s3.store_url.clone()].concat().join(","));
     let catalog = addresses(Role::Catalog).collect::<Vec<_>>().join(",");
     let text = |path: &Path| path.to_str().map(String::from).context("a path is not UTF-8");
-    let (program, credentials) = (text(&std::env::current_exe()?)?, text(&credentials_path(dir))?);
+    let (program, secrets) = (text(&std::env::current_exe()?)?, credentials_path(dir));
+    // Until the upgrade is final, any node may go back to a release that reads only the cluster's own file.
+    let versions = (1..=members).filter_map(|n| recorded_version(&dir.join(format!("catalog-{n}"))).ok()?);
+    let may_go_back = versions.map(|it| it.required).max().is_some_and(|it| it < Version::RELEASE_0_4);
+    let credentials = |role| text(&if may_go_back { secrets.clone() } else { role_file(&secrets, role) });
 
     let mut entries = Vec::new();
     for (role, metrics, address, name) in &nodes {
@@ -63,7 +70,7 @@ pub fn plan(options: &Options, dir: &Path, ports: &mut Ports, admin_token: Strin
             ("--listen", address.clone()),
             ("--metrics-listen", metrics.to_string()),
             ("--data-dir", text(&data_dir)?),
-            ("--credentials", credentials.clone()),
+            ("--credentials", credentials(*role)?),
             ("--catalog", catalog.clone()),
             ("--store-url", store_url.clone()),
             ("--store-bucket", options.s3.bucket_name().into()),

@@ -49,6 +49,12 @@ impl<'a> Supervisor<'a> {
         let log = self.logs.open(&node.name)?;
         let mut command = Command::new(&node.command[0]);
         command.args(&node.command[1..]).env(crate::PARENT_VARIABLE, std::process::id().to_string());
+        // The operator's shell may hold the admin's token, or keys to the store.
+        let is_withheld =
+            |name: &str| name == "TIDEWELL_TOKEN" || node.role == "log" && name.starts_with("AWS_");
+        for (name, _) in std::env::vars_os().filter(|(name, _)| name.to_str().is_some_and(is_withheld)) {
+            command.env_remove(name);
+        }
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         let child = command.spawn().with_context(|| format!("can't start {}", node.name))?;
         node.pid = child.id();

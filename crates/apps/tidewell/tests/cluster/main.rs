@@ -44,6 +44,7 @@ mod rebalancing;
 mod rebuilds;
 mod repair;
 mod replicas;
+mod roles;
 mod routes;
 mod sleep;
 mod storage;

@@ -174,5 +174,5 @@ async fn a_credentials_file_is_made_once() {
     succeeds(&mut make()).await;
     fails(&mut make(), "exists").await;
     let made = tidewell_node::Credentials::load(&file).unwrap();
-    assert_eq!([made.store_access_key, made.store_secret_key], ["id", "key"]);
+    assert_eq!([made.store.store_access_key, made.store.store_secret_key], ["id", "key"]);
 }

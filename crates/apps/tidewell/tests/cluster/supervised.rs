@@ -94,6 +94,30 @@ async fn secrets_are_rotated_under_load_and_tenants_keep_their_tokens() {
 }
 
 #[tokio::test]
+async fn a_cluster_changes_over_to_its_roles_files_under_load() {
+    let mut cluster = start_draining().await;
+    let shared = format!("--credentials={}", cluster.dir().join("credentials.json").display());
+    let holders = async |cluster: &Cluster| {
+        let mut count = 0.0;
+        for node in cluster.nodes() {
+            count += cluster.metric(&node.name, "tidewell_holds_every_secret").await.unwrap();
+        }
+        count as usize
+    };
+    let names = Vec::from_iter(cluster.nodes().into_iter().filter(|it| it.role != "store").map(|it| it.name));
+    for name in &names {
+        cluster.kill(name).await;
+        cluster.restart_with(name, &[&shared]).await;
+        eventually("it is ready", async || probe(&cluster, name, "/ready").await).await;
+    }
+    assert_eq!(holders(&cluster).await, names.len());
+    let load = Load::start(&cluster).await;
+    roll(&mut cluster, &load).await;
+    load.verify().await;
+    assert_eq!(holders(&cluster).await, 0);
+}
+
+#[tokio::test]
 async fn a_node_drains_itself_before_it_stops() {
     let cluster = start_draining().await;
     let api = cluster.api();

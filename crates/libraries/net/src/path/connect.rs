@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::budget::Budget;
 use super::stream::{Sender, Stream};
 use super::watch::Watch;
-use crate::handshake::{Handshaker, Reader, Writer, tune};
+use crate::handshake::{Handshaker, Peer, Reader, Writer, tune};
 use crate::link::Target;
 use crate::{Link, Network};
 
@@ -82,13 +82,13 @@ impl Way {
 }
 
 pub struct Connection {
-    pub peer: Process,
+    pub peer: Peer,
     reader: Reader,
     writer: Writer,
 }
 
 impl Connection {
-    fn new((peer, reader, writer): (Process, Reader, Writer)) -> Self {
+    fn new((peer, reader, writer): (Peer, Reader, Writer)) -> Self {
         Self { peer, reader, writer }
     }
 
@@ -113,7 +113,7 @@ impl Connection {
 
 /// A new link's bytes, and on its dialer the watch over their way.
 pub struct Opened {
-    pub ends: (Process, Reader, Sender),
+    pub ends: (Peer, Reader, Sender),
     pub watch: Option<(Watch, Way)>,
 }
 
@@ -162,8 +162,8 @@ impl Connector {
             found = direct => found?,
             found = detour => found,
         };
-        if let Some(node) = node.as_ref().filter(|node| **node != connection.peer.node) {
-            let Process { node: other, incarnation } = connection.peer;
+        if let Some(node) = node.as_ref().filter(|node| **node != connection.peer.process.node) {
+            let Process { node: other, incarnation } = connection.peer.process;
             if self.strangers.lock().insert(node.clone(), incarnation) != Some(incarnation) {
                 tracing::warn!(%node, address, %other, "another node answers at a node's address");
             }

@@ -63,10 +63,10 @@ impl Watch {
                 found = self.replacement(link, address) => found,
                 found = way_back(&connector, address, stay), if is_detoured => found,
             };
-            if link.peer() != Some(&connection.peer) {
+            if link.peer() != Some(&connection.peer.process) {
                 return Err(io::Error::other(DISPLACED));
             }
-            tracing::info!(peer = %connection.peer.node, go_between = way.go_between(), "a link moves");
+            tracing::info!(peer = %connection.peer.process.node, go_between = way.go_between(), "a link moves");
             self.moves += 1;
             if connection.take_over(&self.stream, self.id, self.moves).await.is_ok() {
                 if !is_detoured {
@@ -165,7 +165,7 @@ async fn until_displaced(connector: &Connector, link: &Link) {
     loop {
         sleep(pause).await;
         let found = timeout(pause, Box::pin(connector.direct(address))).await;
-        if matches!(found, Ok(Ok((connection, _))) if link.peer() != Some(&connection.peer)) {
+        if matches!(found, Ok(Ok((connection, _))) if link.peer() != Some(&connection.peer.process)) {
             return;
         }
         pause = STAY_MAX.min(2 * pause);

@@ -77,7 +77,7 @@ impl Fleet {
             let network = Network::new(Identity {
                 versions: Default::default(),
                 process,
-                secrets: vec![members.credentials.secret.clone().into()],
+                keys: tidewell_net::Keys::of_secrets(&[&members.credentials.secret], None),
                 plaintext: true,
             });
             network.route(Router::new().call(|Ping| async { INCARNATION }).call(|_: RowsChanged| async {}));

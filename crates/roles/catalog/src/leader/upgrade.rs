@@ -55,7 +55,7 @@ impl Leader {
     /// Keys from before version 8 can be judged only after this.
     pub async fn record_first_secrets(&self) -> Answer<()> {
         if self.member.state.read(|table| read::is_0_3(table) && read::lacks_first_secrets(table)) {
-            let secrets = self.member.node.credentials.fingerprints_ever_used();
+            let secrets = self.member.node.credentials.fingerprints_ever_used.clone();
             self.member.proposer.propose(Op::FirstSecrets(secrets)).await?;
         }
         Ok(())

@@ -88,7 +88,7 @@ impl Gate {
         };
         Ok(Arc::new(Self {
             behind: Behind::load(&node.args.data_dir)?,
-            store: node.args.store.connect(&node.credentials)?,
+            store: node.args.store.connect(node.store_access()?)?,
             callers: Callers::default(),
             rebuild_without: options.rebuild_without.clone(),
             roll: Roll::new(options.give_up_after_ms.map(Duration::from_millis)),

@@ -20,7 +20,7 @@ pub struct Desk {
 impl Desk {
     pub fn new(host: Arc<Host>) -> Arc<Self> {
         Arc::new(Self {
-            batons: BatonKey::new(&host.context.node.credentials.signing_secrets()),
+            batons: host.context.node.credentials.batons(),
             host,
             abandoned: Abandoned::default(),
             cut_gateways: CutGateways::default(),

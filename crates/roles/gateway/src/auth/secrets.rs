@@ -7,7 +7,7 @@ use subtle::ConstantTimeEq;
 use tidewell_core::Format;
 use tidewell_core::format::FormatError;
 use tidewell_hrana::code::{AUTH_JWT_INVALID, AUTH_JWT_MISSING};
-use tidewell_node::Credentials;
+use tidewell_node::{RoleCredentials, TokenSecret};
 use tidewell_wire::names::join;
 use tidewell_wire::signed::{Fingerprint, Signer};
 
@@ -91,14 +91,13 @@ impl Secret {
 pub struct Secrets(Vec<Secret>);
 
 impl Secrets {
-    pub fn new(credentials: &Credentials) -> Self {
-        let mut admin_tokens = credentials.admin_tokens().into_iter();
-        let secret = |secret| Secret {
-            signer: Signer::new(&[secret], "tidewell token"),
-            fingerprint: Fingerprint::of(secret),
-            admin_token: admin_tokens.next().map(Into::into),
+    pub fn new(credentials: &RoleCredentials) -> Self {
+        let secret = |secret: &TokenSecret| Secret {
+            signer: secret.signer(),
+            fingerprint: secret.fingerprint,
+            admin_token: secret.admin_token.clone(),
         };
-        Self(credentials.signing_secrets().into_iter().map(secret).collect())
+        Self(credentials.token_secrets.iter().map(secret).collect())
     }
 
     /// For the admin's token, or one that the cluster has signed. Also gives the recovery that it names.

@@ -343,9 +343,9 @@ impl Gateway {
                 Err(CallError::Lost) => Err(Miss::Unanswered(
                     bound.map_or(Doubt::Lasting, |from| Doubt::Traceable(database, from)),
                 )),
-                Err(CallError::Refused | CallError::NotSent | CallError::Unsupported) => {
-                    Err(Miss::Unsent(Failure::unavailable(format_args!("{compute} can't be reached"))))
-                }
+                Err(
+                    CallError::Refused | CallError::NotSent | CallError::Unsupported | CallError::Forbidden,
+                ) => Err(Miss::Unsent(Failure::unavailable(format_args!("{compute} can't be reached")))),
             };
         }
     }

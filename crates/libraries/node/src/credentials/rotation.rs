@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use tidewell_wire::signed::Fingerprint;
 
-use crate::Credentials;
+use super::Credentials;
 
 /// What a credentials file accepts besides its `secret` and `admin_token`.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -54,21 +54,10 @@ impl Credentials {
         self.node_secrets().into_iter().chain(retired).collect()
     }
 
-    pub fn signing_fingerprints(&self) -> Vec<Fingerprint> {
-        self.signing_secrets().into_iter().map(Fingerprint::of).collect()
-    }
-
-    /// If so, a signing key whose secret is recorded nowhere may rest on one that has ended.
-    pub fn has_ended_tokens(&self) -> bool {
-        self.rotation.has_ended_tokens
-    }
-
     /// Those of the signing secrets, and one that stands for all that have ended.
-    pub fn fingerprints_ever_used(&self) -> Vec<Fingerprint> {
-        self.signing_fingerprints()
-            .into_iter()
-            .chain(self.has_ended_tokens().then_some(Fingerprint::NOBODYS))
-            .collect()
+    pub(super) fn fingerprints_ever_used(&self) -> Vec<Fingerprint> {
+        let ended = self.rotation.has_ended_tokens.then_some(Fingerprint::NOBODYS);
+        self.signing_secrets().into_iter().map(Fingerprint::of).chain(ended).collect()
     }
 
     /// Each belongs with the [signing secret](Self::signing_secrets) at the same place.

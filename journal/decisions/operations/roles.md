@@ -1,0 +1,49 @@
+# Credentials and methods for each role
+
+## Problem
+
+Every node read one file with the cluster's secret, the admin's token and the store's keys, and any peer could call any method. Computes run strangers' SQL in C, so one memory bug was the whole cluster: tokens for every team, and the admin's calls.
+
+## Invariants
+
+1. A role's file leads to no secret, and to no other role's private key.
+2. A peer's role is what its signature proves. Only a holder of the secret itself may name none.
+3. No handler runs, and no payload is decoded, for a role that the method doesn't list. A refused call did nothing.
+4. Every method, catalog command and log request has a list, or the build fails.
+5. Tokens, batons and fingerprints are the same under both kinds of file. So changing over ends none.
+6. Nodes that are one step of the change-over or of a rotation apart work together.
+
+| event | what it needs |
+| --- | --- |
+| a restore | Only a gateway sends `Restore`. The compute rehearses it at a page server, pins its uploads and writes to `db/`, so it keeps the store's keys |
+| a rebuild from the backup | No key is stored in the catalog, so a rebuild needs the same files and nothing more. Only members may seal all logs or end an era. A compute may leave no note but `Heard`, since a rebuild believes notes. Members keep the fingerprints, by which old signing keys are judged |
+| a fail-over | A log node may ask for a route and for `Recover`. Only computes raise a term. Followers and the catalog may seal, but never append |
+| an erasure | Only a gateway erases. Page servers purge. Whoever uploads may ask for one more look at an erased folder, which is `Purge` with generation 0 and no other |
+| a token | Gateways alone hold its keys. Computes read revocations, and never keyrings |
+| a budget | Computes and gateways meter. Only a gateway sets terms. A captured compute can misreport usage, which nothing here prevents |
+
+## The proof
+
+| option | verdict |
+| --- | --- |
+| a certificate for each role, under an authority | It needs client certificates, a second proof for loopback, which has no TLS, and a way to tell an old acceptor before TLS begins. The authority's key would be one more secret to rotate |
+| a symmetric key for each pair of roles | The cheapest. But a log node holds the key of compute and log, so it could pose as a compute to other log nodes, and append |
+| an Ed25519 key for each role, derived from the secret | Chosen. The operator's file and its three steps of rotation stay as they were. A role's file has one private key and six public ones |
+
+All nodes still share one TLS key, as 0.3.0 needs. A captured node could use it to sit between two others, so the signature covers the TLS session's exported key too. Without TLS there is nothing to bind. Signing the socket's addresses was weighed for that, and dropped: any proxy or NAT between nodes would then fail the handshake.
+
+The role is appended to the greeting, whose older readers ignore what follows their last field. The cluster's version could not decide which proof to use, since a new folder knows none.
+
+A node with the cluster's own file derives its role's key and uses it with every peer that names a role. So the lists are enforced, and tested, before anybody changes over, and the change-over needs no third state.
+
+## The lists
+
+Each line of `calls!` ends with its callers. Seven methods carry many kinds of request, and narrow their list by content: commands, batches of them, log requests, notes, an operator's word, greetings and heartbeats. The catalog checks two things that need its table: a node drains only its own role, and a name keeps its role until it is retired.
+
+The first lists came from reading every use. A list that is too short would fail quietly, as a retry or a time-out. So a debug build also checks at the sender, and panics with the message's name: every cluster test and simulated scene checks the lists.
+
+Each role's file has a folder of its own, because a confined node may read the folder of a file that gets replaced.
+
+## What stays open
+
+Names are not certified, so a node can pose as another of its role. A compute can take over or read any database. Closing that needs tickets signed by the catalog, checked by log nodes and page servers, and keys to the store for each database.
