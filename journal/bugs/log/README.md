@@ -34,3 +34,4 @@
 - [A new third zone binds no awake database (fixed, unless its compute can't hear of it)](bug-third-zone-binds-no-awake-database.md)
 - [Two damaged frame headers lost a commit with no report](bug-two-damaged-headers-lose-a-commit-unreported.md)
 - [Two full log disks stopped their databases](bug-two-full-log-disks-stop-their-databases.md)
+- [A writer passed a late spare over, and stayed on two stalled disks](bug-writer-passes-a-late-spare-over.md)

@@ -20,6 +20,8 @@ use crate::zones;
 const SPARE_AFTER: Duration = Duration::from_millis(20);
 /// For this many rounds of asking, a cramped node is passed over.
 const CHOOSY_ROUNDS: u32 = 3;
+/// A segment with two of them may never commit, so a spare that is far away is worth a longer wait.
+const CHOOSY_ROUNDS_FOR_SECOND: u32 = 5;
 /// Then it starts again, with a newer view of the fleet and a later first position.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(2);
 
@@ -180,12 +182,14 @@ impl Opening {
         ))
     }
 
-    /// If it turns out not to, the node is asked again, and gives the same answer.
+    /// Whether there are nodes with room for all the seats that are left. If they don't answer, this one is asked again.
     fn can_do_without(&self, node: &NodeName) -> bool {
-        let roomy = || self.candidates.iter().filter(|other| !self.cramped.contains(&other.name));
         let has_choice = || {
-            self.rounds <= CHOOSY_ROUNDS
-                && roomy().map(|other| &other.machine).collect::<BTreeSet<_>>().len() >= 3
+            let roomy =
+                self.candidates.iter().filter(|it| !self.is_cramped(&it.name) && self.has_seat_for(it));
+            let is_second = self.opened.iter().any(|it| self.is_cramped(&it.member.node));
+            self.rounds <= if is_second { CHOOSY_ROUNDS_FOR_SECOND } else { CHOOSY_ROUNDS }
+                && self.opened.len() + roomy.map(|it| &it.machine).collect::<BTreeSet<_>>().len() >= 3
         };
         self.cramped.contains(node) && (self.is_optional || has_choice())
     }

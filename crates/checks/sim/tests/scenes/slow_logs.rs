@@ -1,6 +1,5 @@
 //! Log nodes whose disks or links are slow, stalled or full. Slowness may cost time, and never stops a database.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -12,7 +11,7 @@ use tidewell_testkit::{Database, eventually};
 use tokio::time::{Instant, timeout};
 
 use crate::lost_copies::commit_to_two;
-use crate::{Scene, api, play_with, play_without_detours, stage};
+use crate::{api, play_with, play_without_detours};
 
 pub const AWAKE: &str = "compute=--idle-timeout-ms=600000";
 const LARGE: &str = "INSERT INTO t VALUES (randomblob(3000000))";
@@ -71,24 +70,25 @@ fn a_writer_soon_leaves_two_stalled_disks() {
     });
 }
 
-fn leave_after_a_slow_spell(seeds: Range<u64>) {
-    let script = async |scene: Scene| {
-        let time = time_to_leave_two_stalled_disks(&scene.lab, Duration::from_secs(4)).await;
-        assert!(time < Duration::from_secs(2), "its patience has outlasted the slow spell: {time:?}");
-    };
-    stage(seeds, |seed| seed % 4 >= 2, &[AWAKE], script);
-}
-
 #[test]
 fn a_writer_soon_leaves_two_stalled_disks_after_a_slow_spell() {
-    leave_after_a_slow_spell(0..3);
+    play_with(&[AWAKE], async |scene| {
+        let time = time_to_leave_two_stalled_disks(&scene.lab, Duration::from_secs(4)).await;
+        assert!(time < Duration::from_secs(2), "its patience has outlasted the slow spell: {time:?}");
+    });
 }
 
-/// An open bug, which one seed in sixteen shows.
+/// The two stalled nodes answer an opening before the spare does.
 #[test]
-#[should_panic(expected = "its patience has outlasted the slow spell")]
-fn it_never_waits_twice_to_leave_them() {
-    leave_after_a_slow_spell(3..4);
+fn a_writer_soon_leaves_two_stalled_disks_for_a_spare_that_is_further_away() {
+    play_with(&[AWAKE], async |scene| {
+        let (lab, shop) = (&scene.lab, create(&scene.lab, "shop").await);
+        let members = members(lab, "shop").await;
+        let spares = Vec::from_iter(lab.role("log").into_iter().filter(|node| !members.contains(node)));
+        lab.network.slow_links(&lab.role("compute"), &spares, 60, None);
+        members[..2].iter().for_each(|node| lab.stall_disk(*node));
+        timeout(Duration::from_secs(2), shop.run(SMALL)).await.expect("it has passed the spare over");
+    });
 }
 
 /// The third member was never slow, so its quick sync shows no recovery.
