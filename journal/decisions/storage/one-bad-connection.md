@@ -36,3 +36,17 @@ The stand-in store has no faults that stick to a connection. The tests of these 
 The rule for late bodies takes another body's trickle as a sign of scarce bandwidth, but a stuck body trickles too. Of three that stick together the first is left, and the other two then hold each other until silence ends them. `several_bodies_that_stick_together_are_fetched_again` shows it. Telling the two apart needs a measure of the bytes that the node gets meanwhile.
 
 A node's reason for refusing to start reached a pipe in three cases of three. The one test that changed expects 1,030 ms for 2,030, which follows the new floor and is as exact as before.
+
+## Several stuck bodies, and silent exports
+
+**The first body that is left is an experiment.** If its rest comes promptly on another connection, the store isn't short of bandwidth, and every body that is trickling follows at once. If it doesn't, they stay, as before. That needs no measure of bytes, which would say nothing on a quiet node. Three or twenty that stick together now end within 1.2 s on paused time, against 30 s. A store whose bodies are all slow still has only one left.
+
+**An export** that isn't ready after 30 s begins without its length.
+
+| option | why not |
+| --- | --- |
+| Prepare it as a job, and have the client poll | every client, `curl` too, would have to change, and a gateway would keep spools for clients that never return |
+| Interim answers, such as 102 | the HTTP library can't send them |
+| Send pages as they are gathered | the wiping of deleted text needs the whole file first |
+
+Every SQLite file begins with the same 16 bytes, so those go out one every 50 s. That lasts 13 minutes, which at the measured rate gathers the largest file that can be imported. The price is that a later failure has no status or message. It breaks the connection, as one in the middle of a file always did, and the gateway logs it.

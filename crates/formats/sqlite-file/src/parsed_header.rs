@@ -9,7 +9,7 @@ use crate::header::{lock_page, reserved_bytes};
 use crate::words::{u16_at, u32_at};
 
 pub const HEADER_BYTES: usize = 100;
-const MAGIC: &[u8; 16] = b"SQLite format 3\0";
+pub const MAGIC: &[u8; 16] = b"SQLite format 3\0";
 const USABLE_BYTES_MIN: usize = 480;
 /// Among the bytes that SQLite reserves: [`READER_TAG`], the file's change counter, and a version.
 const READER_NOTE: Range<usize> = 76..88;

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
 use self::budget::Budget;
@@ -76,6 +77,8 @@ pub(crate) struct Pace {
     pub congestion: Congestion,
     /// How often a body has been found to have all but stopped.
     pub trickles: AtomicU64,
+    /// Changes when the rest of such a body has come promptly on another connection.
+    pub rescues: watch::Sender<()>,
     budgets: [Budget; 2],
     throttles: [Throttle; 2],
     pub uploads: Uploads,

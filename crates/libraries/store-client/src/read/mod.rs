@@ -8,11 +8,12 @@
 mod tests;
 
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures::future::{BoxFuture, FutureExt, OptionFuture, TryFutureExt};
+use futures::future::{BoxFuture, Either, FutureExt, OptionFuture, TryFutureExt, select};
 use tokio::time::{Instant, sleep};
 
 use crate::backend::{Attempt, Body};
@@ -99,23 +100,34 @@ impl<S: Source> Read<'_, S> {
     }
 
     /// Gives nothing if the body is so late that the rest should be asked for again. If another body has trickled
-    /// meanwhile, the store or the network is short of bandwidth, and another connection would only waste some.
+    /// meanwhile, the store or the network may be short of bandwidth, and another connection would only waste some. So the
+    /// first is left as a trial, and the others follow if that has helped.
     async fn receive(&mut self, body: Box<dyn Body>, bytes: &mut Vec<u8>) -> Option<Attempt<()>> {
-        let arrived = AtomicUsize::new(0);
+        let (arrived, mut has_trickled) = (AtomicUsize::new(0), false);
+        let may_leave = || !self.has_left_a_body && !self.pace.is_strained() && self.tries.may_repeat();
         let trickle = async {
             let time = self.pace.latencies.timing().overdue;
-            let mut seen = self.pace.trickles.load(Relaxed);
+            let (mut seen, mut rescues) = (self.pace.trickles.load(Relaxed), self.pace.rescues.subscribe());
             loop {
-                sleep(time).await;
-                let count = arrived.swap(0, Relaxed);
-                self.pace.counters.bytes_arriving.fetch_add(count as u64, Relaxed);
-                let is_trickle = count < TRICKLE_BYTES_MAX;
-                let before = self.pace.trickles.fetch_add(is_trickle.into(), Relaxed);
-                let is_alone = is_trickle && before == seen;
-                if is_alone && !self.has_left_a_body && !self.pace.is_strained() && self.tries.may_repeat() {
+                let mut period = pin!(sleep(time));
+                if has_trickled
+                    && let Either::Right(_) = select(&mut period, pin!(rescues.changed())).await
+                    && arrived.load(Relaxed) < TRICKLE_BYTES_MAX
+                    && may_leave()
+                {
                     return;
                 }
-                seen = before + u64::from(is_trickle);
+                period.await;
+                let count = arrived.swap(0, Relaxed);
+                self.pace.counters.bytes_arriving.fetch_add(count as u64, Relaxed);
+                has_trickled = count < TRICKLE_BYTES_MAX;
+                let before = self.pace.trickles.fetch_add(has_trickled.into(), Relaxed);
+                if !has_trickled {
+                    rescues.mark_unchanged();
+                } else if before == seen && may_leave() {
+                    return;
+                }
+                seen = before + u64::from(has_trickled);
             }
         };
         let outcome = tokio::select! {
@@ -123,6 +135,9 @@ impl<S: Source> Read<'_, S> {
             outcome = body.append_to(bytes, &arrived) => Some(outcome),
             () = trickle => None,
         };
+        if self.has_left_a_body && !has_trickled && matches!(outcome, Some(Ok(()))) {
+            self.pace.rescues.send_replace(());
+        }
         self.has_left_a_body |= outcome.is_none();
         outcome
     }

@@ -205,14 +205,14 @@ async fn of_many_bodies_that_wait_for_the_stores_bandwidth_only_one_is_left() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "each stuck body keeps the others from being left")]
 async fn several_bodies_that_stick_together_are_fetched_again() {
-    let store = Store { stuck_bodies: 3.into(), ..Store::new(|_| (ms(30), None)) };
-    let times = join_all((0..3).map(|_| store.read(Urgency::Background).map(Result::unwrap))).await;
-    assert!(
-        times.iter().all(|&time| time < ms(20_000)),
-        "each stuck body keeps the others from being left: {times:?}"
-    );
+    for (count, apart) in [(3, 0), (3, 300), (20, 10)] {
+        let store = Store { stuck_bodies: count.into(), ..Store::new(|_| (ms(30), None)) };
+        let read = |number| sleep(ms(number * apart)).then(|()| store.read(Urgency::Background));
+        let times = join_all((0..count).map(|number| read(number).map(Result::unwrap))).await;
+        assert!(times.iter().all(|&time| time < ms(1200)), "{times:?}");
+        assert_eq!(store.requests(), 2 * count);
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -15,6 +15,7 @@ use tidewell_core::TeamId;
 use tidewell_layer_reader::{Store, StoreOptions};
 use tidewell_node::Node;
 use tidewell_shares::{Permit, Share, Shares};
+use tidewell_sqlite_file::MAGIC;
 use tidewell_transfer as transfer;
 use tidewell_transfer::InWalMode;
 use tidewell_wire::keyring::Access;
@@ -27,6 +28,7 @@ use super::databases::{DatabaseDetail, SettingsChange};
 use super::downloads::Downloads;
 use super::extract::{Exporter, Manager, Name, Query, Time};
 use super::history::{Pinned, Point};
+use super::slow_start;
 use crate::auth::Grant;
 use crate::body::Lingering;
 use crate::failure::{Failure, Result};
@@ -191,24 +193,31 @@ fn require_unblocked(grant: &Grant, row: &Row) -> Result<()> {
 
 impl Gateway {
     async fn export(self: &Arc<Self>, grant: Grant, pinned: Pinned, turn: Permit) -> Result<Response> {
-        let (store, spool_dir, row) = (&pinned.store, &self.transfers.spool_dir, &pinned.row);
-        let export = transfer::export(store, row.id, row.head.as_ref(), pinned.position, spool_dir);
-        let export = self.read_stored(row, export).await?;
-        let team = TeamId::of(row.team.as_deref());
-        let disk = self.room_for_spool(team, export.size_bytes)?;
-        drop(turn);
-        let room = (disk, self.room_for_chunks(team, EXPORT_BUFFER_BYTES).await?);
+        let (row, gateway, checked) = (pinned.row.clone(), self.clone(), grant.clone());
         let headers = [
             (header::CONTENT_TYPE, SQLITE_FILE.to_owned()),
-            (header::CONTENT_LENGTH, export.size_bytes.to_string()),
             (header::CONTENT_DISPOSITION, format!("attachment; filename=\"{}.db\"", row.own_name())),
             (crate::sql::POSITION, pinned.position.to_string()),
         ];
-        self.check_still(&grant).await?;
-        let chunks = self.while_granted(grant, row, export.stream.map_err(io::Error::other));
-        let (chunks, till) = (self.until_halted(row, chunks), Till::default());
+        let gather = async move {
+            let (store, spool_dir, row) = (&pinned.store, &gateway.transfers.spool_dir, &pinned.row);
+            let export = transfer::export(store, row.id, row.head.as_ref(), pinned.position, spool_dir);
+            let export = gateway.read_stored(row, export).await?;
+            let team = TeamId::of(row.team.as_deref());
+            let disk = gateway.room_for_spool(team, export.size_bytes)?;
+            drop(turn);
+            let room = (disk, gateway.room_for_chunks(team, EXPORT_BUFFER_BYTES).await?);
+            gateway.check_still(&checked).await?;
+            // The whole of it moves here, so that its pin lasts until now.
+            drop(pinned);
+            Ok((export.size_bytes, export.stream.inspect(move |_| _ = &room).boxed()))
+        };
+        let (length, chunks) = slow_start::begin(MAGIC, gather).await?;
+        let length = length.map(|length| [(header::CONTENT_LENGTH, length)]);
+        let (chunks, till) =
+            (self.until_halted(&row, self.while_granted(grant, &row, chunks)), Till::default());
         self.meter.aim(&till, row.id, row.team.as_deref());
-        Ok(till.count_body((headers, Body::from_stream(chunks.inspect(move |_| _ = &room))).into_response()))
+        Ok(till.count_body((headers, length, Body::from_stream(chunks)).into_response()))
     }
 
     /// Whether a token still stands. No compute checks a database's for a transfer, so this asks the catalog.

@@ -27,6 +27,7 @@ mod rebuild;
 mod rename;
 mod set_aside;
 mod slow;
+mod slow_start;
 mod state;
 mod strays;
 mod suspects;
