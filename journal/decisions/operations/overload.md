@@ -74,3 +74,28 @@ The compute had one thread on one core, and 20 databases got twice its capacity 
 **Still open.** With 70 clients of 50 ms queries beside 58 that write, in closed loops, the estimated wait hovered near 2 s, and next to nothing was refused for 20 s. The slowest query took 26 s, and about 10 s in runs where refusals began at once. The likely cause is that writers need no seat and leave quickly, so their pace hides the queries' wait. No fix was tried.
 
 **Tests.** The author loosened none: the old ones changed only to follow a new argument.
+
+## Measured waits
+
+Three of the open lines had one cause. The gate foretold a wait from the pace at which long statements left, and never looked at a wait itself.
+
+| load | why the pace hid it |
+| --- | --- |
+| statements just under a millisecond | they never became members, and queued for their own database's turns |
+| queries that wait for a page after each millisecond | each wait made them short again |
+| queries of 50 ms beside a crowd of writers | the writers left quickly, and set the pace |
+
+**The rule.** A fiber is *watched* once it has used a millisecond in all, has had to wait behind its own database, or was started late. A watch adds up the time for which the fiber was ready and didn't run, until it has had 20 ms of CPU. That includes the time from a page's arrival to the next turn, which it learns by standing in for the task's waker.
+The worst report of the last half second, divided by the number of watched requests then, is a pace like the other, and the longer of the two waits counts. The thresholds are the same. If a team's short requests report such waits themselves, it gets no trials.
+
+| choice | what was rejected, by argument alone |
+| --- | --- |
+| Keep the pace of departures beside it | Measured waits alone come late. At ten times capacity, the 3 s until the first refusal let in 27 s of work |
+| Scale a report by the number of requests | Refusing while the last wait was long is a switch with a lag, and lets a flood in each time that it opens |
+| The wait for each 20 ms | A request's whole wait would refuse a team for running a few long reports |
+| The gate's clock of work, read from an atomic that ticks every 50 ms | The wall clock counts a stall, and reading it twice a slice costs more. Coarse ticks add up without bias |
+| Take time spent waiting for the store off the sum | Otherwise 400 waits of 5 ms in a minute of cold reads look like a queue of 2 s |
+
+A request that ends in its first slice touches none of this. Nothing is stored, and a request is still turned away only before it asks to commit.
+
+**A hang-up** now also stops a query in a transaction, and a cursor's. The gateway gives that transaction up in any case. A stream that holds only temporary objects still runs on.

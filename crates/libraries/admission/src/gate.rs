@@ -16,15 +16,19 @@ use crate::schedule::{Schedule, Verdict};
 
 /// The process's CPU clock is a system call that visits every thread.
 const READING_AGE_MAX: Duration = Duration::from_millis(1);
-const EXPIRE_EVERY: Duration = Duration::from_millis(50);
+/// While requests queue or are watched.
+const TICK: Duration = Duration::from_millis(50);
 /// While there is a backlog of short requests, one that is late starts at least this often.
 const LATE_GAP_MAX: Duration = Duration::from_millis(100);
 
 pub struct Gate {
     state: Mutex<State>,
     /// As the schedule last said, so that a request to an idle compute takes no lock.
+    is_strained: AtomicBool,
     is_full: AtomicBool,
-    has_queue: Notify,
+    /// The clock of work, at most a tick ago.
+    work_us: AtomicU64,
+    needs_tick: Notify,
     delay_us: AtomicU64,
 }
 
@@ -77,18 +81,20 @@ impl Gate {
         let (now, cpu) = (Moment { wall: Instant::now(), work: Duration::ZERO }, process_cpu());
         let gate = Arc::new(Self {
             state: Mutex::new(State { schedule: Schedule::new(threads), late: Backlog::default(), now, cpu }),
+            is_strained: false.into(),
             is_full: false.into(),
-            has_queue: Notify::new(),
+            work_us: 0.into(),
+            needs_tick: Notify::new(),
             delay_us: 0.into(),
         });
-        tokio::spawn(gate.clone().expire_seats());
+        tokio::spawn(gate.clone().tick());
         gate
     }
 
-    async fn expire_seats(self: Arc<Self>) {
+    async fn tick(self: Arc<Self>) {
         loop {
-            self.has_queue.notified().await;
-            sleep(EXPIRE_EVERY).await;
+            self.needs_tick.notified().await;
+            sleep(TICK).await;
             self.change(|schedule, now| schedule.expire(now.wall));
         }
     }
@@ -103,14 +109,20 @@ impl Gate {
         let outcome = change(&mut state.schedule, now);
         let seated = Vec::from_iter(std::iter::from_fn(|| state.schedule.seat_next(now.wall)));
         self.is_full.store(state.schedule.is_full(), Relaxed);
-        let has_queue = state.schedule.has_queue();
+        self.is_strained.store(state.schedule.is_strained(now.wall), Relaxed);
+        self.work_us.store(now.work.as_micros() as u64, Relaxed);
+        let needs_tick = state.schedule.has_queue() || state.schedule.waits.all.count() > 0;
         drop(state);
         // A member that has given up its wait gives the seat back itself.
         seated.into_iter().for_each(|ticket| _ = ticket.send(()));
-        if has_queue {
-            self.has_queue.notify_one();
+        if needs_tick {
+            self.needs_tick.notify_one();
         }
         outcome
+    }
+
+    pub(crate) fn work(&self) -> Duration {
+        Duration::from_micros(self.work_us.load(Relaxed))
     }
 
     fn note_delay(&self, delay: Duration) {
@@ -139,7 +151,7 @@ impl Tenant {
     /// For a newcomer that has `waited` for a thread.
     pub(crate) fn judge(&self, waited: Duration) -> Verdict {
         let gate = &self.gate;
-        if waited <= WAIT_GOAL && !gate.is_full.load(Relaxed) {
+        if waited <= WAIT_GOAL && !gate.is_strained.load(Relaxed) {
             return Verdict::Admit;
         }
         let mut state = gate.state.lock();

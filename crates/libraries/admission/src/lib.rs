@@ -8,7 +8,7 @@
 //!
 //! | where requests wait | how the wait is known | who is refused |
 //! | --- | --- | --- |
-//! | for a seat | from their number and pace | the newcomers of a team whose share wouldn't reach them soon |
+//! | for the CPU, once they have started | from their number, and the pace at which they leave or their measured waits | the newcomers of a team whose share wouldn't reach them soon |
 //! | for a write lock whose holders need the CPU | likewise | that database's new writers |
 //! | to be started at all, in a flood of short ones | from the time of their arrival | those that have waited long |
 //!
@@ -22,13 +22,14 @@
 //! - A request that is [`Standing::Continues`] is never turned away.
 //! - A seat is given back at every wait, and is taken back from a holder that is stuck. So nothing waits in a circle.
 //!
-//! `backlog` and `schedule` decide, from the times that they are given. `gate` adds the clocks and the lock, and
+//! `backlog`, `waits` and `schedule` decide, from the times that they are given. `gate` adds the clocks and the lock, and
 //! `request` follows one request. See journal/decisions/operations/overload.md.
 
 mod backlog;
 mod gate;
 mod request;
 mod schedule;
+mod waits;
 
 pub use crate::gate::{Gate, Strain, Tenant};
 pub use crate::request::{Denial, Pass, Runner, Standing, keep, leave_open, wait_for_lock};

@@ -239,6 +239,21 @@ impl<'a> Fiber<'a> {
         }
     }
 
+    async fn seat_noting_queue(
+        &mut self,
+        runner: &mut Runner,
+        before_wait: impl Fn(),
+    ) -> (Option<Permit>, Option<SemaphorePermit<'a>>) {
+        let (budget, is_heavy) = (self.budget, self.weight == Weight::Heavy);
+        let mut seat = pin!(self.seat());
+        if let Poll::Ready(seat) = futures::poll!(&mut seat) {
+            return seat;
+        }
+        before_wait();
+        runner.note_queue(!is_heavy && !budget.needs_passes());
+        seat.await
+    }
+
     /// Others may be waiting for a writer, and heavy work and crowds have queues of their own.
     fn may_queue(&self) -> bool {
         !self.is_writer && self.weight != Weight::Heavy && self.pass.is_none() && !self.budget.needs_passes()
@@ -367,35 +382,30 @@ pub async fn run_as<T: Send>(
         cpu,
         allocated_bytes: 0,
     };
-    let mut seat = {
-        let mut seat = pin!(fiber.seat());
-        match futures::poll!(&mut seat) {
-            Poll::Ready(seat) => seat,
-            Poll::Pending => {
-                count_stack();
-                seat.await
-            }
-        }
-    };
     let mut runner = Runner::default();
+    let mut seat = fiber.seat_noting_queue(&mut runner, count_stack).await;
     loop {
         let cpu_before = *fiber.cpu;
-        let stop = future::poll_fn(|context| Poll::Ready(fiber.resume(Some(context.waker())))).await;
+        let take_turn = |context: &mut Context<'_>| {
+            let waker = runner.begin_turn(context.waker());
+            Poll::Ready(fiber.resume(Some(waker.as_ref().unwrap_or(context.waker()))))
+        };
+        let stop = future::poll_fn(take_turn).await;
         drop(seat);
         if stop != Stop::Finished {
             count_stack();
         }
         match stop {
-            Stop::Finished => break runner.pause(),
+            Stop::Finished => break runner.end(),
             Stop::Waits => {
                 fiber.pass = None;
-                runner.pause();
+                runner.pause(*fiber.cpu - cpu_before).await;
                 futures::pending!();
-                seat = fiber.seat().await;
+                seat = fiber.seat_noting_queue(&mut runner, count_stack).await;
             }
             Stop::GaveWay => {
                 runner.go_on(*fiber.cpu - cpu_before, fiber.may_queue()).await;
-                seat = fiber.seat().await;
+                seat = fiber.seat_noting_queue(&mut runner, count_stack).await;
                 let queued = Instant::now();
                 tokio::task::yield_now().await;
                 fiber.urgent_slice = (queued.elapsed() / WAIT_AN_URGENT_SLICE).clamp(SLICE, URGENT_SLICE_MAX);

@@ -5,22 +5,26 @@
 
 #[cfg(test)]
 mod tests;
+mod watch;
 
 use std::cell::Cell;
 use std::future::{pending, poll_fn};
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::task::Poll;
+use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use tokio::sync::oneshot;
 
+use self::watch::Watch;
 use crate::gate::Tenant;
 use crate::schedule::{FIRST_QUANTUM, Member, QUANTUM, Verdict};
 
 /// The CPU time that needs no seat, at a request's start and after each of its waits.
 const SHORT: Duration = Duration::from_millis(1);
+/// A request that has waited this long to be started is watched, however short it is.
+const LATE: Duration = Duration::from_millis(20);
 
 tokio::task_local! {
     static PASS: Pass;
@@ -46,6 +50,7 @@ pub struct Pass {
     may_turn_away: Cell<bool>,
     continues: bool,
     is_on_trial: bool,
+    is_late: bool,
     is_long: Cell<bool>,
     awaits_lock: Cell<bool>,
     has_locked: Cell<bool>,
@@ -69,6 +74,7 @@ impl Pass {
             may_turn_away: is_new.into(),
             continues: !is_new,
             is_on_trial: verdict == Verdict::Try,
+            is_late: waited > LATE,
             is_long: false.into(),
             awaits_lock: false.into(),
             has_locked: false.into(),
@@ -130,16 +136,16 @@ impl Pass {
         }
     }
 
-    /// Gives nothing if that was the end of its trial.
-    fn go_long(&self) -> Option<Membership> {
+    /// Gives false if that was the end of its trial.
+    fn go_long(&self) -> bool {
         self.is_long.set(true);
         self.note_length();
         if self.is_on_trial && self.may_turn_away.get() {
             self.tenant.gate.change(|schedule, now| schedule.note_failed_trial(now));
             self.denial.set(Some(Denial::NoCpu));
-            return None;
+            return false;
         }
-        Some(Membership::new(self.tenant.clone(), self.continues))
+        true
     }
 }
 
@@ -178,7 +184,10 @@ pub async fn wait_for_lock<T>(ahead: u32, lock: impl Future<Output = T>) -> T {
 pub struct Runner {
     /// Since its last wait, or its last seat.
     used: Duration,
+    used_in_all: Duration,
     membership: Option<Box<Membership>>,
+    /// Present once it is long, or has had to wait for the CPU.
+    watch: Option<Box<Watch>>,
 }
 
 struct Membership {
@@ -194,23 +203,59 @@ struct Membership {
 }
 
 impl Runner {
-    /// The fiber has finished, or waits for something else than the CPU.
-    pub fn pause(&mut self) {
+    /// Due before each turn. Gives the waker for the turn's waits, if that isn't the `task`'s own.
+    #[inline]
+    pub fn begin_turn(&mut self, task: &Waker) -> Option<Waker> {
+        Some(self.watch.as_mut()?.begin_turn(task, self.used_in_all < SHORT))
+    }
+
+    /// The fiber has finished.
+    pub fn end(&mut self) {
         self.used = Duration::ZERO;
         if let Some(mut membership) = self.membership.take() {
             membership.is_served = true;
         }
     }
 
+    /// The fiber has `used` a turn, and waits for something else than the CPU.
+    pub async fn pause(&mut self, used: Duration) {
+        self.end();
+        self.end_turn(used, false).await;
+    }
+
+    /// The fiber has to wait behind others of its database. That `is_for_cpu`, or else for memory or a thread of its own.
+    pub fn note_queue(&mut self, is_for_cpu: bool) {
+        match &mut self.watch {
+            None if is_for_cpu => self.watch = PASS.try_with(|pass| Watch::new(&pass.tenant).into()).ok(),
+            Some(watch) if !is_for_cpu => watch.excuse(),
+            _ => {}
+        }
+    }
+
+    async fn end_turn(&mut self, used: Duration, wants_cpu: bool) {
+        let was_short = self.used_in_all < SHORT;
+        self.used_in_all += used;
+        let is_long = self.used_in_all >= SHORT;
+        if was_short && is_long && PASS.try_with(Pass::go_long) == Ok(false) {
+            return pending().await;
+        }
+        // One that waits for something else has left its task's own waker there, so a watch would never hear of the end.
+        if self.watch.is_none() && (is_long || PASS.try_with(|pass| pass.is_late) == Ok(true)) {
+            self.note_queue(true);
+            self.note_queue(wants_cpu);
+        }
+        self.watch.iter_mut().for_each(|watch| watch.end_turn(used, wants_cpu));
+    }
+
     /// The fiber has `used` a turn, and wants another. One that `may_queue` waits for a seat.
     pub async fn go_on(&mut self, used: Duration, may_queue: bool) {
+        self.end_turn(used, true).await;
         self.used += used;
         let membership = match &mut self.membership {
             Some(membership) => membership,
             None if self.used < SHORT => return,
-            none => match PASS.try_with(Pass::go_long) {
-                Ok(Some(membership)) => none.insert(membership.into()),
-                Ok(None) => return pending().await,
+            none => match PASS.try_with(|pass| Membership::new(pass.tenant.clone(), pass.continues)) {
+                Ok(membership) => none.insert(membership.into()),
                 Err(_) => return,
             },
         };

@@ -29,6 +29,39 @@ async fn a_trial_ends_when_it_grows_long_unless_it_has_committed() {
 }
 
 #[tokio::test]
+async fn a_trial_ends_when_its_turns_between_waits_add_up() {
+    let work = async {
+        let mut runner = Runner::default();
+        runner.pause(SHORT / 2).await;
+        runner.pause(SHORT / 2).await;
+    };
+    let trial = Pass { is_on_trial: true, ..pass(&tenant(), Standing::Newcomer) };
+    assert_eq!(trial.over(work, || false).await, Err(Denial::NoCpu));
+}
+
+#[tokio::test]
+async fn a_wait_counts_from_when_the_fiber_is_woken() {
+    let reports = async |is_woken_first: bool| {
+        let tenant = tenant();
+        let work = async {
+            let mut runner = Runner::default();
+            runner.note_queue(true);
+            let bell = runner.begin_turn(Waker::noop()).unwrap();
+            runner.pause(SHORT / 2).await;
+            is_woken_first.then(|| bell.wake_by_ref());
+            let work = || tenant.gate.change(|_, now| now.work);
+            let until = work() + Duration::from_millis(150);
+            while work() < until {}
+            bell.wake();
+            runner.begin_turn(Waker::noop());
+            tenant.gate.change(|schedule, now| !schedule.waits.all.pace(now.wall).is_zero())
+        };
+        pass(&tenant, Standing::Newcomer).over(work, || false).await.unwrap()
+    };
+    assert_eq!([reports(true).await, reports(false).await], [true, false]);
+}
+
+#[tokio::test]
 async fn only_a_new_writer_that_has_not_begun_is_dropped_with_its_client() {
     let write = async |standing, locks: u32| {
         let work = async {

@@ -16,6 +16,7 @@ use rustc_hash::FxHashMap;
 use tidewell_core::TeamId;
 
 use crate::backlog::{Backlog, Moment, Pace, WAIT_GOAL};
+use crate::waits::Waits;
 
 /// The CPU time that comes with a member's first seat, and with each later one.
 pub const FIRST_QUANTUM: Duration = Duration::from_millis(20);
@@ -65,6 +66,7 @@ pub struct Schedule<T> {
     rota: VecDeque<TeamId>,
     seated: Vec<(Member, Instant)>,
     pace: Pace,
+    pub waits: Waits,
     backlog: Backlog,
     /// The work up to which trials are paid for.
     trials_paid: Duration,
@@ -95,6 +97,7 @@ impl<T> Schedule<T> {
             rota: VecDeque::new(),
             seated: Vec::new(),
             pace: Pace::default(),
+            waits: Waits::default(),
             backlog: Backlog::default(),
             trials_paid: Duration::ZERO,
         }
@@ -177,7 +180,7 @@ impl<T> Schedule<T> {
             self.teams.remove(&member.team);
         }
         self.members -= 1;
-        if !self.is_full() {
+        if !self.is_strained(now.wall) {
             self.backlog.clear();
         }
     }
@@ -207,15 +210,23 @@ impl<T> Schedule<T> {
         !self.rota.is_empty()
     }
 
-    /// If not, every newcomer is admitted.
     pub fn is_full(&self) -> bool {
         self.members >= self.seats
+    }
+
+    /// If not, every newcomer is admitted.
+    pub fn is_strained(&self, now: Instant) -> bool {
+        self.is_full() || !self.measured_wait(now).is_zero()
+    }
+
+    fn measured_wait(&self, now: Instant) -> Duration {
+        self.waits.all.pace(now) * self.ahead(self.waits.all.count())
     }
 
     /// For a newcomer behind everyone.
     pub fn wait(&self, now: Moment) -> Duration {
         let followers = if self.is_full() { self.followers } else { 0 };
-        self.pace(now) * self.ahead(self.members + followers)
+        self.measured_wait(now.wall).max(self.pace(now) * self.ahead(self.members + followers))
     }
 
     /// In a flood, newcomers' first milliseconds can take all the time, so that no member gets to leave.
@@ -235,7 +246,18 @@ impl<T> Schedule<T> {
         let own = own + self.followers_by_team.get(&team).unwrap_or(&0);
         let pace = self.pace(now);
         let turns = self.teams.values().map(|other| other.members.min(own + 1)).sum();
-        (own_pace.unwrap_or(pace) * self.ahead(own)).max(pace.min(FIRST_QUANTUM) * self.ahead(turns))
+        let turn = pace.max(self.waits.all.pace(now.wall)).min(FIRST_QUANTUM);
+        let measured = self.waits.of(team).map(|crowd| crowd.pace(now.wall) * self.ahead(crowd.count()));
+        (own_pace.unwrap_or(pace) * self.ahead(own))
+            .max(turn * self.ahead(turns))
+            .max(measured.unwrap_or_default())
+    }
+
+    /// Whether even the team's short requests would wait too long, so that a trial is no use.
+    fn are_short_ones_late(&self, now: Instant, team: TeamId) -> bool {
+        self.waits
+            .of(team)
+            .is_some_and(|crowd| crowd.pace_of(now, true) * self.ahead(crowd.count()) > WAIT_GOAL)
     }
 
     /// `seems_short` says that the last request of the newcomer's database was.
@@ -243,6 +265,8 @@ impl<T> Schedule<T> {
         let wait = self.wait(now);
         if !self.backlog.is_excessive(now, wait, wait) || self.wait_in(now, team) <= WAIT_GOAL {
             Verdict::Admit
+        } else if self.are_short_ones_late(now.wall, team) {
+            Verdict::Refuse
         } else if seems_short || self.trials_paid < now.work + TRIALS_AT_ONCE * WORK_A_TRIAL {
             Verdict::Try
         } else {

@@ -154,3 +154,34 @@ fn a_flood_is_refused_though_none_of_it_has_finished_and_some_is_cancelled() {
     members[..300].iter().for_each(|member| schedule.leave(at(1200), *member, false));
     assert_eq!(schedule.judge(at(1200), team, true), Verdict::Try);
 }
+
+#[test]
+fn measured_waits_refuse_a_team_whose_queue_no_pace_shows() {
+    for (is_short, refusal) in [(true, Verdict::Refuse), (false, Verdict::Try)] {
+        let (wall, mut schedule) = (Instant::now(), Schedule::<()>::new(1));
+        let [busy, quiet] = ["busy", "quiet"].map(|name| TeamId::of(Some(name)));
+        let at = |ms| Moment { wall: wall + ms * MS, work: ms * MS };
+        let mut entries = Vec::from_iter((0..1000).map(|_| schedule.waits.enter(busy)));
+        let mut report = |ms| {
+            schedule.waits.note(at(ms).wall, &mut entries[0], 3000 * MS, is_short);
+            [busy, quiet].map(|team| schedule.judge(at(ms), team, true))
+        };
+        assert_eq!([0, 400, 800].map(&mut report), [[Verdict::Admit; 2]; 3]);
+        assert_eq!(report(1200), [refusal, Verdict::Admit]);
+        entries.drain(150..).for_each(|entry| schedule.waits.leave(&entry));
+        assert_eq!(schedule.judge(at(1300), busy, true), Verdict::Admit);
+    }
+}
+
+#[test]
+fn one_long_wait_refuses_nobody() {
+    let (wall, team, mut schedule) = (Instant::now(), TeamId::of(None), Schedule::<()>::new(1));
+    let mut entries = Vec::from_iter((0..1000).map(|_| schedule.waits.enter(team)));
+    schedule.waits.note(wall, &mut entries[0], 9000 * MS, true);
+    for ms in (0..3000).step_by(100) {
+        assert_eq!(
+            schedule.judge(Moment { wall: wall + ms * MS, work: ms * MS }, team, true),
+            Verdict::Admit
+        );
+    }
+}
