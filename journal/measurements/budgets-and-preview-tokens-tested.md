@@ -20,7 +20,7 @@ A second reader ran these over HTTP, against a development build with two gatewa
 
 ## What didn't
 
-The first two are [known issues](../../docs/known-issues.md#use-past-a-budget-or-a-block), each with a script.
+The first two [have been fixed](../decisions/teams/monthly-budgets.md#statements-after-the-first).
 
 - One pipeline of 400 transactions wrote 40,000 rows in 39 s, under a budget of 1,000. Under a budget of `bytes_written`, a like one was stopped after 4 s. A reading pipeline that a deletion ended after 5 s counted its CPU, and none of its rows.
 - After a block, a stream that sent `INSERT`, `COMMIT` and `BEGIN` in each request committed 407 times in 10 s. The grace is of active time, and the compute asks only whether a request *arrives* in a transaction.

@@ -48,3 +48,21 @@ Letting an open transaction run on would let a client loop inside one, or chain 
 A second reader read the catalog's `budgets.rs` and `guard.rs`, and found no fault in either. [Tests on real processes](../../measurements/budgets-and-preview-tokens-tested.md) found no split transaction, and no way for a team to lift a block.
 
 Two gaps are on the compute. A request's rows count only as it ends, so one pipeline can pass a budget of rows by far more than 5 s. And the grace above admits new transactions too, on a stream that chains them.
+
+## Statements after the first
+
+Both gaps had one cause: the compute looked at a request only as it arrived and as it ended. It now also looks before each later statement, so a request of one statement pays nothing.
+
+**A new transaction is refused** there as on arrival. A refused `BEGIN` forfeits its transaction, so a lift can't let the rest of the request commit in halves. A PRAGMA still runs, since a migration's batch ends with one, and its client would report a committed migration as failed.
+
+**Rows** were held back because nothing may count twice, and a request that has committed nothing may be run again after a move. Three ways were weighed:
+
+| option | why not |
+| --- | --- |
+| Count each statement's rows at once | a repeated request would count twice |
+| Stop a request once its rows pass the database's share | a share is far less than what is left, so this would refuse work that fits |
+| Count every long request as it goes, and never repeat one | moves and upgrades would fail long queries that are nowhere near a budget |
+
+So rows count early only when a request has run for half a second, and they exceed the share divided among the database's streams. All uncounted rows then fit in the share, which fits in the budget. Such a request is not repeated: its refusal goes to the client. A second copy after a crash counts for nothing, so it is refused at the same point.
+
+A restore, an erasure and a token do nothing to this, since nothing is stored. One statement's rows still count only at its end, because SQLite's counters are read then.

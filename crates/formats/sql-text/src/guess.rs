@@ -47,7 +47,11 @@ pub fn statements(requests: &[StreamRequest]) -> impl Iterator<Item = &Stmt> {
 /// True only if the requests can't commit or begin anything.
 pub fn leaves_nothing(requests: &[StreamRequest]) -> bool {
     !requests.iter().any(|request| matches!(request, StreamRequest::Sequence { .. }))
-        && statements(requests).all(|stmt| stmt.sql.as_deref().map(verb) == Some(Verb::Read))
+        && only_read(statements(requests))
+}
+
+pub fn only_read<'a>(statements: impl IntoIterator<Item = &'a Stmt>) -> bool {
+    statements.into_iter().all(|stmt| stmt.sql.as_deref().map(verb) == Some(Verb::Read))
 }
 
 #[cfg(test)]

@@ -11,6 +11,18 @@ pub struct Counts {
     pub failures: u64,
 }
 
+impl Counts {
+    /// Without the rows that have been `counted`.
+    #[must_use]
+    pub fn beyond(self, counted: Self) -> Self {
+        Self {
+            rows_read: self.rows_read.saturating_sub(counted.rows_read),
+            rows_written: self.rows_written.saturating_sub(counted.rows_written),
+            ..self
+        }
+    }
+}
+
 impl AddAssign for Counts {
     fn add_assign(&mut self, more: Self) {
         self.requests += more.requests;

@@ -20,4 +20,4 @@ mod transcript;
 
 pub use cursor::{CursorChunk, Outcome};
 pub use session::{CommitMark, Database, Session, ends_in_forgettable};
-pub use storage::StreamStorage;
+pub use storage::{Leeway, StreamStorage};

@@ -4,8 +4,22 @@ use futures::future::BoxFuture;
 use tidewell_engine::{MemoryStorage, Storage};
 use tidewell_hrana::Error;
 
+/// What a budget or a block leaves to a database.
+pub struct Leeway {
+    /// The answer to a new transaction, if none may begin.
+    pub refusal: Option<Error>,
+    /// How many rows its running requests may leave uncounted between them.
+    pub rows_read: u64,
+    pub rows_written: u64,
+}
+
 /// The defaults suit a host that has no clients.
 pub trait StreamStorage: Storage {
+    /// Absent unless the database is under a budget or a block.
+    fn leeway(&self) -> Option<Leeway> {
+        None
+    }
+
     /// Tells the running request's client from others.
     fn client(&self) -> u64 {
         0

@@ -6,12 +6,15 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use tidewell_core::{DatabaseId, NodeName};
+use tidewell_streams::Leeway;
 use tidewell_wire::budget::Allowance;
+use tidewell_wire::compute::ComputeError;
 use tidewell_wire::row::{History, Row};
 use tokio::sync::watch;
 
 use crate::context::Context;
 use crate::ownership::{Event, Ownership, Phase};
+use crate::spending::Spending;
 
 /// A database's primary and its replica can be on one compute, and share nothing there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -36,6 +39,7 @@ pub struct Claim {
     row: watch::Sender<Arc<Row>>,
     /// The row has an allowance. It spares other databases' requests a look.
     is_capped: AtomicBool,
+    pub spending: Spending,
     pub ownership: Arc<Ownership>,
     /// It has asked for another page server, which it may do once.
     pub has_left_page_server: AtomicBool,
@@ -59,6 +63,7 @@ impl Claim {
             history: row.history(),
             is_capped: row.extras.allowance.is_some().into(),
             row: watch::Sender::new(Arc::new(row)),
+            spending: Spending::default(),
             ownership,
             has_left_page_server: false.into(),
             stand_in: Mutex::default(),
@@ -88,12 +93,18 @@ impl Claim {
     }
 
     #[inline]
-    pub fn is_capped(&self) -> bool {
-        self.is_capped.load(Relaxed)
+    pub fn allowance(&self) -> Option<Allowance> {
+        self.is_capped.load(Relaxed).then(|| self.row.borrow().extras.allowance.as_deref().copied())?
     }
 
-    pub fn allowance(&self) -> Option<Allowance> {
-        self.row.borrow().extras.allowance.as_deref().copied()
+    /// As [`Spending::admit`].
+    #[inline]
+    pub fn admit(&self, has_begun: bool) -> Result<(), ComputeError> {
+        self.allowance().map_or(Ok(()), |allowance| self.spending.admit(allowance, has_begun))
+    }
+
+    pub fn leeway(&self) -> Option<Leeway> {
+        Some(self.spending.leeway(self.allowance()?))
     }
 
     pub fn token_epoch(&self) -> u32 {

@@ -21,6 +21,11 @@ pub fn invalid(status: u16, code: &str, message: impl Display) -> ComputeError {
     ComputeError::Invalid { status, code: code.to_owned(), message: Error::shortened(message) }
 }
 
+/// Makes a refusal that the gateway would repeat one that it passes to the client.
+pub fn not_to_repeat(refusal: ComputeError) -> ComputeError {
+    invalid(503, code::UNAVAILABLE, for_statement(refusal).message)
+}
+
 pub fn for_statement(failure: ComputeError) -> Error {
     // Spread out, so that refused clients don't all return at once.
     let refusal =

@@ -17,6 +17,7 @@
 //! | `primary`, `replica`, `streams` | its commits, its following of the log, and its held connections | `AllStreams` |
 //! | `pages` | its snapshots, and its reads from a page server | `Paging` |
 //! | `claim` | the right to serve it, and the catalog's row that grants that | |
+//! | `spending` | holds it to a budget or a block | |
 //! | `context` | the process's threads, and its ways to other nodes | `Context` |
 //! | `batches`, `bulk` | waits that databases share: for a batch of wakes or suspends, and for memory | |
 //! | `failure`, `metrics`, `options`, `ownership` | types that need nothing else here | |
@@ -41,6 +42,7 @@ mod primary;
 mod replica;
 mod requests;
 mod routes;
+mod spending;
 mod streams;
 mod supervisor;
 

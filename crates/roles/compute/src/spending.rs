@@ -4,9 +4,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use tidewell_hrana::code;
+use tidewell_streams::Leeway;
+use tidewell_wire::budget::Allowance;
 use tidewell_wire::compute::ComputeError;
 
-use crate::claim::Claim;
 use crate::failure;
 
 #[derive(Default)]
@@ -30,20 +31,21 @@ impl Spending {
     }
 
     /// Refuses a new transaction, or if `has_begun`, more work in an old one.
-    #[inline]
-    pub fn admit(&self, claim: &Claim, has_begun: bool) -> Result<(), ComputeError> {
-        if claim.is_capped() { self.admit_capped(claim, has_begun) } else { Ok(()) }
-    }
-
     #[cold]
-    fn admit_capped(&self, claim: &Claim, has_begun: bool) -> Result<(), ComputeError> {
-        match claim.allowance().map(|allowance| allowance.halt) {
+    pub fn admit(&self, allowance: Allowance, has_begun: bool) -> Result<(), ComputeError> {
+        match allowance.halt {
             _ if has_begun && !self.has_overstayed.load(Relaxed) => Ok(()),
-            Some(Some(halt)) => Err(failure::invalid(409, code::BLOCKED, halt)),
-            Some(None) if self.is_overdrawn.load(Relaxed) => {
+            Some(halt) => Err(failure::invalid(409, code::BLOCKED, halt)),
+            None if self.is_overdrawn.load(Relaxed) => {
                 Err(failure::unavailable("the catalog can't say whether the monthly budget has room"))
             }
-            _ => Ok(()),
+            None => Ok(()),
         }
+    }
+
+    pub fn leeway(&self, allowance: Allowance) -> Leeway {
+        let [_, rows_read, rows_written, ..] = allowance.share.0;
+        let refusal = self.admit(allowance, false).err().map(failure::for_statement);
+        Leeway { refusal, rows_read, rows_written }
     }
 }

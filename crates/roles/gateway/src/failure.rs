@@ -233,7 +233,8 @@ impl From<ComputeError> for Failure {
             }
             ComputeError::Overloaded { reason } => Self::overloaded(reason, COMPUTE_RETRY_AFTER_MS),
             ComputeError::StoreDown => Self::unavailable(error),
-            ComputeError::Unavailable { reason } => Self::unavailable(reason),
+            ComputeError::Unavailable { reason }
+            | ComputeError::Invalid { status: 503, message: reason, .. } => Self::unavailable(reason),
             ComputeError::OutcomeUnknown => Self::outcome_unknown("the request was cut off by a fail-over"),
             ComputeError::Damaged(cause) => Self::damaged(cause),
             ComputeError::Invalid { status, code, message } => {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use serde_json::json;
 use tidewell_testkit::eventually;
 use tokio::time::timeout;
 
@@ -30,6 +31,29 @@ async fn a_query_stops_when_its_client_hangs_up_and_a_write_goes_on() {
     eventually("the query is stopped", async || refusals().await > before).await;
     eventually("the write commits", async || shop.value("SELECT count(*) FROM t").await == 1).await;
     assert_eq!(refusals().await, before + 1.0);
+}
+
+#[tokio::test]
+async fn so_does_a_query_in_a_transaction_and_a_cursors() {
+    let cluster = start(&[]).await;
+    let api = cluster.api();
+    let shop = api.create("shop").await;
+    shop.run("CREATE TABLE t (a)").await;
+    let (mut open, endless) = (shop.stream(), count(1 << 60));
+    open.rows("BEGIN").await;
+    open.rows("INSERT INTO t VALUES ('gone')").await;
+    let cursor = json!({"batch": {"steps": [{"stmt": {"sql": endless}}]}});
+    tokio::select! {
+        answer = open.execute(&endless, &[]) => panic!("{:?}", answer.err()),
+        _ = api.request("POST", "/db/shop/v3/cursor").json(&cursor).send() => panic!("the cursor has ended"),
+        () = api.until_statements("shop", "running", 2) => {}
+    }
+    // Neither would count as dropped if it ran to its time limit.
+    let compute = api.compute_of("shop").await;
+    let dropped = async || cluster.metric(&compute, "tidewell_compute_dropped_requests").await.unwrap();
+    eventually("both are stopped", async || dropped().await == 2.0).await;
+    shop.run("INSERT INTO t VALUES (1)").await;
+    assert_eq!(shop.rows("SELECT a FROM t").await, json!([[1]]));
 }
 
 #[tokio::test]

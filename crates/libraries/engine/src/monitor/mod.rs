@@ -79,6 +79,10 @@ impl Monitor {
             .fold(Cost::default(), |sum, tally| sum + *tally.cost.lock())
     }
 
+    pub fn stream_count(&self) -> usize {
+        self.streams.lock().len()
+    }
+
     /// The streams that are running a statement, or that hold the write lock.
     pub fn running(&self) -> Vec<Running> {
         let describe = |(&id, lookout): (&u64, &Arc<Lookout>)| {

@@ -3,6 +3,7 @@
 //! A session borrows a connection when a request first needs one. It keeps it between requests only for a
 //! transaction or temporary objects. All else is in its [`SessionState`].
 
+mod budget;
 mod closing;
 mod database;
 mod foresight;
@@ -90,6 +91,10 @@ struct Stream {
     commit_marks: Vec<CommitMark>,
     /// The last run of the last request, until the database's usage has it.
     uncounted: Counts,
+    /// The part of that which the usage has all the same, for a [budget]'s sake.
+    counted_early: Counts,
+    /// An earlier copy of the request may have been counted.
+    is_repeat: bool,
     /// The last answer counts until the host has had time to write it out, and to count that.
     answer: Option<Room>,
     lookout: Arc<Lookout>,
@@ -120,6 +125,8 @@ impl Session {
             report: Report::default(),
             commit_marks: Vec::new(),
             uncounted: Counts::default(),
+            counted_early: Counts::default(),
+            is_repeat: false,
             answer: None,
             lookout,
         };
@@ -281,13 +288,19 @@ impl Session {
     /// Adds the last request to its database's usage. The next request does so at the latest, or the session's end.
     pub fn count_usage(&mut self) {
         if self.stream.uncounted.requests > 0 {
-            self.stream.database.count(std::mem::take(&mut self.stream.uncounted));
+            self.stream.database.count(self.stream.uncounted.beyond(self.stream.counted_early));
+            self.waive_usage();
         }
     }
 
     /// The last request is to count for nothing, since another run of it may.
     pub fn waive_usage(&mut self) {
-        self.stream.uncounted = Counts::default();
+        (self.stream.uncounted, self.stream.counted_early) = Default::default();
+    }
+
+    /// Whether the last request's rows could pass a budget, so that another run of it must count as a new request.
+    pub fn has_counted_early(&self) -> bool {
+        self.stream.counted_early != Counts::default()
     }
 
     /// The last request's commits, in order.
@@ -320,8 +333,9 @@ impl Session {
         self.stream.lookout.watch.take_cancellation().then_some(CANCELLED)
     }
 
-    /// Names the next request, and starts its account.
-    pub fn begin_request(&self, id: RequestId) {
+    /// Names the next request, and starts its account. An earlier copy of one that `is_repeat` may have been counted.
+    pub fn begin_request(&mut self, id: RequestId, is_repeat: bool) {
+        self.stream.is_repeat = is_repeat;
         self.stream.tracker.begin_request(id);
     }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::mem;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tidewell_allocator::prefetch;
 use tidewell_budget::fiber::{self, Cancelled};
@@ -35,6 +35,8 @@ pub(super) struct Request<'a> {
     /// The write lock, if the first statement has already waited for it.
     pub early_lock: Option<Result<Box<dyn WriteLock>, Error>>,
     pub room: Room,
+    /// When its first statement began.
+    pub began: Option<Instant>,
     /// The snapshot that all its statements read, outside a transaction that has one.
     pub pinned: Option<Arc<dyn Snapshot>>,
     /// Where it has got to: the index in the pipeline, and in the batch there.
@@ -88,6 +90,7 @@ impl<'a> Request<'a> {
                 access,
                 early_lock: early_lock.take(),
                 room,
+                began: None,
                 pinned: None,
                 index: 0,
                 step: 0,

@@ -89,7 +89,10 @@ impl Request<'_> {
             return answer;
         }
         let before = self.stream.stream_state();
-        let noted = self.note_start(text, machine).map_err(Failed::from);
+        let noted = self
+            .check_budget(text, began)
+            .and_then(|()| self.note_start(text, machine))
+            .map_err(Failed::from);
         match noted.and_then(|()| self.run_admitted(text, stmt, cursor, early_lock)) {
             Err(failed) if self.must_run_again => Err(failed.error),
             Err(failed) => self.fail(text, before, failed),

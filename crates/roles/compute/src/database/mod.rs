@@ -4,7 +4,6 @@ mod activity;
 mod commons;
 mod known_team;
 mod scales;
-mod spending;
 
 use std::ops::Deref;
 use std::sync::Arc;
@@ -27,7 +26,6 @@ pub use self::commons::Commons;
 use self::known_team::KnownTeam;
 pub use self::scales::Counts;
 use self::scales::Scales;
-use self::spending::Spending;
 use crate::claim::Claim;
 use crate::context::Context;
 use crate::failure;
@@ -53,7 +51,6 @@ pub struct Database {
     pub tenant: Arc<Tenant>,
     pub team: KnownTeam,
     pub activity: Mutex<Activity>,
-    pub spending: Spending,
     woke_at: tokio::time::Instant,
     pub scales: Mutex<Scales>,
     named: Mutex<Named>,
@@ -101,7 +98,6 @@ impl Database {
             heir: Mutex::default(),
             marks: Marks::default(),
             activity: Mutex::new(Activity::new()),
-            spending: Spending::default(),
             woke_at: tokio::time::Instant::now(),
             scales: Mutex::new(Scales::new(tokio::time::Instant::now())),
             named: Mutex::new(Named { at: Timestamp::default(), version: 0, known_since: Instant::now() }),
@@ -167,7 +163,7 @@ impl Database {
         }
         if versions.may_use(Version::RELEASE_0_4) {
             usage.awake_ms = self.woke_at.elapsed().as_millis() as u64;
-            usage.bytes_sent = self.spending.sent_bytes(false);
+            usage.bytes_sent = self.claim().spending.sent_bytes(false);
         }
         self.primary().map_or(usage, |primary| primary.with_writes(usage))
     }

@@ -103,7 +103,7 @@ impl Host {
         }
         database.check_name(target)?;
         // Before it enters, so that refused requests don't keep the database awake.
-        database.spending.admit(database.claim(), is_in_transaction)?;
+        database.claim().admit(is_in_transaction)?;
         loop {
             match database.enter(stream, is_confirmed) {
                 Err(ComputeError::NotHere) => Box::pin(self.unless_ending(until_reopened(&database))).await?,

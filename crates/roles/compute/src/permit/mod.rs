@@ -184,11 +184,7 @@ impl Permit {
 
     fn require_unblocked(&self) -> Result<(), ComputeError> {
         let claim = self.database.claim();
-        if claim.limits().block_reads {
-            Err(blocked("block_reads"))
-        } else {
-            self.database.spending.admit(claim, true)
-        }
+        if claim.limits().block_reads { Err(blocked("block_reads")) } else { claim.admit(true) }
     }
 
     async fn check(&self) -> Result<(), ComputeError> {

@@ -29,7 +29,7 @@ use tidewell_core::{Body, PageNo, PageSize, Position, Record, Term, Timestamp, U
 use tidewell_engine::{Storage, WriteLock};
 use tidewell_hrana::{Error, code};
 use tidewell_log_client::Writer;
-use tidewell_streams::StreamStorage;
+use tidewell_streams::{Leeway, StreamStorage};
 use tidewell_wire::compute::ComputeError;
 use tidewell_wire::row::Usage;
 use tokio::sync::{OwnedMutexGuard, OwnedSemaphorePermit};
@@ -332,6 +332,10 @@ impl<R: Requester> Storage for PrimaryStorage<R> {
 }
 
 impl<R: Requester> StreamStorage for PrimaryStorage<R> {
+    fn leeway(&self) -> Option<Leeway> {
+        self.0.pages.claim.leeway()
+    }
+
     fn client(&self) -> u64 {
         keys_off::digest(R::token())
     }

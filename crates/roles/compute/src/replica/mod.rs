@@ -15,7 +15,7 @@ use tidewell_core::{Body, FormatError, NodeName, PageSize, Position, Record};
 use tidewell_engine::{Storage, WriteLock};
 use tidewell_hrana::{Error, code};
 use tidewell_log_client::{Followed, Follower};
-use tidewell_streams::StreamStorage;
+use tidewell_streams::{Leeway, StreamStorage};
 use tidewell_wire::catalog::{Command, Refusal};
 use tidewell_wire::compute::ComputeError;
 use tidewell_wire::page::Newest;
@@ -247,4 +247,8 @@ impl Storage for ReplicaStorage {
     }
 }
 
-impl StreamStorage for ReplicaStorage {}
+impl StreamStorage for ReplicaStorage {
+    fn leeway(&self) -> Option<Leeway> {
+        self.0.claim.leeway()
+    }
+}

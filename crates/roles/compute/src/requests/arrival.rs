@@ -42,18 +42,24 @@ impl Arrival {
         Pass::ask(&database.tenant, standing, self.waited).map_err(|denial| turn_away(desk, denial))
     }
 
-    /// Runs a request's work. After an error the work has been dropped.
+    /// Runs a request's work. After an error the work has been dropped, as it is once its client has gone if it `is_futile`.
     pub async fn run<T>(
         &self,
         desk: &Desk,
         pass: Pass,
         work: impl Future<Output = Result<T, ComputeError>>,
+        is_futile: impl FnOnce() -> bool,
     ) -> Result<T, ComputeError> {
-        pass.over(work, || self.is_abandoned(desk)).await.map_err(|denial| turn_away(desk, denial))?
+        let outcome = tokio::select! {
+            biased;
+            outcome = pass.over(work, || self.is_abandoned(desk)) => outcome,
+            true = async { desk.abandoned.wait(self.id).await; is_futile() } => Err(Denial::ClientGone),
+        };
+        outcome.map_err(|denial| turn_away(desk, denial))?
     }
 }
 
-pub fn turn_away(desk: &Desk, denial: Denial) -> ComputeError {
+fn turn_away(desk: &Desk, denial: Denial) -> ComputeError {
     let metrics = &desk.host.context.metrics;
     let counter =
         if denial == Denial::ClientGone { &metrics.dropped_requests } else { &metrics.shed_requests };

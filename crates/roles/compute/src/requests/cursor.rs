@@ -117,10 +117,13 @@ impl Response<'_> {
             last_entries
         };
         let (desk, permit) = (self.desk, self.exchange.permit.clone());
+        let ends_with_its_client = self.exchange.ends_with_its_client();
+        let is_futile =
+            || ends_with_its_client && guess::only_read(batch.steps.iter().map(|step| &step.stmt));
         enter_line().await;
         let ran = {
             let work = pin!(permit.over(async { tokio::join!(biased; batch_ends, self.stream(chunks)) }));
-            arrival.run(desk, pass, work).await
+            arrival.run(desk, pass, work, is_futile).await
         };
         leave_line().await;
         let (last_entries, streamed) = match ran {

@@ -130,7 +130,7 @@ impl Exchange {
         if baton.is_none() {
             session.inherit(StreamState::new(manner, form));
         }
-        session.begin_request(sql.request);
+        session.begin_request(sql.request, sql.resent);
         session.expect(manner);
         if listed && session.holds_write_lock() {
             pass.inherit_lock();
@@ -249,7 +249,7 @@ impl Exchange {
         if released.is_ok() && session.commit_marks().last().is_none_or(|last| last.position < report.seen) {
             released = self.permit.allow_answer().await;
         }
-        self.settle_usage(session, released.as_ref().err());
+        self.settle_usage(session, released.as_mut().err());
         let Err(failure) = released else {
             return Ok(report.position.or(self.transaction_at).unwrap_or_else(|| {
                 match self.visit.primary() {
@@ -276,10 +276,13 @@ impl Exchange {
     }
 
     /// Counts the session's last request, unless another run of it may count.
-    fn settle_usage(&self, session: &mut Session, failure: Option<&ComputeError>) {
+    fn settle_usage(&self, session: &mut Session, failure: Option<&mut ComputeError>) {
         use ComputeError::{NotHere, StoreDown, Unavailable};
-        let will_run_again = matches!(failure, Some(NotHere | StoreDown | Unavailable { .. }))
+        let mut will_run_again = matches!(failure, Some(NotHere | StoreDown | Unavailable { .. }))
             && session.report().commits == 0;
+        if let Some(failure) = failure.filter(|_| will_run_again && session.has_counted_early()) {
+            (*failure, will_run_again) = (failure::not_to_repeat(failure.clone()), false);
+        }
         if will_run_again || self.is_resent { session.waive_usage() } else { session.count_usage() }
     }
 
@@ -287,11 +290,11 @@ impl Exchange {
     pub fn refuse(mut self, mut session: Box<Session>, error: Error) -> ComputeError {
         // Pages are read at the last commit that was noted, which may have left the history during an outage.
         self.visit.primary().inspect(|primary| _ = primary.catch_up());
-        let failure = match failure::for_request(error) {
+        let mut failure = match failure::for_request(error) {
             ComputeError::Unavailable { .. } if self.visit.claim().has_ended() => ComputeError::NotHere,
             failure => failure,
         };
-        self.settle_usage(&mut session, Some(&failure));
+        self.settle_usage(&mut session, Some(&mut failure));
         if std::mem::take(&mut self.listed) {
             self.visit.streams.park(Ticket { sequence: self.ticket.sequence - 1, ..self.ticket }, *session);
         }
@@ -300,7 +303,7 @@ impl Exchange {
 
     /// Counts an answer that leaves in one part.
     pub fn count_sent(&self, bytes: usize) {
-        self.visit.spending.count_sent(bytes, self.is_translated);
+        self.visit.claim().spending.count_sent(bytes, self.is_translated);
     }
 
     /// For an answer that may leave in many. `first` is the request's own call.
@@ -310,6 +313,11 @@ impl Exchange {
 
     pub fn gateway_lost(&self) -> impl Future<Output = ()> {
         self.gateway.closed()
+    }
+
+    /// Whether a hang-up leaves nothing of the stream here to keep. The gateway gives its transaction up.
+    pub fn ends_with_its_client(&self) -> bool {
+        !self.listed || self.transaction_at.is_some()
     }
 
     pub fn is_listed(&self) -> bool {

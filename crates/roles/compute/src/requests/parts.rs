@@ -82,6 +82,7 @@ impl Outlet<'_> {
     pub fn reply(&mut self, reply: Reply) {
         if let Some(demand) = self.next.take() {
             self.database
+                .claim()
                 .spending
                 .count_sent(reply.as_ref().map_or(0, |part| part.body.len()), self.is_translated);
             demand.send(reply).ok();

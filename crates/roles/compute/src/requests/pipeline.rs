@@ -4,7 +4,6 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewell_admission::Denial;
 use tidewell_executor::{enter_line, leave_line};
 use tidewell_hrana::push::{Push, reader_of_mark};
 use tidewell_hrana::{
@@ -16,7 +15,7 @@ use tidewell_streams::{CommitMark, Session};
 use tidewell_wire::compute::{ComputeError, SqlAnswer, SqlOnce};
 use tokio::sync::oneshot;
 
-use super::arrival::{Arrival, turn_away};
+use super::arrival::Arrival;
 use super::body::parse_pipeline;
 use super::desk::Desk;
 use super::exchange::{Cut, Exchange, leave_line_unless, note_if_open};
@@ -69,16 +68,9 @@ async fn run(
             results
         });
         let work = pin!(exchange.permit.over(work));
-        let work = pin!(arrival.run(desk, pass, work));
-        let is_futile = pin!(async {
-            desk.abandoned.wait(sql.id).await;
-            guess::leaves_nothing(&request.requests)
-        });
-        tokio::select! {
-            biased;
-            outcome = work => outcome?,
-            true = is_futile, if request.baton.is_none() => return Err(turn_away(desk, Denial::ClientGone)),
-        }
+        let ends_with_its_client = exchange.ends_with_its_client();
+        let is_futile = || ends_with_its_client && guess::leaves_nothing(&request.requests);
+        arrival.run(desk, pass, work, is_futile).await?
     };
     leave_line().await;
     let mut results = match outcome {

@@ -33,8 +33,8 @@ pub async fn run(database: &Database) -> ! {
         loop {
             drop(rows.wait_for(|row| row.extras.allowance.is_some()).await);
             Box::pin(follow_allowance(database)).await;
-            database.spending.is_overdrawn.store(false, Relaxed);
-            database.spending.has_overstayed.store(false, Relaxed);
+            database.claim().spending.is_overdrawn.store(false, Relaxed);
+            database.claim().spending.has_overstayed.store(false, Relaxed);
         }
     };
     tokio::select! {
@@ -74,7 +74,7 @@ async fn report_each_minute(database: &Database) -> ! {
 
 /// Returns once the row has no allowance.
 async fn follow_allowance(database: &Database) {
-    let spending = &database.spending;
+    let spending = &database.claim().spending;
     let (mut reported, mut reported_at) = (Figures::default(), Instant::now());
     // When the first report that has yet to be taken was sent, and the active time as new transactions were stopped.
     let (mut unheard_since, mut stopped_at) = (None, None);

@@ -6,6 +6,7 @@ use serde_json::{Value, json};
 use tidewell_testkit::{Api, Cluster, Database, eventually};
 
 use super::{refused, second_gateway, with_new_token};
+use crate::abandoned::count;
 use crate::{start, succeeds};
 
 async fn team_with_shop(cluster: &Cluster, quota: Value) -> (Api, Database) {
@@ -66,6 +67,45 @@ async fn only_the_admin_lifts_a_block_which_splits_no_transaction_and_wakes_noth
     succeeds(&mut cluster.command(&["teams", "unblock", "red"])).await;
     assert_eq!(shop.rows("SELECT n FROM t").await, json!([[1], [2]]));
     shop.replica(None).run("SELECT 1").await;
+}
+
+#[tokio::test]
+async fn a_request_that_ends_an_open_transaction_begins_no_other_past_a_block() {
+    let cluster = start(&[]).await;
+    let (admin, (team, shop)) = (cluster.api(), team_with_shop(&cluster, json!({})).await);
+    let mut open = shop.stream();
+    open.rows("BEGIN").await;
+    open.rows("INSERT INTO t VALUES ('open')").await;
+    admin.post("teams/red/block", json!({})).await;
+    let write = "INSERT INTO t VALUES ('new')";
+    let chain = ["COMMIT", "PRAGMA foreign_keys = ON", write, "SELECT 1", "BEGIN", write];
+    let requests = chain.map(|sql| json!({"type": "execute", "stmt": {"sql": sql}}));
+    let body = json!({"baton": open.baton, "requests": requests});
+    let answer = Api::send(team.request("POST", "/db/shop/v3/pipeline").json(&body)).await.unwrap();
+    let answer: Value = answer.json().await.unwrap();
+    let codes = Vec::from_iter((0..chain.len()).map(|at| answer["results"][at]["error"]["code"].as_str()));
+    // The last would fail even if the block were lifted just before it.
+    let (blocked, forfeited) = (Some("BLOCKED"), Some("TRANSACTION_ABORTED"));
+    assert_eq!(codes, [None, None, blocked, blocked, blocked, forfeited]);
+
+    admin.call("DELETE", "teams/red/block", json!(null)).await.unwrap();
+    assert_eq!(shop.rows("SELECT n FROM t").await, json!([["open"]]));
+}
+
+#[tokio::test]
+async fn a_budget_of_rows_stops_one_long_request_whose_rows_count_once() {
+    const STATEMENTS: usize = 20_000;
+    let cluster = start(&[]).await;
+    let (team, shop) = team_with_shop(&cluster, json!({"monthly": {"rows_written": 20}})).await;
+    let error =
+        shop.script(&format!("INSERT INTO t {};", count(100_000)).repeat(STATEMENTS)).await.unwrap_err();
+    assert_eq!(error.code, "BLOCKED");
+    set_quota(&cluster, json!({"monthly": {"rows_written": null, "rows_read": 1000}})).await;
+    let written = team.get("databases/shop/usage").await["rows_written"].clone();
+    assert_eq!(shop.value("SELECT count(*) FROM t").await, written);
+
+    let read = format!("SELECT ({}), sum(n) FROM t;", count(100_000));
+    assert_eq!(shop.replica(None).script(&read.repeat(STATEMENTS)).await.unwrap_err().code, "BLOCKED");
 }
 
 #[tokio::test]
