@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use nix::fcntl::{FallocateFlags, OFlag, fallocate};
+use tidewell_direct_io::read_each;
 
 use crate::entry::{Entry, PAYLOAD_BYTES, RECORD_BYTES, SECTOR_BYTES};
 use crate::index::Slot;
@@ -20,6 +21,8 @@ use crate::size::Disk;
 
 /// The most that one call moves, and so the most of the tier's writes that a log's write can find ahead of it.
 pub const SECTORS_AT_ONCE: usize = 256;
+/// Fewer reads than this don't pay for a batch.
+const BATCH_READS_MIN: usize = 2;
 
 thread_local! {
     static BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; (SECTORS_AT_ONCE + 1) * SECTOR_BYTES]);
@@ -43,6 +46,28 @@ fn in_steps(sectors: Range<u32>, mut step: impl FnMut(u32, &mut [u8]) -> io::Res
             step(first, &mut buffer[start..][..count * SECTOR_BYTES])
         })
     })
+}
+
+/// Those that hold a range of the entry's object.
+fn sectors_of(entry: &Entry, range: &Range<u32>) -> Range<u32> {
+    let (start, end) = (range.start - entry.offset, range.end - entry.offset);
+    entry.sector + start / PAYLOAD_BYTES..entry.sector + end.div_ceil(PAYLOAD_BYTES)
+}
+
+/// Checks some of those sectors, from the one of this number on, and appends what they have of the range.
+fn unpack(
+    entry: &Entry,
+    range: &Range<u32>,
+    (first, sectors): (u32, &[u8]),
+    bytes: &mut Vec<u8>,
+) -> io::Result<()> {
+    let (start, end) = (range.start - entry.offset, range.end - entry.offset);
+    for (number, sector) in (first..).zip(sectors.chunks(SECTOR_BYTES)) {
+        let payload = entry.payload(number, sector).ok_or(io::ErrorKind::InvalidData)?;
+        let at = (number - entry.sector) * PAYLOAD_BYTES;
+        bytes.extend(&payload[start.saturating_sub(at) as usize..PAYLOAD_BYTES.min(end - at) as usize]);
+    }
+    Ok(())
 }
 
 impl Files {
@@ -71,19 +96,36 @@ impl Files {
 
     /// Appends a range of the entry's object.
     pub fn read(&self, entry: &Entry, range: Range<u32>, bytes: &mut Vec<u8>) -> io::Result<()> {
-        let (start, end) = (range.start - entry.offset, range.end - entry.offset);
-        let sectors = entry.sector + start / PAYLOAD_BYTES..entry.sector + end.div_ceil(PAYLOAD_BYTES);
-        in_steps(sectors, |first, buffer| {
+        in_steps(sectors_of(entry, &range), |first, buffer| {
             self.ranges.read_exact_at(buffer, place(first))?;
-            for (number, sector) in (first..).zip(buffer.chunks(SECTOR_BYTES)) {
-                let payload = entry.payload(number, sector).ok_or(io::ErrorKind::InvalidData)?;
-                let at = (number - entry.sector) * PAYLOAD_BYTES;
-                bytes.extend(
-                    &payload[start.saturating_sub(at) as usize..PAYLOAD_BYTES.min(end - at) as usize],
-                );
-            }
-            Ok(())
+            unpack(entry, &range, (first, buffer), bytes)
         })
+    }
+
+    /// The same for many short ranges. One that fails in the batch is read again alone, which has the last word.
+    pub fn read_together(&self, wanted: &[(Entry, Range<u32>)]) -> Vec<io::Result<Vec<u8>>> {
+        let sectors = Vec::from_iter(wanted.iter().map(|(entry, range)| sectors_of(entry, range)));
+        let mut batched = Vec::new();
+        if wanted.len() >= BATCH_READS_MIN {
+            let spans = Vec::from_iter(sectors.iter().map(|it| (place(it.start), it.len() * SECTOR_BYTES)));
+            read_each(&self.ranges, &spans, |buffer| {
+                let ((entry, range), first) = (&wanted[batched.len()], sectors[batched.len()].start);
+                let mut bytes = Vec::with_capacity(range.len());
+                batched.push(
+                    buffer.and_then(|it| unpack(entry, range, (first, it), &mut bytes)).ok().map(|()| bytes),
+                );
+            });
+        }
+        batched.resize(wanted.len(), None);
+        let alone = |(entry, range): &(Entry, Range<u32>)| {
+            let mut bytes = Vec::with_capacity(range.len());
+            self.read(entry, range.clone(), &mut bytes).map(|()| bytes)
+        };
+        batched
+            .into_iter()
+            .zip(wanted)
+            .map(|(bytes, wanted)| bytes.map_or_else(|| alone(wanted), Ok))
+            .collect()
     }
 
     /// Writes entries that lie end to end. After each write, `pace` is told its length and how long it took.

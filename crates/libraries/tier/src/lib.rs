@@ -7,6 +7,7 @@
 mod entry;
 mod files;
 mod index;
+mod short_reads;
 mod size;
 mod space;
 mod writer;
@@ -25,9 +26,10 @@ use tidewell_direct_io::Readers;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use crate::entry::Object;
+use crate::entry::{Entry, Object};
 use crate::files::Files;
-use crate::index::{Index, Source};
+use crate::index::{Index, Slot, Source};
+use crate::short_reads::{Outcome, ShortReads};
 pub use crate::size::Disk;
 
 /// Bytes that were asked for longer ago aren't kept, so a purge need be remembered no longer.
@@ -82,12 +84,13 @@ pub struct Counters {
 
 pub struct Tier {
     shared: Arc<Shared>,
-    readers: Readers,
+    readers: Arc<Readers>,
+    short_reads: Arc<ShortReads>,
 }
 
 struct Shared {
     options: Options,
-    files: OnceLock<Files>,
+    files: OnceLock<Arc<Files>>,
     state: Mutex<State>,
     has_work: Condvar,
     /// How many scrubs are done. It also changes after each of the writer's rounds.
@@ -138,6 +141,11 @@ impl Allowance {
 }
 
 impl Shared {
+    fn drop_unreadable(&self, slot: Slot, entry: &Entry) {
+        let index = &mut self.state.lock().index;
+        index.holds(slot, entry).then(|| index.remove(slot));
+    }
+
     fn round_bytes(&self) -> u64 {
         self.options.queue_bytes.div_ceil(8)
     }
@@ -176,7 +184,11 @@ impl Tier {
         };
         let (files, has_work, progress, counters) = Default::default();
         let shared = Arc::new(Shared { options, files, state: state.into(), has_work, progress, counters });
-        let tier = Self { shared: shared.clone(), readers: Readers::new("tier-read")? };
+        let tier = Self {
+            shared: shared.clone(),
+            readers: Readers::new("tier-read")?.into(),
+            short_reads: Arc::default(),
+        };
         std::thread::Builder::new().name("tier-write".into()).spawn(|| writer::run(shared))?;
         Ok(tier)
     }
@@ -247,31 +259,47 @@ impl Tier {
             counters.misses.fetch_add(1, Relaxed);
             return None;
         };
-        let is_queued = sources.iter().all(|source| matches!(source, Source::Queue(_)));
-        // Allocated here, so that what stays in the cache is spread over few threads' heaps.
-        let (shared, mut bytes) = (self.shared.clone(), Vec::with_capacity(range.len()));
-        let read = move || {
-            for source in sources {
-                match source {
-                    Source::Queue(queued) => bytes.extend_from_slice(&queued),
-                    Source::Disk(slot, entry, range) => {
-                        if shared.files.get()?.read(&entry, range, &mut bytes).is_err() {
-                            let index = &mut shared.state.lock().index;
-                            index.holds(slot, &entry).then(|| index.remove(slot));
-                            return None;
-                        }
-                    }
-                }
+        let bytes = match &sources[..] {
+            [Source::Disk(slot, entry, range)] if range.len() <= short_reads::BYTES_MAX => {
+                self.read_short(*slot, entry, range.clone()).await
             }
-            Some(Bytes::from(bytes))
+            _ => self.read(sources, range.len()).await,
         };
-        let Some(bytes) = (if is_queued { read() } else { self.readers.run(read).await.flatten() }) else {
+        let Some(bytes) = bytes else {
             counters.failures.fetch_add(1, Relaxed);
             return None;
         };
         counters.hits.fetch_add(1, Relaxed);
         counters.read_bytes.fetch_add(bytes.len() as u64, Relaxed);
         Some(bytes)
+    }
+
+    async fn read_short(&self, slot: Slot, entry: &Entry, range: Range<u32>) -> Option<Bytes> {
+        match self.short_reads.read((&self.readers, self.shared.files.get()?), *entry, range).await {
+            Outcome::Read(bytes) => return Some(bytes),
+            Outcome::Failed => self.shared.drop_unreadable(slot, entry),
+            Outcome::Late => {}
+        }
+        None
+    }
+
+    async fn read(&self, sources: Vec<Source>, length: usize) -> Option<Bytes> {
+        let is_queued = sources.iter().all(|source| matches!(source, Source::Queue(_)));
+        // Allocated here, so that what stays in the cache is spread over few threads' heaps.
+        let (shared, mut bytes) = (self.shared.clone(), Vec::with_capacity(length));
+        let read = move || {
+            for source in sources {
+                match source {
+                    Source::Queue(queued) => bytes.extend_from_slice(&queued),
+                    Source::Disk(slot, entry, range) => {
+                        let read = shared.files.get()?.read(&entry, range, &mut bytes);
+                        read.inspect_err(|_| shared.drop_unreadable(slot, &entry)).ok()?;
+                    }
+                }
+            }
+            Some(Bytes::from(bytes))
+        };
+        if is_queued { read() } else { self.readers.run(read).await.flatten() }
     }
 
     /// Gives whether it has all of the bytes now.

@@ -68,7 +68,7 @@ fn open(shared: &Shared) -> io::Result<&Files> {
     for database in Vec::from_iter(state.purged.keys().copied()) {
         state.purge(database);
     }
-    Ok(shared.files.get_or_init(|| files))
+    Ok(shared.files.get_or_init(|| files.into()))
 }
 
 fn round(shared: &Shared, files: &Files, pace: &mut Allowance) -> io::Result<()> {

@@ -301,3 +301,25 @@ async fn files_of_different_ages_give_no_wrong_byte_of_entries_that_were_joined_
     flush(&tier).await;
     assert!(!has_bytes_of(folder.path(), 1));
 }
+
+#[tokio::test]
+async fn thousands_of_short_reads_at_once_get_their_own_bytes_and_damage_costs_only_its_entry() {
+    let (folder, objects) = (tempfile::tempdir().unwrap(), [1, 2, 3].map(|database| Object(database, 1)));
+    let tier = std::sync::Arc::new(open(folder.path(), 64).await);
+    for object in objects {
+        assert!(object.keep(&tier, 0..MB).await);
+    }
+    flush(&tier).await;
+    let path = folder.path().join("ranges");
+    let damaged = fs::read(&path).unwrap().windows(8).position(|it| *it == objects[1].bytes(80_000..80_008));
+    let file = fs::File::options().write(true).open(path).unwrap();
+    file.write_all_at(b"?", damaged.unwrap() as u64).and_then(|()| file.sync_all()).unwrap();
+
+    let mut reads = tokio::task::JoinSet::new();
+    for (number, object) in (0..3000).zip(objects.into_iter().cycle()) {
+        let (tier, range) = (tier.clone(), number * 331..number * 331 + 1 + number * 5);
+        reads.spawn(async move { object.is_in(&tier, range).await || object.0 == 2 });
+    }
+    assert!(reads.join_all().await.into_iter().all(|is_right| is_right));
+    assert_eq!(objects.map(|object| tier.has(&object.key(), 0..MB)), [true, false, true]);
+}

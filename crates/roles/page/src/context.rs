@@ -33,7 +33,7 @@ pub struct Context {
     pub memory: Memory,
     pub metrics: Metrics,
     pub turns: Turns,
-    /// Threads that give way to all others.
+    /// Threads that give way to all others, for fills and the prefetches beside them.
     pub fillers: Executor,
     pub unawaited_loads: Semaphore,
 }
@@ -70,7 +70,7 @@ impl Context {
             memory: Memory::new(options.ingest_bytes() as usize),
             metrics: Metrics::new(&node.metrics),
             turns: Turns::new(),
-            fillers: Executor::start_giving_way(node.args.thread_count()?.get().div_ceil(2))?,
+            fillers: Executor::start_giving_way(node.args.thread_count()?.get())?,
             unawaited_loads: Semaphore::new(UNAWAITED_LOADS_AT_ONCE),
             node,
             options,

@@ -24,6 +24,7 @@ use crate::verdict::Verdict;
 
 /// A read of an old position holds it for at least this long, and at most twice as long.
 const HOLD_TIME: Duration = Duration::from_secs(60);
+const FILL_PAUSE_MAX: Duration = Duration::from_secs(2);
 
 /// A database's pages, and the log that feeds them.
 #[derive(Clone)]
@@ -74,6 +75,7 @@ struct Notes {
     holds: [Option<Position>; 2],
     period_began: Instant,
     upload_failure: Option<PageError>,
+    filled_at: Option<Instant>,
 }
 
 impl Notes {
@@ -103,7 +105,14 @@ impl Database {
             pupil,
             verdict,
             rehearsals: Default::default(),
-            notes: Mutex::new(Notes { demands, wanted, holds, period_began: Instant::now(), upload_failure }),
+            notes: Mutex::new(Notes {
+                demands,
+                wanted,
+                holds,
+                period_began: Instant::now(),
+                upload_failure,
+                filled_at: None,
+            }),
         })
     }
 
@@ -207,6 +216,15 @@ impl Database {
         let mut notes = self.notes.lock();
         notes.age_holds();
         notes.holds.into_iter().flatten().min()
+    }
+
+    pub fn note_fill(&self) {
+        self.notes.lock().filled_at = Some(Instant::now());
+    }
+
+    /// Whether its compute has lately asked for part of a fill.
+    pub fn is_being_filled(&self) -> bool {
+        self.notes.lock().filled_at.is_some_and(|at| at.elapsed() < FILL_PAUSE_MAX)
     }
 
     pub fn note_upload_failure(&self, failure: Option<PageError>) {

@@ -1,5 +1,5 @@
-//! Serves a compute's fill, a group at a time. That expands whole indexes, so it runs on threads that give way to the
-//! reads which statements wait for.
+//! Serves a compute's fill, a group at a time. That expands whole indexes, so it runs on threads that give way to other
+//! databases' reads.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -35,6 +35,7 @@ pub async fn serve(
     request: &ReadPages,
     replies: &Arc<Replies<ReadPages>>,
 ) -> Result<(), PageError> {
+    database.note_fill();
     let mut by_end = BTreeMap::<_, BTreeMap<_, _>>::new();
     for &(page, position) in &request.pages {
         by_end.entry(request.unchanged_until.max(position)).or_default().insert(page, position);

@@ -8,7 +8,8 @@ use std::task::Poll;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tidewell_core::{PageNo, Position, ReadClass};
+use parking_lot::Mutex;
+use tidewell_core::{PageNo, Position, ReadClass, TeamId};
 use tidewell_layer_reader::View;
 use tidewell_net::Replies;
 use tidewell_node::metrics::Gauge;
@@ -35,7 +36,7 @@ impl Drop for UnderWay<'_> {
 }
 
 pub async fn read_pages(server: Arc<Server>, request: ReadPages, replies: Replies<ReadPages>) {
-    let (began, replies) = (Instant::now(), Arc::new(replies));
+    let (began, request, replies) = (Instant::now(), Arc::new(request), Arc::new(replies));
     if let Err(error) = serve(&server, &request, &replies).await {
         if let PageError::Damaged(error) = &error {
             tracing::error!(database = %request.database, error, "a read found damage");
@@ -48,7 +49,7 @@ pub async fn read_pages(server: Arc<Server>, request: ReadPages, replies: Replie
 
 async fn serve(
     server: &Arc<Server>,
-    request: &ReadPages,
+    request: &Arc<ReadPages>,
     replies: &Arc<Replies<ReadPages>>,
 ) -> Result<(), PageError> {
     let database =
@@ -60,7 +61,23 @@ async fn serve(
     if request.class == ReadClass::Background && request.wants_groups() {
         return crate::fills::serve(server, &database, request, replies).await;
     }
+    // A cold writer's misses would take every core, and hold up both wakes and the fill that ends them.
+    if !request.class.blocks_a_statement() && database.is_being_filled() {
+        let team = TeamId::of(database.row().team.as_deref());
+        let (own, request, replies) = (server.clone(), request.clone(), replies.clone());
+        let work = async move { serve_each(&own, &database, &request, &replies).await };
+        return server.fillers.run_in_group(team, work).await;
+    }
+    serve_each(server, &database, request, replies).await
+}
 
+async fn serve_each(
+    server: &Arc<Server>,
+    database: &Database,
+    request: &ReadPages,
+    replies: &Replies<ReadPages>,
+) -> Result<(), PageError> {
+    let latest = Mutex::new(None);
     let all_under_way = server.metrics.pages_under_way.inner();
     let pages_a_reply = REPLY_BYTES_MAX / database.row().page_size.bytes();
     let (mut wanted, mut under_way) = (request.pages.iter(), FuturesUnordered::new());
@@ -83,7 +100,7 @@ async fn serve(
                     && under_way.len() < room
                     && let Some(&(page, position)) = wanted.next()
                 {
-                    under_way.push(read(server, &database, request, page, position));
+                    under_way.push(read(server, database, request, &latest, (page, position)));
                 } else if next.is_pending() && pages.is_empty() {
                     return Poll::Pending;
                 } else {
@@ -98,6 +115,7 @@ async fn serve(
             continue;
         }
         unsent -= pages.len();
+        latest.lock().take();
         let doubt = database.verdict.doubt(&server.store);
         replies.send(&Ok(Pages { database: database.id, pages, onward: Vec::new(), doubt }));
         if unsent > 0 {
@@ -107,19 +125,27 @@ async fn serve(
     Ok(())
 }
 
+/// Making a view costs a tenth as much as a read, so a page tries the `latest` that another page of its call has made.
 async fn read(
     server: &Arc<Server>,
     database: &Database,
     request: &ReadPages,
-    page: PageNo,
-    position: Position,
+    latest: &Mutex<Option<Arc<View>>>,
+    (page, position): (PageNo, Position),
 ) -> Result<(PageNo, Position, Bytes), PageError> {
     server.metrics.pages_under_way.inc();
     let _counted = UnderWay(&server.metrics.pages_under_way);
     let positions = position..=request.unchanged_until.max(position);
+    let shared = latest.lock().clone().filter(|view| positions.contains(&view.point().position));
+    if let Some(view) = shared
+        && let Ok(image) = view.read(page).await
+    {
+        return Ok((page, position, image));
+    }
     let image = |view: View| async move {
         let view = if request.wants_groups() { view.reading_whole_groups() } else { view };
-        view.in_class(request.class).read(page).await
+        let view = latest.lock().insert(Arc::new(view.in_class(request.class))).clone();
+        view.read(page).await
     };
-    Ok((page, position, with_view(server, database, positions, image).await?))
+    Ok((page, position, Box::pin(with_view(server, database, positions, image)).await?))
 }

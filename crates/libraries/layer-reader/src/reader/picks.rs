@@ -176,8 +176,9 @@ impl Reader {
         {
             return None;
         }
-        let cut = Cut { range, made_for: own.start, is_fetched: !is_kept };
-        if cut.is_fetched || cut.range != own {
+        let cut =
+            Cut { is_shared: !is_kept || range != own, range, made_for: own.start, is_fetched: !is_kept };
+        if cut.is_shared {
             let excess = cuts.len().saturating_sub(cuts_max);
             cuts.drain(..excess);
             cuts.push(cut.clone());
@@ -187,6 +188,12 @@ impl Reader {
 
     async fn read_cut(&self, block: Extent, cut: &Cut) -> Option<Bytes> {
         let (key, range) = (block.key(self.database), within(block, &cut.range));
+        // Nobody shares such a cut, and the disk has it for less than a transfer and a place in the cache would cost.
+        if !cut.is_shared
+            && let Some(bytes) = self.store.kept(&key, range.clone()).await
+        {
+            return Some(bytes);
+        }
         let place = Key { offset: block.offset + cut.made_for as u32, ..block.cache_key(self.database) };
         let begin = |transfer: Transfer| async move { transfer.get_range(&key, range).await.map(CutBytes) };
         Some(self.store.load(place, begin).await.ok()?.0.clone())

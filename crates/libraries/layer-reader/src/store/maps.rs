@@ -32,6 +32,8 @@ pub struct Cut {
     /// Where the page starts that it was read for.
     pub made_for: usize,
     pub is_fetched: bool,
+    /// Whether it is listed among its block's cuts.
+    pub is_shared: bool,
 }
 
 impl Mapped {

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use futures::future::select_all;
 use futures::{StreamExt, TryStreamExt};
-use tidewell_core::DatabaseId;
+use tidewell_core::{DatabaseId, HeadRef};
 use tidewell_layer_reader::{Head, Holdings, Lack, Store};
 use tidewell_wire::page::PageError;
 use tidewell_wire::row::Row;
@@ -196,6 +196,13 @@ fn wants_survey(residents: &Residents, row: &Row, task: usize) -> bool {
     let head = row.head.as_ref().map(|head| &head.object);
     let Some(standing) = state.ranking.databases.get(&id) else { return false };
     if standing.is_candidate() && tier.capacity() > 0 {
+        // A busy writer replaces its packs nearly as fast as they are copied, and its compute has what it reads.
+        let is_busy =
+            row.owner.is_some() && row.head.as_ref().is_some_and(|it| it.due == Some(HeadRef::DUE_AT_ONCE));
+        if is_busy && task == RESIDENTS && standing.warmed_at.is_none() && !state.arriving.contains_key(&id) {
+            state.put_off(id);
+            return false;
+        }
         return true;
     }
     let Some(head) =
