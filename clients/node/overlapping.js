@@ -45,7 +45,7 @@ const application = async (id) => {
 };
 await Promise.all([1, 2, 3, 4, 5, 6, 7, 8].map(application));
 
-// One that does share a row must fail, and say why.
+// One that keeps another writer of its row waiting is passed. It must then fail, and say why.
 if (process.argv[2] === "prisma") {
   const prisma = new PrismaClient({ adapter: new PrismaLibSql({ url, authToken }) });
   const overtaken = async (transaction) => {

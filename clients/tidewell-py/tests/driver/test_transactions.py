@@ -100,15 +100,15 @@ def test_a_lost_commit_is_repeated_and_commits_once(relay, stored, fault, later)
 
 def test_a_commit_that_failed_unheard_is_reported_as_aborted(relay, db, stored, code):
     late = tidewell.connect(*relay.place)
+    db.execute("CREATE TABLE other (n)")
     late.execute("BEGIN CONCURRENT")
     late.execute(ADD, [1])
-    late.execute(ADD, [2])
-    with db:
-        db.execute(ADD, [1])
+    late.execute("SELECT count(*) FROM other")
+    db.executescript("INSERT INTO other VALUES (1)")
     relay.faults = ["lost answer"]
     assert code(late.commit) == "TRANSACTION_ABORTED"
     late.rollback()
-    assert stored() == [1]
+    assert stored() == []
 
 
 @pytest.mark.parametrize(("fault", "rows"), [("lost request", []), ("lost answer", [1]), ("bad gateway", [1])])
@@ -189,8 +189,9 @@ def test_no_commit_follows_a_script_in_doubt(relay, stored, code):
 
 
 def test_a_transaction_that_ends_before_its_commit_is_not_in_doubt(cluster, place, db, stored, code):
+    db.execute("CREATE TABLE other (n)")
     db.execute("BEGIN CONCURRENT")
-    db.execute(ADD, [1])
+    db.execute("INSERT INTO other VALUES (1)")
     # The next compute can't tell whose commit this was.
     tidewell.connect(*place, autocommit=True).execute(ADD, [2])
     cluster.call(f"databases/{place[0].split('/')[-2]}/suspend", {"evict": True})

@@ -7,8 +7,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidewell_allocator::prefetch;
 use tidewell_budget::{Budget, Reservation};
+use tidewell_claims::Claims;
 
-use crate::connection::Rowids;
+use crate::connection::Footprints;
 use crate::monitor::Monitor;
 use crate::pool::{Pool, Spares};
 use crate::storage::Storage;
@@ -22,7 +23,8 @@ struct Shared {
     storage: Arc<dyn Storage>,
     budget: Arc<Budget>,
     monitor: Arc<Monitor>,
-    rowids: Rowids,
+    claims: Claims,
+    footprints: Footprints,
     counts: Mutex<Counts>,
     pool: Pool,
 }
@@ -36,7 +38,8 @@ impl Engine {
             storage,
             budget,
             monitor: Arc::default(),
-            rowids: Rowids::default(),
+            claims: Claims::default(),
+            footprints: Footprints::default(),
             counts: Mutex::default(),
         }))
     }
@@ -104,8 +107,12 @@ impl Engine {
     }
 
     #[inline]
-    pub fn rowids(&self) -> &Rowids {
-        &self.0.rowids
+    pub fn claims(&self) -> &Claims {
+        &self.0.claims
+    }
+
+    pub fn footprints(&self) -> &Footprints {
+        &self.0.footprints
     }
 
     #[inline]

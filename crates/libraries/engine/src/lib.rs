@@ -13,7 +13,7 @@
 //! | --- | --- |
 //! | `database` | one awake database |
 //! | `pool` | its idle connections, and those that a team's databases share |
-//! | `connection` | one connection: its settings, its prepared statements, its reserved rowids and SQLite's callbacks |
+//! | `connection` | one connection: its settings, its prepared statements and what they claim, its reserved rowids and SQLite's callbacks |
 //! | `vector` | vector indexes and their search |
 //! | `files` | the database file that SQLite believes it has: snapshots, the lock and commits |
 //! | `monitor` | what each stream is doing, and what statements have cost |
@@ -36,8 +36,8 @@ mod usage;
 mod vector;
 
 pub use connection::{
-    Connection, Draw, Effects, Instruction, Lease, Lookups, Numbering, Plan, Prepared, Reserved, argument,
-    explain,
+    Connection, Draw, Effects, Footprint, Instruction, Lookups, Numbering, Plan, Prepared, Reserved,
+    argument, explain,
 };
 pub use database::Engine;
 pub use files::{DatabaseFile, KeptPages};

@@ -17,6 +17,12 @@ const SLOW_FUNCTIONS: [&[u8]; 7] =
 const INTEGRITY_CHECKS: [&[u8]; 4] =
     [b"integrity_check", b"quick_check", b"pragma_integrity_check", b"pragma_quick_check"];
 
+const READ_COLUMNS_MAX: usize = 1024;
+
+pub fn digest_of_name(name: impl AsRef<[u8]>) -> u64 {
+    tidewell_claims::digest(name.as_ref().to_ascii_lowercase())
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Mode {
     #[default]
@@ -74,6 +80,8 @@ pub struct Policy {
     pub touched_temp: Cell<bool>,
     /// While present, gathers the changes that statements being prepared would make, through triggers and actions too.
     pub written: RefCell<Option<Result<Vec<Write>, SqliteError>>>,
+    /// While present, gathers the digests of the tables and columns that they would read.
+    pub read: RefCell<Option<BTreeSet<(u64, u64)>>>,
 }
 
 impl Policy {
@@ -116,6 +124,11 @@ impl Policy {
                 column,
                 _memory,
             });
+        }
+        if let (sys::SQLITE_READ, Some(table), Some(column)) = (action, first, second)
+            && let Some(read) = self.read.borrow_mut().as_mut().filter(|read| read.len() < READ_COLUMNS_MAX)
+        {
+            read.insert((digest_of_name(table), digest_of_name(column)));
         }
         if first.is_some_and(|table| stores(action, table)) {
             self.stores.set(true);

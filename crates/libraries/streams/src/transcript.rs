@@ -17,6 +17,8 @@ pub struct Transcript {
     /// The stream's settings and counters when it began.
     pub start: SessionState,
     pub entries: Vec<Entry>,
+    /// How often it has been replayed without the lock.
+    pub moves: u8,
     bytes: usize,
     reservation: Reservation,
 }
@@ -56,7 +58,14 @@ impl Transcript {
             own_commits: *own_commits,
             ..SessionState::default()
         };
-        Self { is_concurrent, start, entries: Vec::new(), bytes: 0, reservation: Reservation::new(budget) }
+        Self {
+            is_concurrent,
+            start,
+            entries: Vec::new(),
+            moves: 0,
+            bytes: 0,
+            reservation: Reservation::new(budget),
+        }
     }
 
     /// Takes the memory for a statement's entry. False is a refusal.

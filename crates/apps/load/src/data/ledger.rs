@@ -4,7 +4,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 
 use crate::{
     client::{Answer, Session, Statement, Value},
@@ -21,6 +21,10 @@ const PLACE: &str = "INSERT INTO orders (number, account) VALUES (?1, ?2)";
 const PLACE_FOR_ID: &str = "INSERT INTO orders (number, account) VALUES (?1, ?2) RETURNING id";
 const SELL: &str = "UPDATE stock SET sold = sold + 1 WHERE id = ?1";
 const SELL_FOR_COUNT: &str = "UPDATE stock SET sold = sold + 1 WHERE id = ?1 RETURNING sold";
+const LIST: &str = "INSERT INTO lines (number, product) VALUES (?1, ?2)";
+const RECORD: &str = "INSERT INTO payments (number, account) VALUES (?1, ?2)";
+const DEBIT: &str = "UPDATE accounts SET balance = balance - 1 WHERE id = ?1";
+const CREDIT: &str = "UPDATE accounts SET balance = balance + 2 WHERE id = ?1";
 const NAME_PREFIX: &str = "An account holder with a name and a postal address of the usual length, number ";
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -39,10 +43,20 @@ pub enum Work {
     Returning,
     /// The stepwise order, but one in ten is sent as a batch
     Mixed,
+    /// The returning order, with one to four lines
+    Cart,
+    /// Orders, checkouts, payments, transfers and lone updates, on busy accounts and five busy products
+    Shop,
     /// 100 KB of incompressible rows
     Bulk,
     /// One row by its key
     Read,
+}
+
+impl Work {
+    pub fn has_orders(self) -> bool {
+        !matches!(self, Self::Update | Self::EvenUpdate | Self::Bulk | Self::Read)
+    }
 }
 
 pub struct Ledger {
@@ -56,6 +70,9 @@ pub struct Ledger {
     /// The sums of what committed checkouts were told.
     balances: AtomicU64,
     ids: AtomicU64,
+    /// The orders and the lines that were acknowledged.
+    orders: AtomicU64,
+    lines: AtomicU64,
 }
 
 fn blob(seed: u64) -> Value {
@@ -66,8 +83,19 @@ fn blob(seed: u64) -> Value {
 
 impl Ledger {
     pub fn new(accounts: u64, work: Work) -> Self {
-        let (acknowledged, unknown, conflicts, balances, ids) = Default::default();
-        Self { accounts, work, salt: fastrand::u64(..), acknowledged, unknown, conflicts, balances, ids }
+        let (acknowledged, unknown, conflicts, balances, ids, orders, lines) = Default::default();
+        Self {
+            accounts,
+            work,
+            salt: fastrand::u64(..),
+            acknowledged,
+            unknown,
+            conflicts,
+            balances,
+            ids,
+            orders,
+            lines,
+        }
     }
 
     /// How many tries have failed on a conflict.
@@ -91,7 +119,8 @@ impl Ledger {
         match self.work {
             Work::Update | Work::EvenUpdate | Work::Read => {}
             Work::Bulk => script.push(table("files (id INTEGER PRIMARY KEY, seed BIGINT, data BLOB)")),
-            Work::Order | Work::Stepwise | Work::Checkout | Work::Returning | Work::Mixed => script.extend([
+            _ => script.extend([
+                table("payments (id INTEGER PRIMARY KEY, number BIGINT, account BIGINT)"),
                 table("stock (id INTEGER PRIMARY KEY, sold BIGINT NOT NULL, name TEXT NOT NULL)"),
                 filled("stock", "Product "),
                 table("orders (id INTEGER PRIMARY KEY, number BIGINT, account BIGINT)"),
@@ -113,6 +142,27 @@ impl Ledger {
         mix(zipf(&mut fastrand::Rng::new(), self.accounts) ^ self.salt) % self.accounts + 1
     }
 
+    fn order(&self, account: u64, [read, place, sell]: [&'static str; 3], lines: usize) -> Vec<Statement> {
+        let number = fastrand::u64(..1 << 62);
+        let product = |_| match self.work {
+            Work::Shop if fastrand::u8(..10) < 3 => fastrand::u64(1..=self.accounts.min(5)),
+            Work::Shop => fastrand::u64(1..=self.accounts),
+            _ => self.draw_key(),
+        };
+        // In order, as a program does that has met deadlocks.
+        let mut products = Vec::from_iter((0..lines).map(product));
+        products.sort_unstable();
+        let mut statements = vec![
+            Statement::new(read, [account.into()]),
+            Statement::new(place, [number.into(), account.into()]),
+        ];
+        statements.extend(products.iter().map(|&it| Statement::new(LIST, [number.into(), it.into()])));
+        // The contended rows come last, so that a server with row locks holds them briefly.
+        statements.extend(products.iter().map(|&it| Statement::new(sell, [it.into()])));
+        statements.push(Statement::new(PAY, [account.into()]));
+        statements
+    }
+
     /// Does the ledger's kind of work once, and checks the answer.
     pub async fn work(&self, session: &mut impl Session) -> Result<Answer> {
         let account = self.draw_key();
@@ -130,28 +180,34 @@ impl Ledger {
                 })
                 .chain([by_account(PAY)])
                 .collect(),
-            Work::Order | Work::Stepwise | Work::Checkout | Work::Returning | Work::Mixed => {
-                let (number, product) = (fastrand::u64(..1 << 62), self.draw_key());
-                let (read, place) =
-                    if self.work == Work::Checkout { (BALANCE, PLACE_FOR_ID) } else { (NAME, PLACE) };
-                let sell = if self.work == Work::Returning { SELL_FOR_COUNT } else { SELL };
-                vec![
-                    by_account(read),
-                    Statement::new(place, [number.into(), account.into()]),
-                    Statement::new(
-                        "INSERT INTO lines (number, product) VALUES (?1, ?2)",
-                        [number.into(), product.into()],
-                    ),
-                    // The contended rows come last, so that a server with row locks holds them briefly.
-                    Statement::new(sell, [product.into()]),
-                    by_account(PAY),
-                ]
-            }
+            Work::Order | Work::Stepwise | Work::Mixed => self.order(account, [NAME, PLACE, SELL], 1),
+            Work::Checkout => self.order(account, [BALANCE, PLACE_FOR_ID, SELL], 1),
+            Work::Returning => self.order(account, [NAME, PLACE, SELL_FOR_COUNT], 1),
+            Work::Cart => self.order(account, [NAME, PLACE_FOR_ID, SELL_FOR_COUNT], fastrand::usize(1..=4)),
+            Work::Shop => match fastrand::u8(..20) {
+                0..7 => self.order(account, [NAME, PLACE, SELL], 1),
+                7..12 => self.order(account, [BALANCE, PLACE_FOR_ID, SELL], 1),
+                12..15 => {
+                    let record = Statement::new(RECORD, [fastrand::u64(..1 << 62).into(), account.into()]);
+                    vec![by_account(BALANCE), by_account(PAY), record]
+                }
+                15..18 => {
+                    let credit = Statement::new(CREDIT, [self.draw_key().into()]);
+                    vec![by_account(BALANCE), by_account(DEBIT), credit]
+                }
+                _ => vec![by_account(PAY)],
+            },
         };
-        let answer = match self.work {
-            Work::Stepwise | Work::Checkout | Work::Returning => session.run_stepwise(&statements).await?,
-            Work::Mixed if fastrand::u8(..10) > 0 => session.run_stepwise(&statements).await?,
-            _ => session.run(&statements).await?,
+        let is_stepwise = match self.work {
+            Work::Stepwise | Work::Checkout | Work::Returning | Work::Cart => true,
+            Work::Mixed => fastrand::u8(..10) > 0,
+            Work::Shop => statements.len() > 1,
+            _ => false,
+        };
+        let answer = if is_stepwise {
+            session.run_stepwise(&statements).await?
+        } else {
+            session.run(&statements).await?
         };
         if self.work != Work::Read {
             self.acknowledged.fetch_add(1, Relaxed);
@@ -160,6 +216,11 @@ impl Ledger {
         }
         for (index, statement) in statements.iter().enumerate() {
             match &*statement.sql {
+                PLACE | PLACE_FOR_ID => _ = self.orders.fetch_add(1, Relaxed),
+                LIST => _ = self.lines.fetch_add(1, Relaxed),
+                _ => {}
+            }
+            match &*statement.sql {
                 BALANCE => _ = self.balances.fetch_add(answer.number(index)?, Relaxed),
                 PLACE_FOR_ID => _ = self.ids.fetch_add(answer.number(index)?, Relaxed),
                 NAME => answer.expect_rows(index, &[vec![Value::Text(format!("{NAME_PREFIX}{account}"))]])?,
@@ -167,6 +228,15 @@ impl Ledger {
             }
         }
         Ok(answer)
+    }
+
+    /// Reads the orders after this id, as a program does that polls for new ones. Gives their count and the last id.
+    pub async fn poll_orders(session: &mut impl Session, after: u64) -> Result<(u64, u64)> {
+        let sql = "SELECT count(*), CAST(coalesce(max(id), 0) AS BIGINT) FROM orders WHERE id > ?1";
+        match session.run(&[Statement::new(sql, [after.into()])]).await?.outcomes[0].rows.concat()[..] {
+            [Value::Integer(count), Value::Integer(last)] => Ok((count as u64, after.max(last as u64))),
+            ref other => bail!("wrong answer: got {other:?}, expected two integers"),
+        }
     }
 
     pub fn sum_of_balances() -> Statement {
@@ -209,6 +279,12 @@ impl Ledger {
                     .map(|part| (part, commits))
                     .into()
             }
+            Work::Cart | Work::Shop if unknown > 0 => vec![],
+            Work::Cart | Work::Shop => vec![
+                ("count(*) FROM orders", self.orders.load(Relaxed)),
+                ("count(*) FROM lines", self.lines.load(Relaxed)),
+                ("CAST(sum(sold) AS BIGINT) FROM stock", self.lines.load(Relaxed)),
+            ],
         };
         for (part, expected) in parts {
             let found = session.run(&[Statement::new(format!("SELECT {part}"), [])]).await?.number(0)?;

@@ -2,9 +2,16 @@
 //!
 //! Each case gets a new database, a warm-up and an audit. A try that meets a conflict is rolled back and made again at
 //! once. Each line has the commits a second, the share of tries that failed, and p50 and p99 in milliseconds, with all
-//! of a transaction's tries.
+//! of a transaction's tries. A reader polls for new orders by their ids meanwhile, and the line has the share that it missed.
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use anyhow::Result;
 use clap::ValueEnum;
@@ -17,11 +24,13 @@ use super::{
 };
 use crate::{
     Report,
-    client::{Opening, hrana::Database, postgres::Postgres},
+    client::{Opening, Session, hrana::Database, postgres::Postgres},
     cluster::{Target, delay::Relays, postgres::Peer},
-    data::ledger::Work,
+    data::ledger::{Ledger, Work},
     report::Waits,
 };
+
+const POLL_EVERY: Duration = Duration::from_millis(10);
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -159,6 +168,21 @@ pub async fn run(
     Ok(())
 }
 
+/// What a reader that polls by rowid has seen.
+#[derive(Default)]
+struct Polled {
+    orders: u64,
+    last: u64,
+}
+
+impl Polled {
+    async fn poll(&mut self, reader: &mut impl Session) -> Result<()> {
+        let (new, last) = Ledger::poll_orders(reader, self.last).await?;
+        (self.orders, self.last) = (self.orders + new, last);
+        Ok(())
+    }
+}
+
 fn name(value: impl ValueEnum) -> String {
     value.to_possible_value().expect("no value is hidden").get_name().to_owned()
 }
@@ -174,13 +198,33 @@ async fn measure(system: &impl Distant, case: Case, options: &Options, report: &
 
     let (waits, ledger) = (Waits::default(), near[0].1.clone());
     let (conflicts_before, cpu_before_s) = (ledger.conflicts(), system.cpu_s()?);
-    let rate = closed_loop(&mut far, Duration::ZERO, options.seconds, &waits).await?;
+    let (reader, mut polled) = (&mut near[0].0, Polled::default());
+    let is_done = AtomicBool::new(false);
+    let writing = async {
+        let rate = closed_loop(&mut far, Duration::ZERO, options.seconds, &waits).await;
+        is_done.store(true, Relaxed);
+        rate
+    };
+    let polling = async {
+        while case.work.has_orders() && !is_done.load(Relaxed) {
+            polled.poll(reader).await?;
+            tokio::time::sleep(POLL_EVERY).await;
+        }
+        Ok(())
+    };
+    let (rate, ()) = tokio::try_join!(writing, polling)?;
     let (commits, conflicts) = (waits.count() as f64, (ledger.conflicts() - conflicts_before) as f64);
     report.figure(&line, "tx/s", rate);
     report.figure(&line, "% failed", 100.0 * conflicts / (commits + conflicts));
     report.figure(&line, "p50", waits.quantile_ms(0.5));
     report.figure(&line, "p99", waits.quantile_ms(0.99));
     report.figure(&line, "tx/core-s", commits / (system.cpu_s()? - cpu_before_s));
+    if case.work.has_orders() {
+        polled.poll(reader).await?;
+        let (orders, _) = Ledger::poll_orders(reader, 0).await?;
+        report.figure(&line, "% missed", 100.0 * (orders - polled.orders) as f64 / orders as f64);
+        report.figure(&line, "ids/order", polled.last as f64 / orders as f64);
+    }
     if case.begin != Begin::Pg {
         ledger.audit_reads(&mut near[0].0).await?;
     }

@@ -9,7 +9,7 @@ async fn the_setting_takes_effect_at_once_and_outlasts_a_restart() {
     let mut cluster = start(&[]).await;
     let api = cluster.api();
     let shop = api.create("shop").await;
-    shop.run("CREATE TABLE t (id INTEGER PRIMARY KEY, n); INSERT INTO t VALUES (1, 0)").await;
+    shop.run("CREATE TABLE t (id INTEGER PRIMARY KEY, n); INSERT INTO t VALUES (1, 0); CREATE TABLE other AS SELECT 0 AS n").await;
     assert_eq!(api.get("databases/shop").await["concurrent_transactions"], false);
     api.call("PATCH", "databases/shop", json!({"concurrent_transactions": true})).await.unwrap();
     let changed = api.call("PATCH", "databases/shop", json!({"idle_timeout_ms": 60_000})).await.unwrap();
@@ -17,15 +17,20 @@ async fn the_setting_takes_effect_at_once_and_outlasts_a_restart() {
 
     for round in 1..=2 {
         let [mut first, mut second, mut loser] = [shop.stream(), shop.stream(), shop.stream()];
-        let mut told = Vec::new();
-        for stream in [&mut first, &mut second, &mut loser] {
+        // No key names this one's rows, so nobody waits for it.
+        loser.rows("BEGIN IMMEDIATE").await;
+        loser.rows("SELECT sum(n) FROM t").await;
+        loser.rows("UPDATE other SET n = 1").await;
+        for stream in [&mut first, &mut second] {
             stream.rows("BEGIN IMMEDIATE").await;
             stream.rows("UPDATE t SET n = n + 1 WHERE id = 1").await;
-            told.push(stream.rows("INSERT INTO t (n) VALUES (random()) RETURNING *").await[0].clone());
         }
-        loser.rows("SELECT n FROM t WHERE id = 1").await;
-        second.rows("COMMIT").await;
-        first.rows("COMMIT").await;
+        let add = async |mut stream: tidewell_testkit::Stream| {
+            let told = stream.rows("INSERT INTO t (n) VALUES (random() % 999) RETURNING *").await[0].clone();
+            stream.rows("COMMIT").await;
+            told
+        };
+        let told = [add(second).await, add(first).await];
         let conflict = loser.execute("COMMIT", &[]).await.unwrap_err();
         assert_eq!((conflict.status, conflict.code.as_str()), (200, "SQLITE_BUSY"));
         assert_eq!(loser.execute("DELETE FROM t", &[]).await.unwrap_err().code, "TRANSACTION_ABORTED");

@@ -60,6 +60,16 @@ struct Lookup {
     key: Vec<(Source, Order)>,
     ties: Ties,
     row: Option<RowOfEntry>,
+    purpose: Purpose,
+    /// So many parts of its key are the same in every row that it finds. Another would be the end of a range.
+    equal_parts: usize,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum Purpose {
+    Read,
+    /// To put an entry into an index.
+    Place,
 }
 
 /// Where a register's value comes from.
@@ -107,15 +117,21 @@ impl Lookups {
         self.routes_by(|index| argument_at(stmt, index, || self.names.get(index)?.as_deref()))
     }
 
+    /// The root of each tree that it looks into by a key, and why.
+    pub(super) fn trees(&self) -> impl Iterator<Item = (u32, Purpose)> {
+        self.all.iter().map(|lookup| (lookup.root, lookup.purpose))
+    }
+
+    /// The values with which every row begins that one of [`Self::trees`] finds, as far as they are known.
+    pub(super) fn equal_key(&self, lookup: usize, stmt: &Stmt) -> impl Iterator<Item = Key> {
+        let Lookup { key, equal_parts, .. } = &self.all[lookup];
+        let argument = |index| argument_at(stmt, index, || self.names.get(index)?.as_deref());
+        key.iter().take(*equal_parts).map_while(move |(source, _)| source.key(argument))
+    }
+
     /// `argument` gives each parameter's value, counting from zero.
     pub fn routes_by<'a>(&self, argument: impl Fn(usize) -> Option<&'a Value>) -> Routes {
-        let part = |(source, order): &(Source, Order)| match source {
-            Source::Constant(key) => Some((key.clone(), *order)),
-            Source::Parameter(number) => {
-                Some((key_of(argument(usize::try_from(number - 1).ok()?)?)?, *order))
-            }
-            _ => None,
-        };
+        let part = |(source, order): &(Source, Order)| Some((source.key(&argument)?, *order));
         let descent = |lookup: &Lookup| {
             let key: Vec<_> = lookup.key.iter().map_while(part).collect();
             let ties = if key.len() == lookup.key.len() { lookup.ties } else { Ties::Unknown };
@@ -125,7 +141,17 @@ impl Lookups {
     }
 }
 
-fn key_of(value: &Value) -> Option<Key> {
+impl Source {
+    fn key<'a>(&self, argument: impl Fn(usize) -> Option<&'a Value>) -> Option<Key> {
+        match self {
+            Self::Constant(key) => Some(key.clone()),
+            Self::Parameter(number) => key_of(argument(usize::try_from(number - 1).ok()?)?),
+            _ => None,
+        }
+    }
+}
+
+pub(super) fn key_of(value: &Value) -> Option<Key> {
     let part = match value {
         Value::Integer(number) => KeyPart::Integer(*number),
         // JavaScript's clients send every number so.
@@ -184,7 +210,14 @@ impl Program<'_> {
         let (root, key) = self.key(at)?;
         let is_known = matches!(key.first()?.0, Source::Constant(_) | Source::Parameter(_));
         let row = matches!(&*self.0[at].name, "SeekGE" | "SeekLE").then(|| self.row(at)).flatten();
-        is_known.then_some(Lookup { root, key, ties, row })
+        let purpose = if self.0[at].name == "IdxInsert" { Purpose::Place } else { Purpose::Read };
+        // A search for equal keys checks each entry against the same registers, straight after its seek.
+        let check = self.0.get(at + 1).filter(|next| next.name.starts_with("Idx") && ties != Ties::Unknown);
+        let equal_parts = match check.and_then(|check| check.detail.parse().ok()) {
+            Some(parts) => parts,
+            None => key.len() - usize::from(ties != Ties::Unknown),
+        };
+        is_known.then_some(Lookup { root, key, ties, row, purpose, equal_parts })
     }
 
     /// The root of the tree that an instruction descends, and its key.

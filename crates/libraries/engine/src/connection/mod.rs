@@ -4,6 +4,7 @@
 //! only the statements that are still good, and [`own`] hides the engine's own.
 
 mod bytecode;
+mod footprint;
 mod hooks;
 mod lookups;
 mod own;
@@ -18,12 +19,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 pub use bytecode::{Instruction, argument, explain};
+pub use footprint::{Footprint, Footprints};
 use hooks::Hooks;
 pub use lookups::Lookups;
 use programs::Programs;
 pub use programs::{Effects, Prepared};
 use rowids::Plans;
-pub use rowids::{Draw, Lease, Numbering, Plan, Reserved, Rowids};
+pub use rowids::{Draw, Numbering, Plan, Reserved};
 use settings::Settings;
 use tidewell_budget::{Budget, fiber};
 use tidewell_hrana::{Error, code};

@@ -63,22 +63,25 @@ impl Watch {
         let mut lock = std::pin::pin!(lock);
         let lock = match futures::poll!(&mut lock) {
             std::task::Poll::Ready(lock) => lock,
-            std::task::Poll::Pending => {
-                let _waiting = self.waiting(Wait::Lock);
-                let cancelled = async {
-                    while !self.is_cancelled() {
-                        self.cancelled.notified().await;
-                    }
-                };
-                tokio::select! {
-                    biased;
-                    lock = lock => lock,
-                    () = cancelled => Err(cancellation()),
-                }
-            }
+            std::task::Poll::Pending => self.behind_others(lock).await.flatten(),
         };
         self.holds_lock.store(lock.is_ok(), Relaxed);
         lock
+    }
+
+    /// Waits for other transactions, unless it is cancelled first.
+    pub async fn behind_others<T>(&self, wait: impl Future<Output = T>) -> Result<T, Error> {
+        let _waiting = self.waiting(Wait::Lock);
+        let cancelled = async {
+            while !self.is_cancelled() {
+                self.cancelled.notified().await;
+            }
+        };
+        tokio::select! {
+            biased;
+            done = wait => Ok(done),
+            () = cancelled => Err(cancellation()),
+        }
     }
 
     pub(super) fn cancel(&self) {

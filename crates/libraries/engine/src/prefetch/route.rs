@@ -34,7 +34,7 @@ pub struct Descent {
 }
 
 /// A [`KeyPart`] that owns its bytes.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Hash, Serialize, Deserialize)]
 pub enum Key {
     Integer(i64),
     Text(Bytes),

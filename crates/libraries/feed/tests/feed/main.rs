@@ -84,8 +84,10 @@ async fn follow_random_sql(seed: u64, page_bytes: u32, settings: &str) {
         // This transaction is overtaken, and so is run again as it commits.
         let mut overtaken = stream(&database);
         let insert = format!("INSERT INTO words_log VALUES ({}, 0, zeroblob(2000))", rng.random::<u32>());
-        run(&mut overtaken, &format!("BEGIN CONCURRENT; {insert}")).await.unwrap();
         run(&mut main, &insert).await.unwrap();
+        run(&mut overtaken, &format!("BEGIN CONCURRENT; {insert}")).await.unwrap();
+        let update = "UPDATE words_log SET k = 1 WHERE rowid = (SELECT max(rowid) FROM words_log)";
+        run(&mut main, update).await.unwrap();
         replays += u32::from(run(&mut overtaken, "COMMIT").await.is_ok());
         if rng.random_ratio(1, 15) {
             host.restore(&host.file(Position(rng.random_range(first.0..=host.newest().0))));

@@ -10,6 +10,7 @@ mod foresight;
 mod forgotten;
 mod give_way;
 mod hiding;
+mod line_up;
 mod push;
 mod replay;
 mod request;
@@ -26,12 +27,13 @@ use std::time::{Duration, Instant};
 
 pub use database::Database;
 pub use forgotten::ends_in_forgettable;
+use line_up::Place;
 use request::Request;
 use tidewell_allocator::{prefetch, prefetch_to_write};
 use tidewell_budget::fiber::{self, Rank};
 use tidewell_core::Position;
 use tidewell_core::activity::{RequestId, Spent};
-use tidewell_engine::{Access, Connection, Counts, KeptPages, Lease, Lookout, Report, Tracker};
+use tidewell_engine::{Access, Connection, Counts, KeptPages, Lookout, Report, Tracker};
 use tidewell_hrana::{
     Batch, CursorEntry, Error, Event, Manner, Standing, StreamRequest, StreamResult, StreamState, code,
 };
@@ -75,7 +77,8 @@ struct Stream {
     is_readonly_transaction: bool,
     /// Present while the open transaction could still be replayed, and may need to be.
     transcript: Option<Transcript>,
-    lease: Option<Lease>,
+    /// Its place among overlapping transactions, if the database has any.
+    place: Option<Place>,
     /// For the next connection of a request that runs again.
     kept: Option<Box<KeptPages>>,
     /// Present between the pieces of a push.
@@ -115,7 +118,7 @@ impl Session {
             connection: None,
             is_readonly_transaction: false,
             transcript: None,
-            lease: None,
+            place: None,
             kept: None,
             push: None,
             arrival: 0,
@@ -216,11 +219,9 @@ impl Session {
         let is_fresh = self.stream.connection.is_none()
             && !matches!(self.stream.machine.standing, Standing::Aborted | Standing::Forfeited)
             && !self.stream.machine.awaits_begin();
-        let locks_first = is_fresh
-            && access == Access::ReadWrite
-            && work.first().is_some_and(|sql| {
-                Kind::of(sql).needs_lock() && !self.stream.takes_for_concurrent(sql, work)
-            });
+        let first = work.first().filter(|_| is_fresh && access == Access::ReadWrite);
+        let first = first.map(|sql| self.stream.kind_in(work, sql));
+        let locks_first = first.is_some_and(Kind::needs_lock);
         if locks_first {
             self.stream.tracker.begin(work.first().unwrap_or_default(), Instant::now());
         }
@@ -228,6 +229,11 @@ impl Session {
         let has_leaves = access == Access::ReadWrite
             && Leaves::are_worth_gathering(database)
             && Box::pin(database.leaves().gather(database, lookout, work, &state.stored_sql)).await;
+        let lines_up = first == Some(Kind::BeginConcurrent) || self.stream.database.claims().is_used();
+        let place = match lines_up && access == Access::ReadWrite {
+            true => Box::pin(self.stream.line_up(work, &mut self.cpu)).await,
+            false => None,
+        };
         let storage = self.stream.database.storage();
         let early_lock = if locks_first {
             let (database, stored_sql) = (&self.stream.database, &self.stream.state.stored_sql);
@@ -265,7 +271,14 @@ impl Session {
             false => Rank::Reader,
         };
         let run = fiber::run_as(rank, database.budget(), &mut self.cpu, || {
-            Request::serve(&mut self.stream, work, access, early_lock, respond)
+            if place.is_some() {
+                self.stream.place = place;
+            }
+            let answer = Request::serve(&mut self.stream, work, access, early_lock, respond);
+            if self.stream.place.is_some() {
+                self.stream.keep_place();
+            }
+            answer
         });
         let served = tokio::select! {
             biased;
@@ -402,6 +415,13 @@ impl Stream {
         sql::is_plain_begin(text)
             && self.database.storage().has_concurrent_transactions()
             && !self.may_commit(work)
+    }
+
+    fn kind_in(&self, work: Work<'_>, text: &str) -> Kind {
+        match Kind::of(text) {
+            Kind::Begin | Kind::BeginWrite if self.takes_for_concurrent(text, work) => Kind::BeginConcurrent,
+            kind => kind,
+        }
     }
 
     fn may_commit(&self, work: Work<'_>) -> bool {

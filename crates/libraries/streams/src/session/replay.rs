@@ -6,14 +6,15 @@
 //! is an ordinary serial one, so nothing here tracks what was read or written.
 //!
 //! A deferred transaction needs the lock at its first write. A concurrent one writes *tentatively*, to pages of its own,
-//! and needs it at `COMMIT`, or at a statement that isn't worth running twice. See journal/decisions/commits/concurrent-transactions.md.
+//! and needs it at `COMMIT`, or at a statement that isn't worth running twice. It is also replayed without the lock, when
+//! it is about to read what [its claims](super::line_up) say has changed. See journal/decisions/commits/concurrent-transactions.md.
 
 use std::sync::Arc;
 
 use tidewell_budget::fiber::{self, Time};
 use tidewell_engine::{Access, Connection, Random, Reserved, Snapshot, WriteLock, busy, stale};
 use tidewell_hrana::{DescribeResult, Error, Stmt, StmtResult, code};
-use tidewell_sql_text::{Kind, SessionState, tokens};
+use tidewell_sql_text::{Kind, SessionState, Work, tokens};
 
 use super::Stream;
 use super::request::Request;
@@ -25,6 +26,9 @@ use crate::transcript::{Answer, Entry, Form, Transcript};
 
 /// How much of a statement a conflict's message quotes.
 const QUOTED_BYTES_MAX: usize = 120;
+
+/// How often a transaction may be replayed before it takes the lock. Each time costs as much as all that it has run.
+const MOVES_MAX: u8 = 16;
 
 /// A transaction didn't get the lock.
 pub(super) enum Setback {
@@ -48,12 +52,15 @@ impl Request<'_> {
         (text, kind, stmt): (&str, Kind, &Stmt),
         mut cursor: Option<&mut Cursor<'_>>,
     ) -> Result<Result<StmtResult, Error>, Setback> {
-        self.stream.begin_transcript(kind, self.access).map_err(Setback::Refused)?;
+        self.stream.begin_transcript(kind, self.access, self.work).map_err(Setback::Refused)?;
         // It won't commit, so it has no use for the lock.
         if self.stream.has_given_way() {
             self.stream.transcript = None;
         }
         self.lock_for_later_write(kind)?;
+        if self.stream.place.is_some() && self.stream.has_news() {
+            self.stream.move_on(kind)?;
+        }
         let has_room = self.stream.transcript.as_mut().is_some_and(|it| it.make_room(text, stmt));
         let is_concurrent = self.stream.transcript.as_ref().is_some_and(|it| it.is_concurrent);
         if is_concurrent {
@@ -134,7 +141,7 @@ impl Stream {
         Run {
             connection: self.connection.as_mut().expect("a running statement has a connection"),
             database: &self.database,
-            lease: &mut self.lease,
+            ticket: self.place.as_ref().map(|place| &place.ticket),
             room,
             cursor: None,
             is_alone: self.is_single,
@@ -146,7 +153,7 @@ impl Stream {
         }
     }
 
-    fn begin_transcript(&mut self, kind: Kind, access: Access) -> Result<(), Error> {
+    fn begin_transcript(&mut self, kind: Kind, access: Access, work: Work<'_>) -> Result<(), Error> {
         let may_begin = matches!(kind, Kind::Begin | Kind::BeginConcurrent | Kind::Savepoint);
         let connection = self.connection.as_mut().expect("a running statement has a connection");
         if may_begin && access != Access::ReadOnly && connection.handle().is_autocommit() {
@@ -155,7 +162,9 @@ impl Stream {
             self.transcript =
                 Some(Transcript::new(is_concurrent, &self.state, self.database.budget().clone()));
             connection.file().report.began_concurrent |= is_concurrent;
-            self.lease = is_concurrent.then(|| self.database.rowids().lease());
+            if is_concurrent {
+                self.take_place(work);
+            }
         }
         Ok(())
     }
@@ -209,7 +218,10 @@ impl Stream {
     }
 
     pub(super) fn forget_transaction(&mut self) {
-        (self.transcript, self.lease) = (None, None);
+        self.transcript = None;
+        if self.place.as_ref().is_some_and(|place| !place.lasts_request) {
+            self.give_up_place();
+        }
     }
 
     /// Brings the transaction to the newest snapshot, and lends the lock to its next statement.
@@ -230,12 +242,45 @@ impl Stream {
             }
             Ok(Verdict::Different(error)) | Err(error) => error,
         };
+        Err(self.lose(error))
+    }
+
+    /// Brings the transaction to the newest snapshot without the lock, so that its next statement is told what it would be
+    /// told at the commit.
+    fn move_on(&mut self, next: Kind) -> Result<(), Setback> {
+        let Some(mut transcript) = self.transcript.take_if(|it| it.moves < MOVES_MAX) else { return Ok(()) };
+        transcript.moves += 1;
+        let connection = self.connection.as_mut().expect("a running statement has a connection");
+        let recorded = connection.record(&mut self.state);
+        let was_tentative = connection.file().is_tentative();
+        let old = connection.file().snapshot().clone();
+        let rewound = recorded.and_then(|()| rewind(connection, &transcript.start));
+        match rewound.and_then(|()| self.replay_all(&transcript, &mut None)) {
+            Ok(Verdict::Same) => {}
+            Ok(Verdict::Different(conflict)) if !was_tentative && self.go_back(&transcript, old).is_ok() => {
+                if next.may_write() {
+                    self.give_up_place();
+                    return Err(Setback::Refused(conflict));
+                }
+                // It may never write, and then it has no conflict.
+                self.held().file().report.conflicts -= 1;
+                self.place.iter().for_each(|place| place.ticket.withdraw());
+                transcript.moves = MOVES_MAX;
+            }
+            Ok(Verdict::Different(error)) | Err(error) => return Err(self.lose(error)),
+        }
+        self.transcript = Some(transcript);
+        Ok(())
+    }
+
+    /// Ends a transaction whose replay has failed, and leaves the stream's `state` as it is.
+    fn lose(&mut self, error: Error) -> Setback {
         self.roll_back();
         self.state.pragmas.remove("defer_foreign_keys");
         if self.connection.as_mut().is_some_and(|connection| reset(connection, &self.state).is_err()) {
             self.drop_connection();
         }
-        Err(Setback::Lost(error))
+        Setback::Lost(error)
     }
 
     fn catch_up(&mut self, transcript: &Transcript) -> Result<Verdict, Error> {
@@ -254,15 +299,30 @@ impl Stream {
             if was_current {
                 rewind(self.held(), &transcript.start)?;
             }
-            self.held().file().report.replays += 1;
-            for (number, entry) in transcript.entries.iter().enumerate() {
-                if !self.replay(entry, &mut lock)? {
-                    self.held().file().report.conflicts += 1;
-                    return Ok(Verdict::Different(conflict(number, entry)));
-                }
+            if let different @ Verdict::Different(_) = self.replay_all(transcript, &mut lock)? {
+                return Ok(different);
             }
         }
         lock.into_iter().for_each(|lock| self.held().file().lend_write_lock(lock));
+        Ok(Verdict::Same)
+    }
+
+    /// Without a `lock`, it writes tentatively again.
+    fn replay_all(
+        &mut self,
+        transcript: &Transcript,
+        lock: &mut Option<Box<dyn WriteLock>>,
+    ) -> Result<Verdict, Error> {
+        let is_tentative = lock.is_none();
+        self.held().file().report.replays += 1;
+        for (number, entry) in transcript.entries.iter().enumerate() {
+            self.held().file().may_write_tentatively = is_tentative && entry.kind.needs_lock();
+            if !self.replay(entry, lock)? {
+                self.held().file().report.conflicts += 1;
+                self.note_conflict(entry);
+                return Ok(Verdict::Different(conflict(number, entry)));
+            }
+        }
         Ok(Verdict::Same)
     }
 

@@ -1,9 +1,11 @@
 //! One try at a statement: preparing it, stepping it and gathering its answer.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use tidewell_budget::fiber;
-use tidewell_engine::{Connection, Draw, Lease, Mode, Numbering, Plan, Prepared, Reserved, stale};
+use tidewell_claims::Ticket;
+use tidewell_engine::{Connection, Draw, Mode, Numbering, Plan, Prepared, Reserved, stale};
 use tidewell_hrana::{Col, DescribeParam, DescribeResult, Error, Stmt, StmtResult};
 use tidewell_schema_changes::{alter, drops, migrations, schema};
 use tidewell_sql_text::{Counters, Kind, only_statement};
@@ -18,7 +20,7 @@ use crate::transcript::Answer;
 pub(super) struct Run<'a, 'b> {
     pub connection: &'a mut Connection,
     pub database: &'a Database,
-    pub lease: &'a mut Option<Lease>,
+    pub ticket: Option<&'a Arc<Ticket>>,
     pub room: &'a mut Room,
     pub cursor: Option<&'a mut Cursor<'b>>,
     /// Its request has no other statement.
@@ -37,11 +39,6 @@ pub(super) struct Run<'a, 'b> {
 
 impl Run<'_, '_> {
     pub fn attempt(&mut self, text: &str, kind: Kind, stmt: &Stmt) -> Result<StmtResult, Error> {
-        let rowids = self.database.rowids();
-        let is_leased = matches!(kind, Kind::Insert | Kind::UpdateOrDelete) && rowids.is_used();
-        if is_leased {
-            self.lease.get_or_insert_with(|| rowids.lease());
-        }
         self.connection.begin_statement()?;
         self.connection.expect(kind);
         drops::begin(self.connection);
@@ -51,34 +48,24 @@ impl Run<'_, '_> {
                 !self.wants_keys && self.database.storage().client_has_keys_off(),
             );
         }
-        let mut result = self.number_rows(text, kind, stmt, is_leased);
+        let mut result = self.number_rows(text, kind, stmt);
         if let Err(error) = &result
             && migrations::copies_no_row(self.connection, text, error)?
         {
             let allowed_strings = self.connection.handle().allow_strings(true);
-            result = self.number_rows(text, kind, stmt, is_leased);
+            result = self.number_rows(text, kind, stmt);
             self.connection.handle().allow_strings(allowed_strings);
             self.connection.forget_programs();
         }
         result.map_err(forgotten::explain)
     }
 
-    /// Executes it, with reserved rowids if it has a lease.
-    fn number_rows(
-        &mut self,
-        text: &str,
-        kind: Kind,
-        stmt: &Stmt,
-        is_leased: bool,
-    ) -> Result<StmtResult, Error> {
-        let (connection, rowids) = (&mut *self.connection, self.database.rowids());
-        let Some(lease) = self.lease.as_ref().filter(|_| is_leased) else {
-            if matches!(kind, Kind::Insert | Kind::UpdateOrDelete) {
-                rowids.note_unwatched(connection.file().snapshot().position());
-            }
+    /// Executes it, with reserved rowids if it has a ticket.
+    fn number_rows(&mut self, text: &str, kind: Kind, stmt: &Stmt) -> Result<StmtResult, Error> {
+        let Some(ticket) = self.ticket.filter(|_| kind == Kind::Insert) else {
             return self.execute(text, kind, stmt);
         };
-
+        let connection = &mut *self.connection;
         let plan = Plan::of(connection, text, kind)?;
         if matches!(plan.numbering, Numbering::Natural) {
             connection.file().may_write_tentatively = false;
@@ -86,7 +73,7 @@ impl Run<'_, '_> {
                 return Err(stale());
             }
         }
-        let sql = Draw::begin(connection, rowids, lease, (text, &plan), self.replayed)?.ok_or_else(stale)?;
+        let sql = Draw::begin(connection, ticket, (text, &plan), self.replayed)?;
         let result = self.execute(sql, kind, stmt);
         self.reserved = Draw::end(self.connection).ok_or_else(stale)?;
         result

@@ -16,7 +16,7 @@ const BANK: &str = "
     INSERT INTO account VALUES (1, 0), (2, 0), (3, 0)";
 
 /// Sends each statement in a request of its own.
-async fn begun(db: &TestDb, statements: &[&str]) -> Session {
+pub async fn begun(db: &TestDb, statements: &[&str]) -> Session {
     let mut stream = db.stream();
     for sql in statements {
         stream.ok(sql).await;
@@ -29,7 +29,7 @@ async fn overtake(db: &TestDb) {
     db.stream().ok("UPDATE account SET n = n + 1 WHERE id = 3").await;
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_deferred_transaction_carries_on_if_its_reads_still_hold() {
     let db = TestDb::new(BANK).await;
     for begin in ["BEGIN", "BEGIN DEFERRED TRANSACTION", "SAVEPOINT whole"] {
@@ -46,7 +46,7 @@ async fn a_deferred_transaction_carries_on_if_its_reads_still_hold() {
     assert_eq!(db.stream().ok("SELECT n FROM account").await, "3;0;3");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_deferred_transaction_that_conflicts_stays_open_as_it_was() {
     let db = TestDb::new(BANK).await;
     let before =
@@ -67,7 +67,7 @@ async fn a_deferred_transaction_that_conflicts_stays_open_as_it_was() {
     assert_eq!(stream.ok("SELECT sum(n) FROM account").await, "21");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn concurrent_transactions_write_side_by_side_and_keep_what_they_were_told() {
     let db = TestDb::new(BANK).await;
     db.stream()
@@ -89,7 +89,8 @@ async fn concurrent_transactions_write_side_by_side_and_keep_what_they_were_told
         ("named", "insert into \"NAMED\" (v) values (5) on conflict do nothing"),
     ];
     let (mut streams, mut told) = (Vec::new(), Vec::new());
-    for _ in 0..3 {
+    // The first ones show what such a transaction does, so the last three needn't wait to find that out.
+    for end in [Some("COMMIT"); 8].into_iter().chain([None; 3]) {
         let mut stream = begun(&db, &["BEGIN CONCURRENT"]).await;
         for (table, insert) in inserts {
             let result = stream.run(Stmt::new(format!("{insert} RETURNING rowid, *"))).await.unwrap();
@@ -97,23 +98,25 @@ async fn concurrent_transactions_write_side_by_side_and_keep_what_they_were_told
             told.extend(result.rows.into_iter().map(|row| (table, row)));
         }
         assert!(!stream.holds_write_lock());
-        streams.push(stream);
-        // An ordinary writer steps over their rowids.
-        db.stream().ok("INSERT INTO entry (v) VALUES ('ordinary')").await;
+        match end {
+            Some(end) => _ = stream.ok(end).await,
+            None => streams.push(stream),
+        }
     }
     std::thread::sleep(Duration::from_millis(3));
-    for stream in streams.iter_mut().rev() {
-        stream.ok("COMMIT").await;
-    }
+    overtake(&db).await;
+    // An ordinary writer steps over their rowids, and they commit in order however they ask.
+    let ordinary = async { db.stream().ok("INSERT INTO entry (v) VALUES ('ordinary')").await };
+    tokio::join!(ordinary, side_by_side(streams.iter_mut().rev().map(|stream| stream.ok("COMMIT"))));
     for (table, row) in told {
         let find =
             Stmt::new(format!("SELECT rowid, * FROM {table} WHERE rowid = ?")).with_args([row[0].clone()]);
         assert_eq!(db.stream().run(find).await.unwrap().rows, [row]);
     }
-    assert_eq!(db.stream().ok("SELECT count(*), max(id) FROM entry").await, "12|12");
+    assert_eq!(db.stream().ok("SELECT count(*), max(id) FROM entry").await, "34|34");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_lone_transaction_gets_the_rowids_that_sqlite_gives() {
     let db = TestDb::new(BANK).await;
     let insert = "INSERT INTO entry (v) VALUES (1) RETURNING id";
@@ -133,7 +136,7 @@ async fn a_lone_transaction_gets_the_rowids_that_sqlite_gives() {
     assert_eq!(stream.ok(insert).await, "12");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_conflict_names_its_statement_and_commits_nothing() {
     let db = TestDb::new(BANK).await;
     let conflicts = [
@@ -162,7 +165,7 @@ async fn a_conflict_names_its_statement_and_commits_nothing() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn what_the_client_was_not_told_follows_the_serial_order() {
     let db = TestDb::new(BANK).await;
     let audit =
@@ -175,7 +178,7 @@ async fn what_the_client_was_not_told_follows_the_serial_order() {
     assert_eq!(db.stream().ok("SELECT * FROM entry").await, "1|1;2|2");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn autoincrement_never_gives_the_rowid_of_a_row_that_came_and_went() {
     let db = TestDb::new("CREATE TABLE job (id INTEGER PRIMARY KEY AUTOINCREMENT, v)").await;
     // The first comes before the database has had any concurrent transaction.
@@ -189,7 +192,7 @@ async fn autoincrement_never_gives_the_rowid_of_a_row_that_came_and_went() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_replay_starts_from_the_settings_and_counters_that_the_transaction_did() {
     let db = TestDb::new(BANK).await;
     db.stream().ok("CREATE TABLE child (parent REFERENCES account)").await;
@@ -210,7 +213,7 @@ async fn a_replay_starts_from_the_settings_and_counters_that_the_transaction_did
     assert_eq!(stream.ok("SELECT 'a' LIKE 'A', * FROM pragma_defer_foreign_keys").await, "0|0");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn what_cannot_be_replayed_takes_the_lock() {
     let db = TestDb::new(BANK).await;
     db.stream()
@@ -242,7 +245,7 @@ async fn what_cannot_be_replayed_takes_the_lock() {
     assert_eq!(db.stream().ok("SELECT n FROM account").await, "6;5242880;12");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_transcript_takes_bounded_memory() {
     let db = TestDb::new(BANK).await;
     let mut stream = begun(&db, &["BEGIN CONCURRENT", "SELECT n FROM account WHERE id = 1"]).await;
@@ -255,7 +258,7 @@ async fn a_transcript_takes_bounded_memory() {
     assert_eq!(stream.fails("DELETE FROM entry").await, code::SQLITE_BUSY);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_cursor_that_was_read_in_part_depends_only_on_that_part() {
     for (changed, commits) in [(90_000, true), (5, false)] {
         let db =
@@ -294,7 +297,7 @@ async fn a_failure_while_catching_up_loses_the_whole_transaction() {
     assert_eq!(db.stream().ok("SELECT count(*) FROM entry").await, "0");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn the_setting_makes_plain_begins_concurrent() {
     let db = TestDb::new(BANK).await;
     db.conditions.lock().has_concurrent_transactions = true;
@@ -346,7 +349,7 @@ async fn cold_transactions_wait_for_their_pages_side_by_side() {
     assert!(waits[0] > 30 * TRIP && waits[1] < 6 * TRIP, "{waits:?}");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn autoincrement_never_gives_a_rowid_that_a_restore_or_a_rename_brought() {
     let table = |name| format!("CREATE TABLE {name} (id INTEGER PRIMARY KEY AUTOINCREMENT, v)");
     let used = |name| format!("{}; INSERT INTO {name} (v) VALUES (1), (2); DELETE FROM {name}", table(name));
@@ -362,7 +365,7 @@ async fn autoincrement_never_gives_a_rowid_that_a_restore_or_a_rename_brought() 
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_table_with_no_room_for_another_column_takes_rows_once_rowids_are_reserved() {
     let columns: Vec<_> = (0..2000).map(|number| format!("c{number}")).collect();
     let db = TestDb::new(&format!("CREATE TABLE wide ({})", columns.join(", "))).await;

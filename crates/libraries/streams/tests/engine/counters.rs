@@ -66,7 +66,7 @@ async fn a_cold_database_keeps_the_count() {
 }
 
 /// A full-text index's own writes count, so it must not be made to write them sooner.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn reserving_rowids_leaves_the_counts_as_they_would_be() {
     let schema =
         "CREATE TABLE t (id INTEGER PRIMARY KEY, u UNIQUE); CREATE VIRTUAL TABLE words USING fts5 (v)";
@@ -83,13 +83,13 @@ async fn reserving_rowids_leaves_the_counts_as_they_would_be() {
             assert_eq!(other.ok("INSERT INTO t (u) VALUES (3) RETURNING id").await, "3");
             assert_eq!(stream.ok("INSERT INTO t (u) VALUES (4) RETURNING id").await, "4");
             stream.ok("COMMIT").await;
-            other.ok("COMMIT").await;
+            assert_eq!(other.fails("COMMIT").await, "SQLITE_BUSY", "its rowid would come late");
         }
     }
     assert_eq!(totals[0], totals[1]);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn stepping_over_anothers_rowid_leaves_the_counts_as_they_would_be() {
     let inserts = [
         "INSERT OR IGNORE INTO t (u) VALUES (1), (2)",
@@ -194,7 +194,8 @@ async fn a_replace_that_may_break_a_key_takes_no_lock_where_there_is_no_text_ind
     assert_eq!(stream.fails("REPLACE INTO c VALUES (99)").await, "SQLITE_CONSTRAINT");
     stream.ok("REPLACE INTO c VALUES (1)").await;
     assert!(!stream.holds_write_lock());
-    db.stream().ok("REPLACE INTO c VALUES (NULL)").await;
-    stream.ok("COMMIT").await;
+    db.stream().ok("INSERT INTO p VALUES (2)").await;
+    let mut later = db.stream();
+    tokio::join!(later.ok("REPLACE INTO c VALUES (NULL)"), stream.ok("COMMIT"));
     assert_eq!(stream.ok("SELECT rowid, p FROM c").await, "1|1;2|Null");
 }

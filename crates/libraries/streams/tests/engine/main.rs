@@ -3,6 +3,7 @@
 mod added_columns;
 mod alter_column;
 mod batches;
+mod claims;
 mod cold;
 mod concurrent;
 mod counters;

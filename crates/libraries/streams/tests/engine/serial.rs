@@ -157,8 +157,8 @@ fn check(model: &mut Vec<u8>, transaction: &Transaction, jobs: &mut BTreeSet<i64
         let table = template.split_once("INTO ").map(|(_, rest)| rest.split(' ').next().unwrap());
         for row in result.iter().filter(|_| template.contains("{id}")).flat_map(|result| &result.rows) {
             let (table, id) = (table.unwrap(), row[0].as_integer().unwrap());
-            let taken = plain_answer(&plain, &format!("SELECT 1 FROM {table} WHERE rowid = {id}"));
-            assert_eq!(taken, Ok(Vec::new()), "rowid {id} was taken; {context}");
+            let taken = plain_answer(&plain, &format!("SELECT 1 FROM {table} WHERE rowid >= {id}"));
+            assert_eq!(taken, Ok(Vec::new()), "rowid {id} was taken, or came late; {context}");
             own_jobs.extend((table == "job").then_some(id));
         }
         let expected = plain_answer(&plain, &as_chosen(template, result));

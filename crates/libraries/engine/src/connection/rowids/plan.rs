@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use tidewell_claims::Table as Name;
 use tidewell_hrana::{Error, Value};
 use tidewell_sql_text::{self as sql, Columns, Insert, Kind, quoted};
 use tidewell_sqlite::{SqliteError, sys};
 
 use crate::connection::Connection;
-use crate::policy::Write;
+use crate::policy::{Write, digest_of_name};
 
 /// SQLite holds all of a longer statement's rows at once if they call a function.
 const REWRITTEN_BYTES_MAX: usize = 1 << 20;
@@ -21,7 +22,7 @@ pub struct Plan {
     /// SQLite gives the user's own text a statement journal, or the rewritten one needs it.
     pub(super) has_journal: bool,
     /// The tables to which it may add rows without a reservation.
-    pub(super) strays: Vec<Arc<str>>,
+    pub(in crate::connection) strays: Vec<Name>,
 }
 
 pub enum Numbering {
@@ -34,17 +35,9 @@ pub enum Numbering {
 }
 
 pub struct Table {
-    pub(super) name: Arc<str>,
-    /// It has `AUTOINCREMENT`.
-    pub(super) never_reuses: bool,
+    pub(in crate::connection) name: Name,
     columns: Columns,
     look_sql: String,
-}
-
-pub(super) struct Look {
-    /// What SQLite's next rowid would follow.
-    pub highest: Option<i64>,
-    pub is_taken: bool,
 }
 
 #[derive(Clone)]
@@ -76,8 +69,7 @@ impl Plans {
         } else {
             0
         };
-        let names: usize = plan.strays.iter().map(|name| size_of_val(name) + name.len()).sum();
-        let bytes = size_of::<Plan>() + text.len() + rewritten + names;
+        let bytes = size_of::<Plan>() + text.len() + rewritten + size_of_val(&plan.strays[..]);
         if bytes <= KEPT_BYTES_MAX / 8 {
             if self.kept_bytes + bytes > KEPT_BYTES_MAX {
                 (self.by_text, self.kept_bytes) = Default::default();
@@ -102,7 +94,7 @@ impl Plan {
         };
         writes.retain(|write| write.action == sys::SQLITE_INSERT && write.table.0 == "main");
         let strays = BTreeSet::from_iter(writes.into_iter().map(|write| write.table.1));
-        let strays = strays.into_iter().map(Into::into).collect();
+        let strays = strays.into_iter().map(|name| Name(digest_of_name(name))).collect();
         let plan = Arc::new(Self { numbering, has_journal, strays });
         connection.plans.keep(text, &plan);
         Ok(plan)
@@ -205,22 +197,19 @@ impl Target {
             ),
             false => "NULL".to_owned(),
         };
-        let look_sql = format!(
-            "SELECT (SELECT max({rowid}) FROM main.{table}), {sequence}, \
-             EXISTS (SELECT 1 FROM main.{table} WHERE {rowid} = ?)"
-        );
+        let look_sql = format!("SELECT (SELECT max({rowid}) FROM main.{table}), {sequence}");
         let columns = Columns { stored: names_where(6, true).collect(), rowid_names };
-        Ok(Self::Table(Arc::new(Table { name: name.into(), never_reuses, columns, look_sql })))
+        Ok(Self::Table(Arc::new(Table { name: Name(digest_of_name(name)), columns, look_sql })))
     }
 }
 
 impl Table {
-    /// The highest rowid, and whether a row has this one.
-    pub(super) fn look(&self, connection: &mut Connection, rowid: i64) -> Result<Look, Error> {
+    /// What SQLite's next rowid would follow.
+    pub(super) fn highest(&self, connection: &mut Connection) -> Result<Option<i64>, Error> {
         let mut prepared = connection.prepared(&self.look_sql, Kind::Query)?;
         let statement = &mut prepared.statement;
         let row = connection.aside(|| {
-            let stepped = statement.bind(0, &rowid.into()).and_then(|()| statement.step());
+            let stepped = statement.step();
             let row = stepped.and_then(|_| statement.row(usize::MAX).ok_or_else(SqliteError::out_of_memory));
             statement.reset();
             row
@@ -228,7 +217,6 @@ impl Table {
         connection.put_back(prepared);
         let (row, _) = row.map_err(|error| connection.explain(error))?;
         connection.file().check()?;
-        let [highest, sequence, is_taken] = [0, 1, 2].map(|at| row[at].as_integer());
-        Ok(Look { highest: highest.max(sequence), is_taken: is_taken == Some(1) })
+        Ok(row[0].as_integer().max(row[1].as_integer()))
     }
 }

@@ -1,0 +1,358 @@
+//! Concurrent transactions that wait for each other, where they would have conflicted.
+
+use std::cell::Cell;
+use std::pin::{Pin, pin};
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tidewell_engine::Access;
+use tidewell_hrana::{NamedArg, Stmt, StreamRequest, Value, code};
+use tidewell_streams::Session;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::concurrent::begun;
+use crate::host::{Client, TestDb, batch, execute, numbers, side_by_side};
+
+const BEGIN: &str = "BEGIN CONCURRENT";
+const PLACE: &str = "INSERT INTO orders (account) VALUES (1)";
+const SECOND: Duration = Duration::from_secs(1);
+
+async fn shop() -> TestDb {
+    let script = format!(
+        "CREATE TABLE accounts (id INTEGER PRIMARY KEY, n INTEGER, name TEXT UNIQUE);
+         CREATE TABLE stock (id INTEGER PRIMARY KEY, sold INTEGER);
+         CREATE TABLE orders (id INTEGER PRIMARY KEY, account REFERENCES accounts);
+         CREATE INDEX by_account ON orders (account);
+         CREATE TABLE lines (id INTEGER PRIMARY KEY AUTOINCREMENT, product);
+         {} INSERT INTO accounts SELECT i, 0, 'a' || i FROM n;
+         INSERT INTO stock SELECT id, 0 FROM accounts",
+        numbers(200)
+    );
+    TestDb::new(&script).await
+}
+
+/// Whether it is still waiting after a tenth of a second. It can then be awaited again.
+async fn waits<F: Future>(work: &mut Pin<&mut F>) -> bool {
+    timeout(SECOND / 10, work).await.is_err()
+}
+
+async fn timed<T>(work: impl Future<Output = T>) -> (T, Duration) {
+    let began = Instant::now();
+    (work.await, began.elapsed())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_waits_for_the_rows_writer_however_it_spells_its_key() {
+    let named = Stmt {
+        named_args: vec![NamedArg { name: "who".into(), value: 1.into() }],
+        ..Stmt::new("SELECT n FROM accounts WHERE :who = rowid")
+    };
+    let reads = [
+        Stmt::new("SELECT n FROM accounts WHERE id = 1"),
+        Stmt::new("SELECT `a`.`N` FROM main.Accounts AS a WHERE (a.id IN (?) AND 1=1)")
+            .with_args([Value::Float(1.0)]),
+        Stmt::new("UPDATE accounts SET n = n WHERE id = ? RETURNING n").with_args([1.into()]),
+        named,
+    ];
+    for read in reads {
+        let db = shop().await;
+        let mut first = begun(&db, &[BEGIN, "UPDATE accounts SET n = n + 5 WHERE id = 1"]).await;
+        let mut second = begun(&db, &[BEGIN, "UPDATE stock SET sold = 1 WHERE id = 9"]).await;
+        {
+            let mut reading = pin!(second.run(read.clone()));
+            assert!(waits(&mut reading).await, "{:?}", read.sql);
+            first.ok("COMMIT").await;
+            assert_eq!(reading.await.unwrap().rows, [[Value::Integer(5)]]);
+        }
+        assert!(!second.holds_write_lock());
+        second.ok("COMMIT").await;
+        assert_eq!(db.stream().ok("SELECT sum(sold) FROM stock").await, "1");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lone_write_waits_only_if_it_would_change_an_answer() {
+    let db = shop().await;
+    let told =
+        [BEGIN, "SELECT n FROM accounts WHERE id = 1", "UPDATE stock SET sold = sold + 1 WHERE id = 1"];
+    let mut holder = begun(&db, &told).await;
+    for other in [
+        "UPDATE accounts SET n = 7 WHERE id = 2",
+        "UPDATE accounts SET name = 'new' WHERE id = 1",
+        "UPDATE stock SET sold = sold + 1 WHERE id = 1",
+        "SELECT * FROM stock WHERE id = 1",
+        PLACE,
+    ] {
+        assert_eq!(timed(db.stream().ok(other)).await.1, Duration::ZERO, "{other}");
+    }
+    let mut lone = db.stream();
+    let mut spoiling = pin!(lone.ok("UPDATE accounts SET n = n + 1 WHERE id = 1 RETURNING n"));
+    assert!(waits(&mut spoiling).await);
+    holder.ok("UPDATE accounts SET n = 10 WHERE id = 1").await;
+    holder.ok("COMMIT").await;
+    assert_eq!(spoiling.await, "11");
+}
+
+#[tokio::test(start_paused = true)]
+async fn rowids_commit_in_order_whoever_adds_the_rows() {
+    let later: [&[&str]; 5] = [
+        &[BEGIN, PLACE, "COMMIT"],
+        &[PLACE],
+        &["BEGIN EXCLUSIVE", PLACE, "COMMIT"],
+        &["BEGIN", "SELECT 1 FROM stock", PLACE, "COMMIT"],
+        &["INSERT INTO orders (account) SELECT 1"],
+    ];
+    for statements in later {
+        let db = shop().await;
+        begun(&db, &[BEGIN, PLACE, "COMMIT"]).await;
+        let mut first = begun(&db, &[BEGIN, PLACE]).await;
+        let mut second = pin!(begun(&db, statements));
+        assert!(waits(&mut second).await, "{statements:?}");
+        assert_eq!(db.stream().ok("SELECT id FROM orders").await, "1");
+        first.ok("COMMIT").await;
+        second.await;
+        assert_eq!(db.stream().ok("SELECT id FROM orders").await, "1;2;3", "{statements:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cycle_fails_one_transaction_at_once() {
+    let add = |id| format!("UPDATE accounts SET n = n + 1 WHERE id = {id} RETURNING n");
+    let db = shop().await;
+    let (mut first, mut second) = (begun(&db, &[BEGIN, &add(1)]).await, begun(&db, &[BEGIN, &add(2)]).await);
+    let mut waiting = pin!(first.run(Stmt::new(add(2))));
+    assert!(waits(&mut waiting).await);
+    let began = Instant::now();
+    second.ok(&add(1)).await;
+    second.ok("COMMIT").await;
+    assert_eq!(waiting.await.unwrap_err().extended_code.as_deref(), Some("SQLITE_BUSY_SNAPSHOT"));
+    assert_eq!(began.elapsed(), Duration::ZERO);
+    assert_eq!(db.stream().ok("SELECT n FROM accounts WHERE id < 3").await, "1;1");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_holder_is_passed_once_it_has_had_its_time() {
+    let (read, write) = ("SELECT n FROM accounts WHERE id = 1", "UPDATE accounts SET n = 1 WHERE id = 1");
+    for (held, other, is_busy, seconds) in
+        [(read, write, true, 1), (PLACE, PLACE, false, 10), (PLACE, PLACE, true, 20)]
+    {
+        let db = shop().await;
+        let mut holder = begun(&db, &[BEGIN, held]).await;
+        let holding = async {
+            loop {
+                sleep(SECOND / 3).await;
+                if is_busy {
+                    holder.ok("SELECT 1").await;
+                }
+            }
+        };
+        let mut lone = db.stream();
+        let (_, waited) = tokio::select! { done = timed(lone.ok(other)) => done, never = holding => never };
+        assert_eq!(waited.as_secs(), seconds, "{held}");
+        // Its rowid would come late, or its answer has changed.
+        holder.ok("UPDATE stock SET sold = 1 WHERE id = 1").await;
+        assert_eq!(holder.fails("COMMIT").await, code::SQLITE_BUSY);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_transaction_that_only_reads_never_fails_and_soon_waits_for_nobody() {
+    let db = shop().await;
+    let read = |id| format!("SELECT n FROM accounts WHERE id = {id}");
+    let write = "UPDATE accounts SET n = n + 1 WHERE id = 2";
+    // The first of its kind is taken for a writer.
+    let mut reader = begun(&db, &[BEGIN, "SELECT sum(sold) FROM stock"]).await;
+    let mut writer = begun(&db, &[BEGIN, "UPDATE stock SET sold = sold + 1", write]).await;
+    {
+        let mut reading = pin!(async { reader.ok(&read(2)).await });
+        assert!(waits(&mut reading).await);
+        writer.ok("COMMIT").await;
+        assert_eq!(reading.await, "0", "it keeps its snapshot, since an earlier answer has changed");
+    }
+    assert_eq!(reader.ok("SELECT sum(sold) FROM stock").await, "0");
+    reader.ok("COMMIT").await;
+
+    let mut writer = begun(&db, &[BEGIN, write]).await;
+    let (mut reader, waited) = timed(begun(&db, &[BEGIN, &read(2)])).await;
+    assert_eq!(waited.as_secs(), 1, "it reads past a writer that sits idle");
+    reader.ok("COMMIT").await;
+
+    let (mut reader, waited) = timed(begun(&db, &[BEGIN, &read(2)])).await;
+    assert_eq!(waited + timed(writer.ok("COMMIT")).await.1, Duration::ZERO);
+    assert_eq!(reader.ok(&read(2)).await, "1");
+    reader.ok("COMMIT").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn claims_end_with_their_transaction_and_a_read_only_token_makes_none() {
+    let ends: [fn(Session) -> Option<Session>; 2] = [
+        |_| None,
+        |mut stream| {
+            stream.abort("its token was revoked");
+            Some(stream)
+        },
+    ];
+    for end in ends {
+        let db = shop().await;
+        let (holder, mut lone) = (begun(&db, &[BEGIN, PLACE]).await, db.stream());
+        let mut waiting = pin!(lone.ok(PLACE));
+        assert!(waits(&mut waiting).await);
+        let _kept = end(holder);
+        assert_eq!(timed(waiting).await.1, Duration::ZERO);
+    }
+
+    let db = shop().await;
+    let mut holder = begun(&db, &[BEGIN, PLACE]).await;
+    let mut dropped = begun(&db, &[BEGIN, "UPDATE stock SET sold = 1 WHERE id = 1 RETURNING sold"]).await;
+    assert!(waits(&mut pin!(dropped.ok(PLACE))).await);
+    assert_eq!(dropped.fails("COMMIT").await, code::TRANSACTION_ABORTED);
+    let mut reader = db.stream();
+    let reads = [execute(BEGIN), execute("SELECT sold FROM stock WHERE id = 1")];
+    reader.pipeline(&reads, Access::ReadOnly).await.unwrap();
+    assert_eq!(timed(db.stream().ok("UPDATE stock SET sold = 2 WHERE id = 1")).await.1, Duration::ZERO);
+    holder.ok("COMMIT").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_waiter_can_be_seen_and_cancelled() {
+    let db = shop().await;
+    let (mut holder, mut lone) = (begun(&db, &[BEGIN, PLACE]).await, db.stream());
+    let mut waiting = pin!(lone.run(Stmt::new("INSERT INTO orders (account) VALUES (2)")));
+    assert!(waits(&mut waiting).await);
+    let running = db.database.monitor().running();
+    let waiter = running.iter().find(|it| it.waits_for == Some(tidewell_core::activity::Wait::Lock)).unwrap();
+    db.database.monitor().cancel(waiter.id);
+    assert_eq!(waiting.await.unwrap_err().code, code::SQLITE_INTERRUPT);
+    holder.ok("COMMIT").await;
+    assert_eq!(db.stream().ok("SELECT account FROM orders").await, "1");
+}
+
+const CLIENTS: u64 = 16;
+const COMMITS: u32 = 60;
+const TRIP: Duration = Duration::from_millis(2);
+
+/// A transaction's statements, and whether it is sent as a batch.
+type Work = fn(&mut StdRng) -> (Vec<Stmt>, bool);
+
+/// Each client commits its transactions a statement at a time, beside a reader that polls by rowid. Gives how many tries
+/// failed, and how many times faster that was than with the lock.
+async fn crowd(work: Work) -> (u32, f64) {
+    let (db, failures, trips, left) = (shop().await, Cell::new(0), Cell::new(0), Cell::new(CLIENTS));
+    let send = async |statements: &[Stmt], rng: &mut StdRng| {
+        let mut stream = begun(&db, &[BEGIN]).await;
+        for stmt in statements.iter().cloned().chain([Stmt::new("COMMIT")]) {
+            sleep(TRIP / 2 * rng.random_range(1..4)).await;
+            if let Err(error) = stream.run(stmt).await {
+                assert_eq!(error.code, code::SQLITE_BUSY);
+                return false;
+            }
+        }
+        true
+    };
+    let client = async |seed| {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        for _ in 0..COMMITS {
+            let (statements, is_batch) = work(rng);
+            trips.update(|trips| trips + statements.len() as u32);
+            if is_batch {
+                let mut whole = batch(&vec!["BEGIN IMMEDIATE"; statements.len() + 2]);
+                let stmts = statements.into_iter().chain([Stmt::new("COMMIT")]);
+                whole.steps[1..].iter_mut().zip(stmts).for_each(|(step, stmt)| step.stmt = stmt);
+                db.stream().request(StreamRequest::Batch { batch: whole }).await.unwrap();
+                continue;
+            }
+            while !send(&statements, rng).await {
+                failures.update(|count| count + 1);
+            }
+        }
+        left.update(|left| left - 1);
+    };
+    let poll = async |table: &str| {
+        let (mut last, mut seen) = ("0".to_owned(), 0);
+        loop {
+            let is_last = left.get() == 0;
+            let new = db.stream().ok(&format!("SELECT id FROM {table} WHERE id > {last}")).await;
+            new.split_terminator(';').for_each(|id| (last, seen) = (id.to_owned(), seen + 1));
+            if is_last {
+                return assert_eq!(
+                    db.stream().ok(&format!("SELECT count(*) FROM {table}")).await,
+                    seen.to_string()
+                );
+            }
+            sleep(TRIP / 2).await;
+        }
+    };
+    let (_, took) =
+        timed(async { tokio::join!(side_by_side((0..CLIENTS).map(client)), poll("orders"), poll("lines")) })
+            .await;
+    let commits = CLIENTS as u32 * COMMITS;
+    assert_eq!(db.stream().ok("SELECT sum(n) FROM accounts").await, commits.to_string());
+    (failures.get(), (TRIP * trips.get()).div_duration_f64(took))
+}
+
+/// By Zipf's law, so the first has an eighth of all.
+fn key(rng: &mut StdRng) -> i64 {
+    200_f64.powf(rng.random()) as i64
+}
+
+fn with(sql: &str, key: i64) -> Stmt {
+    Stmt::new(sql).with_args([key.into()])
+}
+
+fn order(rng: &mut StdRng, read: &str, returning: &str, lines: usize) -> Vec<Stmt> {
+    let (account, mut products) = (key(rng), Vec::from_iter((0..lines).map(|_| key(rng))));
+    products.sort_unstable();
+    let mut statements = vec![
+        with(&format!("SELECT {read} FROM accounts WHERE id = ?"), account),
+        with("INSERT INTO orders (account) VALUES (?) RETURNING id", account),
+    ];
+    statements.extend(products.iter().map(|&it| with("INSERT INTO lines (product) VALUES (?)", it)));
+    statements.extend(
+        products
+            .iter()
+            .map(|&it| with(&format!("UPDATE stock SET sold = sold + 1 WHERE id = ? {returning}"), it)),
+    );
+    statements.push(with("UPDATE accounts SET n = n + 1 WHERE id = ?", account));
+    statements
+}
+
+#[tokio::test(start_paused = true)]
+async fn orders_overlap_on_busy_rows_and_none_fails() {
+    let works: [(&str, Work); 3] = [
+        ("returning", |rng| (order(rng, "name", "RETURNING sold", 1), false)),
+        ("mixed", |rng| (order(rng, "name", "", 1), rng.random_bool(0.1))),
+        ("checkout", |rng| (order(rng, "n", "", 1), false)),
+    ];
+    for (name, work) in works {
+        let (failures, gain) = crowd(work).await;
+        assert!(failures == 0 && gain > 3.0, "{name}: {failures} failures, {gain:.1} times faster");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn few_fail_where_no_key_names_the_rows_or_the_count_of_rows_varies() {
+    let works: [(&str, Work); 3] = [
+        ("cart", |rng| {
+            let lines = rng.random_range(1..5);
+            (order(rng, "name", "RETURNING sold", lines), false)
+        }),
+        ("range", |rng| {
+            let read = with("SELECT sum(n) FROM accounts WHERE id BETWEEN ?1 AND ?1 + 3", key(rng));
+            (vec![read, with("UPDATE accounts SET n = n + 1 WHERE id = ?", key(rng))], false)
+        }),
+        ("another index", |rng| {
+            let account = key(rng);
+            let read = Stmt::new("SELECT n FROM accounts WHERE name = ?")
+                .with_args([format!("a{account}").as_str().into()]);
+            (vec![read, with("UPDATE accounts SET n = n + 1 WHERE id = ?", account)], false)
+        }),
+    ];
+    for (name, work) in works {
+        let (failures, gain) = crowd(work).await;
+        assert!(
+            failures * 50 < CLIENTS as u32 * COMMITS,
+            "{name}: {failures} failures, {gain:.1} times faster"
+        );
+    }
+}
