@@ -123,7 +123,7 @@ fn suggest_concurrent_transactions(costs: &[Cost]) -> Option<String> {
         format!(
             "For {:.1} s, writers waited while the lock's holder waited for its client's next statement. Send each \
              transaction as one batch, or turn on concurrent_transactions to let them overlap. With that setting, the \
-             application must retry a transaction that gets SQLITE_BUSY, and rowids can commit out of order.",
+             application must retry a transaction that gets SQLITE_BUSY, and rowids can have gaps.",
             ms(blocked_us) / 1e3
         )
     })
