@@ -68,6 +68,10 @@ impl Habit {
         self.visits >= SETTLED_FROM
     }
 
+    pub fn may_append(&self) -> bool {
+        self.expected.iter().any(|it| matches!(it.deed, Deed::Append(_)))
+    }
+
     pub fn append_to(&self, table: Table) -> Option<&Expected> {
         self.expected.iter().find(|it| it.deed == Deed::Append(table))
     }

@@ -1,7 +1,7 @@
 //! Orders a database's overlapping transactions, so that they wait where they would have conflicted.
 //!
 //! Before each request, a transaction says what its statements will be told and will write: its [`Claim`]s. It then goes
-//! *behind* each open transaction that it would spoil or be spoiled by, and behind each that adds rows to the same table.
+//! *behind* each open transaction that it would spoil or be spoiled by, and then, if it adds rows, behind each that adds to the same table.
 //! That last line is the *convoy*, which makes rowids commit in order. A transaction commits only once all those ahead of
 //! it have ended. It waits sooner only if one of them will change what it is about to be told.
 //!

@@ -73,6 +73,8 @@ pub struct Member {
     pub is_active: bool,
     /// It has lost its place, and gets another only when it writes.
     pub was_passed: bool,
+    /// It has been given its turn to take rowids. It is then in the convoy of each table that it adds to, or is likely to.
+    pub is_in_convoy: bool,
     pub has_written: bool,
     pub reading_since: Instant,
     pub claims: Vec<Claim>,
@@ -96,6 +98,7 @@ impl Member {
             state: State::Running,
             is_active: false,
             was_passed: false,
+            is_in_convoy: false,
             has_written: false,
             reading_since: now,
             claims: Vec::new(),
@@ -150,6 +153,16 @@ impl Member {
 
     pub fn tail(&self, table: Table) -> Option<&Tail> {
         self.tails.iter().find(|tail| tail.table == table)
+    }
+
+    /// The tables in which its running request has yet to take rowids.
+    pub fn wants(&self) -> impl Iterator<Item = Table> {
+        self.tails.iter().filter(|tail| tail.wanted > 0).map(|tail| tail.table)
+    }
+
+    /// Whether it is about to take its first rowid.
+    pub fn is_entering(&self) -> bool {
+        !self.is_in_convoy && self.wants().next().is_some()
     }
 
     pub fn taken(&self, table: Table) -> Option<(i64, i64)> {

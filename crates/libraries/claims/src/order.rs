@@ -67,23 +67,38 @@ impl Order {
         self.wake_those_waiting_for(slot);
     }
 
+    /// Puts a member behind those that it must follow. If it `was_active`, only its running request's claims are news.
     pub fn fall_in(&mut self, slot: usize, was_active: bool) {
         let member = &self.members[slot];
-        let claims = if was_active { &member.asked } else { &member.claims };
-        let convoys: Vec<_> = member.convoys(self.habit(member)).collect();
+        let (claims, own_habit) =
+            (if was_active { &member.asked } else { &member.claims }, self.habit(member));
+        let (convoys, is_entering) = (Vec::from_iter(member.convoys(own_habit)), member.is_entering());
         let must_follow = |other: &Member| {
-            let habit = self.habit(other);
             if other.aim == Aim::Lock {
                 return !member.is_whole;
             }
+            let habit = self.habit(other);
+            let shares_convoy = other.convoys(habit).any(|table| convoys.contains(&table));
+            // It would be too late to leave the other its room.
+            let is_late = || {
+                other
+                    .convoys(habit)
+                    .any(|table| member.taken(table).is_some() && other.taken(table).is_none())
+            };
+            // The convoy fixes their order, so a write that is only expected counts before it does.
+            let counts = |odds, claim, is_being_fixed: bool| {
+                odds == Odds::Sure
+                    || odds == Odds::Maybe && is_being_fixed && shares_convoy && self.recent.is_busy(claim)
+            };
             member.aim == Aim::Lock
-                || other.convoys(habit).any(|table| convoys.contains(&table))
-                    // It would be too late to leave that one room.
-                    && !other.convoys(habit).any(|table| member.taken(table).is_some() && other.taken(table).is_none())
+                || member.is_in_convoy && other.is_in_convoy && shares_convoy && !is_late()
                 || claims.iter().any(|claim| {
-                    other.spoils(habit, claim) == Odds::Sure
-                        || other.claims.iter().any(|it| it.is_spoiled_by(claim))
+                    counts(other.spoils(habit, claim), claim, other.is_in_convoy)
+                        || other.claims.iter().any(|told| told.is_spoiled_by(claim))
                 })
+                || is_entering
+                    && !other.is_in_convoy
+                    && other.claims.iter().any(|told| counts(member.spoils(own_habit, told), told, true))
         };
         let mut ahead = member.ahead.clone();
         let mut consider = |(at, other): (usize, &Member)| {
@@ -112,21 +127,35 @@ impl Order {
         if now > asked_at {
             self.pass_the_slow(slot, now - asked_at, now);
         }
-        let member = &self.members[slot];
-        let (mut blocker, mut has_met_writer) = (None, false);
-        for (at, other) in member.ahead.iter().map(|at| (at, &self.members[at])) {
-            let odds = self.holds_up(other, member);
-            has_met_writer |= odds == Odds::Sure;
-            // The last of them, as a rule, is the last to go.
-            blocker = blocker.max((odds != Odds::No).then(|| (other.ahead.count(), at)));
+        let mut blocker = self.blocker(slot);
+        // Until now it has stayed out, so that the convoy didn't wait with it.
+        if blocker.is_none() && self.members[slot].is_entering() {
+            self.members[slot].is_in_convoy = true;
+            if self.members[slot].is_active {
+                self.fall_in(slot, true);
+            }
+            self.wake_those_waiting_for(slot);
+            blocker = self.blocker(slot);
         }
         let member = &mut self.members[slot];
-        member.has_met_writer |= has_met_writer;
         if matches!(member.state, State::Waiting(_)) {
             member.reading_since = now;
         }
-        member.state = blocker.map_or(State::Running, |(_, at)| State::Waiting(at));
+        member.state = blocker.map_or(State::Running, State::Waiting);
         blocker.is_none()
+    }
+
+    /// The last of those that hold a member up, which as a rule is the last to go.
+    fn blocker(&mut self, slot: usize) -> Option<usize> {
+        let member = &self.members[slot];
+        let (mut last, mut has_met_writer) = (None, false);
+        for (at, other) in member.ahead.iter().map(|at| (at, &self.members[at])) {
+            let odds = self.holds_up(other, member);
+            has_met_writer |= odds == Odds::Sure;
+            last = last.max((odds != Odds::No).then(|| (other.ahead.count(), at)));
+        }
+        self.members[slot].has_met_writer |= has_met_writer;
+        last.map(|(_, at)| at)
     }
 
     /// How sure it is that `other` will get in the way, if that is reason enough to wait.
@@ -142,11 +171,19 @@ impl Order {
             }
             odds => odds,
         });
-        let of_rowids = member.tails.iter().filter(|tail| tail.wanted > 0).map(|tail| {
-            let rows = other.later_rows(habit, tail.table);
-            match habit.filter(|habit| habit.is_settled()).map(|habit| habit.append_to(tail.table)) {
+        let of_rowids = member.wants().map(|table| {
+            let rows = other.later_rows(habit, table);
+            match habit.filter(|habit| habit.is_settled()).map(|habit| habit.append_to(table)) {
+                _ if other.is_entering() => Odds::Maybe,
                 _ if other.is_ending() => Odds::No,
                 None => Odds::Unknown,
+                Some(_)
+                    if !other.is_in_convoy
+                        && !member.is_in_convoy
+                        && habit.is_some_and(Habit::may_append) =>
+                {
+                    Odds::Maybe
+                }
                 // Room that is seldom used would make many gaps.
                 Some(Some(expected)) if rows > 0 && !expected.is_likely() || rows > ROOM_MAX => Odds::Maybe,
                 Some(_) => Odds::No,

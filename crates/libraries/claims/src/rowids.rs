@@ -25,6 +25,7 @@ impl Order {
     }
 
     pub fn note_rowid(&mut self, slot: usize, table: Table, rowid: i64) {
+        self.members[slot].is_in_convoy = true;
         let tail = self.members[slot].tail_mut(table);
         tail.wanted = tail.wanted.saturating_sub(1);
         tail.taken = Some(tail.taken.map_or((rowid, rowid), |(low, high)| (low.min(rowid), high.max(rowid))));

@@ -25,6 +25,7 @@ async fn shop() -> TestDb {
          CREATE TABLE orders (id INTEGER PRIMARY KEY, account REFERENCES accounts);
          CREATE INDEX by_account ON orders (account);
          CREATE TABLE lines (id INTEGER PRIMARY KEY AUTOINCREMENT, product);
+         CREATE TABLE payments (account);
          {} INSERT INTO accounts SELECT i, 0, 'a' || i FROM n;
          INSERT INTO stock SELECT id, 0 FROM accounts",
         numbers(200)
@@ -354,5 +355,31 @@ async fn few_fail_where_no_key_names_the_rows_or_the_count_of_rows_varies() {
             failures * 50 < CLIENTS as u32 * COMMITS,
             "{name}: {failures} failures, {gain:.1} times faster"
         );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn few_fail_in_a_shop_with_several_kinds_of_transaction() {
+    let (failures, gain) = crowd(visit).await;
+    assert!(
+        failures * 100 < CLIENTS as u32 * COMMITS && gain > 4.0,
+        "{failures} failures, {gain:.1} times faster"
+    );
+}
+
+fn visit(rng: &mut StdRng) -> (Vec<Stmt>, bool) {
+    let account = key(rng);
+    let [read, pay, debit] = [
+        "SELECT n FROM accounts WHERE id = ?",
+        "UPDATE accounts SET n = n + 1 WHERE id = ?",
+        "UPDATE accounts SET n = n - 1 WHERE id = ?",
+    ]
+    .map(|sql| with(sql, account));
+    match rng.random_range(0..20) {
+        0..7 => (order(rng, "name", "", 1), false),
+        7..12 => (order(rng, "n", "", 1), false),
+        12..15 => (vec![read, pay, with("INSERT INTO payments VALUES (?)", account)], false),
+        15..18 => (vec![read, debit, with("UPDATE accounts SET n = n + 2 WHERE id = ?", key(rng))], false),
+        _ => (vec![pay], true),
     }
 }
