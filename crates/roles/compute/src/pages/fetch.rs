@@ -21,7 +21,7 @@ use super::versions::Snapshot;
 use super::{Pages, server};
 
 /// A prefetch that brings nothing for this long is given up.
-const PREFETCH_PATIENCE: Duration = Duration::from_secs(10);
+pub(super) const PREFETCH_PATIENCE: Duration = Duration::from_secs(10);
 /// A guess that has waited this long would come after its statement, and take the link from newer ones.
 const GUESS_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -95,8 +95,7 @@ impl Pages {
         route: Option<Bytes>,
     ) {
         let (started, claim) = (Instant::now(), &self.claim);
-        // Another term may fill an uncommitted position with other changes, and older snapshots share what is fetched.
-        let unchanged_until = snapshot.position.min(self.versions().committed());
+        let unchanged_until = self.unchanged_until(snapshot);
         // The page may be part of a chain. If the cache turned the rest down, each of those would bring them again.
         let has_room = |(page, at): Version| match self.versions().is_outdated(page, snapshot.position, at) {
             true => self.paging.cache.room_ahead.available_permits() >= CHAIN_BYTES_MAX,
@@ -108,8 +107,6 @@ impl Pages {
             let left = wanted.iter().filter(|(_, fetch)| !fetch.image.initialized());
             let (pages, wanted) = left.map(|wanted| (wanted.0, wanted.clone())).unzip();
             let (database, history, route) = (claim.database(), claim.history, route.clone());
-            // Commits build on a fill's pages, and a page server doesn't note which objects a background read relies on.
-            let class = if class == ReadClass::Background { ReadClass::Prefetch } else { class };
             let request = ReadPages { database, history, pages, unchanged_until, class, patience, route };
             self.receive(link, request, snapshot, wanted)
         };
@@ -140,6 +137,11 @@ impl Pages {
         }
     }
 
+    /// Another term may fill an uncommitted position with other changes, and older snapshots share what is fetched.
+    pub(super) fn unchanged_until(&self, snapshot: Snapshot) -> Position {
+        snapshot.position.min(self.versions().committed())
+    }
+
     /// Makes one call, and takes in its replies.
     async fn receive(
         &self,
@@ -162,6 +164,25 @@ impl Pages {
         Ok(Ok(()))
     }
 
+    /// Counts a reply's pages, unless any is not one that was asked for.
+    pub(super) fn check_reply(
+        &self,
+        reply: &page::Pages,
+        mut is_wanted: impl FnMut(Version) -> bool,
+    ) -> Result<(), PageError> {
+        let is_right = |(page, at, image): &(PageNo, Position, Bytes)| {
+            is_wanted((*page, *at)) && image.len() == self.page_size.bytes()
+        };
+        if reply.database != self.claim.database() || reply.pages.is_empty() || !reply.pages.iter().all(is_right) {
+            tracing::error!(database = %self.claim.database(), "a page server answered with other pages than those asked for");
+            return Err(PageError::Unavailable("the page server answered with the wrong pages".to_owned()));
+        }
+        let count = (reply.pages.len() + reply.onward.len()) as u64;
+        self.claim.context.metrics.fetched_pages.inc_by(count);
+        self.fetched.fetch_add(count, Relaxed);
+        Ok(())
+    }
+
     /// Moves a reply's pages from `wanted` to the cache and to those who wait.
     fn take_in(
         &self,
@@ -169,19 +190,7 @@ impl Pages {
         reply: page::Pages,
         wanted: &mut Fetching,
     ) -> Result<(), PageError> {
-        let is_wanted = |(page, at, image): &(PageNo, Position, Bytes)| {
-            wanted.contains_key(&(*page, *at)) && image.len() == self.page_size.bytes()
-        };
-        if reply.database != self.claim.database()
-            || reply.pages.is_empty()
-            || !reply.pages.iter().all(is_wanted)
-        {
-            tracing::error!(database = %self.claim.database(), "a page server answered with other pages than those asked for");
-            return Err(PageError::Unavailable("the page server answered with the wrong pages".to_owned()));
-        }
-        let count = (reply.pages.len() + reply.onward.len()) as u64;
-        self.claim.context.metrics.fetched_pages.inc_by(count);
-        self.fetched.fetch_add(count, Relaxed);
+        self.check_reply(&reply, |version| wanted.contains_key(&version))?;
         let mut unasked = self.unasked.lock();
         let room = UNASKED_MAX.saturating_sub(unasked.len());
         unasked.extend(reply.onward.iter().map(|&(page, ..)| page).take(room));
@@ -196,10 +205,7 @@ impl Pages {
             .collect();
         for (page, at, image) in reply.pages {
             if let Some(fetch) = wanted.remove(&(page, at)).filter(|fetch| !fetch.image.initialized()) {
-                match fetch.is_fill && *fetch.class.lock() == Some(ReadClass::Background) {
-                    true => versions.filled((page, at), snapshot.position, &image),
-                    false => versions.fetched(page, snapshot.position, at, &image),
-                }
+                versions.fetched(page, snapshot.position, at, &image);
                 *fetch.onward.lock() = std::mem::take(&mut onward);
                 end(&mut fetching, (page, at), &fetch, Ok(image));
             }

@@ -21,8 +21,6 @@ pub struct Fetch {
     pub class: Mutex<Option<ReadClass>>,
     /// The pages that came with it, and that the cache turned down.
     pub onward: Mutex<Vec<(Version, Bytes)>>,
-    /// It was first asked for by a fill.
-    pub is_fill: bool,
 }
 
 /// A fetch is listed until it ends, and ends only under the list's lock.

@@ -1,67 +1,43 @@
 //! The fill: fetches the siblings of the leaves that a database keeps missing.
 //!
-//! A page server has just read those leaves' groups, so the rest of them will never be cheaper. Misses pay for the fill, and
-//! it takes only room that is free.
-//!
-//! A cold writer misses in every group within a second, which is more than a page server's memory holds. So while many
-//! groups have been read and not yet filled, misses in further groups wait their turn, and each group is read about once.
+//! A page server reads a whole group far more cheaply than its leaves one by one. Misses pay for the fill, and it takes only
+//! room that is free. Nothing waits for it: a writer asks for its own leaves, even those that a fill is about to bring.
 
 use std::collections::VecDeque;
+use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use bytes::Bytes;
+use futures::StreamExt;
 use rustc_hash::FxHashSet;
 use tidewell_core::{PageNo, ReadClass};
 use tidewell_engine::Leaf;
 use tidewell_sqlite_file::Interior;
-use tokio::sync::{Mutex, Semaphore};
+use tidewell_wire::page::ReadPages;
+use tokio::time::{sleep, timeout};
 
 use super::Pages;
-use super::fetching::{Fetch, Fetching, Version};
-use super::versions::{Found, Versions};
+use super::fetch::PREFETCH_PATIENCE;
+use super::fetching::Version;
+use super::versions::{Found, Snapshot, Versions};
 
 /// For all databases together, each of about `BYTES_A_CALL`. A page that a wake needs is never behind more.
-const CALLS_MAX: usize = 16;
+pub const CALLS_MAX: usize = 16;
 const BYTES_A_CALL: usize = 2 << 20;
 const CALLS_A_DATABASE_MAX: usize = 8;
-/// For all databases together. As stored, they take about 400 MB.
-const GROUPS_AHEAD_MAX: usize = 3072;
+/// Commits wait while their children are looked up.
+const PARENTS_A_CALL_MAX: usize = 32;
 /// A miss that reads a group costs about as much as twenty pages of a fill, so a useless fill costs six times its misses.
 const PAGES_A_MISS: usize = 128;
 const PARENTS_MAX: usize = 1 << 16;
-/// While the disk or the fill catches up.
+/// While the disk catches up.
 const PAUSE: Duration = Duration::from_millis(5);
 const PAUSES_MAX: u32 = 200;
 
-/// What the fills of all databases share.
-pub struct Fills {
-    calls: Semaphore,
-    /// The groups that are being read for misses, or wait to be filled.
-    groups_ahead: AtomicUsize,
-    /// Held while waiting for fewer of those.
-    turn: Mutex<()>,
-}
-
-impl Default for Fills {
-    fn default() -> Self {
-        Self { calls: Semaphore::new(CALLS_MAX), groups_ahead: 0.into(), turn: Mutex::default() }
-    }
-}
-
-impl Fills {
-    /// Counts groups as being read, until the result is dropped.
-    pub(super) fn reading(self: &Arc<Self>, groups: usize) -> impl Send + use<> {
-        self.groups_ahead.fetch_add(groups, Relaxed);
-        scopeguard::guard(self.clone(), move |fills| _ = fills.groups_ahead.fetch_sub(groups, Relaxed))
-    }
-}
-
 #[derive(Default)]
 pub struct Fill {
-    /// Interior pages that have just come. One that leads a group came with its leaves.
-    fresh: FxHashSet<PageNo>,
-    /// The parents whose groups have been read, until their children have come.
+    /// The parents of missed leaves, until their other children have come.
     claimed: FxHashSet<PageNo>,
     /// Those of them that no call has yet.
     ready: VecDeque<PageNo>,
@@ -71,47 +47,27 @@ pub struct Fill {
 }
 
 impl Pages {
-    pub(super) fn is_filling(&self) -> bool {
-        self.keeps_missing() && self.has_room_to_fill(&mut self.versions())
-    }
-
-    /// How many of these would have the page server read a group. Pages that share a parent are likely to lead one each.
-    pub(super) fn unread_groups(&self, leaves: &[Leaf]) -> usize {
-        let (fill, mut seen) = (self.fill.lock(), FxHashSet::default());
-        let mut is_read =
-            |parent| fill.claimed.contains(&parent) || fill.fresh.contains(&parent) && seen.insert(parent);
-        leaves.iter().filter_map(|leaf| leaf.parent).filter(|&parent| !is_read(parent)).count()
-    }
-
-    /// Waits until more groups may be read. Others wait behind the result.
-    pub(super) async fn turn_to_read_groups(&self) -> impl Send {
-        let fills = &self.paging.fills;
-        let turn = fills.turn.lock().await;
-        for _ in (0..PAUSES_MAX).take_while(|_| fills.groups_ahead.load(Relaxed) > GROUPS_AHEAD_MAX) {
-            tokio::time::sleep(PAUSE).await;
-        }
-        turn
-    }
-
-    /// These have come from the page server, which has read their groups.
+    /// These have come from the page server.
     pub(super) fn start_fill(self: &Arc<Self>, leaves: &[Leaf]) {
-        let (fill, versions) = (&mut *self.fill.lock(), self.versions());
-        if fill.fresh.len() > GROUPS_AHEAD_MAX {
-            fill.fresh.clear();
+        if !self.keeps_missing() {
+            return;
+        }
+        let (fill, mut versions) = (&mut *self.fill.lock(), self.versions());
+        if !self.has_room_to_fill(&mut versions) {
+            return;
         }
         for &Leaf { page, parent } in leaves {
-            let Some((parent, image)) = parent.zip(versions.peek(page)) else { continue };
-            fill.fresh.remove(&parent);
-            if Interior::is_one(page.0, image) {
-                fill.fresh.insert(page);
+            let is_leaf = |_: &PageNo| versions.peek(page).is_some_and(|it| !Interior::is_one(page.0, it));
+            let Some(parent) = parent.filter(is_leaf) else { continue };
+            fill.credit = (fill.credit + PAGES_A_MISS).min(PARENTS_MAX);
+            if fill.claimed.contains(&parent) || fill.claimed.len() >= PARENTS_MAX {
                 continue;
             }
-            fill.credit = (fill.credit + PAGES_A_MISS).min(PARENTS_MAX);
             let children = interior(&versions, parent).map_or(usize::MAX, |it| it.child_count());
-            if children <= fill.credit && fill.claimed.len() < PARENTS_MAX && fill.claimed.insert(parent) {
+            if children <= fill.credit {
                 fill.credit -= children;
+                fill.claimed.insert(parent);
                 fill.ready.push_back(parent);
-                self.paging.fills.groups_ahead.fetch_add(1, Relaxed);
             }
         }
         while fill.tasks < CALLS_A_DATABASE_MAX.min(fill.ready.len()) {
@@ -128,47 +84,43 @@ impl Pages {
     async fn run_fill(self: Arc<Self>) {
         let budget = self.paging.cache.budget();
         loop {
-            let _turn = self.paging.fills.calls.acquire().await;
+            let _turn = self.paging.fill_calls.acquire().await;
             for _ in (0..PAUSES_MAX).take_while(|_| budget.unwritten_share() > 0.5) {
-                tokio::time::sleep(PAUSE).await;
+                sleep(PAUSE).await;
             }
-            let (parents, call) = {
-                let (mut fetching, fill) = (self.fetching.lock(), &mut *self.fill.lock());
-                let mut versions = self.versions();
-                let (tip, (parents, missing)) =
-                    (versions.tip(), self.next_to_fill(&mut fetching, fill, &mut versions));
-                drop(versions);
+            let (tip, parents, missing, pages) = {
+                let (fill, mut versions) = (&mut *self.fill.lock(), self.versions());
+                let (parents, missing) = self.next_to_fill(fill, &mut versions);
                 if parents.is_empty() {
                     fill.tasks -= 1;
                     return;
                 }
-                let wanted = Self::list(&mut fetching, &missing, ReadClass::Background, usize::MAX);
-                (parents, self.clone().fetch_expected(tip, wanted, ReadClass::Background, true))
+                // The cache takes these pages however many commits go by meanwhile.
+                let pages = Vec::from_iter(missing.iter().map(|version| version.0));
+                versions.resident().expect(&pages);
+                (versions.tip(), parents, missing, pages)
             };
-            call.await;
+            if !missing.is_empty() {
+                self.fetch_to_fill(tip, missing).await;
+                self.versions().resident().stop_expecting(&pages);
+            }
             let fill = &mut *self.fill.lock();
             parents.iter().for_each(|parent| _ = fill.claimed.remove(parent));
-            self.paging.fills.groups_ahead.fetch_sub(parents.len(), Relaxed);
         }
     }
 
     /// Takes one call's worth of parents, and lists their missing children, as of the tip.
-    fn next_to_fill(
-        &self,
-        fetching: &mut Fetching,
-        fill: &mut Fill,
-        versions: &mut Versions,
-    ) -> (Vec<PageNo>, Vec<Version>) {
+    fn next_to_fill(&self, fill: &mut Fill, versions: &mut Versions) -> (Vec<PageNo>, Vec<Version>) {
         let (tip, mut parents, mut missing) = (versions.tip(), Vec::new(), Vec::new());
         if self.claim.has_ended()
             || !self.has_room_to_fill(versions)
             || self.paging.cache.budget().unwritten_share() >= 1.0
         {
-            self.paging.fills.groups_ahead.fetch_sub(fill.ready.len(), Relaxed);
             fill.ready.drain(..).for_each(|parent| _ = fill.claimed.remove(&parent));
         }
         let bytes_max = BYTES_A_CALL.min(self.paging.cache.budget().bytes_max() / 256);
         while missing.len() * self.page_size.bytes() < bytes_max
+            && parents.len() < PARENTS_A_CALL_MAX
             && let Some(parent) = fill.ready.pop_front()
         {
             parents.push(parent);
@@ -178,14 +130,43 @@ impl Pages {
                 if versions.peek(page).is_none()
                     && !versions.resident().is_shelved(page)
                     && let Found::At(at) = versions.find(page, tip.position)
-                    && !fetching.contains_key(&(page, at))
                 {
-                    fetching.insert((page, at), Arc::new(Fetch { is_fill: true, ..Fetch::default() }));
                     missing.push((page, at));
                 }
             }
         }
         (parents, missing)
+    }
+
+    /// Makes one call, which is never repeated: what it doesn't bring is missed, and so filled, later.
+    async fn fetch_to_fill(self: &Arc<Self>, tip: Snapshot, pages: Vec<Version>) -> Option<()> {
+        let (claim, mut wanted) = (&self.claim, FxHashSet::from_iter(pages.iter().copied()));
+        let request = ReadPages {
+            database: claim.database(),
+            history: claim.history,
+            pages,
+            unchanged_until: self.unchanged_until(tip),
+            class: ReadClass::Background,
+            patience: PREFETCH_PATIENCE,
+            route: Some(Bytes::new()),
+        };
+        let mut replies = pin!(claim.context.page_link(&claim.page_server()?).stream(&request));
+        while !wanted.is_empty() {
+            let reply = timeout(request.patience, replies.next()).await.ok()??.ok()?.ok()?;
+            self.check_reply(&reply, |version| wanted.remove(&version)).ok()?;
+            let is_in_doubt = {
+                let mut versions = self.versions();
+                versions.trust.hear(reply.doubt);
+                for (page, at, image) in reply.pages {
+                    versions.filled((page, at), tip.position, &image);
+                }
+                versions.trust.is_in_doubt()
+            };
+            if is_in_doubt {
+                self.ask_ahead_of_commits();
+            }
+        }
+        Some(())
     }
 }
 

@@ -10,14 +10,12 @@ use tidewell_core::ReadClass;
 use tidewell_engine::Leaf;
 
 use super::Pages;
-use super::fetching::{Fetch, Version};
+use super::fetching::Version;
 use super::versions::Snapshot;
 
 /// A database keeps missing once it has missed this many pages in a window, or a sixteenth of the cache if that is less.
 const MISSES_MIN: usize = 512;
 const WINDOW: Duration = Duration::from_secs(10);
-/// A few misses don't wait behind other databases' cold starts.
-const GROUPS_WITHOUT_A_TURN: usize = 16;
 /// No more is asked for while a database has this much on its way.
 const GATHERING_BYTES_MAX: usize = 64 << 20;
 
@@ -91,37 +89,34 @@ impl Pages {
     pub(super) async fn gather(self: Arc<Self>, mut leaves: Vec<Leaf>) -> bool {
         leaves.sort_unstable_by_key(|leaf| leaf.page);
         leaves.dedup_by_key(|leaf| leaf.page);
-        let (mut tip, mut missing) = self.missing(&mut leaves);
+        let (tip, missing) = {
+            let mut versions = self.versions();
+            let missing = leaves.iter().filter_map(|leaf| Some((leaf.page, versions.want(leaf.page)?)));
+            let missing = Vec::from_iter(missing);
+            (versions.tip(), missing)
+        };
         if missing.is_empty() {
             return true;
         }
         self.count_misses(missing.len());
-        missing = self.recall(tip, missing, |_, _| {}).await;
+        let missing = self.recall(tip, missing, |_, _| {}).await;
         if missing.is_empty() {
             return true;
         }
         leaves.retain(|leaf| missing.binary_search_by_key(&leaf.page, |version| version.0).is_ok());
-        let (is_filling, mut turn) = (self.is_filling(), None);
-        if is_filling && self.unread_groups(&leaves) > (leaves.len() / 4).max(GROUPS_WITHOUT_A_TURN) {
-            turn = Some(self.turn_to_read_groups().await);
-            (tip, missing) = self.missing(&mut leaves);
-        }
-        let reading = is_filling.then(|| self.paging.fills.reading(self.unread_groups(&leaves)));
-        drop(turn);
-        // The fill may have put some on the shelf meanwhile.
-        missing = self.recall(tip, missing, |_, _| {}).await;
         let fetches = {
             let mut fetching = self.fetching.lock();
             let room = (GATHERING_BYTES_MAX / self.page_size.bytes()).saturating_sub(fetching.len());
-            let wanted = Self::list(&mut fetching, &missing, ReadClass::Prefetch, room);
-            let (call, pages) =
-                (self.clone().fetch_expected(tip, wanted, ReadClass::Prefetch, is_filling), self.clone());
+            let (wanted, pages) = (Self::list(&mut fetching, &missing, ReadClass::Prefetch, room), self.clone());
+            // The cache takes these pages however many commits go by meanwhile.
+            let expected = Vec::from_iter(wanted.iter().map(|((page, _), _)| *page));
+            self.versions().resident().expect(&expected);
             self.claim.context.spawn(async move {
-                call.await;
-                if is_filling {
+                if !wanted.is_empty() {
+                    pages.clone().ask_server(tip, wanted, ReadClass::Prefetch, None).await;
+                    pages.versions().resident().stop_expecting(&expected);
                     pages.start_fill(&leaves);
                 }
-                drop(reading);
             });
             Vec::from_iter(missing.iter().map(|version| fetching.get(version).cloned()))
         };
@@ -133,30 +128,5 @@ impl Pages {
             }
         }
         true
-    }
-
-    /// Keeps only the leaves that memory lacks, and gives their versions at the tip.
-    fn missing(&self, leaves: &mut Vec<Leaf>) -> (Snapshot, Vec<Version>) {
-        let (mut versions, mut missing) = (self.versions(), Vec::new());
-        leaves.retain(|leaf| versions.want(leaf.page).map(|at| missing.push((leaf.page, at))).is_some());
-        (versions.tip(), missing)
-    }
-
-    /// Nothing waits for these pages, and the cache takes them however many commits go by meanwhile.
-    pub(super) fn fetch_expected(
-        self: Arc<Self>,
-        tip: Snapshot,
-        wanted: Vec<(Version, Arc<Fetch>)>,
-        class: ReadClass,
-        wants_groups: bool,
-    ) -> impl Future<Output = ()> + use<> {
-        let pages = Vec::from_iter(wanted.iter().map(|((page, _), _)| *page));
-        self.versions().resident().expect(&pages);
-        async move {
-            if !wanted.is_empty() {
-                self.clone().ask_server(tip, wanted, class, wants_groups.then(Bytes::new)).await;
-                self.versions().resident().stop_expecting(&pages);
-            }
-        }
     }
 }

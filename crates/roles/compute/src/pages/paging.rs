@@ -3,17 +3,18 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
 use super::cache::Cache;
 use super::disk::Disk;
-use super::fill::Fills;
+use super::fill;
 use super::lateness::Lateness;
 use crate::context::Context;
 
 pub struct Paging {
     pub cache: Cache,
     pub(super) disk: Disk,
-    pub(super) fills: Arc<Fills>,
+    pub(super) fill_calls: Semaphore,
     pub(super) lateness: Mutex<Lateness>,
 }
 
@@ -23,7 +24,7 @@ impl Paging {
         Ok(Arc::new(Self {
             disk: Disk::new(node.args.data_dir.clone(), limit, cache.budget().clone(), &node.metrics)?,
             cache,
-            fills: Arc::default(),
+            fill_calls: Semaphore::new(fill::CALLS_MAX),
             lateness: Mutex::default(),
         }))
     }

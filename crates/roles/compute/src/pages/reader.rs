@@ -36,7 +36,7 @@ pub struct Pages {
     pub(super) fetching: Mutex<Fetching>,
     pub(super) trail: Trail,
     pub(super) misses: Mutex<Misses>,
-    /// Locked between `fetching` and `versions`.
+    /// Locked before `versions`.
     pub(super) fill: Mutex<Fill>,
     /// Pages that came with others, until the engine has counted them.
     pub(super) unasked: Mutex<Vec<PageNo>>,
