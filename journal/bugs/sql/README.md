@@ -17,6 +17,7 @@
 - [An INSERT that failed its foreign key was committed](bug-failed-insert-is-committed.md)
 - [A `REPLACE` that failed left its orphan](bug-failed-replace-leaves-its-orphan.md)
 - [An integrity check ended its transaction unseen](bug-integrity-check-ends-a-transaction-unseen.md)
+- [An integrity check read a region again for each miss](bug-integrity-check-reads-regions-again-and-again.md)
 - [An integrity check reported damage that was not there](bug-integrity-check-reports-false-damage.md)
 - [A table with no rowid left was blamed on temporary space](bug-last-rowid-is-blamed-on-temporary-space.md)
 - [LIKE missed rows after another stream's PRAGMA](bug-like-misses-rows-after-another-streams-pragma.md)

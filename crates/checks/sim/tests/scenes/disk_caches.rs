@@ -87,15 +87,12 @@ impl<'a> Writer<'a> {
         panic!("it keeps fetching its leaves: {fetched:?}");
     }
 
-    /// Compares every row with its entry in the index. `integrity_check` would miss a page for each row, and take minutes.
+    /// Reads every page of the table and of its index.
     async fn check(&self) {
-        let check = "WITH entries AS (SELECT id, key FROM t INDEXED BY sqlite_autoindex_t_1 WHERE key > '')
-            SELECT count(*), min(id), max(id), (SELECT * FROM pragma_quick_check), (SELECT count(*) FROM entries),
-                (SELECT count(*) FROM (SELECT id, key FROM t NOT INDEXED EXCEPT SELECT * FROM entries))
-            FROM t NOT INDEXED";
+        let check = "SELECT count(*), min(id), max(id), (SELECT * FROM pragma_integrity_check) FROM t";
         let found = patiently(|| async { self.events.execute(check, &[]).await.ok() }).await.unwrap();
         let Range { start, end } = self.live;
-        assert_eq!(found.rows, json!([[end - start, start, end - 1, "ok", end - start, 0]]));
+        assert_eq!(found.rows, json!([[end - start, start, end - 1, "ok"]]));
     }
 
     async fn conclude(&self) {
@@ -118,6 +115,21 @@ fn a_disk_that_garbles_pages_costs_only_misses() {
         scene.heal().await;
         writer.settle_on_disk().await;
         writer.conclude().await;
+    });
+}
+
+#[test]
+fn an_integrity_check_reads_no_region_again_for_each_miss() {
+    play_without_detours(OPTIONS, async |scene| {
+        let writer = Writer::start(&scene.lab).await;
+        let read_pages = async || {
+            writer.metric("fetched_pages_total").await
+                + writer.metric("disk_cache_read_bytes_total").await / 4096.0
+        };
+        let before = read_pages().await;
+        writer.check().await;
+        let read = read_pages().await - before;
+        assert!(read < 4.0 * ROWS as f64, "{read} pages");
     });
 }
 

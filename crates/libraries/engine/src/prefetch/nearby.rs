@@ -8,6 +8,7 @@
 
 use std::collections::VecDeque;
 
+use rustc_hash::FxHashMap;
 use tidewell_budget::Predictor;
 
 use super::Prefetcher;
@@ -25,6 +26,8 @@ const SURPRISES_MAX: usize = 24;
 pub struct Nearby {
     recent: VecDeque<u32>,
     regions: usize,
+    /// In each region that has been asked for.
+    misses: FxHashMap<(u32, u32), u32>,
     /// The misses of pages that nobody had asked for.
     surprises: usize,
 }
@@ -42,7 +45,12 @@ impl Nearby {
         let region = first..=first.saturating_add(length - 1);
         if self.recent.iter().any(|it| region.contains(it)) {
             self.regions += 1;
-            prefetcher.ask(Predictor::Nearby, region);
+            // If the cache can't hold the regions, each miss would bring a whole one again, and push out another.
+            let misses = self.misses.entry((first, length)).or_default();
+            *misses += 1;
+            if misses.is_power_of_two() {
+                prefetcher.ask(Predictor::Nearby, region);
+            }
         }
         self.recent.truncate(MISSES_REMEMBERED - 1);
         self.recent.push_front(page);
