@@ -81,9 +81,9 @@ pub async fn run(
     crash::watch()?;
     let host = Host::new(Context::new(node.clone(), options)?)?;
     node.serve(host.context.log.routes(routes(&Desk::new(host.clone()))))?;
-    let (reporter, paging) = (host.clone(), host.paging.clone());
+    let reporter = host.clone();
     node.report(move || reporter.vitals());
-    tokio::spawn(async move { paging.run().await });
+    host.paging.start();
     let mut is_rebuilt = false;
     let end = async {
         tokio::select! {

@@ -72,7 +72,12 @@ impl Budget {
 
     /// How much of their part of the budget the pages that wait to be written have taken.
     pub fn unwritten_share(&self) -> f64 {
-        self.unwritten_bytes.load(Relaxed) as f64 / (self.bytes_max / 16).max(UNWRITTEN_BYTES_MIN) as f64
+        self.unwritten_bytes.load(Relaxed) as f64 / (self.bytes_max / 8).max(UNWRITTEN_BYTES_MIN) as f64
+    }
+
+    /// What is used, less the pages that are leaving for the disk. The clock would otherwise send more and more after them.
+    pub fn staying_bytes(&self) -> usize {
+        self.used_bytes().saturating_sub(self.unwritten_bytes.load(Relaxed).min(self.bytes_max / 8))
     }
 
     /// Another page would soon cost some page its place.

@@ -108,7 +108,7 @@ impl Cache {
             self.budget.exceeded.notified().await;
             // Well below the limit, so that the clock isn't woken for every page.
             let goal_bytes = self.budget.bytes_max() - self.budget.bytes_max() / 32;
-            let is_over = || self.budget.used_bytes() > goal_bytes;
+            let is_over = || self.budget.staying_bytes() > goal_bytes;
             while is_over() && self.visit_greediest() {
                 tokio::task::consume_budget().await;
             }

@@ -11,6 +11,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::{StreamExt, stream};
 use nix::fcntl::{FallocateFlags, OFlag, fallocate};
 use parking_lot::Mutex;
 use tidewell_core::PageSize;
@@ -27,6 +28,8 @@ const SHELVES_MAX: usize = 256;
 const READ_TIME_MAX: Duration = Duration::from_millis(500);
 /// So that pages which are dropped at about the same time share a batch.
 const GATHERING_TIME: Duration = Duration::from_millis(10);
+/// Of different shelves. A log on the same disk never waits behind more.
+const BATCHES_AT_ONCE: usize = 4;
 const TIDY_EVERY: Duration = Duration::from_secs(1);
 /// A page that isn't used for between one and two of these is dropped.
 const AGE: Duration = Duration::from_secs(1800);
@@ -155,7 +158,7 @@ impl Disk {
         made
     }
 
-    /// Looks after the shelves, for ever. One batch is written at a time, so a log on the same disk never waits behind more.
+    /// Looks after the shelves, for ever.
     pub async fn run(&self) {
         let (mut all, mut tidied) = (Vec::new(), Instant::now());
         loop {
@@ -169,10 +172,9 @@ impl Disk {
                 self.tidy(&mut all, tidied.elapsed().min(2 * TIDY_EVERY)).await;
                 tidied = Instant::now();
             }
-            let mut has_more = false;
-            for kept in &mut all {
-                has_more |= self.write(kept).await;
-            }
+            let writes = Vec::from_iter(all.iter_mut().map(|kept| self.write(kept)));
+            let are_full: Vec<_> = stream::iter(writes).buffer_unordered(BATCHES_AT_ONCE).collect().await;
+            let has_more = are_full.contains(&true);
             if all.is_empty() {
                 self.budget.shelves_need_care.notified().await;
             } else if !has_more {

@@ -173,7 +173,10 @@ impl Pages {
         let is_right = |(page, at, image): &(PageNo, Position, Bytes)| {
             is_wanted((*page, *at)) && image.len() == self.page_size.bytes()
         };
-        if reply.database != self.claim.database() || reply.pages.is_empty() || !reply.pages.iter().all(is_right) {
+        if reply.database != self.claim.database()
+            || reply.pages.is_empty()
+            || !reply.pages.iter().all(is_right)
+        {
             tracing::error!(database = %self.claim.database(), "a page server answered with other pages than those asked for");
             return Err(PageError::Unavailable("the page server answered with the wrong pages".to_owned()));
         }

@@ -3,14 +3,14 @@
 //! A page server reads a whole group far more cheaply than its leaves one by one. Misses pay for the fill, and it takes only
 //! room that is free. Nothing waits for it: a writer asks for its own leaves, even those that a fill is about to bring.
 
-use std::collections::VecDeque;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
-use rustc_hash::FxHashSet;
+use indexmap::IndexSet;
+use rustc_hash::{FxBuildHasher, FxHashSet};
 use tidewell_core::{PageNo, ReadClass};
 use tidewell_engine::Leaf;
 use tidewell_sqlite_file::Interior;
@@ -30,17 +30,20 @@ const CALLS_A_DATABASE_MAX: usize = 8;
 const PARENTS_A_CALL_MAX: usize = 32;
 /// A miss that reads a group costs about as much as twenty pages of a fill, so a useless fill costs six times its misses.
 const PAGES_A_MISS: usize = 128;
+const CREDIT_MAX: usize = 1 << 22;
 const PARENTS_MAX: usize = 1 << 16;
+/// Of the room for pages that wait to be written. The rest is for the calls under way, and for the clock.
+const UNWRITTEN_SHARE_MAX: f64 = 0.25;
 /// While the disk catches up.
 const PAUSE: Duration = Duration::from_millis(5);
 const PAUSES_MAX: u32 = 200;
 
 #[derive(Default)]
 pub struct Fill {
-    /// The parents of missed leaves, until their other children have come.
-    claimed: FxHashSet<PageNo>,
-    /// Those of them that no call has yet.
-    ready: VecDeque<PageNo>,
+    /// The parents of missed leaves. The latest goes first, since its group is still in the page server's memory.
+    ready: IndexSet<PageNo, FxBuildHasher>,
+    /// Those whose children are on their way.
+    asked: FxHashSet<PageNo>,
     /// How many more pages it may fetch.
     credit: usize,
     tasks: usize,
@@ -59,15 +62,10 @@ impl Pages {
         for &Leaf { page, parent } in leaves {
             let is_leaf = |_: &PageNo| versions.peek(page).is_some_and(|it| !Interior::is_one(page.0, it));
             let Some(parent) = parent.filter(is_leaf) else { continue };
-            fill.credit = (fill.credit + PAGES_A_MISS).min(PARENTS_MAX);
-            if fill.claimed.contains(&parent) || fill.claimed.len() >= PARENTS_MAX {
-                continue;
-            }
-            let children = interior(&versions, parent).map_or(usize::MAX, |it| it.child_count());
-            if children <= fill.credit {
-                fill.credit -= children;
-                fill.claimed.insert(parent);
-                fill.ready.push_back(parent);
+            fill.credit = (fill.credit + PAGES_A_MISS).min(CREDIT_MAX);
+            if !fill.asked.contains(&parent) && fill.ready.len() < PARENTS_MAX {
+                fill.ready.swap_remove(&parent);
+                fill.ready.insert(parent);
             }
         }
         while fill.tasks < CALLS_A_DATABASE_MAX.min(fill.ready.len()) {
@@ -85,7 +83,7 @@ impl Pages {
         let budget = self.paging.cache.budget();
         loop {
             let _turn = self.paging.fill_calls.acquire().await;
-            for _ in (0..PAUSES_MAX).take_while(|_| budget.unwritten_share() > 0.5) {
+            for _ in (0..PAUSES_MAX).take_while(|_| budget.unwritten_share() >= UNWRITTEN_SHARE_MAX) {
                 sleep(PAUSE).await;
             }
             let (tip, parents, missing, pages) = {
@@ -105,24 +103,24 @@ impl Pages {
                 self.versions().resident().stop_expecting(&pages);
             }
             let fill = &mut *self.fill.lock();
-            parents.iter().for_each(|parent| _ = fill.claimed.remove(parent));
+            parents.iter().for_each(|parent| _ = fill.asked.remove(parent));
         }
     }
 
     /// Takes one call's worth of parents, and lists their missing children, as of the tip.
     fn next_to_fill(&self, fill: &mut Fill, versions: &mut Versions) -> (Vec<PageNo>, Vec<Version>) {
         let (tip, mut parents, mut missing) = (versions.tip(), Vec::new(), Vec::new());
-        if self.claim.has_ended()
-            || !self.has_room_to_fill(versions)
-            || self.paging.cache.budget().unwritten_share() >= 1.0
-        {
-            fill.ready.drain(..).for_each(|parent| _ = fill.claimed.remove(&parent));
+        let is_behind = self.paging.cache.budget().unwritten_share() >= 1.0;
+        if self.claim.has_ended() || is_behind || !self.has_room_to_fill(versions) {
+            fill.ready = IndexSet::default();
         }
         let bytes_max = BYTES_A_CALL.min(self.paging.cache.budget().bytes_max() / 256);
         while missing.len() * self.page_size.bytes() < bytes_max
             && parents.len() < PARENTS_A_CALL_MAX
-            && let Some(parent) = fill.ready.pop_front()
+            && missing.len() < fill.credit
+            && let Some(parent) = fill.ready.pop()
         {
+            fill.asked.insert(parent);
             parents.push(parent);
             let children = Vec::from_iter(interior(versions, parent).iter().flat_map(Interior::children));
             for page in children.into_iter().filter(|child| (1..=tip.page_count).contains(child)).map(PageNo)
@@ -135,6 +133,7 @@ impl Pages {
                 }
             }
         }
+        fill.credit = fill.credit.saturating_sub(missing.len());
         (parents, missing)
     }
 

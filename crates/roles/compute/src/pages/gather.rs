@@ -107,7 +107,8 @@ impl Pages {
         let fetches = {
             let mut fetching = self.fetching.lock();
             let room = (GATHERING_BYTES_MAX / self.page_size.bytes()).saturating_sub(fetching.len());
-            let (wanted, pages) = (Self::list(&mut fetching, &missing, ReadClass::Prefetch, room), self.clone());
+            let (wanted, pages) =
+                (Self::list(&mut fetching, &missing, ReadClass::Prefetch, room), self.clone());
             // The cache takes these pages however many commits go by meanwhile.
             let expected = Vec::from_iter(wanted.iter().map(|((page, _), _)| *page));
             self.versions().resident().expect(&expected);

@@ -29,8 +29,10 @@ impl Paging {
         }))
     }
 
-    /// Keeps both caches within their limits, for ever.
-    pub async fn run(&self) {
-        tokio::join!(self.cache.run_clock(), self.disk.run());
+    /// Keeps both caches within their limits from now on.
+    pub fn start(self: &Arc<Self>) {
+        let (of_memory, of_disk) = (self.clone(), self.clone());
+        tokio::spawn(async move { of_memory.cache.run_clock().await });
+        tokio::spawn(async move { of_disk.disk.run().await });
     }
 }

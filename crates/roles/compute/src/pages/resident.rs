@@ -269,7 +269,8 @@ impl Resident {
     /// The part is the same for every database, so that all pages age at one rate.
     pub fn sweep(&mut self) {
         let (mut removed, mut shelf) = (0, self.shelf.as_ref().map(|shelf| shelf.lock()));
-        for _ in 0..self.ring.len().div_ceil(16).min(4096) {
+        // Shelving a page takes ten times as long as dropping it, and the database's commits wait meanwhile.
+        for _ in 0..self.ring.len().div_ceil(16).min(if shelf.is_some() { 512 } else { 4096 }) {
             let is_over = |_: &mut PageNo| self.bytes - removed > self.reserved_bytes;
             let Some(page) = self.ring.pop_front_if(is_over) else { break };
             let Entry::Occupied(mut slot) = self.pages.entry(page) else {

@@ -5,12 +5,16 @@
 //!
 //! A page here is right from its `since` up to the last merged change, because [`super::resident::Resident`] reports each.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
+use tidewell_core::diff::{Origin, Piece, Pieces};
 use tidewell_core::{PageNo, PageSize, Position, checksum, diff};
 use tidewell_direct_io::SECTOR_BYTES;
 
@@ -75,14 +79,27 @@ pub struct Recipe {
 impl Recipe {
     /// `None` unless the base is the one that was written.
     pub fn make(&self, base: &[u8]) -> Option<Bytes> {
-        let (mut image, mut rest) = (None::<Vec<u8>>, &self.differences[..]);
+        let (mut image, mut rest) = (base.to_vec(), &self.differences[..]);
+        let (mut ranges, mut bytes) = (Vec::new(), Vec::new());
         while let Some((length, after)) = rest.split_first_chunk() {
             let steps;
             (steps, rest) = after.split_at(u16::from_le_bytes(*length).into());
-            image =
-                Some(diff::apply(steps, self.page, base.len(), |_| image.as_deref().or(Some(base))).ok()??);
+            // Most of the page stays where it is, so only the rest is copied: all of it out, and then in.
+            for piece in Pieces::new(steps, self.page, image.len()) {
+                let Piece { start, end, origin } = piece.ok()?;
+                bytes.extend_from_slice(match origin {
+                    Origin::Copy(_, offset) if offset == start => continue,
+                    Origin::Copy(_, offset) => &image[offset..][..end - start],
+                    Origin::Literal(bytes) => bytes,
+                });
+                ranges.push(start..end);
+            }
+            let mut left = &bytes[..];
+            for range in ranges.drain(..) {
+                image[range.clone()].copy_from_slice(left.split_off(..range.len())?);
+            }
+            bytes.clear();
         }
-        let image = image.unwrap_or_else(|| base.to_vec());
         (checksum(&image) == self.checksum).then(|| image.into())
     }
 }
