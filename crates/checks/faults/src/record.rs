@@ -123,6 +123,10 @@ pub enum What {
     },
     /// One of the database's objects was spoilt or missing for the length of the event.
     DamagedObject,
+    /// A compute was reading its disk cache when this struck.
+    DiskCacheInUse {
+        mishap: String,
+    },
     /// A loss of power left a file of a node of this role with any of its unsynced sectors.
     Torn {
         role: String,

@@ -32,6 +32,13 @@ fn damaged_old_and_full_tiers_keep_the_promises() {
 }
 
 #[test]
+fn damaged_full_and_stalled_disk_caches_keep_the_promises() {
+    let output =
+        simulate(&["--seeds=2", "--jobs=2", "--episodes=bad-disk-caches", "--seconds=1", "--rate=4"]);
+    assert!(output.starts_with("2 seeds kept every promise"));
+}
+
+#[test]
 fn moves_for_balance_keep_the_promises() {
     let output = simulate(&["--seeds=4", "--jobs=4", "--episodes=moves", "--rate=60"]);
     assert!(output.starts_with("4 seeds kept every promise"));

@@ -44,6 +44,14 @@ async fn a_write_that_is_refused_for_overload_never_commits_while_computes_are_k
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_hot_writer_builds_on_no_wrong_page_from_its_disk_cache() {
+    let report = run_of(Episode::BadDiskCaches, workload::Options { rate: 50.0, ..short_load(8) }).await;
+    for mishap in ["Damage", "Restore", "TakeOver"] {
+        assert!(report.counts.contains_key(&format!("disk caches in use at: {mishap}")), "{report}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_awake_database_outlasts_the_catalog_and_its_page_server() {
     run_of(Episode::CatalogOutages, short_load(9)).await;
 }

@@ -122,6 +122,10 @@ pub fn check(events: &[Event], report: &mut Report) {
                 *report.counts.entry(format!("torn files, of the role {role}")).or_default() += 1;
                 continue;
             }
+            What::DiskCacheInUse { mishap } => {
+                *report.counts.entry(format!("disk caches in use at: {mishap}")).or_default() += 1;
+                continue;
+            }
             What::DamagedObject => {
                 *report.counts.entry("damaged objects".into()).or_default() += 1;
                 continue;

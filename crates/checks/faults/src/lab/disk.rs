@@ -86,8 +86,15 @@ impl Lab {
         self.nodes[id].volume.iter().for_each(|volume| volume.slow(by).expect("a volume can be slowed"));
     }
 
-    /// Has some of the reads and writes of the node's cache go wrong, if it has a volume.
+    /// Spoils a fifth of the pages in a real compute's disk cache. In the simulator, some reads and writes go wrong instead.
     pub fn garble_disk(&self, id: NodeId) {
+        let paths = self.nodes[id].running.lock().as_ref().map(|running| running.process.cache_files());
+        for file in paths.into_iter().flatten().flat_map(|path| File::options().write(true).open(path)) {
+            let offsets = (100..file.metadata().map_or(0, |it| it.len())).step_by(5 * 4096);
+            // The compute may be cutting the file meanwhile.
+            offsets.for_each(|offset| _ = file.write_all_at(b"garbled", offset));
+            _ = file.sync_all();
+        }
         self.nodes[id].volume.iter().for_each(|volume| volume.garble().expect("a volume can be garbled"));
     }
 

@@ -9,6 +9,7 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use futures::future::BoxFuture;
+use nix::fcntl::OFlag;
 use nix::sys::signal::kill;
 use nix::unistd::Pid;
 use tidewell_relay::Network as Proxies;
@@ -153,6 +154,18 @@ impl Process for Running {
             let stat = fs::read_to_string(task.path().join("stat")).unwrap_or_default();
             stat.rsplit_once(") ").is_some_and(|(_, rest)| !rest.starts_with(['T', 'Z']))
         })
+    }
+
+    fn cache_files(&self) -> Vec<PathBuf> {
+        let own = PathBuf::from(format!("/proc/{}", self.child.id()));
+        let is_direct = |info: &fs::DirEntry| {
+            let text = fs::read_to_string(info.path()).unwrap_or_default();
+            let flags =
+                text.lines().find_map(|line| i32::from_str_radix(line.strip_prefix("flags:\t")?, 8).ok());
+            OFlag::from_bits_retain(flags.unwrap_or(0)).contains(OFlag::O_DIRECT | OFlag::O_TMPFILE)
+        };
+        let infos = fs::read_dir(own.join("fdinfo")).into_iter().flatten().flatten();
+        infos.filter(is_direct).map(|info| own.join("fd").join(info.file_name())).collect()
     }
 }
 

@@ -52,6 +52,11 @@ pub trait Process: Send {
 
     /// Whether any thread runs on, though it has been paused.
     fn is_busy(&self) -> bool;
+
+    /// Paths that lead to the files of its disk cache, which have no names of their own. Only a real process has any.
+    fn cache_files(&self) -> Vec<PathBuf> {
+        Vec::new()
+    }
 }
 
 pub trait Network: Send + Sync {
@@ -90,7 +95,7 @@ pub trait Volume: Send + Sync {
     /// Makes every sync wait, until the loss of power that must follow.
     fn hold_syncs(&self) -> Result<()>;
 
-    /// Has some of a cache's reads and writes fail, get lost or change a byte. Only the simulator can.
+    /// Has some of a cache's reads and writes fail, get lost or change a byte. Only the simulator does.
     fn garble(&self) -> Result<()>;
 
     /// Ends any of those four.

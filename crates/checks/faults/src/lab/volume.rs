@@ -85,7 +85,7 @@ impl Volume for Image {
     }
 
     fn garble(&self) -> Result<()> {
-        bail!("only the simulator can garble a disk")
+        Ok(())
     }
 
     fn hold_syncs(&self) -> Result<()> {

@@ -42,6 +42,8 @@ pub enum Episode {
     EndingTokens,
     /// Page servers' disk tiers are damaged, put back from copies, filled and stalled
     BadTiers,
+    /// A hot writer's disk cache is damaged, filled and stalled, and its database is restored and taken over
+    BadDiskCaches,
     /// Databases are crowded onto a few nodes, and nodes fail while the catalog spreads them out again
     Moves,
     /// A database is asked for far more CPU than its compute has, and computes are killed meanwhile
@@ -73,6 +75,11 @@ pub fn schedule(kinds: &[Episode], mut plan: Plan, seed: u64) -> impl Iterator<I
         }
         Episode::OldBucket => Some(vec![wait(500..3000, &mut rng)]),
         Episode::BadTiers => Some(bad_tiers(&mut rng)),
+        Episode::BadDiskCaches => Some(vec![Step::Errand {
+            errand: Errand::OutgrowMemory,
+            seed: rng.u64(..),
+            meanwhile: Vec::new(),
+        }]),
         Episode::Moves => Some(moves(&mut rng)),
         Episode::Overloads => Some(overload(&mut rng)),
         Episode::CatalogOutages => Some(vec![

@@ -27,6 +27,7 @@ pub enum Errand {
     DamageObjects,
     EndTokens,
     Overload,
+    OutgrowMemory,
 }
 
 impl Errand {
@@ -67,6 +68,7 @@ impl Errand {
                 }
             }
             Self::Overload => session.overload(&database, rng).await,
+            Self::OutgrowMemory => _ = super::disk_caches::outgrow_memory(lab, &mut rng).await,
             Self::EndTokens => {
                 for transport in TRANSPORTS {
                     session.revoke_in_transaction(&database, transport, rng.bool()).await;

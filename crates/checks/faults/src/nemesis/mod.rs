@@ -3,6 +3,7 @@
 
 mod aimed;
 mod catalog;
+mod disk_caches;
 mod errands;
 mod old_disks;
 mod outage;
