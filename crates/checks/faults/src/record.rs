@@ -159,6 +159,8 @@ impl What {
     pub const EXPIRED: &str = "expired";
     /// The `how` of a read of a local copy that has just pulled.
     pub const PULL: &str = "pull";
+    /// The `call` of a clerk's transaction, which its own reader checks.
+    pub const ENTRY: &str = "entry in a book";
     /// The `call` that cancels a statement.
     pub const CANCEL: &str = "cancel";
     /// The `call`s that suspend a database.

@@ -78,6 +78,7 @@ async fn short_run(lab: lab::Options, load: workload::Options) -> Report {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_short_fault_run_keeps_every_promise() {
     let report = short_run(lab_options(), short_load(rand::random::<u32>().into())).await;
+    assert!(report.counts.contains_key("entry in a book: ok"), "too little ran: {report}");
     for begin in ["BEGIN", "BEGIN CONCURRENT"] {
         assert!(
             report.counts.contains_key(&format!("write after {begin:?}: ok")),

@@ -84,6 +84,7 @@ pub fn check(events: &[Event], report: &mut Report) {
             What::Delete { failure } => ("delete", failure.as_ref()),
             What::Undelete { failure } => ("undelete", failure.as_ref()),
             What::Call { call, failure } if call == What::CANCEL => (What::CANCEL, failure.as_ref()),
+            What::Call { call, .. } if call == What::ENTRY => (What::ENTRY, None),
             What::Call { failure, .. } => ("other call", failure.as_ref()),
             What::Show { result } => ("status", result.as_ref().err()),
             What::Usage { result } => ("usage", result.as_ref().err()),

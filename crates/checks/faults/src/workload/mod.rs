@@ -6,6 +6,7 @@
 mod accounts;
 mod applications;
 mod broods;
+mod clerks;
 mod consumers;
 mod copies;
 mod errands;

@@ -15,7 +15,7 @@ use crate::client::{Statement, Stream, Transport};
 use crate::record::Source;
 use crate::sleep_ms;
 
-/// Before it, copies run their own triggers.
+/// Before it, copies run their own triggers, and rowids may commit out of order.
 const VERSION_MIN: u64 = 9;
 const COPIES: u64 = 2;
 /// A database is then replaced, so that its audits stay short.
@@ -51,21 +51,30 @@ impl Workload {
 }
 
 impl Session {
-    async fn push_to_a_new_database(&self, rng: &mut Rng) -> Option<()> {
-        let upgrade = self.client.call("GET", "upgrade", Value::Null).await.ok()?;
-        upgrade["cluster_version"].as_u64().filter(|&it| it >= VERSION_MIN)?;
-        let database = &format!("p{:x}", fastrand::u64(..));
-        self.client.call("POST", "databases", json!({"name": database})).await.ok()?;
-        let mut stream = Stream::new(&self.client, database, Source::Primary, Transport::Pipeline);
-        if stream.run(&SCHEMA.map(Statement::new), true).await.is_ok() {
+    async fn push_to_a_new_database(&self, rng: &mut Rng) {
+        if let Some(database) = &self.create_apart(&SCHEMA.map(Statement::new)).await {
             let sell = |copy| Pusher { session: self, database, copy }.sell(rng.fork());
             futures::future::join_all((0..COPIES).map(sell)).await;
+            self.erase(database).await;
         }
-        self.client
-            .call("DELETE", &format!("databases/{database}?erase=true"), Value::Null)
-            .await
-            .ok()
-            .map(drop)
+    }
+
+    /// Makes a database that is outside the model, and gives its name.
+    pub(super) async fn create_apart(&self, schema: &[Statement]) -> Option<String> {
+        let upgrade = self.client.call("GET", "upgrade", Value::Null).await.ok()?;
+        upgrade["cluster_version"].as_u64().filter(|&it| it >= VERSION_MIN)?;
+        let database = format!("p{:x}", fastrand::u64(..));
+        self.client.call("POST", "databases", json!({"name": database})).await.ok()?;
+        let mut stream = Stream::new(&self.client, &database, Source::Primary, Transport::Pipeline);
+        if stream.run(schema, true).await.is_err() {
+            self.erase(&database).await;
+            return None;
+        }
+        Some(database)
+    }
+
+    pub(super) async fn erase(&self, database: &str) {
+        _ = self.client.call("DELETE", &format!("databases/{database}?erase=true"), Value::Null).await;
     }
 }
 

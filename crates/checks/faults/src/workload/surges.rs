@@ -39,9 +39,10 @@ pub enum Surge {
 }
 
 impl Workload {
-    /// Adds every surge, and pushes, to the steady traffic.
+    /// Adds every surge, pushes and clerks to the steady traffic.
     pub fn with_surges(self, options: &Options) -> Self {
         self.add_pushes(Rng::with_seed(options.seed.rotate_left(16)));
+        self.add_clerks(Rng::with_seed(options.seed.rotate_left(24)));
         self.with_some_surges(options, clap::ValueEnum::value_variants(), 1)
     }
 
