@@ -125,6 +125,31 @@ export function transaction<T, R>(
   mode?: "deferred" | "immediate" | "exclusive" | "concurrent",
 ): Promise<R>;
 
+/**
+ * As `transaction`, but it runs `work` again after a conflict, up to three times in all. The last try takes the write
+ * lock as it begins, so it can't conflict. No other error leads to another try, so `work` commits at most once.
+ *
+ * It also takes the database of Drizzle or Prisma, if that uses this driver. `work` then gets the ORM's own transaction,
+ * and `options` are the ORM's own.
+ */
+export function retryTransaction<R>(
+  db: Client,
+  work: (tx: Pick<Transaction, "execute" | "batch" | "executeMultiple">) => R | Promise<R>,
+  mode?: TransactionMode,
+): Promise<R>;
+export function retryTransaction<T, R>(
+  db: Connection<T>,
+  work: (tx: Pick<T, keyof T & ("run" | "get" | "all" | "exec" | "batch")>) => R | Promise<R>,
+  mode?: "deferred" | "immediate" | "exclusive" | "concurrent",
+): Promise<R>;
+export function retryTransaction<T, O, R>(
+  db:
+    | { $client: unknown; transaction(work: (tx: T) => Promise<unknown>, options?: O): Promise<unknown> }
+    | { $transaction(work: (tx: T) => Promise<unknown>, options?: O): Promise<unknown> },
+  work: (tx: T) => Promise<R>,
+  options?: O,
+): Promise<R>;
+
 export interface ChangesConfig extends Pick<Config, "url" | "authToken" | "tls" | "fetch"> {
   /** That of the last batch that was applied. Without one, the first batches are a snapshot. */
   cursor?: string | null;

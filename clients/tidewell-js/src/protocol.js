@@ -18,6 +18,8 @@ import { fromServer, LibsqlBatchError } from "./errors.js";
 
 export const CLOSE = { type: "close" };
 export const GET_AUTOCOMMIT = { type: "get_autocommit" };
+/** As a transaction's first statement, it takes the place of the `BEGIN` that its mode has. */
+export const TAKE_LOCK = "BEGIN EXCLUSIVE";
 const IN_TRANSACTION = { type: "not", cond: { type: "is_autocommit" } };
 
 /** @type {Record<string, string>} */
@@ -26,7 +28,7 @@ const BEGINS = {
   immediate: "BEGIN IMMEDIATE",
   read: "BEGIN TRANSACTION READONLY",
   deferred: "BEGIN DEFERRED",
-  exclusive: "BEGIN EXCLUSIVE",
+  exclusive: TAKE_LOCK,
   concurrent: "BEGIN CONCURRENT",
 };
 

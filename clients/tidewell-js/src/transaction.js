@@ -5,7 +5,7 @@
 
 import { sleep } from "./endpoint.js";
 import { failure, hasCode, isSqlError } from "./errors.js";
-import { CLOSE, chain, execute, GET_AUTOCOMMIT, responseOf, resultsOf } from "./protocol.js";
+import { CLOSE, chain, execute, GET_AUTOCOMMIT, responseOf, resultsOf, TAKE_LOCK } from "./protocol.js";
 import { splitOf } from "./sql.js";
 import { ResultSet, statementOf } from "./values.js";
 
@@ -144,13 +144,15 @@ export class Transaction {
 
   /** @param {Statement[]} statements */
   #open(statements) {
-    const request = chain([/** @type {Statement} */ (this.#begin)], statements);
+    const begin = /** @type {Statement} */ (this.#begin);
+    const locks = statements[0]?.sql === TAKE_LOCK && !begin.sql.endsWith("READONLY");
+    const request = locks ? chain(statements.slice(0, 1), statements.slice(1)) : chain([begin], statements);
     this.#begin = undefined;
     return this.#streams.start(async (baton) => {
       // A try that was refused may have left its transaction behind.
       await this.#release();
       this.#end = undefined;
-      return this.#send(baton, request, (answer) => resultsOf(answer, 1, statements.length));
+      return this.#send(baton, request, (answer) => resultsOf(answer, locks ? 0 : 1, statements.length));
     });
   }
 

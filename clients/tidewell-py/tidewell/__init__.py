@@ -25,7 +25,7 @@ from sqlite3 import (
 )
 
 from ._changes import Batch, changes
-from ._connection import Connection
+from ._connection import Connection, retry_transaction
 from ._cursor import Cursor, Row
 from ._transaction import Mode, Transaction, TransactionError, transaction
 from ._version import __version__
@@ -62,6 +62,7 @@ __all__ = [
     "connect",
     "register_adapter",
     "register_converter",
+    "retry_transaction",
     "transaction",
 ]
 

@@ -6,15 +6,18 @@ import threading
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from types import TracebackType
-from typing import Any, Self
+from typing import Any, Self, TypeVar
 from weakref import WeakSet
 
 from . import _sql
+from ._attempts import Attempt, attempts
 from ._cursor import Cursor
 from ._errors import error
 from ._http import Http
 from ._stream import Stream
 from ._values import Json, Parameters, arguments, statement, text
+
+T = TypeVar("T")
 
 _LEVELS = (None, "", "DEFERRED", "IMMEDIATE", "EXCLUSIVE", "CONCURRENT")
 # Far below a request's limits of 32 MiB and two million objects.
@@ -154,6 +157,13 @@ class Connection:
             finally:
                 self._stream.rollback()
 
+    def _watch(self, attempt: Attempt) -> None:
+        """Due before the transaction's first statement, and within its block if it has one."""
+        with self._turn():
+            if self.in_transaction or self._depth > 1:
+                raise sqlite3.ProgrammingError("retry_transaction can't run inside a transaction")
+            attempt.watch(self._stream)
+
     def _end_savepoint(self, keeps: bool) -> None:
         steps = ["RELEASE tidewell"] if keeps else ["ROLLBACK TO tidewell", "RELEASE tidewell"]
         try:
@@ -216,6 +226,8 @@ class Connection:
             # A program for `sqlite3`, such as Celery's broker, may query first and then begin its transaction itself.
             if verb == "BEGIN" and self._has_only_read and self._stream.failure is None:
                 self._stream.rollback()
+            if verb == "BEGIN" and self._stream.attempt:
+                encoded = statement(self._stream.opening(sql))
             self._has_only_read = verb == "SELECT" and (self._has_only_read or not self.in_transaction)
             self._has_temporary_objects |= verb == "CREATE" and _sql.may_make_temporary(sql)
             may_commit = (
@@ -260,6 +272,15 @@ class Connection:
             self._why_closed = (
                 "Cannot operate on a closed database. Its temporary objects belong to the parent process."
             )
+
+
+def retry_transaction(db: Connection, work: Callable[[Connection], T]) -> T:
+    """Runs `work` in a `with db:` block, and again after a conflict. The third try takes the lock, and can't conflict."""
+    for attempt in attempts():
+        with attempt, db:
+            db._watch(attempt)
+            return attempt.checked(work(db))
+    raise AssertionError("the last try returns or raises")
 
 
 def _checked(level: str | None) -> str | None:

@@ -30,5 +30,9 @@ def error(code: str, message: str, extended_code: str | None = None) -> sqlite3.
     return made
 
 
+def is_conflict(failure: sqlite3.Error) -> bool:
+    return getattr(failure, "sqlite_errorname", "") == "SQLITE_BUSY_SNAPSHOT"
+
+
 def code_of(failure: BaseException) -> str:
     return str(getattr(failure, "code", ""))

@@ -15,11 +15,13 @@ from collections.abc import Sequence
 from contextlib import suppress
 from http.client import HTTPException
 
-from ._errors import CONNECTION_FAILED, OUTCOME_UNKNOWN, TRANSACTION_ABORTED, code_of, error, is_of_sql
+from ._attempts import TAKE_LOCK, Attempt
+from ._errors import CONNECTION_FAILED, OUTCOME_UNKNOWN, TRANSACTION_ABORTED, code_of, error, is_conflict, is_of_sql
 from ._http import Http
 from ._values import Json, parse, statement, text
 
 _REFUSALS = ("OVERLOADED", "UNAVAILABLE")
+_ENDS = re.compile(r"\b(COMMIT|END|RELEASE)\b", re.IGNORECASE)
 _RETRY_AFTER = re.compile(r"retry after (\d+) ms")
 _ROLLBACK = b'{"type":"execute","stmt":{"sql":"ROLLBACK"}}'
 _COMMIT = b'{"type":"execute","stmt":{"sql":"COMMIT"}}'
@@ -69,14 +71,22 @@ class Stream:
         self._idle_baton: str | None = None
         self._retry_after_s = 0.0
         self._is_interrupted = False
+        # It is told what becomes of the open transaction, or of the next.
+        self.attempt: Attempt | None = None
 
     def execute(self, statements: Sequence[bytes], *, begin: str | None = None, may_commit: bool) -> list[Json]:
         """Runs them in one request, after `begin` if that is given."""
         if begin is None:
             return self._run(_request(statements), False, may_commit)
-        return self._run(_request([statement(begin), *statements]), True, False)[1:]
+        return self._run(_request([statement(self.opening(begin)), *statements]), True, False)[1:]
+
+    def opening(self, begin: str) -> str:
+        """The `BEGIN` to send in place of this one."""
+        return TAKE_LOCK if self.attempt and self.attempt.is_last else begin
 
     def script(self, sql: str) -> None:
+        if _ENDS.search(sql):
+            self._end_attempt()
         self._run(b'{"type":"sequence","sql":%b}' % text(sql), False, True)
 
     def commit(self) -> None:
@@ -92,7 +102,7 @@ class Stream:
 
     def rollback(self) -> None:
         """Never fails. If the server can't be told now, it is told before the next statement."""
-        self.in_transaction, self.failure = False, None
+        self.in_transaction, self.failure, self.attempt = False, None, None
         with suppress(sqlite3.Error):
             self._settle()
 
@@ -124,6 +134,10 @@ class Stream:
         self.fail("it belongs to the process that this one was forked from")
         self._baton = self._idle_baton
 
+    def _end_attempt(self) -> None:
+        if self.attempt:
+            self.attempt.may_have_committed, self.attempt = True, None
+
     def _require_whole(self) -> None:
         if self.failure is not None:
             code = OUTCOME_UNKNOWN if self._is_in_doubt else TRANSACTION_ABORTED
@@ -141,9 +155,15 @@ class Stream:
                 if is_open is None:
                     raise error(OUTCOME_UNKNOWN, "the server didn't say whether a transaction is open")
                 self.in_transaction = is_open
+                if may_commit and not is_open:
+                    self._end_attempt()
                 return results
             except BaseException as failure:
                 code = code_of(failure)
+                if self.attempt and isinstance(failure, sqlite3.Error) and is_conflict(failure):
+                    self.attempt.conflict = failure
+                elif may_commit and code in (OUTCOME_UNKNOWN, ""):
+                    self._end_attempt()
                 if is_of_sql(code) and is_open is not None and (is_open or not (was_inside or begins)):
                     self.in_transaction = is_open
                     raise

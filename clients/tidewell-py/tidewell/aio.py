@@ -7,7 +7,7 @@ lock, and leave no thread for the commit that would free it.
 import asyncio
 import math
 import os
-from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import asynccontextmanager
 from contextvars import ContextVar
@@ -15,12 +15,13 @@ from functools import partial
 from typing import Any, Self, TypeVar
 
 from . import _connection
+from ._attempts import attempts
 from ._changes import Batch, Feed
 from ._cursor import Cursor
 from ._errors import error
 from ._values import Parameters
 
-__all__ = ["Connection", "changes", "connect"]
+__all__ = ["Connection", "changes", "connect", "retry_transaction"]
 
 T = TypeVar("T")
 
@@ -134,6 +135,16 @@ class Connection:
             if any(block.has_ended for block in blocks):
                 raise error("TRANSACTION_CLOSED", "this task was started in a transaction that has ended")
             yield
+
+
+async def retry_transaction(db: Connection, work: Callable[[Connection], Awaitable[T]]) -> T:
+    """As `tidewell.retry_transaction`."""
+    for attempt in attempts():
+        with attempt:
+            async with db.transaction():
+                db._connection._watch(attempt)
+                return attempt.checked(await work(db))
+    raise AssertionError("the last try returns or raises")
 
 
 async def changes(

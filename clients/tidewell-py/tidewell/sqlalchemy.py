@@ -3,17 +3,18 @@
 # mypy: allow-untyped-calls
 
 import re
-from collections.abc import Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable
 from functools import partial
 from typing import Any, Self, TypeVar
 
-from sqlalchemy import URL, exc, pool, util
+from sqlalchemy import URL, Connection, exc, pool, util
 from sqlalchemy.dialects.sqlite.base import SQLiteExecutionContext
 from sqlalchemy.dialects.sqlite.pysqlite import SQLiteDialect_pysqlite
 from sqlalchemy.engine import AdaptedConnection
 
 import tidewell
 
+from ._attempts import Attempt, attempts
 from ._errors import code_of
 from ._values import Parameters
 from .aio import Worker
@@ -167,3 +168,32 @@ class AsyncDialect(Dialect):
 
     def get_driver_connection(self, connection: Any) -> Any:
         return connection._connection
+
+
+def retry_transaction(source: Any, work: Callable[[Any], T]) -> T:
+    """Runs `work` in a `with source.begin()` block, and again after a conflict, as `tidewell.retry_transaction` does.
+
+    `source` is an engine, and `work` then gets a connection, or a `sessionmaker`, and `work` then gets a session.
+    """
+    for attempt in attempts():
+        with attempt, source.begin() as opened:
+            _watch(opened, attempt)
+            return attempt.checked(work(opened))
+    raise AssertionError("the last try returns or raises")
+
+
+async def retry_async_transaction(source: Any, work: Callable[[Any], Awaitable[T]]) -> T:
+    """The same for an asynchronous engine, or an `async_sessionmaker`."""
+    for attempt in attempts():
+        with attempt:
+            async with source.begin() as opened:
+                await opened.run_sync(_watch, attempt)
+                return attempt.checked(await work(opened))
+    raise AssertionError("the last try returns or raises")
+
+
+def _watch(opened: Any, attempt: Attempt) -> None:
+    connection = opened if isinstance(opened, Connection) else opened.connection()
+    # A program's tests may run on another driver.
+    if isinstance(driver := connection.connection.driver_connection, tidewell.Connection):
+        driver._watch(attempt)

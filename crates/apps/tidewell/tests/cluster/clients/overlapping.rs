@@ -3,8 +3,9 @@
 use serde_json::json;
 use tidewell_testkit::PATIENCE;
 
-use super::{Application, installed};
-use crate::start;
+use super::install::command;
+use super::{Application, driver_js, installed};
+use crate::{start, succeeds};
 
 const SCHEMA: &str = "
     CREATE TABLE Author (id INTEGER PRIMARY KEY AUTOINCREMENT, name TEXT NOT NULL UNIQUE);
@@ -27,6 +28,17 @@ async fn transactions_that_share_no_row_never_fail() {
         assert!(status.unwrap().unwrap().success(), "{name} failed");
         assert_eq!(api.database(name).value("SELECT count(*) FROM notes").await, 200);
     }
+}
+
+#[tokio::test]
+async fn the_driver_runs_a_transaction_again_after_a_conflict() {
+    let (folder, cluster) = (driver_js().await, start(&[]).await);
+    let api = cluster.api();
+    api.post("databases", json!({"name": "shop", "concurrent_transactions": true})).await;
+    api.database("shop").run(SCHEMA).await;
+    let mut program = command(folder, "node retry.js");
+    program.env("DATABASE_URL", api.database("shop").url()).env("DATABASE_TOKEN", &api.token);
+    assert!(succeeds(&mut program).await.contains("pass 9"));
 }
 
 /// An open bug: the driver holds Python's global lock while it waits, so the thread that has the write lock can't go on.
