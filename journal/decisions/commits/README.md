@@ -1,6 +1,7 @@
 # Commits
 
 - [A thread for a busy line](busy-lines.md)
+- [Claims, and the convoy](claims.md)
 - [A commit's CPU is the cold memory that it touches](cold-memory.md)
 - [The commit path: wake-ups, not work](commit-path.md)
 - [Every commit in two zones](commits-in-two-zones.md)

@@ -3,7 +3,7 @@
 import asyncio
 import sqlite3
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, suppress
+from contextlib import closing, nullcontext, suppress
 
 import django
 import pytest
@@ -110,7 +110,7 @@ def test_the_third_try_takes_the_lock(retrying, catches, place, relay, stored):
         seen = run(COUNT)
         if seen < 2:
             overtake(place, seen)
-        with suppress(Exception) if catches else suppress():
+        with suppress(Exception) if catches else nullcontext():
             run(f"INSERT INTO t VALUES (100 + {seen})")
         return seen
 

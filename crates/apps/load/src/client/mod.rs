@@ -4,6 +4,7 @@ pub mod admin;
 pub mod hrana;
 pub mod http;
 pub mod interface;
+pub mod orm;
 pub mod postgres;
 
 use std::borrow::Cow;

@@ -75,6 +75,24 @@ pub struct Ledger {
     lines: AtomicU64,
 }
 
+/// What an ORM's program calls a statement.
+pub fn name_of(sql: &str) -> Option<&'static str> {
+    Some(match sql {
+        NAME => "name",
+        BALANCE => "balance",
+        PLACE => "place",
+        PLACE_FOR_ID => "place_for_id",
+        LIST => "list",
+        RECORD => "record",
+        SELL => "sell",
+        SELL_FOR_COUNT => "sell_for_count",
+        PAY => "pay",
+        DEBIT => "debit",
+        CREDIT => "credit",
+        _ => return None,
+    })
+}
+
 fn blob(seed: u64) -> Value {
     let mut bytes = vec![0; BLOB_BYTES];
     fastrand::Rng::with_seed(seed).fill(&mut bytes);

@@ -15,6 +15,8 @@ use std::{
 
 use anyhow::Result;
 use clap::ValueEnum;
+use reqwest::Method;
+use serde_json::json;
 
 use super::{
     Bench,
@@ -24,9 +26,9 @@ use super::{
 };
 use crate::{
     Report,
-    client::{Opening, Session, hrana::Database, postgres::Postgres},
+    client::{Opening, Session, hrana::Database, orm::Orm, postgres::Postgres},
     cluster::{Target, delay::Relays, postgres::Peer},
-    data::ledger::{Ledger, Work},
+    data::ledger::{Ledger, Work, name_of},
     report::Waits,
 };
 
@@ -45,6 +47,9 @@ pub struct Options {
     /// Send BEGIN along with the first statement, as @libsql/client does for the ORMs that use it
     #[arg(long)]
     join_begin: bool,
+    /// Make each client this program, which uses an ORM. Use it with `--begin concurrent,pg`
+    #[arg(long, value_name = "COMMAND")]
+    orm: Option<String>,
     /// All on one database
     #[arg(long, default_value_t = 16, value_parser = positive())]
     clients: u64,
@@ -101,6 +106,14 @@ trait Distant: System {
         opening: Opening,
         relays: &mut Relays,
     ) -> Result<Clients<Self::Session>>;
+
+    /// The URL and the token by which an ORM reaches that database through `relays`.
+    async fn address(
+        &self,
+        near: &Self::Session,
+        begin: Begin,
+        relays: &mut Relays,
+    ) -> Result<(String, String)>;
 }
 
 impl Distant for Bench {
@@ -113,6 +126,13 @@ impl Distant for Bench {
         let pool = Arc::new(self.cluster.pool.through(|gateway| relays.before(gateway))?);
         let (database, ledger) = &near[0];
         Ok(vec![(Database::primary(&pool, &database.name).with_opening(opening), ledger.clone()); near.len()])
+    }
+
+    async fn address(&self, near: &Database, begin: Begin, relays: &mut Relays) -> Result<(String, String)> {
+        let setting = json!({"concurrent_transactions": begin == Begin::Concurrent});
+        self.cluster.admin.call(Method::PATCH, &format!("databases/{}", near.name), Some(setting)).await?;
+        let pool = self.cluster.pool.through(|gateway| relays.before(gateway))?;
+        Ok((format!("http://{}/db/{}/", pool.first_address(), near.name), pool.token().into()))
     }
 }
 
@@ -130,6 +150,11 @@ impl Distant for Peer {
             far.push((session, ledger.clone()));
         }
         Ok(far)
+    }
+
+    async fn address(&self, near: &Postgres, _: Begin, relays: &mut Relays) -> Result<(String, String)> {
+        let address = relays.before(([127, 0, 0, 1], self.port).into())?;
+        Ok((format!("postgresql://postgres@{address}/{}", near.database), String::new()))
     }
 }
 
@@ -188,12 +213,31 @@ fn name(value: impl ValueEnum) -> String {
 }
 
 async fn measure(system: &impl Distant, case: Case, options: &Options, report: &Report) -> Result<()> {
+    let near = system.open(options.clients as usize, options.rows, case.work).await?;
+    let mut relays = Relays::new(Duration::from_micros(case.delay_us));
+    let Some(command) = &options.orm else {
+        let opening = Opening { sql: case.begin.sql(), is_joined: options.join_begin };
+        let far = system.again(&near, opening, &mut relays).await?;
+        return time(system, (near, far), case, options, report).await;
+    };
+    let address = system.address(&near[0].0, case.begin, &mut relays).await?;
+    let start =
+        |(_, ledger): &(_, Arc<Ledger>)| Ok((Orm::start(command, &address, name_of)?, ledger.clone()));
+    let mut far = near.iter().map(start).collect::<Result<_>>()?;
+    // Each has started once it has answered.
+    closed_loop(&mut far, Duration::ZERO, Duration::ZERO, &Waits::default()).await?;
+    time(system, (near, far), case, options, report).await
+}
+
+async fn time<S: System>(
+    system: &S,
+    (mut near, mut far): (Clients<S::Session>, Clients<impl Session>),
+    case: Case,
+    options: &Options,
+    report: &Report,
+) -> Result<()> {
     let line = format!("{} {}us {}", name(case.work), case.delay_us, name(case.begin));
     eprintln!("running {line}");
-    let mut near = system.open(options.clients as usize, options.rows, case.work).await?;
-    let mut relays = Relays::new(Duration::from_micros(case.delay_us));
-    let opening = Opening { sql: case.begin.sql(), is_joined: options.join_begin };
-    let mut far = system.again(&near, opening, &mut relays).await?;
     closed_loop(&mut far, Duration::ZERO, options.seconds / 5, &Waits::default()).await?;
 
     let (waits, ledger) = (Waits::default(), near[0].1.clone());

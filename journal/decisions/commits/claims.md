@@ -1,0 +1,66 @@
+# Claims, and the convoy
+
+**Problem.** [Concurrent transactions](concurrent-transactions.md) came near PostgreSQL's rate, but up to 15% of tries failed on busy rows, and a reader that polled with `id > ?` missed rows.
+Nearly all of those failures can be waits, as they are in PostgreSQL. The hard part is that a table's rowids are told at each `INSERT`, so ordering them fixes the order of commits long before a transaction has named the rows that it will change.
+
+## Invariants
+
+1. **Claims are advice.** They fail nothing and commit nothing. What commits is still a serial run under the lock whose answers are those that the client got.
+2. **Rowids commit in order because the replay checks it,** and not because of the convoy. A replayed row gets its rowid only if that is above all in its table, and above `sqlite_sequence`. This one rule replaced three, which tracked taken rowids, unreserved inserts and changes of schema.
+3. **There is no cycle of waits.** "Ahead of" is kept transitive, a request waits only for one that is ahead, and nobody goes behind one that is behind it.
+4. **The lock's holder never waits for a claim.** Whoever is to take the lock waits first.
+5. **Every wait ends** within 20 s. Newcomers go behind a waiter, so none starves.
+6. **A waiter holds nothing else.** It has no fiber, thread, seat or lock.
+7. **A transaction that only reads never fails,** and its answers are those of one snapshot.
+8. **Memory is bounded:** 256 claims for a transaction, 1,024 members, 512 habits and 256 statements for a database. One with no concurrent transaction has none of it, and its commits test one flag.
+
+| what happens | what it does to a claim |
+| --- | --- |
+| a restore | It takes the lock without lining up. Open transactions are replayed on the restored state, and conflict if an answer differs or a rowid isn't the highest. What statements claim is read again with the new schema |
+| a fail-over, a move or a suspend | Claims live in the compute's memory, and end with their transactions, which are aborted. That frees the waiters, who then meet the same end. Habits start afresh |
+| an erasure | All of it is dropped with the awake database. Nothing is stored or logged |
+| a token | A read-only token makes no claim. Revocation or expiry aborts the transaction, which frees its claims, and drops a request that waits |
+| a budget or a block | It refuses new transactions before they claim anything, and open ones finish. Reading a statement's program and each replay count as the request's CPU. A wait costs nothing |
+| the feed of changed rows | Nothing. It reads commits, and a replay without the lock makes none |
+
+## How it works
+
+A statement's keys come from its program, by the code that finds a cold statement's pages. Its columns come from SQLite's authorizer. A claim is a key in one tree, with the columns that it is told and those that it writes.
+
+- **Writers don't wait, and go behind.** A blind write to a row that another has read only delays its `COMMIT`. Only a statement that is told a value waits at once. It is then replayed onto the newest snapshot, if a table of recent writes says that its row has changed.
+- **Habits.** For each sequence of statements, a database notes what transactions went on to write, how many rows they added, and whether the key was among the arguments so far. An order that has inserted a line for product 7 is then known to be about to update stock 7, and no other.
+- **Room.** A transaction's rowid leaves room for the rows that those ahead are expected to add. So two that insert into `orders` and then `lines` needn't keep in step.
+- **Ranges, scans and other indexes** claim nothing until they conflict. Each conflict is a debt of 100 runs, and a statement that owes over two claims its columns in the whole table.
+
+## What was tried
+
+These are in simulated time, with trips of 1 to 3 ms, no CPU and Zipf's law over 100,000 keys, so they show only the waits. Each is how many times faster than the lock, with 16 and 64 clients. With no waits at all, that would be about 13 and 53. No try failed in any of these 24,000 transactions.
+
+| | `shop` | `returning` | `mixed` | checkouts of busy accounts | `cart` |
+| --- | --- | --- | --- | --- | --- |
+| join the convoy at the first read, if an insert is likely | 6.7, 8.1 | 11.1, 21.7 | 11.6, 36.0 | 8.2, 9.8 | 7.7, 8.3 |
+| **join at the first insert, once nothing else holds it up** | 10.3, 15.5 | 11.2, 21.3 | 11.9, 36.0 | 9.3, 11.3 | 7.7, 8.2 |
+
+The first is the commit "Make concurrent transactions wait for claimed rows, and commit rowids in order". A checkout that waited for a busy account stood in the convoy, so every later order waited with it.
+
+The second is near the limit for any design that is serializable and doesn't fail. The busiest account has 8.3% of the visits, and one that reads it holds it for about three trips of `shop`'s four, which allows about 16. PostgreSQL's default level takes no lock at a read, and so allows lost updates.
+
+| other option | why not |
+| --- | --- |
+| nobody runs more statements than the one ahead has | An earlier prototype did that, and 1% of `shop` failed. By its rule, a cart of three lines and one of two interleave their rowids, and one must fail |
+| fail one transaction of a cycle outright | A claim may be wrong, as when an ORM writes back a column unchanged. Leaving it to the replay ends the wait as soon, and fails only true conflicts |
+| commit together those whose rowids interleave | Replicas and the feed would have to hide the positions between, which changes the log |
+| show a waiter the holder's uncommitted value | No answer may leave before what it saw is durable |
+| abort an idle holder, as the lock does | Passing it is enough, and it can still commit if the others roll back |
+
+**Wrong guesses.**
+
+- Each conflict first widened its statement for 500 runs. A statement that fails once in a thousand would then have run alone for a third of the time.
+- A read by a unique name and a write by id was left to that widening, and ran no faster than under the lock. Two reads of one key now meet if a write by another key usually follows, and that case runs 7.5 times faster.
+- Room was sized from the first transaction on, and 12 of the first 18 carts outgrew it. A habit now counts from its eighth transaction, and none did.
+
+## Running again
+
+The drivers' calls run a function three times at most, the last under `BEGIN EXCLUSIVE`. That waits for all open claims to end, so it is dear, and the second try doesn't use it.
+In Python the decision rests on what the stream has seen, and not on the exception. Django's `on_commit` hooks run after the commit and can raise a conflict of their own, and a rerun would then commit twice.
+Drizzle and Prisma choose their own `BEGIN`, so the driver lets a first statement of `BEGIN EXCLUSIVE` replace it. Prisma reports a statement's conflict as a time-out, and keeps the server's message only in `meta`.
