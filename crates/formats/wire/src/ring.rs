@@ -62,6 +62,12 @@ impl<N> Ring<N> {
         Some(Stretch { index: self.0.iter().position(is_it)?, count: self.0.len() })
     }
 
+    /// Even draws give each node's an even chance.
+    pub fn any_stretch(&self, draw: u64) -> Stretch {
+        let count = self.0.len().max(1);
+        Stretch { index: (draw % count as u64) as usize, count }
+    }
+
     /// The places whose stretches overlap `stretch`.
     pub fn beside(&self, Stretch { index, count }: Stretch) -> Range<usize> {
         index * self.0.len() / count..((index + 1) * self.0.len()).div_ceil(count)

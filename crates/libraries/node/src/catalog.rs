@@ -82,7 +82,7 @@ impl Catalog {
     }
 
     /// Takes a member's word that it leads, for the requests that are waiting too.
-    pub(crate) fn leader_is(&self, address: &str) {
+    pub fn leader_is(&self, address: &str) {
         self.leader.send_if_modified(|leader| leader.replace(address.into()).as_deref() != Some(address));
     }
 

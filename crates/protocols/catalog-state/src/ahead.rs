@@ -6,7 +6,11 @@ use crate::{Op, keys};
 
 /// Only of the common ops, and only the parts that grow with idle databases. A wrong guess costs only time.
 pub fn likely_keys(op: &Op) -> Vec<Vec<u8>> {
-    let Op::Command(command) = op else { return Vec::new() };
+    let command = match op {
+        Op::Command(command) => command,
+        Op::Assign { database, .. } | Op::House(database, _) => return vec![keys::row(*database)],
+        _ => return Vec::new(),
+    };
     match command.bare() {
         Command::Create { row, .. } | Command::CreateBranch { row, .. } => vec![
             keys::row(row.id),
@@ -18,7 +22,9 @@ pub fn likely_keys(op: &Op) -> Vec<Vec<u8>> {
             vec![keys::row(*database), keys::ancestors_of(*database), keys::spent(*database)]
         }
         Command::Switch(switch) | Command::AnchoredSwitch(switch, _) => vec![keys::row(switch.database)],
-        Command::SwapHead { database, .. } | Command::Meter { database, .. } => vec![keys::row(*database)],
+        Command::SwapHead { database, .. }
+        | Command::Meter { database, .. }
+        | Command::RaiseTerm { database, .. } => vec![keys::row(*database)],
         _ => Vec::new(),
     }
 }

@@ -9,6 +9,8 @@ use tidewell_wire::row::{Row, Usage};
 use crate::{TableMut, keys};
 
 const VISITED_MAX: usize = 6;
+/// Room for an awake row.
+const ENCODED_BYTES_USUAL: usize = 768;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
@@ -66,11 +68,27 @@ pub enum Duty {
 
 /// Every node that a row names. An idle row names none.
 pub fn duties(row: &Row) -> BTreeSet<(&NodeName, Duty)> {
+    each_duty(row).collect()
+}
+
+/// The same with repeats.
+fn each_duty(row: &Row) -> impl Iterator<Item = (&NodeName, Duty)> {
     let owner = row.owner.iter().map(|owner| (&owner.process.node, Duty::Owner));
     let replicas = row.replicas.iter().map(|replica| (&replica.process.node, Duty::Replica));
     let pages = row.page_server.iter().map(|node| (node, Duty::Pages));
     let log = row.segments.iter().flat_map(|segment| segment.holders()).map(|node| (node, Duty::Log));
-    owner.chain(replicas).chain(pages).chain(log).collect()
+    owner.chain(replicas).chain(pages).chain(log)
+}
+
+/// The duties that one version of a row gives and the other doesn't. Every command asks this several times.
+pub fn duties_beyond<'a>(one: Option<&'a Entry>, other: Option<&'a Entry>) -> Vec<(&'a NodeName, Duty)> {
+    let mut beyond = Vec::new();
+    one.into_iter().flat_map(|one| each_duty(&one.row)).for_each(|duty| {
+        if !other.is_some_and(|other| each_duty(&other.row).any(|it| it == duty)) && !beyond.contains(&duty) {
+            beyond.push(duty);
+        }
+    });
+    beyond
 }
 
 impl Entry {
@@ -162,14 +180,10 @@ impl Entry {
             .min()
     }
 
+    /// Besides those of its duties and its name.
     fn index_keys(&self) -> BTreeSet<Vec<u8>> {
-        let id = self.row.id;
-        let duties = duties(&self.row).into_iter().map(|(node, duty)| keys::duty(node, id, duty));
-        duties
-            .chain(self.due().map(|at| keys::due(at, id)))
-            .chain(self.trash_keys())
-            .chain(self.former_name_keys())
-            .collect()
+        let due = self.due().map(|at| keys::due(at, self.row.id));
+        due.into_iter().chain(self.trash_keys()).chain(self.former_name_keys()).collect()
     }
 
     /// Whether it is a database that nobody has deleted.
@@ -190,6 +204,11 @@ impl Entry {
             && before.is_none_or(|it| it.is_trashed() || it.name() != self.name())
     }
 
+    /// All that its name's keys follow from.
+    fn naming(&self) -> impl PartialEq {
+        (self.name(), &self.row.team, &self.row.extras.group)
+    }
+
     fn name_keys(&self) -> BTreeSet<Vec<u8>> {
         let Some(name) = self.name() else { return BTreeSet::new() };
         let (team, own) = (self.row.team.as_deref(), self.row.own_name());
@@ -203,13 +222,21 @@ impl Entry {
 /// Replaces one version of an entry with another, and its index keys with it.
 pub(crate) fn store(table: &mut impl TableMut, before: Option<&Entry>, after: Option<&Entry>) {
     let id = after.or(before).expect("there is an entry").row.id;
+    duties_beyond(before, after)
+        .into_iter()
+        .for_each(|(node, duty)| table.delete(&keys::duty(node, id, duty)));
+    duties_beyond(after, before)
+        .into_iter()
+        .for_each(|(node, duty)| table.put(&keys::duty(node, id, duty), &[]));
     let mut reindex = |keys_of: fn(&Entry) -> BTreeSet<Vec<u8>>, value: &[u8]| {
         let [old, new] = [before, after].map(|entry| entry.map(keys_of).unwrap_or_default());
         old.difference(&new).for_each(|key| table.delete(key));
         new.difference(&old).for_each(|key| table.put(key, value));
     };
     reindex(Entry::index_keys, &[]);
-    reindex(Entry::name_keys, &id.0.to_be_bytes());
+    if before.map(Entry::naming) != after.map(Entry::naming) {
+        reindex(Entry::name_keys, &id.0.to_be_bytes());
+    }
     match (before, after) {
         (Some(before), Some(after)) if before.row.floor() < after.row.floor() => {
             crate::stops::expire(table, &after.row)
@@ -218,7 +245,7 @@ pub(crate) fn store(table: &mut impl TableMut, before: Option<&Entry>, after: Op
         _ => {}
     }
     match after {
-        Some(entry) => table.put(&keys::row(id), &entry.encode()),
+        Some(entry) => table.put(&keys::row(id), &entry.encode_in(ENCODED_BYTES_USUAL)),
         None => [keys::row, keys::crashes, keys::ends, keys::losses, keys::named]
             .iter()
             .for_each(|key| table.delete(&key(id))),

@@ -196,9 +196,7 @@ pub fn duties_of(node: &NodeName) -> Vec<u8> {
 }
 
 pub fn duty(node: &NodeName, database: DatabaseId, duty: Duty) -> Vec<u8> {
-    let mut key = with_id(&duties_of(node), database);
-    key.push(duty as u8);
-    key
+    [DUTIES, node.as_str().as_bytes(), b"\0", &database.0.to_be_bytes(), &[duty as u8]].concat()
 }
 
 /// The node's name and the database in a duty's key.

@@ -50,7 +50,7 @@ pub mod zones;
 pub use ahead::likely_keys;
 pub use audit::{AUDIT_QUEUE_LENGTH, archive};
 pub use backup::Backup;
-pub use entry::{Duty, Entry, duties};
+pub use entry::{Duty, Entry, duties, duties_beyond};
 pub use homes::Housing;
 pub use keys::is_dense;
 pub use nodes::NodeRecord;

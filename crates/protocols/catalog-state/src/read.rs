@@ -120,11 +120,21 @@ pub fn entries_on(
     after: Option<DatabaseId>,
     limit: usize,
 ) -> Vec<Entry> {
+    rows_on(table, node, after, limit).into_iter().filter_map(|id| entry(table, id)).collect()
+}
+
+/// The same rows' ids.
+pub fn rows_on(
+    table: &impl Table,
+    node: &NodeName,
+    after: Option<DatabaseId>,
+    limit: usize,
+) -> Vec<DatabaseId> {
     let prefix = keys::duties_of(node);
     let from = after.map(|after| [keys::with_id(&prefix, after), vec![u8::MAX]].concat()).unwrap_or_default();
     let mut ids = collect_from(table, &prefix, &from, limit, |key, _| keys::split_duty(key).1);
     ids.dedup();
-    ids.into_iter().filter_map(|id| entry(table, id)).collect()
+    ids
 }
 
 /// Whether a log node shares an open segment with a disk that is dead, retired or replaced.

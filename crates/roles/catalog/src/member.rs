@@ -116,6 +116,10 @@ impl Member {
             deaths: registry.counter("catalog_deaths", "Nodes that this member has declared dead"),
             segments_copied: registry.counter("catalog_segments_copied", "Segments that a repair copied"),
         };
+        let entered = gate.threads.runtime.enter();
+        let (proposer, barrier) =
+            (Proposer::start(raft.clone(), &node), Barrier::start(raft.clone(), node.clone()));
+        drop(entered);
         Ok(Arc::new(Self {
             store: Store::new(node.store()?, StoreOptions::default()),
             gate: gate.clone(),
@@ -124,8 +128,8 @@ impl Member {
             behind: gate.behind.clone(),
             callers: gate.callers.clone(),
             attendants: slot.attendants.clone(),
-            proposer: Proposer::start(raft.clone(), &node),
-            barrier: Barrier::start(raft.clone(), node.clone()),
+            proposer,
+            barrier,
             saved: Saved::default(),
             store_doubted: Notify::new(),
             audit_fetches: Default::default(),

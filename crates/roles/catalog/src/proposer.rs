@@ -226,6 +226,11 @@ impl Proposer {
         }
     }
 
+    /// Whether more ops wait than the next entry takes.
+    pub fn is_behind(&self) -> bool {
+        self.lanes.lock().len() > BATCH_OPS_MAX
+    }
+
     /// Refuses every op that is still queued.
     pub fn discard(&self) {
         *self.lanes.lock() = Lanes::default();

@@ -73,7 +73,8 @@ impl Routes<'_> {
                 let (leader, sender) = (slot.leader(), link.peer_role());
                 async move {
                     let leader = leader?;
-                    leader.answer(handler(leader.clone(), sender, request)).await
+                    // Boxed, or the task would hold several copies of it.
+                    leader.answer(Box::pin(handler(leader.clone(), sender, request))).await
                 }
             },
         );
@@ -275,13 +276,13 @@ async fn command(leader: Arc<Leader>, sender: Option<Role>, mut command: Command
         return Ok(Applied { verdict: Err(Refusal::Superseded), row: None });
     }
     if let Command::Drain { node, draining: false, .. } = command.bare() {
-        leader.prepare_undrain(node).await?;
+        Box::pin(leader.prepare_undrain(node)).await?;
     }
     leader.prepare_wake(&command).await?;
     let taken_over = if let Command::RaiseTerm { database, .. } = command { Some(database) } else { None };
     let mut retired_log = None;
     if let Command::Retire { node, disk } = &command {
-        remove_member(&leader, node, *disk).await?;
+        Box::pin(remove_member(&leader, node, *disk)).await?;
         retired_log =
             leader.nodes(Role::Log).into_iter().find(|it| it.info.name == *node && it.info.disk == *disk);
     }
@@ -290,7 +291,7 @@ async fn command(leader: Arc<Leader>, sender: Option<Role>, mut command: Command
         other => matches!(other, Command::Trash { .. }),
     };
     if fills_trash {
-        date_deletion(&leader).await?;
+        Box::pin(date_deletion(&leader)).await?;
     }
     let deleting = matches!(command.bare(), Command::Delete { .. } | Command::Erase { .. });
     let crashed = matches!(command, Command::Crashed { .. });

@@ -10,6 +10,8 @@
 //! 3. the emptiest fit neighbour, in a window of the ring that doubles until it has one;
 //! 4. the node with the fewest drawbacks.
 //!
+//! In a large fleet the window doubles only twice if one of its nodes is merely unfit, so a placement's cost has a bound.
+//!
 //! The third stops filling a node some way short of unfit, which leaves room for the databases that it has cached.
 
 use tidewell_core::NodeName;
@@ -36,6 +38,9 @@ const SLOW_AT_HOME_MARGIN_S: f64 = 0.075;
 pub const PRESSURE_HIGH: u16 = 900;
 /// With no more nodes than this, all are neighbours.
 const FEW: usize = 4;
+/// With so many, a database that needs to be near no node is given the best of a few, since a lost zone leaves thousands such.
+const MANY: usize = 32;
+const WIDTHS_AMONG_MANY: usize = 3;
 
 struct Limits {
     window_min: usize,
@@ -160,7 +165,8 @@ pub struct Survey {
     held: f64,
     recent: f64,
     heat: f64,
-    quickest_s: f64,
+    /// The quickest's lag, or among many the median's. Of hundreds, some have never been called while the leader was busy.
+    quick_s: f64,
     slowest_s: f64,
 }
 
@@ -169,14 +175,15 @@ impl Survey {
         let mut all: Vec<_> = fleet.workers(role).map(|peer| Candidate::new(fleet, peer, loads)).collect();
         let best = all.iter().map(|one| one.drawbacks(&Wish::any(role))).min();
         all.retain(|one| Some(one.drawbacks(&Wish::any(role))) == best);
-        let lags = || all.iter().map(|one| one.lag_s);
+        let mut lags = Vec::from_iter(all.iter().map(|one| one.lag_s));
+        lags.sort_unstable_by(f64::total_cmp);
         Self {
             count: all.len().max(1) as f64,
             held: all.iter().map(|one| one.held).sum(),
             recent: all.iter().map(|one| one.recent).sum(),
             heat: all.iter().map(|one| one.heat).sum(),
-            quickest_s: lags().fold(f64::INFINITY, f64::min),
-            slowest_s: lags().fold(0.0, f64::max),
+            quick_s: *lags.get(if lags.len() < MANY { 0 } else { lags.len() / 2 }).unwrap_or(&f64::INFINITY),
+            slowest_s: *lags.last().unwrap_or(&0.0),
         }
     }
 
@@ -187,7 +194,7 @@ impl Survey {
     }
 
     fn is_slow(&self, lag_s: f64, margin_s: f64) -> bool {
-        lag_s > SLOW_FACTOR * self.quickest_s + margin_s
+        lag_s > SLOW_FACTOR * self.quick_s + margin_s
     }
 
     /// The most that a fit node has, given the fleet's total.
@@ -214,7 +221,13 @@ pub fn is_within_reach(fleet: &Liveness, wish: &Wish, node: &NodeName) -> bool {
     fleet.ring(wish.role).around(near, 3 * window).any(|other| other == node)
 }
 
-pub fn choose(fleet: &Liveness, loads: &Loads, survey: &Survey, wish: &Wish) -> Option<(NodeName, Reason)> {
+pub fn choose(
+    fleet: &Liveness,
+    loads: &Loads,
+    survey: &Survey,
+    wish: &Wish,
+    draw: u64,
+) -> Option<(NodeName, Reason)> {
     let limits = limits(wish.role);
     let held_max = survey.limit(survey.held) + limits.held_slack;
     // Recent placements have a limit of their own, or its peers' backlogs would let one node take everything.
@@ -228,7 +241,10 @@ pub fn choose(fleet: &Liveness, loads: &Loads, survey: &Survey, wish: &Wish) -> 
     };
 
     let ring = fleet.ring(wish.role);
-    let (near, window) = neighbourhood(fleet, wish);
+    let (near, window) = match neighbourhood(fleet, wish) {
+        (Stretch::WHOLE, MANY..) => (ring.any_stretch(draw), 2 * limits.window_min),
+        neighbourhood => neighbourhood,
+    };
     let chosen = |one: Candidate, reason| {
         let by_home =
             wish.home.or(wish.last).map(|home| if home == one.name() { Reason::Home } else { Reason::Moved });
@@ -244,17 +260,6 @@ pub fn choose(fleet: &Liveness, loads: &Loads, survey: &Survey, wish: &Wish) -> 
         return Some(chosen(one, Reason::Home));
     }
 
-    for width in ring.widths_from(window) {
-        let pool: Vec<_> =
-            ring.around(near, width).filter_map(|name| fit(name, SLOW_MARGIN_S, 1.0)).collect();
-        let mean = pool.iter().map(|one| one.recent).sum::<f64>() / pool.len() as f64;
-        let cool = pool.into_iter().filter(|one| one.recent <= ABOVE_NEIGHBOURS_MAX * mean + SLACK);
-        if let Some(one) = cool.min_by_key(Candidate::emptiness) {
-            return Some(chosen(one, if width == window { Reason::Neighbour } else { Reason::Further }));
-        }
-    }
-
-    let alive = fleet.peers().filter(|peer| peer.state.info.role == wish.role && peer.state.alive);
     let rank = |one: &Candidate| {
         (
             one.drawbacks(wish),
@@ -263,6 +268,25 @@ pub fn choose(fleet: &Liveness, loads: &Loads, survey: &Survey, wish: &Wish) -> 
             one.emptiness(),
         )
     };
+    for (turn, width) in (1..).zip(ring.widths_from(window)) {
+        let pool: Vec<_> =
+            ring.around(near, width).filter_map(|name| fit(name, SLOW_MARGIN_S, 1.0)).collect();
+        let mean = pool.iter().map(|one| one.recent).sum::<f64>() / pool.len() as f64;
+        let cool = pool.into_iter().filter(|one| one.recent <= ABOVE_NEIGHBOURS_MAX * mean + SLACK);
+        if let Some(one) = cool.min_by_key(Candidate::emptiness) {
+            return Some(chosen(one, if width == window { Reason::Neighbour } else { Reason::Further }));
+        }
+        if turn >= WIDTHS_AMONG_MANY && ring.nodes().len() >= MANY {
+            let around = ring
+                .around(near, width)
+                .filter_map(|name| Some(Candidate::new(fleet, fleet.peer(name)?, loads)));
+            if let Some(one) = around.min_by_key(rank).filter(|one| !one.drawbacks(wish).contains(&true)) {
+                return Some(chosen(one, Reason::Further));
+            }
+        }
+    }
+
+    let alive = fleet.peers().filter(|peer| peer.state.info.role == wish.role && peer.state.alive);
     alive
         .map(|peer| Candidate::new(fleet, peer, loads))
         .min_by_key(rank)

@@ -108,6 +108,8 @@ pub struct Tick {
     pub to_probe: Vec<NodeName>,
     /// The nodes whose rows need another look, on account of links.
     pub to_review: BTreeSet<NodeName>,
+    /// The nodes whose measures have changed, which may matter only to new placements.
+    pub reweighed: BTreeSet<NodeName>,
 }
 
 pub struct Liveness {
@@ -204,6 +206,11 @@ impl Liveness {
 
     pub fn doubts(&self, peer: &Peer) -> bool {
         peer.due + DOUBT_AFTER <= self.age || peer.missed.is_some()
+    }
+
+    /// Whether it has kept this leader waiting, whatever its peers say.
+    fn is_overdue(&self, peer: &Peer) -> bool {
+        !peer.judged || peer.due + DOUBT_AFTER <= self.age
     }
 
     /// The nodes of a role that take work.
@@ -352,7 +359,7 @@ impl Liveness {
             self.find_dead(name);
         }
         if std::mem::take(&mut self.must_blame) {
-            self.blame();
+            tick.reweighed = self.blame();
         }
         tick.to_review = std::mem::take(&mut self.to_review);
         tick

@@ -7,6 +7,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
+use tidewell_core::format::mix;
 use tidewell_core::{DatabaseId, NodeName};
 use tidewell_wire::fleet::{NodeInfo, Role};
 use tidewell_wire::links::Condition;
@@ -17,7 +19,7 @@ use super::blame::can_spare;
 use super::choice::{Load, Reason, SLOW_MARGIN_S, Survey, Wish, choose, is_within_reach};
 use super::chores::unusable_page_servers;
 use super::{ByName, Liveness, Standing, slot};
-use crate::{Entry, RowChange, duties};
+use crate::{Entry, RowChange, duties_beyond};
 
 /// How long a placement that no row shows yet is remembered and counted.
 const FLIGHT_TIME: Duration = Duration::from_secs(2);
@@ -37,7 +39,7 @@ pub enum Want {
     AnotherReplica,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Slot {
     Primary,
     Replica,
@@ -48,7 +50,7 @@ enum Slot {
 pub struct Placer {
     loads: ByName<Load>,
     /// Each placement in flight, and when it lapses.
-    flights: BTreeMap<(DatabaseId, Slot), (NodeName, Duration)>,
+    flights: FxHashMap<(DatabaseId, Slot), (NodeName, Duration)>,
     lapses: VecDeque<(Duration, (DatabaseId, Slot))>,
     /// Where each primary that is being moved should wake, and until when.
     steered: BTreeMap<DatabaseId, (NodeName, Duration)>,
@@ -131,15 +133,14 @@ impl Placer {
     }
 
     pub fn row_changed(&mut self, change: &RowChange) {
-        let [before, after] =
-            [&change.before, &change.after].map(|entry| entry.as_ref().map(|entry| &entry.row));
-        let [old, new] = [before, after].map(|row| row.map(duties).unwrap_or_default());
-        for (node, _) in new.difference(&old) {
+        let [old, new] = [&change.before, &change.after].map(Option::as_ref);
+        for (node, _) in duties_beyond(new, old) {
             slot(&mut self.loads, node, Load::default).held += 1;
         }
-        for (node, _) in old.difference(&new) {
-            self.loads.entry((*node).clone()).and_modify(|load| load.held = load.held.saturating_sub(1));
+        for (node, _) in duties_beyond(old, new) {
+            self.loads.get_mut(node).into_iter().for_each(|load| load.held = load.held.saturating_sub(1));
         }
+        let [before, after] = [old, new].map(|entry| entry.map(|entry| &entry.row));
         let (Some(before), Some(after)) = (before, after) else { return };
         if before.term != after.term {
             self.steer(after.id, None);
@@ -265,7 +266,7 @@ impl Placer {
         self.land(key);
         let survey =
             self.surveys.entry(wish.role).or_insert_with(|| Survey::take(fleet, &self.loads, wish.role));
-        let (node, reason) = choose(fleet, &self.loads, survey, &wish)?;
+        let (node, reason) = choose(fleet, &self.loads, survey, &wish, mix(key.0.0 as u64))?;
         survey.add_placement();
         *self.placed.entry((wish.role, reason)).or_default() += 1;
         let load = slot(&mut self.loads, &node, Load::default);
@@ -282,7 +283,8 @@ impl Placer {
 /// rest couldn't take their share.
 fn badly_linked(fleet: &Liveness, from: Option<&NodeName>, role: Role) -> [Vec<NodeName>; 2] {
     let Some(from) = from else { return Default::default() };
-    let [cut, any] = [Condition::Cut, Condition::Recovering].map(|it| fleet.out_of_reach(from, role, it));
+    let [cut, mut any] = [Condition::Cut, Condition::Recovering].map(|it| fleet.out_of_reach(from, role, it));
+    any.retain(|node| fleet.peer(node).is_some_and(|peer| peer.state.alive));
     let works = |node: &&NodeName| fleet.peer(node).is_some_and(|peer| peer.takes_work());
     let can_avoid = can_spare(any.iter().filter(works).count(), fleet.ring(role).nodes().len());
     [cut, if can_avoid { any } else { Vec::new() }]

@@ -6,6 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use tidewell_node::Credentials;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -84,8 +85,17 @@ impl Members {
     }
 
     pub fn cpu_seconds(&self) -> f64 {
-        let ticks = |stat: String| stat.split(' ').skip(13).take(2).flat_map(str::parse::<f64>).sum::<f64>();
-        self.proc_files("stat").map(ticks).sum::<f64>() / TICKS_PER_SECOND
+        (0..self.members.len()).map(|member| self.cpu_seconds_of(member)).sum()
+    }
+
+    pub fn cpu_seconds_of(&self, member: usize) -> f64 {
+        let stat = self.proc_files("stat").nth(member).unwrap_or_default();
+        stat.split(' ').skip(13).take(2).flat_map(str::parse::<f64>).sum::<f64>() / TICKS_PER_SECOND
+    }
+
+    pub fn pause(&self, member: usize) -> anyhow::Result<()> {
+        let id = self.members[member].child.id().and_then(|id| Pid::from_raw(id as i32));
+        Ok(kill_process(id.context("it has ended")?, Signal::STOP)?)
     }
 
     pub fn written_bytes(&self) -> u64 {
@@ -106,14 +116,23 @@ impl Members {
         512 * self.members.iter().map(blocks).max().unwrap_or(0)
     }
 
-    async fn leader(&self) -> anyhow::Result<usize> {
-        for (at, member) in self.members.iter().enumerate() {
-            let (mut socket, mut page) =
-                (tokio::net::TcpStream::connect(&member.metrics).await?, String::new());
-            socket.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").await?;
-            socket.read_to_string(&mut page).await?;
-            if page.contains("\ntidewell_catalog_leader 1") {
-                return Ok(at);
+    /// Gives zero for one that the member lacks.
+    pub async fn metrics<const N: usize>(&self, member: usize, names: [&str; N]) -> anyhow::Result<[f64; N]> {
+        let (mut socket, mut page) =
+            (tokio::net::TcpStream::connect(&self.members[member].metrics).await?, String::new());
+        socket.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").await?;
+        socket.read_to_string(&mut page).await?;
+        let value = |name| {
+            page.lines()
+                .find_map(|line| line.strip_prefix(&format!("tidewell_catalog_{name} "))?.parse().ok())
+        };
+        Ok(names.map(|name| value(name).unwrap_or(0.0)))
+    }
+
+    pub async fn leader(&self) -> anyhow::Result<usize> {
+        for member in 0..self.members.len() {
+            if self.metrics(member, ["leader"]).await? == [1.0] {
+                return Ok(member);
             }
         }
         anyhow::bail!("no member leads")

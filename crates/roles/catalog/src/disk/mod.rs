@@ -37,6 +37,7 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 const FLUSH_EVERY: Duration = Duration::from_secs(10);
 /// The log keeps one to two stretches this long, so that a member that was briefly away needs no snapshot.
 const LOG_STRETCH_BYTES: u64 = 4 << 20;
+const STRETCHES_IF_RUSHED: u64 = 4;
 /// It also keeps up to this much for a backup that lags. One that has lost its entries saves nothing until it has a new base.
 const LOG_HELD_BYTES_MAX: u64 = 128 << 20;
 /// A member applies so much in about half a second.
@@ -125,7 +126,9 @@ pub async fn keep(member: &Member) -> anyhow::Result<()> {
             .rebuild_holds
             .set(member.state.read(tidewell_catalog_state::backup::hold::is_in_force).into());
 
-        if member.log.written_bytes() - stretch_bytes >= LOG_STRETCH_BYTES {
+        // A cut needs a flush.
+        let stretches = if member.state.is_rushed() { STRETCHES_IF_RUSHED } else { 1 };
+        if member.log.written_bytes() - stretch_bytes >= stretches * LOG_STRETCH_BYTES {
             let snapshot =
                 member.raft.data_metrics().borrow_watched().snapshot.map(|snapshot| snapshot.index);
             if snapshot < stretch_index {

@@ -5,6 +5,7 @@ use std::io;
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
 
 use futures::{Stream, TryStreamExt};
 use openraft::alias::SnapshotOf;
@@ -16,7 +17,9 @@ use redb::{
 };
 use serde::{Deserialize, Serialize};
 use tidewell_catalog_state::backup::asked_decision;
-use tidewell_catalog_state::{Duty, Op, Outcome, apply, duties, likely_keys, read};
+use tidewell_catalog_state::{
+    Duty, NodeRecord, Op, Outcome, RowChange, apply, duties_beyond, likely_keys, read,
+};
 use tidewell_core::{DatabaseId, Format, NodeName};
 use tidewell_wire::catalog::Applied;
 use tidewell_wire::keyring::{RenewLeases, Renewal};
@@ -37,16 +40,20 @@ const PROGRESS: TableDefinition<(), &[u8]> = TableDefinition::new("progress");
 const FLUSH_AT_SCATTERED_KEYS: RangeInclusive<usize> = 4096..=24_576;
 const BLOCKS_FOR_A_SCATTERED_KEY: usize = 32;
 const FLUSH_AT_KEYS: usize = 32_768;
-/// Applying waits for a flush once this many changed keys are in memory.
-const RECENT_KEYS_MAX: usize = 2 * FLUSH_AT_KEYS;
-const SCATTERED_KEYS_MAX: usize = 32_768;
+/// Applying waits for a flush once this many changed keys are in memory. In a rush one begins at half as many.
+const RECENT_KEYS_MAX: usize = 524_288;
+const SCATTERED_KEYS_MAX: usize = 131_072;
+/// Entries of this size show that commands queue. Flushes then wait, since they cost more than applying does, and the
+/// same rows tend to change again.
+const RUSH_OPS: usize = 256;
+const RUSH_LINGERS: Duration = Duration::from_secs(1);
 /// From this size on, a batch is worth a thread that unpacks its blocks ahead of it.
 const READ_AHEAD_OPS: usize = 64;
 const DEPARTURES_MAX: usize = 8192;
 
 /// Hears of each op once readers can see it, and before its sender does.
 pub trait Watcher: Send + Sync {
-    fn applied(self: Arc<Self>, outcomes: &[Outcome]);
+    fn applied(self: Arc<Self>, rows: Vec<RowChange>, nodes: Vec<NodeRecord>);
 }
 
 /// How far the table has got.
@@ -83,6 +90,7 @@ pub(super) struct Shared {
     /// What the file holds. Locked while the file's table is being changed.
     flushed: Mutex<Option<LogId>>,
     verdicts: Verdicts,
+    rushed_at: Mutex<Option<Instant>>,
     pub flush_wanted: Notify,
     pub receiving: Mutex<Option<Transfer>>,
 }
@@ -92,7 +100,7 @@ pub struct State(pub(super) Arc<Shared>);
 
 impl State {
     pub fn open(folder: &Path, cache_bytes: usize) -> io::Result<Self> {
-        let values_bytes = cache_bytes / 2;
+        let values_bytes = cache_bytes / 4 * 3;
         let database = super::open(folder, "state.redb", cache_bytes - values_bytes)?;
         write(&database, |transaction| {
             transaction.open_table(STATE)?;
@@ -112,6 +120,7 @@ impl State {
                 revoked: Revoked::new(),
             }),
             audience: Mutex::default(),
+            rushed_at: Mutex::default(),
             flush_wanted: Notify::new(),
             receiving: Mutex::default(),
         })))
@@ -143,6 +152,10 @@ impl State {
 
     pub fn applied_id(&self) -> Option<LogId> {
         self.0.current.read().applied.last_log_id
+    }
+
+    pub fn is_rushed(&self) -> bool {
+        self.0.rushed_at.lock().is_some_and(|at| at.elapsed() < RUSH_LINGERS)
     }
 
     pub async fn flush(&self) -> io::Result<()> {
@@ -232,7 +245,7 @@ impl State {
             EntryPayload::Blank => Vec::new(),
         };
         self.0.verdicts.record(entry.log_id.index, verdicts);
-        let revoked = read::revoked_between(draft.below, &draft, draft.changes.keys().map(Vec::as_slice));
+        let revoked = read::revoked_between(draft.below, &draft, draft.changes.keys().map(|key| &key[..]));
         let (revoked, changes) = (revoked.collect(), draft.changes);
         let mut current = RwLockUpgradableReadGuard::upgrade(current);
         current.revoked.note(revoked);
@@ -247,8 +260,15 @@ impl State {
             self.0.flush_wanted.notify_one();
         }
         drop(current);
-        audience.tell(&outcomes);
-        outcomes.into_iter().map(|outcome| outcome.applied).collect()
+        let (mut rows, mut nodes) = (Vec::with_capacity(outcomes.len()), Vec::new());
+        let split = |mut outcome: Outcome| {
+            rows.append(&mut outcome.rows);
+            nodes.extend(outcome.node);
+            outcome.applied
+        };
+        let answers = outcomes.into_iter().map(split).collect();
+        audience.tell(rows, nodes);
+        answers
     }
 }
 
@@ -263,7 +283,7 @@ fn apply_batch(draft: &mut Draft, Batch { now, ops }: Batch, verdicts: &mut Entr
             // The first ops will have been applied by the time that it runs.
             let keys: Vec<_> = ops.iter().skip(READ_AHEAD_OPS / 8).flat_map(likely_keys).collect();
             let table = draft.below;
-            scope.spawn(move || keys.iter().for_each(|key| drop(table.block(key))));
+            scope.spawn(move || keys.iter().for_each(|key| table.read_ahead(key)));
         }
         let judge = |(place, op)| {
             let (asked, outcome) = (asked_decision(&op), apply(draft, now, op));
@@ -275,18 +295,16 @@ fn apply_batch(draft: &mut Draft, Batch { now, ops }: Batch, verdicts: &mut Entr
 }
 
 impl Audience {
-    fn tell(&mut self, outcomes: &[Outcome]) {
-        for change in outcomes.iter().flat_map(|outcome| &outcome.rows) {
-            let (Some(before), Some(after)) = (&change.before, &change.after) else { continue };
-            for (node, duty) in duties(&before.row).difference(&duties(&after.row)) {
-                if *duty != Duty::Log {
-                    self.departures.push_back(((*node).clone(), after.row.id));
-                }
-            }
+    fn tell(&mut self, rows: Vec<RowChange>, nodes: Vec<NodeRecord>) {
+        for change in &rows {
+            let Some(after) = &change.after else { continue };
+            let left = duties_beyond(change.before.as_ref(), Some(after)).into_iter();
+            self.departures
+                .extend(left.filter(|it| it.1 != Duty::Log).map(|it| (it.0.clone(), after.row.id)));
         }
         self.departures.drain(..self.departures.len().saturating_sub(DEPARTURES_MAX));
         if let Some(watcher) = self.watcher.as_ref().and_then(Weak::upgrade) {
-            watcher.applied(outcomes);
+            watcher.applied(rows, nodes);
         }
     }
 }
@@ -339,11 +357,19 @@ impl RaftStateMachine<Types> for State {
     {
         while let Some((entry, responder)) = entries.try_next().await? {
             let results = self.apply_entry(entry);
+            let ops = results.len();
             if let Some(responder) = responder {
                 responder.send(results);
             }
+            if ops >= RUSH_OPS {
+                *self.0.rushed_at.lock() = Some(Instant::now());
+            }
             match self.read(|table| (table.recent.len(), table.scattered)) {
                 (RECENT_KEYS_MAX.., _) | (_, SCATTERED_KEYS_MAX..) => self.begin_flush().await,
+                (keys, scattered)
+                    if self.is_rushed()
+                        && keys < RECENT_KEYS_MAX / 2
+                        && scattered < SCATTERED_KEYS_MAX / 2 => {}
                 (keys, scattered)
                     if keys >= FLUSH_AT_KEYS || scattered >= self.read(scattered_keys_to_flush) =>
                 {
@@ -351,7 +377,12 @@ impl RaftStateMachine<Types> for State {
                 }
                 _ => {}
             }
-            tokio::task::consume_budget().await;
+            // The entry's senders are woken on this thread, and mustn't wait for the next.
+            if ops >= READ_AHEAD_OPS {
+                tokio::task::yield_now().await
+            } else {
+                tokio::task::consume_budget().await
+            }
         }
         Ok(())
     }

@@ -12,24 +12,27 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
+use smallvec::SmallVec;
 use tidewell_catalog_state::{Table, TableMut, is_dense};
 
 use super::Block;
 
 /// `None` is a deletion.
-pub type Changes = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
+pub type Changes = BTreeMap<Key, Option<Vec<u8>>>;
+/// Most lie inside their map's nodes, so that a search follows no pointer for each comparison.
+pub type Key = SmallVec<[u8; 40]>;
 pub type FileTable = redb::ReadOnlyTable<&'static [u8], &'static [u8]>;
 
 /// About what a row's key and value take in the cache, and what each entry adds to them.
 const CACHED_BYTES_USUAL: usize = 512;
-const CACHED_OVERHEAD_BYTES: usize = 96;
+const CACHED_OVERHEAD_BYTES: usize = 112;
 const UNPACKED_MAX: usize = 2048;
 
 #[derive(Clone)]
 struct BySize;
 
-impl Weighter<Vec<u8>, Option<Vec<u8>>> for BySize {
-    fn weight(&self, key: &Vec<u8>, value: &Option<Vec<u8>>) -> u64 {
+impl Weighter<Key, Option<Vec<u8>>> for BySize {
+    fn weight(&self, key: &Key, value: &Option<Vec<u8>>) -> u64 {
         (key.len() + value.as_ref().map_or(0, Vec::len) + CACHED_OVERHEAD_BYTES) as u64
     }
 }
@@ -42,7 +45,7 @@ pub struct Layers {
     pub(super) flushing: Arc<Changes>,
     pub(super) file: FileTable,
     /// Agrees with all three together, on keys that are absent too.
-    cached: Cache<Vec<u8>, Option<Vec<u8>>, BySize>,
+    cached: Cache<Key, Option<Vec<u8>>, BySize>,
     /// Blocks of `file` that were lately read, by their lowest keys. They serve scans, and the neighbours of a key.
     unpacked: Mutex<Unpacked>,
 }
@@ -79,8 +82,8 @@ impl Layers {
         std::mem::take(self.unpacked.get_mut())
     }
 
-    pub(super) fn change(&mut self, key: Vec<u8>, value: Option<Vec<u8>>) {
-        if let Some((key, _)) = self.cached.remove(&key) {
+    pub(super) fn change(&mut self, key: Key, value: Option<Vec<u8>>) {
+        if let Some((key, _)) = self.cached.remove(&key[..]) {
             self.cached.insert(key, value.clone());
         }
         let is_scattered = !is_dense(&key);
@@ -104,6 +107,13 @@ impl Layers {
         unpacked.blocks.insert(block.from.clone(), block.clone());
         drop((unpacked, oldest));
         block
+    }
+
+    /// Unpacks the key's block, unless the key has been read or written lately.
+    pub(super) fn read_ahead(&self, key: &[u8]) {
+        if !self.cached.contains_key(key) && !self.recent.contains_key(key) {
+            self.block(key);
+        }
     }
 
     /// Scans the table as it would be with these changes.
@@ -132,7 +142,7 @@ impl Layers {
             let mut value = on_file.filter(|(stored, _)| *stored == key).map(|(_, value)| value);
             let file_moves = value.is_some();
             for layer in &mut changes {
-                if let Some((_, newer)) = layer.next_if(|(changed, _)| *changed == key) {
+                if let Some((_, newer)) = layer.next_if(|(changed, _)| changed[..] == *key) {
                     value = newer.as_deref();
                 }
             }
@@ -154,7 +164,7 @@ impl Table for Layers {
                     let block = self.block(key);
                     block.position(key).ok().map(|at| block.pairs[at].1.to_vec())
                 });
-            self.cached.insert(key.to_vec(), value.clone());
+            self.cached.insert(key.into(), value.clone());
             value
         })
     }
@@ -166,11 +176,11 @@ impl Table for Layers {
 
 impl TableMut for Layers {
     fn put(&mut self, key: &[u8], value: &[u8]) {
-        self.change(key.to_vec(), Some(value.to_vec()));
+        self.change(key.into(), Some(value.to_vec()));
     }
 
     fn delete(&mut self, key: &[u8]) {
-        self.change(key.to_vec(), None);
+        self.change(key.into(), None);
     }
 }
 
@@ -192,10 +202,10 @@ impl Table for Draft<'_> {
 
 impl TableMut for Draft<'_> {
     fn put(&mut self, key: &[u8], value: &[u8]) {
-        self.changes.insert(key.to_vec(), Some(value.to_vec()));
+        self.changes.insert(key.into(), Some(value.to_vec()));
     }
 
     fn delete(&mut self, key: &[u8]) {
-        self.changes.insert(key.to_vec(), None);
+        self.changes.insert(key.into(), None);
     }
 }

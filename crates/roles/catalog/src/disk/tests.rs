@@ -170,14 +170,14 @@ fn blocks_split_and_merge_like_a_plain_map_and_a_lost_or_damaged_one_is_an_error
     for keep in [0.9, 0.5, 0.0, 0.0, 0.0, 0.0, 0.9] {
         let mut change = || {
             let key = rng.random_range(0..KEYS).to_be_bytes().to_vec();
-            (key, rng.random_bool(keep).then(|| vec![rng.random(); rng.random_range(0..200)]))
+            (key.into(), rng.random_bool(keep).then(|| vec![rng.random(); rng.random_range(0..200)]))
         };
         let changes: super::table::Changes = (0..KEYS).map(|_| change()).collect();
         table = write(blocks::repack(&table, &changes).unwrap());
         for (key, value) in changes {
             match value {
-                Some(value) => model.insert(key, value),
-                None => model.remove(&key),
+                Some(value) => model.insert(key.to_vec(), value),
+                None => model.remove(&key[..]),
             };
         }
         for key in (0..KEYS).map(u16::to_be_bytes) {

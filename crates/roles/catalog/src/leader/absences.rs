@@ -6,6 +6,7 @@ use tidewell_wire::fleet::Role;
 use tidewell_wire::row::Row;
 use tidewell_wire::version::Version;
 
+use super::reviews::Scan;
 use super::{Desk, Leader};
 
 impl Leader {
@@ -23,7 +24,8 @@ impl Leader {
                 self.died(desk, name);
             }
             if info.role == Role::Log && desk.fleet.set_given_up(name, roll.is_given_up(name.as_str())) {
-                self.review_node(desk, name);
+                self.scan_node(desk, name, Scan::LogNodes);
+                self.heed_change(desk, name);
             }
         }
     }

@@ -88,7 +88,7 @@ impl Leader {
         if role != Role::Log {
             timeout(UPLOAD_TIME, self.upload(&entry()?.row)).await.context("its uploads are behind")??;
         }
-        let entry = entry()?;
+        let (entry, naming) = self.named(|table| read::entry(table, database)).context("it is gone")?;
         let owner = &entry.row.owner.as_ref().context("it is idle")?.process.node;
         let is_calm = chores(&entry, &self.desk.lock().fleet, Timestamp::now()).is_empty();
         ensure!(is_calm && self.has_quorum(), "something more pressing is under way");
@@ -96,7 +96,7 @@ impl Leader {
             Role::Compute => {
                 ensure!(owner == from && self.could_wake_again(&entry), "it has moved, or couldn't wake");
                 if self.member.node.versions().may_use(Version::RELEASE_0_3) {
-                    let placement = self.place(&mut self.desk.lock(), entry, Want::Primary, None)?;
+                    let placement = self.place((entry, naming), Want::Primary, None)?;
                     let bequeath = Bequeath(Placement { compute: to.clone(), ..placement });
                     return Ok(self.call(from, HAND_OVER_TIME, bequeath).await??);
                 }

@@ -1,11 +1,12 @@
-//! Carries out chores. Each is a task that tries, reads the row again, and ends once the row no longer needs it.
+//! Carries out the chores on the [agenda](super::agenda). Each is tried until its row no longer needs it.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
 use tidewell_catalog_state::leader::{
-    Chore, Standing, Want, copy_target, giving_up, has_last_copy, short_segment,
+    Chore, Standing, Want, chores, copy_target, giving_up, has_last_copy, short_segment,
 };
 use tidewell_catalog_state::{Entry, Op, read};
 use tidewell_core::{DatabaseId, NodeName, Timestamp};
@@ -14,9 +15,10 @@ use tidewell_wire::catalog::{Answer, Applied, Command, PlaceBranch};
 use tidewell_wire::compute::{ComputeError, Recover, Suspend, Target};
 use tidewell_wire::fleet::{HandOn, Role, roll_over_spread};
 use tidewell_wire::log::CopySegment;
+use tidewell_wire::names::Naming;
 use tidewell_wire::page::Flush;
 use tidewell_wire::row::{Process, Row, Usage};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, timeout_at};
 
 use super::{Desk, Leader};
 
@@ -28,91 +30,98 @@ const UPLOAD_TIME: Duration = Duration::from_secs(2);
 /// For one page server. That many uploads take about a tenth of a core.
 const REPAIR_EVERY: Duration = Duration::from_millis(5);
 const COPY_TIME: Duration = Duration::from_secs(120);
-const PAUSE_MIN: Duration = Duration::from_millis(10);
-const PAUSE_MAX: Duration = Duration::from_secs(2);
+/// So many chores begin in one turn at the desk.
+const BEGUN_A_TURN: usize = 64;
+/// How long it may go unnoticed that the leader is no longer pressed.
+const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// A chore that has failed this often is worth a line in the log.
 const COMPLAIN_AT_ATTEMPT: u32 = 10;
 
-/// How many chores of a kind may be under way.
-pub fn at_once(chore: Chore) -> usize {
-    match chore {
-        Chore::Repair | Chore::GiveUp => 1024,
-        Chore::AssignPageServer | Chore::TakeOver | Chore::Vacate | Chore::Bury | Chore::ExpirePins => 256,
-        Chore::RollOver | Chore::DropReplica => 64,
-    }
+/// A dead log node leaves thousands of chores that no client waits for. They are spread out, so that wakes go on.
+#[derive(Default)]
+pub struct Pacing {
+    /// How many databases were awake at the last tick.
+    pub awake: u64,
+    /// When each page server may next be asked for a repair's upload.
+    next_repair: HashMap<NodeName, Instant>,
 }
 
 impl Leader {
-    pub(super) async fn see_to(self: Arc<Self>, id: DatabaseId, chore: Chore) {
-        let mut pause = PAUSE_MIN;
-        for attempt in 0.. {
-            if let Some(time) = self.not_before(id, chore) {
-                sleep_until(time).await;
-            }
-            let mut changes = self.fleet_changed.subscribe();
-            let turn = self.turns[chore as usize].acquire().await;
-            let Some(entry) = self.if_needed(id, chore) else { return };
-            // Boxed, so that the many tasks that only wait for their turn stay small.
-            let result = Box::pin(self.attempt(chore, entry, attempt)).await;
-            drop(turn);
-            if self.if_needed(id, chore).is_none() {
-                return;
-            }
-            if attempt == COMPLAIN_AT_ATTEMPT {
-                let error = result.err().map(|error| format!("{error:#}"));
-                tracing::warn!(database = %id, ?chore, error, "a chore is stuck");
-            }
-            tokio::time::timeout(pause.mul_f64(rand::random_range(0.5..1.0)), changes.changed()).await.ok();
-            pause = PAUSE_MAX.min(2 * pause);
-        }
-    }
-
-    /// A dead log node leaves thousands of chores that no client waits for. They are spread out, so that wakes go on.
-    fn not_before(&self, id: DatabaseId, chore: Chore) -> Option<Instant> {
-        match chore {
+    pub(super) fn plan(&self, desk: &mut Desk, row: &Row, needed: &[Chore]) {
+        let Desk { agenda, pacing, fleet, .. } = desk;
+        let start = |chore| match (chore, &row.page_server, Instant::now()) {
             // The owner nearly always sees to it unasked, and reminding it would cost more than the roll-over.
-            Chore::RollOver => {
-                let spread = roll_over_spread(self.member.state.read(read::totals).awake);
-                Some(Instant::now() + spread.mul_f64(rand::random_range(1.0..2.0)))
+            (Chore::RollOver, _, now) => {
+                now + roll_over_spread(pacing.awake).mul_f64(rand::random_range(1.0..2.0))
             }
-            Chore::Repair => {
-                let desk = &mut *self.desk.lock();
-                let row = self.member.state.read(|table| read::row(table, id))?;
-                let server = row.page_server.clone().filter(|_| !has_last_copy(&row, &desk.fleet))?;
-                let next = desk.next_repair.entry(server).or_insert_with(Instant::now);
-                *next = Instant::now().max(*next + REPAIR_EVERY);
-                Some(*next)
+            (Chore::Repair, Some(server), now) if !has_last_copy(row, fleet) => {
+                let next = pacing.next_repair.entry(server.clone()).or_insert(now);
+                *next = now.max(*next + REPAIR_EVERY);
+                *next
             }
-            _ => None,
+            (.., now) => now,
+        };
+        if agenda.review(row.id, needed, start) {
+            self.agenda_changed.notify_one();
         }
     }
 
-    /// Ends the chore's registration under the same lock as the read, so that no later review can miss it.
-    fn if_needed(self: &Arc<Self>, id: DatabaseId, chore: Chore) -> Option<Entry> {
-        let desk = &mut *self.desk.lock();
-        let entry = self.member.state.read(|table| read::entry(table, id));
-        let needed = entry.filter(|entry| self.review(desk, entry).contains(&chore));
-        if needed.is_none() {
-            desk.running.remove(&(id, chore));
+    pub(super) async fn start_chores(self: Arc<Self>) {
+        loop {
+            let (begun, next_at) = {
+                let (desk, now) = (&mut *self.desk.lock(), Instant::now());
+                let rested =
+                    Vec::from_iter(std::iter::from_fn(|| desk.agenda.rested(now)).take(BEGUN_A_TURN));
+                rested.iter().for_each(|id| self.review_afresh(desk, *id));
+                let (is_pressed, now) = (self.is_pressed(desk), Instant::now());
+                let begun = std::iter::from_fn(|| desk.agenda.begin(now, is_pressed)).take(BEGUN_A_TURN);
+                let begun = Vec::from_iter(begun);
+                let next_at =
+                    if rested.len() == BEGUN_A_TURN { Some(now) } else { desk.agenda.next_at(is_pressed) };
+                (begun, next_at.or(is_pressed.then_some(now + LOOK_EVERY)).map(|at| at.min(now + LOOK_EVERY)))
+            };
+            for (id, chore, attempt) in begun {
+                self.spawn(Box::pin(self.clone().see_to(id, chore, attempt)));
+            }
+            match next_at {
+                Some(at) if at <= Instant::now() => tokio::task::yield_now().await,
+                Some(at) => _ = timeout_at(at, self.agenda_changed.notified()).await,
+                None => self.agenda_changed.notified().await,
+            }
         }
-        needed
     }
 
-    async fn attempt(&self, chore: Chore, entry: Entry, attempt: u32) -> anyhow::Result<()> {
+    async fn see_to(self: Arc<Self>, id: DatabaseId, chore: Chore, attempt: u32) {
+        let is_needed = |(entry, _): &(Entry, Naming)| {
+            chores(entry, &self.desk.lock().fleet, Timestamp::now()).contains(&chore)
+        };
+        let result = match self.named(|table| read::entry(table, id)).filter(is_needed) {
+            Some(named) => Box::pin(self.attempt(chore, named, attempt)).await,
+            None => Ok(()),
+        };
+        if self.desk.lock().agenda.end(id, chore, Instant::now()) && attempt == COMPLAIN_AT_ATTEMPT {
+            let error = result.err().map(|error| format!("{error:#}"));
+            tracing::warn!(database = %id, ?chore, error, "a chore is stuck");
+        }
+        self.agenda_changed.notify_one();
+    }
+
+    async fn attempt(&self, chore: Chore, named: (Entry, Naming), attempt: u32) -> anyhow::Result<()> {
+        let entry = &named.0;
         let database = entry.row.id;
         match chore {
-            Chore::Bury => self.bury(&entry.row).await,
+            Chore::Bury => Box::pin(self.bury(&entry.row)).await,
             Chore::AssignPageServer => {
                 let chosen = {
                     let Desk { placer, fleet, .. } = &mut *self.desk.lock();
-                    placer.page_server(fleet, &entry)
+                    placer.page_server(fleet, entry)
                 };
                 Ok(self.assign(&entry.row, chosen.context("no page server is alive")?).await?.verdict?)
             }
             Chore::TakeOver => {
                 let may = self.member.state.read(|table| read::may_take_over(table, database));
                 anyhow::ensure!(may, "it is set aside, and even its take-overs crash computes");
-                self.recover(entry).await
+                self.recover(named).await
             }
             Chore::GiveUp => {
                 let op = giving_up(&entry.row, &self.desk.lock().fleet);
@@ -124,9 +133,9 @@ impl Leader {
                     log_nodes >= 3,
                     "a new segment needs three log nodes, and {log_nodes} take work"
                 );
-                self.recover(entry).await
+                self.recover(named).await
             }
-            Chore::Repair => self.repair(&entry.row, attempt).await,
+            Chore::Repair => Box::pin(self.repair(&entry.row, attempt)).await,
             Chore::DropReplica => {
                 for replica in
                     entry.row.replicas.iter().filter(|replica| self.is(&replica.process, Standing::Gone))
@@ -137,7 +146,7 @@ impl Leader {
                 }
                 Ok(())
             }
-            Chore::Vacate => self.vacate(&entry).await,
+            Chore::Vacate => Box::pin(self.vacate(entry)).await,
             Chore::ExpirePins => {
                 // As for any deletion: its time in the trash could be up as soon as the slower clock is put right.
                 let has_expired = entry.expiry().is_some_and(|at| at <= Timestamp::now());
@@ -174,8 +183,8 @@ impl Leader {
         placer.page_server(fleet, &entry)
     }
 
-    async fn recover(&self, entry: Entry) -> anyhow::Result<()> {
-        let placement = self.place(&mut self.desk.lock(), entry, Want::Primary, None)?;
+    async fn recover(&self, named: (Entry, Naming)) -> anyhow::Result<()> {
+        let placement = self.place(named, Want::Primary, None)?;
         Ok(self.call(&placement.compute.clone(), CALL_TIME, Recover(placement)).await??)
     }
 
@@ -213,8 +222,8 @@ impl Leader {
     }
 
     fn keep_place(&self, entry: &Entry, time: Duration) {
-        let mut desk = self.desk.lock();
-        self.member.state.read(|table| desk.moves.note(table, entry, time));
+        let mut moves = self.moves.write();
+        self.member.state.read(|table| moves.note(table, entry, time));
     }
 
     async fn repair(&self, row: &Row, attempt: u32) -> anyhow::Result<()> {

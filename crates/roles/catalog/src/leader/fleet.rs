@@ -1,4 +1,4 @@
-//! The leader's rounds, and the review of a changed node's rows.
+//! The leader's rounds, and what follows a change in a node's standing.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use futures::future::join_all;
 use openraft::Instant as _;
 use tidewell_catalog_state::leader::{Peer, Standing};
 use tidewell_catalog_state::{Op, read};
-use tidewell_core::{DatabaseId, NodeName, Timestamp};
+use tidewell_core::{NodeName, Timestamp};
 use tidewell_wire::Call;
 use tidewell_wire::catalog::Command;
 use tidewell_wire::fleet::{NodeInfo, NodeState, Role};
@@ -18,6 +18,7 @@ use tidewell_wire::version::Version;
 use tokio::time::{sleep, timeout};
 
 use super::health::Told;
+use super::reviews::Scan;
 use super::{Desk, Leader};
 use crate::raft::members;
 
@@ -29,25 +30,9 @@ const DUE_ROWS_PER_TICK: usize = 256;
 /// How many rows that aren't awake a page server may hold, on average, before due work waits.
 const ASLEEP_ROWS_PER_SERVER: u64 = 8192;
 const SCAN_ROWS: usize = 128;
-/// A scan of a log node's rows rests this many times as long as it works.
-const LOG_SCAN_REST: u32 = 3;
 const TEND_EVERY: Duration = Duration::from_millis(500);
 /// For how many rounds a compute must hold fewer databases than the rows give it before it is sent them again.
 const AUDIT_AFTER_ROUNDS: u32 = 10;
-
-/// Each has a task of its own.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Scan {
-    /// At leisure, since no client waits for them and a review holds the desk, which every wake needs.
-    LogNodes,
-    OtherNodes,
-}
-
-impl Scan {
-    fn of(role: Role) -> Self {
-        if role == Role::Log { Self::LogNodes } else { Self::OtherNodes }
-    }
-}
 
 impl Leader {
     /// Raises the generation of a restarted page server's rows, so that what its last process sent is void.
@@ -68,19 +53,23 @@ impl Leader {
         });
     }
 
-    pub(super) fn node_changed(&self, desk: &mut Desk, name: &NodeName) {
+    pub(super) fn node_changed(&self, desk: &mut Desk, name: &NodeName, scan: Scan) {
         let Some(peer) = desk.fleet.peer(name) else { return };
         let NodeState { info, alive, draining, .. } = &peer.state;
         self.record(desk, peer);
         desk.footholds.note_node(&peer.state);
         tracing::info!(node = %name, incarnation = %info.incarnation, alive, draining, "a node's standing");
-        self.review_node(desk, name);
+        if !alive {
+            self.deaths.send_replace(());
+        }
+        self.scan_node(desk, name, scan);
+        self.heed_change(desk, name);
     }
 
-    pub(super) fn review_node(&self, desk: &mut Desk, name: &NodeName) {
+    pub(super) fn heed_change(&self, desk: &mut Desk, name: &NodeName) {
         desk.fleet.peer(name).inspect(|peer| desk.placer.joined(&desk.fleet, &peer.state.info));
-        desk.to_scan.insert(name.clone());
-        self.scan_wanted.send_replace(());
+        desk.agenda.hurry();
+        self.agenda_changed.notify_one();
         self.fleet_changed.send_replace(());
     }
 
@@ -115,7 +104,7 @@ impl Leader {
             let desk = self.desk.lock();
             desk.fleet.peer(name).filter(|peer| peer.state.alive).map(|peer| peer.state.info.address.clone())
         };
-        let mut changes = self.fleet_changed.subscribe();
+        let mut changes = self.deaths.subscribe();
         let link =
             self.member.node.network.link(name, &address().with_context(|| format!("{name} is dead"))?);
         let dead = async { while changes.changed().await.is_ok() && address().is_some() {} };
@@ -141,13 +130,15 @@ impl Leader {
             self.has_quorum.store(has_quorum, Ordering::Relaxed);
             self.member.metrics.leading.set(has_quorum.into());
 
+            let awake = self.member.state.read(read::totals).awake;
             let desk = &mut *self.desk.lock();
+            desk.pacing.awake = awake;
             desk.placer.tick(elapsed);
             for ((role, reason), count) in desk.placer.take_placed() {
                 let labels = [("role", role.as_str()), ("to", reason.as_str())];
                 self.member.metrics.placements.get_or_create(&labels).inc_by(count);
             }
-            self.member.metrics.chores.set(desk.running.len() as i64);
+            self.member.metrics.chores.set(desk.agenda.len() as i64);
             self.member.metrics.short_of_copies.set(desk.short.len() as i64);
             if !has_quorum {
                 continue;
@@ -172,46 +163,6 @@ impl Leader {
             read::due(table, Timestamp::now(), DUE_ROWS_PER_TICK.min(room as usize))
         });
         due.iter().for_each(|entry| drop(self.review(desk, entry)));
-    }
-
-    /// Reviews each changed node's rows, and sends them to it again. Dead nodes go first.
-    pub(super) async fn scan_nodes(self: Arc<Self>, scan: Scan) {
-        let mut wanted = self.scan_wanted.subscribe();
-        loop {
-            let next = {
-                let desk = &mut *self.desk.lock();
-                let states = desk.to_scan.iter().filter_map(|name| Some(&desk.fleet.peer(name)?.state));
-                let ours = states.filter(|state| Scan::of(state.info.role) == scan);
-                let next = ours.min_by_key(|state| state.alive).cloned();
-                let name = next.as_ref().and_then(|state| desk.to_scan.take(&state.info.name));
-                if scan == Scan::LogNodes {
-                    desk.scanning = name;
-                }
-                next
-            };
-            let Some(NodeState { info, .. }) = next else {
-                wanted.changed().await.ok();
-                continue;
-            };
-            let (mut after, mut began) = (None, Instant::now());
-            while let Some(last) = self.review_some(&info, after) {
-                tokio::task::yield_now().await;
-                if scan == Scan::LogNodes {
-                    sleep(LOG_SCAN_REST * began.elapsed()).await;
-                }
-                (after, began) = (Some(last), Instant::now());
-            }
-        }
-    }
-
-    fn review_some(self: &Arc<Self>, node: &NodeInfo, after: Option<DatabaseId>) -> Option<DatabaseId> {
-        let desk = &mut *self.desk.lock();
-        let entries = self.member.state.read(|table| read::entries_on(table, &node.name, after, SCAN_ROWS));
-        entries.iter().for_each(|entry| drop(self.review(desk, entry)));
-        if node.role != Role::Log {
-            self.tell(desk, &node.name, entries.iter().map(|entry| entry.row.id));
-        }
-        entries.last().map(|entry| entry.row.id)
     }
 
     /// The work that no event sets off.
@@ -283,7 +234,6 @@ impl Leader {
                 behind.push(name.clone());
             }
         }
-        desk.to_scan.extend(behind);
-        self.scan_wanted.send_replace(());
+        behind.iter().for_each(|name| self.scan_node(desk, name, Scan::Inherited));
     }
 }

@@ -19,6 +19,7 @@ use tokio::time::sleep;
 use super::{Desk, Leader};
 
 const ROWS_A_ROUND: usize = 256;
+const ROWS_A_PRESSED_ROUND: usize = 16;
 const ROUND_PAUSE: Duration = Duration::from_millis(200);
 /// A younger branch reads its parent's foothold. Most are deleted before they would need their own.
 const BRANCH_AGE_MS_MIN: u64 = 10 * 60 * 1000;
@@ -83,12 +84,12 @@ impl Leader {
 
     /// Does nothing if the row has been evicted since that eviction.
     pub(super) async fn house(&self, id: DatabaseId, evicted_at: Option<Timestamp>) -> Answer<()> {
-        let housing = {
+        let entry = self.member.state.read(|table| read::entry(table, id));
+        let entry = entry.filter(|it| it.merits_foothold() && it.row.extras.evicted_at == evicted_at);
+        let housing = entry.and_then(|entry| {
             let Desk { fleet, footholds, .. } = &*self.desk.lock();
-            let entry = self.member.state.read(|table| read::entry(table, id));
-            let entry = entry.filter(|it| it.merits_foothold() && it.row.extras.evicted_at == evicted_at);
-            entry.and_then(|entry| housing(&entry, fleet, &footholds.departed))
-        };
+            housing(&entry, fleet, &footholds.departed)
+        });
         let Some(housing) = housing else { return Ok(()) };
         let applied = self.member.proposer.propose(Op::House(id, housing)).await?;
         applied.verdict.map_err(|refusal| CatalogError::Unavailable(refusal.to_string()))
@@ -108,8 +109,9 @@ impl Leader {
                 if after.is_none() {
                     reminded = std::mem::take(&mut desk.footholds.changed);
                 }
+                let most = if self.is_pressed(desk) { ROWS_A_PRESSED_ROUND } else { ROWS_A_ROUND };
                 let unhoused = &mut desk.footholds.unhoused;
-                Vec::from_iter(std::iter::from_fn(|| unhoused.pop_first()).take(ROWS_A_ROUND))
+                Vec::from_iter(std::iter::from_fn(|| unhoused.pop_first()).take(most))
             };
             let outcomes = join_all(rows.iter().map(|&(id, evicted_at)| self.house(id, evicted_at))).await;
             for ((id, evicted_at), _) in rows.into_iter().zip(outcomes).filter(|it| it.1.is_err()) {

@@ -19,6 +19,7 @@ use tidewell_wire::row::Process;
 use tidewell_wire::version::Version;
 use tokio::time::timeout;
 
+use super::reviews::Scan;
 use super::{Desk, Leader};
 use crate::member::Member;
 use crate::probe::dial;
@@ -56,10 +57,11 @@ impl Leader {
         if !tick.to_probe.is_empty() {
             self.pursue(desk, &tick.to_probe);
         }
-        for name in &tick.to_review {
+        tick.to_review.iter().for_each(|name| self.scan_node(desk, name, Scan::Urgent));
+        for name in tick.to_review.union(&tick.reweighed) {
             let measure = desk.fleet.peer(name).and_then(|peer| peer.measure).map(Measure::as_str);
             tracing::warn!(node = %name, measure, "a node's links have been judged");
-            self.review_node(desk, name);
+            self.heed_change(desk, name);
         }
     }
 
@@ -74,7 +76,7 @@ impl Leader {
 
     pub(super) fn died(&self, desk: &mut Desk, name: &NodeName) {
         self.member.metrics.deaths.inc();
-        self.node_changed(desk, name);
+        self.node_changed(desk, name, Scan::Urgent);
     }
 
     pub fn heartbeat(self: &Arc<Self>, heartbeat: Heartbeat) -> HeartbeatReply {
@@ -97,7 +99,8 @@ impl Leader {
             return HeartbeatReply { update, notes: Vec::new(), version, interval: HEARTBEAT_INTERVAL };
         }
         let process = |desk: &Desk| desk.fleet.peer(&name).map(|peer| peer.state.info.incarnation);
-        let before = process(desk);
+        let state = |desk: &Desk| desk.fleet.peer(&name).map(|peer| (peer.state.alive, process(desk)));
+        let (before, state_before) = (process(desk), state(desk));
         self.member.gate.roll.heard(&name);
         vitals.ready &= !self.holds_back(desk, &info);
         let is_news = desk.fleet.heard(info, vitals);
@@ -105,7 +108,8 @@ impl Leader {
             if before.is_some() && before != process(desk) {
                 self.fence_restarted(desk, &name);
             }
-            self.node_changed(desk, &name);
+            let scan = if state(desk) == state_before { Scan::Inherited } else { Scan::Urgent };
+            self.node_changed(desk, &name, scan);
         }
         desk.fleet.reported(&name, links);
         desk.fleet.stalls(&name, stall);
@@ -199,7 +203,7 @@ impl Leader {
     }
 
     /// Dials each node too: its last heartbeat may be from a process that has just been killed.
-    pub async fn list_nodes(&self, only: Option<&NodeName>) -> Vec<NodeReport> {
+    pub async fn list_nodes(self: &Arc<Self>, only: Option<&NodeName>) -> Vec<NodeReport> {
         let is_wanted = |peer: &&Peer| only.is_none_or(|name| *name == peer.state.info.name);
         let alive: Vec<_> = {
             let desk = self.desk.lock();
@@ -217,11 +221,11 @@ impl Leader {
         });
         let (answers, by_writers) = tokio::join!(join_all(answers), self.awaited_by_writers(only));
         let answering: HashMap<_, _> = answers.into_iter().flatten().collect();
-        let desk = self.desk.lock();
+        let mut desk = self.desk.lock();
+        self.catch_up(&mut desk);
         let mut unrepaired: HashSet<_> = desk.short.values().flatten().collect();
-        let is_log =
-            |name: &&NodeName| desk.fleet.peer(name).is_some_and(|peer| peer.state.info.role == Role::Log);
-        let unreviewed: HashSet<_> = desk.to_scan.iter().chain(&desk.scanning).filter(is_log).collect();
+        let scan = &desk.scans[Scan::LogNodes as usize];
+        let unreviewed: HashSet<_> = scan.waiting.iter().chain(&scan.present).collect();
         unrepaired.extend(&unreviewed);
         let awaited: HashSet<_> = desk.awaited.values().flatten().chain(&by_writers).collect();
         let mut links = desk.fleet.links_at_both_ends();

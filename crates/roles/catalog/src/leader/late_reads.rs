@@ -14,12 +14,12 @@ const AS_LAG: Duration = Duration::from_millis(200);
 impl Leader {
     pub async fn leave_page_server(&self, request: LeavePageServer) -> Answer<Option<Row>> {
         let (row, chosen) = {
-            let Desk { placer, fleet, .. } = &mut *self.desk.lock();
             let Some(entry) = self.member.state.read(|table| read::entry(table, request.database)) else {
                 return Ok(None);
             };
             let late = entry.row.page_server.as_ref().filter(|_| entry.row.generation == request.generation);
             let chosen = late.and_then(|late| {
+                let Desk { placer, fleet, .. } = &mut *self.desk.lock();
                 placer.answered(late, AS_LAG);
                 placer.page_server_besides(fleet, &entry, Some(late)).filter(|chosen| chosen != late)
             });

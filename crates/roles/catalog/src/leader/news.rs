@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use parking_lot::Mutex;
-use tidewell_catalog_state::{Outcome, read};
+use tidewell_catalog_state::{RowChange, read};
 use tidewell_core::DatabaseId;
 use tidewell_wire::catalog::Answer;
 use tidewell_wire::sync::{AwaitRow, WAIT_MAX};
@@ -16,9 +16,9 @@ use super::Leader;
 pub struct Awaited(Mutex<HashMap<DatabaseId, watch::Sender<()>>>);
 
 impl Awaited {
-    pub fn tell(&self, outcomes: &[Outcome]) {
+    pub fn tell(&self, changes: &[RowChange]) {
         let mut awaited = self.0.lock();
-        for before in outcomes.iter().flat_map(|outcome| &outcome.rows).flat_map(|change| &change.before) {
+        for before in changes.iter().flat_map(|change| &change.before) {
             awaited.remove(&before.row.id);
         }
     }

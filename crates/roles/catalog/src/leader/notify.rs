@@ -19,6 +19,10 @@ use super::{Desk, Leader};
 const ROWS_PER_CALL: usize = 256;
 const TIMED_MAX: usize = 32;
 const CALL_TIME: Duration = Duration::from_secs(5);
+/// A call costs both ends several times what a row adds to it. So once more than a few nodes are being called, each page
+/// server's next call waits this long for every further one, and the rows share it.
+const GAP_FOR_EACH_NODE: Duration = Duration::from_micros(250);
+const FEW_NODES: u32 = 16;
 const PAUSE: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
@@ -45,13 +49,28 @@ impl Leader {
         if before.is_some_and(|before| acted_on(before) == acted_on(after)) {
             return;
         }
-        // An owner has the answer to its own wake or suspend, so these go later, many to a call.
-        let own_doing = before.is_some_and(|before| before.owner.is_some() != after.owner.is_some());
-        let owner_knows = own_doing && !after.deleted;
-        for (node, duty) in before.into_iter().chain([after]).flat_map(duties) {
+        // An owner has the answers to its own commands, so those go later, many to a call.
+        let segment = |row: &Row| row.open_segment().map(|open| open.id);
+        let knower =
+            before.filter(|_| !after.deleted).and_then(|before| match (&before.owner, &after.owner) {
+                (Some(owner), None) | (None, Some(owner)) => Some(&owner.process.node),
+                (Some(_), Some(owner))
+                    if owner.taking_over
+                        && before.owner.as_ref().map(|it| &it.process) != Some(&owner.process) =>
+                {
+                    Some(&owner.process.node)
+                }
+                (Some(old), Some(owner)) if old.claim == owner.claim && segment(before) != segment(after) => {
+                    Some(&owner.process.node).filter(|_| before.generation == after.generation)
+                }
+                _ => None,
+            });
+        let mut told = duties(after);
+        told.extend(before.into_iter().flat_map(duties));
+        for (node, duty) in told {
             match duty {
                 Duty::Log => {}
-                Duty::Owner if owner_knows => {
+                Duty::Owner if knower == Some(node) => {
                     _ = desk.outboxes.entry(node.clone()).or_default().waiting.insert(after.id)
                 }
                 _ => self.tell(desk, node, [after.id]),
@@ -80,38 +99,42 @@ impl Leader {
     ) {
         let outbox = desk.outboxes.entry(node.clone()).or_default();
         outbox.waiting.extend(ids);
-        if (outbox.timing || !outbox.waiting.is_empty()) && !std::mem::replace(&mut outbox.sending, true) {
-            self.spawn(self.clone().deliver(node.clone()));
+        let is_alive = || desk.fleet.peer(node).is_some_and(|peer| peer.state.alive);
+        if !outbox.sending && (outbox.timing || !outbox.waiting.is_empty()) && is_alive() {
+            (outbox.sending, desk.deliveries) = (true, desk.deliveries + 1);
+            self.spawn(Box::pin(self.clone().deliver(node.clone())));
         }
     }
 
     async fn deliver(self: Arc<Self>, node: NodeName) {
-        while let Some(ids) = self.next_for(&node) {
+        while let Some((ids, role)) = self.next_for(&node) {
             // A page server that was away for the whole of a deletion has no other way to hear of it.
-            let serves_pages =
-                self.desk.lock().fleet.peer(&node).is_some_and(|peer| peer.state.info.role == Role::Page);
-            let gone = |id| serves_pages.then(|| Row::tombstone(id, Timestamp::now()));
-            let rows = self.member.state.read(|table| {
-                ids.iter().filter_map(|&id| read::row(table, id).or_else(|| gone(id))).collect()
-            });
-            let sent = Instant::now();
-            if self.call(&node, CALL_TIME, RowsChanged(rows)).await.is_ok() {
-                self.desk.lock().placer.answered(&node, sent.elapsed());
+            let gone = |id| (role == Role::Page).then(|| Row::tombstone(id, Timestamp::now()));
+            let row = |&id| self.member.state.read(|table| read::row(table, id)).or_else(|| gone(id));
+            let (news, sent) = (RowsChanged(ids.iter().filter_map(row).collect()), Instant::now());
+            let pause = if self.call(&node, CALL_TIME, news).await.is_ok() {
+                let mut desk = self.desk.lock();
+                desk.placer.answered(&node, sent.elapsed());
+                let can_wait = role == Role::Page && ids.len() < ROWS_PER_CALL;
+                GAP_FOR_EACH_NODE * if can_wait { desk.deliveries.saturating_sub(FEW_NODES) } else { 0 }
             } else {
                 self.tell(&mut self.desk.lock(), &node, ids);
-                tokio::time::sleep(PAUSE).await;
+                PAUSE
+            };
+            if !pause.is_zero() {
+                tokio::time::sleep(pause).await;
             }
         }
     }
 
     /// A dead node's outbox rests until the node's return has its rows reviewed.
-    fn next_for(&self, node: &NodeName) -> Option<Vec<DatabaseId>> {
+    fn next_for(&self, node: &NodeName) -> Option<(Vec<DatabaseId>, Role)> {
         let desk = &mut *self.desk.lock();
         let outbox = desk.outboxes.get_mut(node)?;
         let wanted = std::mem::take(&mut outbox.timing) || !outbox.waiting.is_empty();
-        outbox.sending = wanted && desk.fleet.peer(node).is_some_and(|peer| peer.state.alive);
-        outbox
-            .sending
-            .then(|| std::iter::from_fn(|| outbox.waiting.pop_first()).take(ROWS_PER_CALL).collect())
+        let peer = desk.fleet.peer(node).filter(|peer| wanted && peer.state.alive);
+        (outbox.sending, desk.deliveries) = (peer.is_some(), desk.deliveries - u32::from(peer.is_none()));
+        let ids = std::iter::from_fn(|| outbox.waiting.pop_first()).take(ROWS_PER_CALL);
+        peer.map(|peer| (ids.collect(), peer.state.info.role))
     }
 }

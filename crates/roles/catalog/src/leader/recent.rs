@@ -5,7 +5,7 @@
 use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
-use tidewell_catalog_state::{Duty, RowChange, duties};
+use tidewell_catalog_state::{Duty, Entry, RowChange, duties_beyond};
 use tidewell_core::{DatabaseId, NodeName, Timestamp};
 use tidewell_wire::names::{Naming, READ_LEASE};
 use tokio::time::Instant;
@@ -50,7 +50,7 @@ impl Recent {
             self.unnamed.drain(..self.unnamed.partition_point(|(at, ..)| now - *at > 2 * READ_LEASE));
             self.unnamed.extend(lost.row.names().into_iter().map(|name| (now, name, id)));
         }
-        let Some(before) = before.as_ref().map(|before| &before.row) else { return };
+        let Some(old @ Entry { row: before, .. }) = before else { return };
         if before.owner == after.row.owner && before.replicas == after.row.replicas {
             return;
         }
@@ -59,10 +59,10 @@ impl Recent {
         if before.owner.as_ref().is_some_and(|owner| owner.taking_over) {
             departed.iter_mut().for_each(|(_, at)| *at = now);
         }
-        for (node, duty) in duties(before).difference(&duties(&after.row)) {
+        for (node, duty) in duties_beyond(Some(old), Some(after)) {
             if matches!(duty, Duty::Owner | Duty::Replica) {
-                departed.retain(|(known, _)| known != *node);
-                departed.push(((*node).clone(), now));
+                departed.retain(|(known, _)| known != node);
+                departed.push((node.clone(), now));
             }
         }
         if now - self.swept > READ_LEASE {

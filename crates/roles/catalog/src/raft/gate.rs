@@ -31,6 +31,7 @@ use super::pledges::Pledges;
 use super::roll::Roll;
 use super::round::Round;
 use super::stall::{Absentees, Stall};
+use super::threads::Threads;
 use super::{LogId, Membership, Raft, Seat, Types, absence, history};
 use crate::Options;
 use crate::backup::marker;
@@ -46,6 +47,7 @@ const INTRODUCTION_TIME: Duration = Duration::from_secs(4);
 
 pub struct Gate {
     pub node: Arc<Node>,
+    pub threads: Threads,
     pub log: LogStore,
     pub state: State,
     pub directory: Directory,
@@ -96,6 +98,7 @@ impl Gate {
             suspected: Mutex::default(),
             pledges: Arc::default(),
             stall: Stall::default(),
+            threads: Threads::start(&node.network)?,
             node,
             log,
             state,
@@ -298,7 +301,8 @@ impl Gate {
         *self.floor.lock() = Some(round.floor());
         let (config, peers) = (Arc::new(super::config().validate()?), Peers::of(self));
         let _starting = self.starting.lock().await;
-        let raft = Raft::new(id, config, peers, self.log.clone(), self.state.clone()).await;
+        let raft = Raft::new(id, config, peers, self.log.clone(), self.state.clone());
+        let raft = self.threads.runtime.spawn(raft).await?;
         if raft.is_err() {
             self.log.check().await?;
         }

@@ -16,6 +16,7 @@ pub mod roll;
 mod round;
 pub mod stall;
 pub mod succession;
+pub mod threads;
 mod witnesses;
 
 use std::fmt;

@@ -211,7 +211,7 @@ pub struct Peers(Network, Directory, LogStore, Arc<Mutex<Pledges>>, Behind);
 impl Peers {
     pub fn of(gate: &Gate) -> Self {
         Self(
-            gate.node.network.clone(),
+            gate.threads.network.clone(),
             gate.directory.clone(),
             gate.log.clone(),
             gate.pledges.clone(),

@@ -1,13 +1,13 @@
 //! The nodes' reports of their own links, and the measures that follow from them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewell_core::NodeName;
 use tidewell_wire::fleet::Role;
-use tidewell_wire::links::{BadLinks, Condition, Far};
+use tidewell_wire::links::{BadLinks, Condition, Far, Measure};
 
-use super::Liveness;
+use super::{Liveness, Peer};
 use crate::leader::blame::{Census, measures};
 
 const CONGESTION_LINGERS: Duration = Duration::from_secs(2);
@@ -50,12 +50,29 @@ impl Liveness {
         all
     }
 
-    pub(super) fn blame(&mut self) {
-        let working = self.peers().filter(|peer| peer.state.takes_work());
+    /// Gives the nodes whose measures have changed.
+    pub(super) fn blame(&mut self) -> BTreeSet<NodeName> {
+        // A node that is overdue with this leader too is probably dead. When a zone is, every compute has bad links to many.
+        let is_overdue = |far: &Far| match far {
+            Far::Node(name) => self.peer(name).is_some_and(|peer| peer.state.alive && self.is_overdue(peer)),
+            Far::Store => false,
+        };
+        let mut has_passed_over = false;
+        let telling = |peer: &Peer| {
+            let mut links = peer.links.clone();
+            links.retain(|far, _| !is_overdue(far));
+            has_passed_over |= links.len() < peer.links.len();
+            links
+        };
+        let working = || self.peers().filter(|peer| peer.state.takes_work());
+        let links = Vec::from_iter(working().map(telling));
         let others = self.peers().filter(|peer| !peer.state.takes_work() && !peer.state.is_removed());
         let reporters = self.peers().filter(|peer| !peer.links.is_empty());
         let census = Census {
-            nodes: working.map(|peer| (&peer.state.info.name, (peer.state.info.role, &peer.links))).collect(),
+            nodes: working()
+                .zip(&links)
+                .map(|(it, links)| (&it.state.info.name, (it.state.info.role, links)))
+                .collect(),
             machines: reporters
                 .map(|peer| (&peer.state.info.name, peer.state.info.machine.as_str()))
                 .collect(),
@@ -66,12 +83,17 @@ impl Liveness {
             true => Duration::MAX,
             false => self.congested_until.min(self.age + CONGESTION_LINGERS),
         };
+        self.must_blame = has_passed_over;
+        let mut reweighed = BTreeSet::new();
         for (name, peer) in &mut self.peers {
-            let measure = measures.remove(name);
-            if std::mem::replace(&mut peer.measure, measure) != measure {
-                self.to_review.insert(name.clone());
+            let old = std::mem::replace(&mut peer.measure, measures.remove(name));
+            if old != peer.measure {
+                reweighed.insert(name.clone());
+                self.to_review
+                    .extend((old.max(peer.measure) > Some(Measure::PassedOver)).then(|| name.clone()));
                 self.rings = Default::default();
             }
         }
+        reweighed
     }
 }
