@@ -9,6 +9,7 @@ The figures here are of their day. [Performance](../../docs/performance.md) has 
 - [Checks of the whole system for 0.3.0](checks-of-0.3.0.md)
 - [What the fixes of 0.3.0 cost](cost-of-0.3.0.md)
 - [What the fixes cost](cost-of-the-fixes.md)
+- [A lost zone at full count, a third time](count-a-third-time.md)
 - [A lost zone at full count, again](count-again.md)
 - [What the differential test found](differential-test.md)
 - [Earlier figures](earlier-figures.md)

@@ -87,3 +87,5 @@ Each log node gives its lasting notes to every newcomer. After 400,000 copies, e
 
 Now a node waits for the whole fleet before it looks for newcomers. It gives each only its share of eight rings, with the marks that the newcomer would have raised as it overwrote the rest, and it gives to eight at a time. A fleet of up to nine log nodes behaves as before.
 After a restart with that change, all 300 were healthy within 20 s, each using under a tenth of a core. That shows the restart. A join of new nodes hasn't been repeated at this size, and only the share has a test in CI.
+
+[The leader has since been rebuilt](../decisions/catalog/a-leader-that-keeps-up.md), and the question [asked a third time](count-a-third-time.md).

@@ -1,5 +1,6 @@
 # The catalog
 
+- [A leader that keeps up with a lost zone](a-leader-that-keeps-up.md)
 - [A new leader acts on its peers' reports](a-new-leader-and-a-silent-zone.md)
 - [Restarting one member of the catalog while another is away](absent-members.md)
 - [Awake databases outlast the catalog](awake-databases-outlast-the-catalog.md)

@@ -29,3 +29,5 @@ The p99 has halved, but a few databases still wait for over 2 s. That tail has n
 
 A second reader agrees that a wrong verdict costs only time, and [measured how often it comes](../../measurements/outages-and-repeats-tested.md).
 A compute that stalled for 0.9 s at a time, which a settled leader bore, was declared dead after 6 elections of 6. Under 937884c9 it was after 2 of 6. No write failed.
+
+Members have since [learned of stalls before they lead](a-leader-that-keeps-up.md#two-faults-in-the-verdicts).

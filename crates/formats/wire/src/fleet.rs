@@ -217,6 +217,15 @@ impl crate::Notice for Summon {
     const CALLERS: Callers = callers!([Catalog]);
 }
 
+/// Tells a member that the sender [stalls](Heartbeat::stall) for about so long, in case that member comes to lead.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Stalls(pub Duration);
+
+impl crate::Notice for Stalls {
+    const METHOD: u16 = 0x0185;
+    const CALLERS: Callers = Callers::ANY;
+}
+
 /// Reports a node that didn't answer. The leader tries it at once, decides for itself, and says whether it answered.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Suspect {

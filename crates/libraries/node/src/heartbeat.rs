@@ -14,8 +14,10 @@ use futures::StreamExt;
 use tidewell_executor::Executor;
 use tidewell_net::{Network, Router};
 use tidewell_wire::fleet::{
-    Attend, HEARTBEAT_INTERVAL, Heartbeat, Role, Summons, Vitals, busy_heartbeat_interval,
+    Attend, HEARTBEAT_INTERVAL, Heartbeat, Role, Stalls, Summons, Vitals, busy_heartbeat_interval,
 };
+use tidewell_wire::version::Version;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::name::Title;
@@ -23,6 +25,9 @@ use crate::{Node, computes, joined, version};
 
 /// So that a flood of misses or of news can't become a flood of heartbeats.
 const GAP_MIN: Duration = Duration::from_millis(25);
+/// The members hear of stalls in such steps, up to the length beyond which a leader grants no more patience.
+const STALL_STEP: Duration = Duration::from_millis(8);
+const STALL_STEPS_MAX: u32 = 4;
 pub const SILENT_AFTER: Duration = Duration::from_secs(2);
 
 pub fn start(node: Arc<Node>) -> std::io::Result<()> {
@@ -45,10 +50,11 @@ async fn run(node: Arc<Node>) {
         let recorder = node.clone();
         tokio::spawn(async move { computes::remember(&recorder).await });
     }
-    let heard_version = tokio::sync::watch::Sender::new(None);
+    let heard_version = watch::Sender::new(None);
     tokio::spawn(version::remember(node.clone(), heard_version.subscribe()));
     node.is_disk_judged.subscribe().wait_for(|is_judged| *is_judged).await.ok();
     let (mut attended, mut title) = (HashSet::new(), Title::default());
+    let stall = watch::Sender::new(Duration::ZERO);
     loop {
         let began = Instant::now();
         let heartbeat = Heartbeat {
@@ -58,6 +64,10 @@ async fn run(node: Arc<Node>) {
             stall: *node.links.stall.lock(),
             known: node.fleet().version,
         };
+        if node.versions().may_use(Version::RELEASE_0_4) {
+            let now = STALL_STEP * STALL_STEPS_MAX.min(heartbeat.stall.div_duration_f64(STALL_STEP) as u32);
+            stall.send_if_modified(|told| std::mem::replace(told, now) != now);
+        }
         node.has_said_ready.fetch_or(heartbeat.vitals.ready, Ordering::Release);
         let mut interval = HEARTBEAT_INTERVAL;
         node.unanswered_since.lock().get_or_insert_with(std::time::Instant::now);
@@ -73,7 +83,7 @@ async fn run(node: Arc<Node>) {
             for member in
                 members(&node).into_iter().filter(|member| !is_ignored && attended.insert(member.clone()))
             {
-                tokio::spawn(attend(node.clone(), network.clone(), member));
+                tokio::spawn(attend(node.clone(), network.clone(), member, stall.subscribe()));
             }
         }
         tokio::select! {
@@ -108,22 +118,35 @@ fn load(vitals: &Vitals) -> impl PartialEq + use<> {
     (vitals.databases, vitals.waking, vitals.pressure / 50)
 }
 
-async fn attend(node: Arc<Node>, network: Network, member: String) {
+async fn attend(node: Arc<Node>, network: Network, member: String, mut stall: watch::Receiver<Duration>) {
     loop {
         let link = network.link_to_whoever_has(&member);
         if node.allegiance.admits(&link).await {
             let mut summonses = link.stream(&Attend);
-            while let Some(Ok(summons)) = summonses.next().await {
-                match summons {
-                    Summons::News { since, update } if since <= node.fleet().version => {
-                        node.update_fleet(update)
-                    }
-                    Summons::News { .. } | Summons::Beat { from_leader: false } => node.refresh_fleet(),
-                    Summons::Beat { from_leader: true } => {
-                        node.catalog.leader_is(&member);
-                        node.refresh_fleet();
+            let obey = async {
+                while let Some(Ok(summons)) = summonses.next().await {
+                    match summons {
+                        Summons::News { since, update } if since <= node.fleet().version => {
+                            node.update_fleet(update)
+                        }
+                        Summons::News { .. } | Summons::Beat { from_leader: false } => node.refresh_fleet(),
+                        Summons::Beat { from_leader: true } => {
+                            node.catalog.leader_is(&member);
+                            node.refresh_fleet();
+                        }
                     }
                 }
+            };
+            let tell = async {
+                drop(stall.wait_for(|stall| !stall.is_zero()).await);
+                loop {
+                    link.notify(&Stalls(*stall.borrow_and_update()));
+                    stall.changed().await.expect("heartbeats never end");
+                }
+            };
+            tokio::select! {
+                () = obey => {}
+                () = tell => {}
             }
         }
         sleep(busy_heartbeat_interval(node.fleet().nodes.len())).await;

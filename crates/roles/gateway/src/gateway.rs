@@ -13,6 +13,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::Options;
+use crate::api::Recorder;
 use crate::api::{Pace, Transfers};
 use crate::auth::Authority;
 use crate::body::Bodies;
@@ -32,6 +33,7 @@ pub struct Gateway {
     pub copies: crate::api::sync::Copies,
     pub departures: crate::sql::Departures,
     pub pace: Pace,
+    pub recorder: Recorder,
     pub meter: Arc<Meter>,
     pub reviews: crate::server::Reviews,
     /// Turns at visiting all of a team's databases, to tell them of a revocation.
@@ -75,6 +77,7 @@ impl Gateway {
             transfers: Transfers::new(&node)?,
             copies: Default::default(),
             departures: Default::default(),
+            recorder: Recorder::start(node.catalog.clone()),
             pace: Pace::in_fleet_of(node.clone()),
             meter: Meter::start(node.clone()),
             reviews: Default::default(),

@@ -8,12 +8,15 @@
 //! machine with its nodes, blames nobody. A new leader starts every count at zero, and until it has heard from a
 //! node or given up on it, takes nothing away from that node. A peer's report counts for it as for any leader.
 //!
+//! When most of a zone is missed together, its nodes get only the least patience.
+//!
 //! The leader acts on its verdicts at once, but other nodes hear of one only after it is recorded. What they know
 //! is then good under any leader, and a new one needn't send every node the whole fleet.
 
 mod drains;
 mod links;
 mod names;
+mod zones;
 
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -129,6 +132,7 @@ pub struct Liveness {
     lateness: Duration,
     /// Until then the whole network is slow, and a verdict takes twice the longest usual time.
     congested_until: Duration,
+    silent_zone: Option<String>,
     to_review: BTreeSet<NodeName>,
     /// The measures are out of date.
     must_blame: bool,
@@ -144,6 +148,7 @@ impl Liveness {
             peers,
             log_nodes: 0,
             congested_until: Duration::ZERO,
+            silent_zone: None,
             era,
             published,
             age,
@@ -288,7 +293,7 @@ impl Liveness {
         let Some(peer) = self.peers.get_mut(name).filter(|peer| peer.state.alive) else { return false };
         let is_missed = is_silent && peer.missed.is_none();
         if is_missed {
-            peer.missed = Some(if peer.judged { self.age } else { self.age.max(self.grace) });
+            peer.missed = Some(self.age);
         }
         let was_due = peer.due;
         peer.due = was_due.min(self.age);
@@ -366,9 +371,13 @@ impl Liveness {
     }
 
     fn look(&mut self) -> Tick {
+        self.heed_zones();
         let (mut tick, now) = (Tick::default(), self.age);
         self.next_look = Duration::MAX;
         for (name, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.state.alive || !peer.judged) {
+            let is_in_silent_zone = self.silent_zone.is_some() && peer.state.info.zone == self.silent_zone;
+            let missed =
+                peer.missed.map(|at| if peer.judged || is_in_silent_zone { at } else { at.max(self.grace) });
             let doubted_from = peer.missed.unwrap_or(Duration::MAX).min(peer.due + DOUBT_AFTER);
             self.next_look = self.next_look.min(doubted_from);
             if now < doubted_from {
@@ -377,12 +386,13 @@ impl Liveness {
             let patience =
                 MISSED_DEAD_AFTER.max(LATENESS_MARGIN * self.lateness).max(STALL_MARGIN * peer.stall);
             let is_dead = match now < self.congested_until {
+                _ if is_in_silent_zone && missed.is_some_and(|at| at + MISSED_DEAD_AFTER <= now) => true,
                 true => peer.due + 2 * DEAD_AFTER <= now,
-                false => peer.due + DEAD_AFTER <= now || peer.missed.is_some_and(|at| at + patience <= now),
+                false => peer.due + DEAD_AFTER <= now || missed.is_some_and(|at| at + patience <= now),
             };
             if is_dead {
                 tick.dead.push(name.clone());
-            } else if peer.next_probe <= now {
+            } else if peer.next_probe <= now && missed.is_none_or(|at| at <= now) {
                 peer.next_probe = now + PROBE_EVERY;
                 tick.to_probe.push(name.clone());
             }

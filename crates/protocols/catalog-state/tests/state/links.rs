@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use tidewell_catalog_state::leader::{Chore, Liveness, Placer, Probe, Want};
+use tidewell_catalog_state::read;
 use tidewell_core::NodeName;
-use tidewell_wire::fleet::Role;
+use tidewell_wire::fleet::{NodeInfo, Role, Vitals};
 use tidewell_wire::links::Condition::{self, Cut, Detoured, Recovering, Silent, Slow};
 use tidewell_wire::links::Far;
 use tidewell_wire::links::Measure::{self, Drained, PassedOver, Replaced};
 
-use crate::leader::{TICK, beat, kill};
+use crate::leader::{TICK, beat, info, kill};
 use crate::*;
 
 /// Two gateways, three computes and page servers, and so many log nodes.
@@ -174,4 +175,39 @@ fn a_node_that_answers_either_way_is_spared_and_late_answers_buy_the_next_more_t
     assert!((0..12).all(|_| fleet.tick(TICK).dead.is_empty()));
     beat(&mut fleet, "page-1", 1);
     assert_eq!(verdict_ms(&mut fleet, "log-1", true), 1500);
+}
+
+/// A new leader's view of so many log nodes and three computes, in three zones. Those of zone 0 have yet to answer it.
+fn inherited(logs: usize) -> (Liveness, Vec<NodeName>) {
+    let names = (0..logs).map(|n| (format!("log-{n}"), n)).chain((0..3).map(|n| (format!("compute-{n}"), n)));
+    let nodes =
+        Vec::from_iter(names.map(|(name, n)| NodeInfo { zone: Some((n % 3).to_string()), ..info(&name, 1) }));
+    let mut catalog = Catalog::at(0);
+    nodes.iter().for_each(|info| _ = catalog.ok(Op::Node { info: info.clone(), alive: true }));
+    let mut fleet = Liveness::new(1, read::nodes(&catalog.table));
+    let (lost, others): (Vec<_>, _) = nodes.into_iter().partition(|info| info.zone.as_deref() == Some("0"));
+    others.into_iter().for_each(|info| _ = fleet.heard(info, Vitals { ready: true, ..Vitals::default() }));
+    (fleet, lost.into_iter().map(|info| info.name).collect())
+}
+
+#[test]
+fn bad_links_to_a_lost_zone_are_blamed_on_nobody_before_its_verdicts() {
+    let (mut fleet, _) = inherited(30);
+    let reports = [("compute-1", Cut, "log-0 log-3 log-6 log-9 log-12")];
+    report(&mut fleet, &reports);
+    assert_eq!(measures(&fleet), []);
+    reports[0].2.split(' ').for_each(|name| beat(&mut fleet, name, 1));
+    report(&mut fleet, &[]);
+    assert_eq!(measures(&fleet), [("compute-1", Replaced)]);
+}
+
+#[test]
+fn nodes_that_stall_get_no_more_time_if_most_of_their_zone_is_silent() {
+    let dead_after_400_ms = |reported: usize| {
+        let (mut fleet, lost) = inherited(300);
+        lost.iter().for_each(|name| fleet.stalls(name, Duration::from_millis(30)));
+        lost.iter().take(reported).for_each(|name| _ = fleet.summon(name, true));
+        (0..8).map(|_| fleet.tick(TICK).dead.len()).sum::<usize>()
+    };
+    assert_eq!([40, 60].map(dead_after_400_ms), [0, 101]);
 }

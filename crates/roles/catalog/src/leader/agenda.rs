@@ -15,13 +15,23 @@ const PAUSE_MIN: Duration = Duration::from_millis(10);
 const PAUSE_MAX: Duration = Duration::from_secs(2);
 /// How many of a kind that no client waits for may be under way, while the leader is behind with the others.
 const AT_ONCE_IF_PRESSED: usize = 16;
+const TAKE_OVERS_FOR_A_COMPUTE: usize = 64;
 
-/// How many chores of a kind may be under way.
-fn at_once(chore: Chore, is_pressed: bool) -> usize {
+/// What decides how many chores may be under way.
+#[derive(Clone, Copy)]
+pub struct Room {
+    /// Work that clients may be waiting for has to queue.
+    pub is_pressed: bool,
+    /// The computes that take work, or none while commands queue.
+    pub computes: usize,
+}
+
+fn at_once(chore: Chore, room: Room) -> usize {
     match chore {
-        Chore::Repair | Chore::RollOver | Chore::ExpirePins if is_pressed => AT_ONCE_IF_PRESSED,
+        Chore::Repair | Chore::RollOver | Chore::ExpirePins if room.is_pressed => AT_ONCE_IF_PRESSED,
         Chore::Repair | Chore::GiveUp => 1024,
-        Chore::AssignPageServer | Chore::TakeOver | Chore::Vacate | Chore::Bury | Chore::ExpirePins => 256,
+        Chore::TakeOver => (TAKE_OVERS_FOR_A_COMPUTE * room.computes).clamp(256, 1024),
+        Chore::AssignPageServer | Chore::Vacate | Chore::Bury | Chore::ExpirePins => 256,
         Chore::RollOver | Chore::DropReplica => 64,
     }
 }
@@ -102,9 +112,8 @@ impl Agenda {
     }
 
     /// When the first of each kind that has a free turn is due.
-    fn firsts(&self, is_pressed: bool) -> impl Iterator<Item = (Instant, Chore)> {
-        let free =
-            Chore::ALL.into_iter().filter(move |it| self.under_way[*it as usize] < at_once(*it, is_pressed));
+    fn firsts(&self, room: Room) -> impl Iterator<Item = (Instant, Chore)> {
+        let free = Chore::ALL.into_iter().filter(move |it| self.under_way[*it as usize] < at_once(*it, room));
         free.filter_map(|chore| Some((self.due[chore as usize].first()?.0, chore)))
     }
 
@@ -114,8 +123,8 @@ impl Agenda {
     }
 
     /// Gives a chore to attempt, and how many attempts it has had. [`Self::end`] must follow.
-    pub fn begin(&mut self, now: Instant, is_pressed: bool) -> Option<(DatabaseId, Chore, u32)> {
-        let (_, chore) = self.firsts(is_pressed).filter(|(at, _)| *at <= now).min()?;
+    pub fn begin(&mut self, now: Instant, room: Room) -> Option<(DatabaseId, Chore, u32)> {
+        let (_, chore) = self.firsts(room).filter(|(at, _)| *at <= now).min()?;
         let (_, id) = self.due[chore as usize].pop_first()?;
         self.under_way[chore as usize] += 1;
         let task = self.task(id, chore);
@@ -159,8 +168,8 @@ impl Agenda {
     }
 
     /// When there is next something to do, unless a chore is added or ends before.
-    pub fn next_at(&self, is_pressed: bool) -> Option<Instant> {
-        self.firsts(is_pressed).map(|(at, _)| at).chain(self.pausing.first().map(|(until, ..)| *until)).min()
+    pub fn next_at(&self, room: Room) -> Option<Instant> {
+        self.firsts(room).map(|(at, _)| at).chain(self.pausing.first().map(|(until, ..)| *until)).min()
     }
 }
 
@@ -168,6 +177,8 @@ impl Agenda {
 mod tests {
     use super::*;
 
+    const CALM: Room = Room { is_pressed: false, computes: 3 };
+    const PRESSED: Room = Room { is_pressed: true, ..CALM };
     const DB: DatabaseId = DatabaseId(1);
 
     #[test]
@@ -175,22 +186,22 @@ mod tests {
         let (mut agenda, now) = (Agenda::default(), Instant::now());
         assert!(agenda.review(DB, &[Chore::TakeOver, Chore::Repair], |_| now));
         assert!(!agenda.review(DB, &[Chore::TakeOver], |_| now));
-        assert_eq!(agenda.begin(now, false), Some((DB, Chore::TakeOver, 0)));
+        assert_eq!(agenda.begin(now, CALM), Some((DB, Chore::TakeOver, 0)));
         agenda.review(DB, &[], |_| now);
         agenda.review(DB, &[Chore::TakeOver], |_| now);
-        assert_eq!(agenda.begin(now, false), None);
+        assert_eq!(agenda.begin(now, CALM), None);
         assert!(agenda.end(DB, Chore::TakeOver, now));
 
         // Neither a review nor a turn cuts its pause short, but a change of the fleet does.
         agenda.review(DB, &[Chore::TakeOver], |_| now);
-        assert_eq!((agenda.rested(now), agenda.begin(now, false)), (None, None));
+        assert_eq!((agenda.rested(now), agenda.begin(now, CALM)), (None, None));
         agenda.hurry();
         assert_eq!([agenda.rested(now), agenda.rested(now)], [Some(DB), None]);
         agenda.review(DB, &[Chore::TakeOver], |_| now);
-        assert_eq!(agenda.begin(now, false), Some((DB, Chore::TakeOver, 1)));
+        assert_eq!(agenda.begin(now, CALM), Some((DB, Chore::TakeOver, 1)));
         agenda.review(DB, &[], |_| now);
         assert!(!agenda.end(DB, Chore::TakeOver, now));
-        assert_eq!((agenda.len(), agenda.tasks.len(), agenda.next_at(false)), (0, 0, None));
+        assert_eq!((agenda.len(), agenda.tasks.len(), agenda.next_at(CALM)), (0, 0, None));
     }
 
     #[test]
@@ -198,10 +209,10 @@ mod tests {
         let (mut agenda, now) = (Agenda::default(), Instant::now());
         (0..2000)
             .for_each(|id| _ = agenda.review(DatabaseId(id), &[Chore::TakeOver, Chore::Repair], |_| now));
-        let begun = Vec::from_iter(std::iter::from_fn(|| agenda.begin(now, true)).map(|it| it.1));
+        let begun = Vec::from_iter(std::iter::from_fn(|| agenda.begin(now, PRESSED)).map(|it| it.1));
         let count = |chore| begun.iter().filter(|it| **it == chore).count();
         assert_eq!([Chore::TakeOver, Chore::Repair].map(count), [256, AT_ONCE_IF_PRESSED]);
         assert!(agenda.is_behind());
-        assert_eq!([agenda.next_at(true), agenda.next_at(false)], [None, Some(now)]);
+        assert_eq!([agenda.next_at(PRESSED), agenda.next_at(CALM)], [None, Some(now)]);
     }
 }

@@ -20,6 +20,7 @@ use tidewell_wire::page::Flush;
 use tidewell_wire::row::{Process, Row, Usage};
 use tokio::time::{Instant, timeout_at};
 
+use super::agenda::Room;
 use super::{Desk, Leader};
 
 const CALL_TIME: Duration = Duration::from_secs(10);
@@ -73,12 +74,19 @@ impl Leader {
                 let rested =
                     Vec::from_iter(std::iter::from_fn(|| desk.agenda.rested(now)).take(BEGUN_A_TURN));
                 rested.iter().for_each(|id| self.review_afresh(desk, *id));
-                let (is_pressed, now) = (self.is_pressed(desk), Instant::now());
-                let begun = std::iter::from_fn(|| desk.agenda.begin(now, is_pressed)).take(BEGUN_A_TURN);
+                let is_behind = self.member.proposer.is_behind();
+                let computes = if is_behind { 0 } else { desk.fleet.ring(Role::Compute).nodes().len() };
+                let (room, now) = (Room { is_pressed: self.is_pressed(desk), computes }, Instant::now());
+                let begun = std::iter::from_fn(|| desk.agenda.begin(now, room)).take(BEGUN_A_TURN);
                 let begun = Vec::from_iter(begun);
                 let next_at =
-                    if rested.len() == BEGUN_A_TURN { Some(now) } else { desk.agenda.next_at(is_pressed) };
-                (begun, next_at.or(is_pressed.then_some(now + LOOK_EVERY)).map(|at| at.min(now + LOOK_EVERY)))
+                    if rested.len() == BEGUN_A_TURN { Some(now) } else { desk.agenda.next_at(room) };
+                (
+                    begun,
+                    next_at
+                        .or(room.is_pressed.then_some(now + LOOK_EVERY))
+                        .map(|at| at.min(now + LOOK_EVERY)),
+                )
             };
             for (id, chore, attempt) in begun {
                 self.spawn(Box::pin(self.clone().see_to(id, chore, attempt)));

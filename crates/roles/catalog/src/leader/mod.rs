@@ -172,6 +172,7 @@ async fn lead(member: &Arc<Member>, term: u64) -> anyhow::Result<()> {
             outboxes: FxHashMap::default(),
             deliveries: 0,
         };
+        member.attendants.stalls().into_iter().for_each(|(node, stall)| desk.fleet.stalls(&node, stall));
         for (node, database) in departures {
             desk.outboxes.entry(node.clone()).or_default().waiting.insert(*database);
         }

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tidewell_core::Timestamp;
 use tidewell_wire::audit::{AuditEntry, Author, CallKind, ReadAudit};
-use tidewell_wire::catalog::{Command, Lookup};
+use tidewell_wire::catalog::Lookup;
 use tidewell_wire::keyring::Access;
 use tidewell_wire::version::Version;
 use tokio::time::timeout;
@@ -152,8 +152,7 @@ impl Gateway {
         });
         for entry in entries {
             if let Some(cost) = cost {
-                let command = Command::RecordCall { entry: Box::new(entry.clone()), kind };
-                self.pace.run(grant, cost, self.node.catalog.call(&command)).await??;
+                self.pace.run(grant, cost, self.recorder.record(&entry, kind)).await??;
             }
             begun.push(entry);
         }
@@ -231,10 +230,9 @@ impl Gateway {
 }
 
 fn record_status(gateway: &Arc<Gateway>, entry: AuditEntry, kind: CallKind) {
-    let catalog = gateway.node.catalog.clone();
+    let recording = gateway.clone();
     gateway.tasks.spawn(async move {
-        if let Err(error) = catalog.call(&Command::RecordCall { entry: Box::new(entry.clone()), kind }).await
-        {
+        if let Err(error) = recording.recorder.record(&entry, kind).await {
             tracing::warn!(?entry, %error, "the audit log may lack this call's status");
         }
     });

@@ -5,7 +5,7 @@
 use axum::http::StatusCode;
 use tidewell_hrana::code;
 use tidewell_wire::audit::{AuditEntry, CallKind};
-use tidewell_wire::catalog::{Answer, CatalogError, Command};
+use tidewell_wire::catalog::{Answer, CatalogError};
 use tidewell_wire::fleet::{Progress, Role};
 use tidewell_wire::notes::{Fact, Note};
 use tidewell_wire::rebuild::{AwaitBackup, ReadBackup, ReadEra};
@@ -51,7 +51,7 @@ impl Gateway {
     /// Records a call so that a rebuild finds it. Log nodes are quicker than the store, and so are asked first.
     pub(super) async fn record_durably(&self, entry: AuditEntry, kind: CallKind) -> Result<()> {
         let (era, entry) = (self.node.catalog.call(&ReadEra).await?, Box::new(entry));
-        self.node.catalog.call(&Command::RecordCall { entry: entry.clone(), kind }).await?;
+        self.recorder.record(&entry, kind).await?;
         let has_notes = self.node.versions().may_use(Version::RELEASE_0_3);
         let is_fleeting = entry.is_fleeting();
         // Log nodes refuse a fleeting call only if the backup has stalled, and so it is not waited for.

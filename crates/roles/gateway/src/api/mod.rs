@@ -24,6 +24,7 @@ mod pace;
 mod platform;
 mod previews;
 mod rebuild;
+mod recorder;
 mod rename;
 mod set_aside;
 mod slow;
@@ -60,6 +61,7 @@ use self::each::{migrations, query};
 pub use self::files::Transfers;
 use self::keyring::{groups, named_tokens, signing_keys};
 pub use self::pace::Pace;
+pub use self::recorder::Recorder;
 use crate::failure::{ErrorBody, Failure, Result};
 use crate::gateway::Gateway;
 

@@ -3,6 +3,7 @@
 //! A fixed rate would be too low for a quick catalog, and too high for a busy one. So a team has a *window* of commands. A
 //! call takes as many as it will set off, and holds them for twice as long as the catalog takes over its first. A flood
 //! therefore waits at its own gateway, and slows down as the catalog does. The queue that other teams meet stays short.
+//! While the catalog is quick, a call takes less of the window, down to an eighth. As a flood slows it, that ends.
 //! All gateways share the window: at each, a call counts once for every gateway that is alive.
 //!
 //! A [read of many rows](ReadMany) is paced where it is sent, whichever call makes it, and keeps its turn until it is answered.
@@ -11,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::Method;
+use parking_lot::Mutex;
 use scopeguard::ScopeGuard;
 use tidewell_core::{DatabaseId, TeamId};
 use tidewell_node::Node;
@@ -33,6 +35,13 @@ use crate::gateway::Gateway;
 
 const TEAM_WINDOW: usize = 512;
 const WINDOW: usize = 4 * TEAM_WINDOW;
+/// A command counts as so many parts if the catalog has lately taken this long, and as fewer if it has been quicker.
+const PARTS: usize = 8;
+const SLOW: Duration = Duration::from_millis(200);
+/// An older time says nothing.
+const TIME_LASTS: Duration = Duration::from_secs(1);
+/// The weight of each call in the running mean of those times.
+const TIME_WEIGHT: f64 = 1.0 / 32.0;
 pub const WAIT_MAX: Duration = Duration::from_secs(5);
 /// For work that is under way, and has a turn of its own kind.
 pub const UNTIL_SERVED: Duration = Duration::MAX;
@@ -47,6 +56,8 @@ pub struct Pace {
     calls: Shares,
     /// Apart from that of calls, since a call waits for it in its own turn.
     rows: Shares,
+    /// The running mean, and when it last took in a call.
+    took: Mutex<(Duration, Instant)>,
     count_gateways: Box<dyn Fn() -> usize + Send + Sync>,
 }
 
@@ -112,8 +123,13 @@ impl Pace {
     }
 
     fn among(count_gateways: impl Fn() -> usize + Send + Sync + 'static) -> Self {
-        let window = || Shares::new(WINDOW, TEAM_WINDOW);
-        Self { calls: window(), rows: window(), count_gateways: Box::new(count_gateways) }
+        let [calls, rows] = [PARTS, 1].map(|parts| Shares::new(parts * WINDOW, parts * TEAM_WINDOW));
+        Self {
+            calls,
+            rows,
+            took: Mutex::new((SLOW, Instant::now())),
+            count_gateways: Box::new(count_gateways),
+        }
     }
 
     /// How much of this gateway's window a cost takes. A team can always have two calls under way.
@@ -124,13 +140,24 @@ impl Pace {
 
     /// Runs a call's first work with the catalog, in its team's turn.
     pub async fn run<T>(&self, grant: &Grant, cost: usize, work: impl Future<Output = T>) -> Result<T> {
-        let turn = Turn::take(&self.calls, grant.owner(), self.weigher()(cost), WAIT_MAX).await?;
-        let mut work = std::pin::pin!(work);
-        if let Ok(done) = timeout(HELD_MAX / 2, &mut work).await {
-            return Ok(done);
-        }
+        let weight = self.weigher()(cost);
+        let mut turn = Turn::take(&self.calls, grant.owner(), weight * PARTS, WAIT_MAX).await?;
+        let parts = (PARTS as f64 * self.lately_took().div_duration_f64(SLOW)).ceil() as usize;
+        turn.0.0.shrink_to(weight * parts.clamp(1, PARTS));
+        let (began, mut work) = (Instant::now(), std::pin::pin!(work));
+        let done = timeout(HELD_MAX / 2, &mut work).await;
         drop(turn);
-        Ok(work.await)
+        let mean = self.lately_took().mul_f64(1.0 - TIME_WEIGHT) + began.elapsed().mul_f64(TIME_WEIGHT);
+        *self.took.lock() = (mean, Instant::now());
+        match done {
+            Ok(done) => Ok(done),
+            Err(_) => Ok(work.await),
+        }
+    }
+
+    fn lately_took(&self) -> Duration {
+        let (mean, at) = *self.took.lock();
+        if at.elapsed() < TIME_LASTS { mean } else { SLOW }
     }
 
     /// Runs a read of up to so many rows in its team's turn. The read also says how many it found.
@@ -209,6 +236,24 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_flood_through_ten_gateways_waits_behind_itself_too() {
         flood_through(10).await;
+    }
+
+    /// How many of 2,000 calls a second for 5 s, which cost as much as 1,000 branches' lives, wait for their turns.
+    async fn held_back(catalog_time: Duration) -> usize {
+        let (pace, grant) = (Pace::among(|| 1), Grant::for_team("red", 1, 0));
+        let call = async |number: u64| {
+            sleep(Duration::from_micros(500 * number)).await;
+            let began = Instant::now();
+            pace.run(&grant, 8, sleep(catalog_time)).await.is_err()
+                || began.elapsed() > 2 * SLOW + catalog_time
+        };
+        join_all((0..10_000).map(call)).await.into_iter().filter(|is_held| *is_held).count()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_window_grows_only_while_the_catalog_is_quick() {
+        assert_eq!(held_back(Duration::from_millis(30)).await, 0);
+        assert!(held_back(SLOW).await > 9000);
     }
 
     async fn flood_through(gateways: usize) {
