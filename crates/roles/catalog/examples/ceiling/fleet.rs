@@ -193,9 +193,10 @@ impl Fleet {
     }
 
     async fn attend(self: Arc<Self>, node: Arc<Node>, member: String) {
-        while !self.is_silent(&node) {
+        // A silent node still follows the leader, so that calls which it had begun don't linger in the figures.
+        loop {
             let mut summonses = node.network.link_to_whoever_has(&member).stream(&Attend);
-            while let Some(Ok(summons)) = summonses.next().await.filter(|_| !self.is_silent(&node)) {
+            while let Some(Ok(summons)) = summonses.next().await {
                 match summons {
                     Summons::News { since, update } if since <= *node.known.lock() => {
                         self.hear(&node, update)
