@@ -135,6 +135,7 @@ pub struct Node {
     full_since: Mutex<Option<Micros>>,
     /// How often a newcomer has taken its place.
     replacements: AtomicU32,
+    starts: AtomicU32,
     /// It starts on the older release.
     is_older: AtomicBool,
 }
@@ -156,6 +157,10 @@ impl Node {
     /// From its next start it is a newcomer, on the same address.
     pub fn rename(&self) {
         self.replacements.fetch_add(1, Relaxed);
+    }
+
+    pub fn starts(&self) -> u32 {
+        self.starts.load(Relaxed)
     }
 
     pub fn is_older(&self) -> bool {
@@ -239,6 +244,7 @@ impl Lab {
                 running: Mutex::default(),
                 full_since: Mutex::default(),
                 replacements: 0.into(),
+                starts: 0.into(),
                 is_older: options.episodes.contains(&Episode::Upgrades).into(),
             });
         }
@@ -371,6 +377,7 @@ impl Lab {
             return;
         }
         self.kill(id);
+        node.starts.fetch_add(1, Relaxed);
         let log = File::options().create(true).append(true).open(self.log_path(node)).unwrap();
         let (arguments, clock_ahead_s) = (self.arguments(id), self.draw_clock_ahead_s());
         let process = self

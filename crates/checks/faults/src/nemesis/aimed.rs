@@ -48,6 +48,8 @@ pub enum Episode {
     Moves,
     /// A database is asked for far more CPU than its compute has, and computes are killed meanwhile
     Overloads,
+    /// Clients count their bytes through crashes, and through mixed faults, and the meter must agree
+    Metered,
     /// The catalog has no majority for longer than the idle timeout, and a page server is lost meanwhile
     CatalogOutages,
     /// Some machines don't return from a power cut, and the cluster goes on without them
@@ -80,6 +82,8 @@ pub fn schedule(kinds: &[Episode], mut plan: Plan, seed: u64) -> impl Iterator<I
             seed: rng.u64(..),
             meanwhile: Vec::new(),
         }]),
+        Episode::Metered if round % 3 == 0 => Some(metered_crashes(&mut rng)),
+        Episode::Metered => Some([vec![Step::Count { has_catalog: false }], plan.next()?].concat()),
         Episode::Moves => Some(moves(&mut rng)),
         Episode::Overloads => Some(overload(&mut rng)),
         Episode::CatalogOutages => Some(vec![
@@ -108,6 +112,17 @@ fn bad_tiers(rng: &mut Rng) -> Vec<Step> {
         steps.extend(servers.iter().map(|&node| Step::SpoilTier { node, seed: rng.u64(..) }));
         steps.extend([wait(0..2000, rng), Step::Harm(Victims::Nodes(servers.clone()), harm)]);
         steps.extend([wait(0..3000, rng), Step::Heal]);
+    }
+    steps
+}
+
+fn metered_crashes(rng: &mut Rng) -> Vec<Step> {
+    let mut steps = vec![Step::Count { has_catalog: true }];
+    for role in ["compute", "gateway"] {
+        steps.extend([
+            Step::Harm(Victims::Nodes(nodes_of(&[role])), Harm::Restart),
+            wait(12_000..16_000, rng),
+        ]);
     }
     steps
 }

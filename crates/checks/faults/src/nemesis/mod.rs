@@ -5,6 +5,7 @@ mod aimed;
 mod catalog;
 mod disk_caches;
 mod errands;
+mod meter;
 mod old_disks;
 mod outage;
 mod plan;
@@ -38,6 +39,7 @@ pub struct Nemesis<'a> {
     databases: Vec<Arc<Database>>,
     traces: Option<catalog::Traces>,
     is_finalized: bool,
+    count: Option<meter::Count>,
 }
 
 impl<'a> Nemesis<'a> {
@@ -51,6 +53,7 @@ impl<'a> Nemesis<'a> {
             databases: Vec::new(),
             traces: None,
             is_finalized: false,
+            count: None,
         }
     }
 
@@ -82,6 +85,11 @@ impl<'a> Nemesis<'a> {
             self.end_drains().await;
             if !(self.lab.require_health().await && self.workload.require_progress().await) {
                 return false;
+            }
+            if let Some(count) = self.count.take()
+                && count.compare(self.lab).await.is_none()
+            {
+                self.lab.session.record.broken(0, Promise::Progress, "the meter couldn't be read".into());
             }
             self.lab.session.audit_all(&self.databases).await;
             for database in std::mem::take(&mut self.databases) {
@@ -145,6 +153,7 @@ impl<'a> Nemesis<'a> {
             Step::Zombie { seed } => _ = self.make_zombie(Rng::with_seed(seed)).await,
             Step::AwaitApplications => self.workload.require_applications().await.then_some(())?,
             Step::HoldDefinitions => self.hold_definitions().await?,
+            Step::Count { has_catalog } => self.count = Some(meter::Count::begin(lab, has_catalog).await?),
             Step::Revoke => self.revoke().await?,
             Step::EvictKnown => self.evict_known().await?,
             Step::ReadKnown => self.read_known().await?,

@@ -49,6 +49,10 @@ pub enum Step {
     Zombie {
         seed: u64,
     },
+    /// Clients count what they receive until the episode ends. With `has_catalog`, it harms only computes and gateways.
+    Count {
+        has_catalog: bool,
+    },
     /// Each application commits once more.
     AwaitApplications,
     /// The steps around a loss of most catalog disks, in their order.
