@@ -34,3 +34,17 @@ The first two [have been fixed](../decisions/teams/monthly-budgets.md#statements
 ## Not tried
 
 WebSockets, protobuf, an embedded replica's frames, pushes, the console, the turn of a month, a rebuild of the catalog, and a crash while the catalog is down.
+
+## The meter under the fault run
+
+The episode `metered` counts the bodies that a looping client receives, half of them counted by a compute and half by a gateway, and then reads `bytes_sent`. The database is under a budget, so a crash may lose 5 s.
+
+| run | faults | received | metered |
+| --- | --- | --- | --- |
+| real processes | a damaged log disk, a slow store, cuts, and a restarted catalog member | 4,194,300 | 4,194,300 |
+| real processes | every compute killed, and then every gateway | 2,272,954 | 2,189,388 |
+| simulator, seed 0 | the same kills | 8,838,016 | 8,687,644 |
+| simulator, seed 0 | mixed, with five crashes | 3,815,965 | 3,692,680 |
+| simulator, seed 0 | mixed, with one crash | 3,598,663 | 3,594,779 |
+
+Under mixed faults with a crash, the check allows the loss of all that was sent during the faults, since a node that can't reach the catalog can't report. So only the other two kinds of episode test the lower bound tightly.

@@ -2,6 +2,7 @@
 
 - [Moving load without being asked](balance.md)
 - [The cluster's version](cluster-version.md)
+- [Each node confines itself](confinement.md)
 - [Databases that crash computes](crashes.md)
 - [Going round a fault without a verdict](detours.md)
 - [Health by links, and a leader that the fleet doesn't load](link-health.md)

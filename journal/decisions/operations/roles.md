@@ -47,3 +47,7 @@ Each role's file has a folder of its own, because a confined node may read the f
 ## What stays open
 
 Names are not certified, so a node can pose as another of its role. A compute can take over or read any database. Closing that needs tickets signed by the catalog, checked by log nodes and page servers, and keys to the store for each database.
+
+## Measured
+
+A cluster of 0.3.0 with two gateways went through six rolls under one writer: the new binary, the roles' files, and the four steps of a rotation. All 1,821 writes were acknowledged and present, and no message was refused. A token from before worked until `end-old-tokens`.

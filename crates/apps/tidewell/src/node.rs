@@ -61,11 +61,28 @@ pub fn run(role: Role) -> Result<()> {
     if let Role::Page(arguments) = &role {
         fit_allocator(arguments.options.budget_bytes());
     }
+    confine(&role)?;
     let ended = serve(role, async {
         _ = signal(SignalKind::terminate()).expect("SIGTERM can be caught").recv().await
     });
     prepare_to_end();
     ended
+}
+
+fn confine(role: &Role) -> Result<()> {
+    use tidewell_node::confine;
+    use tidewell_wire::fleet::Role as Kind;
+
+    match role {
+        Role::Gateway(Arguments { node, options, .. }) => {
+            confine(node, Kind::Gateway, options.tls_cert.iter().chain(&options.tls_key).cloned().collect())
+        }
+        Role::Compute(arguments) => confine(&arguments.node, Kind::Compute, Vec::new()),
+        Role::Log(arguments) => confine(&arguments.node, Kind::Log, Vec::new()),
+        Role::Page(arguments) => confine(&arguments.node, Kind::Page, Vec::new()),
+        Role::Catalog(arguments) => confine(&arguments.node, Kind::Catalog, Vec::new()),
+        Role::Store(arguments) => confine(&arguments.node, Kind::Store, Vec::new()),
+    }
 }
 
 /// The process's last words go straight to its standard error. If nobody reads that, the alarm ends it.

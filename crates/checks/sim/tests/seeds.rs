@@ -115,3 +115,9 @@ fn every_weakening_still_finds_its_rule() {
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/teeth.py");
     assert!(std::process::Command::new("python3").args([script, "--check"]).status().unwrap().success());
 }
+
+#[test]
+fn the_meter_agrees_with_its_clients_count_through_crashes_and_mixed_faults() {
+    let output = simulate(&["--seeds=2", "--jobs=2", "--episodes=metered", "--seconds=70", "--rate=4"]);
+    assert!(output.starts_with("2 seeds kept every promise"));
+}

@@ -47,6 +47,11 @@ pub struct NodeArgs {
     // for networks whose rules forbid it. See journal/decisions/operations/detours.md.
     #[arg(long)]
     pub no_detours: bool,
+    /// Set no limits on the node's own files and system calls
+    // Off by default, since those limits keep a captured node from the rest of its machine. It is for a system whose
+    // resolver or certificates need more. See journal/decisions/operations/confinement.md.
+    #[arg(long)]
+    pub unconfined: bool,
     /// Worker threads [default: one for each core]
     #[arg(long)]
     pub threads: Option<std::num::NonZeroUsize>,

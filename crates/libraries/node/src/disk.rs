@@ -76,15 +76,31 @@ pub fn read_label<T: Format>(path: &Path) -> io::Result<Option<T>> {
 }
 
 /// Takes the folder for this process, for as long as the returned file is open.
-///
-/// A new folder needs a little room, and waits for it.
 pub fn claim(folder: &Path) -> anyhow::Result<(DiskId, File)> {
+    let complain =
+        |error: &_| tracing::warn!(folder = %folder.display(), %error, "waiting for room on the disk");
+    outwait_full_disk(complain, || try_to_claim(folder))
+}
+
+/// For a process that will be confined to the folder, and has no log yet.
+pub fn make_folder(folder: &Path) -> anyhow::Result<()> {
+    let complain = |error: &_| {
+        _ = writeln!(io::stderr(), "waiting for room on the disk for {}: {error}", folder.display())
+    };
+    outwait_full_disk(complain, || Ok(try_to_make(folder)?))
+}
+
+/// A new folder needs a little room.
+fn outwait_full_disk<T>(
+    complain: impl Fn(&anyhow::Error),
+    work: impl Fn() -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
     let is_full =
         |error: &io::Error| matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
     loop {
-        match try_to_claim(folder) {
+        match work() {
             Err(error) if error.downcast_ref().is_some_and(is_full) => {
-                tracing::warn!(folder = %folder.display(), %error, "waiting for room on the disk");
+                complain(&error);
                 std::thread::sleep(ROOM_WAIT);
             }
             outcome => return outcome,
@@ -92,9 +108,21 @@ pub fn claim(folder: &Path) -> anyhow::Result<(DiskId, File)> {
     }
 }
 
-fn try_to_claim(folder: &Path) -> anyhow::Result<(DiskId, File)> {
+fn try_to_make(folder: &Path) -> io::Result<()> {
     // It will hold tenants' data.
     fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+    if folder.join(LABEL).try_exists()? {
+        return Ok(());
+    }
+    match File::open(folder.join("..")) {
+        // A process that is confined has done this before it was.
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(()),
+        parent => parent?.sync_all(),
+    }
+}
+
+fn try_to_claim(folder: &Path) -> anyhow::Result<(DiskId, File)> {
+    try_to_make(folder)?;
     let lock = File::open(folder)?;
     // A process that was just killed keeps its files until its last thread has ended.
     let until = Instant::now() + Duration::from_secs(2);
@@ -109,6 +137,5 @@ fn try_to_claim(folder: &Path) -> anyhow::Result<(DiskId, File)> {
     }
     let disk = DiskId::random();
     write_atomically(&path, &DiskLabel(disk).encode())?;
-    File::open(folder.join(".."))?.sync_all()?;
     Ok((disk, lock))
 }

@@ -32,7 +32,9 @@ use crate::store_check::StoreCheck;
 use crate::supervision::Supervision;
 use crate::view::Stamp;
 use crate::witness::Witness;
-use crate::{Catalog, NodeArgs, RoleCredentials, StoreAccess, disk, heartbeat, joined, name, version};
+use crate::{
+    Catalog, NodeArgs, RoleCredentials, StoreAccess, confinement, disk, heartbeat, joined, name, version,
+};
 
 /// Deep enough for a storm of clients that all connect at once.
 const BACKLOG: u32 = 8192;
@@ -153,6 +155,7 @@ impl Node {
                 "1 if it was given the cluster's own credentials file, and not its role's",
             )
             .set(credentials.holds_every_secret().into());
+        confinement::report(&metrics);
         tracing::info!(name = %info.name, role = role.as_str(), address = info.address, %disk, "starting");
         let members =
             [args.catalog.clone(), joined::remembered(&args.data_dir).with_context(unusable)?].concat();

@@ -11,6 +11,7 @@ use std::{env, io};
 use anyhow::Context;
 use tidewell_core::Incarnation;
 
+use crate::confinement::bequest;
 use crate::{Node, refuse};
 
 /// So that a disk which stays bad doesn't keep a core busy.
@@ -23,8 +24,8 @@ pub fn start_again() -> anyhow::Result<Infallible> {
     // Only the first keeps the process's name, and only the second is left once an upgrade has replaced the file.
     let paths = env::current_exe().into_iter().chain(["/proc/self/exe".into()]);
     let name = env::args_os().next().unwrap_or_default();
-    let errors =
-        Vec::from_iter(paths.map(|path| Command::new(path).arg0(&name).args(env::args_os().skip(1)).exec()));
+    let become_it = |path| Command::new(path).arg0(&name).args(env::args_os().skip(1)).envs(bequest()).exec();
+    let errors = Vec::from_iter(paths.map(become_it));
     Err(errors.into_iter().next().expect("there is a path")).context("can't start again")
 }
 

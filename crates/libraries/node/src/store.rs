@@ -3,6 +3,7 @@
 use clap::ValueEnum;
 use clap::builder::NonEmptyStringValueParser;
 use tidewell_store_client::{Bucket, Client, Encryption, Style};
+use tidewell_wire::fleet::Role;
 
 use crate::StoreAccess;
 use crate::store_keys::KeySource;
@@ -67,6 +68,10 @@ impl StoreArgs {
 
     pub fn has_keys_in_file(&self) -> bool {
         self.store_keys == KeySource::File
+    }
+
+    pub(crate) fn runs_a_process_for(&self, role: Role) -> bool {
+        self.store_keys == KeySource::Process && !matches!(role, Role::Log | Role::Store)
     }
 
     /// The options for keys, addressing and encryption, each as one word, unless it is at its default.

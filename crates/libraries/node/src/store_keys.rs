@@ -4,7 +4,7 @@
 //! renews them when the store refuses them, as after their sessions have been revoked.
 
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::Context as _;
 use futures::FutureExt;
@@ -45,8 +45,26 @@ pub enum KeySource {
     Process,
 }
 
+/// What a provider has given. Has no `Debug`, so that it can't be logged.
+#[derive(serde::Serialize, serde::Deserialize)]
+pub(crate) struct Provided {
+    key_id: String,
+    secret_key: String,
+    token: Option<String>,
+    expiry: Option<SystemTime>,
+}
+
 impl KeySource {
-    async fn fetch(self, region: &str) -> anyhow::Result<Credential> {
+    /// The variable that names a file which this provider reads at each renewal.
+    pub(crate) fn token_file_variable(self) -> Option<&'static str> {
+        match self {
+            Self::WebIdentity => Some("AWS_WEB_IDENTITY_TOKEN_FILE"),
+            Self::Container => Some("AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE"),
+            Self::File | Self::InstanceRole | Self::Process => None,
+        }
+    }
+
+    pub(crate) async fn fetch(self, region: &str) -> anyhow::Result<Provided> {
         let http =
             reqwest::Client::builder().redirect(reqwest::redirect::Policy::none()).timeout(ANSWER_TIME);
         let context = &Context::new()
@@ -82,7 +100,13 @@ impl KeySource {
             found.session_token.is_none() || found.expires_in.is_some(),
             "keys with a SessionToken need an Expiration, written like 2030-01-31T12:00:00Z"
         );
-        Ok(found)
+        let Credential {
+            access_key_id: key_id,
+            secret_access_key: secret_key,
+            session_token: token,
+            expires_in,
+        } = found;
+        Ok(Provided { key_id, secret_key, token, expiry: expires_in.map(|at| at.as_system_time()) })
     }
 
     /// The renewals end once the provider is dropped.
@@ -103,18 +127,17 @@ impl KeySource {
     async fn renew(self, region: &str, latest: &watch::Sender<Option<Result<Arc<Keys>, String>>>) {
         let mut retry_after = PAUSE_MIN;
         loop {
-            let pause = match self.fetch(region).await {
-                Ok(Credential {
-                    access_key_id,
-                    secret_access_key,
-                    session_token: token,
-                    expires_in: expiry,
-                }) => {
-                    let keys = Keys::new(access_key_id, secret_access_key, token);
+            let fetched = match crate::key_process::ask_helper().await {
+                Some(fetched) => fetched,
+                None => self.fetch(region).await,
+            };
+            let pause = match fetched {
+                Ok(Provided { key_id, secret_key, token, expiry }) => {
+                    let keys = Keys::new(key_id, secret_key, token);
                     latest.send_replace(Some(Ok(keys)));
                     retry_after = PAUSE_MIN;
                     let now = UNIX_EPOCH + Duration::from_millis(Timestamp::now().0);
-                    let left = expiry.map(|at| at.as_system_time().duration_since(now));
+                    let left = expiry.map(|at| at.duration_since(now));
                     left.map_or(Duration::MAX, |left| left.unwrap_or_default() / 2)
                 }
                 Err(error) => {

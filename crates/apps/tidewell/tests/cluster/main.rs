@@ -15,6 +15,7 @@ mod command_line;
 mod commits;
 mod concurrent;
 mod conditions;
+mod confinement;
 mod damage;
 mod disks;
 mod dumps;

@@ -266,7 +266,9 @@ async fn a_revoked_team_token_runs_no_sql_while_the_catalog_is_silent() {
 #[tokio::test]
 async fn plain_http_beyond_loopback_must_be_asked_for() {
     let mut gateway = tokio::process::Command::new(env!("CARGO_BIN_EXE_tidewell"));
+    let folder = tempfile::tempdir().unwrap();
     gateway
+        .current_dir(&folder)
         .args("node gateway --name g --listen 0.0.0.0:0 --data-dir absent --credentials absent".split(' '));
     let message = String::from_utf8(gateway.output().await.unwrap().stderr).unwrap();
     assert!(message.contains("--plain-http"), "{message}");
