@@ -83,11 +83,12 @@ impl Monitor {
         self.streams.lock().len()
     }
 
-    /// The streams that are running a statement, or that hold the write lock.
+    /// The streams that are running a statement, or that hold the write lock or claims.
     pub fn running(&self) -> Vec<Running> {
         let describe = |(&id, lookout): (&u64, &Arc<Lookout>)| {
             let (now, holds_lock) = (lookout.watch.now.lock(), lookout.watch.holds_lock.load(Relaxed));
-            let (tally, since) = now.statement.as_ref().filter(|_| now.is_running || holds_lock)?;
+            let holds_others_up = holds_lock || lookout.watch.has_claims.load(Relaxed);
+            let (tally, since) = now.statement.as_ref().filter(|_| now.is_running || holds_others_up)?;
             let waits_for = if now.is_running { now.waits_for } else { Some(Wait::Client) };
             let (sql, request) = (tally.sql.to_string(), now.request.id);
             Some(Running { id, sql, age: since.elapsed(), waits_for, holds_lock, request })

@@ -17,6 +17,8 @@ use super::Tally;
 pub struct Watch {
     pub(super) now: Mutex<Now>,
     pub holds_lock: AtomicBool,
+    /// Its open transaction has a place among those that overlap.
+    pub has_claims: AtomicBool,
     /// The rows that the running statement has stepped through.
     pub rows_scanned: AtomicU64,
     is_cancelled: AtomicBool,

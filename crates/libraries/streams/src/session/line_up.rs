@@ -4,6 +4,7 @@
 //! comes here.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use scopeguard::ScopeGuard;
@@ -104,8 +105,10 @@ impl Stream {
             if futures::poll!(&mut turn).is_pending() {
                 let waits_at = listed.iter().find(|(_, kind, _)| !kind.may_begin()).or(listed.first());
                 stream.tracker.begin(waits_at.map_or("", |(text, ..)| text), Instant::now());
-                // Its statement finds the cancellation.
-                _ = stream.lookout.watch.behind_others(turn).await;
+                // Its statement finds any cancellation.
+                let turn = stream.lookout.watch.behind_others(turn);
+                // As in the lock's line, a write is dropped if its client hangs up meanwhile.
+                _ = if is_open { turn.await } else { tidewell_admission::wait_for_lock(0, turn).await };
             }
         }
         ScopeGuard::into_inner(stream).place.iter_mut().for_each(|place| place.may_have_news = may_have_news);
@@ -160,6 +163,7 @@ impl Stream {
         {
             (place.lasts_request, place.may_have_news) = (false, false);
             place.ticket.pause(holds_lock);
+            self.lookout.watch.has_claims.store(true, Relaxed);
             return self.database.footprints().follow_schema(connection);
         }
         self.give_up_place();
@@ -167,6 +171,7 @@ impl Stream {
 
     pub(super) fn give_up_place(&mut self) {
         let report = self.report();
+        self.lookout.watch.has_claims.store(false, Relaxed);
         if let Some(place) = self.place.take().filter(|_| report.commits > 0) {
             place.ticket.note_commit(report.seen);
         }

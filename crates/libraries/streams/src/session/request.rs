@@ -294,6 +294,10 @@ impl<'a> Request<'a> {
                 if self.stream.has_given_way() {
                     return Err(stale());
                 }
+                // Nobody need wait for its reader.
+                if !self.stream.has_live_transaction() {
+                    self.stream.give_up_place();
+                }
                 cursor.start_streaming(self.stream.record_state());
                 // A cursor's baton leaves first, with a position that no later replica may show less than.
                 let is_pinned = self.access == Access::ReadOnly && index + 1 < batch.steps.len();

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use tidewell_core::activity::Wait;
 use tidewell_engine::Access;
 use tidewell_hrana::{NamedArg, Stmt, StreamRequest, Value, code};
 use tidewell_streams::Session;
@@ -216,17 +217,31 @@ async fn claims_end_with_their_transaction_and_a_read_only_token_makes_none() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_waiter_can_be_seen_and_cancelled() {
+async fn nobody_waits_for_the_slow_reader_of_a_batch_that_has_committed() {
+    let db = shop().await;
+    begun(&db, &[BEGIN, "COMMIT"]).await;
+    let steps = batch(&["UPDATE stock SET sold = 1 WHERE id = 1", "SELECT zeroblob(9000) FROM stock"]);
+    let (mut stream, (chunks, _unread)) = (db.stream(), tokio::sync::mpsc::channel(1));
+    let mut stalled = pin!(stream.cursor(&steps, Access::ReadWrite, &chunks));
+    assert!(waits(&mut stalled).await);
+    let told = [BEGIN, "UPDATE stock SET sold = sold + 1 WHERE id = 1 RETURNING sold", "COMMIT"];
+    assert_eq!(timed(begun(&db, &told)).await.1, Duration::ZERO);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_waiter_and_its_holder_are_listed_and_it_can_be_cancelled() {
     let db = shop().await;
     let (mut holder, mut lone) = (begun(&db, &[BEGIN, PLACE]).await, db.stream());
     let mut waiting = pin!(lone.run(Stmt::new("INSERT INTO orders (account) VALUES (2)")));
     assert!(waits(&mut waiting).await);
     let running = db.database.monitor().running();
-    let waiter = running.iter().find(|it| it.waits_for == Some(tidewell_core::activity::Wait::Lock)).unwrap();
+    let waiter = running.iter().find(|it| it.waits_for == Some(Wait::Lock)).unwrap();
+    assert!(running.iter().any(|it| it.waits_for == Some(Wait::Client) && it.sql.contains("orders")));
     db.database.monitor().cancel(waiter.id);
     assert_eq!(waiting.await.unwrap_err().code, code::SQLITE_INTERRUPT);
     holder.ok("COMMIT").await;
     assert_eq!(db.stream().ok("SELECT account FROM orders").await, "1");
+    assert!(db.database.monitor().running().is_empty());
 }
 
 const CLIENTS: u64 = 16;

@@ -122,7 +122,7 @@ pub struct RunningStatement {
     request_id: String,
 }
 
-/// List a database's running statements and the holder of its write lock, the oldest first
+/// List a database's running statements and the holders of its write lock or of claims, the oldest first
 #[utoipa::path(get, path = "/api/v1/databases/{name}/running", params(("name" = String, Path)),
     responses((status = 200, body = RunningList)))]
 pub async fn running(State(gateway): Shared, database: super::extract::Database) -> Json<RunningList> {

@@ -138,7 +138,7 @@ pub enum Command {
     Usage { name: String },
     /// List a database's statements, the costliest first
     Statements { name: String },
-    /// List a database's running statements, and the holder of its write lock
+    /// List a database's running statements, and the holders of its write lock or of claims
     Running { name: String },
     /// List a database's latest requests that took over a second, or one request's reads of the object store
     Slow { name: String, request_id: Option<String> },
