@@ -10,6 +10,7 @@
 - [One bad connection, key or pipe stops nothing](one-bad-connection.md)
 - [Pieces of the backup that overlap](overlapping-backup.md)
 - [How far behind a replica may be](replica-leases.md)
+- [The page server's side of ten hot writers](serving-cold-writers.md)
 - [One probe for a failing store](store-outage.md)
 - [Reads queue for a store that throttles, and give up on one that is down](throttled-store.md)
 - [An uncommitted position names nothing](uncommitted-positions-name-nothing.md)

@@ -1,6 +1,6 @@
 //! One budget for the records that all databases hold in memory.
 //!
-//! Past half of it, the largest holders are told to make checkpoints, and the cache makes way for
+//! Past half of it, those that have held the most for longest are told to make checkpoints, and the cache makes way for
 //! the records. If checkpoints can't keep up, ingest stops, and the
 //! records wait on the log nodes, which in turn slow the writers. The last quarter is kept for databases whose
 //! readers are waiting, and no database may take more than half unless its own are.
@@ -14,12 +14,16 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tidewell_core::Position;
 use tidewell_layer_writer::Backlog;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 /// Records that take less than this are loaded at once, as those of every settled head are.
 const LOAD_BYTES_MIN: usize = 1 << 20;
 const LOAD_PAUSE: Duration = Duration::from_millis(20);
+/// Records count as this much older than they are, so that a burst goes by its size.
+const AGE_MIN: Duration = Duration::from_secs(1);
 
 pub struct Memory(Arc<Totals>);
 
@@ -42,6 +46,8 @@ pub struct Share {
     unuploaded: AtomicUsize,
     /// While it is stuck, its part of that total.
     stuck: Mutex<Option<usize>>,
+    /// Its last checkpoint's position, and when that was first seen.
+    checkpointed: Mutex<(Position, Instant)>,
 }
 
 impl Memory {
@@ -55,6 +61,7 @@ impl Memory {
             held: AtomicUsize::new(0),
             unuploaded: AtomicUsize::new(0),
             stuck: Mutex::new(None),
+            checkpointed: Mutex::new((Position(0), Instant::now())),
         }
     }
 
@@ -130,7 +137,18 @@ impl Share {
         self.held_bytes() >= self.totals.budget / 256
     }
 
+    /// Its bytes times their age, which says who should make room. By size alone, many quiet databases would keep their
+    /// records for ever, and leave the busy ones to make ever smaller checkpoints.
+    pub fn burden(&self) -> u128 {
+        self.held_bytes() as u128 * (self.checkpointed.lock().1.elapsed() + AGE_MIN).as_millis()
+    }
+
     pub fn set(&self, backlog: &Backlog) {
+        let mut checkpointed = self.checkpointed.lock();
+        if checkpointed.0 != backlog.checkpointed || self.held_bytes() == 0 {
+            *checkpointed = (backlog.checkpointed, Instant::now());
+        }
+        drop(checkpointed);
         let change = |own: &AtomicUsize, total: &AtomicUsize, to: usize| {
             total.fetch_add(to, Relaxed);
             total.fetch_sub(own.swap(to, Relaxed), Relaxed)
@@ -164,5 +182,29 @@ impl Share {
 impl Drop for Share {
     fn drop(&mut self) {
         self.set(&Backlog::default());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_quiet_database_makes_room_before_a_larger_one_that_has_just_had_a_checkpoint() {
+        let memory = Memory::new(1 << 30);
+        let [quiet, busy] = [(); 2].map(|()| memory.share());
+        let holding = |mb: usize, at| Backlog {
+            memory_bytes: mb << 20,
+            checkpointed: Position(at),
+            ..Backlog::default()
+        };
+        quiet.set(&holding(2, 0));
+        busy.set(&holding(12, 0));
+        tokio::time::sleep(Duration::from_secs(60)).await;
+        assert!(busy.burden() > quiet.burden());
+        busy.set(&holding(1, 5));
+        tokio::time::sleep(Duration::from_secs(4)).await;
+        busy.set(&holding(12, 5));
+        assert!(busy.burden() < quiet.burden());
     }
 }

@@ -1,4 +1,4 @@
-//! Tells the databases that hold the most records to make checkpoints, when memory is short.
+//! Tells the databases that have held the most records for longest to make checkpoints, when memory is short.
 
 use std::time::Duration;
 
@@ -22,7 +22,7 @@ pub async fn run(server: &Server) -> ! {
             continue;
         }
         let mut databases = server.all_attached();
-        databases.sort_by_cached_key(|database| std::cmp::Reverse(database.share.held_bytes()));
+        databases.sort_by_cached_key(|database| std::cmp::Reverse(database.share.burden()));
         let outage = server.turns.outage().is_some();
         for database in databases {
             if excess == 0 {

@@ -3,6 +3,7 @@
 mod cache_disk;
 mod commit_order;
 mod lost_objects;
+mod missed_leaves;
 mod page_memory;
 mod replaced_server;
 mod scratch;
