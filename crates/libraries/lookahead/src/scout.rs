@@ -38,6 +38,9 @@ const EAGER_TIME: Duration = Duration::from_millis(250);
 const REST_A_PASS_TIME: u32 = 3;
 /// Passes are this far apart while pages are on their way, so that those which arrive together share one.
 const GATHER: Duration = Duration::from_millis(3);
+/// Once a pass has waited this long for the CPU, each later one waits for half of the pages that are on their way. Hundreds
+/// of eager scouts would otherwise take every core, to find pages that only join a queue.
+const THRIFTY_AFTER: Duration = Duration::from_millis(20);
 /// In a row.
 const FAILED_PASSES_MAX: u32 = 8;
 /// A query that misses this many pages at once is worth its [`QueryHints`].
@@ -100,8 +103,9 @@ async fn explore(
     let mut asked = BTreeSet::new();
     let mut arriving = FuturesUnordered::new();
     let (began, mut idle_passes, mut vain_passes, mut failed_passes) = (Instant::now(), 0, 0, 0);
+    let mut is_thrifty = false;
     loop {
-        let (real, cpu_before) = (storage.snapshot().ok()?, cpu);
+        let (real, cpu_before, pass_began) = (storage.snapshot().ok()?, cpu, Instant::now());
         let time = STATEMENT_TIME + began.elapsed() / WAIT_A_STATEMENT_TIME;
         scout.rig.connection.hooks().time_base.set(time);
         let earned = lookout.usage.used_pages(predictor) * WINDOW_A_PAGE_USED;
@@ -115,13 +119,14 @@ async fn explore(
             }
         }
         let (mut since, awaited) = (Instant::now(), arriving.len());
+        is_thrifty |= since - pass_began > 2 * (cpu - cpu_before) + THRIFTY_AFTER;
         idle_passes = if awaited == 0 { idle_passes + 1 } else { 0 };
         vain_passes = if asked.len() == known { vain_passes + 1 } else { 0 };
         // Most rows lead nowhere. While that holds, a pass waits for twice as many of them as the last did.
         let mut failed = Vec::new();
-        for _ in 0..awaited.div_ceil(2).min(1 << vain_passes.min(16)) {
+        for _ in 0..awaited.div_ceil(2).min(if is_thrifty { usize::MAX } else { 1 << vain_passes.min(16) }) {
             match arriving.next().await? {
-                Ok(image) if image[0] == TABLE_LEAF => {}
+                Ok(image) if is_thrifty || image[0] == TABLE_LEAF => {}
                 Ok(_) => break,
                 Err(page) => failed.push(page),
             }
