@@ -175,6 +175,10 @@ impl Tenant {
         backlog.is_excessive(now, wait, wait)
     }
 
+    pub(crate) fn has_mostly_long_writers(&self) -> bool {
+        self.has_long_writers.load(Relaxed) && !self.line.lock().0.usual().is_zero()
+    }
+
     /// Counts a writer as a follower until the result is dropped, if those ahead of it may be long.
     pub(crate) fn follow(self: &Arc<Self>) -> Option<impl Sized + Send + use<>> {
         self.has_long_writers.load(Relaxed).then(|| {

@@ -162,13 +162,15 @@ pub fn leave_open(keeps_lock: bool) {
 /// Has the running request wait for its database's write lock, behind so many `ahead`.
 pub async fn wait_for_lock<T>(ahead: u32, lock: impl Future<Output = T>) -> T {
     let is_refused = |pass: &Pass| {
-        let is_refused =
-            pass.may_turn_away.get() && !pass.has_locked.get() && pass.tenant.has_excessive_line(ahead);
-        if is_refused {
+        let is_new = pass.may_turn_away.get() && !pass.has_locked.get();
+        // A trial is paid for only as it fails, so any number could join the lines meanwhile, and each waste its turn.
+        if is_new && pass.is_on_trial && pass.tenant.has_mostly_long_writers() {
+            pass.denial.set(Some(Denial::NoCpu));
+        } else if is_new && pass.tenant.has_excessive_line(ahead) {
             pass.denial.set(Some(Denial::TooManyWriters));
         }
         pass.awaits_lock.set(true);
-        is_refused
+        pass.denial.get().is_some()
     };
     if PASS.try_with(is_refused) == Ok(true) {
         return pending().await;

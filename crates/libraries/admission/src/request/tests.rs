@@ -62,6 +62,20 @@ async fn a_wait_counts_from_when_the_fiber_is_woken() {
 }
 
 #[tokio::test]
+async fn a_trial_joins_no_line_of_long_writers() {
+    let tenant = tenant();
+    let write = async |is_on_trial| {
+        Pass { is_on_trial, ..pass(&tenant, Standing::Newcomer) }
+            .over(wait_for_lock(0, async {}), || false)
+            .await
+    };
+    tenant.note_writer(10 * SHORT, false);
+    assert_eq!(write(true).await, Ok(()));
+    (0..3).for_each(|_| tenant.note_writer(10 * SHORT, false));
+    assert_eq!([write(true).await, write(false).await], [Err(Denial::NoCpu), Ok(())]);
+}
+
+#[tokio::test]
 async fn only_a_new_writer_that_has_not_begun_is_dropped_with_its_client() {
     let write = async |standing, locks: u32| {
         let work = async {
