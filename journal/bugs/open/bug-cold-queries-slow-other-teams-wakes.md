@@ -19,4 +19,14 @@ It was worse, and wasn't kept. Fewer turns at waking for one team would shed the
 A floor of 4 MiB beside the lanes gave 3.4 s. The computes still took over half of the core, and the page servers a third. On eight quiet cores the p99 was 1.2 to 2.4 s, against 1.2 to 3.5.
 What is left is probably the wait for a core, at each step of a wake. Pacing one team's scouts by the computes' lateness has not been tried.
 
+**The third attempt.** A profile showed that scouts took most of the computes' CPU, at 440 ms for each query. Each made a pass every 3 ms, to find pages that only joined the page server's queue. A scout whose pass has waited 20 ms for the CPU now waits for half of its pages before the next.
+With 100 queries on four busy cores, in debug builds, the computes' CPU fell from 35 to 12 s, and the queries' median from 21 to 14 s. Giving prefetches their team's turns on the compute's threads showed no gain, and neither did the usual priority for the threads that wake databases. Neither was kept.
+
+| release build, 300 queries | the neighbours' p99, s | the queries' median, s |
+| --- | --- | --- |
+| eight quiet cores | 0.54, 0.65, 0.74 | 7.5, 7.3, 8.7 |
+| four | 2.1, 2.4, 4.0 | 20, 14, 18 |
+
+On four cores the queries' 20 GB of groups keep every core busy. The slow wakes come in the first seconds, and over half of each lies between the head's arrival and the first page that it asks for. Which of those steps waits has not been traced.
+
 **Test.** `known-issues/cold_queries_starve_wakes.py`, which depends on timing.

@@ -17,4 +17,6 @@ No run lost a commit or gave a wrong answer.
 
 **Why it stays.** Fifteen nodes and their clients had a fraction of one core. No design keeps a bound in seconds on an arbitrarily small share of CPU. Excess work is refused, as 5,946 writes were in the first run.
 
+**Later.** With [measured waits](../../decisions/operations/overload.md#measured-waits) and thriftier scouts, a release build on one quiet core let each of the script's databases commit at least twice. That is one run, and the script is a closed loop, in which refusals can help little.
+
 **Test.** `known-issues/writers_starve_with_too_little_cpu.py`, which depends on timing. On one shared core, 15 of its 40 databases committed nothing in a minute. With every core, each committed.

@@ -48,7 +48,7 @@ Each change's own gain, as far as the runs separate them:
 
 **A lone commit** takes 196,722 instructions in the simulator, within its budget of 198,000. It wasn't timed.
 
-## What is still open
+## What was still open
 
 **A flood of statements of under a millisecond.** Queries of 0.75 ms at twice capacity were refused in their thousands, yet most answers came after more than 5 s. The refusals were quick, so the backlog wasn't in the executor's queue, which is watched. It is probably in each database's own queue for turns, where such a statement goes after every slice. That queue's wait should count too.
 
@@ -99,3 +99,27 @@ The worst report of the last half second, divided by the number of watched reque
 A request that ends in its first slice touches none of this. Nothing is stored, and a request is still turned away only before it asks to commit.
 
 **A hang-up** now also stops a query in a transaction, and a cursor's. The gateway gives that transaction up in any case. A stream that holds only temporary objects still runs on.
+
+### Writers on trial
+
+With inserts at five and ten times capacity, a quiet machine answered only 60% and 66% of capacity, though the core was busy with SQL throughout. The build before measured waits gave 70% at five times, so they weren't the cause.
+A trial is paid for when it fails, and a writer's fails only at the front of its line, half a second later. Meanwhile every newcomer got a trial, and each then wasted a millisecond. A writer on trial is now refused before it joins a line whose last writers were mostly long.
+In debug builds on a busy machine, five times capacity went from 65% and 60% to 74%, and ten times gave 91%. The capacity that those runs measured ranged from 60 to 87 a second, so the answers a second say more: 46 and 50 before, and 64 after.
+
+## Every goal, measured
+
+[The manual's table](../../../docs/performance.md#overload-and-partial-failures) has the figures. A release build without link-time optimization ran on 32 quiet cores, with up to seven clusters at once on cores of their own. It lacked the rule on writers on trial.
+
+| row | load |
+| --- | --- |
+| overload | as above: 50 databases of one team, an open loop for 20 s, and the share answered in the second half |
+| short statements | the same with queries of 0.7 ms, of which the compute did 1,357 a second |
+| queries that wait for pages | each reads 40 scattered rows with under a millisecond of work between, from a cache of 8 MB |
+| a new compute | 1.4 times capacity, and a crash of one of two at 75%. Both ended within the script's 60 s, but its times weren't kept, so the table has the earlier ones |
+| cold queries | 300 databases of 285 MB each run a query of 300 scattered rows at once, while another team wakes ten a second |
+| no catalog | an optimized build of 74f75974 on four busy cores. 300 databases commit every 45 s, and 60 read random rows. None of 10,089 requests failed |
+| a silent compute, or zone | 18 nodes in three zones, and 300 databases that commit twice or once a second. Each was paused for 7 s, three times. No write failed |
+
+With 70 clients of 50 ms queries beside 58 writers on 50 databases, refusals began within seconds. The slowest query took 6.9 s, and 2.5 s in the second half. Earlier runs of a like load had 10 to 26 s.
+
+**Two fault runs** had each failed once on a starved machine: the outage of the catalog, at an eviction, and going on after a power cut. Each passed three times here, on four cores that it shared with two other fault runs and the simulator, so their causes are still unknown. The eviction can't have waited for the episode's own outage, since one comes before it and the other after the heal.
