@@ -8,6 +8,7 @@ const BYTES_MAX: u64 = 160 << 20;
 const BYTES_MIN: u64 = 10 << 20;
 /// For each kind of pack.
 const SENDING_BYTES_MAX: usize = 112 << 20;
+const GROUP_BYTES_MIN: u64 = 16 << 20;
 const PACK_BYTES_MIN: usize = 2 << 20;
 
 pub(crate) const BATCHES_AT_ONCE: usize = 6;
@@ -33,9 +34,10 @@ impl Room {
         self.bytes() / (3 * BATCHES_AT_ONCE as u64 + 2)
     }
 
-    /// Of the groups that are read whole for a page or two of each.
-    pub fn group_bytes(self) -> u64 {
-        self.bytes() / 3
+    /// Of the groups that are read whole for a page or two of each. It follows the size of the changes, as the reservation
+    /// does, since many small checkpoints may run at once.
+    pub fn group_bytes(self, changed_bytes: u64) -> u64 {
+        changed_bytes.max(GROUP_BYTES_MIN).min(self.bytes() / 3)
     }
 
     /// The nearest length of pack to this that there is room for.

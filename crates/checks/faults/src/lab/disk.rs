@@ -27,6 +27,11 @@ impl Lab {
         self.change_disk(id, |dir| damage(dir, rng));
     }
 
+    /// Kills a page server, and deletes only its tier.
+    pub fn lose_tier(&self, id: NodeId) {
+        self.change_disk(id, |dir| remove(&dir.join("tier")));
+    }
+
     /// Kills a page server, and damages its tier or puts some of it back from the disk that was saved last. Says which.
     pub fn spoil_tier(&self, id: NodeId, rng: &mut Rng) -> String {
         let (saved, part) = (self.saved_disk(id), rng.choice(["tier", "tier/index", "tier/ranges"]).unwrap());

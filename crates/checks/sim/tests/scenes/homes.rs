@@ -173,6 +173,29 @@ fn a_home_catches_up_with_writes_that_another_server_took_and_gets_its_wakes_bac
 }
 
 #[test]
+fn a_resident_that_is_busily_written_is_copied_only_once_it_rests() {
+    play(&["page=--warm-mb=0", "page=--disk-cache-mb=64", "page=--upload-age-ms=600000"], async |shop| {
+        shop.session(300).await;
+        shop.session(350).await;
+        let home = shop.node(&shop.until_resident().await["home"]);
+        shop.api.database(NAME).run(&format!("UPDATE c SET pad = randomblob({ROW_BYTES})")).await;
+        shop.api.get(&format!("databases/{NAME}/commit")).await;
+        sleep_ms(3000).await;
+        shop.lab.lose_tier(home);
+        shop.lab.restart(home).await;
+        let copied = async || shop.lab.metric(home, "tidewell_page_copied_bytes_total").await;
+        for _ in 0..10 {
+            sleep_ms(1000).await;
+            shop.api.database(NAME).run("UPDATE c SET pad = randomblob(900) WHERE id = 1").await;
+        }
+        assert_eq!(copied().await, Some(0.0));
+        shop.api.suspend(NAME).await;
+        patiently(|| async { copied().await.filter(|bytes| *bytes > 0.0) }).await.expect("it is copied");
+        shop.until_resident().await;
+    });
+}
+
+#[test]
 fn a_home_that_stays_drained_hands_over_only_once_the_copy_is_made() {
     play(HASTY, async |shop| {
         let home = shop.warm().await;

@@ -134,6 +134,12 @@ impl Changes {
         folded.packed.get(&page).filter(|_| folded.get(page) == Some(entry))
     }
 
+    /// A spool's count as endless.
+    pub fn bytes(&self) -> u64 {
+        let Self::Memory(folded) = self else { return u64::MAX };
+        folded.entries.iter().map(|(_, entry)| entry.bytes.len() as u64).sum()
+    }
+
     pub fn entry_bytes(&self, page: PageNo) -> Option<usize> {
         match self {
             Self::Memory(folded) => folded.places.get(&page).map(|place| place.length as usize),

@@ -54,7 +54,8 @@ struct Contents {
 impl Checkpoint {
     /// Uploads the new snapshot's packs. The snapshot itself goes into a head.
     pub async fn run(mut self) -> Result<Snapshot> {
-        self.base.store = self.base.store.holding_groups_of(Room::of(&self.base.store).group_bytes());
+        let group_bytes = Room::of(&self.base.store).group_bytes(self.changes.bytes());
+        self.base.store = self.base.store.holding_groups_of(group_bytes);
         self.base.load_parts().await?;
         let this = Arc::new(self);
         let layout = this.clone().place().await?;
